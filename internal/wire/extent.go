@@ -1,0 +1,73 @@
+package wire
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// The fields of an extent map's header that the store maintains. The owner of
+// the header may use the indexes from ExtentFieldCount upward.
+const (
+	// ExtentFieldLength is the offset at which APPEND writes. WriteExtent raises it.
+	ExtentFieldLength = iota
+	// ExtentFieldCoveredBytes is the total length of the extents.
+	ExtentFieldCoveredBytes
+	// ExtentFieldInlineBytes is the total length of the inline extents.
+	ExtentFieldInlineBytes
+	// ExtentFieldInlineCount is the number of inline extents.
+	ExtentFieldInlineCount
+	// ExtentFieldCount is the number of fields that the store maintains.
+	ExtentFieldCount
+)
+
+// ExtentPrefix returns the prefix of the keys that hold the extents of headerKey.
+func ExtentPrefix(headerKey []byte) []byte {
+	return slices.Concat(headerKey, []byte{'e'})
+}
+
+// ReleasedExtentPrefix returns the prefix of the keys that hold the displaced
+// source extents of headerKey, in order of displacement.
+func ReleasedExtentPrefix(headerKey []byte) []byte {
+	return slices.Concat(headerKey, []byte{'r'})
+}
+
+// AppendOffset returns a new key of prefix and the non-negative offset. Such keys sort by offset.
+func AppendOffset(prefix []byte, offset int64) []byte {
+	return binary.BigEndian.AppendUint64(slices.Clip(prefix), uint64(offset))
+}
+
+// GetPrefixEnd returns the first key above every key that begins with prefix, or nil if there is none.
+func GetPrefixEnd(prefix []byte) []byte {
+	for index, last := range slices.Backward(prefix) {
+		if last != 0xff {
+			return append(slices.Clone(prefix[:index]), last+1)
+		}
+	}
+	return nil
+}
+
+// GetEndOffset returns the offset after the last byte of the extent.
+func (e *Extent) GetEndOffset() int64 {
+	return e.Offset + e.Length
+}
+
+// Slice returns the part of the extent within [offset, endOffset), which must
+// overlap it. The result shares Data.
+func (e *Extent) Slice(offset, endOffset int64) *Extent {
+	offset, endOffset = max(offset, e.Offset), min(endOffset, e.GetEndOffset())
+	part := &Extent{Offset: offset, Length: endOffset - offset, SourceId: e.SourceId}
+	if e.SourceId == 0 {
+		part.Data = e.Data[offset-e.Offset : endOffset-e.Offset]
+	} else {
+		part.SourceOffset = e.SourceOffset + offset - e.Offset
+	}
+	return part
+}
+
+// GetField returns the field at index, or 0 if the value or the field is absent.
+func (v *Value) GetField(index uint32) int64 {
+	if int(index) >= len(v.GetFields()) {
+		return 0
+	}
+	return v.Fields[index]
+}

@@ -1,0 +1,60 @@
+package wire
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+)
+
+const (
+	// ChecksumBlockSize is the number of payload bytes that one checksum covers.
+	ChecksumBlockSize = 64 << 10
+	// MaxPayloadSize limits one payload and one ReadBytesRequest.
+	MaxPayloadSize = 4 << 20
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// ComputeChecksum returns the CRC32C of data.
+func ComputeChecksum(data []byte) uint32 {
+	return crc32.Checksum(data, castagnoliTable)
+}
+
+// PayloadID is the comparable identity of a payload.
+type PayloadID [16]byte
+
+// NewPayloadReference returns a reference to data with a new random ID.
+func NewPayloadReference(data []byte) *PayloadReference {
+	var id PayloadID
+	rand.Read(id[:])
+	reference := &PayloadReference{
+		IdHigh: binary.BigEndian.Uint64(id[:8]),
+		IdLow:  binary.BigEndian.Uint64(id[8:]),
+		Length: uint32(len(data)),
+	}
+	for block := range slices.Chunk(data, ChecksumBlockSize) {
+		reference.BlockChecksums = append(reference.BlockChecksums, ComputeChecksum(block))
+	}
+	return reference
+}
+
+// GetID returns the identity of the payload.
+func (r *PayloadReference) GetID() PayloadID {
+	var id PayloadID
+	binary.BigEndian.PutUint64(id[:8], r.IdHigh)
+	binary.BigEndian.PutUint64(id[8:], r.IdLow)
+	return id
+}
+
+// Validate checks the length and the number of checksums.
+func (r *PayloadReference) Validate() error {
+	if r.GetLength() == 0 || r.Length > MaxPayloadSize {
+		return fmt.Errorf("payload length %d is outside [1, %d]", r.GetLength(), MaxPayloadSize)
+	}
+	if blockCount := (int(r.Length) + ChecksumBlockSize - 1) / ChecksumBlockSize; len(r.BlockChecksums) != blockCount {
+		return fmt.Errorf("payload of %d bytes has %d checksums, expected %d", r.Length, len(r.BlockChecksums), blockCount)
+	}
+	return nil
+}
