@@ -1,0 +1,28 @@
+TOOLS := bin/tools
+
+.PHONY: build test lint generate demo
+
+build:
+	CGO_ENABLED=0 go build -o bin/nereid ./cmd/nereid
+
+test:
+	scripts/install-packages.sh
+	go test -timeout 12m ./...
+
+lint: $(TOOLS)/golangci-lint
+	$(TOOLS)/golangci-lint run ./...
+	go vet ./...
+
+generate: $(TOOLS)/buf $(TOOLS)/protoc-gen-go $(TOOLS)/protoc-gen-go-vtproto
+	$(TOOLS)/buf generate
+
+demo: build
+	scripts/demo.sh
+
+$(TOOLS)/golangci-lint: PACKAGE := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+$(TOOLS)/buf: PACKAGE := github.com/bufbuild/buf/cmd/buf@v1.75.0
+$(TOOLS)/protoc-gen-go: PACKAGE := google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
+$(TOOLS)/protoc-gen-go-vtproto: PACKAGE := github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0
+
+$(TOOLS)/%:
+	GOBIN="$(CURDIR)/$(TOOLS)" go install $(PACKAGE)
