@@ -1,0 +1,35 @@
+// Package schema defines every key of the filesystem.
+//
+// A key is a group and a byte string. The store never divides a group, so the
+// keys of one group are read from one snapshot and changed in one log entry.
+// Integers in keys are big-endian. An asterisk denotes a key that can be in the
+// work index of its range.
+//
+//	group            key                  value
+//	---------------  -------------------  ------------------------------------------
+//	CounterGroup     i                    the number of inode counters allocated
+//	EpochGroup       e *                  the current and the safe reclamation epoch
+//	session shard    h session            heartbeat; exists while the session is live
+//	                 i session inode      index of the session's pins
+//	                 x session *          an ended session whose pins remain
+//	inode            a                    access: type, permissions, owner, parent, device, symlink target
+//	                 c ... *              commit records of chunk writes
+//	                 d name               directory entry: inode and type
+//	                 l                    table of file locks
+//	                 o *                  orphan record: a link was removed, or none was made yet
+//	                 p session            pin: the session has the inode open
+//	                 s *                  stat: size, link count, times; header of the extent map
+//	                 s e ...              extents (wire.ExtentPrefix)
+//	                 s r ... *            released extents (wire.ReleasedExtentPrefix)
+//	                 x name               extended attribute
+//	data group       see chunk.go         chunks
+//
+// The group of an inode is its number: 1<<62 | home<<46 | counter. Inodes with
+// one home are adjacent, and so usually in one range.
+//
+// The access key changes rarely and the stat key changes with every write. A
+// transaction can therefore depend on a directory's permissions without a
+// conflict with the other transactions that change its entries.
+//
+// The access key and the stat key exist exactly while the inode is alive.
+package schema

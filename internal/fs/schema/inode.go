@@ -1,0 +1,109 @@
+package schema
+
+import (
+	"encoding/binary"
+
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// RootInode is the inode of the root directory.
+const RootInode = wire.FirstMetadataGroup
+
+const counterBitCount = 46
+
+// MaxInodeCounter is the highest counter that fits in an inode number.
+const MaxInodeCounter = 1<<counterBitCount - 1
+
+// MakeInode returns the inode number with the given home and counter.
+func MakeInode(home uint16, counter uint64) uint64 {
+	return wire.FirstMetadataGroup | uint64(home)<<counterBitCount | counter
+}
+
+// GetHome returns the bits of inode that decide its range.
+func GetHome(inode uint64) uint16 {
+	return uint16(inode >> counterBitCount)
+}
+
+// IsInode reports whether group is the group of an inode.
+func IsInode(group uint64) bool {
+	return wire.FirstMetadataGroup <= group && group < wire.FirstDataGroup
+}
+
+// The fields of the access key. Its data is the target of a symbolic link.
+const (
+	// AccessFieldType holds the S_IFMT bits of the mode.
+	AccessFieldType = iota
+	// AccessFieldPermissions holds the mode bits that are in neither
+	// AccessFieldType nor AccessFieldPrivilegeBits.
+	AccessFieldPermissions
+	// AccessFieldPrivilegeBits holds the set-user-ID and set-group-ID bits that an
+	// unprivileged write clears. A write can reset this field without reading it.
+	AccessFieldPrivilegeBits
+	AccessFieldUserID
+	AccessFieldGroupID
+	// AccessFieldParent is the parent of a directory. It is 0 for a removed
+	// directory and for every other type. The root is its own parent.
+	AccessFieldParent
+	AccessFieldDevice
+	AccessFieldCount
+)
+
+// The fields of the stat key, after wire.ExtentFieldLength (the size) and the
+// other fields that the store maintains. Times are nanoseconds since the Unix epoch.
+const (
+	StatFieldLinkCount = wire.ExtentFieldCount + iota
+	StatFieldModifyTime
+	StatFieldChangeTime
+	StatFieldAccessTime
+	StatFieldBirthTime
+	// StatFieldEntryCount is the number of entries in a directory.
+	StatFieldEntryCount
+)
+
+// The fields of a directory entry.
+const (
+	EntryFieldInode = iota
+	// EntryFieldType equals the AccessFieldType of the inode, which never changes.
+	EntryFieldType
+)
+
+// OrphanFieldTimestamp is the only field of an orphan record. Setting it gives
+// the record a new version.
+const OrphanFieldTimestamp = 0
+
+// AccessKey returns the key of an inode's type, permissions and owner.
+func AccessKey() []byte { return []byte{'a'} }
+
+// CommitRecordPrefix returns the prefix of the commit records of chunk writes.
+func CommitRecordPrefix() []byte { return []byte{'c'} }
+
+// EntryPrefix returns the prefix of a directory's entries.
+func EntryPrefix() []byte { return []byte{'d'} }
+
+// EntryKey returns the key of the directory entry name.
+func EntryKey(name string) []byte { return append(EntryPrefix(), name...) }
+
+// LockTableKey returns the key of an inode's file locks.
+func LockTableKey() []byte { return []byte{'l'} }
+
+// OrphanKey returns the key that asks maintenance to reclaim an inode if it has no link and no pin.
+func OrphanKey() []byte { return []byte{'o'} }
+
+// PinPrefix returns the prefix of an inode's pins.
+func PinPrefix() []byte { return []byte{'p'} }
+
+// PinKey returns the key with which sessionID keeps an inode from being reclaimed.
+func PinKey(sessionID uint64) []byte { return binary.BigEndian.AppendUint64(PinPrefix(), sessionID) }
+
+// StatKey returns the key of an inode's size, link count and times, which is
+// also the header of its extent map.
+func StatKey() []byte { return []byte{'s'} }
+
+// XattrPrefix returns the prefix of an inode's extended attributes.
+func XattrPrefix() []byte { return []byte{'x'} }
+
+// XattrKey returns the key of the extended attribute name.
+func XattrKey(name string) []byte { return append(XattrPrefix(), name...) }
+
+// ParseName returns the name in an EntryKey or an XattrKey.
+func ParseName(key []byte) string { return string(key[1:]) }

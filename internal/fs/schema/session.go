@@ -1,0 +1,86 @@
+package schema
+
+import "encoding/binary"
+
+// The system groups of the filesystem.
+const (
+	// CounterGroup holds the inode counter.
+	CounterGroup uint64 = 16
+	// EpochGroup holds the reclamation epoch.
+	EpochGroup uint64 = 17
+	// FirstSessionGroup begins the SessionGroupCount groups over which sessions
+	// are sharded, so that range splits can spread their heartbeats.
+	FirstSessionGroup uint64 = 256
+	SessionGroupCount uint64 = 16
+)
+
+// CounterFieldAllocated is the highest inode counter that any client may use.
+const CounterFieldAllocated = 0
+
+// The fields of the epoch key.
+const (
+	// EpochFieldCurrent rises by one at regular intervals, but not during an outage.
+	EpochFieldCurrent = iota
+	// EpochFieldSafe is an epoch that every live session has passed.
+	EpochFieldSafe
+)
+
+// The fields of a heartbeat key.
+const (
+	// HeartbeatFieldObservedEpoch is the last epoch that the session read.
+	HeartbeatFieldObservedEpoch = iota
+	// HeartbeatFieldPassedEpoch states that the session has pinned every inode
+	// that it opened before that epoch began and still has open.
+	HeartbeatFieldPassedEpoch
+)
+
+// InodeCounterKey returns the key in CounterGroup from which clients allocate inode numbers.
+func InodeCounterKey() []byte { return []byte{'i'} }
+
+// EpochKey returns the key in EpochGroup. It is always marked, so the leader of
+// its range advances it.
+func EpochKey() []byte { return []byte{'e'} }
+
+// GetSessionGroup returns the group that holds the keys of sessionID.
+func GetSessionGroup(sessionID uint64) uint64 {
+	return FirstSessionGroup + sessionID%SessionGroupCount
+}
+
+// IsSessionGroup reports whether group holds the keys of sessions.
+func IsSessionGroup(group uint64) bool {
+	return FirstSessionGroup <= group && group < FirstSessionGroup+SessionGroupCount
+}
+
+// HeartbeatPrefix returns the prefix of the heartbeat keys in a session group.
+func HeartbeatPrefix() []byte { return []byte{'h'} }
+
+// HeartbeatKey returns the key that exists exactly while sessionID is live.
+func HeartbeatKey(sessionID uint64) []byte {
+	return binary.BigEndian.AppendUint64(HeartbeatPrefix(), sessionID)
+}
+
+// PinIndexPrefix returns the prefix of the keys that list the inodes pinned by sessionID.
+func PinIndexPrefix(sessionID uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{'i'}, sessionID)
+}
+
+// PinIndexKey returns the key that exists while sessionID has a pin on inode.
+func PinIndexKey(sessionID, inode uint64) []byte {
+	return binary.BigEndian.AppendUint64(PinIndexPrefix(sessionID), inode)
+}
+
+// EndedSessionKey returns the key that asks maintenance to release the pins and locks of sessionID.
+func EndedSessionKey(sessionID uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{'x'}, sessionID)
+}
+
+// ParseTrailingID returns the session ID that ends a HeartbeatKey, an
+// EndedSessionKey or a PinKey, or the inode that ends a PinIndexKey. It returns
+// 0 if key is too short.
+func ParseTrailingID(key []byte) uint64 {
+	const idLength = 8
+	if len(key) < idLength {
+		return 0
+	}
+	return binary.BigEndian.Uint64(key[len(key)-idLength:])
+}
