@@ -1,0 +1,77 @@
+package schema
+
+import (
+	"encoding/binary"
+
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// A data group holds the intents of one stripe of one inode:
+//
+//	inode, chunk index, source ID, end offset *    payload; data is the wire.RequestID of the commit
+//
+// Chunks and stripes divide source offsets, which equal file offsets except for appends.
+const (
+	// ChunkSize is the number of bytes in a chunk. No intent crosses a chunk boundary.
+	ChunkSize = 4 << 20
+	// StripeSize is the number of consecutive bytes that share a data group.
+	StripeSize = 4 * ChunkSize
+)
+
+const intentKeyLength = 4 * 8
+
+// GetDataGroup returns the group of the stripe that contains sourceOffset.
+func GetDataGroup(inode uint64, sourceOffset int64) uint64 {
+	return wire.FirstDataGroup | mixBits(mixBits(inode)+uint64(sourceOffset/StripeSize))>>1
+}
+
+// mixBits is the finalizer of SplitMix64. It is part of the stored format.
+func mixBits(bits uint64) uint64 {
+	bits = (bits ^ bits>>30) * 0xbf58476d1ce4e5b9
+	bits = (bits ^ bits>>27) * 0x94d049bb133111eb
+	return bits ^ bits>>31
+}
+
+// IsDataGroup reports whether group holds intents.
+func IsDataGroup(group uint64) bool { return group >= wire.FirstDataGroup }
+
+// IntentPrefix returns the prefix of the intents of sourceID in the chunk that
+// contains sourceOffset. wire.AppendOffset with an end offset completes a key.
+func IntentPrefix(inode, sourceID uint64, sourceOffset int64) []byte {
+	prefix := binary.BigEndian.AppendUint64(make([]byte, 0, intentKeyLength), inode)
+	prefix = binary.BigEndian.AppendUint64(prefix, uint64(sourceOffset/ChunkSize))
+	return binary.BigEndian.AppendUint64(prefix, sourceID)
+}
+
+// ParseIntentKey returns the inode and the end offset in the key of an intent.
+func ParseIntentKey(key []byte) (inode uint64, endOffset int64, isValid bool) {
+	if len(key) != intentKeyLength {
+		return 0, 0, false
+	}
+	return binary.BigEndian.Uint64(key), int64(ParseTrailingID(key)), true
+}
+
+// CommitRecordKey returns the key, in the inode's group, of the wire.CommitRecord of id.
+func CommitRecordKey(id *wire.RequestID) []byte {
+	key := binary.BigEndian.AppendUint64(CommitRecordPrefix(), id.GetSenderId())
+	return binary.BigEndian.AppendUint64(key, id.GetSequence())
+}
+
+// GarbageRecordPrefix returns the prefix of an inode's wire.GarbageRecord keys.
+func GarbageRecordPrefix() []byte { return []byte{'g'} }
+
+// GarbageRecordKey returns the key of the garbage record with the random recordID.
+func GarbageRecordKey(recordID uint64) []byte {
+	return binary.BigEndian.AppendUint64(GarbageRecordPrefix(), recordID)
+}
+
+// ViewLeaseFieldTimestamp is the only field of a view lease: the timestamp of the view's snapshot.
+const ViewLeaseFieldTimestamp = 0
+
+// ViewLeasePrefix returns the prefix of an inode's view leases.
+func ViewLeasePrefix() []byte { return []byte{'v'} }
+
+// ViewLeaseKey returns the key with which a long read keeps the bytes of its snapshot.
+func ViewLeaseKey(leaseID uint64) []byte {
+	return binary.BigEndian.AppendUint64(ViewLeasePrefix(), leaseID)
+}
