@@ -29,3 +29,7 @@ const (
 	// FirstDataGroup begins the groups whose values are payloads.
 	FirstDataGroup uint64 = 1 << 63
 )
+
+// LocalityBits is the number of low bits in which related groups differ. A range
+// splits between such groups only when its size leaves no other choice.
+const LocalityBits = 46

@@ -230,7 +230,9 @@ type Route struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// leader_node_id is 0 when the leader is unknown.
-	LeaderNodeId  uint64 `protobuf:"fixed64,2,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	LeaderNodeId uint64 `protobuf:"fixed64,2,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	// term is the Raft term in which leader_node_id was seen.
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +277,13 @@ func (x *Route) GetRange() *RangeDescriptor {
 func (x *Route) GetLeaderNodeId() uint64 {
 	if x != nil {
 		return x.LeaderNodeId
+	}
+	return 0
+}
+
+func (x *Route) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -641,10 +650,11 @@ const file_internal_wire_range_proto_rawDesc = "" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\x12\n" +
 	"\x0eINCOMING_VOTER\x10\x02\x12\x12\n" +
-	"\x0eOUTGOING_VOTER\x10\x03\"a\n" +
+	"\x0eOUTGOING_VOTER\x10\x03\"u\n" +
 	"\x05Route\x122\n" +
 	"\x05range\x18\x01 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"@\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"@\n" +
 	"\vNodeAddress\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"Q\n" +

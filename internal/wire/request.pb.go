@@ -131,7 +131,8 @@ func (HoldRequest_Action) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_request_proto_rawDescGZIP(), []int{13, 0}
 }
 
-// RangeRequest is addressed to the range that contains group.
+// RangeRequest is addressed to the range that contains group. Without a body,
+// it only asks any node for its timestamp.
 type RangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -148,6 +149,7 @@ type RangeRequest struct {
 	//	*RangeRequest_Hold
 	//	*RangeRequest_Prepare
 	//	*RangeRequest_Resolve
+	//	*RangeRequest_Checksum
 	Body          isRangeRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -285,6 +287,15 @@ func (x *RangeRequest) GetResolve() *ResolveRequest {
 	return nil
 }
 
+func (x *RangeRequest) GetChecksum() *ChecksumRequest {
+	if x != nil {
+		if x, ok := x.Body.(*RangeRequest_Checksum); ok {
+			return x.Checksum
+		}
+	}
+	return nil
+}
+
 type isRangeRequest_Body interface {
 	isRangeRequest_Body()
 }
@@ -325,6 +336,10 @@ type RangeRequest_Resolve struct {
 	Resolve *ResolveRequest `protobuf:"bytes,11,opt,name=resolve,proto3,oneof"`
 }
 
+type RangeRequest_Checksum struct {
+	Checksum *ChecksumRequest `protobuf:"bytes,12,opt,name=checksum,proto3,oneof"`
+}
+
 func (*RangeRequest_Transaction) isRangeRequest_Body() {}
 
 func (*RangeRequest_Read) isRangeRequest_Body() {}
@@ -343,6 +358,8 @@ func (*RangeRequest_Prepare) isRangeRequest_Body() {}
 
 func (*RangeRequest_Resolve) isRangeRequest_Body() {}
 
+func (*RangeRequest_Checksum) isRangeRequest_Body() {}
+
 type RangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// timestamp is at least the timestamp of everything in the response.
@@ -351,9 +368,10 @@ type RangeResponse struct {
 	Outcome   *Outcome    `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// read_results answers ReadRequest.reads, in order.
 	ReadResults []*ReadResult `protobuf:"bytes,4,rep,name=read_results,json=readResults,proto3" json:"read_results,omitempty"`
-	// last_group is the upper bound of the range that applied a HoldRequest.
+	// last_group is the upper bound of the range that answered a HoldRequest or a ChecksumRequest.
 	LastGroup uint64 `protobuf:"fixed64,5,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
-	// checksum is the CRC32C of the attachment that answers a ReadBytesRequest.
+	// checksum is the CRC32C of the attachment that answers a ReadBytesRequest,
+	// or of the rows that a ChecksumRequest selects.
 	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -992,7 +1010,7 @@ func (x *ReadBytesRequest) GetLength() uint32 {
 }
 
 // WatchRequest returns when the key's Value.timestamp differs from timestamp,
-// which is 0 for an absent key. It may also return early.
+// which is 0 for an absent key.
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1340,11 +1358,57 @@ func (x *ResolveRequest) GetCommitTimestamp() int64 {
 	return 0
 }
 
+// ChecksumRequest asks one replica for a checksum of its rows from
+// RangeRequest.group to the end of the range, as of a timestamp that a hold covers.
+type ChecksumRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp     int64                  `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChecksumRequest) Reset() {
+	*x = ChecksumRequest{}
+	mi := &file_internal_wire_request_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChecksumRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChecksumRequest) ProtoMessage() {}
+
+func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
+func (*ChecksumRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ChecksumRequest) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\x1a\x1finternal/wire/transaction.proto\"\xd3\x04\n" +
+	"\x1binternal/wire/request.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\x1a\x1finternal/wire/transaction.proto\"\x8f\x05\n" +
 	"\fRangeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
 	"\x12observed_timestamp\x18\x02 \x01(\x03R\x11observedTimestamp\x12<\n" +
@@ -1358,7 +1422,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x04hold\x18\t \x01(\v2\x18.nereid.wire.HoldRequestH\x00R\x04hold\x127\n" +
 	"\aprepare\x18\n" +
 	" \x01(\v2\x1b.nereid.wire.PrepareRequestH\x00R\aprepare\x127\n" +
-	"\aresolve\x18\v \x01(\v2\x1b.nereid.wire.ResolveRequestH\x00R\aresolveB\x06\n" +
+	"\aresolve\x18\v \x01(\v2\x1b.nereid.wire.ResolveRequestH\x00R\aresolve\x12:\n" +
+	"\bchecksum\x18\f \x01(\v2\x1c.nereid.wire.ChecksumRequestH\x00R\bchecksumB\x06\n" +
 	"\x04body\"\x83\x02\n" +
 	"\rRangeResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12-\n" +
@@ -1449,7 +1514,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0eResolveRequest\x125\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\tattemptId\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x03R\x0fcommitTimestampB*Z(github.com/nereidfs/nereid/internal/wireb\x06proto3"
+	"\x10commit_timestamp\x18\x02 \x01(\x03R\x0fcommitTimestamp\"/\n" +
+	"\x0fChecksumRequest\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestampB*Z(github.com/nereidfs/nereid/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_request_proto_rawDescOnce sync.Once
@@ -1464,7 +1531,7 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_wire_request_proto_goTypes = []any{
 	(RangeError_Code)(0),     // 0: nereid.wire.RangeError.Code
 	(HoldRequest_Action)(0),  // 1: nereid.wire.HoldRequest.Action
@@ -1484,16 +1551,17 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*HoldRequest)(nil),      // 15: nereid.wire.HoldRequest
 	(*PrepareRequest)(nil),   // 16: nereid.wire.PrepareRequest
 	(*ResolveRequest)(nil),   // 17: nereid.wire.ResolveRequest
-	(*Transaction)(nil),      // 18: nereid.wire.Transaction
-	(*Outcome)(nil),          // 19: nereid.wire.Outcome
-	(*Route)(nil),            // 20: nereid.wire.Route
-	(*Value)(nil),            // 21: nereid.wire.Value
-	(*Extent)(nil),           // 22: nereid.wire.Extent
-	(*RequestID)(nil),        // 23: nereid.wire.RequestID
-	(*Operation)(nil),        // 24: nereid.wire.Operation
+	(*ChecksumRequest)(nil),  // 18: nereid.wire.ChecksumRequest
+	(*Transaction)(nil),      // 19: nereid.wire.Transaction
+	(*Outcome)(nil),          // 20: nereid.wire.Outcome
+	(*Route)(nil),            // 21: nereid.wire.Route
+	(*Value)(nil),            // 22: nereid.wire.Value
+	(*Extent)(nil),           // 23: nereid.wire.Extent
+	(*RequestID)(nil),        // 24: nereid.wire.RequestID
+	(*Operation)(nil),        // 25: nereid.wire.Operation
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
-	18, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
+	19, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
 	5,  // 1: nereid.wire.RangeRequest.read:type_name -> nereid.wire.ReadRequest
 	11, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
 	12, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
@@ -1502,31 +1570,32 @@ var file_internal_wire_request_proto_depIdxs = []int32{
 	15, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
 	16, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
 	17, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
-	4,  // 9: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
-	19, // 10: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
-	10, // 11: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
-	0,  // 12: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
-	20, // 13: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
-	6,  // 14: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
-	7,  // 15: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
-	8,  // 16: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
-	21, // 17: nereid.wire.Row.value:type_name -> nereid.wire.Value
-	21, // 18: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
-	9,  // 19: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
-	22, // 20: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
-	23, // 21: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
-	23, // 22: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
-	23, // 23: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
-	1,  // 24: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
-	23, // 25: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
-	23, // 26: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
-	24, // 27: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
-	23, // 28: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	18, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
+	4,  // 10: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
+	20, // 11: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
+	10, // 12: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
+	0,  // 13: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
+	21, // 14: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
+	6,  // 15: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
+	7,  // 16: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
+	8,  // 17: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
+	22, // 18: nereid.wire.Row.value:type_name -> nereid.wire.Value
+	22, // 19: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
+	9,  // 20: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
+	23, // 21: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
+	24, // 22: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
+	24, // 23: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
+	24, // 24: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
+	1,  // 25: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
+	24, // 26: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
+	24, // 27: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
+	25, // 28: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
+	24, // 29: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -1546,6 +1615,7 @@ func file_internal_wire_request_proto_init() {
 		(*RangeRequest_Hold)(nil),
 		(*RangeRequest_Prepare)(nil),
 		(*RangeRequest_Resolve)(nil),
+		(*RangeRequest_Checksum)(nil),
 	}
 	file_internal_wire_request_proto_msgTypes[4].OneofWrappers = []any{
 		(*Read_Scan)(nil),
@@ -1557,7 +1627,7 @@ func file_internal_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

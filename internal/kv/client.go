@@ -1,0 +1,125 @@
+package kv
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/nereidfs/nereid/internal/routing"
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// The methods that every node serves.
+var (
+	MethodExecute     = rpc.Method{ID: 1, Name: "execute", Class: rpc.ClassRequest}
+	MethodExecuteBulk = rpc.Method{ID: 2, Name: "execute bulk", Class: rpc.ClassBulk}
+	MethodLocate      = rpc.Method{ID: 3, Name: "locate", Class: rpc.ClassRequest}
+	MethodGetSpace    = rpc.Method{ID: 4, Name: "get space", Class: rpc.ClassRequest}
+)
+
+// DefaultTimeout limits one call, retries included.
+const DefaultTimeout = 25 * time.Second
+
+// Config configures a Client.
+type Config struct {
+	RPC *rpc.Client
+	// SeedAddresses are nodes to ask for routes. One reachable node is enough.
+	SeedAddresses []string
+	// Timeout limits one call. 0 selects DefaultTimeout.
+	Timeout time.Duration
+	Logger  *slog.Logger
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use.
+type Client struct {
+	rpc           *rpc.Client
+	seedAddresses []string
+	timeout       time.Duration
+	logger        *slog.Logger
+
+	// lifetime ends with Close, and background counts the goroutines that use it.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+
+	routes *routing.Table
+	// addresses maps a node ID to its address.
+	addresses   sync.Map
+	locateCalls singleflight.Group
+
+	senderID uint64
+	sequence atomic.Uint64
+	// observedTimestamp is the highest timestamp in any response, and
+	// observationTime is the time from startTime to the latest response.
+	observedTimestamp atomic.Int64
+	observationTime   atomic.Int64
+	startTime         time.Time
+
+	unsettled unsettledSet
+
+	// overdueBytes limits the payloads that are committed but still on their way to a follower.
+	overdueBytes *semaphore.Weighted
+	// slowUntil maps an address to the time.Time until which no writer waits for it.
+	slowUntil sync.Map
+}
+
+// New returns a client. It connects on first use.
+func New(config Config) *Client {
+	lifetime, cancel := context.WithCancel(context.Background())
+	return &Client{
+		rpc:           config.RPC,
+		seedAddresses: config.SeedAddresses,
+		timeout:       cmp.Or(config.Timeout, DefaultTimeout),
+		logger:        cmp.Or(config.Logger, slog.Default()),
+		lifetime:      lifetime,
+		cancel:        cancel,
+		routes:        routing.NewTable(),
+		senderID:      rand.Uint64(),
+		startTime:     time.Now(),
+		overdueBytes:  semaphore.NewWeighted(maxOverdueBytes),
+	}
+}
+
+// Close stops the background work. It does not close Config.RPC.
+func (c *Client) Close() {
+	c.cancel()
+	c.background.Wait()
+}
+
+// ObserveTimestamp makes the timestamps of later commits exceed timestamp.
+func (c *Client) ObserveTimestamp(timestamp int64) {
+	for {
+		observed := c.observedTimestamp.Load()
+		if timestamp <= observed || c.observedTimestamp.CompareAndSwap(observed, timestamp) {
+			return
+		}
+	}
+}
+
+func (c *Client) observeResponse(response *wire.RangeResponse) {
+	c.ObserveTimestamp(response.Timestamp)
+	c.observationTime.Store(int64(time.Since(c.startTime)))
+}
+
+// maxObservationAge limits how much older than the truth a new request appears.
+const maxObservationAge = 4 * time.Second
+
+// NewRequestID returns an ID for one transaction.
+func (c *Client) NewRequestID(ctx context.Context) (*wire.RequestID, error) {
+	if c.observedTimestamp.Load() == 0 || time.Since(c.startTime)-time.Duration(c.observationTime.Load()) > maxObservationAge {
+		response := &wire.RangeResponse{}
+		if err := c.callAnyNode(ctx, MethodExecute, &wire.RangeRequest{}, response); err != nil {
+			return nil, err
+		}
+		c.observeResponse(response)
+	}
+	return &wire.RequestID{Timestamp: c.observedTimestamp.Load(), SenderId: c.senderID, Sequence: c.sequence.Add(1)}, nil
+}

@@ -1,0 +1,130 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// locateRouteLimit is the number of routes that one request fetches.
+const locateRouteLimit = 256
+
+// GetSpace returns the space counters of the cluster.
+func (c *Client) GetSpace(ctx context.Context) (*wire.SpaceResponse, error) {
+	response := &wire.SpaceResponse{}
+	return response, c.callAnyNode(ctx, MethodGetSpace, &wire.SpaceRequest{}, response)
+}
+
+// ListRoutes returns the routes that a node knows, in group order.
+func (c *Client) ListRoutes(ctx context.Context) ([]*wire.Route, error) {
+	var routes []*wire.Route
+	for firstGroup := uint64(0); ; {
+		response := &wire.LocateResponse{}
+		request := &wire.LocateRequest{FirstGroup: firstGroup, RouteLimit: locateRouteLimit}
+		if err := c.callAnyNode(ctx, MethodLocate, request, response); err != nil {
+			return nil, err
+		}
+		c.cacheLocations(response)
+		if len(response.Routes) == 0 {
+			return routes, nil
+		}
+		routes = append(routes, response.Routes...)
+		lastGroup := routes[len(routes)-1].GetRange().GetLastGroup()
+		if lastGroup == math.MaxUint64 {
+			return routes, nil
+		}
+		firstGroup = lastGroup + 1
+	}
+}
+
+// refreshRoute asks one node for the routes from group on. Concurrent calls for a group share the request.
+func (c *Client) refreshRoute(ctx context.Context, group uint64) error {
+	result := c.locateCalls.DoChan(strconv.FormatUint(group, 16), func() (any, error) {
+		ctx, cancel := context.WithTimeout(c.lifetime, c.timeout)
+		defer cancel()
+		response := &wire.LocateResponse{}
+		err := c.callRandomNode(ctx, MethodLocate, &wire.LocateRequest{FirstGroup: group, RouteLimit: locateRouteLimit}, response)
+		if err == nil {
+			c.cacheLocations(response)
+		}
+		return nil, err
+	})
+	select {
+	case finished := <-result:
+		return finished.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *Client) cacheLocations(response *wire.LocateResponse) {
+	for _, node := range response.Addresses {
+		c.addresses.Store(node.NodeId, node.Address)
+	}
+	for _, route := range response.Routes {
+		c.routes.Insert(route)
+	}
+}
+
+// findRoute returns the cached route of group, and fetches it if there is none.
+func (c *Client) findRoute(ctx context.Context, group uint64) (*wire.Route, error) {
+	for retry := (retryState{}); ; {
+		if route := c.routes.Find(group); route != nil {
+			return route, nil
+		}
+		if err := retry.wait(ctx); err != nil {
+			return nil, err
+		}
+		retry.record(c.refreshRoute(ctx, group))
+	}
+}
+
+func (c *Client) getAddress(nodeID uint64) (string, bool) {
+	address, isKnown := c.addresses.Load(nodeID)
+	if !isKnown {
+		return "", false
+	}
+	return address.(string), true
+}
+
+// callAnyNode retries a request that every node can answer.
+func (c *Client) callAnyNode(ctx context.Context, method rpc.Method, request, response rpc.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	for retry := (retryState{}); ; {
+		if err := retry.wait(ctx); err != nil {
+			return err
+		}
+		err := c.callRandomNode(ctx, method, request, response)
+		if err == nil {
+			return nil
+		}
+		retry.record(err)
+	}
+}
+
+// callRandomNode calls one node, which is a reachable one if there is any.
+func (c *Client) callRandomNode(ctx context.Context, method rpc.Method, request, response rpc.Message) error {
+	addresses := slices.Clone(c.seedAddresses)
+	c.addresses.Range(func(_, address any) bool {
+		addresses = append(addresses, address.(string))
+		return true
+	})
+	if len(addresses) == 0 {
+		return errors.New("no node address is configured")
+	}
+	slices.Sort(addresses)
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	address := addresses[max(0, slices.IndexFunc(addresses, c.rpc.IsReachable))]
+	if _, err := c.rpc.Call(ctx, address, method, request, response, nil); err != nil {
+		return fmt.Errorf("node %s: %w", address, err)
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// holdRenewalInterval is a fraction of the time after which a leader releases a silent hold.
+const holdRenewalInterval = 10 * time.Second
+
+// Snapshot reads an interval of groups at one timestamp. It keeps the keys'
+// superseded versions, but not the payloads of deleted keys.
+type Snapshot struct {
+	// Timestamp is at least that of every commit that finished before Hold was called.
+	Timestamp int64
+
+	client                *Client
+	holdID                uint64
+	firstGroup, lastGroup uint64
+	stopRenewal           context.CancelFunc
+}
+
+// Hold returns a snapshot of the groups [firstGroup, lastGroup]. The caller releases it.
+func (c *Client) Hold(ctx context.Context, firstGroup, lastGroup uint64) (*Snapshot, error) {
+	renewalContext, stopRenewal := context.WithCancel(c.lifetime)
+	snapshot := &Snapshot{client: c, holdID: rand.Uint64(), firstGroup: firstGroup, lastGroup: lastGroup, stopRenewal: stopRenewal}
+	c.background.Go(func() { snapshot.renewUntilReleased(renewalContext) })
+
+	timestamp, rangeCount, err := snapshot.sendToRanges(ctx, wire.HoldRequest_ACQUIRE)
+	// The renewal raises every range's clock to timestamp, so that no later commit falls below it.
+	if err == nil && rangeCount > 1 {
+		_, _, err = snapshot.sendToRanges(ctx, wire.HoldRequest_RENEW)
+	}
+	if err != nil {
+		snapshot.Release()
+		return nil, err
+	}
+	snapshot.Timestamp = timestamp
+	return snapshot, nil
+}
+
+// sendToRanges applies action to each range in turn, and returns their highest timestamp.
+func (s *Snapshot) sendToRanges(ctx context.Context, action wire.HoldRequest_Action) (timestamp int64, rangeCount int, err error) {
+	body := &wire.RangeRequest_Hold{Hold: &wire.HoldRequest{Action: action, HoldId: s.holdID, LastGroup: s.lastGroup}}
+	for group := s.firstGroup; ; {
+		response, err := s.client.executeRequest(ctx, &wire.RangeRequest{Group: group, Body: body})
+		if err != nil {
+			return 0, 0, err
+		}
+		timestamp, rangeCount = max(timestamp, response.Outcome.GetTimestamp()), rangeCount+1
+		if response.LastGroup >= s.lastGroup {
+			return timestamp, rangeCount, nil
+		}
+		group = response.LastGroup + 1
+	}
+}
+
+func (s *Snapshot) renewUntilReleased(ctx context.Context) {
+	ticker := time.NewTicker(holdRenewalInterval)
+	defer ticker.Stop()
+	for {
+		action, callContext := wire.HoldRequest_RENEW, ctx
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			action, callContext = wire.HoldRequest_RELEASE, s.client.lifetime
+		}
+		// A failure only shortens or lengthens the hold, and reads report its expiry.
+		if _, _, err := s.sendToRanges(callContext, action); err != nil && !errors.Is(err, context.Canceled) {
+			s.client.logger.Debug("hold request failed", "action", action, "error", err)
+		}
+		if action == wire.HoldRequest_RELEASE {
+			return
+		}
+	}
+}
+
+// Read is Client.Read at the snapshot's timestamp.
+func (s *Snapshot) Read(ctx context.Context, reads ...*wire.Read) ([]*wire.ReadResult, error) {
+	return s.client.readAt(ctx, s.Timestamp, reads)
+}
+
+// Release ends the snapshot. It does not wait.
+func (s *Snapshot) Release() {
+	s.stopRenewal()
+}
