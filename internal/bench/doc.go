@@ -1,0 +1,21 @@
+// Package bench generates load through mounts and verifies every result. It
+// uses only system calls, so it also measures other shared filesystems.
+//
+// # The handoff
+//
+// A worker writes a file, rewrites the middle eighth, truncates the tail and
+// renames the file. The file is then read through another mount, and its size
+// and every byte are compared with the expected content.
+//
+// The content is an AES-CTR keystream with one key for each file and another
+// for its rewritten span. It is new and incompressible, any span can be
+// regenerated without memory, and a stale or misplaced block cannot match.
+//
+// # Participants
+//
+// A run has one or more participants: processes, usually on separate machines,
+// that communicate only through files in the run directory. Participant i
+// verifies the files of participant i-1, in a ring. A single participant
+// verifies its own files through its next mount, and does not wait for them: a
+// file that is not visible as soon as its rename returns is a mismatch.
+package bench

@@ -1,0 +1,67 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const validContent = "addresses = [\"127.0.0.1:7400\", \"[::1]:7401\"]\ncertificate_directory = \"certificates\"\n"
+
+func writeConfigFile(t *testing.T, content string) string {
+	path := filepath.Join(t.TempDir(), "client.toml")
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o644))
+	return path
+}
+
+func TestLoadResolvesDirectoryRelativeToFile(t *testing.T) {
+	for name, content := range map[string]string{
+		"plain":           validContent,
+		"CRLF":            strings.ReplaceAll(validContent, "\n", "\r\n"),
+		"byte order mark": "\ufeff" + validContent,
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := writeConfigFile(t, content)
+			client, err := Load(path)
+			require.NoError(t, err)
+			assert.Equal(t, Client{
+				Addresses:            []string{"127.0.0.1:7400", "[::1]:7401"},
+				CertificateDirectory: filepath.Join(filepath.Dir(path), "certificates"),
+			}, client)
+		})
+	}
+}
+
+func TestLoadNamesInvalidSetting(t *testing.T) {
+	for content, expectedMessage := range map[string]string{
+		"":                                  "addresses must name",
+		"addresses = [\"127.0.0.1:1\"]":     "certificate_directory is required",
+		"addresses = 7":                     `line 1 (last key "addresses")`,
+		validContent + "colour = 1":         `unknown key "colour"`,
+		validContent + "timeout = 30":       "timeout must be at least",
+		validContent + "timeout = \"soon\"": `"soon"`,
+		strings.Replace(validContent, ":7400", "", 1):       `address "127.0.0.1" must have the form HOST:PORT`,
+		strings.Replace(validContent, ":7400", ":74000", 1): `address "127.0.0.1:74000"`,
+	} {
+		path := writeConfigFile(t, content)
+		_, err := Load(path)
+		assert.ErrorContains(t, err, expectedMessage)
+		assert.ErrorContains(t, err, path)
+	}
+}
+
+func TestWrittenFileLoadsUnchanged(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "client.toml")
+	for _, timeout := range []time.Duration{0, 3 * time.Second} {
+		expected := Client{Addresses: []string{"127.0.0.1:7400"}, CertificateDirectory: "/a b", Timeout: timeout}
+		require.NoError(t, WriteTOML(path, expected))
+		actual, err := Load(path)
+		require.NoError(t, err)
+		assert.Equal(t, expected, actual)
+	}
+}
