@@ -74,6 +74,7 @@ func (e *Engine) buildOptions(config Config) *pebble.Options {
 	options := &pebble.Options{
 		FS:     config.FS,
 		Lock:   e.lock,
+		Merger: counterMerger,
 		Logger: pebbleLogger{e},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { e.logger.Error("engine background error", "error", err) },

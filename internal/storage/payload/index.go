@@ -1,0 +1,172 @@
+package payload
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nereidfs/nereid/internal/storage"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// recordKind is the byte that follows storage.TablePayload in a key.
+type recordKind byte
+
+const (
+	// kindLocation: payload ID -> wire.PayloadLocation.
+	kindLocation recordKind = 'l'
+	// kindHolder: payload ID, holder -> nothing.
+	kindHolder recordKind = 'h'
+	// kindCandidate: sequence number -> ID of a payload that may have no holder.
+	kindCandidate recordKind = 'c'
+	// kindExtent: segment ID, offset -> length of an allocated extent.
+	kindExtent recordKind = 'e'
+	// kindSegment: segment ID -> counter of the bytes in its extent records.
+	kindSegment recordKind = 's'
+)
+
+const kindPrefixLength = 2
+
+// encodeNumericKey returns a key, or a key prefix, of big-endian numbers.
+func encodeNumericKey(kind recordKind, numbers ...uint64) []byte {
+	key := append(make([]byte, 0, kindPrefixLength+8*len(numbers)), byte(storage.TablePayload), byte(kind))
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+// decodeLastNumber returns the last number of a key from encodeNumericKey.
+func decodeLastNumber(key []byte) uint64 {
+	return binary.BigEndian.Uint64(key[len(key)-8:])
+}
+
+func encodeLocationKey(id wire.PayloadID) []byte {
+	return append(encodeNumericKey(kindLocation), id[:]...)
+}
+
+func encodeHolderKey(id wire.PayloadID, holder []byte) []byte {
+	return bytes.Join([][]byte{encodeNumericKey(kindHolder), id[:], holder}, nil)
+}
+
+// getPrefixBounds returns the bounds of the keys that start with prefix.
+func getPrefixBounds(prefix []byte) *pebble.IterOptions {
+	end := bytes.Clone(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return &pebble.IterOptions{LowerBound: prefix, UpperBound: end}
+}
+
+// scanRecords calls visit for the records within bounds until it returns false.
+func scanRecords(reader pebble.Reader, bounds *pebble.IterOptions, visit func(key, value []byte) bool) error {
+	iterator, err := reader.NewIter(bounds)
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		if !visit(iterator.Key(), iterator.Value()) {
+			break
+		}
+	}
+	return iterator.Close()
+}
+
+// scanHolders calls visit for the holders of id until it returns false.
+func scanHolders(reader pebble.Reader, id wire.PayloadID, visit func(holder []byte) bool) error {
+	prefix := encodeHolderKey(id, nil)
+	return scanRecords(reader, getPrefixBounds(prefix), func(key, _ []byte) bool { return visit(key[len(prefix):]) })
+}
+
+func hasHolder(reader pebble.Reader, id wire.PayloadID) (isHeld bool, err error) {
+	err = scanHolders(reader, id, func([]byte) bool {
+		isHeld = true
+		return false
+	})
+	return isHeld, err
+}
+
+// readLocation returns nil if the payload is absent.
+func readLocation(reader pebble.Reader, id wire.PayloadID) (*wire.PayloadLocation, error) {
+	value, closer, err := reader.Get(encodeLocationKey(id))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	location := new(wire.PayloadLocation)
+	if err == nil {
+		err = errors.Join(location.UnmarshalVT(value), closer.Close())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read location of payload %x: %w", id, err)
+	}
+	return location, nil
+}
+
+// putLocation writes the location, extent and segment records of a payload.
+func putLocation(batch *pebble.Batch, location *wire.PayloadLocation) error {
+	value, err := location.MarshalVT()
+	if err != nil {
+		return err
+	}
+	length := getExtent(location).length
+	return errors.Join(
+		batch.Set(encodeLocationKey(location.Reference.GetID()), value, nil),
+		batch.Set(encodeNumericKey(kindExtent, location.SegmentId, uint64(location.Offset)), binary.BigEndian.AppendUint32(nil, uint32(length)), nil),
+		storage.AddToCounter(batch, encodeNumericKey(kindSegment, location.SegmentId), length))
+}
+
+// deleteLocation is the inverse of putLocation.
+func deleteLocation(batch *pebble.Batch, location *wire.PayloadLocation) error {
+	return errors.Join(
+		batch.Delete(encodeLocationKey(location.Reference.GetID()), nil),
+		batch.Delete(encodeNumericKey(kindExtent, location.SegmentId, uint64(location.Offset)), nil),
+		storage.AddToCounter(batch, encodeNumericKey(kindSegment, location.SegmentId), -getExtent(location).length))
+}
+
+// readExtents returns the recorded extents of a segment.
+func readExtents(reader pebble.Reader, segmentID uint64) (extents []extent, err error) {
+	err = scanRecords(reader, getPrefixBounds(encodeNumericKey(kindExtent, segmentID)), func(key, value []byte) bool {
+		extents = append(extents, extent{offset: int64(decodeLastNumber(key)), length: int64(binary.BigEndian.Uint32(value))})
+		return true
+	})
+	return extents, err
+}
+
+// readSegmentCounters returns the recorded bytes of each segment.
+func readSegmentCounters(reader pebble.Reader) (map[uint64]int64, error) {
+	counters := make(map[uint64]int64)
+	var decodeErr error
+	err := scanRecords(reader, getPrefixBounds(encodeNumericKey(kindSegment)), func(key, value []byte) bool {
+		counters[decodeLastNumber(key)], decodeErr = storage.DecodeCounter(value)
+		return decodeErr == nil
+	})
+	return counters, errors.Join(err, decodeErr)
+}
+
+// readLastSequenceNumber returns that of the newest candidate, or zero.
+func readLastSequenceNumber(reader pebble.Reader) (sequenceNumber uint64, err error) {
+	iterator, err := reader.NewIter(getPrefixBounds(encodeNumericKey(kindCandidate)))
+	if err != nil {
+		return 0, err
+	}
+	if iterator.Last() {
+		sequenceNumber = decodeLastNumber(iterator.Key())
+	}
+	return sequenceNumber, iterator.Close()
+}
+
+// readReferences returns up to limit references from the location records within bounds.
+func readReferences(reader pebble.Reader, bounds *pebble.IterOptions, limit int) (references []*wire.PayloadReference, err error) {
+	var decodeErr error
+	err = scanRecords(reader, bounds, func(_, value []byte) bool {
+		var location wire.PayloadLocation
+		decodeErr = location.UnmarshalVT(value)
+		references = append(references, location.Reference)
+		return decodeErr == nil && len(references) < limit
+	})
+	return references, errors.Join(err, decodeErr)
+}

@@ -1,0 +1,72 @@
+package payload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// Read returns the verified bytes [offset, offset+length) of a payload, or
+// ErrNotFound or ErrCorrupt. The caller releases the buffer.
+func (s *Store) Read(ctx context.Context, reference *wire.PayloadReference, offset, length int) (*buffer.Buffer, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	pinned, location, err := s.pinEntry(reference)
+	if err != nil {
+		return nil, err
+	}
+	defer s.unpinEntry(pinned)
+	if offset < 0 || length < 0 || length > int(reference.Length)-offset {
+		return nil, fmt.Errorf("offset %d and length %d are outside a payload of %d bytes", offset, length, reference.Length)
+	}
+	if location == nil {
+		return nil, fmt.Errorf("%w: %x", ErrNotFound, pinned.id)
+	}
+
+	start := offset - offset%wire.ChecksumBlockSize
+	end := min(alignUp(int64(offset+length), wire.ChecksumBlockSize), int64(reference.Length))
+	data := buffer.Allocate(int(alignUp(end, buffer.Alignment)) - start)
+	err = s.files.useFile(location.SegmentId, func(file *segmentFile) error {
+		if _, err := file.ReadAt(data.Bytes(), location.Offset+int64(start)); err != nil {
+			return fmt.Errorf("%w: read %x from segment %d: %w", ErrCorrupt, pinned.id, location.SegmentId, err)
+		}
+		return verifyBlocks(reference, start, data.Bytes()[:int(end)-start])
+	})
+	if err != nil {
+		data.Release()
+		return nil, err
+	}
+	trimBuffer(data, offset-start, length)
+	return data, nil
+}
+
+// trimBuffer reduces data to the bytes [offset, offset+length).
+func trimBuffer(data *buffer.Buffer, offset, length int) {
+	if offset > 0 {
+		copy(data.Bytes(), data.Bytes()[offset:offset+length])
+	}
+	data.Resize(length)
+}
+
+func verifyPayload(reference *wire.PayloadReference, data *buffer.Buffer) error {
+	if len(data.Bytes()) != int(reference.Length) {
+		return fmt.Errorf("%w: %x has %d bytes, expected %d", ErrCorrupt, reference.GetID(), len(data.Bytes()), reference.Length)
+	}
+	return verifyBlocks(reference, 0, data.Bytes())
+}
+
+// verifyBlocks checks the whole checksum blocks that start at offset.
+func verifyBlocks(reference *wire.PayloadReference, offset int, data []byte) error {
+	blockIndex := offset / wire.ChecksumBlockSize
+	for block := range slices.Chunk(data, wire.ChecksumBlockSize) {
+		if checksum, expected := wire.ComputeChecksum(block), reference.BlockChecksums[blockIndex]; checksum != expected {
+			return fmt.Errorf("%w: block %d of %x has checksum %08x, expected %08x", ErrCorrupt, blockIndex, reference.GetID(), checksum, expected)
+		}
+		blockIndex++
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package payload
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/storage"
+)
+
+// segmentFile is an open segment. The operations that vfs.File lacks apply only
+// to a file with a descriptor; an in-memory file needs none of them.
+type segmentFile struct {
+	vfs.File
+	engine *storage.Engine
+	// userCount is guarded by fileCache.mutex.
+	userCount int
+
+	// syncLock is held during a sync. After a failed sync it is never released.
+	syncLock         chan struct{}
+	startedSyncCount atomic.Uint64
+	// completedSyncCount is guarded by syncLock.
+	completedSyncCount uint64
+}
+
+func (f *segmentFile) getDescriptor() (descriptor int, hasDescriptor bool) {
+	return int(f.Fd()), f.Fd() != vfs.InvalidFd
+}
+
+// enableDirectIO bypasses the page cache, if the filesystem supports that.
+func (f *segmentFile) enableDirectIO() error {
+	if _, hasDescriptor := f.getDescriptor(); !hasDescriptor {
+		return nil
+	}
+	_, err := unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	if errors.Is(err, unix.EINVAL) {
+		return nil
+	}
+	return err
+}
+
+// writeDurably writes data and waits for a sync that starts afterwards.
+// Writers that finish during one sync share the next.
+func (f *segmentFile) writeDurably(data []byte, offset int64) error {
+	if _, err := f.WriteAt(data, offset); err != nil {
+		return err
+	}
+	requiredSyncCount := f.startedSyncCount.Load() + 1
+	f.syncLock <- struct{}{}
+	if f.completedSyncCount < requiredSyncCount {
+		f.startedSyncCount.Add(1)
+		if err := f.SyncData(); err != nil {
+			f.engine.Fail(fmt.Errorf("sync payload segment: %w", err))
+		}
+		f.completedSyncCount++
+	}
+	<-f.syncLock
+	return nil
+}
+
+// preallocate assigns disk blocks to extents. ext4 runs direct writes to
+// assigned blocks in parallel, and others one at a time per file.
+func (f *segmentFile) preallocate(extents []extent) error {
+	return f.fallocate(0, extents)
+}
+
+// punchHoles returns the disk blocks of extents to the filesystem.
+func (f *segmentFile) punchHoles(extents []extent) error {
+	return f.fallocate(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, extents)
+}
+
+func (f *segmentFile) fallocate(mode uint32, extents []extent) error {
+	descriptor, hasDescriptor := f.getDescriptor()
+	for hasDescriptor && len(extents) > 0 {
+		switch err := unix.Fallocate(descriptor, mode, extents[0].offset, extents[0].length); {
+		case err == nil:
+			extents = extents[1:]
+		case errors.Is(err, unix.EOPNOTSUPP):
+			return nil
+		case !errors.Is(err, unix.EINTR):
+			return fmt.Errorf("fallocate mode %#x, offset %d, length %d: %w", mode, extents[0].offset, extents[0].length, err)
+		}
+	}
+	return nil
+}
+
+// getDiskBytes returns the space that a file occupies.
+func getDiskBytes(info vfs.FileInfo) int64 {
+	if stat, isOnDisk := info.Sys().(*syscall.Stat_t); isOnDisk {
+		return stat.Blocks * 512
+	}
+	return info.Size()
+}

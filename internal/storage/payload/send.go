@@ -1,0 +1,62 @@
+package payload
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// The request of each method is a wire.PayloadReference.
+var (
+	methodStage    = rpc.Method{ID: 32, Name: "StagePayload", Class: rpc.ClassBulk}
+	methodFetch    = rpc.Method{ID: 33, Name: "FetchPayload", Class: rpc.ClassBulk}
+	methodAnnounce = rpc.Method{ID: 34, Name: "AnnouncePayload", Class: rpc.ClassRequest}
+)
+
+const (
+	// firstAnnouncementDelay spares a prompt transfer the extra message.
+	firstAnnouncementDelay = 20 * time.Millisecond
+	announcementInterval   = 50 * time.Millisecond
+)
+
+// Send stages a payload on the node at address, and borrows data. It returns
+// ErrNoSpace if that node is full.
+//
+// While the transfer is outstanding, Send announces it on another connection,
+// so that the node waits for this copy instead of pulling a second one.
+func Send(ctx context.Context, client *rpc.Client, address string, reference *wire.PayloadReference, data *buffer.Buffer) error {
+	defer startAnnouncements(client, address, reference)()
+	var response wire.StagePayloadResponse
+	attachment, err := client.Call(ctx, address, methodStage, reference, &response, data)
+	attachment.Release()
+	if err == nil && response.IsFull {
+		return fmt.Errorf("node %s: %w", address, ErrNoSpace)
+	}
+	return err
+}
+
+func startAnnouncements(client *rpc.Client, address string, reference *wire.PayloadReference) (stop func()) {
+	var mutex sync.Mutex
+	var timer *time.Timer // It is nil after stop.
+	mutex.Lock()
+	defer mutex.Unlock()
+	timer = time.AfterFunc(firstAnnouncementDelay, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if timer != nil {
+			client.Send(address, methodAnnounce, &wire.PayloadReference{IdHigh: reference.IdHigh, IdLow: reference.IdLow})
+			timer.Reset(announcementInterval)
+		}
+	})
+	return func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		timer.Stop()
+		timer = nil
+	}
+}

@@ -1,0 +1,119 @@
+package payload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// Stage verifies data against reference and makes it durable. It borrows data
+// and is idempotent. A payload that gets no reference is freed after
+// StagingTimeout, or by a restart.
+func (s *Store) Stage(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer) error {
+	pinned, _, err := s.pinEntry(reference)
+	if err != nil {
+		return err
+	}
+	defer s.unpinEntry(pinned)
+	if err := verifyPayload(reference, data); err != nil {
+		return err
+	}
+	return s.storePayload(ctx, pinned, reference, data, admitNew)
+}
+
+// storePayload writes verified data unless the payload is present. Only a new
+// payload gets a staging timeout: the caller of a replicated one holds a pin.
+func (s *Store) storePayload(ctx context.Context, pinned *entry, reference *wire.PayloadReference, data *buffer.Buffer, level admission) (err error) {
+	s.mutex.Lock()
+	for pinned.writeDone != nil {
+		writeDone := pinned.writeDone
+		s.mutex.Unlock()
+		select {
+		case <-writeDone:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		s.mutex.Lock()
+	}
+	location := pinned.location
+	pinned.writeDone = make(chan struct{})
+	s.mutex.Unlock()
+
+	if location == nil {
+		location, err = s.writePayload(ctx, reference, data, level)
+	} else {
+		err = checkIdentity(reference, location)
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err == nil && level == admitNew {
+		pinned.stagingDeadline = time.Now().Add(StagingTimeout)
+	}
+	pinned.setLocation(location)
+	close(pinned.writeDone)
+	pinned.writeDone = nil
+	return err
+}
+
+// writePayload makes the bytes durable and then records them. The records need
+// no sync: if a crash loses them it loses every reference too, and the extent is free.
+func (s *Store) writePayload(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, level admission) (*wire.PayloadLocation, error) {
+	length := alignUp(int64(reference.Length), buffer.Alignment)
+	segmentID, allocated, err := s.allocator.allocateExtent(ctx, length, func() error { return s.checkSpace(length, level) })
+	if err != nil {
+		return nil, classifyWriteError(err)
+	}
+	location := &wire.PayloadLocation{Reference: reference.CloneVT(), SegmentId: segmentID, Offset: allocated.offset}
+	if err := s.writeExtent(location, data); err != nil {
+		s.allocator.freeExtent(segmentID, allocated)
+		return nil, err
+	}
+	batch := s.engine.NewBatch()
+	s.commitBatch(batch, errors.Join(putLocation(batch, location), s.putCandidate(batch, reference.GetID())))
+	s.allocator.confirmExtent(segmentID, allocated)
+	return location, nil
+}
+
+// commitBatch commits and closes batch, without a sync. The allocator has
+// already acted on its content, so buildErr or a failed commit stops the node.
+func (s *Store) commitBatch(batch *pebble.Batch, buildErr error) {
+	err := buildErr
+	if err == nil {
+		err = errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+	}
+	if err != nil {
+		s.engine.Fail(fmt.Errorf("update payload index: %w", err))
+	}
+}
+
+// writeExtent pads data with the buffer's spare capacity, which no read returns.
+func (s *Store) writeExtent(location *wire.PayloadLocation, data *buffer.Buffer) error {
+	err := s.files.useFile(location.SegmentId, func(file *segmentFile) error {
+		return file.writeDurably(data.Bytes()[:getExtent(location).length], location.Offset)
+	})
+	return classifyWriteError(err)
+}
+
+// repairPayload overwrites a pinned payload in place with verified data. Intact
+// blocks receive the bytes that they hold, so readers and crashes see no change there.
+func (s *Store) repairPayload(location *wire.PayloadLocation, data *buffer.Buffer) error {
+	if err := s.files.createFile(location.SegmentId); err != nil {
+		return classifyWriteError(err)
+	}
+	return s.writeExtent(location, data)
+}
+
+func classifyWriteError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrNoSpace, err)
+	}
+	return err
+}
