@@ -127,6 +127,7 @@ linters:
           list-mode: lax
           files:
             - "**/internal/kv/**"
+            - "**/internal/routing/**"
             - "!$test"
           deny:
             - pkg: github.com/nereidfs/nereid
@@ -136,6 +137,7 @@ linters:
             - github.com/nereidfs/nereid/internal/clock
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/kv
+            - github.com/nereidfs/nereid/internal/routing
             - github.com/nereidfs/nereid/internal/rpc
             - github.com/nereidfs/nereid/internal/storage/payload
         store:
@@ -152,6 +154,7 @@ linters:
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/kv
             - github.com/nereidfs/nereid/internal/replication
+            - github.com/nereidfs/nereid/internal/routing
             - github.com/nereidfs/nereid/internal/rpc
             - github.com/nereidfs/nereid/internal/storage
             - github.com/nereidfs/nereid/internal/store
@@ -204,6 +207,7 @@ linters:
             - github.com/nereidfs/nereid/internal/node
             - github.com/nereidfs/nereid/internal/placement
             - github.com/nereidfs/nereid/internal/replication
+            - github.com/nereidfs/nereid/internal/routing
             - github.com/nereidfs/nereid/internal/rpc
             - github.com/nereidfs/nereid/internal/storage
             - github.com/nereidfs/nereid/internal/store
@@ -220,8 +224,8 @@ linters:
             - github.com/nereidfs/nereid/internal/clock
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/config
+            - github.com/nereidfs/nereid/internal/connection
             - github.com/nereidfs/nereid/internal/fs
-            - github.com/nereidfs/nereid/internal/kv
             - github.com/nereidfs/nereid/internal/rpc
 
 formatters:
