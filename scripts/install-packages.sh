@@ -1,0 +1,18 @@
+#!/bin/sh
+# Installs the Debian packages that the tests need, unless their programs are present.
+set -eu
+
+packages=
+command -v samtools >/dev/null || packages="$packages samtools"
+# Root mounts without fusermount3.
+if [ "$(id -u)" -eq 0 ]; then
+	sudo=
+else
+	sudo=sudo
+	command -v fusermount3 >/dev/null || packages="$packages fuse3"
+fi
+[ -n "$packages" ] || exit 0
+
+$sudo apt-get update -qq
+# shellcheck disable=SC2086 # packages is a list of words
+$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends $packages
