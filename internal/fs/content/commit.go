@@ -1,0 +1,133 @@
+package content
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	// A write that leaves more than foldBytes or foldCount inline marks the header for a fold.
+	foldBytes = 256 << 10
+	foldCount = 512
+	// A file with more than backlogBytes or backlogCount inline accepts no inline write.
+	backlogBytes = 32 << 20
+	backlogCount = 64 << 10
+	// A write waits backlogTimeout for a fold, and is then staged instead.
+	backlogTimeout      = time.Second
+	backlogPollInterval = 20 * time.Millisecond
+)
+
+// errBacklog means that an inline write did not commit, because folding is behind.
+var errBacklog = errors.New("inline extents exceed the backlog limit")
+
+// Result is the outcome of a committed write.
+type Result struct {
+	// Header is the value of the stat key after the write, and before the caller's operations.
+	Header *wire.Value
+	// Values holds one element for each of the caller's operations with ReturnsValue.
+	Values []*wire.Value
+}
+
+// change is the commit of one write, or of one Transaction.
+type change struct {
+	inode uint64
+	// mutations change the extent map.
+	mutations []*wire.Operation
+	// appendLength is the number of bytes that mutations append.
+	appendLength int64
+	// callerOperations run last.
+	callerOperations []*wire.Operation
+}
+
+// commitInline commits a change whose extents are all inline. It returns
+// errBacklog if the file had no room for them within backlogTimeout.
+func (s *Store) commitInline(ctx context.Context, write change) (*Result, error) {
+	write.mutations = append(slices.Clip(write.mutations),
+		kv.Check(write.inode, schema.StatKey()).WithGuards(kv.FieldAtLeast(wire.ExtentFieldInlineBytes, foldBytes+1)).WithMark(),
+		kv.Check(write.inode, schema.StatKey()).WithGuards(kv.FieldAtLeast(wire.ExtentFieldInlineCount, foldCount+1)).WithMark())
+	deadline := time.Now().Add(backlogTimeout)
+	for {
+		result, err := s.commitChange(ctx, nil, write,
+			kv.FieldAtMost(wire.ExtentFieldInlineBytes, backlogBytes), kv.FieldAtMost(wire.ExtentFieldInlineCount, backlogCount))
+		if !errors.Is(err, errBacklog) {
+			return result, err
+		}
+		if err := s.waitForFold(ctx, write.inode, deadline); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// waitForFold polls with reads, so that waiting writers add no log entries.
+func (s *Store) waitForFold(ctx context.Context, inode uint64, deadline time.Time) error {
+	for time.Now().Before(deadline) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(backlogPollInterval):
+		}
+		header, err := s.kv.Get(ctx, inode, schema.StatKey())
+		if err != nil {
+			return err
+		}
+		if header.GetField(wire.ExtentFieldInlineBytes) <= backlogBytes && header.GetField(wire.ExtentFieldInlineCount) <= backlogCount {
+			return nil
+		}
+	}
+	return errBacklog
+}
+
+// commitStaged commits a change after its intents are durable. Its mutations
+// must insert every interval that stage staged.
+func (s *Store) commitStaged(ctx context.Context, stage *staging, write change) (*Result, error) {
+	if err := stage.waitForPieces(ctx); err != nil {
+		return nil, err
+	}
+	write.mutations = appendCommitRecord(write.mutations, stage)
+	return s.commitChange(ctx, stage.id, write)
+}
+
+// appendCommitRecord adds the record of the source extents that mutations write.
+func appendCommitRecord(mutations []*wire.Operation, stage *staging) []*wire.Operation {
+	var record wire.CommitRecord
+	for _, mutation := range mutations {
+		if extent := mutation.GetWriteExtent().GetExtent(); extent.GetSourceId() != 0 {
+			record.Extents = append(record.Extents, extent)
+		}
+	}
+	return append(mutations, kv.Put(stage.inode, schema.CommitRecordKey(stage.id), &wire.Value{Data: encodeMessage(&record)}).WithMark())
+}
+
+// commitChange reports a failed condition of the caller with an index into callerOperations.
+func (s *Store) commitChange(ctx context.Context, id *wire.RequestID, write change, backlogConditions ...*wire.Condition) (*Result, error) {
+	const aliveConditionIndex, sizeConditionIndex = 0, 1
+	touch := buildTouch(write.inode).WithReturnedValue().
+		WithConditions(kv.FieldAtMost(wire.ExtentFieldLength, MaxFileSize-write.appendLength)).
+		WithConditions(backlogConditions...)
+	operations := slices.Concat(write.mutations, []*wire.Operation{touch}, write.callerOperations)
+
+	outcome, err := s.kv.Commit(ctx, &wire.Transaction{Id: id, AnchorGroup: write.inode, Operations: operations})
+	if err == nil {
+		return &Result{Header: outcome.Values[0], Values: outcome.Values[1:]}, nil
+	}
+	failure, isConditionFailure := errors.AsType[*kv.ConditionError](err)
+	switch {
+	case !isConditionFailure:
+		return nil, err
+	case failure.OperationIndex > len(write.mutations):
+		return nil, &kv.ConditionError{OperationIndex: failure.OperationIndex - len(write.mutations) - 1, ConditionIndex: failure.ConditionIndex}
+	case failure.ConditionIndex == aliveConditionIndex:
+		return nil, fmt.Errorf("write to inode %#x: %w", write.inode, ErrInodeGone)
+	case failure.ConditionIndex == sizeConditionIndex:
+		return nil, fmt.Errorf("append %d bytes to inode %#x: %w", write.appendLength, write.inode, ErrTooLarge)
+	default:
+		return nil, errBacklog
+	}
+}

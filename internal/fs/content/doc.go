@@ -1,0 +1,95 @@
+// Package content stores the bytes of files.
+//
+// # Model
+//
+// A file is one extent map in the group of its inode, and the stat key is the
+// header of that map. An extent either holds its bytes inline, or names an
+// interval of a source. A source is a random ID under which a writer stages each
+// offset at most once. The staged bytes are intents: immutable payloads of up
+// to 1 MiB, in data groups that are spread over the cluster (schema/chunk.go).
+//
+// A write of up to 128 KiB is one log entry that inserts an inline extent. A
+// larger write stages its intents in parallel, and once all are acknowledged,
+// one log entry at the inode inserts the extent. Intents are invisible until
+// then and block nobody. An append is placed by that entry, so appends never
+// conflict. Truncation clips the map.
+//
+// A read takes the header and the extents from one snapshot at the inode's
+// leader, and then the source bytes from any replica. A source byte never
+// changes, so no replica and no cache can return a stale one. A byte that an
+// extent references and that no replica has is an error, never a hole.
+//
+// # Invariants
+//
+//  1. A source offset is staged at most once, under one request ID, and is
+//     inserted at one file offset, from which it never moves.
+//  2. A request commits only after all of its intents are acknowledged. The
+//     client echoes their timestamps, so its commit timestamp is above them all.
+//  3. A commit inserts or releases every byte that its request staged, and
+//     writes a commit record in the same log entry.
+//  4. A source byte that has left the map never returns to it.
+//
+// # Maintenance
+//
+// The leader of a range finds its work among the range's marked keys. Each step
+// may run twice, concurrently, or late on a deposed leader, from a stale row.
+//
+//	marked key       step
+//	---------------  -------------------------------------------------------------
+//	commit record    resolve: unmark the intents that are older than the record,
+//	                 and then delete the record
+//	old intent       settle: make sure that its request can no longer commit, read
+//	                 the commit record, and unless the record is newer than the
+//	                 intent, delete the intent if it is still marked and unchanged
+//	released extent  classify: find the overlapped intents that are dead (no extent
+//	                 references them) or sparse, write them to a garbage record,
+//	                 and then delete the released key
+//	garbage record   collect: after the retention time and after older views,
+//	                 delete the dead intents and rewrite the sparse ones
+//	header           fold: rewrite inline extents as intents
+//	view lease       delete it if it is no longer renewed
+//
+// Settle never deletes a committed intent. It reads the record after the
+// outcome is final. If the record exists, the intent is older than it
+// (invariant 2) and is kept. If it does not, either the request never committed,
+// or resolve has finished, and then the intent is unmarked and the guard of the
+// deletion fails, however late the deletion arrives.
+//
+// Collect never deletes a live intent. An intent that overlaps a released extent
+// is committed, so all of its bytes have entered the map (invariant 3). If none
+// is there at the time of classify, none ever will be (invariant 4). Collect
+// therefore needs no condition, and no order relative to resolve or settle. No
+// step modifies an intent, so nothing but a deletion changes the timestamp that
+// resolve and settle compare.
+//
+// No intent leaks. Of the releases that overlap an intent, the last one is
+// classified after it has committed, and so finds the intent dead. A duplicate
+// of a staging request changes nothing while the intent exists. After a
+// deletion it creates the intent again, marked. If the request has committed,
+// the deletion carried a timestamp above the commit, so the duplicate is newer
+// than the record: resolve leaves it marked, and settle deletes it.
+//
+// # Rewrites
+//
+// A fold or a merge reads the map at a timestamp, stages the same bytes under a
+// new source, and commits with wire.WriteExtent_REPLACE, which skips whatever
+// was written or clipped since. It never fails a writer, and changes neither
+// size nor mtime. Once maintenance is idle, a file has at most 256 KiB and 512
+// extents inline, and at least half of every intent is referenced. While it is
+// behind, writers wait when a file has 32 MiB or 65,536 extents inline.
+//
+// # Long reads
+//
+// Dead intents outlive the snapshots that reference them by retentionTime (5 s),
+// on the monotonic clock of the collecting node. A View that is open for
+// leaseDelay (1 s) writes a lease into the inode's group and renews it, and
+// collect skips the garbage records that are newer than a lease's snapshot. A
+// View of any duration therefore survives overwrites, unless its client cannot
+// write the lease within 4 s or renew it within 30 s. It then moves to a newer
+// snapshot if it has delivered nothing, and fails otherwise.
+//
+// # Lock order
+//
+// View.mutex, then cache.mutex or Store.backgroundMutex. Every other mutex is a
+// leaf. None is held during a request.
+package content

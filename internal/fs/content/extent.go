@@ -1,0 +1,83 @@
+package content
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"sort"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// ReadFunc is the Read method of a kv.Client or of a kv.Snapshot.
+type ReadFunc func(ctx context.Context, reads ...*wire.Read) ([]*wire.ReadResult, error)
+
+func buildExtentRead(inode uint64, scan *wire.ExtentScan) *wire.Read {
+	return kv.ScanExtents(inode, schema.StatKey(), scan)
+}
+
+// ScanExtents yields the pages of the extents that scan selects. They are from
+// one snapshot only if read belongs to a kv.Snapshot. An error ends the sequence.
+func ScanExtents(ctx context.Context, read ReadFunc, inode uint64, scan *wire.ExtentScan) iter.Seq2[*wire.ReadResult, error] {
+	return func(yield func(*wire.ReadResult, error) bool) {
+		for remaining := scan; ; {
+			results, err := read(ctx, buildExtentRead(inode, remaining))
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			page := results[0]
+			if !yield(page, nil) || !page.IsTruncated {
+				return
+			}
+			remaining = remaining.CloneVT()
+			remaining.Offset = page.Extents[len(page.Extents)-1].GetEndOffset()
+		}
+	}
+}
+
+func checkAlive(inode uint64, header *wire.Value) error {
+	if !isAlive(header) {
+		return fmt.Errorf("read inode %#x: %w", inode, ErrInodeGone)
+	}
+	return nil
+}
+
+// findOverlapping returns the part of the sorted, disjoint extents that overlaps [offset, endOffset).
+func findOverlapping(extents []*wire.Extent, offset, endOffset int64) []*wire.Extent {
+	if offset >= endOffset {
+		return nil
+	}
+	extents = extents[sort.Search(len(extents), func(index int) bool { return extents[index].GetEndOffset() > offset }):]
+	return extents[:sort.Search(len(extents), func(index int) bool { return extents[index].Offset >= endOffset })]
+}
+
+// splitSource yields the parts of a source extent between the source offsets that are multiples of alignment.
+func splitSource(extent *wire.Extent, alignment int64) iter.Seq[*wire.Extent] {
+	return func(yield func(*wire.Extent) bool) {
+		for position := int64(0); position < extent.Length; {
+			endPosition := getNextBoundary(extent.SourceOffset+position, alignment) - extent.SourceOffset
+			if !yield(extent.Slice(extent.Offset+position, extent.Offset+endPosition)) {
+				return
+			}
+			position = endPosition
+		}
+	}
+}
+
+func getSourceEndOffset(extent *wire.Extent) int64 {
+	return extent.SourceOffset + extent.Length
+}
+
+func collectExtents(pages iter.Seq2[*wire.ReadResult, error]) ([]*wire.Extent, error) {
+	var extents []*wire.Extent
+	for page, err := range pages {
+		if err != nil {
+			return nil, err
+		}
+		extents = append(extents, page.Extents...)
+	}
+	return extents, nil
+}

@@ -1,0 +1,103 @@
+package content
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// maxFetchesInFlight limits the parallel requests of one read.
+const maxFetchesInFlight = 16
+
+// ReadExtents fills destination with the bytes from offset on, as given by the
+// sorted extents of inode. Bytes outside every extent are zeros. It returns
+// kv.ErrBytesMissing if no replica has some source bytes.
+func (s *Store) ReadExtents(ctx context.Context, inode uint64, extents []*wire.Extent, destination []byte, offset int64) error {
+	var pieces []*wire.Extent
+	endOffset, filledOffset := offset+int64(len(destination)), offset
+	for _, extent := range findOverlapping(extents, offset, endOffset) {
+		part := extent.Slice(offset, endOffset)
+		clear(destination[filledOffset-offset : part.Offset-offset])
+		filledOffset = part.GetEndOffset()
+		if part.SourceId == 0 {
+			copy(destination[part.Offset-offset:], part.Data)
+			continue
+		}
+		for piece := range splitSource(part, pieceSize) {
+			pieces = append(pieces, piece)
+		}
+	}
+	clear(destination[filledOffset-offset:])
+
+	if len(pieces) == 1 {
+		return s.readPiece(ctx, inode, pieces[0], destination[pieces[0].Offset-offset:])
+	}
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(maxFetchesInFlight)
+	for _, piece := range pieces {
+		fetches.Go(func() error { return s.readPiece(ctx, inode, piece, destination[piece.Offset-offset:]) })
+	}
+	return fetches.Wait()
+}
+
+// readPiece copies a source extent that crosses no piece boundary to the start of destination.
+func (s *Store) readPiece(ctx context.Context, inode uint64, piece *wire.Extent, destination []byte) error {
+	cachedLength := s.cache.copyPrefix(ctx, inode, piece, destination[:piece.Length])
+	if cachedLength == piece.Length {
+		return nil
+	}
+	missing := piece.Slice(piece.Offset+cachedLength, piece.GetEndOffset())
+	if err := s.fetchBudget.Acquire(ctx, missing.Length); err != nil {
+		return err
+	}
+	defer s.fetchBudget.Release(missing.Length)
+	data, err := s.fetchPiece(ctx, inode, missing)
+	if err != nil {
+		return err
+	}
+	copy(destination[cachedLength:], data.Bytes())
+	data.Release()
+	return nil
+}
+
+func (s *Store) fetchPiece(ctx context.Context, inode uint64, piece *wire.Extent) (*buffer.Buffer, error) {
+	data, err := s.kv.ReadBytes(ctx, schema.GetDataGroup(inode, piece.SourceOffset),
+		schema.IntentPrefix(inode, piece.SourceId, piece.SourceOffset), piece.SourceOffset, int(piece.Length))
+	if err != nil {
+		return nil, fmt.Errorf("read %d bytes at offset %d of inode %#x: %w", piece.Length, piece.Offset, inode, err)
+	}
+	return data, nil
+}
+
+// prefetchExtents starts to fetch the source bytes in [offset, endOffset) into
+// the cache. It returns the offset at which the cache had no more room, or endOffset.
+func (s *Store) prefetchExtents(inode uint64, extents []*wire.Extent, offset, endOffset int64) int64 {
+	for _, extent := range findOverlapping(extents, offset, endOffset) {
+		if extent.SourceId == 0 {
+			continue
+		}
+		for piece := range splitSource(extent.Slice(offset, endOffset), pieceSize) {
+			entry, hasRoom := s.cache.reserveEntry(inode, piece)
+			if !hasRoom {
+				return piece.Offset
+			}
+			if entry == nil {
+				continue
+			}
+			isStarted := s.startBackground(func() {
+				// A reader that finds no data fetches the bytes itself, and reports the error.
+				data, _ := s.fetchPiece(s.lifetime, inode, entry.extent)
+				s.cache.completeEntry(entry, data)
+			})
+			if !isStarted {
+				s.cache.completeEntry(entry, nil)
+			}
+		}
+	}
+	return endOffset
+}

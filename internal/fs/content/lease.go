@@ -1,0 +1,63 @@
+package content
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	// retentionTime is how long maintenance keeps bytes that no extent references.
+	retentionTime = 5 * time.Second
+	// leaseDelay is the age at which a View writes its lease. The write has the
+	// rest of retentionTime to commit.
+	leaseDelay = time.Second
+	// A lease that is not renewed for leaseTimeout expires.
+	leaseRenewalInterval = 5 * time.Second
+	leaseTimeout         = 30 * time.Second
+)
+
+// viewLease keeps the bytes of one snapshot past retentionTime. It costs one
+// timer if it is released within leaseDelay.
+type viewLease struct {
+	timer       *time.Timer
+	released    chan struct{}
+	releaseOnce sync.Once
+}
+
+// scheduleLease protects the snapshot at timestamp, which was requested at startTime.
+func (s *Store) scheduleLease(inode uint64, timestamp int64, startTime time.Time) *viewLease {
+	lease := &viewLease{released: make(chan struct{})}
+	lease.timer = time.AfterFunc(leaseDelay-time.Since(startTime), func() {
+		s.startBackground(func() { s.renewLease(s.lifetime, inode, timestamp, lease.released) })
+	})
+	return lease
+}
+
+// release accepts nil, and does not block.
+func (l *viewLease) release() {
+	if l != nil && !l.timer.Stop() {
+		l.releaseOnce.Do(func() { close(l.released) })
+	}
+}
+
+// renewLease ignores errors: a missing lease can only make the view's read
+// fail, and a leftover one expires.
+func (s *Store) renewLease(ctx context.Context, inode uint64, timestamp int64, released <-chan struct{}) {
+	key := schema.ViewLeaseKey(newRandomID())
+	for {
+		_, _ = s.kv.CommitIdempotent(ctx, kv.Put(inode, key, &wire.Value{Fields: []int64{schema.ViewLeaseFieldTimestamp: timestamp}}).WithMark())
+		select {
+		case <-ctx.Done():
+			return
+		case <-released:
+			_, _ = s.kv.CommitIdempotent(ctx, kv.Delete(inode, key))
+			return
+		case <-time.After(leaseRenewalInterval):
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package content
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// maxPiecesInFlight limits one staging, so that it leaves part of the store's budget to others.
+const maxPiecesInFlight = 24
+
+// staging sends the intents of one commit. One goroutine at a time may use it.
+type staging struct {
+	store     *Store
+	inode     uint64
+	id        *wire.RequestID
+	encodedID []byte
+	// ctx ends with the first failure as its cause, and then the staging can only abort.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// slots holds one element for each piece in flight.
+	slots  chan struct{}
+	pieces sync.WaitGroup
+}
+
+// beginStaging starts the heartbeats of a new request. The caller must call end.
+func (s *Store) beginStaging(ctx context.Context, inode uint64) (*staging, error) {
+	id, err := s.kv.NewRequestID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stage := &staging{store: s, inode: inode, id: id, encodedID: encodeMessage(id), slots: make(chan struct{}, maxPiecesInFlight)}
+	stage.ctx, stage.cancel = context.WithCancelCause(s.lifetime)
+	s.startBackground(stage.sendHeartbeats)
+	return stage, nil
+}
+
+// end stops the heartbeats and the pieces in flight. Maintenance deletes the
+// intents unless the request committed.
+func (s *staging) end() {
+	s.cancel(ErrTransactionEnded)
+	s.pieces.Wait()
+}
+
+func (s *staging) sendHeartbeats() {
+	ticker := time.NewTicker(kv.HeartbeatInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		// After any other error the request may still commit, and the commit reports the truth.
+		if err := s.store.kv.Heartbeat(s.ctx, s.inode, s.id); errors.Is(err, kv.ErrAborted) {
+			s.cancel(err)
+		}
+	}
+}
+
+// stageExtent stages the source interval of extent. It reads the bytes from
+// data at [0, extent.Length), in order and in the calling goroutine, and
+// returns before they are durable.
+func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.ReaderAt) error {
+	defer context.AfterFunc(ctx, func() { s.cancel(context.Cause(ctx)) })()
+	for position := int64(0); position < extent.Length; {
+		sourceOffset := extent.SourceOffset + position
+		length := min(extent.Length-position, getNextBoundary(sourceOffset, pieceSize)-sourceOffset)
+		if !s.reservePiece(length) {
+			break
+		}
+		piece := buffer.Allocate(int(length))
+		if err := readFull(data, piece.Bytes(), position); err != nil {
+			s.cancel(err)
+			s.releasePiece(piece)
+			break
+		}
+		s.pieces.Go(func() {
+			defer s.releasePiece(piece)
+			if err := s.store.kv.CommitPayload(s.ctx, s.buildIntent(extent.SourceId, sourceOffset, length), piece); err != nil {
+				s.cancel(fmt.Errorf("stage %d bytes at source offset %d of inode %#x: %w", length, sourceOffset, s.inode, err))
+			}
+		})
+		position += length
+	}
+	return context.Cause(s.ctx)
+}
+
+// reservePiece waits for a slot and for memory. It reports false if the staging has failed.
+func (s *staging) reservePiece(length int64) bool {
+	s.slots <- struct{}{}
+	if s.store.stagingBudget.Acquire(s.ctx, length) != nil {
+		<-s.slots
+		return false
+	}
+	return true
+}
+
+func (s *staging) releasePiece(piece *buffer.Buffer) {
+	length := int64(len(piece.Bytes()))
+	piece.Release()
+	s.store.stagingBudget.Release(length)
+	<-s.slots
+}
+
+// buildIntent is guarded, so that a retry changes neither the timestamp nor the mark of the intent.
+func (s *staging) buildIntent(sourceID uint64, sourceOffset, length int64) *wire.Operation {
+	key := wire.AppendOffset(schema.IntentPrefix(s.inode, sourceID, sourceOffset), sourceOffset+length)
+	return kv.Put(schema.GetDataGroup(s.inode, sourceOffset), key, &wire.Value{Data: s.encodedID}).WithGuards(kv.IsAbsent()).WithMark()
+}
+
+// waitForPieces returns nil only if every intent is acknowledged.
+func (s *staging) waitForPieces(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { s.cancel(context.Cause(ctx)) })()
+	s.pieces.Wait()
+	return context.Cause(s.ctx)
+}
+
+func readFull(data io.ReaderAt, destination []byte, position int64) error {
+	count, err := data.ReadAt(destination, position)
+	if count == len(destination) {
+		return nil
+	}
+	if err == nil || errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return fmt.Errorf("read %d bytes at position %d of the data to write: %w", len(destination), position, err)
+}
+
+// sourceAllocator continues one source while its offsets ascend, so that the
+// store joins the extents of sequential writes. It is safe for concurrent use.
+type sourceAllocator struct {
+	mutex    sync.Mutex
+	sourceID uint64
+	// endOffset is above every offset allocated under sourceID, whether or not its write succeeded.
+	endOffset int64
+}
+
+// allocateAt returns an extent whose source offset is offset, and whose source interval is unused.
+func (a *sourceAllocator) allocateAt(offset, length int64) *wire.Extent {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.sourceID == 0 || offset < a.endOffset {
+		a.sourceID = newRandomID()
+	}
+	a.endOffset = offset + length
+	return &wire.Extent{Offset: offset, Length: length, SourceId: a.sourceID, SourceOffset: offset}
+}
+
+// getEndOffset returns 0 before the first allocation.
+func (a *sourceAllocator) getEndOffset() int64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.endOffset
+}

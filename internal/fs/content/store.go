@@ -1,0 +1,125 @@
+package content
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nereidfs/nereid/internal/kv"
+)
+
+// MaxFileSize is the largest size of a file.
+const MaxFileSize = 1 << 62
+
+const (
+	// pieceSize is the size and alignment, in source offsets, of a full intent.
+	pieceSize = 1 << 20
+	// maxInlineLength is the longest write that is committed as an inline extent.
+	maxInlineLength = 128 << 10
+
+	defaultStagingBytes = 48 << 20
+	defaultCacheBytes   = 48 << 20
+	// fetchBytes limits the bytes in flight for reads that miss the cache.
+	fetchBytes = 32 << 20
+)
+
+// The errors of this package wrap the errno that a system call reports for them.
+var (
+	// ErrInodeGone means that the inode was reclaimed.
+	ErrInodeGone = fmt.Errorf("inode no longer exists: %w", syscall.ESTALE)
+	// ErrTooLarge means that the file would exceed MaxFileSize, or a Transaction its interval limit.
+	ErrTooLarge = fmt.Errorf("size limit exceeded: %w", syscall.EFBIG)
+	// ErrInvalidOffset means that an offset or a length is negative, or outside a View.
+	ErrInvalidOffset = fmt.Errorf("invalid offset or length: %w", syscall.EINVAL)
+	// ErrPastEnd means that a seek found no matching offset before the end of the file.
+	ErrPastEnd = fmt.Errorf("no such offset before the end of the file: %w", syscall.ENXIO)
+	// ErrTransactionEnded means that Commit or Abort was already called.
+	ErrTransactionEnded = fmt.Errorf("transaction has ended: %w", syscall.EINVAL)
+)
+
+// Config holds the dependencies and memory limits of a Store.
+type Config struct {
+	KV *kv.Client
+	// Logger may be nil.
+	Logger *slog.Logger
+	// StagingBytes limits the bytes that all writes have in flight. 0 selects 48 MiB.
+	StagingBytes int64
+	// CacheBytes limits the readahead cache. 0 selects 48 MiB.
+	CacheBytes int64
+}
+
+// Store reads and writes the bytes of files. It is safe for concurrent use.
+type Store struct {
+	kv            *kv.Client
+	logger        *slog.Logger
+	stagingBudget *semaphore.Weighted
+	fetchBudget   *semaphore.Weighted
+	cache         *cache
+
+	// lifetime ends at Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// backgroundMutex orders every addition to background before the wait in Close.
+	backgroundMutex sync.RWMutex
+	background      sync.WaitGroup
+}
+
+// New returns a Store. The caller must Close it before it closes config.KV.
+func New(config Config) *Store {
+	store := &Store{
+		kv:            config.KV,
+		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		stagingBudget: semaphore.NewWeighted(max(cmp.Or(config.StagingBytes, defaultStagingBytes), pieceSize)),
+		fetchBudget:   semaphore.NewWeighted(fetchBytes),
+		cache:         newCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
+	}
+	store.lifetime, store.endLifetime = context.WithCancel(context.Background())
+	return store
+}
+
+// Close stops readahead, heartbeats and view leases, and waits for them.
+func (s *Store) Close() {
+	s.backgroundMutex.Lock()
+	s.endLifetime()
+	s.backgroundMutex.Unlock()
+	s.background.Wait()
+}
+
+// startBackground runs task in a goroutine, and reports false if the store is
+// closed. The task must return soon after s.lifetime ends.
+func (s *Store) startBackground(task func()) bool {
+	s.backgroundMutex.RLock()
+	defer s.backgroundMutex.RUnlock()
+	if s.lifetime.Err() != nil {
+		return false
+	}
+	s.background.Go(task)
+	return true
+}
+
+// newRandomID returns a non-zero ID. The runtime seeds the generator from the operating system.
+func newRandomID() uint64 {
+	return max(rand.Uint64(), 1)
+}
+
+// validateSpan checks that [offset, offset+length) can be part of a file.
+func validateSpan(offset, length int64) error {
+	if offset < 0 || length < 0 {
+		return fmt.Errorf("offset %d, length %d: %w", offset, length, ErrInvalidOffset)
+	}
+	if length > MaxFileSize-offset {
+		return fmt.Errorf("offset %d plus length %d is above %d: %w", offset, length, int64(MaxFileSize), ErrTooLarge)
+	}
+	return nil
+}
+
+// getNextBoundary returns the lowest multiple of alignment above offset.
+func getNextBoundary(offset, alignment int64) int64 {
+	return offset - offset%alignment + alignment
+}

@@ -1,0 +1,219 @@
+package content
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// maxTransactionIntervalCount limits the discontiguous intervals and truncations
+// of a Transaction, so that its commit fits in one log entry.
+const maxTransactionIntervalCount = 16384
+
+// Transaction is a sequence of writes and truncations of one file that takes
+// effect atomically at Commit. It holds no lock and has no size limit. After a
+// failure to stage, it can only abort. It is safe for concurrent use.
+type Transaction struct {
+	store *Store
+	inode uint64
+	// turn is held by the running method. It is a channel because its holder waits for the network.
+	turn chan struct{}
+
+	// failure is returned by every later call.
+	failure error
+	// stage is nil until the first bytes are staged.
+	stage *staging
+	// layers are applied in order at the commit.
+	layers        []*layer
+	intervalCount int
+	// pending holds the latest bytes, which begin at pendingOffset and cross no piece boundary.
+	pending       []byte
+	pendingOffset int64
+}
+
+// layer is a truncation, or a set of writes under one source.
+type layer struct {
+	// sourceID is 0 for a truncation to size.
+	sourceID uint64
+	size     int64
+	// extents are sorted, and neither overlap nor touch.
+	extents []*wire.Extent
+}
+
+// Begin returns a Transaction on inode. The caller must call Commit or Abort.
+func (s *Store) Begin(inode uint64) *Transaction {
+	return &Transaction{store: s, inode: inode, turn: make(chan struct{}, 1)}
+}
+
+// runStep runs step exclusively, and makes its error permanent.
+func (t *Transaction) runStep(step func() error) error {
+	t.turn <- struct{}{}
+	defer func() { <-t.turn }()
+	if t.failure != nil {
+		return t.failure
+	}
+	err := step()
+	if err != nil {
+		t.end(err)
+	}
+	return err
+}
+
+func (t *Transaction) end(failure error) {
+	t.failure, t.layers, t.pending = failure, nil, nil
+	if t.stage != nil {
+		t.stage.end()
+	}
+}
+
+// WriteAt adds a write, which may overlap earlier ones. It does not retain data.
+func (t *Transaction) WriteAt(ctx context.Context, data []byte, offset int64) error {
+	if err := validateSpan(offset, int64(len(data))); err != nil {
+		return err
+	}
+	return t.runStep(func() error {
+		for len(data) > 0 {
+			if offset != t.pendingOffset+int64(len(t.pending)) || offset%pieceSize == 0 {
+				if err := t.stagePending(ctx); err != nil {
+					return err
+				}
+				t.pendingOffset = offset
+			}
+			length := min(int64(len(data)), getNextBoundary(offset, pieceSize)-offset)
+			if length < pieceSize {
+				t.pending = append(t.pending, data[:length]...)
+			} else if err := t.stageBytes(ctx, data[:length], offset); err != nil {
+				return err
+			}
+			data, offset = data[length:], offset+length
+		}
+		return nil
+	})
+}
+
+// Truncate adds a change of the size, which applies to the file and to the earlier writes.
+func (t *Transaction) Truncate(ctx context.Context, size int64) error {
+	if err := validateSpan(size, 0); err != nil {
+		return err
+	}
+	return t.runStep(func() error {
+		if err := t.stagePending(ctx); err != nil {
+			return err
+		}
+		t.layers = append(t.layers, &layer{size: size})
+		return t.addIntervalCount(1)
+	})
+}
+
+// Commit applies the writes and truncations, sets mtime and ctime, and then
+// runs operations, all atomically. A *kv.ConditionError indexes operations. The
+// transaction has ended when Commit returns, whatever the result.
+func (t *Transaction) Commit(ctx context.Context, operations ...*wire.Operation) (result *Result, err error) {
+	err = t.runStep(func() error {
+		if result, err = t.commitLayers(ctx, operations); err == nil {
+			t.end(ErrTransactionEnded)
+		}
+		return err
+	})
+	return result, err
+}
+
+// Abort discards the transaction, unless it has committed.
+func (t *Transaction) Abort() {
+	_ = t.runStep(func() error { return ErrTransactionEnded })
+}
+
+func (t *Transaction) commitLayers(ctx context.Context, operations []*wire.Operation) (*Result, error) {
+	if t.stage == nil && len(t.pending) <= maxInlineLength {
+		write := t.buildChange(operations)
+		if len(t.pending) == 0 {
+			return t.store.commitChange(ctx, nil, write)
+		}
+		extent := &wire.Extent{Offset: t.pendingOffset, Length: int64(len(t.pending)), Data: t.pending}
+		write.mutations = append(write.mutations, buildWriteExtent(t.inode, &wire.WriteExtent{Extent: extent}))
+		if result, err := t.store.commitInline(ctx, write); !errors.Is(err, errBacklog) {
+			return result, err
+		}
+	}
+	if err := t.stagePending(ctx); err != nil {
+		return nil, err
+	}
+	return t.store.commitStaged(ctx, t.stage, t.buildChange(operations))
+}
+
+func (t *Transaction) buildChange(operations []*wire.Operation) change {
+	write := change{inode: t.inode, callerOperations: operations}
+	for _, layer := range t.layers {
+		if layer.sourceID == 0 {
+			write.mutations = append(write.mutations, buildResize(t.inode, layer.size)...)
+		}
+		for _, extent := range layer.extents {
+			write.mutations = append(write.mutations, buildWriteExtent(t.inode, &wire.WriteExtent{Extent: extent}))
+		}
+	}
+	return write
+}
+
+func (t *Transaction) stagePending(ctx context.Context) error {
+	if len(t.pending) == 0 {
+		return nil
+	}
+	err := t.stageBytes(ctx, t.pending, t.pendingOffset)
+	t.pending = t.pending[:0]
+	return err
+}
+
+func (t *Transaction) stageBytes(ctx context.Context, data []byte, offset int64) error {
+	if t.stage == nil {
+		stage, err := t.store.beginStaging(ctx, t.inode)
+		if err != nil {
+			return err
+		}
+		t.stage = stage
+	}
+	length := int64(len(data))
+	target := t.chooseLayer(offset, offset+length)
+	extent := &wire.Extent{Offset: offset, Length: length, SourceId: target.sourceID, SourceOffset: offset}
+	if err := t.addIntervalCount(target.insertExtent(extent.CloneVT())); err != nil {
+		return err
+	}
+	return t.stage.stageExtent(ctx, extent, bytes.NewReader(data))
+}
+
+// chooseLayer returns the lowest layer that is above every truncation and every
+// overlapping write. That layer's source has not staged [offset, endOffset).
+func (t *Transaction) chooseLayer(offset, endOffset int64) *layer {
+	index := len(t.layers)
+	for index > 0 && t.layers[index-1].sourceID != 0 && len(findOverlapping(t.layers[index-1].extents, offset, endOffset)) == 0 {
+		index--
+	}
+	if index == len(t.layers) {
+		t.layers = append(t.layers, &layer{sourceID: newRandomID()})
+	}
+	return t.layers[index]
+}
+
+func (t *Transaction) addIntervalCount(increase int) error {
+	if t.intervalCount += increase; t.intervalCount > maxTransactionIntervalCount {
+		return fmt.Errorf("transaction has more than %d discontiguous intervals: %w", maxTransactionIntervalCount, ErrTooLarge)
+	}
+	return nil
+}
+
+// insertExtent joins extent to its neighbors, and returns the change in the number of extents.
+func (l *layer) insertExtent(extent *wire.Extent) int {
+	firstIndex := sort.Search(len(l.extents), func(index int) bool { return l.extents[index].GetEndOffset() >= extent.Offset })
+	endIndex := firstIndex
+	for ; endIndex < len(l.extents) && l.extents[endIndex].Offset <= extent.GetEndOffset(); endIndex++ {
+		extent.Offset = min(extent.Offset, l.extents[endIndex].Offset)
+		extent.Length += l.extents[endIndex].Length
+	}
+	extent.SourceOffset = extent.Offset
+	l.extents = slices.Replace(l.extents, firstIndex, endIndex, extent)
+	return 1 - (endIndex - firstIndex)
+}

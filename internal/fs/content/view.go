@@ -1,0 +1,172 @@
+package content
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// View is a snapshot of a span of a file. It is safe for concurrent use.
+type View struct {
+	store             *Store
+	inode             uint64
+	offset, endOffset int64
+
+	mutex sync.Mutex
+	// snapshot may be replaced by a newer one until isDelivered is set.
+	snapshot *snapshot
+	// isDelivered reports that the caller has seen bytes or the header.
+	isDelivered bool
+	// prefetchedOffset is the end of the readahead within the span.
+	prefetchedOffset int64
+}
+
+// snapshot is the immutable state of a span at timestamp.
+type snapshot struct {
+	header    *wire.Value
+	extents   []*wire.Extent
+	timestamp int64
+	// lease is nil if no extent has a source.
+	lease *viewLease
+}
+
+// readSnapshot reads the span. If readahead is not nil, it also returns that scan's result.
+func (v *View) readSnapshot(ctx context.Context, readahead *wire.ExtentScan) (_ *snapshot, upcoming *wire.ReadResult, _ error) {
+	startTime := time.Now()
+	scan := &wire.ExtentScan{Offset: v.offset, EndOffset: v.endOffset}
+	reads := []*wire.Read{buildExtentRead(v.inode, scan)}
+	if readahead != nil {
+		reads = append(reads, buildExtentRead(v.inode, readahead))
+	}
+	results, err := v.store.kv.Read(ctx, reads...)
+	if err != nil {
+		return nil, nil, err
+	}
+	if readahead != nil {
+		upcoming = results[1]
+	}
+	state := &snapshot{header: results[0].Value, extents: results[0].Extents, timestamp: results[0].Timestamp}
+	if results[0].IsTruncated {
+		if state, err = v.store.readPagedSnapshot(ctx, v.inode, scan); err != nil {
+			return nil, nil, err
+		}
+	}
+	if err := checkAlive(v.inode, state.header); err != nil {
+		return nil, nil, err
+	}
+	if slices.ContainsFunc(state.extents, func(extent *wire.Extent) bool { return extent.SourceId != 0 }) {
+		state.lease = v.store.scheduleLease(v.inode, state.timestamp, startTime)
+	}
+	return state, upcoming, nil
+}
+
+func (s *Store) readPagedSnapshot(ctx context.Context, inode uint64, scan *wire.ExtentScan) (*snapshot, error) {
+	hold, err := s.kv.Hold(ctx, inode, inode)
+	if err != nil {
+		return nil, err
+	}
+	defer hold.Release()
+	state := &snapshot{timestamp: hold.Timestamp}
+	for page, err := range ScanExtents(ctx, hold.Read, inode, scan) {
+		if err != nil {
+			return nil, err
+		}
+		state.header, state.extents = page.Value, append(state.extents, page.Extents...)
+	}
+	return state, nil
+}
+
+// GetHeader returns the stat value of the snapshot. A later ReadAt can no
+// longer move to a newer snapshot, so call it after the first ReadAt if possible.
+func (v *View) GetHeader() *wire.Value {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.isDelivered = true
+	return v.snapshot.header
+}
+
+// ReadAt reads at a file offset within the span. The count is below
+// len(destination) only at the end of the file or of the span, which is no error.
+func (v *View) ReadAt(ctx context.Context, destination []byte, offset int64) (int, error) {
+	if offset < v.offset {
+		return 0, fmt.Errorf("offset %d precedes the view at %d: %w", offset, v.offset, ErrInvalidOffset)
+	}
+	for {
+		v.mutex.Lock()
+		state := v.snapshot
+		v.mutex.Unlock()
+		endOffset := min(v.endOffset, state.header.GetField(wire.ExtentFieldLength))
+		length := min(int64(len(destination)), max(endOffset-offset, 0))
+		if offset+length < endOffset {
+			v.prefetchSpan(state, offset+length)
+		}
+		err := v.store.ReadExtents(ctx, v.inode, state.extents, destination[:length], offset)
+		switch {
+		case errors.Is(err, kv.ErrBytesMissing):
+			if err := v.replaceSnapshot(ctx, state, err); err != nil {
+				return 0, err
+			}
+		case err != nil:
+			return 0, err
+		case v.markDelivered(state):
+			return int(length), nil
+		}
+	}
+}
+
+// prefetchSpan keeps the fragments of a long read call ahead of the caller.
+func (v *View) prefetchSpan(state *snapshot, offset int64) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	endOffset := min(v.endOffset, getNextBoundary(offset+maxReadaheadBytes-1, pieceSize))
+	v.prefetchedOffset = v.store.prefetchExtents(v.inode, state.extents, max(offset, v.prefetchedOffset), endOffset)
+}
+
+// markDelivered reports false if state was replaced, and its bytes must be discarded.
+func (v *View) markDelivered(state *snapshot) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.snapshot == state {
+		v.isDelivered = true
+	}
+	return v.snapshot == state
+}
+
+// replaceSnapshot moves the view past stale, whose bytes may have been freed. It
+// returns cause if the caller has seen stale, or if the bytes are still live.
+func (v *View) replaceSnapshot(ctx context.Context, stale *snapshot, cause error) error {
+	fresh, _, err := v.readSnapshot(ctx, nil)
+	if err != nil {
+		return err
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	switch {
+	case v.snapshot != stale:
+		fresh.lease.release()
+		return nil
+	case v.isDelivered || slices.EqualFunc(fresh.extents, stale.extents, hasSameLocation):
+		fresh.lease.release()
+		return cause
+	}
+	stale.lease.release()
+	v.snapshot = fresh
+	return nil
+}
+
+func hasSameLocation(left, right *wire.Extent) bool {
+	return left.Offset == right.Offset && left.Length == right.Length && left.SourceId == right.SourceId && left.SourceOffset == right.SourceOffset
+}
+
+// Close lets maintenance free the superseded bytes of the snapshot. No ReadAt may be running.
+func (v *View) Close() {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.snapshot.lease.release()
+}

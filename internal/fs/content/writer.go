@@ -1,0 +1,120 @@
+package content
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// maxWriteAttemptCount limits how often a write is staged again after an abort.
+const maxWriteAttemptCount = 4
+
+// WriteRequest describes one atomic write.
+type WriteRequest struct {
+	// Offset is ignored if IsAppend is set.
+	Offset   int64
+	IsAppend bool
+	// Data is read at [0, Length), by the goroutine that calls Write, and possibly more than once.
+	Data   io.ReaderAt
+	Length int64
+	// Operations commit with the write, and run after it. A *kv.ConditionError indexes them.
+	Operations []*wire.Operation
+}
+
+// Writer writes through one open handle of a file, so that sequential writes
+// form one extent. It is safe for concurrent use, and holds no resources.
+type Writer struct {
+	store   *Store
+	inode   uint64
+	sources sourceAllocator
+}
+
+// NewWriter returns a Writer for inode.
+func (s *Store) NewWriter(inode uint64) *Writer {
+	return &Writer{store: s, inode: inode}
+}
+
+// Write applies request atomically and durably, and sets mtime and ctime. After
+// an append, the length in Result.Header is the end offset of the appended bytes.
+func (w *Writer) Write(ctx context.Context, request WriteRequest) (*Result, error) {
+	if request.IsAppend {
+		request.Offset = 0
+	}
+	if err := validateSpan(request.Offset, request.Length); err != nil {
+		return nil, err
+	}
+	for attemptCount := 1; ; attemptCount++ {
+		result, err := w.attemptWrite(ctx, request)
+		if !errors.Is(err, kv.ErrAborted) || attemptCount == maxWriteAttemptCount {
+			return result, err
+		}
+	}
+}
+
+func (w *Writer) attemptWrite(ctx context.Context, request WriteRequest) (*Result, error) {
+	if request.Length == 0 {
+		return w.store.commitChange(ctx, nil, change{inode: w.inode, callerOperations: request.Operations})
+	}
+	if request.Length <= maxInlineLength {
+		if result, err := w.writeInline(ctx, request); !errors.Is(err, errBacklog) {
+			return result, err
+		}
+	}
+	return w.writeStaged(ctx, request)
+}
+
+func (w *Writer) writeInline(ctx context.Context, request WriteRequest) (*Result, error) {
+	extent := &wire.Extent{Offset: request.Offset, Length: request.Length, Data: make([]byte, request.Length)}
+	if err := readFull(request.Data, extent.Data, 0); err != nil {
+		return nil, err
+	}
+	return w.store.commitInline(ctx, w.buildChange(request, extent))
+}
+
+func (w *Writer) writeStaged(ctx context.Context, request WriteRequest) (*Result, error) {
+	sourceOffset, err := w.chooseSourceOffset(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	stage, err := w.store.beginStaging(ctx, w.inode)
+	if err != nil {
+		return nil, err
+	}
+	defer stage.end()
+	extent := w.sources.allocateAt(sourceOffset, request.Length)
+	if err := stage.stageExtent(ctx, extent, request.Data); err != nil {
+		return nil, err
+	}
+	return w.store.commitStaged(ctx, stage, w.buildChange(request, extent))
+}
+
+// chooseSourceOffset guesses where an append will land. Any guess is correct,
+// and a good one keeps pieces aligned and spreads a growing file over stripes.
+func (w *Writer) chooseSourceOffset(ctx context.Context, request WriteRequest) (int64, error) {
+	if !request.IsAppend {
+		return request.Offset, nil
+	}
+	guess := w.sources.getEndOffset()
+	if guess == 0 {
+		header, err := w.store.kv.Get(ctx, w.inode, schema.StatKey())
+		if err != nil {
+			return 0, err
+		}
+		guess = header.GetField(wire.ExtentFieldLength)
+	}
+	return min(guess, MaxFileSize-request.Length), nil
+}
+
+func (w *Writer) buildChange(request WriteRequest, extent *wire.Extent) change {
+	write := change{inode: w.inode, callerOperations: request.Operations}
+	mode := wire.WriteExtent_AT_OFFSET
+	if request.IsAppend {
+		mode, write.appendLength = wire.WriteExtent_APPEND, request.Length
+	}
+	write.mutations = []*wire.Operation{buildWriteExtent(w.inode, &wire.WriteExtent{Mode: mode, Extent: extent})}
+	return write
+}
