@@ -1,0 +1,71 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/replication"
+	"github.com/nereidfs/nereid/internal/storage/payload"
+	"github.com/nereidfs/nereid/internal/store/machine"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// commitTransaction decides a transaction whose anchor is in this range.
+// attachment holds the bytes of its payload, if it has one.
+func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.Transaction, attachment *buffer.Buffer) (*wire.Outcome, error) {
+	payloads, err := r.stagePayload(ctx, transaction, attachment)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(transaction.Operations, isInlineWrite) && r.store.payloads.GetUsage().AvailableBytes == 0 {
+		return nil, fmt.Errorf("inline write to group %#x: %w", transaction.AnchorGroup, payload.ErrNoSpace)
+	}
+	for {
+		descriptor := r.replica.GetDescriptor()
+		if !descriptor.ContainsGroup(transaction.AnchorGroup) {
+			return nil, machine.ErrOutOfBounds
+		}
+		if !r.replica.IsLeader() {
+			return nil, replication.ErrNotLeader
+		}
+		var result *machine.Result
+		if slices.ContainsFunc(transaction.Operations, func(operation *wire.Operation) bool { return !descriptor.ContainsGroup(operation.Group) }) {
+			result, err = r.runAttempt(ctx, descriptor, transaction)
+		} else {
+			commit := &wire.CommitCommand{RequestId: transaction.Id, Operations: transaction.Operations}
+			result, err = r.proposeUntilUnlocked(ctx, newCommitCommand(transaction, commit), nil, payloads...)
+		}
+		if err == nil {
+			return result.Outcome, nil
+		}
+		if !errors.Is(err, machine.ErrAttemptAborted) {
+			return nil, err
+		}
+	}
+}
+
+func newCommitCommand(transaction *wire.Transaction, commit *wire.CommitCommand) *wire.Command {
+	return &wire.Command{Group: transaction.AnchorGroup, Body: &wire.Command_Commit{Commit: commit}}
+}
+
+// isInlineWrite reports whether operation adds bytes to an extent map. A full disk
+// refuses only these and payloads, so that deletion and its bookkeeping still work.
+func isInlineWrite(operation *wire.Operation) bool {
+	write := operation.GetWriteExtent()
+	return len(write.GetExtent().GetData()) > 0 && write.Mode != wire.WriteExtent_REPLACE
+}
+
+// stagePayload stores the payload of transaction here, even on a follower, which then need not pull it.
+func (r *rangeServer) stagePayload(ctx context.Context, transaction *wire.Transaction, attachment *buffer.Buffer) ([]*wire.PayloadReference, error) {
+	if len(transaction.Operations) == 0 || transaction.Operations[0].GetPut().GetPayload() == nil {
+		return nil, nil
+	}
+	reference := transaction.Operations[0].GetPut().Payload
+	if length := len(attachment.Bytes()); length != int(reference.Length) {
+		return nil, fmt.Errorf("%w: the attachment has %d bytes, expected %d", errInvalidRequest, length, reference.Length)
+	}
+	return []*wire.PayloadReference{reference}, r.store.payloads.Stage(ctx, reference, attachment)
+}

@@ -1,0 +1,151 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/store/machine"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	// pushDelay is how long a waiter expects a lock to be released without its help.
+	pushDelay = 10 * time.Millisecond
+	// pushTimeout makes a waiter that cannot reach the anchor check that its own replica still leads.
+	pushTimeout = 2 * attemptWaitTimeout
+	// maxPrepareDelay bounds how long a prepare yields to waiters, which may in turn wait for its transaction.
+	maxPrepareDelay = 20 * time.Millisecond
+)
+
+// youngestRequestID stands for a waiter that holds no lock, and so need not abort anyone.
+var youngestRequestID = &wire.RequestID{Timestamp: math.MaxInt64}
+
+// waiterSet counts the waiters that hold no lock, by group. New prepares yield to
+// them, or a stream of overlapping shared locks would starve them.
+type waiterSet struct {
+	mutex  sync.Mutex
+	groups map[uint64]*groupWaiters
+}
+
+type groupWaiters struct {
+	count int
+	// finished is closed when count returns to 0.
+	finished chan struct{}
+}
+
+func (s *waiterSet) addWaiter(group uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.groups == nil {
+		s.groups = map[uint64]*groupWaiters{}
+	}
+	if s.groups[group] == nil {
+		s.groups[group] = &groupWaiters{finished: make(chan struct{})}
+	}
+	s.groups[group].count++
+}
+
+func (s *waiterSet) removeWaiter(group uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	waiters := s.groups[group]
+	if waiters.count--; waiters.count == 0 {
+		close(waiters.finished)
+		delete(s.groups, group)
+	}
+}
+
+func (s *waiterSet) yieldToWaiters(group uint64) {
+	s.mutex.Lock()
+	waiters := s.groups[group]
+	s.mutex.Unlock()
+	if waiters != nil {
+		select {
+		case <-waiters.finished:
+		case <-time.After(maxPrepareDelay):
+		}
+	}
+}
+
+// lockWaiter is one request that waits for locks. It calls finish when it has its result.
+type lockWaiter struct {
+	server *rangeServer
+	// lockHolderID is the waiter's request if it holds locks, and otherwise nil.
+	lockHolderID *wire.RequestID
+	// groups has an element for each addWaiter call.
+	groups []uint64
+}
+
+func (w *lockWaiter) finish() {
+	for _, group := range w.groups {
+		w.server.waiters.removeWaiter(group)
+	}
+}
+
+// waitForLock returns when lock may be gone, or when it is time to look again.
+func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error {
+	waiterID := w.lockHolderID
+	if waiterID == nil {
+		waiterID = youngestRequestID
+		w.server.waiters.addWaiter(lock.Group)
+		w.groups = append(w.groups, lock.Group)
+	}
+	select {
+	case <-lock.Released():
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(pushDelay):
+	}
+	pushContext, cancel := context.WithTimeout(ctx, pushTimeout)
+	defer cancel()
+	if err := w.server.store.pushLock(pushContext, lock, waiterID); pushContext.Err() == nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// pushLock asks the anchor of lock for the outcome, and resolves the lock if there is one.
+func (s *Store) pushLock(ctx context.Context, lock *machine.Lock, waiterID *wire.RequestID) error {
+	settle := &wire.SettleRequest{Id: lock.AttemptId, WaiterId: waiterID}
+	outcome, err := s.router.Execute(ctx, &wire.RangeRequest{Group: lock.Prepare.AnchorGroup, Body: &wire.RangeRequest_Settle{Settle: settle}})
+	if err != nil {
+		return fmt.Errorf("wait for a lock on group %#x: %w", lock.Group, err)
+	}
+	if outcome.Status == wire.Outcome_IN_PROGRESS {
+		return nil
+	}
+	select {
+	case <-lock.Released():
+		return nil
+	default:
+		return s.resolveGroup(ctx, lock.Group, lock.AttemptId, getCommitTimestamp(outcome))
+	}
+}
+
+// getCommitTimestamp returns the argument with which to resolve an attempt that has outcome.
+// An EXPIRED attempt has no commit record, so it never committed or is already resolved.
+func getCommitTimestamp(outcome *wire.Outcome) int64 {
+	if outcome.Status != wire.Outcome_COMMITTED {
+		return 0
+	}
+	return outcome.Timestamp
+}
+
+func (s *Store) resolveGroup(ctx context.Context, group uint64, attemptID *wire.RequestID, commitTimestamp int64) error {
+	resolve := &wire.ResolveRequest{AttemptId: attemptID, CommitTimestamp: commitTimestamp}
+	_, err := s.router.Execute(ctx, &wire.RangeRequest{Group: group, Body: &wire.RangeRequest_Resolve{Resolve: resolve}})
+	return err
+}
+
+func (r *rangeServer) prepareGroup(ctx context.Context, group uint64, prepare *wire.PrepareRequest) (*wire.Outcome, error) {
+	r.waiters.yieldToWaiters(group)
+	result, err := r.proposeUntilUnlocked(ctx, &wire.Command{Group: group, Body: &wire.Command_Prepare{Prepare: prepare}}, prepare.RequestId)
+	if err != nil {
+		return nil, err
+	}
+	return result.Outcome, nil
+}

@@ -1,0 +1,21 @@
+// Package machine is the replicated state machine of one range. Every replica
+// evaluates each command at apply, in log order, so a deposed leader can do no
+// harm and commands on one key need no latch. Each command has its own file.
+//
+// Besides its keys, a range stores:
+//
+//   - Outcomes (storage.TableRecord), by anchor group and request ID. They make
+//     retries exactly-once, and an ABORTED one fences a request for good. An outcome
+//     is deleted only below the range's floor, which refuses the request instead.
+//   - Locks (storage.TableLock): the prepared operations of transactions whose
+//     anchor is elsewhere.
+//   - Commit records (also storage.TableLock) of the multi-range transactions
+//     anchored here. One is deleted only when every participant has applied it.
+//   - Holds, in wire.RangeState, which keep superseded versions.
+//
+// Every row belongs to a group, and both halves of a split start from the same
+// wire.RangeState, so they inherit every fence.
+//
+// The replica's lock guards a Machine. Load and Apply run under the write lock,
+// and the caller of any other method holds the read lock.
+package machine

@@ -1,0 +1,17 @@
+// Package mvcc reads and writes versioned keys in the engine. It evaluates
+// conditions and mutations, and knows nothing of ranges, locks or Raft.
+//
+// The current version of a key is one row of storage.TableLatest, so the common
+// read is one lookup, and a scan meets no old version. While a hold covers a
+// group, a write first copies the version that it supersedes to
+// storage.TableHistory, under the key and the write's own timestamp. The version
+// at T is then the first one that was superseded after T, or else the current
+// one. If that version is newer than T, the key did not exist at T.
+//
+// The rejected alternative keeps every version for a fixed time. It doubles the
+// engine writes of a hot key for readers that almost never come, and a slow
+// listing needs a hold all the same.
+//
+// Reader and Writer keep their first engine error, and do nothing after it.
+// Callers check Err once, at the end.
+package mvcc

@@ -1,0 +1,100 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/store/mvcc"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	// maxSelectionCount limits the rows or extents of one read.
+	maxSelectionCount = 1 << 16
+	// Selections are truncated once a response has truncationBytes. It fails beyond maxResponseBytes.
+	truncationBytes  = 16 << 20
+	maxResponseBytes = 48 << 20
+)
+
+func newKeySpan(group uint64, key []byte) mvcc.Span {
+	return mvcc.NewSpan(group, key, slices.Concat(key, []byte{0}))
+}
+
+// getReadSpan returns the keys whose locks a read waits for.
+func getReadSpan(read *wire.Read) mvcc.Span {
+	switch scan := read.GetScan(); {
+	case scan == nil:
+		return newKeySpan(read.Group, read.Key)
+	case scan.SpansGroups:
+		return mvcc.Span{FirstGroup: read.Group, FirstKey: read.Key, LastGroup: math.MaxUint64}
+	default:
+		return mvcc.NewSpan(read.Group, read.Key, scan.EndKey)
+	}
+}
+
+func (r *rangeServer) readKeys(ctx context.Context, request *wire.ReadRequest) ([]*wire.ReadResult, error) {
+	spans := make([]mvcc.Span, len(request.Reads))
+	for index, read := range request.Reads {
+		spans[index] = getReadSpan(read)
+	}
+	results := make([]*wire.ReadResult, len(request.Reads))
+	var builder resultBuilder
+	timestamp, err := r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: request.Timestamp}, func(reader *mvcc.Reader) {
+		for index := 0; index < len(spans) && builder.byteCount <= maxResponseBytes; index++ {
+			results[index] = builder.buildResult(reader, request.Reads[index], spans[index])
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if builder.byteCount > maxResponseBytes {
+		return nil, fmt.Errorf("%w: the results of %d reads exceed %d bytes", errInvalidRequest, len(spans), maxResponseBytes)
+	}
+	for _, result := range results {
+		result.Timestamp = timestamp
+	}
+	return results, nil
+}
+
+// resultBuilder counts the bytes of one response.
+type resultBuilder struct {
+	byteCount int
+}
+
+func (b *resultBuilder) buildResult(reader *mvcc.Reader, read *wire.Read, span mvcc.Span) *wire.ReadResult {
+	result := &wire.ReadResult{}
+	if scan := read.GetScan(); scan != nil {
+		result.LastGroup = span.LastGroup
+		for row := range reader.Scan(span) {
+			if result.IsTruncated = b.isFull(len(result.Rows), scan.RowLimit); result.IsTruncated {
+				break
+			}
+			result.Rows = append(result.Rows, row)
+			b.byteCount += row.SizeVT()
+		}
+		return result
+	}
+	result.Value = reader.Get(read.Group, read.Key)
+	b.byteCount += result.Value.SizeVT()
+	if scan := read.GetExtentScan(); scan != nil {
+		for extent := range reader.ScanExtents(read.Group, read.Key, scan.Offset, min(scan.EndOffset, result.Value.GetField(wire.ExtentFieldLength))) {
+			if result.IsTruncated = b.isFull(len(result.Extents), scan.ExtentLimit); result.IsTruncated {
+				break
+			}
+			if scan.OmitsData {
+				extent.Data = nil
+			}
+			result.Extents = append(result.Extents, extent)
+			b.byteCount += extent.SizeVT()
+		}
+	}
+	return result
+}
+
+// isFull is false for an empty selection, so that every read makes progress.
+func (b *resultBuilder) isFull(count int, limit uint32) bool {
+	return count >= min(int(cmp.Or(limit, maxSelectionCount)), maxSelectionCount) || count > 0 && b.byteCount >= truncationBytes
+}

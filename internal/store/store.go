@@ -1,0 +1,167 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/replication"
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/storage"
+	"github.com/nereidfs/nereid/internal/storage/payload"
+	"github.com/nereidfs/nereid/internal/store/machine"
+	"github.com/nereidfs/nereid/internal/store/mvcc"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// DefaultSplitBytes is the size at which a range splits, before jitter.
+const DefaultSplitBytes = 96 << 20
+
+// Config configures a Store.
+type Config struct {
+	// Replication is passed to replication.Open. The store sets NewStateMachine.
+	Replication replication.Config
+	// Router sends the commit protocol's requests to other ranges.
+	Router *kv.Client
+	// SplitBytes is the size at which a range splits. 0 selects DefaultSplitBytes.
+	SplitBytes int64
+}
+
+// Store serves the replicas of one node.
+type Store struct {
+	host       *replication.Host
+	engine     *storage.Engine
+	payloads   *payload.Store
+	exchange   *payload.Exchange
+	router     *kv.Client
+	logger     *slog.Logger
+	splitBytes int64
+	clock      *nodeClock
+	attempts   attemptSet
+
+	// lifetime ends with Close. Work that uses the engine holds a count in
+	// tasks, which is added to only under tasksMutex while lifetime lasts.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	tasksMutex sync.RWMutex
+	tasks      sync.WaitGroup
+}
+
+// Open starts the replicas in the engine and registers the store's handlers.
+func Open(config Config) (*Store, error) {
+	s := &Store{
+		engine:     config.Replication.Engine,
+		payloads:   config.Replication.Payloads,
+		exchange:   config.Replication.Exchange,
+		router:     config.Router,
+		logger:     cmp.Or(config.Replication.Logger, slog.Default()),
+		splitBytes: cmp.Or(config.SplitBytes, DefaultSplitBytes),
+		clock:      &nodeClock{source: config.Replication.Clock},
+		attempts:   attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},
+	}
+	config.Replication.NewStateMachine = func(replica *replication.Replica) replication.StateMachine {
+		return &rangeServer{Machine: machine.New(s.engine, s.payloads), store: s, replica: replica}
+	}
+	var err error
+	if s.host, err = replication.Open(config.Replication); err != nil {
+		return nil, err
+	}
+	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	rpc.Handle(config.Replication.Server, kv.MethodExecute, s.handleRequest)
+	rpc.Handle(config.Replication.Server, kv.MethodExecuteBulk, s.handleRequest)
+	s.startTask(s.runSweeps)
+	return s, nil
+}
+
+// Close stops the replicas, and waits for requests and background work.
+func (s *Store) Close() {
+	s.tasksMutex.Lock()
+	s.cancel()
+	s.tasksMutex.Unlock()
+	s.host.Close()
+	s.tasks.Wait()
+}
+
+// beginTask reports whether the store is open. If so, the caller calls s.tasks.Done.
+func (s *Store) beginTask() bool {
+	s.tasksMutex.RLock()
+	defer s.tasksMutex.RUnlock()
+	if s.lifetime.Err() != nil {
+		return false
+	}
+	s.tasks.Add(1)
+	return true
+}
+
+// startTask runs task in the background, unless the store is closed.
+func (s *Store) startTask(task func(ctx context.Context)) {
+	if s.beginTask() {
+		go func() {
+			defer s.tasks.Done()
+			task(s.lifetime)
+		}()
+	}
+}
+
+// GetHost returns the replication layer.
+func (s *Store) GetHost() *replication.Host {
+	return s.host
+}
+
+// RangeStatus describes one replica.
+type RangeStatus struct {
+	Replica   *replication.Replica
+	SizeBytes int64
+	// RequestCount is the number of requests that this replica has received since the node started.
+	RequestCount uint64
+}
+
+// ListRanges describes the replicas of this node.
+func (s *Store) ListRanges() []RangeStatus {
+	var statuses []RangeStatus
+	for _, replica := range s.host.ListReplicas() {
+		server := getRangeServer(replica)
+		status := RangeStatus{Replica: replica, RequestCount: server.load.requestCount.Load()}
+		err := replica.View(func(*wire.RangeDescriptor) error {
+			status.SizeBytes = max(0, server.GetState().SizeBytes)
+			return nil
+		})
+		if err == nil {
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
+}
+
+// ScanMarks visits the marked keys of the ranges that this node leads, in key
+// order, until visit returns false. The rows may be stale.
+func (s *Store) ScanMarks(ctx context.Context, visit func(*wire.Row) bool) error {
+	if !s.beginTask() {
+		return errClosed
+	}
+	defer s.tasks.Done()
+	reader := mvcc.NewReader(s.engine, 0)
+	var descriptor *wire.RangeDescriptor
+	isLeader := false
+	for engineKey := range reader.ScanEngine([]byte{byte(storage.TableMark)}, []byte{byte(storage.TableMark) + 1}) {
+		group, key := storage.DecodeKey(engineKey)
+		if descriptor == nil || !descriptor.ContainsGroup(group) {
+			replica := s.host.FindReplica(group)
+			if replica == nil {
+				continue
+			}
+			descriptor, isLeader = replica.GetDescriptor(), replica.IsLeader()
+		}
+		if !isLeader {
+			continue
+		}
+		value := reader.Get(group, key)
+		if ctx.Err() != nil || value.GetIsMarked() && !visit(&wire.Row{Group: group, Key: append([]byte(nil), key...), Value: value}) {
+			break
+		}
+	}
+	return cmp.Or(reader.Err(), ctx.Err())
+}
