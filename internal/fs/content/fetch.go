@@ -14,10 +14,10 @@ import (
 // maxFetchesInFlight limits the parallel requests of one read.
 const maxFetchesInFlight = 16
 
-// ReadExtents fills destination with the bytes from offset on, as given by the
+// readExtents fills destination with the bytes from offset on, as given by the
 // sorted extents of inode. Bytes outside every extent are zeros. It returns
 // kv.ErrBytesMissing if no replica has some source bytes.
-func (s *Store) ReadExtents(ctx context.Context, inode uint64, extents []*wire.Extent, destination []byte, offset int64) error {
+func (s *Store) readExtents(ctx context.Context, inode uint64, extents []*wire.Extent, destination []byte, offset int64) error {
 	var pieces []*wire.Extent
 	endOffset, filledOffset := offset+int64(len(destination)), offset
 	for _, extent := range findOverlapping(extents, offset, endOffset) {

@@ -89,7 +89,7 @@ func (s *Store) buildFoldEpilogue(ctx context.Context, inode uint64, page *wire.
 	var operations []*wire.Operation
 	if length := tail.endOffset - tail.offset; length <= foldBytes && len(findOverlapping(page.Extents, tail.offset, tail.endOffset)) > maxTailCount {
 		joined := &wire.Extent{Offset: tail.offset, Length: length, Data: make([]byte, length)}
-		if err := s.ReadExtents(ctx, inode, page.Extents, joined.Data, tail.offset); err != nil {
+		if err := s.readExtents(ctx, inode, page.Extents, joined.Data, tail.offset); err != nil {
 			return nil, err
 		}
 		operations = append(operations, buildReplace(inode, joined, page))

@@ -81,7 +81,7 @@ func (s *Store) rewriteSpans(ctx context.Context, inode uint64, page *wire.ReadR
 		for _, target := range spans {
 			extent := sources.allocateAt(target.offset, target.endOffset-target.offset)
 			readBytes := readerAtFunc(func(destination []byte, position int64) error {
-				return s.ReadExtents(ctx, inode, page.Extents, destination, target.offset+position)
+				return s.readExtents(ctx, inode, page.Extents, destination, target.offset+position)
 			})
 			if err := stage.stageExtent(ctx, extent, readBytes); err != nil {
 				return err

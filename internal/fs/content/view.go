@@ -106,7 +106,7 @@ func (v *View) ReadAt(ctx context.Context, destination []byte, offset int64) (in
 		if offset+length < endOffset {
 			v.prefetchSpan(state, offset+length)
 		}
-		err := v.store.ReadExtents(ctx, v.inode, state.extents, destination[:length], offset)
+		err := v.store.readExtents(ctx, v.inode, state.extents, destination[:length], offset)
 		switch {
 		case errors.Is(err, kv.ErrBytesMissing):
 			if err := v.replaceSnapshot(ctx, state, err); err != nil {

@@ -1,0 +1,68 @@
+package fsck
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/kv"
+)
+
+// Config selects the cluster and the depth of a check.
+type Config struct {
+	KV *kv.Client
+	// SkipsData omits reading the bytes of files, which takes most of the time.
+	SkipsData bool
+}
+
+type checker struct {
+	config   Config
+	snapshot *kv.Snapshot
+	content  *content.Store
+	// inodes holds the complete inodes, sorted by number.
+	inodes []inodeRecord
+
+	// reportMutex guards the fields of report that the readers of file bytes change.
+	reportMutex sync.Mutex
+	report      Report
+}
+
+// Check returns an error only if it could not finish. Damage is in the report.
+func Check(ctx context.Context, config Config) (*Report, error) {
+	snapshot, err := config.KV.Hold(ctx, 0, math.MaxUint64)
+	if err != nil {
+		return nil, fmt.Errorf("take a snapshot: %w", err)
+	}
+	defer snapshot.Release()
+	c := &checker{config: config, snapshot: snapshot, content: content.New(content.Config{KV: config.KV})}
+	defer c.content.Close()
+	c.report.Timestamp = snapshot.Timestamp
+
+	if err := c.compareReplicas(ctx); err != nil {
+		return nil, fmt.Errorf("compare replicas: %w", err)
+	}
+	if err := c.checkInodes(ctx); err != nil {
+		return nil, fmt.Errorf("check inodes: %w", err)
+	}
+	if err := c.checkDirectories(ctx); err != nil {
+		return nil, fmt.Errorf("check directories: %w", err)
+	}
+	c.checkLinkCounts()
+	c.checkReachability()
+	return &c.report, nil
+}
+
+func (c *checker) compareReplicas(ctx context.Context) error {
+	differences, err := c.snapshot.CompareReplicas(ctx)
+	for _, difference := range differences {
+		replica := fmt.Sprintf("the replica of range %016x on node %016x", difference.RangeID, difference.NodeID)
+		if difference.Err != nil {
+			c.report.Warnings = append(c.report.Warnings, fmt.Sprintf("%s was not compared: %v", replica, difference.Err))
+		} else {
+			c.reportProblem(KindDivergentReplica, 0, "%s differs from another replica", replica)
+		}
+	}
+	return err
+}

@@ -1,0 +1,17 @@
+// Package fsck checks a live filesystem and changes nothing.
+//
+// All metadata comes from one snapshot of every range, so concurrent calls
+// cause no false report. The check has four steps:
+//
+//  1. Compare the replicas of each range.
+//  2. Scan the inode groups. Check that each inode is complete, and that its
+//     header agrees with its extents. Read every byte that an extent references.
+//  3. Read the entries of each directory, and check them against the inodes.
+//  4. Check link counts, and that every named directory descends from the root.
+//
+// A snapshot does not keep the bytes of files. Step 2 therefore reads the current
+// bytes of the intervals that the snapshot lists. Bytes that were overwritten in
+// the meantime are no longer live, and their absence is no damage.
+//
+// The check keeps about 40 bytes of memory for each inode.
+package fsck

@@ -1,0 +1,147 @@
+package fsck
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	scanPageSize = 4096
+	// maxParallelChecks limits the files, and separately the intervals, that are read at once.
+	maxParallelChecks = 16
+)
+
+// inodeRecord is what the checks of the tree need to know about an inode.
+type inodeRecord struct {
+	number uint64
+	// parent is the stored parent, and referrer is a directory with an entry for the inode.
+	parent, referrer uint64
+	linkCount        int32
+	// nameCount and subdirectoryCount are counted from the entries.
+	nameCount, subdirectoryCount int32
+	fileType                     uint16
+	hasOrphanRecord              bool
+	reachability                 reachability
+}
+
+func (r *inodeRecord) isDirectory() bool { return r.fileType == syscall.S_IFDIR }
+
+// groupSummary collects the rows of one inode group.
+type groupSummary struct {
+	inode                   uint64
+	access, stat            *wire.Value
+	hasOrphanRecord         bool
+	entryCount, extentCount int64
+}
+
+func (g *groupSummary) addRow(row *wire.Row) {
+	switch {
+	case bytes.Equal(row.Key, schema.AccessKey()):
+		g.access = row.Value
+	case bytes.Equal(row.Key, schema.StatKey()):
+		g.stat = row.Value
+	case bytes.Equal(row.Key, schema.OrphanKey()):
+		g.hasOrphanRecord = true
+	case bytes.HasPrefix(row.Key, schema.EntryPrefix()):
+		g.entryCount++
+	case bytes.HasPrefix(row.Key, wire.ExtentPrefix(schema.StatKey())):
+		g.extentCount++
+	}
+}
+
+// checkInodes fills c.inodes, and makes the checks that need only one inode.
+func (c *checker) checkInodes(ctx context.Context) error {
+	var intervals errgroup.Group
+	intervals.SetLimit(maxParallelChecks)
+	files, filesContext := errgroup.WithContext(ctx)
+	files.SetLimit(maxParallelChecks)
+	scanErr := c.scanGroups(filesContext, func(group groupSummary) {
+		c.checkGroup(group)
+		if group.stat != nil {
+			files.Go(func() error { return c.checkExtents(ctx, group, &intervals) })
+		}
+	})
+	filesErr := files.Wait()
+	return errors.Join(filesErr, scanErr, intervals.Wait())
+}
+
+// scanGroups visits the inode groups that have rows, in order.
+func (c *checker) scanGroups(ctx context.Context, visit func(groupSummary)) error {
+	current := groupSummary{inode: schema.RootInode}
+	for group, key := schema.RootInode, []byte(nil); schema.IsInode(group); {
+		read := kv.ScanKeys(group, key, nil, scanPageSize)
+		read.GetScan().SpansGroups = true
+		results, err := c.snapshot.Read(ctx, read)
+		if err != nil {
+			return err
+		}
+		page := results[0]
+		for _, row := range page.Rows {
+			if !schema.IsInode(row.Group) {
+				break
+			}
+			if row.Group != current.inode {
+				visit(current)
+				current = groupSummary{inode: row.Group}
+			}
+			current.addRow(row)
+		}
+		// After the last range, the group wraps to 0, which is no inode.
+		group, key = page.LastGroup+1, nil
+		if page.IsTruncated {
+			lastRow := page.Rows[len(page.Rows)-1]
+			group, key = lastRow.Group, slices.Concat(lastRow.Key, []byte{0})
+		}
+	}
+	visit(current)
+	return nil
+}
+
+func (c *checker) checkGroup(group groupSummary) {
+	linkCount := group.stat.GetField(schema.StatFieldLinkCount)
+	switch {
+	case group.access == nil && group.stat == nil:
+		// Records of unfinished maintenance may outlive an inode.
+		if group.inode == schema.RootInode || group.entryCount+group.extentCount > 0 {
+			c.reportProblem(KindIncompleteInode, group.inode, "has %d entries and %d extents, but no access key and no stat key", group.entryCount, group.extentCount)
+		}
+		return
+	case group.access == nil:
+		if isBeingReclaimed := linkCount < 0 && group.hasOrphanRecord; !isBeingReclaimed {
+			c.reportProblem(KindIncompleteInode, group.inode, "has no access key")
+		}
+		return
+	case group.stat == nil:
+		c.reportProblem(KindIncompleteInode, group.inode, "has no stat key")
+		return
+	}
+	record := inodeRecord{
+		number:          group.inode,
+		parent:          uint64(group.access.GetField(schema.AccessFieldParent)),
+		linkCount:       int32(linkCount),
+		fileType:        uint16(group.access.GetField(schema.AccessFieldType)),
+		hasOrphanRecord: group.hasOrphanRecord,
+	}
+	c.inodes = append(c.inodes, record)
+	c.report.InodeCount++
+	if record.isDirectory() {
+		c.report.DirectoryCount++
+	} else if group.entryCount > 0 || group.inode == schema.RootInode {
+		c.reportProblem(KindWrongType, group.inode, "has type %#o and %d entries, expected a directory", record.fileType, group.entryCount)
+	}
+	if record.fileType != syscall.S_IFREG && group.extentCount > 0 {
+		c.reportProblem(KindWrongType, group.inode, "has type %#o and %d extents, expected a regular file", record.fileType, group.extentCount)
+	}
+	if storedCount := group.stat.GetField(schema.StatFieldEntryCount); storedCount != group.entryCount {
+		c.reportProblem(KindWrongEntryCount, group.inode, "the entry count is %d, but it has %d entries", storedCount, group.entryCount)
+	}
+}

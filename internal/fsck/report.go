@@ -1,0 +1,62 @@
+package fsck
+
+import "fmt"
+
+// maxListedProblems bounds Report.Problems.
+const maxListedProblems = 1000
+
+// Kind classifies a Problem.
+type Kind string
+
+// The kinds of damage.
+const (
+	KindDivergentReplica Kind = "divergent replica"
+	KindIncompleteInode  Kind = "incomplete inode"
+	KindWrongHeader      Kind = "wrong header"
+	KindUnreadableBytes  Kind = "unreadable bytes"
+	KindDanglingEntry    Kind = "dangling entry"
+	KindWrongType        Kind = "wrong type"
+	KindWrongParent      Kind = "wrong parent"
+	KindWrongEntryCount  Kind = "wrong entry count"
+	KindWrongLinkCount   Kind = "wrong link count"
+	KindUnreachableInode Kind = "unreachable inode"
+	KindDirectoryCycle   Kind = "directory cycle"
+)
+
+// Problem is one piece of damage.
+type Problem struct {
+	Kind Kind `json:"kind"`
+	// Inode is 0 for damage that belongs to no inode.
+	Inode  uint64 `json:"inode,omitempty"`
+	Detail string `json:"detail"`
+}
+
+func (p Problem) String() string {
+	if p.Inode == 0 {
+		return fmt.Sprintf("%s: %s", p.Kind, p.Detail)
+	}
+	return fmt.Sprintf("%s: inode %#x: %s", p.Kind, p.Inode, p.Detail)
+}
+
+// Report is the result of a check that ran to its end.
+type Report struct {
+	// Timestamp is that of the snapshot.
+	Timestamp      int64 `json:"timestamp"`
+	InodeCount     int64 `json:"inode_count"`
+	DirectoryCount int64 `json:"directory_count"`
+	// VerifiedBytes counts the file bytes that were read from data ranges.
+	VerifiedBytes int64 `json:"verified_bytes"`
+	// ProblemCount is 0 for an undamaged filesystem. Problems lists the first 1000.
+	ProblemCount int       `json:"problem_count"`
+	Problems     []Problem `json:"problems"`
+	// Warnings name the replicas that could not be compared, which is no damage.
+	Warnings []string `json:"warnings"`
+}
+
+func (c *checker) reportProblem(kind Kind, inode uint64, format string, arguments ...any) {
+	c.reportMutex.Lock()
+	defer c.reportMutex.Unlock()
+	if c.report.ProblemCount++; c.report.ProblemCount <= maxListedProblems {
+		c.report.Problems = append(c.report.Problems, Problem{Kind: kind, Inode: inode, Detail: fmt.Sprintf(format, arguments...)})
+	}
+}

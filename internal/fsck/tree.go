@@ -1,0 +1,142 @@
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// directoryBatchSize is the number of directories whose entries one call reads.
+const directoryBatchSize = 256
+
+// reachability is the state of a directory in checkReachability.
+type reachability uint8
+
+const (
+	notVisited reachability = iota
+	onCurrentPath
+	reachable
+	unreachable
+)
+
+func (c *checker) findInode(number uint64) *inodeRecord {
+	index, isFound := slices.BinarySearchFunc(c.inodes, number, func(record inodeRecord, number uint64) int { return cmp.Compare(record.number, number) })
+	if !isFound {
+		return nil
+	}
+	return &c.inodes[index]
+}
+
+// checkDirectories checks every entry, and counts the names of each inode.
+func (c *checker) checkDirectories(ctx context.Context) error {
+	endKey := wire.GetPrefixEnd(schema.EntryPrefix())
+	var scans []*wire.Read
+	for index := range c.inodes {
+		if c.inodes[index].isDirectory() {
+			scans = append(scans, kv.ScanKeys(c.inodes[index].number, schema.EntryPrefix(), endKey, scanPageSize))
+		}
+		for len(scans) == directoryBatchSize || len(scans) > 0 && index == len(c.inodes)-1 {
+			pages, err := c.snapshot.Read(ctx, scans...)
+			if err != nil {
+				return err
+			}
+			scans = nil
+			for _, page := range pages {
+				for _, row := range page.Rows {
+					c.checkEntry(row)
+				}
+				if page.IsTruncated {
+					lastRow := page.Rows[len(page.Rows)-1]
+					scans = append(scans, kv.ScanKeys(lastRow.Group, slices.Concat(lastRow.Key, []byte{0}), endKey, scanPageSize))
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (c *checker) checkEntry(row *wire.Row) {
+	name, number := schema.ParseName(row.Key), uint64(row.Value.GetField(schema.EntryFieldInode))
+	target := c.findInode(number)
+	if target == nil {
+		c.reportProblem(KindDanglingEntry, row.Group, "entry %q names inode %#x, which does not exist", name, number)
+		return
+	}
+	target.nameCount++
+	if entryType := row.Value.GetField(schema.EntryFieldType); entryType != int64(target.fileType) {
+		c.reportProblem(KindWrongType, row.Group, "entry %q has type %#o, but inode %#x has type %#o", name, entryType, number, target.fileType)
+	}
+	if target.isDirectory() {
+		c.findInode(row.Group).subdirectoryCount++
+		if target.parent != row.Group {
+			c.reportProblem(KindWrongParent, number, "its parent is %#x, but it is entry %q of directory %#x", target.parent, name, row.Group)
+		}
+	}
+	if target.referrer == 0 || target.parent == row.Group {
+		target.referrer = row.Group
+	}
+	if directory := c.findInode(row.Group); directory.parent == 0 {
+		c.reportProblem(KindUnreachableInode, number, "it is entry %q of the removed directory %#x", name, row.Group)
+	}
+}
+
+func (c *checker) checkLinkCounts() {
+	for index := range c.inodes {
+		record := &c.inodes[index]
+		nameCount := record.nameCount
+		if record.number == schema.RootInode {
+			nameCount++
+			if record.parent != schema.RootInode {
+				c.reportProblem(KindWrongParent, record.number, "the parent of the root is %#x", record.parent)
+			}
+		}
+		expectedCount := nameCount
+		if record.isDirectory() && nameCount > 0 {
+			expectedCount = 2 + record.subdirectoryCount
+			if nameCount > 1 {
+				c.reportProblem(KindWrongLinkCount, record.number, "the directory has %d names", nameCount)
+			}
+		}
+		if record.linkCount != expectedCount {
+			c.reportProblem(KindWrongLinkCount, record.number, "the link count is %d, expected %d", record.linkCount, expectedCount)
+		}
+		if nameCount == 0 && !record.hasOrphanRecord {
+			c.reportProblem(KindUnreachableInode, record.number, "has no name and no orphan record")
+		}
+	}
+}
+
+// checkReachability follows each directory's referrers to the root. A file is
+// reachable if it has a name and every named directory is reachable.
+func (c *checker) checkReachability() {
+	if root := c.findInode(schema.RootInode); root != nil {
+		root.reachability = reachable
+	}
+	for index := range c.inodes {
+		if !c.inodes[index].isDirectory() {
+			continue
+		}
+		var path []*inodeRecord
+		current := &c.inodes[index]
+		for ; current != nil && current.reachability == notVisited; current = c.findInode(current.referrer) {
+			current.reachability = onCurrentPath
+			path = append(path, current)
+		}
+		result := unreachable
+		if current != nil && current.reachability == onCurrentPath {
+			c.reportProblem(KindDirectoryCycle, current.number, "the directory is its own ancestor")
+		} else if current != nil {
+			result = current.reachability
+		}
+		for _, record := range path {
+			// checkLinkCounts reports a directory without a name.
+			if record.reachability = result; result == unreachable && record.nameCount > 0 {
+				c.reportProblem(KindUnreachableInode, record.number, "no path leads to it from the root")
+			}
+		}
+	}
+}
