@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -35,7 +36,7 @@ type scrubResult struct {
 // RunScrub verifies every payload periodically, at a limited rate, and repairs
 // the corrupt ones. It returns when ctx ends, which must precede Store.Close.
 func (e *Exchange) RunScrub(ctx context.Context, resolvePeers PeerResolver) {
-	for delay := firstScrubDelay; waitForDuration(ctx, delay) == nil; delay = scrubInterval {
+	for delay := firstScrubDelay; clock.Sleep(ctx, delay); delay = scrubInterval {
 		result, err := e.scrubPayloads(ctx, resolvePeers)
 		if err == nil {
 			e.store.config.Logger.Info("scrub completed", "payload_count", result.payloadCount,
@@ -73,8 +74,8 @@ func (e *Exchange) scrubPayloads(ctx context.Context, resolvePeers PeerResolver)
 }
 
 func (e *Exchange) scrubPayload(ctx context.Context, reference *wire.PayloadReference, resolvePeers PeerResolver, result *scrubResult) error {
-	if err := waitForDuration(ctx, time.Duration(max(reference.Length, minScrubCost))*time.Second/scrubBytesPerSecond); err != nil {
-		return err
+	if !clock.Sleep(ctx, time.Duration(max(reference.Length, minScrubCost))*time.Second/scrubBytesPerSecond) {
+		return ctx.Err()
 	}
 	result.payloadCount++
 	data, err := e.store.Read(ctx, reference, 0, int(reference.Length))

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/storage"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -109,20 +110,12 @@ func Open(config Config) (*Store, error) {
 
 func (s *Store) startWorker(ctx context.Context, name string, interval time.Duration, run func(context.Context) error) {
 	s.workers.Go(func() {
-		for waitForDuration(ctx, interval) == nil {
+		for clock.Sleep(ctx, interval) {
 			if err := run(ctx); err != nil {
 				s.config.Logger.Error("payload maintenance failed", "task", name, "error", err)
 			}
 		}
 	})
-}
-
-func waitForDuration(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }
 
 func (s *Store) releaseSpace(ctx context.Context) error {

@@ -1,0 +1,212 @@
+package payload
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/storage"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	testSegmentBytes = 1 << 20
+	fullScanInterval = fullScanPassCount * collectionInterval
+)
+
+// testPayload is a reference with its content.
+type testPayload struct {
+	*wire.PayloadReference
+	data *buffer.Buffer
+}
+
+func generatePayload(seed uint64, length int) testPayload {
+	var key [32]byte
+	binary.LittleEndian.PutUint64(key[:], seed)
+	random := rand.NewChaCha8(key)
+	data := buffer.Allocate(length)
+	_, _ = random.Read(data.Bytes())
+	reference := wire.NewPayloadReference(data.Bytes())
+	reference.IdHigh, reference.IdLow = random.Uint64(), random.Uint64()
+	return testPayload{reference, data}
+}
+
+// fixture is a store with its engine and disk.
+type fixture struct {
+	*Store
+	t    testing.TB
+	disk *vfs.MemFS
+	// segmentHook, if set, precedes each operation on a segment file and may fail it.
+	segmentHook atomic.Pointer[errorfs.InjectorFunc]
+	onFatal     func(error)
+}
+
+// newFixture opens a store on a crashable in-memory disk.
+func newFixture(t testing.TB, capacityBytes int64) *fixture {
+	f := &fixture{t: t}
+	f.openMemoryStore(vfs.NewCrashableMem(), capacityBytes)
+	t.Cleanup(f.closeStore)
+	return f
+}
+
+// newDiskFixture opens a store on the real disk.
+func newDiskFixture(t testing.TB, segmentBytes int64) *fixture {
+	f := &fixture{t: t}
+	f.openStore(Config{FS: vfs.Default, Directory: t.TempDir() + "/payloads", SegmentBytes: segmentBytes}, 0)
+	t.Cleanup(f.closeStore)
+	return f
+}
+
+func (f *fixture) openMemoryStore(disk *vfs.MemFS, capacityBytes int64) {
+	f.disk = disk
+	fileSystem := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if hook := f.segmentHook.Load(); hook != nil && strings.HasSuffix(operation.Path, segmentSuffix) {
+			return (*hook)(operation)
+		}
+		return nil
+	}))
+	f.openStore(Config{FS: fileSystem, Directory: "/node/payloads", CapacityBytes: capacityBytes, SegmentBytes: testSegmentBytes}, storage.MinCacheBytes)
+}
+
+func (f *fixture) openStore(config Config, cacheBytes int64) {
+	config.Logger = slog.New(slog.DiscardHandler)
+	var err error
+	config.Engine, err = storage.Open(storage.Config{
+		FS: config.FS, Directory: config.Directory + "-engine", CacheBytes: cacheBytes, Logger: config.Logger,
+		OnFatal: func(err error) {
+			if f.onFatal != nil {
+				f.onFatal(err)
+			}
+		},
+	})
+	require.NoError(f.t, err)
+	f.Store, err = Open(config)
+	require.NoError(f.t, err)
+}
+
+func (f *fixture) closeStore() {
+	require.NoError(f.t, f.Close())
+	require.NoError(f.t, f.engine.Close())
+}
+
+// crashStore simulates a power failure and a restart.
+func (f *fixture) crashStore(config vfs.CrashCloneCfg) {
+	disk := f.disk.CrashClone(config)
+	f.closeStore()
+	f.openMemoryStore(disk, f.config.CapacityBytes)
+}
+
+func (f *fixture) setSegmentHook(kind errorfs.OpKind, hook func() error) {
+	injector := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind != kind {
+			return nil
+		}
+		return hook()
+	})
+	f.segmentHook.Store(&injector)
+}
+
+func (f *fixture) stagePayload(payload testPayload) {
+	f.t.Helper()
+	require.NoError(f.t, f.Stage(f.t.Context(), payload.PayloadReference, payload.data))
+}
+
+// holdPayload stages a payload and gives it a durable holder.
+func (f *fixture) holdPayload(payload testPayload, holder string) {
+	f.t.Helper()
+	f.stagePayload(payload)
+	require.True(f.t, f.Pin(payload.PayloadReference))
+	defer f.Unpin(payload.PayloadReference)
+	batch := f.engine.NewBatch()
+	require.NoError(f.t, f.AddReference(batch, payload.PayloadReference, []byte(holder)))
+	require.NoError(f.t, batch.Commit(pebble.Sync))
+}
+
+// removeHolder does not sync.
+func (f *fixture) removeHolder(payload testPayload, holder string) {
+	batch := f.engine.NewBatch()
+	require.NoError(f.t, f.RemoveReference(batch, payload.PayloadReference, []byte(holder)))
+	require.NoError(f.t, batch.Commit(pebble.NoSync))
+}
+
+func (f *fixture) requireContent(payload testPayload) {
+	f.t.Helper()
+	data, err := f.Read(f.t.Context(), payload.PayloadReference, 0, int(payload.Length))
+	require.NoError(f.t, err)
+	defer data.Release()
+	require.Equal(f.t, payload.data.Bytes(), data.Bytes())
+}
+
+func (f *fixture) requireAbsent(payload testPayload) {
+	f.t.Helper()
+	_, err := f.Read(f.t.Context(), payload.PayloadReference, 0, 1)
+	require.ErrorIs(f.t, err, ErrNotFound)
+}
+
+func (f *fixture) findLocation(payload testPayload) *wire.PayloadLocation {
+	location, err := readLocation(f.engine, payload.GetID())
+	require.NoError(f.t, err)
+	return location
+}
+
+// corruptPayload inverts one stored byte.
+func (f *fixture) corruptPayload(payload testPayload, offset int) {
+	location := f.findLocation(payload)
+	file, err := f.config.FS.OpenReadWrite(f.files.getPath(location.SegmentId), vfs.WriteCategoryUnspecified)
+	require.NoError(f.t, err)
+	_, err = file.WriteAt([]byte{^payload.data.Bytes()[offset]}, location.Offset+int64(offset))
+	require.NoError(f.t, err)
+	require.NoError(f.t, file.Sync())
+	require.NoError(f.t, file.Close())
+}
+
+// measureSegments returns the number of segment files and their disk space.
+func (f *fixture) measureSegments() (fileCount int, diskBytes int64) {
+	segmentIDs, err := f.files.listSegmentIDs()
+	require.NoError(f.t, err)
+	for _, segmentID := range segmentIDs {
+		info, err := f.config.FS.Stat(f.files.getPath(segmentID))
+		require.NoError(f.t, err)
+		diskBytes += getDiskBytes(info)
+	}
+	return len(segmentIDs), diskBytes
+}
+
+func (f *fixture) countRecords(kind recordKind) (recordCount int) {
+	require.NoError(f.t, scanRecords(f.engine, getPrefixBounds(encodeNumericKey(kind)), func(_, _ []byte) bool {
+		recordCount++
+		return true
+	}))
+	return recordCount
+}
+
+// requireEmpty waits for all timeouts and checks that nothing has leaked.
+func (f *fixture) requireEmpty() {
+	f.t.Helper()
+	advanceTime(StagingTimeout + fullScanInterval + releaseDelay + 2*releaseInterval)
+	require.Zero(f.t, f.allocator.getUsedBytes())
+	fileCount, _ := f.measureSegments()
+	require.Zero(f.t, fileCount)
+	for _, kind := range []recordKind{kindLocation, kindHolder, kindCandidate, kindExtent, kindSegment} {
+		require.Zero(f.t, f.countRecords(kind), "records of kind %c", kind)
+	}
+	require.Empty(f.t, f.entries)
+	require.Empty(f.t, f.allocator.segments)
+}
+
+// advanceTime advances the bubble's clock and waits for the background work.
+func advanceTime(duration time.Duration) {
+	time.Sleep(duration)
+	synctest.Wait()
+}
