@@ -15,12 +15,14 @@
 //	inode            a                    access: type, permissions, owner, parent, device, symlink target
 //	                 c ... *              commit records of chunk writes
 //	                 d name               directory entry: inode and type
+//	                 g ... *              garbage records of chunks
 //	                 l                    table of file locks
 //	                 o *                  orphan record: a link was removed, or none was made yet
 //	                 p session            pin: the session has the inode open
 //	                 s *                  stat: size, link count, times; header of the extent map
 //	                 s e ...              extents (wire.ExtentPrefix)
 //	                 s r ... *            released extents (wire.ReleasedExtentPrefix)
+//	                 v ... *              leases of long reads
 //	                 x name               extended attribute
 //	data group       see chunk.go         chunks
 //

@@ -58,6 +58,8 @@ const (
 	StatFieldBirthTime
 	// StatFieldEntryCount is the number of entries in a directory.
 	StatFieldEntryCount
+	// StatFieldXattrCount is the number of extended attributes.
+	StatFieldXattrCount
 )
 
 // The fields of a directory entry.
@@ -67,9 +69,15 @@ const (
 	EntryFieldType
 )
 
-// OrphanFieldTimestamp is the only field of an orphan record. Setting it gives
-// the record a new version.
-const OrphanFieldTimestamp = 0
+// The fields of an orphan record.
+const (
+	// OrphanFieldTimestamp is set by every change of the inode's pins, which
+	// gives the record a new version.
+	OrphanFieldTimestamp = iota
+	// OrphanFieldIsPassed is 1 if every session has passed the removal of the
+	// last link, so that only pins keep the inode alive.
+	OrphanFieldIsPassed
+)
 
 // AccessKey returns the key of an inode's type, permissions and owner.
 func AccessKey() []byte { return []byte{'a'} }

@@ -1,0 +1,66 @@
+package fs
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+)
+
+// inodeBlockLength leaves 2^32 blocks, of which every client that creates a file uses at least one.
+const inodeBlockLength = 1 << 14
+
+// inodeAllocator hands out inode numbers from blocks that it reserves. No number is used twice.
+type inodeAllocator struct {
+	kv *kv.Client
+	// semaphore guards the counters. The unused ones are (usedCounter, lastCounter].
+	semaphore   *semaphore.Weighted
+	usedCounter uint64
+	lastCounter uint64
+}
+
+func newInodeAllocator(client *kv.Client) *inodeAllocator {
+	return &inodeAllocator{kv: client, semaphore: semaphore.NewWeighted(1)}
+}
+
+// allocateInode returns a number for a child of parent. A file shares its
+// parent's range, so that both change in one log entry. Directories spread over the cluster.
+func (a *inodeAllocator) allocateInode(ctx context.Context, parent uint64, mode uint32) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err := a.semaphore.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer a.semaphore.Release(1)
+	if a.usedCounter == a.lastCounter {
+		if err := a.reserveBlock(ctx); err != nil {
+			return 0, err
+		}
+	}
+	a.usedCounter++
+	home := schema.GetHome(parent)
+	if mode&syscall.S_IFMT == syscall.S_IFDIR {
+		home = uint16(rand.Uint32())
+	}
+	return schema.MakeInode(home, a.usedCounter), nil
+}
+
+func (a *inodeAllocator) reserveBlock(ctx context.Context) error {
+	// A repetition only skips a block.
+	reserve := kv.Update(schema.CounterGroup, schema.InodeCounterKey(), kv.AddToField(schema.CounterFieldAllocated, inodeBlockLength))
+	outcome, err := a.kv.CommitIdempotent(ctx, reserve.WithReturnedValue())
+	if err != nil {
+		return fmt.Errorf("reserve inode numbers: %w", err)
+	}
+	lastCounter := uint64(outcome.Values[0].GetField(schema.CounterFieldAllocated))
+	if lastCounter > schema.MaxInodeCounter {
+		return fmt.Errorf("all %d inode numbers have been used: %w", schema.MaxInodeCounter, syscall.ENOSPC)
+	}
+	a.usedCounter, a.lastCounter = lastCounter-inodeBlockLength, lastCounter
+	return nil
+}

@@ -1,0 +1,242 @@
+package fs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	// callTimeout bounds a call with all of its attempts.
+	callTimeout = 28 * time.Second
+	// immediateAttemptCount covers a wrong guess and one lost race. Later attempts back off.
+	immediateAttemptCount = 3
+	maxRetryDelay         = 50 * time.Millisecond
+)
+
+// transactor runs optimistic transactions.
+type transactor struct {
+	kv      *kv.Client
+	guesses *guessCache
+}
+
+func newTransactor(client *kv.Client) *transactor {
+	return &transactor{kv: client, guesses: newGuessCache()}
+}
+
+// attempt is one try of an optimistic transaction. Every value that its plan
+// obtains becomes a condition of the commit.
+type attempt struct {
+	ctx context.Context
+	*transactor
+	// allowsGuesses is true only in the first attempt of a call.
+	allowsGuesses bool
+	values        map[storeKey]*loadedValue
+	readCount     int
+	// snapshots holds the sources of the values that the plan has used.
+	snapshots map[snapshotID]struct{}
+	checks    []*wire.Operation
+	mutations []*wire.Operation
+}
+
+// snapshotID identifies values that were read at one instant. The zero value stands for guesses.
+type snapshotID struct {
+	readNumber int
+	group      uint64
+}
+
+type loadedValue struct {
+	value     *wire.Value
+	snapshot  snapshotID
+	isChecked bool
+}
+
+// runTransaction calls plan until the mutations that it adds have committed at anchorGroup.
+//
+// If plan fails or adds no mutation, that result is returned only if everything
+// that plan used was true at one instant, and the outcome is nil.
+func (t *transactor) runTransaction(ctx context.Context, anchorGroup uint64, plan func(*attempt) error) (*wire.Outcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for attemptIndex := 0; ; attemptIndex++ {
+		if err := waitBeforeAttempt(ctx, attemptIndex); err != nil {
+			return nil, err
+		}
+		current := &attempt{
+			ctx: ctx, transactor: t, allowsGuesses: attemptIndex == 0,
+			values: map[storeKey]*loadedValue{}, snapshots: map[snapshotID]struct{}{},
+		}
+		planError := plan(current)
+		if planError == nil && len(current.mutations) > 0 {
+			if outcome, err := current.commitMutations(anchorGroup); !isConditionError(err) {
+				return outcome, err
+			}
+			continue
+		}
+		if GetErrno(planError) == syscall.EIO && !errors.Is(planError, ErrSessionExpired) {
+			return nil, planError
+		}
+		if isConfirmed, err := current.confirmReads(); err != nil {
+			return nil, err
+		} else if isConfirmed {
+			return nil, planError
+		}
+	}
+}
+
+func waitBeforeAttempt(ctx context.Context, attemptIndex int) error {
+	if attemptIndex < immediateAttemptCount {
+		return nil
+	}
+	if err := sleepFor(ctx, rand.N(min(time.Duration(attemptIndex)*time.Millisecond, maxRetryDelay))); err != nil {
+		return fmt.Errorf("gave up after %d attempts that conflicted with other calls: %w", attemptIndex, err)
+	}
+	return nil
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (a *attempt) commitMutations(anchorGroup uint64) (*wire.Outcome, error) {
+	transaction := &wire.Transaction{AnchorGroup: anchorGroup, Operations: append(a.checks, a.mutations...)}
+	outcome, err := a.kv.Commit(a.ctx, transaction)
+	if err != nil {
+		return nil, err
+	}
+	for _, operation := range a.mutations {
+		key := makeStoreKey(operation.Group, operation.Key)
+		if put := operation.GetPut(); put != nil {
+			a.guesses.recordValue(key, &wire.Value{Timestamp: outcome.Timestamp, Data: put.Data, Fields: put.Fields})
+		} else if operation.GetDelete() != nil {
+			a.guesses.recordValue(key, nil)
+		}
+	}
+	return outcome, nil
+}
+
+// confirmReads reports whether the values that the plan used were all true at one instant.
+func (a *attempt) confirmReads() (bool, error) {
+	if _, usedGuess := a.snapshots[snapshotID{}]; usedGuess {
+		return false, nil
+	}
+	if len(a.snapshots) <= 1 {
+		return true, nil
+	}
+	_, err := a.kv.Commit(a.ctx, &wire.Transaction{AnchorGroup: a.checks[0].Group, Operations: a.checks})
+	if isConditionError(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// loadValues makes keys available in at most one round trip. It adds no condition.
+func (a *attempt) loadValues(keys ...storeKey) error {
+	var missingKeys []storeKey
+	isGuessable := a.allowsGuesses
+	for _, key := range keys {
+		if a.values[key] != nil {
+			continue
+		}
+		missingKeys = append(missingKeys, key)
+		if isGuessable {
+			var value *wire.Value
+			value, isGuessable = a.guesses.findValue(key)
+			a.values[key] = &loadedValue{value: value}
+		}
+	}
+	if isGuessable || len(missingKeys) == 0 {
+		return nil
+	}
+	// One key needs the round trip, so it refreshes the others too.
+	reads := make([]*wire.Read, len(missingKeys))
+	for index, key := range missingKeys {
+		reads[index] = key.buildRead()
+	}
+	results, err := a.kv.Read(a.ctx, reads...)
+	if err != nil {
+		return err
+	}
+	a.readCount++
+	for index, key := range missingKeys {
+		a.values[key] = &loadedValue{value: results[index].Value, snapshot: snapshotID{a.readCount, key.group}}
+		a.guesses.recordValue(key, results[index].Value)
+	}
+	return nil
+}
+
+// getValue returns the value of key, or nil, and makes the commit conditional on it.
+func (a *attempt) getValue(key storeKey) (*wire.Value, error) {
+	if err := a.loadValues(key); err != nil {
+		return nil, err
+	}
+	loaded := a.values[key]
+	if !loaded.isChecked {
+		loaded.isChecked = true
+		a.snapshots[loaded.snapshot] = struct{}{}
+		a.checks = append(a.checks, kv.Check(key.group, []byte(key.key), kv.IsUnchanged(loaded.value)))
+	}
+	return loaded.value, nil
+}
+
+// isStatFieldWithin reports whether a field of inode's stat key is in [minimum, maximum].
+// The commit depends only on that answer, because the key changes with every write. The guess is true.
+func (a *attempt) isStatFieldWithin(inode uint64, fieldIndex uint32, minimum, maximum int64) (bool, error) {
+	check := kv.Check(inode, schema.StatKey())
+	snapshot, field := snapshotID{}, minimum
+	if !a.allowsGuesses {
+		stat, err := a.kv.Get(a.ctx, inode, schema.StatKey())
+		if err != nil {
+			return false, err
+		}
+		a.readCount++
+		snapshot, field = snapshotID{a.readCount, inode}, stat.GetField(fieldIndex)
+		if stat == nil {
+			a.snapshots[snapshot], a.checks = struct{}{}, append(a.checks, check.WithConditions(kv.IsAbsent()))
+			return false, newStaleError(inode)
+		}
+	}
+	switch {
+	case field < minimum:
+		check.WithConditions(kv.FieldAtMost(fieldIndex, minimum-1))
+	case field > maximum:
+		check.WithConditions(kv.FieldAtLeast(fieldIndex, maximum+1))
+	default:
+		check.WithConditions(kv.FieldAtLeast(fieldIndex, minimum), kv.FieldAtMost(fieldIndex, maximum))
+	}
+	a.snapshots[snapshot], a.checks = struct{}{}, append(a.checks, check)
+	return minimum <= field && field <= maximum, nil
+}
+
+func (a *attempt) getAccess(inode uint64) (accessRecord, error) {
+	value, err := a.getValue(makeAccessKey(inode))
+	if err == nil && value == nil {
+		err = newStaleError(inode)
+	}
+	return decodeAccess(inode, value), err
+}
+
+func (a *attempt) addMutations(operations ...*wire.Operation) {
+	a.mutations = append(a.mutations, operations...)
+}
+
+func (a *attempt) putAccess(access accessRecord) {
+	a.addMutations(kv.Put(access.inode, schema.AccessKey(), access.encode()))
+}
+
+// buildStatUpdate returns the operation that applies changes to a stat key and sets the change time.
+func buildStatUpdate(inode uint64, changes ...*wire.FieldChange) *wire.Operation {
+	return kv.Update(inode, schema.StatKey(), append(changes, kv.SetFieldToTimestamp(schema.StatFieldChangeTime))...)
+}

@@ -1,0 +1,159 @@
+package fs
+
+import (
+	"fmt"
+	"syscall"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// Entry is a name in a directory.
+type Entry struct {
+	Name  string
+	Inode uint64
+	// Type holds the S_IFMT bits of the inode's mode.
+	Type uint32
+}
+
+// decodeEntry returns an Entry with Inode 0 if value is nil.
+func decodeEntry(name string, value *wire.Value) Entry {
+	return Entry{
+		Name:  name,
+		Inode: uint64(value.GetField(schema.EntryFieldInode)),
+		Type:  uint32(value.GetField(schema.EntryFieldType)),
+	}
+}
+
+func (e Entry) exists() bool { return e.Inode != 0 }
+
+func (e Entry) isDirectory() bool { return e.Type == syscall.S_IFDIR }
+
+// getSubdirectoryCount returns what the entry adds to its directory's link count.
+func (e Entry) getSubdirectoryCount() int64 {
+	if e.isDirectory() {
+		return 1
+	}
+	return 0
+}
+
+// locatedEntry is a name, which may be unused, in a directory that the caller may search.
+type locatedEntry struct {
+	Entry
+	directory accessRecord
+}
+
+func (e locatedEntry) newError(errno syscall.Errno) error {
+	return newEntryError(e.directory.inode, e.Name, errno)
+}
+
+// decodeSearchableDirectory returns the access record of a directory in which the caller may look up names.
+func decodeSearchableDirectory(credentials Credentials, inode uint64, value *wire.Value) (accessRecord, error) {
+	directory := decodeAccess(inode, value)
+	if value != nil && !directory.isDirectory() {
+		return directory, newInodeError(inode, syscall.ENOTDIR)
+	}
+	if directory.parent == 0 {
+		return directory, newRemovedError(inode)
+	}
+	return directory, credentials.checkPermission(directory, MayExecute)
+}
+
+func (a *attempt) getDirectory(credentials Credentials, inode uint64) (accessRecord, error) {
+	value, err := a.getValue(makeAccessKey(inode))
+	if err != nil {
+		return accessRecord{}, err
+	}
+	return decodeSearchableDirectory(credentials, inode, value)
+}
+
+func (a *attempt) getEntry(credentials Credentials, parent uint64, name string) (locatedEntry, error) {
+	if err := validateName(name); err != nil {
+		return locatedEntry{}, err
+	}
+	if err := a.loadValues(makeAccessKey(parent), makeEntryKey(parent, name)); err != nil {
+		return locatedEntry{}, err
+	}
+	directory, err := a.getDirectory(credentials, parent)
+	if err != nil {
+		return locatedEntry{}, err
+	}
+	value, err := a.getValue(makeEntryKey(parent, name))
+	return locatedEntry{Entry: decodeEntry(name, value), directory: directory}, err
+}
+
+// checkReplaceable checks that the caller may remove or create entry. If entry
+// exists, it must be a directory exactly if expectsDirectory is set.
+func (a *attempt) checkReplaceable(credentials Credentials, entry locatedEntry, expectsDirectory bool) error {
+	if err := credentials.checkPermission(entry.directory, MayWrite); err != nil || !entry.exists() {
+		return err
+	}
+	if credentials.isRestrictedIn(entry.directory) {
+		access, err := a.getAccess(entry.Inode)
+		if err != nil {
+			return err
+		}
+		if err := credentials.checkOwner(access); err != nil {
+			return fmt.Errorf("directory %#x is sticky: %w", entry.directory.inode, err)
+		}
+	}
+	switch {
+	case expectsDirectory && !entry.isDirectory():
+		return entry.newError(syscall.ENOTDIR)
+	case !expectsDirectory && entry.isDirectory():
+		return entry.newError(syscall.EISDIR)
+	}
+	return nil
+}
+
+// setEntry makes the name of entry refer to the inode of target, or removes it
+// if target is the zero value. The directory's counters and times change by
+// commuting updates.
+func (a *attempt) setEntry(entry locatedEntry, target Entry) {
+	directory, key := entry.directory.inode, schema.EntryKey(entry.Name)
+	var entryDelta int64
+	if entry.exists() {
+		entryDelta--
+	}
+	if target.exists() {
+		entryDelta++
+		fields := []int64{schema.EntryFieldInode: int64(target.Inode), schema.EntryFieldType: int64(target.Type)}
+		a.addMutations(kv.Put(directory, key, &wire.Value{Fields: fields}))
+	} else {
+		a.addMutations(kv.Delete(directory, key))
+	}
+	a.addMutations(buildStatUpdate(directory,
+		kv.AddToField(schema.StatFieldEntryCount, entryDelta),
+		kv.AddToField(schema.StatFieldLinkCount, target.getSubdirectoryCount()-entry.getSubdirectoryCount()),
+		kv.SetFieldToTimestamp(schema.StatFieldModifyTime)))
+}
+
+// dropLink records that the inode of entry, if there is one, loses that name.
+//
+// It always writes an orphan record, so it needs no read of the link count and
+// takes constant time. Maintenance discards the record if other links remain.
+func (a *attempt) dropLink(entry locatedEntry) error {
+	if !entry.exists() {
+		return nil
+	}
+	linkChange := kv.AddToField(schema.StatFieldLinkCount, -1)
+	if entry.isDirectory() {
+		isEmpty, err := a.isStatFieldWithin(entry.Inode, schema.StatFieldEntryCount, 0, 0)
+		if err != nil {
+			return err
+		}
+		if !isEmpty {
+			return entry.newError(syscall.ENOTEMPTY)
+		}
+		linkChange = kv.SetField(schema.StatFieldLinkCount, 0)
+		// This fails the conditions of every transaction that would add an entry.
+		a.addMutations(kv.Update(entry.Inode, schema.AccessKey(), kv.SetField(schema.AccessFieldParent, 0)))
+	}
+	a.addMutations(buildStatUpdate(entry.Inode, linkChange), buildOrphanRecord(entry.Inode))
+	return nil
+}
+
+func buildOrphanRecord(inode uint64) *wire.Operation {
+	return kv.Update(inode, schema.OrphanKey(), kv.SetField(schema.OrphanFieldIsPassed, 0)).WithMark()
+}

@@ -1,0 +1,113 @@
+package fs
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	// minEpochDuration makes an epoch last two scans of the work index, which is one second.
+	minEpochDuration = markScanInterval * 3 / 2
+	// sessionTimeoutEpochs is the lag after which a session expires. An epoch ends
+	// only after every session group has been read, so an outage does not count.
+	sessionTimeoutEpochs = 11
+	// endedSessionConcurrency bounds the ended sessions that one node removes at once.
+	endedSessionConcurrency = 16
+)
+
+// sessionMonitor advances the epoch, expires silent sessions and removes ended ones.
+type sessionMonitor struct {
+	*transactor
+	logger *slog.Logger
+	// lastAdvanceTime is used only by advanceEpoch.
+	lastAdvanceTime time.Time
+}
+
+// advanceEpoch costs one read of every heartbeat, whatever the number of nodes that reclaim.
+func (m *sessionMonitor) advanceEpoch(ctx context.Context, rows []*wire.Row) error {
+	if len(rows) == 0 || time.Since(m.lastAdvanceTime) < minEpochDuration {
+		return nil
+	}
+	m.lastAdvanceTime = time.Now()
+	epoch, err := readEpoch(ctx, m.kv)
+	if err != nil {
+		return err
+	}
+	// A session that the scan misses has started during currentEpoch, and so has passed it.
+	currentEpoch := epoch.GetField(schema.EpochFieldCurrent)
+	safeEpoch := currentEpoch
+	var mutex sync.Mutex
+	var workers errgroup.Group
+	for index := range schema.SessionGroupCount {
+		workers.Go(func() error {
+			return scanPrefix(ctx, m.kv, schema.FirstSessionGroup+index, schema.HeartbeatPrefix(), func(rows []*wire.Row) error {
+				passedEpoch, err := m.expireSessions(ctx, rows, currentEpoch)
+				mutex.Lock()
+				defer mutex.Unlock()
+				safeEpoch = min(safeEpoch, passedEpoch)
+				return err
+			})
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	advance := kv.Update(schema.EpochGroup, schema.EpochKey(),
+		kv.AddToField(schema.EpochFieldCurrent, 1), kv.RaiseField(schema.EpochFieldSafe, safeEpoch))
+	_, err = m.kv.CommitIdempotent(ctx, advance.WithConditions(kv.IsUnchanged(epoch)))
+	return ignoreConditionError(err)
+}
+
+// expireSessions ends the silent sessions among heartbeats, and returns the lowest epoch that the others have passed.
+func (m *sessionMonitor) expireSessions(ctx context.Context, heartbeats []*wire.Row, currentEpoch int64) (int64, error) {
+	passedEpoch := currentEpoch
+	for _, row := range heartbeats {
+		if currentEpoch-row.Value.GetField(schema.HeartbeatFieldObservedEpoch) >= sessionTimeoutEpochs {
+			sessionID := schema.ParseTrailingID(row.Key)
+			err := endSession(ctx, m.kv, sessionID, kv.IsUnchanged(row.Value))
+			if err == nil {
+				m.logger.Info("session expired", "session", sessionID)
+				continue
+			}
+			if !isConditionError(err) {
+				return 0, err
+			}
+		}
+		passedEpoch = min(passedEpoch, row.Value.GetField(schema.HeartbeatFieldPassedEpoch))
+	}
+	return passedEpoch, nil
+}
+
+func (m *sessionMonitor) removeEndedSessions(ctx context.Context, rows []*wire.Row) error {
+	var workers errgroup.Group
+	workers.SetLimit(endedSessionConcurrency)
+	for _, row := range rows {
+		workers.Go(func() error { return m.removeEndedSession(ctx, schema.ParseTrailingID(row.Key)) })
+	}
+	return workers.Wait()
+}
+
+func (m *sessionMonitor) removeEndedSession(ctx context.Context, sessionID uint64) error {
+	group := schema.GetSessionGroup(sessionID)
+	err := scanPrefix(ctx, m.kv, group, schema.PinIndexPrefix(sessionID), func(rows []*wire.Row) error {
+		var workers errgroup.Group
+		workers.SetLimit(pinConcurrency)
+		for _, row := range rows {
+			workers.Go(func() error { return m.releasePin(ctx, sessionID, schema.ParseTrailingID(row.Key)) })
+		}
+		return workers.Wait()
+	})
+	if err != nil {
+		return err
+	}
+	_, err = m.kv.CommitIdempotent(ctx, kv.Delete(group, schema.EndedSessionKey(sessionID)))
+	return err
+}

@@ -1,0 +1,65 @@
+package fs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/nereidfs/nereid/internal/kv"
+)
+
+var (
+	// ErrNotRegular reports that Create found a symbolic link or a special file
+	// under the name. The caller resolves the name again.
+	ErrNotRegular = fmt.Errorf("the name belongs to a symbolic link or a special file: %w", syscall.ESTALE)
+	// ErrSessionExpired reports a call that depends on a lock of an expired session.
+	ErrSessionExpired = fmt.Errorf("the client's session expired, and the file's locks were released: %w", syscall.EIO)
+)
+
+// GetErrno returns the errno with which a system call reports err, or 0 if err is nil.
+func GetErrno(err error) syscall.Errno {
+	var errno syscall.Errno
+	switch {
+	case err == nil:
+		return 0
+	case errors.Is(err, kv.ErrNoSpace):
+		return syscall.ENOSPC
+	// These may wrap the errno of a socket, which says nothing about the file.
+	case errors.Is(err, kv.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
+		return syscall.EIO
+	case errors.As(err, &errno):
+		return errno
+	default:
+		return syscall.EIO
+	}
+}
+
+func isConditionError(err error) bool {
+	var conditionError *kv.ConditionError
+	return errors.As(err, &conditionError)
+}
+
+func newStaleError(inode uint64) error {
+	return fmt.Errorf("inode %#x no longer exists: %w", inode, syscall.ESTALE)
+}
+
+func newEntryError(directory uint64, name string, errno syscall.Errno) error {
+	return fmt.Errorf("entry %q of directory %#x: %w", name, directory, errno)
+}
+
+func newInodeError(inode uint64, errno syscall.Errno) error {
+	return fmt.Errorf("inode %#x: %w", inode, errno)
+}
+
+func newRemovedError(directory uint64) error {
+	return fmt.Errorf("directory %#x has been removed: %w", directory, syscall.ENOENT)
+}
+
+// ignoreConditionError suits background work, which a later scan of the work index repeats if it is still due.
+func ignoreConditionError(err error) error {
+	if isConditionError(err) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,264 @@
+package fs
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// maxCopyLength bounds the bytes that one CopyRange call moves.
+const maxCopyLength = 1 << 30
+
+// File is an open file. It has no position, and is safe for concurrent use.
+// Its inode is not reclaimed before Close, unless the session expires.
+type File struct {
+	fileSystem  *FileSystem
+	open        *openInode
+	flags       int
+	isDirectory bool
+	reader      *content.Reader
+	writer      *content.Writer
+	isClosed    atomic.Bool
+}
+
+// newFile adds a handle to the open table. It must precede the read or the
+// commit that shows the inode to be alive.
+func (f *FileSystem) newFile(inode uint64, flags int) *File {
+	return &File{
+		fileSystem: f, open: f.openTable.addHandle(inode), flags: flags,
+		reader: f.content.NewReader(inode), writer: f.content.NewWriter(inode),
+	}
+}
+
+// GetInode returns the inode of the file.
+func (file *File) GetInode() uint64 { return file.open.inode }
+
+// Close releases the locks that were set through the file. It makes no request otherwise.
+func (file *File) Close(ctx context.Context) error {
+	if file.isClosed.Swap(true) {
+		return file.checkOpen()
+	}
+	defer file.fileSystem.openTable.removeHandle(file.open)
+	return file.releaseHolders(ctx, func(holder lockHolder) bool { return holder.file == file })
+}
+
+func (file *File) checkOpen() error {
+	if file.isClosed.Load() {
+		return fmt.Errorf("file %#x is closed: %w", file.GetInode(), syscall.EBADF)
+	}
+	return nil
+}
+
+func (file *File) checkAccessMode(mode int, action string) error {
+	if accessMode := file.flags & syscall.O_ACCMODE; accessMode != mode && accessMode != syscall.O_RDWR {
+		return fmt.Errorf("file %#x is not open for %s: %w", file.GetInode(), action, syscall.EBADF)
+	}
+	return file.checkOpen()
+}
+
+func (file *File) checkReadable() error { return file.checkAccessMode(syscall.O_RDONLY, "reading") }
+
+func (file *File) checkWritable() error { return file.checkAccessMode(syscall.O_WRONLY, "writing") }
+
+// View is a snapshot of a span of a file. It is safe for concurrent use.
+type View struct {
+	*content.View
+}
+
+// GetSize returns the size of the whole file in the snapshot. It is best called
+// after the first ReadAt; see content.View.GetHeader.
+func (v *View) GetSize() int64 { return v.GetHeader().GetField(wire.ExtentFieldLength) }
+
+// OpenView returns a snapshot of [offset, offset+length). The caller must Close it.
+func (file *File) OpenView(ctx context.Context, offset, length int64) (*View, error) {
+	if err := file.checkReadable(); err != nil {
+		return nil, err
+	}
+	if file.isDirectory {
+		return nil, newInodeError(file.GetInode(), syscall.EISDIR)
+	}
+	view, err := file.reader.OpenView(ctx, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	return &View{view}, nil
+}
+
+// ReadAt fills destination from one snapshot. At the end of the file, it
+// returns a short count and no error.
+func (file *File) ReadAt(ctx context.Context, destination []byte, offset int64) (int, error) {
+	view, err := file.OpenView(ctx, offset, int64(len(destination)))
+	if err != nil {
+		return 0, err
+	}
+	defer view.Close()
+	return view.ReadAt(ctx, destination, offset)
+}
+
+// Write atomically and durably stores bytes [0, length) of source at offset. If
+// source fails, nothing changes. It ignores O_APPEND.
+func (file *File) Write(ctx context.Context, credentials Credentials, source io.ReaderAt, offset, length int64) error {
+	_, err := file.write(ctx, credentials, content.WriteRequest{Offset: offset, Data: source, Length: length})
+	return err
+}
+
+// Append is Write at the end of the file, and returns the offset of the first
+// byte. Concurrent appends never conflict.
+func (file *File) Append(ctx context.Context, credentials Credentials, source io.ReaderAt, length int64) (int64, error) {
+	size, err := file.write(ctx, credentials, content.WriteRequest{IsAppend: true, Data: source, Length: length})
+	if err != nil {
+		return 0, err
+	}
+	return size - length, nil
+}
+
+// WriteWithinSize is Write without the bytes that lie past the end of the file.
+// The writeback of a mapped page must not undo another client's truncation.
+func (file *File) WriteWithinSize(ctx context.Context, credentials Credentials, data []byte, offset int64) error {
+	for len(data) > 0 {
+		length := int64(len(data))
+		isWithinSize := kv.Check(file.GetInode(), schema.StatKey(), kv.FieldAtLeast(wire.ExtentFieldLength, offset+length))
+		_, err := file.write(ctx, credentials, content.WriteRequest{
+			Offset: offset, Data: bytes.NewReader(data), Length: length, Operations: []*wire.Operation{isWithinSize},
+		})
+		if !isConditionError(err) {
+			return err
+		}
+		attributes, err := file.fileSystem.GetAttributes(ctx, file.GetInode())
+		if err != nil {
+			return err
+		}
+		data = data[:min(length, max(attributes.Size-offset, 0))]
+	}
+	return nil
+}
+
+// write returns the size of the file after request.
+func (file *File) write(ctx context.Context, credentials Credentials, request content.WriteRequest) (int64, error) {
+	if err := file.checkWritable(); err != nil {
+		return 0, err
+	}
+	fenceIndex := len(request.Operations)
+	if request.Length > 0 {
+		request.Operations = append(request.Operations, file.buildWriteOperations(credentials)...)
+	}
+	result, err := file.writer.Write(ctx, request)
+	if err != nil {
+		return 0, convertFenceError(err, fenceIndex)
+	}
+	return result.Header.GetField(wire.ExtentFieldLength), nil
+}
+
+// buildWriteOperations returns what commits with every change of the file's
+// bytes. Only the first operation can have a condition: the lock holder's fence.
+func (file *File) buildWriteOperations(credentials Credentials) []*wire.Operation {
+	var operations []*wire.Operation
+	if sessionID := file.getLockSession(); sessionID != 0 {
+		operations = append(operations, kv.Check(file.GetInode(), schema.PinKey(sessionID), kv.Exists()))
+	}
+	if !credentials.isSuperuser() {
+		clearBits := kv.Update(file.GetInode(), schema.AccessKey(), kv.SetField(schema.AccessFieldPrivilegeBits, 0))
+		operations = append(operations, clearBits.WithGuards(kv.FieldAtLeast(schema.AccessFieldPrivilegeBits, 1)))
+	}
+	return operations
+}
+
+func convertFenceError(err error, fenceIndex int) error {
+	if conditionError, ok := errors.AsType[*kv.ConditionError](err); ok && conditionError.OperationIndex == fenceIndex {
+		return ErrSessionExpired
+	}
+	return err
+}
+
+// Sync has nothing to wait for, because every call is durable when it returns.
+func (file *File) Sync(context.Context) error { return file.checkOpen() }
+
+// Allocate implements fallocate(2) with FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE
+// and FALLOC_FL_ZERO_RANGE. It reserves no space, because every write needs new space.
+func (file *File) Allocate(ctx context.Context, credentials Credentials, mode uint32, offset, length int64) error {
+	keepsSize, action := mode&unix.FALLOC_FL_KEEP_SIZE != 0, mode&^unix.FALLOC_FL_KEEP_SIZE
+	if length == 0 {
+		return fmt.Errorf("length is 0: %w", syscall.EINVAL)
+	}
+	if err := validateSpan(offset, length); err != nil {
+		return err
+	}
+	if action != 0 && action != unix.FALLOC_FL_ZERO_RANGE && (action != unix.FALLOC_FL_PUNCH_HOLE || !keepsSize) {
+		return fmt.Errorf("fallocate mode %#x: %w", mode, syscall.EOPNOTSUPP)
+	}
+	if err := file.checkWritable(); err != nil {
+		return err
+	}
+	inode := file.GetInode()
+	changes := []*wire.FieldChange{kv.SetFieldToTimestamp(schema.StatFieldModifyTime)}
+	if !keepsSize {
+		changes = append(changes, kv.RaiseField(wire.ExtentFieldLength, offset+length))
+	}
+	operations := []*wire.Operation{buildStatUpdate(inode, changes...).WithConditions(kv.FieldAtLeast(schema.StatFieldLinkCount, 0))}
+	operations = append(operations, file.buildWriteOperations(credentials)...)
+	if action != 0 {
+		operations = append(operations, content.BuildPunch(inode, offset, offset+length)...)
+	}
+	_, err := file.fileSystem.kv.Commit(ctx, &wire.Transaction{AnchorGroup: inode, Operations: operations})
+	if conditionError, ok := errors.AsType[*kv.ConditionError](err); ok && bytes.Equal(operations[conditionError.OperationIndex].Key, schema.StatKey()) {
+		return newStaleError(inode)
+	}
+	return convertFenceError(err, 1)
+}
+
+// Seek returns the next offset of data (SEEK_DATA) or of a hole (SEEK_HOLE), or ENXIO.
+func (file *File) Seek(ctx context.Context, offset int64, whence int) (int64, error) {
+	if err := file.checkOpen(); err != nil {
+		return 0, err
+	}
+	switch whence {
+	case unix.SEEK_DATA:
+		return file.fileSystem.content.SeekData(ctx, file.GetInode(), offset)
+	case unix.SEEK_HOLE:
+		return file.fileSystem.content.SeekHole(ctx, file.GetInode(), offset)
+	default:
+		return 0, fmt.Errorf("whence %d is neither SEEK_DATA nor SEEK_HOLE: %w", whence, syscall.EINVAL)
+	}
+}
+
+// CopyRange copies from one snapshot of source in one atomic write, and returns
+// the count. The count is short at the end of source, and at most 1 GiB.
+func (file *File) CopyRange(ctx context.Context, credentials Credentials, source *File, sourceOffset, offset, length int64) (int64, error) {
+	length = min(length, maxCopyLength)
+	view, err := source.OpenView(ctx, sourceOffset, length)
+	if err != nil {
+		return 0, err
+	}
+	defer view.Close()
+	length = min(length, max(view.GetSize()-sourceOffset, 0))
+	if err := file.Write(ctx, credentials, &viewReader{ctx, view, sourceOffset}, offset, length); err != nil {
+		return 0, err
+	}
+	return length, nil
+}
+
+// viewReader is an io.ReaderAt for the bytes of view from offset.
+type viewReader struct {
+	ctx    context.Context
+	view   *View
+	offset int64
+}
+
+func (r *viewReader) ReadAt(destination []byte, offset int64) (int, error) {
+	count, err := r.view.ReadAt(r.ctx, destination, r.offset+offset)
+	if err == nil && count < len(destination) {
+		err = io.EOF
+	}
+	return count, err
+}

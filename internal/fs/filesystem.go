@@ -1,0 +1,110 @@
+package fs
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"syscall"
+
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// Config configures a FileSystem.
+type Config struct {
+	// KV is borrowed, and must stay open until FileSystem.Close returns.
+	KV *kv.Client
+	// Logger may be nil.
+	Logger *slog.Logger
+	// CacheBytes and StagingBytes bound the memory for file bytes, as in content.Config.
+	CacheBytes   int64
+	StagingBytes int64
+}
+
+// FileSystem is one client of the filesystem, with its own session. It is safe for concurrent use.
+type FileSystem struct {
+	*transactor
+	content   *content.Store
+	logger    *slog.Logger
+	allocator *inodeAllocator
+	session   *session
+	openTable *openTable
+
+	stopBackground context.CancelFunc
+	background     sync.WaitGroup
+	closeOnce      sync.Once
+}
+
+// Format creates the root directory and the epoch key, unless they exist. Like
+// /tmp, the root is writable by all users and has the sticky bit.
+func Format(ctx context.Context, client *kv.Client) error {
+	root := accessRecord{inode: RootInode, mode: syscall.S_IFDIR | syscall.S_ISVTX | 0o777, parent: RootInode}
+	operations := buildInode(root, 2)
+	for _, operation := range operations {
+		operation.WithGuards(kv.IsAbsent())
+	}
+	if _, err := client.CommitIdempotent(ctx, operations...); err != nil {
+		return fmt.Errorf("create the root directory: %w", err)
+	}
+	epoch := kv.Update(schema.EpochGroup, schema.EpochKey(), kv.RaiseField(schema.EpochFieldCurrent, 1))
+	if _, err := client.CommitIdempotent(ctx, epoch.WithMark()); err != nil {
+		return fmt.Errorf("create the reclamation epoch: %w", err)
+	}
+	return nil
+}
+
+// Open starts a session on a formatted store. ctx bounds only this call.
+func Open(ctx context.Context, config Config) (*FileSystem, error) {
+	logger := getLogger(config.Logger)
+	clientSession, err := startSession(ctx, config.KV)
+	if err != nil {
+		return nil, err
+	}
+	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
+	fileSystem := &FileSystem{
+		transactor: newTransactor(config.KV),
+		content: content.New(content.Config{
+			KV: config.KV, Logger: logger, CacheBytes: config.CacheBytes, StagingBytes: config.StagingBytes,
+		}),
+		logger:         logger,
+		allocator:      newInodeAllocator(config.KV),
+		session:        clientSession,
+		openTable:      &openTable{inodes: map[uint64]*openInode{}},
+		stopBackground: stop,
+	}
+	fileSystem.background.Go(func() { fileSystem.runHeartbeats(lifetime) })
+	return fileSystem, nil
+}
+
+func getLogger(logger *slog.Logger) *slog.Logger {
+	if logger == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return logger
+}
+
+// Close ends the session, which releases its pins and locks. If the store is
+// unavailable, the session expires instead.
+func (f *FileSystem) Close() {
+	f.closeOnce.Do(func() {
+		f.stopBackground()
+		f.background.Wait()
+		f.content.Close()
+		ctx, cancel := context.WithTimeout(context.Background(), heartbeatInterval)
+		defer cancel()
+		if err := endSession(ctx, f.kv, f.session.id.Load(), kv.Exists()); err != nil && !isConditionError(err) {
+			f.logger.Warn("could not end the session, so it will expire", "error", err)
+		}
+	})
+}
+
+// GetSpace returns the capacity and the free space of the cluster.
+func (f *FileSystem) GetSpace(ctx context.Context) (*Space, error) {
+	return f.kv.GetSpace(ctx)
+}
+
+// Space is the result of GetSpace.
+type Space = wire.SpaceResponse

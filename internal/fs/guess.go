@@ -1,0 +1,54 @@
+package fs
+
+import (
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	guessCapacity      = 1 << 15
+	maxGuessDataLength = 256
+)
+
+// storeKey is the comparable form of a key.
+type storeKey struct {
+	group uint64
+	key   string
+}
+
+func makeStoreKey(group uint64, key []byte) storeKey { return storeKey{group, string(key)} }
+
+func makeAccessKey(inode uint64) storeKey { return makeStoreKey(inode, schema.AccessKey()) }
+
+func makeEntryKey(directory uint64, name string) storeKey {
+	return makeStoreKey(directory, schema.EntryKey(name))
+}
+
+func (k storeKey) buildRead() *wire.Read { return kv.ReadKey(k.group, []byte(k.key)) }
+
+// guessCache holds recently seen values, nil for an absent key. Any of them may
+// be stale, so none reaches a caller before a condition or a read has confirmed it.
+type guessCache struct {
+	values *lru.Cache[storeKey, *wire.Value]
+}
+
+func newGuessCache() *guessCache {
+	values, _ := lru.New[storeKey, *wire.Value](guessCapacity) // Only a non-positive capacity fails.
+	return &guessCache{values: values}
+}
+
+func (c *guessCache) findValue(key storeKey) (value *wire.Value, isKnown bool) {
+	return c.values.Get(key)
+}
+
+// recordValue keeps value, which must not change afterwards.
+func (c *guessCache) recordValue(key storeKey, value *wire.Value) {
+	if len(value.GetData()) > maxGuessDataLength {
+		c.values.Remove(key)
+		return
+	}
+	c.values.Add(key, value)
+}

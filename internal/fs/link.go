@@ -1,0 +1,95 @@
+package fs
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"syscall"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+)
+
+// Link gives inode another name. An inode with no name can get one only if this
+// client made it with CreateUnnamed, without O_EXCL, and still has it open.
+func (f *FileSystem) Link(ctx context.Context, credentials Credentials, inode, parent uint64, name string) (*Attributes, error) {
+	return f.linkInode(ctx, credentials, inode, parent, name, false)
+}
+
+// linkInode implements Link. If replaces is set, a file that has the name loses it.
+func (f *FileSystem) linkInode(ctx context.Context, credentials Credentials, inode, parent uint64, name string, replaces bool) (*Attributes, error) {
+	var access accessRecord
+	// The inode is the anchor, because only the anchor returns values.
+	outcome, err := f.runTransaction(ctx, inode, func(a *attempt) error {
+		entry, err := a.getEntry(credentials, parent, name)
+		if err != nil {
+			return err
+		}
+		if entry.exists() && !replaces {
+			return entry.newError(syscall.EEXIST)
+		}
+		if err := a.checkReplaceable(credentials, entry, false); err != nil {
+			return err
+		}
+		if access, err = a.getAccess(inode); err != nil {
+			return err
+		}
+		if err := a.checkLinkable(access, f.openTable.isLinkable(inode)); err != nil {
+			return err
+		}
+		a.addMutations(buildStatUpdate(inode, kv.AddToField(schema.StatFieldLinkCount, 1)).WithReturnedValue())
+		a.setEntry(entry, Entry{Inode: inode, Type: access.getType()})
+		return a.dropLink(entry)
+	})
+	if err != nil {
+		return nil, err
+	}
+	f.openTable.setLinkable(inode, false)
+	return makeAttributes(access, outcome.Values[0]), nil
+}
+
+func (a *attempt) checkLinkable(access accessRecord, mayBeUnnamed bool) error {
+	if access.isDirectory() {
+		return fmt.Errorf("directory %#x cannot have a hard link: %w", access.inode, syscall.EPERM)
+	}
+	if !mayBeUnnamed {
+		if hasName, err := a.isStatFieldWithin(access.inode, schema.StatFieldLinkCount, 1, math.MaxInt64); err != nil {
+			return err
+		} else if !hasName {
+			return fmt.Errorf("inode %#x has been unlinked: %w", access.inode, syscall.ENOENT)
+		}
+	}
+	isBelowLimit, err := a.isStatFieldWithin(access.inode, schema.StatFieldLinkCount, 0, MaxLinkCount-1)
+	if err == nil && !isBelowLimit {
+		return fmt.Errorf("inode %#x has %d links: %w", access.inode, MaxLinkCount, syscall.EMLINK)
+	}
+	return err
+}
+
+// Unlink removes a name that is not a directory's.
+func (f *FileSystem) Unlink(ctx context.Context, credentials Credentials, parent uint64, name string) error {
+	return f.removeEntry(ctx, credentials, parent, name, false)
+}
+
+// RemoveDirectory removes an empty directory.
+func (f *FileSystem) RemoveDirectory(ctx context.Context, credentials Credentials, parent uint64, name string) error {
+	return f.removeEntry(ctx, credentials, parent, name, true)
+}
+
+func (f *FileSystem) removeEntry(ctx context.Context, credentials Credentials, parent uint64, name string, expectsDirectory bool) error {
+	_, err := f.runTransaction(ctx, parent, func(a *attempt) error {
+		entry, err := a.getEntry(credentials, parent, name)
+		if err != nil {
+			return err
+		}
+		if !entry.exists() {
+			return entry.newError(syscall.ENOENT)
+		}
+		if err := a.checkReplaceable(credentials, entry, expectsDirectory); err != nil {
+			return err
+		}
+		a.setEntry(entry, Entry{})
+		return a.dropLink(entry)
+	})
+	return err
+}

@@ -1,0 +1,276 @@
+package fs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"syscall"
+
+	"github.com/nereidfs/nereid/internal/fs/locktable"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// LockType is the mode of a Lock.
+type LockType = locktable.Type
+
+// The modes of a Lock.
+const (
+	LockUnlock = locktable.Unlock
+	LockRead   = locktable.Read
+	LockWrite  = locktable.Write
+)
+
+// Lock is an advisory lock that holds across all clients.
+type Lock struct {
+	Type LockType
+	// IsFlock selects an flock(2) lock, which ignores the offsets. Otherwise the
+	// lock is a POSIX or OFD record lock. The two classes never conflict.
+	IsFlock bool
+	// Owner identifies the process or the open file description within this client.
+	Owner uint64
+	// FirstOffset and LastOffset are inclusive. math.MaxInt64 is the end of any file.
+	FirstOffset int64
+	LastOffset  int64
+	// ProcessID is reported to the callers of FindConflictingLock on this client.
+	ProcessID uint32
+}
+
+// lockHolder records that owner has set a lock through file, and may still hold one.
+type lockHolder struct {
+	file  *File
+	owner locktable.Owner
+}
+
+func (l Lock) makeRequest(sessionID uint64) locktable.Lock {
+	if l.IsFlock {
+		l.FirstOffset, l.LastOffset = 0, math.MaxInt64
+	}
+	return locktable.Lock{
+		Owner: locktable.Owner{SessionID: sessionID, ID: l.Owner, IsFlock: l.IsFlock},
+		Type:  l.Type, FirstOffset: l.FirstOffset, LastOffset: l.LastOffset, ProcessID: l.ProcessID,
+	}
+}
+
+func (file *File) validateLock(lock Lock) error {
+	if lock.Type > LockWrite || !lock.IsFlock && (lock.FirstOffset < 0 || lock.LastOffset < lock.FirstOffset) {
+		return fmt.Errorf("lock of type %d on [%d, %d] is not valid: %w", lock.Type, lock.FirstOffset, lock.LastOffset, syscall.EINVAL)
+	}
+	return file.checkOpen()
+}
+
+// FindConflictingLock returns a lock that would make SetLock wait, or nil.
+func (file *File) FindConflictingLock(ctx context.Context, lock Lock) (*Lock, error) {
+	if err := file.validateLock(lock); err != nil {
+		return nil, err
+	}
+	value, err := file.fileSystem.kv.Get(ctx, file.GetInode(), schema.LockTableKey())
+	if err != nil {
+		return nil, err
+	}
+	table, err := locktable.Decode(value.GetData())
+	if err != nil {
+		return nil, err
+	}
+	sessionID := file.fileSystem.session.id.Load()
+	held := table.FindConflict(lock.makeRequest(sessionID))
+	if held == nil {
+		return nil, nil
+	}
+	conflict := &Lock{Type: held.Type, IsFlock: held.Owner.IsFlock, FirstOffset: held.FirstOffset, LastOffset: held.LastOffset}
+	if held.Owner.SessionID == sessionID {
+		conflict.Owner, conflict.ProcessID = held.Owner.ID, held.ProcessID
+	}
+	return conflict, nil
+}
+
+// SetLock acquires, converts or releases a lock. On a conflict it returns EAGAIN,
+// or with waits, blocks until the lock is granted or ctx ends (EINTR). Deadlocks
+// are not detected.
+//
+// If the session expires while the file has a lock, every later write and lock
+// call through the file fails with ErrSessionExpired.
+func (file *File) SetLock(ctx context.Context, lock Lock, waits bool) error {
+	err := file.validateLock(lock)
+	switch {
+	case err != nil || lock.IsFlock:
+	case lock.Type == LockRead:
+		err = file.checkReadable()
+	case lock.Type == LockWrite:
+		err = file.checkWritable()
+	}
+	if err != nil {
+		return err
+	}
+	for {
+		var tableTimestamp int64
+		// An interruption must not leave the outcome unknown.
+		err := file.open.runExclusively(context.WithoutCancel(ctx), func(ctx context.Context) (err error) {
+			tableTimestamp, err = file.trySetLock(ctx, lock)
+			return err
+		})
+		if !waits || GetErrno(err) != syscall.EAGAIN {
+			return err
+		}
+		if err := file.fileSystem.kv.Watch(ctx, file.GetInode(), schema.LockTableKey(), tableTimestamp); err != nil {
+			return fmt.Errorf("wait for a lock on inode %#x ended: %w", file.GetInode(), syscall.EINTR)
+		}
+	}
+}
+
+// trySetLock needs the inode's semaphore. With EAGAIN it returns the version of the table that had the conflict.
+func (file *File) trySetLock(ctx context.Context, lock Lock) (int64, error) {
+	f := file.fileSystem
+	for restartCount := 0; ; restartCount++ {
+		if err := file.checkOpen(); err != nil {
+			return 0, err
+		}
+		sessionID := file.getLockSession()
+		hadLock := sessionID != 0
+		if !hadLock {
+			sessionID = f.session.id.Load()
+			if lock.Type == LockUnlock && !f.openTable.hasOwner(file.open, lock.makeRequest(sessionID).Owner) {
+				return 0, nil
+			}
+			var err error
+			if sessionID, err = f.pinInode(ctx, file.open); err != nil {
+				return 0, err
+			}
+		}
+		tableTimestamp, err := file.applyLockRequest(ctx, lock.makeRequest(sessionID))
+		// A file that has lost no lock can continue in a new session.
+		if hadLock || !errors.Is(err, ErrSessionExpired) || restartCount == maxRestartCount {
+			return tableTimestamp, err
+		}
+		if err := f.renewSession(ctx, sessionID); err != nil {
+			return 0, err
+		}
+	}
+}
+
+func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock) (int64, error) {
+	f := file.fileSystem
+	var hasConflict bool
+	table, timestamp, err := f.updateOwnLocks(ctx, file.open, request.Owner.SessionID, func(table locktable.Table) (locktable.Table, error) {
+		if hasConflict = table.FindConflict(request) != nil; !hasConflict {
+			if table = table.SetLock(request); len(table) > MaxLockCount {
+				return nil, fmt.Errorf("inode %#x has %d locks: %w", file.GetInode(), MaxLockCount, syscall.ENOLCK)
+			}
+		} else if request.Owner.IsFlock {
+			// As on Linux, a conversion first drops the old lock, so two upgrades do not deadlock.
+			table = table.RemoveOwners(func(owner locktable.Owner) bool { return owner == request.Owner })
+		}
+		return table, nil
+	})
+	switch {
+	case err == nil && !table.HasOwner(request.Owner):
+		f.openTable.removeOwner(file.open, request.Owner)
+	case err == nil && !hasConflict, errors.Is(err, kv.ErrUnavailable):
+		f.openTable.addHolder(file.open, lockHolder{file, request.Owner})
+	}
+	if err == nil && hasConflict {
+		err = fmt.Errorf("another owner has a lock on inode %#x: %w", file.GetInode(), syscall.EAGAIN)
+	}
+	return timestamp, err
+}
+
+// ReleaseLocks releases the record locks of owner on the file's inode, as
+// close(2) does. It makes no request if there is none.
+func (file *File) ReleaseLocks(ctx context.Context, owner uint64) error {
+	return file.releaseHolders(ctx, func(holder lockHolder) bool { return holder.owner.ID == owner && !holder.owner.IsFlock })
+}
+
+// releaseHolders releases all locks of the owners of the selected holders. After
+// a failure, the pin rounds repeat the release.
+func (file *File) releaseHolders(ctx context.Context, isSelected func(lockHolder) bool) error {
+	f := file.fileSystem
+	if !f.openTable.scheduleRelease(file.open, f.session.id.Load(), isSelected) {
+		return nil
+	}
+	return file.open.runExclusively(context.WithoutCancel(ctx), func(ctx context.Context) error {
+		return f.releaseScheduledLocks(ctx, file.open)
+	})
+}
+
+// releaseScheduledLocks needs the inode's semaphore.
+func (f *FileSystem) releaseScheduledLocks(ctx context.Context, open *openInode) error {
+	keepTable := func(table locktable.Table) (locktable.Table, error) { return table, nil }
+	sessionID := f.session.id.Load()
+	if len(f.openTable.listScheduledReleases(open, sessionID)) == 0 {
+		return nil
+	}
+	if _, _, err := f.updateOwnLocks(ctx, open, sessionID, keepTable); !errors.Is(err, ErrSessionExpired) {
+		return err
+	}
+	return nil
+}
+
+// updateOwnLocks applies the scheduled releases and then change, on condition that
+// sessionID still has its pin. It returns the resulting table and its version,
+// and needs the inode's semaphore.
+func (f *FileSystem) updateOwnLocks(ctx context.Context, open *openInode, sessionID uint64, change func(locktable.Table) (locktable.Table, error)) (locktable.Table, int64, error) {
+	released := f.openTable.listScheduledReleases(open, f.session.id.Load())
+	var table locktable.Table
+	var timestamp int64
+	outcome, err := f.runTransaction(ctx, open.inode, func(a *attempt) error {
+		if err := a.loadValues(makeStoreKey(open.inode, schema.PinKey(sessionID)), makeStoreKey(open.inode, schema.LockTableKey())); err != nil {
+			return err
+		}
+		err := a.checkPinned(open.inode, sessionID)
+		if err != nil {
+			return err
+		}
+		table, timestamp, err = a.updateLockTable(open.inode, func(table locktable.Table) (locktable.Table, error) {
+			return change(table.RemoveOwners(func(owner locktable.Owner) bool { return slices.Contains(released, owner) }))
+		})
+		return err
+	})
+	if err == nil {
+		f.openTable.finishReleases(open, released)
+	}
+	if outcome != nil {
+		timestamp = outcome.Timestamp
+	}
+	return table, timestamp, err
+}
+
+// updateLockTable stores the result of change if it differs, and returns it with the version that was read.
+func (a *attempt) updateLockTable(inode uint64, change func(locktable.Table) (locktable.Table, error)) (locktable.Table, int64, error) {
+	value, err := a.getValue(makeStoreKey(inode, schema.LockTableKey()))
+	if err != nil {
+		return nil, 0, err
+	}
+	oldTable, err := locktable.Decode(value.GetData())
+	if err != nil {
+		return nil, 0, err
+	}
+	table, err := change(oldTable)
+	if err == nil && !slices.Equal(table, oldTable) {
+		a.addMutations(buildLockTableWrite(inode, table))
+	}
+	return table, value.GetTimestamp(), err
+}
+
+func buildLockTableWrite(inode uint64, table locktable.Table) *wire.Operation {
+	if len(table) == 0 {
+		return kv.Delete(inode, schema.LockTableKey())
+	}
+	return kv.Put(inode, schema.LockTableKey(), &wire.Value{Data: table.Encode()})
+}
+
+// checkPinned is the fence of a lock holder.
+func (a *attempt) checkPinned(inode, sessionID uint64) error {
+	pin, err := a.getValue(makeStoreKey(inode, schema.PinKey(sessionID)))
+	if err == nil && pin == nil {
+		return ErrSessionExpired
+	}
+	return err
+}
+
+// getLockSession returns the session in which the file set a lock that it has not released, or 0.
+func (file *File) getLockSession() uint64 {
+	return file.fileSystem.openTable.findLockSession(file)
+}

@@ -1,0 +1,228 @@
+package fs
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nereidfs/nereid/internal/fs/locktable"
+)
+
+// openTable holds the inodes that this client has open or pinned.
+type openTable struct {
+	mutex sync.Mutex
+	// generation rises after each read of the epoch.
+	generation uint64
+	inodes     map[uint64]*openInode
+}
+
+// openInode is shared by all handles of an inode. It is in the table while it
+// has a handle or may have a pin.
+type openInode struct {
+	inode uint64
+	// semaphore serializes the changes to the inode's pin and locks.
+	semaphore *semaphore.Weighted
+
+	// The other fields are guarded by openTable.mutex.
+	handleCount int
+	// generation is that in which handleCount last rose from 0.
+	generation uint64
+	// pinSessionID is the session that may have a pin, or 0. isPinConfirmed reports that it has.
+	pinSessionID   uint64
+	isPinConfirmed bool
+	// isLinkable reports an unnamed file that may get its first name.
+	isLinkable bool
+	// holders keeps those of an expired session until their file is closed, because they fence it.
+	holders []lockHolder
+	// scheduledReleases are owners whose locks the next change of the lock table removes.
+	scheduledReleases []locktable.Owner
+}
+
+func (o *openInode) runExclusively(ctx context.Context, action func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err := o.semaphore.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer o.semaphore.Release(1)
+	return action(ctx)
+}
+
+func (t *openTable) getGeneration() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.generation
+}
+
+// endGeneration begins a new generation, and returns the one that has ended.
+func (t *openTable) endGeneration() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.generation++
+	return t.generation - 1
+}
+
+func (t *openTable) addHandle(inode uint64) *openInode {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	open := t.inodes[inode]
+	if open == nil {
+		open = &openInode{inode: inode, semaphore: semaphore.NewWeighted(1)}
+		t.inodes[inode] = open
+	}
+	if open.handleCount == 0 {
+		open.generation = t.generation
+	}
+	open.handleCount++
+	return open
+}
+
+func (t *openTable) removeHandle(open *openInode) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	open.handleCount--
+	open.isLinkable = open.isLinkable && open.handleCount > 0
+	t.removeIfUnused(open)
+}
+
+func (t *openTable) removeIfUnused(open *openInode) {
+	if open.handleCount == 0 && open.pinSessionID == 0 && t.inodes[open.inode] == open {
+		delete(t.inodes, open.inode)
+	}
+}
+
+func (t *openTable) setLinkable(inode uint64, isLinkable bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if open := t.inodes[inode]; open != nil {
+		open.isLinkable = isLinkable
+	}
+}
+
+func (t *openTable) isLinkable(inode uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	open := t.inodes[inode]
+	return open != nil && open.isLinkable
+}
+
+// listUnsettled returns the inodes on which a pin round of sessionID has to act,
+// given that it covers the handles up to generation.
+func (t *openTable) listUnsettled(sessionID, generation uint64) []*openInode {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var unsettled []*openInode
+	for _, open := range t.inodes {
+		needsPin := open.generation <= generation && (open.pinSessionID != sessionID || !open.isPinConfirmed)
+		if open.handleCount == 0 || needsPin || len(open.scheduledReleases) > 0 {
+			unsettled = append(unsettled, open)
+		}
+	}
+	return unsettled
+}
+
+// beginPin reports whether sessionID has yet to pin open, and records that it may have.
+// The caller holds the inode's semaphore.
+func (t *openTable) beginPin(open *openInode, sessionID uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// Without a handle, open may have left the table, and nothing would release the pin.
+	if open.handleCount == 0 || open.pinSessionID == sessionID && open.isPinConfirmed {
+		return false
+	}
+	open.pinSessionID, open.isPinConfirmed = sessionID, false
+	return true
+}
+
+func (t *openTable) finishPin(open *openInode) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	open.isPinConfirmed = true
+}
+
+// beginUnpin reports whether open has no handle, and returns the session that
+// may have pinned it. The caller holds the inode's semaphore.
+func (t *openTable) beginUnpin(open *openInode) (sessionID uint64, isClosed bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if open.handleCount > 0 {
+		return 0, false
+	}
+	open.isPinConfirmed = false
+	return open.pinSessionID, true
+}
+
+func (t *openTable) finishUnpin(open *openInode) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	open.pinSessionID, open.scheduledReleases = 0, nil
+	t.removeIfUnused(open)
+}
+
+func (t *openTable) addHolder(open *openInode, holder lockHolder) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if holder.file.isClosed.Load() {
+		open.scheduledReleases = append(open.scheduledReleases, holder.owner)
+	} else if !slices.Contains(open.holders, holder) {
+		open.holders = append(open.holders, holder)
+	}
+}
+
+func (t *openTable) hasOwner(open *openInode, owner locktable.Owner) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(open.holders, func(holder lockHolder) bool { return holder.owner == owner })
+}
+
+func (t *openTable) removeOwner(open *openInode, owner locktable.Owner) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	open.holders = slices.DeleteFunc(open.holders, func(holder lockHolder) bool { return holder.owner == owner })
+}
+
+func (t *openTable) findLockSession(file *File) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, holder := range file.open.holders {
+		if holder.file == file {
+			return holder.owner.SessionID
+		}
+	}
+	return 0
+}
+
+// scheduleRelease schedules the release of the owners of the selected holders
+// that belong to sessionID, and reports whether there is one.
+func (t *openTable) scheduleRelease(open *openInode, sessionID uint64, isSelected func(lockHolder) bool) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var isScheduled bool
+	for _, holder := range open.holders {
+		if isSelected(holder) && holder.owner.SessionID == sessionID {
+			open.scheduledReleases, isScheduled = append(open.scheduledReleases, holder.owner), true
+		}
+	}
+	open.holders = slices.DeleteFunc(open.holders, func(holder lockHolder) bool { return isSelected(holder) && holder.file.isClosed.Load() })
+	return isScheduled
+}
+
+// listScheduledReleases returns those of the current session, and forgets the
+// others. The caller holds the inode's semaphore.
+func (t *openTable) listScheduledReleases(open *openInode, sessionID uint64) []locktable.Owner {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	open.scheduledReleases = slices.DeleteFunc(open.scheduledReleases, func(owner locktable.Owner) bool { return owner.SessionID != sessionID })
+	return slices.Clone(open.scheduledReleases)
+}
+
+// finishReleases takes a result of listScheduledReleases whose owners now hold
+// no lock from before. The caller holds the inode's semaphore.
+func (t *openTable) finishReleases(open *openInode, released []locktable.Owner) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	open.scheduledReleases = open.scheduledReleases[len(released):]
+	open.holders = slices.DeleteFunc(open.holders, func(holder lockHolder) bool { return slices.Contains(released, holder.owner) })
+}

@@ -1,0 +1,123 @@
+package fs
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nereidfs/nereid/internal/fs/locktable"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// pinConcurrency bounds the pins that one session adds or releases at once.
+const pinConcurrency = 32
+
+// startPinRound begins to pass epoch, which the caller has just read, unless an
+// earlier round is still running. The result is closed when the new round ends.
+func (f *FileSystem) startPinRound(ctx context.Context, epoch int64) <-chan struct{} {
+	finished := make(chan struct{})
+	if f.session.isPinRoundRunning.Swap(true) {
+		return finished
+	}
+	generation := f.openTable.endGeneration()
+	f.background.Go(func() {
+		defer close(finished)
+		defer f.session.isPinRoundRunning.Store(false)
+		if err := f.runPinRound(ctx, generation); err == nil {
+			f.session.passedEpoch.Store(epoch)
+		} else if ctx.Err() == nil {
+			f.logger.Warn("could not update the pins of open files, which delays reclamation", "error", err)
+		}
+	})
+	return finished
+}
+
+// runPinRound pins the inodes that have been open since generation or earlier,
+// and releases the pins of closed ones.
+func (f *FileSystem) runPinRound(ctx context.Context, generation uint64) error {
+	if err := sleepFor(ctx, pinDelay); err != nil {
+		return err
+	}
+	var workers errgroup.Group
+	workers.SetLimit(pinConcurrency)
+	for _, open := range f.openTable.listUnsettled(f.session.id.Load(), generation) {
+		workers.Go(func() error {
+			return open.runExclusively(ctx, func(ctx context.Context) error { return f.settleInode(ctx, open) })
+		})
+	}
+	return workers.Wait()
+}
+
+// settleInode needs the inode's semaphore.
+func (f *FileSystem) settleInode(ctx context.Context, open *openInode) error {
+	sessionID, isClosed := f.openTable.beginUnpin(open)
+	if !isClosed {
+		if _, err := f.pinInode(ctx, open); err != nil {
+			return err
+		}
+		return f.releaseScheduledLocks(ctx, open)
+	}
+	// Maintenance releases the pins of an expired session.
+	if sessionID == f.session.id.Load() {
+		if err := f.releasePin(ctx, sessionID, open.inode); err != nil {
+			return err
+		}
+	}
+	f.openTable.finishUnpin(open)
+	return nil
+}
+
+// pinInode returns the session that has pinned open. It needs the inode's semaphore.
+func (f *FileSystem) pinInode(ctx context.Context, open *openInode) (uint64, error) {
+	for {
+		sessionID := f.session.id.Load()
+		if !f.openTable.beginPin(open, sessionID) {
+			return sessionID, nil
+		}
+		// The index is complete once the session has ended, because no pin commits without the heartbeat key.
+		// The session is the anchor, so that an outage of the inode's range leaves no lock on that key.
+		group := schema.GetSessionGroup(sessionID)
+		outcome, err := f.kv.Commit(ctx, &wire.Transaction{AnchorGroup: group, Operations: []*wire.Operation{
+			kv.Check(group, schema.HeartbeatKey(sessionID), kv.Exists()),
+			kv.Put(group, schema.PinIndexKey(sessionID, open.inode), &wire.Value{}),
+			kv.Put(open.inode, schema.PinKey(sessionID), &wire.Value{}),
+			buildPinChangeNotice(open.inode),
+		}})
+		if err == nil {
+			f.guesses.recordValue(makeStoreKey(open.inode, schema.PinKey(sessionID)), &wire.Value{Timestamp: outcome.Timestamp})
+			f.openTable.finishPin(open)
+			return sessionID, nil
+		}
+		if !isConditionError(err) {
+			return 0, err
+		}
+		if err := f.renewSession(ctx, sessionID); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// buildPinChangeNotice fails a reclamation that has read the pins before this
+// change, and makes maintenance examine the orphan again.
+func buildPinChangeNotice(inode uint64) *wire.Operation {
+	return kv.Update(inode, schema.OrphanKey(), kv.SetFieldToTimestamp(schema.OrphanFieldTimestamp)).WithGuards(kv.Exists()).WithMark()
+}
+
+// releasePin removes a pin together with the session's locks on inode, and then the pin's index key.
+func (t *transactor) releasePin(ctx context.Context, sessionID, inode uint64) error {
+	_, err := t.runTransaction(ctx, inode, func(a *attempt) error {
+		a.addMutations(kv.Delete(inode, schema.PinKey(sessionID)), buildPinChangeNotice(inode))
+		_, _, err := a.updateLockTable(inode, func(table locktable.Table) (locktable.Table, error) {
+			return table.RemoveOwners(func(owner locktable.Owner) bool { return owner.SessionID == sessionID }), nil
+		})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	unindex := kv.Delete(schema.GetSessionGroup(sessionID), schema.PinIndexKey(sessionID, inode))
+	_, err = t.kv.Commit(ctx, &wire.Transaction{AnchorGroup: unindex.Group, Operations: []*wire.Operation{unindex}})
+	return err
+}

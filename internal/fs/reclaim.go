@@ -1,0 +1,138 @@
+package fs
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	// reclaimDelayEpochs is 1 for safety, and 1 more so that a client can still
+	// open an inode that it looked up just before the unlink.
+	reclaimDelayEpochs = 2
+	reclaimConcurrency = 128
+	// reclaimStepLength bounds the extents that one log entry releases.
+	reclaimStepLength = 512
+	// deadLinkCount in the stat key refuses every write while the extents are released.
+	deadLinkCount = -1
+)
+
+// reclaimer deletes the inodes that have no link and are open nowhere.
+type reclaimer struct {
+	kv *kv.Client
+	// dueEpochs holds, for each orphan record of the last scan, the safe epoch that it waits for.
+	dueEpochs map[orphanVersion]int64
+}
+
+type orphanVersion struct {
+	inode     uint64
+	timestamp int64
+}
+
+func (r *reclaimer) reclaimOrphans(ctx context.Context, rows []*wire.Row) error {
+	if len(rows) == 0 {
+		r.dueEpochs = nil
+		return nil
+	}
+	// The epoch is read after the records, so every later epoch begins after their unlinks.
+	epoch, err := readEpoch(ctx, r.kv)
+	if err != nil {
+		return err
+	}
+	var workers errgroup.Group
+	workers.SetLimit(reclaimConcurrency)
+	dueEpochs := make(map[orphanVersion]int64, len(rows))
+	for _, row := range rows {
+		version := orphanVersion{row.Group, row.Value.GetTimestamp()}
+		dueEpoch, isKnown := r.dueEpochs[version]
+		if !isKnown {
+			dueEpoch = epoch.GetField(schema.EpochFieldCurrent) + reclaimDelayEpochs
+		}
+		dueEpochs[version] = dueEpoch
+		isPassed := row.Value.GetField(schema.OrphanFieldIsPassed) == 1 || dueEpoch <= epoch.GetField(schema.EpochFieldSafe)
+		if isPassed && ctx.Err() == nil {
+			workers.Go(func() error { return ignoreConditionError(r.reclaimOrphan(ctx, row.Group, row.Value)) })
+		}
+	}
+	r.dueEpochs = dueEpochs
+	return workers.Wait()
+}
+
+// reclaimOrphan acts on an orphan record that every session has passed. Each
+// unlink and each change of a pin gives the record a new version, so a condition
+// on that version validates the read of the pins.
+func (r *reclaimer) reclaimOrphan(ctx context.Context, inode uint64, orphan *wire.Value) error {
+	results, err := r.kv.Read(ctx,
+		buildExtentPageRead(inode),
+		kv.ScanKeys(inode, schema.PinPrefix(), wire.GetPrefixEnd(schema.PinPrefix()), 1))
+	if err != nil {
+		return err
+	}
+	stat, hasManyExtents, isPinned := results[0].Value, results[0].IsTruncated, len(results[1].Rows) > 0
+	linkCount := stat.GetField(schema.StatFieldLinkCount)
+	isOrphanUnchanged := kv.Check(inode, schema.OrphanKey(), kv.IsUnchanged(orphan))
+	recordPassed := kv.Update(inode, schema.OrphanKey(), kv.SetField(schema.OrphanFieldIsPassed, 1))
+	deleteAccess := kv.Delete(inode, schema.AccessKey())
+	switch {
+	case linkCount > 0 || stat == nil:
+		_, err = r.kv.CommitIdempotent(ctx, isOrphanUnchanged, kv.Delete(inode, schema.OrphanKey()))
+	case linkCount == deadLinkCount:
+		err = r.deleteDeadInode(ctx, inode)
+	case isPinned:
+		// The release of a pin marks the record again.
+		_, err = r.kv.CommitIdempotent(ctx, isOrphanUnchanged, recordPassed.WithoutMark())
+	case !hasManyExtents && stat.GetField(schema.StatFieldXattrCount) == 0:
+		isBare := kv.Check(inode, schema.StatKey(), kv.FieldEquals(schema.StatFieldLinkCount, 0), kv.FieldEquals(schema.StatFieldXattrCount, 0))
+		_, err = r.kv.CommitIdempotent(ctx, append(buildInodeDeletion(inode), isOrphanUnchanged, isBare, deleteAccess)...)
+	default:
+		markDead := kv.Update(inode, schema.StatKey(), kv.SetField(schema.StatFieldLinkCount, deadLinkCount)).
+			WithConditions(kv.FieldEquals(schema.StatFieldLinkCount, 0))
+		if _, err = r.kv.CommitIdempotent(ctx, isOrphanUnchanged, markDead, deleteAccess, recordPassed); err == nil {
+			err = r.deleteDeadInode(ctx, inode)
+		}
+	}
+	return err
+}
+
+// deleteDeadInode removes the keys of a dead inode in bounded steps. Its orphan
+// record goes last, so another node can finish the work.
+func (r *reclaimer) deleteDeadInode(ctx context.Context, inode uint64) error {
+	for {
+		results, err := r.kv.Read(ctx, buildExtentPageRead(inode))
+		if err != nil {
+			return err
+		}
+		if !results[0].IsTruncated {
+			break
+		}
+		endOffset := results[0].Extents[len(results[0].Extents)-1].GetEndOffset()
+		if _, err := r.kv.CommitIdempotent(ctx, kv.ClipExtents(inode, schema.StatKey(), 0, endOffset).WithGuards(kv.Exists())); err != nil {
+			return err
+		}
+	}
+	operations := buildInodeDeletion(inode)
+	err := scanPrefix(ctx, r.kv, inode, schema.XattrPrefix(), func(rows []*wire.Row) error {
+		for _, row := range rows {
+			operations = append(operations, kv.Delete(inode, row.Key))
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = r.kv.CommitIdempotent(ctx, operations...)
+	}
+	return err
+}
+
+func buildExtentPageRead(inode uint64) *wire.Read {
+	return kv.ScanExtents(inode, schema.StatKey(), &wire.ExtentScan{EndOffset: MaxFileSize, ExtentLimit: reclaimStepLength, OmitsData: true})
+}
+
+// buildInodeDeletion leaves the released extents and the other records of package content, which removes them itself.
+func buildInodeDeletion(inode uint64) []*wire.Operation {
+	return []*wire.Operation{content.BuildReclaim(inode), kv.Delete(inode, schema.StatKey()), kv.Delete(inode, schema.OrphanKey())}
+}

@@ -1,0 +1,138 @@
+package fs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	heartbeatInterval = 2 * time.Second
+	// pinDelay is the least time for which a file stays open before it is pinned.
+	// Most files are closed sooner, and cost no commit.
+	pinDelay = 500 * time.Millisecond
+	// maxPinWait bounds how long a heartbeat waits for its pin round.
+	maxPinWait = pinDelay + 500*time.Millisecond
+)
+
+// session is this client's registration in the store.
+type session struct {
+	// id changes when the session has expired and a new one has started.
+	id atomic.Uint64
+	// semaphore serializes the changes of id.
+	semaphore *semaphore.Weighted
+	// passedEpoch is the epoch of the last pin round that succeeded.
+	passedEpoch atomic.Int64
+	// isPinRoundRunning keeps the rounds from overlapping.
+	isPinRoundRunning atomic.Bool
+}
+
+func startSession(ctx context.Context, client *kv.Client) (*session, error) {
+	sessionID, err := registerSession(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	started := &session{semaphore: semaphore.NewWeighted(1)}
+	started.id.Store(sessionID)
+	return started, nil
+}
+
+func registerSession(ctx context.Context, client *kv.Client) (uint64, error) {
+	epoch, err := readEpoch(ctx, client)
+	if err != nil {
+		return 0, fmt.Errorf("start a session: %w", err)
+	}
+	sessionID, currentEpoch := max(rand.Uint64(), 1), epoch.GetField(schema.EpochFieldCurrent)
+	register := buildHeartbeat(sessionID, currentEpoch, currentEpoch)
+	// The request ID keeps a late duplicate from reviving the session.
+	if _, err := client.Commit(ctx, &wire.Transaction{AnchorGroup: register.Group, Operations: []*wire.Operation{register}}); err != nil {
+		return 0, fmt.Errorf("start a session: %w", err)
+	}
+	return sessionID, nil
+}
+
+func readEpoch(ctx context.Context, client *kv.Client) (*wire.Value, error) {
+	epoch, err := client.Get(ctx, schema.EpochGroup, schema.EpochKey())
+	if err == nil && epoch == nil {
+		err = errors.New("the cluster has no filesystem, because its initialization has not finished")
+	}
+	return epoch, err
+}
+
+func buildHeartbeat(sessionID uint64, observedEpoch, passedEpoch int64) *wire.Operation {
+	return kv.Update(schema.GetSessionGroup(sessionID), schema.HeartbeatKey(sessionID),
+		kv.RaiseField(schema.HeartbeatFieldObservedEpoch, observedEpoch),
+		kv.RaiseField(schema.HeartbeatFieldPassedEpoch, passedEpoch))
+}
+
+// endSession ends sessionID if condition holds for its heartbeat key. condition
+// must imply that the key exists, which makes a repetition harmless.
+func endSession(ctx context.Context, client *kv.Client, sessionID uint64, condition *wire.Condition) error {
+	group := schema.GetSessionGroup(sessionID)
+	_, err := client.CommitIdempotent(ctx,
+		kv.Delete(group, schema.HeartbeatKey(sessionID)).WithConditions(condition),
+		kv.Put(group, schema.EndedSessionKey(sessionID), &wire.Value{}).WithMark())
+	return err
+}
+
+// renewSession replaces the session expiredID, unless it is live or another caller has replaced it.
+func (f *FileSystem) renewSession(ctx context.Context, expiredID uint64) error {
+	if err := f.session.semaphore.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer f.session.semaphore.Release(1)
+	if f.session.id.Load() != expiredID {
+		return nil
+	}
+	if heartbeat, err := f.kv.Get(ctx, schema.GetSessionGroup(expiredID), schema.HeartbeatKey(expiredID)); err != nil || heartbeat != nil {
+		return err
+	}
+	sessionID, err := registerSession(ctx, f.kv)
+	if err != nil {
+		return err
+	}
+	f.session.id.Store(sessionID)
+	f.logger.Warn("the session expired, so its locks are lost, and its open unlinked files may be too",
+		"expired_session", expiredID, "new_session", sessionID)
+	return nil
+}
+
+// runHeartbeats keeps the session alive until ctx ends.
+func (f *FileSystem) runHeartbeats(ctx context.Context) {
+	// The first delay is random, so that clients that start together do not stay in step.
+	for delay := rand.N(heartbeatInterval); sleepFor(ctx, delay) == nil; {
+		startTime := time.Now()
+		if err := f.sendHeartbeat(ctx); err != nil && ctx.Err() == nil {
+			f.logger.Warn("session heartbeat failed", "error", err)
+		}
+		delay = heartbeatInterval - time.Since(startTime)
+	}
+}
+
+func (f *FileSystem) sendHeartbeat(ctx context.Context) error {
+	epoch, err := readEpoch(ctx, f.kv)
+	if err != nil {
+		return err
+	}
+	observedEpoch := epoch.GetField(schema.EpochFieldCurrent)
+	// A pin round can take as long as the outage of any inode's range, and the heartbeat must not.
+	select {
+	case <-f.startPinRound(ctx, observedEpoch):
+	case <-time.After(maxPinWait):
+	}
+	sessionID := f.session.id.Load()
+	heartbeat := buildHeartbeat(sessionID, observedEpoch, f.session.passedEpoch.Load())
+	if _, err = f.kv.CommitIdempotent(ctx, heartbeat.WithConditions(kv.Exists())); isConditionError(err) {
+		return f.renewSession(ctx, sessionID)
+	}
+	return err
+}

@@ -1,0 +1,171 @@
+package fs
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"syscall"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// AttributeChanges selects what SetAttributes changes. A nil field is kept.
+type AttributeChanges struct {
+	Mode    *uint32
+	UserID  *uint32
+	GroupID *uint32
+	Size    *int64
+	// AccessTime and ModifyTime are clamped to the years 1678 to 2262.
+	AccessTime *time.Time
+	ModifyTime *time.Time
+	// SetsAccessTimeToNow and SetsModifyTimeToNow use the commit timestamp, and override the fields above.
+	SetsAccessTimeToNow bool
+	SetsModifyTimeToNow bool
+	// File makes a change of Size depend on how File was opened, as in
+	// ftruncate(2), instead of on the inode's permissions.
+	File *File
+}
+
+// SetAttributes applies all of changes atomically, with the rules of chmod(2),
+// chown(2), truncate(2) and utimensat(2).
+func (f *FileSystem) SetAttributes(ctx context.Context, credentials Credentials, inode uint64, changes AttributeChanges) (*Attributes, error) {
+	if changes.Size != nil && changes.File != nil {
+		if err := changes.File.checkWritable(); err != nil {
+			return nil, err
+		}
+	}
+	var access accessRecord
+	outcome, err := f.runTransaction(ctx, inode, func(a *attempt) error {
+		oldAccess, err := a.getAccess(inode)
+		if err != nil {
+			return err
+		}
+		access = oldAccess
+		if changes.Size != nil {
+			if err := a.truncateFile(credentials, access, *changes.Size, changes.File); err != nil {
+				return err
+			}
+			if !credentials.isSuperuser() {
+				access.mode &^= access.getPrivilegeBits()
+			}
+		}
+		if access, err = changes.applyOwner(credentials, access); err != nil {
+			return err
+		}
+		if access, err = changes.applyMode(credentials, access); err != nil {
+			return err
+		}
+		if err := changes.checkTimes(credentials, oldAccess); err != nil {
+			return err
+		}
+		if access != oldAccess {
+			a.putAccess(access)
+		}
+		timeChanges := appendTimeChange(nil, schema.StatFieldAccessTime, changes.AccessTime, changes.SetsAccessTimeToNow)
+		timeChanges = appendTimeChange(timeChanges, schema.StatFieldModifyTime, changes.ModifyTime, changes.SetsModifyTimeToNow)
+		a.addMutations(buildStatUpdate(inode, timeChanges...).WithReturnedValue())
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return makeAttributes(access, outcome.Values[len(outcome.Values)-1]), nil
+}
+
+func (a *attempt) truncateFile(credentials Credentials, access accessRecord, size int64, file *File) error {
+	if access.isDirectory() {
+		return newInodeError(access.inode, syscall.EISDIR)
+	}
+	if access.getType() != syscall.S_IFREG {
+		return fmt.Errorf("inode %#x is not a regular file: %w", access.inode, syscall.EINVAL)
+	}
+	if err := validateSpan(size, 0); err != nil {
+		return err
+	}
+	a.addMutations(content.BuildTruncate(access.inode, size)...)
+	if file == nil {
+		return credentials.checkPermission(access, MayWrite)
+	}
+	if sessionID := file.getLockSession(); sessionID != 0 {
+		return a.checkPinned(access.inode, sessionID)
+	}
+	return nil
+}
+
+func (c *AttributeChanges) applyOwner(credentials Credentials, access accessRecord) (accessRecord, error) {
+	if c.UserID == nil && c.GroupID == nil {
+		return access, nil
+	}
+	if err := credentials.checkOwner(access); err != nil {
+		return access, err
+	}
+	if !access.isDirectory() {
+		access.mode &^= access.getPrivilegeBits()
+		if access.mode&syscall.S_ISGID != 0 && !credentials.maySetGroupIDBit(access.groupID) {
+			access.mode &^= syscall.S_ISGID
+		}
+	}
+	if c.UserID != nil && *c.UserID != access.userID {
+		if !credentials.isSuperuser() {
+			return access, fmt.Errorf("user %d may not give inode %#x to user %d: %w", credentials.UserID, access.inode, *c.UserID, syscall.EPERM)
+		}
+		access.userID = *c.UserID
+	}
+	if c.GroupID != nil && *c.GroupID != access.groupID {
+		if !credentials.isSuperuser() && !credentials.isMember(*c.GroupID) {
+			return access, fmt.Errorf("user %d is not a member of group %d: %w", credentials.UserID, *c.GroupID, syscall.EPERM)
+		}
+		access.groupID = *c.GroupID
+	}
+	return access, nil
+}
+
+func (c *AttributeChanges) applyMode(credentials Credentials, access accessRecord) (accessRecord, error) {
+	if c.Mode == nil {
+		return access, nil
+	}
+	if access.getType() == syscall.S_IFLNK {
+		return access, fmt.Errorf("symbolic link %#x has no mode to change: %w", access.inode, syscall.EOPNOTSUPP)
+	}
+	if err := credentials.checkOwner(access); err != nil {
+		return access, err
+	}
+	access.mode = access.getType() | *c.Mode&permissionMask
+	if access.mode&syscall.S_ISGID != 0 && !credentials.maySetGroupIDBit(access.groupID) {
+		access.mode &^= syscall.S_ISGID
+	}
+	return access, nil
+}
+
+func (c *AttributeChanges) checkTimes(credentials Credentials, access accessRecord) error {
+	setsAccessTime := c.AccessTime != nil || c.SetsAccessTimeToNow
+	setsModifyTime := c.ModifyTime != nil || c.SetsModifyTimeToNow
+	isImpliedByTruncate := c.Size != nil && c.SetsModifyTimeToNow
+	switch {
+	case !setsAccessTime && (!setsModifyTime || isImpliedByTruncate), credentials.actsAsOwner(access):
+		return nil
+	case c.SetsAccessTimeToNow && c.SetsModifyTimeToNow:
+		return credentials.checkPermission(access, MayWrite)
+	default:
+		return credentials.checkOwner(access)
+	}
+}
+
+func appendTimeChange(changes []*wire.FieldChange, fieldIndex uint32, value *time.Time, setsToNow bool) []*wire.FieldChange {
+	switch {
+	case setsToNow:
+		return append(changes, kv.SetFieldToTimestamp(fieldIndex))
+	case value == nil:
+		return changes
+	case value.Before(time.Unix(0, math.MinInt64)):
+		return append(changes, kv.SetField(fieldIndex, math.MinInt64))
+	case value.After(time.Unix(0, math.MaxInt64)):
+		return append(changes, kv.SetField(fieldIndex, math.MaxInt64))
+	default:
+		return append(changes, kv.SetField(fieldIndex, value.UnixNano()))
+	}
+}

@@ -1,0 +1,88 @@
+package fs
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// GetAttributes returns the attributes of inode, or ESTALE if it has been reclaimed.
+func (f *FileSystem) GetAttributes(ctx context.Context, inode uint64) (*Attributes, error) {
+	attributes, err := f.ListAttributes(ctx, []uint64{inode})
+	if err != nil {
+		return nil, err
+	}
+	if attributes[0] == nil {
+		return nil, newStaleError(inode)
+	}
+	return attributes[0], nil
+}
+
+// ListAttributes returns the latest attributes of each of inodes, with one
+// request per range. The element of a reclaimed inode is nil.
+func (f *FileSystem) ListAttributes(ctx context.Context, inodes []uint64) ([]*Attributes, error) {
+	const batchLength = 1024
+	attributes := make([]*Attributes, 0, len(inodes))
+	for len(attributes) < len(inodes) {
+		batch := inodes[len(attributes):min(len(attributes)+batchLength, len(inodes))]
+		reads := make([]*wire.Read, 0, 2*len(batch))
+		for _, inode := range batch {
+			reads = append(reads, kv.ReadKey(inode, schema.AccessKey()), kv.ReadKey(inode, schema.StatKey()))
+		}
+		results, err := f.kv.Read(ctx, reads...)
+		if err != nil {
+			return nil, err
+		}
+		for index, inode := range batch {
+			var element *Attributes
+			if access := results[2*index].Value; access != nil {
+				f.guesses.recordValue(makeAccessKey(inode), access)
+				element = makeAttributes(decodeAccess(inode, access), results[2*index+1].Value)
+			}
+			attributes = append(attributes, element)
+		}
+	}
+	return attributes, nil
+}
+
+// readWithAccess returns the access record of inode and the results of reads in its group, from one snapshot.
+func (f *FileSystem) readWithAccess(ctx context.Context, inode uint64, reads ...*wire.Read) (accessRecord, []*wire.ReadResult, error) {
+	results, err := f.kv.Read(ctx, append(reads, kv.ReadKey(inode, schema.AccessKey()))...)
+	if err != nil {
+		return accessRecord{}, nil, err
+	}
+	value := results[len(reads)].Value
+	if value == nil {
+		return accessRecord{}, nil, newStaleError(inode)
+	}
+	f.guesses.recordValue(makeAccessKey(inode), value)
+	return decodeAccess(inode, value), results, nil
+}
+
+// CheckAccess fails with EACCES unless the caller has every permission in mask.
+func (f *FileSystem) CheckAccess(ctx context.Context, credentials Credentials, inode uint64, mask uint32) error {
+	access, _, err := f.readWithAccess(ctx, inode)
+	if err != nil {
+		return err
+	}
+	return credentials.checkPermission(access, mask&(MayRead|MayWrite|MayExecute))
+}
+
+// ReadSymlink returns the target of a symbolic link.
+func (f *FileSystem) ReadSymlink(ctx context.Context, inode uint64) (string, error) {
+	access, _, err := f.readWithAccess(ctx, inode)
+	if err == nil && access.getType() != syscall.S_IFLNK {
+		err = fmt.Errorf("inode %#x is not a symbolic link: %w", inode, syscall.EINVAL)
+	}
+	return access.target, err
+}
+
+// WatchInode returns once the Attributes.Version of inode differs from version,
+// or the inode has been reclaimed. It outlasts outages, and fails only when ctx ends.
+func (f *FileSystem) WatchInode(ctx context.Context, inode uint64, version int64) error {
+	return f.kv.Watch(ctx, inode, schema.StatKey(), version)
+}

@@ -1,0 +1,177 @@
+package fs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/content"
+)
+
+// Transaction is a sequence of writes and truncations of one file that takes
+// effect atomically at Commit. It has no size limit and holds no lock. The
+// caller must call Commit or Abort. It is safe for concurrent use.
+type Transaction struct {
+	file        *File
+	credentials Credentials
+	content     *content.Transaction
+	// ownsFile reports that the transaction closes file when it ends.
+	ownsFile bool
+	// destination is nil unless file is unnamed and gets a name at Commit.
+	destination *destination
+
+	mutex sync.Mutex
+	// lowestSize is the lowest size given to Truncate, or -1.
+	lowestSize int64
+}
+
+type destination struct {
+	path     string
+	parent   uint64
+	name     string
+	mode     uint32
+	replaces bool
+}
+
+// Begin starts a transaction on the file, which must stay open until it ends.
+func (file *File) Begin(_ context.Context, credentials Credentials) (*Transaction, error) {
+	if err := file.checkWritable(); err != nil {
+		return nil, err
+	}
+	return file.newTransaction(credentials), nil
+}
+
+func (file *File) newTransaction(credentials Credentials) *Transaction {
+	return &Transaction{file: file, credentials: credentials, content: file.fileSystem.content.Begin(file.GetInode()), lowestSize: -1}
+}
+
+// BeginWrite starts a transaction on the file at path. If there is none, a file
+// with mode appears there at Commit, with all of its bytes.
+//
+// If replaces is set, the transaction always writes a new file, which takes the
+// name from any existing one at Commit.
+func (f *FileSystem) BeginWrite(ctx context.Context, credentials Credentials, path string, mode uint32, replaces bool) (*Transaction, error) {
+	walk, err := f.walkPath(ctx, credentials, path, true)
+	var file *File
+	var target *destination
+	switch {
+	case err != nil && !walk.isLastNameMissing:
+	case err == nil && walk.access.isDirectory():
+		err = fmt.Errorf("path %q: %w", path, syscall.EISDIR)
+	case err == nil && !replaces:
+		file, _, err = f.OpenFile(ctx, credentials, walk.inode, syscall.O_WRONLY)
+	default:
+		target = &destination{path: path, parent: walk.parent, name: walk.name, mode: mode, replaces: replaces}
+		file, _, err = f.CreateUnnamed(ctx, credentials, walk.parent, syscall.O_RDWR, mode)
+	}
+	if err != nil {
+		return nil, err
+	}
+	transaction := file.newTransaction(credentials)
+	transaction.ownsFile, transaction.destination = true, target
+	return transaction, nil
+}
+
+// WriteAt adds a write, which may overlap earlier ones. It does not retain data.
+func (t *Transaction) WriteAt(ctx context.Context, data []byte, offset int64) error {
+	return t.content.WriteAt(ctx, data, offset)
+}
+
+// Truncate adds a change of the size, which applies to the file and to the earlier writes.
+func (t *Transaction) Truncate(ctx context.Context, size int64) error {
+	if err := t.content.Truncate(ctx, size); err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.lowestSize < 0 || size < t.lowestSize {
+		t.lowestSize = size
+	}
+	return nil
+}
+
+// Commit applies the transaction, and ends it whatever the result.
+func (t *Transaction) Commit(ctx context.Context) error {
+	defer t.Abort()
+	if err := t.file.checkOpen(); err != nil {
+		return err
+	}
+	// A new file keeps the set-user-ID and set-group-ID bits that its creator chose.
+	credentials := t.credentials
+	if t.destination != nil {
+		credentials = Credentials{}
+	}
+	if _, err := t.content.Commit(ctx, t.file.buildWriteOperations(credentials)...); err != nil || t.destination == nil {
+		return convertFenceError(err, 0)
+	}
+	_, err := t.file.fileSystem.linkInode(ctx, t.credentials, t.file.GetInode(), t.destination.parent, t.destination.name, t.destination.replaces)
+	if errors.Is(err, syscall.EEXIST) {
+		return t.replayOnDestination(ctx)
+	}
+	return err
+}
+
+// Abort discards the transaction, unless it has committed.
+func (t *Transaction) Abort() {
+	t.content.Abort()
+	if t.ownsFile {
+		_ = t.file.Close(context.Background()) // The file has no lock, so only a second Close fails.
+	}
+}
+
+// replayOnDestination applies the transaction to the file that another caller
+// created meanwhile. The unnamed file holds exactly the bytes that were written.
+func (t *Transaction) replayOnDestination(ctx context.Context) error {
+	attributes, err := t.file.fileSystem.GetAttributes(ctx, t.file.GetInode())
+	if err != nil {
+		return err
+	}
+	replay, err := t.file.fileSystem.BeginWrite(ctx, t.credentials, t.destination.path, t.destination.mode, false)
+	if err != nil {
+		return err
+	}
+	defer replay.Abort()
+	t.mutex.Lock()
+	lowestSize := t.lowestSize
+	t.mutex.Unlock()
+	if lowestSize >= 0 {
+		if err := errors.Join(replay.Truncate(ctx, lowestSize), replay.Truncate(ctx, attributes.Size)); err != nil {
+			return err
+		}
+	}
+	if err := replay.copyData(ctx, t.file); err != nil {
+		return err
+	}
+	return replay.Commit(ctx)
+}
+
+// copyData adds a write for everything in source but its holes.
+func (t *Transaction) copyData(ctx context.Context, source *File) error {
+	piece := make([]byte, 4<<20)
+	for offset := int64(0); ; {
+		var err error
+		if offset, err = source.Seek(ctx, offset, unix.SEEK_DATA); errors.Is(err, syscall.ENXIO) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		endOffset, err := source.Seek(ctx, offset, unix.SEEK_HOLE)
+		if err != nil {
+			return err
+		}
+		for offset < endOffset {
+			data := piece[:min(int64(len(piece)), endOffset-offset)]
+			if _, err := source.ReadAt(ctx, data, offset); err != nil {
+				return err
+			}
+			if err := t.WriteAt(ctx, data, offset); err != nil {
+				return err
+			}
+			offset += int64(len(data))
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package fs
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// The namespaces of extended attributes. Access control lists ("system.") are not supported.
+const (
+	userXattrPrefix     = "user."
+	trustedXattrPrefix  = "trusted."
+	securityXattrPrefix = "security."
+)
+
+func validateXattrName(name string) error {
+	if name == "" || len(name) > MaxXattrNameLength {
+		return fmt.Errorf("attribute name has %d bytes, expected 1 to %d: %w", len(name), MaxXattrNameLength, syscall.ERANGE)
+	}
+	for _, prefix := range []string{userXattrPrefix, trustedXattrPrefix, securityXattrPrefix} {
+		if name == prefix || strings.Contains(name, "\x00") {
+			return fmt.Errorf("attribute name %q is not valid: %w", name, syscall.EINVAL)
+		}
+		if strings.HasPrefix(name, prefix) {
+			return nil
+		}
+	}
+	return fmt.Errorf("namespace of attribute %q: %w", name, syscall.EOPNOTSUPP)
+}
+
+// checkXattrPermission applies the rules of xattr(7). mask is MayRead or MayWrite.
+func (c Credentials) checkXattrPermission(access accessRecord, name string, mask uint32) error {
+	var isAllowed bool
+	switch {
+	case strings.HasPrefix(name, trustedXattrPrefix):
+		isAllowed = c.isSuperuser()
+	case strings.HasPrefix(name, securityXattrPrefix):
+		isAllowed = c.isSuperuser() || mask == MayRead
+	case access.isDirectory() && mask == MayWrite && c.isRestrictedIn(access):
+	case access.isDirectory() || access.getType() == syscall.S_IFREG:
+		return c.checkPermission(access, mask)
+	}
+	switch {
+	case isAllowed:
+		return nil
+	case mask == MayRead:
+		return newXattrError(access.inode, name, syscall.ENODATA)
+	default:
+		return newXattrError(access.inode, name, syscall.EPERM)
+	}
+}
+
+func newXattrError(inode uint64, name string, errno syscall.Errno) error {
+	return fmt.Errorf("attribute %q of inode %#x: %w", name, inode, errno)
+}
+
+// GetXattr returns the value of an extended attribute, or ENODATA.
+func (f *FileSystem) GetXattr(ctx context.Context, credentials Credentials, inode uint64, name string) ([]byte, error) {
+	if err := validateXattrName(name); err != nil {
+		return nil, err
+	}
+	access, results, err := f.readWithAccess(ctx, inode, kv.ReadKey(inode, schema.XattrKey(name)))
+	if err != nil {
+		return nil, err
+	}
+	if err := credentials.checkXattrPermission(access, name, MayRead); err != nil {
+		return nil, err
+	}
+	if results[0].Value == nil {
+		return nil, newXattrError(inode, name, syscall.ENODATA)
+	}
+	return results[0].Value.Data, nil
+}
+
+// ListXattrs returns the names of the extended attributes that the caller may see, in byte order.
+func (f *FileSystem) ListXattrs(ctx context.Context, credentials Credentials, inode uint64) ([]string, error) {
+	var names []string
+	err := scanPrefix(ctx, f.kv, inode, schema.XattrPrefix(), func(rows []*wire.Row) error {
+		for _, row := range rows {
+			if name := schema.ParseName(row.Key); credentials.isSuperuser() || !strings.HasPrefix(name, trustedXattrPrefix) {
+				names = append(names, name)
+			}
+		}
+		return nil
+	})
+	return names, err
+}
+
+// SetXattr sets an extended attribute. flags may hold XATTR_CREATE and XATTR_REPLACE.
+func (f *FileSystem) SetXattr(ctx context.Context, credentials Credentials, inode uint64, name string, value []byte, flags uint32) error {
+	if flags&^(unix.XATTR_CREATE|unix.XATTR_REPLACE) != 0 {
+		return fmt.Errorf("setxattr flags %#x are not supported: %w", flags, syscall.EINVAL)
+	}
+	if len(value) > MaxXattrValueLength {
+		return fmt.Errorf("attribute value of %d bytes exceeds %d: %w", len(value), MaxXattrValueLength, syscall.E2BIG)
+	}
+	return f.changeXattr(ctx, credentials, inode, name, func(a *attempt, exists bool) error {
+		var countDelta int64
+		switch {
+		case exists && flags&unix.XATTR_CREATE != 0:
+			return newXattrError(inode, name, syscall.EEXIST)
+		case !exists && flags&unix.XATTR_REPLACE != 0:
+			return newXattrError(inode, name, syscall.ENODATA)
+		case !exists:
+			if isBelowLimit, err := a.isStatFieldWithin(inode, schema.StatFieldXattrCount, 0, MaxXattrCount-1); err != nil {
+				return err
+			} else if !isBelowLimit {
+				return fmt.Errorf("inode %#x has %d extended attributes: %w", inode, MaxXattrCount, syscall.ENOSPC)
+			}
+			countDelta = 1
+		}
+		a.addMutations(
+			kv.Put(inode, schema.XattrKey(name), &wire.Value{Data: append([]byte(nil), value...)}),
+			buildStatUpdate(inode, kv.AddToField(schema.StatFieldXattrCount, countDelta)))
+		return nil
+	})
+}
+
+// RemoveXattr removes an extended attribute, or returns ENODATA.
+func (f *FileSystem) RemoveXattr(ctx context.Context, credentials Credentials, inode uint64, name string) error {
+	return f.changeXattr(ctx, credentials, inode, name, func(a *attempt, exists bool) error {
+		if !exists {
+			return newXattrError(inode, name, syscall.ENODATA)
+		}
+		a.addMutations(kv.Delete(inode, schema.XattrKey(name)), buildStatUpdate(inode, kv.AddToField(schema.StatFieldXattrCount, -1)))
+		return nil
+	})
+}
+
+func (f *FileSystem) changeXattr(ctx context.Context, credentials Credentials, inode uint64, name string, plan func(a *attempt, exists bool) error) error {
+	if err := validateXattrName(name); err != nil {
+		return err
+	}
+	key := makeStoreKey(inode, schema.XattrKey(name))
+	_, err := f.runTransaction(ctx, inode, func(a *attempt) error {
+		if err := a.loadValues(makeAccessKey(inode), key); err != nil {
+			return err
+		}
+		access, err := a.getAccess(inode)
+		if err != nil {
+			return err
+		}
+		if err := credentials.checkXattrPermission(access, name, MayWrite); err != nil {
+			return err
+		}
+		value, err := a.getValue(key)
+		if err != nil {
+			return err
+		}
+		return plan(a, value != nil)
+	})
+	return err
+}
