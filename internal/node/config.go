@@ -1,8 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,3 +57,33 @@ type Config struct {
 
 // DefaultRepairDelay exceeds the time that a machine needs to reboot.
 const DefaultRepairDelay = 5 * time.Minute
+
+// applyDefaults returns config with its optional dependencies filled in.
+func (config Config) applyDefaults() Config {
+	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
+	config.Network = cmp.Or[rpc.Network](config.Network, rpc.TCPNetwork{})
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.Clock = cmp.Or(config.Clock, clock.NewSystem())
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	return config
+}
+
+func (config Config) validate() error {
+	switch {
+	case config.DataDirectory == "":
+		return errors.New("data directory is empty")
+	case config.ListenAddress == "":
+		return errors.New("listen address is empty")
+	case config.RepairDelay < 0:
+		return fmt.Errorf("repair delay is %v, expected a positive duration", config.RepairDelay)
+	case isWildcard(cmp.Or(config.AdvertiseAddress, config.ListenAddress)):
+		return fmt.Errorf("peers cannot dial the wildcard address %q: set an advertise address with a host",
+			cmp.Or(config.AdvertiseAddress, config.ListenAddress))
+	}
+	return nil
+}
+
+func isWildcard(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	return err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
+}

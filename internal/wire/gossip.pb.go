@@ -238,7 +238,7 @@ func (x *GossipChanges) GetRoutes() []*Route {
 type GossipRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// The receiver refuses the request unless it is receiver_node_id.
+	// The receiver refuses the request unless receiver_node_id is its ID or 0.
 	ReceiverNodeId  uint64         `protobuf:"fixed64,2,opt,name=receiver_node_id,json=receiverNodeId,proto3" json:"receiver_node_id,omitempty"`
 	SenderSessionId uint64         `protobuf:"fixed64,3,opt,name=sender_session_id,json=senderSessionId,proto3" json:"sender_session_id,omitempty"`
 	Changes         *GossipChanges `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`

@@ -29,8 +29,10 @@ type NodeIdentity struct {
 	Manifest *ClusterManifest `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// directory_fingerprint identifies the data directory in the local filesystem. A file copy has another one.
 	DirectoryFingerprint string `protobuf:"bytes,3,opt,name=directory_fingerprint,json=directoryFingerprint,proto3" json:"directory_fingerprint,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// is_bootstrapped is set once the node has created its replicas of the manifest's ranges.
+	IsBootstrapped bool `protobuf:"varint,4,opt,name=is_bootstrapped,json=isBootstrapped,proto3" json:"is_bootstrapped,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeIdentity) Reset() {
@@ -82,6 +84,13 @@ func (x *NodeIdentity) GetDirectoryFingerprint() string {
 		return x.DirectoryFingerprint
 	}
 	return ""
+}
+
+func (x *NodeIdentity) GetIsBootstrapped() bool {
+	if x != nil {
+		return x.IsBootstrapped
+	}
+	return false
 }
 
 // ClusterManifest is the initial state of a cluster. It never changes, and every member stores it.
@@ -495,11 +504,12 @@ var File_internal_wire_node_proto protoreflect.FileDescriptor
 
 const file_internal_wire_node_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/node.proto\x12\vnereid.wire\x1a\x1ainternal/wire/gossip.proto\x1a\x19internal/wire/range.proto\"\x96\x01\n" +
+	"\x18internal/wire/node.proto\x12\vnereid.wire\x1a\x1ainternal/wire/gossip.proto\x1a\x19internal/wire/range.proto\"\xbf\x01\n" +
 	"\fNodeIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x128\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x1c.nereid.wire.ClusterManifestR\bmanifest\x123\n" +
-	"\x15directory_fingerprint\x18\x03 \x01(\tR\x14directoryFingerprint\"\x95\x01\n" +
+	"\x15directory_fingerprint\x18\x03 \x01(\tR\x14directoryFingerprint\x12'\n" +
+	"\x0fis_bootstrapped\x18\x04 \x01(\bR\x0eisBootstrapped\"\x95\x01\n" +
 	"\x0fClusterManifest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +

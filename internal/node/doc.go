@@ -1,0 +1,30 @@
+// Package node assembles one storage node, and creates and inspects clusters.
+//
+// # Life cycle
+//
+// A node with an empty disk draws a random node ID and waits. It never creates a
+// cluster by itself, because a node that has lost its disk looks the same. It
+// becomes a member when it receives a wire.ClusterMembership, from Initialize or
+// from one of its Config.JoinAddresses. Either way it stores the cluster's
+// manifest and creates those initial replicas that the manifest assigns to its
+// ID. A node that is not in the manifest starts with none, and placement fills it.
+//
+// A member stores the addresses of its peers, so it restarts without join
+// addresses and without any range being available.
+//
+// When replication finds that the disk is older than writes that the node has
+// acknowledged, the node must not vote again under its ID. It renames its store
+// and joins with an empty one and a new ID. The old store is deleted only after
+// every range has replaced the old ID, which takes a majority of the other replicas.
+//
+// # Data directory
+//
+//	store/engine      the Pebble instance, with the identity and the peers
+//	store/payload     the payload store
+//	stale-NODE_ID     a former store
+//
+// # Locks
+//
+// instance.installMutex is held while a node becomes a member, which waits for
+// the disk but not for the network. Nothing else here takes a lock.
+package node

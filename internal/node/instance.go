@@ -1,0 +1,146 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/storage"
+	"github.com/nereidfs/nereid/internal/storage/payload"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// The entries of the data directory.
+const (
+	storeDirectoryName   = "store"
+	engineDirectoryName  = "engine"
+	payloadDirectoryName = "payload"
+)
+
+// instance is a node with one node ID, from the opening of its store to the closing.
+type instance struct {
+	config Config
+	// self has the ID, the advertised address and the failure domain.
+	self     *wire.NodeRecord
+	engine   *storage.Engine
+	payloads *payload.Store
+	client   *rpc.Client
+	server   *rpc.Server
+
+	// lifetime ends with the first call of fail, which gives its cause, or with close.
+	lifetime context.Context
+	fail     context.CancelCauseFunc
+	tasks    sync.WaitGroup
+
+	// installMutex guards identity, the setting of member, and the start of tasks by a handler.
+	installMutex sync.Mutex
+	identity     *wire.NodeIdentity
+	// member is nil while the node waits for a cluster, and is set once.
+	member atomic.Pointer[member]
+}
+
+func startInstance(config Config) (*instance, error) {
+	i := &instance{config: config}
+	i.lifetime, i.fail = context.WithCancelCause(context.Background())
+	if err := i.open(); err != nil {
+		return nil, errors.Join(err, i.close())
+	}
+	return i, nil
+}
+
+func (i *instance) open() (err error) {
+	config := i.config
+	storeDirectory := config.FS.PathJoin(config.DataDirectory, storeDirectoryName)
+	if i.engine, err = openEngine(config, storeDirectory); err != nil {
+		return err
+	}
+	if i.identity, err = loadOrCreateIdentity(i.engine); err != nil {
+		return err
+	}
+	i.payloads, err = payload.Open(payload.Config{
+		Engine:        i.engine,
+		FS:            config.FS,
+		Directory:     config.FS.PathJoin(storeDirectory, payloadDirectoryName),
+		CapacityBytes: config.CapacityBytes,
+		SegmentBytes:  config.SegmentBytes,
+		Logger:        config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	i.server, err = rpc.NewServer(rpc.ServerConfig{Network: config.Network, Address: config.ListenAddress, TLS: config.ServerTLS, Logger: config.Logger})
+	if err != nil {
+		return err
+	}
+	i.client = rpc.NewClient(rpc.ClientConfig{Network: config.Network, TLS: config.ClientTLS, Logger: config.Logger})
+	i.self = &wire.NodeRecord{
+		NodeId:        i.identity.NodeId,
+		Address:       cmp.Or(config.AdvertiseAddress, i.server.Address()),
+		FailureDomain: config.FailureDomain,
+	}
+
+	membership, err := i.recoverMembership()
+	if err != nil {
+		return err
+	}
+	if membership != nil {
+		if err := i.installMembership(membership); err != nil {
+			return err
+		}
+		i.tasks.Go(i.checkJoinAddresses)
+	} else {
+		config.Logger.Info("waiting for a cluster", "node", ID(i.self.NodeId), "address", i.self.Address, "join_addresses", config.JoinAddresses)
+		i.tasks.Go(i.joinCluster)
+	}
+	i.registerHandlers()
+	i.server.Start()
+	return nil
+}
+
+func openEngine(config Config, storeDirectory string) (*storage.Engine, error) {
+	return storage.Open(storage.Config{
+		FS:         config.FS,
+		Directory:  config.FS.PathJoin(storeDirectory, engineDirectoryName),
+		CacheBytes: config.CacheBytes,
+		Logger:     config.Logger,
+		OnFatal:    config.OnFatal,
+	})
+}
+
+// recoverMembership returns the membership on the disk, or nil if the node has never been a member.
+func (i *instance) recoverMembership() (*wire.ClusterMembership, error) {
+	if i.identity.Manifest != nil {
+		return loadMembership(i.engine)
+	}
+	return loadStaleMembership(i.config)
+}
+
+// close stops whatever open has started. Each part stops before those that it uses.
+func (i *instance) close() error {
+	i.installMutex.Lock()
+	i.fail(nil)
+	i.installMutex.Unlock()
+
+	// The server waits for its handlers, whose contexts it cancels.
+	if i.server != nil {
+		i.server.Close()
+	}
+	i.tasks.Wait()
+	var errs []error
+	if member := i.member.Load(); member != nil {
+		member.close()
+	}
+	if i.client != nil {
+		i.client.Close()
+	}
+	if i.payloads != nil {
+		errs = append(errs, i.payloads.Close())
+	}
+	if i.engine != nil {
+		errs = append(errs, i.engine.Close())
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,168 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/directory"
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/placement"
+	"github.com/nereidfs/nereid/internal/replication"
+	"github.com/nereidfs/nereid/internal/storage"
+	"github.com/nereidfs/nereid/internal/storage/payload"
+	"github.com/nereidfs/nereid/internal/store"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// ErrForeignCluster reports a node that belongs to another cluster than the expected one.
+var ErrForeignCluster = errors.New("node belongs to another cluster")
+
+// member holds the services of a node that belongs to a cluster.
+type member struct {
+	manifest  *wire.ClusterManifest
+	directory *directory.Directory
+	router    *kv.Client
+	store     *store.Store
+}
+
+func (m *member) close() {
+	m.router.Close()
+	m.store.Close()
+}
+
+// installMembership makes the node a member, unless it is one. A failure of the disk stops the node.
+func (i *instance) installMembership(membership *wire.ClusterMembership) error {
+	if err := validateManifest(membership.GetManifest()); err != nil {
+		return err
+	}
+	i.installMutex.Lock()
+	defer i.installMutex.Unlock()
+	if err := i.lifetime.Err(); err != nil {
+		return fmt.Errorf("node is stopping: %w", err)
+	}
+	if current := i.member.Load(); current != nil {
+		if clusterID := membership.Manifest.ClusterId; current.manifest.ClusterId != clusterID {
+			return fmt.Errorf("%w: %v, not %v", ErrForeignCluster, ID(current.manifest.ClusterId), ID(clusterID))
+		}
+		return nil
+	}
+
+	err := i.saveMembership(membership)
+	if err == nil {
+		err = i.startMember(membership)
+	}
+	if err != nil {
+		i.fail(err)
+	}
+	return err
+}
+
+func validateManifest(manifest *wire.ClusterManifest) error {
+	var routes []*wire.Route
+	for _, descriptor := range manifest.GetRanges() {
+		if descriptor.RangeId == 0 || descriptor.FirstGroup > descriptor.LastGroup || len(descriptor.Replicas) == 0 {
+			return fmt.Errorf("manifest has the invalid range %v", descriptor)
+		}
+		routes = append(routes, &wire.Route{Range: descriptor})
+	}
+	if manifest.GetClusterId() == 0 || countGaps(routes) > 0 {
+		return errors.New("manifest has no cluster ID, or its ranges do not cover all groups")
+	}
+	return nil
+}
+
+// saveMembership stores the manifest before it creates any replica, so that an
+// interrupted call can be completed only with the same manifest.
+func (i *instance) saveMembership(membership *wire.ClusterMembership) error {
+	if i.identity.IsBootstrapped {
+		return nil
+	}
+	i.identity.Manifest = membership.Manifest
+	if err := errors.Join(savePeers(i.engine, membership.Peers), saveRecord(i.engine, identityRecordName, i.identity)); err != nil {
+		return err
+	}
+	descriptors := slices.DeleteFunc(slices.Clone(membership.Manifest.Ranges), func(descriptor *wire.RangeDescriptor) bool {
+		return descriptor.FindReplica(i.self.NodeId) == nil
+	})
+	if err := replication.Bootstrap(i.engine, i.self.NodeId, descriptors); err != nil {
+		return fmt.Errorf("create the initial replicas: %w", err)
+	}
+	i.identity.IsBootstrapped = true
+	return saveRecord(i.engine, identityRecordName, i.identity)
+}
+
+func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
+	config := i.config
+	m := &member{manifest: membership.Manifest}
+	m.directory = directory.New(directory.Config{
+		ClusterID:     m.manifest.ClusterId,
+		Self:          i.self,
+		Peers:         slices.Concat(membership.Peers, m.manifest.Nodes),
+		SeedAddresses: config.JoinAddresses,
+		LossTimeout:   config.RepairDelay,
+		GetUsage:      i.payloads.GetUsage,
+		SavePeers:     func(peers []*wire.NodeRecord) error { return savePeers(i.engine, peers) },
+		Client:        i.client,
+		Server:        i.server,
+		Logger:        config.Logger,
+	})
+	m.router = kv.New(kv.Config{RPC: i.client, SeedAddresses: []string{i.self.Address}, Logger: config.Logger})
+	exchange := payload.NewExchange(i.payloads, i.client, i.server)
+	m.store, err = store.Open(store.Config{
+		Replication: replication.Config{
+			NodeID:         i.self.NodeId,
+			Engine:         i.engine,
+			Payloads:       i.payloads,
+			Exchange:       exchange,
+			Client:         i.client,
+			Server:         i.server,
+			Clock:          config.Clock,
+			Logger:         config.Logger,
+			ResolveAddress: m.directory.ResolveAddress,
+			OnRouteChange:  m.directory.InsertRoute,
+			OnFailure:      i.fail,
+		},
+		Router:     m.router,
+		SplitBytes: config.SplitBytes,
+	})
+	if err != nil {
+		m.router.Close()
+		return err
+	}
+	for _, replica := range m.store.GetHost().ListReplicas() {
+		m.directory.InsertRoute(replica.GetRoute())
+	}
+	placement.RegisterHandlers(i.server, m.store)
+	i.member.Store(m)
+	i.startBackgroundTasks(m, exchange)
+	config.Logger.Info("serving", "cluster", ID(m.manifest.ClusterId), "node", ID(i.self.NodeId), "address", i.self.Address)
+	return nil
+}
+
+func (i *instance) startBackgroundTasks(m *member, exchange *payload.Exchange) {
+	i.tasks.Go(func() { m.directory.Run(i.lifetime) })
+	i.tasks.Go(func() { i.deleteStaleStores(m.directory) })
+	if !i.config.DisablesPlacement {
+		config := placement.CoordinatorConfig{NodeID: i.self.NodeId, Directory: m.directory, Client: i.client, Logger: i.config.Logger}
+		i.tasks.Go(func() { placement.RunCoordinator(i.lifetime, config) })
+	}
+	if !i.config.DisablesMaintenance {
+		config := fs.MaintenanceConfig{KV: m.router, ScanMarks: m.store.ScanMarks, Logger: i.config.Logger}
+		i.tasks.Go(func() { fs.RunMaintenance(i.lifetime, config) })
+		i.tasks.Go(func() { exchange.RunScrub(i.lifetime, m.listHolderPeers) })
+	}
+}
+
+// listHolderPeers returns the addresses of the other replicas of a row that holds a payload.
+func (m *member) listHolderPeers(holder []byte) []string {
+	if len(holder) < storage.GroupPrefixLength || storage.Table(holder[0]) != storage.TableReference {
+		return nil
+	}
+	group, _ := storage.DecodeKey(holder)
+	if replica := m.store.GetHost().FindReplica(group); replica != nil {
+		return replica.GetPeerAddresses()
+	}
+	return nil
+}

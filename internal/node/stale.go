@@ -1,0 +1,107 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/directory"
+	"github.com/nereidfs/nereid/internal/storage"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	staleDirectoryPrefix = "stale-"
+	staleCheckInterval   = 5 * time.Second
+)
+
+func getStaleDirectory(config Config, nodeID uint64) string {
+	return config.FS.PathJoin(config.DataDirectory, staleDirectoryPrefix+ID(nodeID).String())
+}
+
+// retireStore renames the closed store of nodeID. It may hold the only copy of
+// a range whose other replicas are lost too, so it is not deleted yet.
+func retireStore(config Config, nodeID uint64) error {
+	staleDirectory := getStaleDirectory(config, nodeID)
+	if err := config.FS.Rename(config.FS.PathJoin(config.DataDirectory, storeDirectoryName), staleDirectory); err != nil {
+		return fmt.Errorf("retire the stale store: %w", err)
+	}
+	return storage.SyncDirectory(config.FS, config.DataDirectory)
+}
+
+// listStaleNodeIDs returns the IDs of the retired stores in the data directory.
+func listStaleNodeIDs(config Config) ([]uint64, error) {
+	names, err := config.FS.List(config.DataDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("list data directory: %w", err)
+	}
+	var nodeIDs []uint64
+	for _, name := range names {
+		digits, hasPrefix := strings.CutPrefix(name, staleDirectoryPrefix)
+		if nodeID, err := strconv.ParseUint(digits, 16, 64); hasPrefix && err == nil && digits == ID(nodeID).String() {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
+	return nodeIDs, nil
+}
+
+// loadStaleMembership returns the membership in a retired store, or nil. A node
+// therefore finds its cluster even if it crashed just after retireStore.
+func loadStaleMembership(config Config) (*wire.ClusterMembership, error) {
+	nodeIDs, err := listStaleNodeIDs(config)
+	if err != nil {
+		return nil, err
+	}
+	for _, nodeID := range nodeIDs {
+		engine, err := openEngine(config, getStaleDirectory(config, nodeID))
+		if err != nil {
+			return nil, err
+		}
+		membership, err := loadMembership(engine)
+		if err := errors.Join(err, engine.Close()); err != nil || membership.Manifest != nil {
+			return membership, err
+		}
+	}
+	return nil, nil
+}
+
+// deleteStaleStores deletes each retired store once no range has a replica on its node ID.
+func (i *instance) deleteStaleStores(cache *directory.Directory) {
+	for {
+		nodeIDs, err := listStaleNodeIDs(i.config)
+		if err == nil && len(nodeIDs) == 0 || !clock.Sleep(i.lifetime, staleCheckInterval) {
+			return
+		}
+		routes := cache.ListRoutes()
+		for _, nodeID := range nodeIDs {
+			hasReplica := slices.ContainsFunc(routes, func(route *wire.Route) bool { return route.Range.FindReplica(nodeID) != nil })
+			if !hasReplica && countGaps(routes) == 0 {
+				i.config.Logger.Info("deleting a stale store", "node", ID(nodeID))
+				err = errors.Join(err, i.config.FS.RemoveAll(getStaleDirectory(i.config, nodeID)))
+			}
+		}
+		if err != nil {
+			i.config.Logger.Error("deleting the stale stores failed", "error", err)
+		}
+	}
+}
+
+// countGaps returns the number of intervals of groups that routes, which are in order, do not cover.
+func countGaps(routes []*wire.Route) int {
+	gapCount, nextGroup := 0, uint64(0)
+	for _, route := range routes {
+		if route.Range.FirstGroup != nextGroup {
+			gapCount++
+		}
+		nextGroup = route.Range.LastGroup + 1
+	}
+	if len(routes) == 0 || routes[len(routes)-1].Range.LastGroup != math.MaxUint64 {
+		gapCount++
+	}
+	return gapCount
+}

@@ -1,0 +1,39 @@
+// Package placement decides which nodes hold and lead each range.
+//
+// # Roles
+//
+// The live node with the lowest ID is the coordinator. It reads the routes and
+// the liveness from its directory, polls the leaders for the sizes of their
+// ranges, calls Plan, and sends each action to the leader of its range. The
+// coordinator has no durable state and needs no range to be available.
+//
+// Safety does not depend on there being one coordinator, or on its view. The
+// leader executes an action only if the generation of the range is the planned
+// one, and changes the voters only if the new one has caught up and both the old
+// and the new set of voters have a responsive majority.
+//
+// # Planning
+//
+// Plan is a pure function. In order of priority, it
+//
+//  1. removes learners that an interrupted action left behind,
+//  2. replaces voters on lost nodes, and grows the system range to five voters,
+//  3. separates voters that share a failure domain,
+//  4. balances the replicas, and
+//  5. balances the leaders.
+//
+// The metadata space and the data space are balanced separately, because one
+// costs CPU and the other costs disk and network. The weight of a replica is its
+// size plus a constant, so empty ranges are balanced by count and full ones by bytes.
+//
+// Each balancing action lowers a sum of squares over the nodes, and running
+// actions count as complete. Balancing therefore ends and never reverses itself
+// while the sizes and the nodes stay the same. A tolerance keeps small changes
+// in size from causing moves.
+//
+// A copyset is a set of nodes that hold a range together. Two simultaneous
+// failures stop a range only if they share a copyset, so the initial layout uses
+// few copysets and moves prefer those that exist.
+//
+// Each node sends and receives at most maxCopiesPerNode replicas at a time.
+package placement

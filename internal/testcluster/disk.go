@@ -1,0 +1,70 @@
+package testcluster
+
+import (
+	"math/rand/v2"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// Disk is the data directory of a node, or a copy of one.
+type Disk struct {
+	FS        vfs.FS
+	Directory string
+}
+
+func (c *Cluster) newDisk() *Disk {
+	if c.config.UsesRealDirectories {
+		directory, err := os.MkdirTemp(c.temporaryDirectory, "disk")
+		require.NoError(c.t, err)
+		return &Disk{FS: vfs.Default, Directory: directory}
+	}
+	return &Disk{FS: vfs.NewCrashableMem(), Directory: "/data"}
+}
+
+func (d *Disk) cloneAfterCrash(random *rand.Rand) *Disk {
+	memory, isInMemory := d.FS.(*vfs.MemFS)
+	if !isInMemory {
+		return d
+	}
+	return &Disk{FS: memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(2), RNG: random}), Directory: d.Directory}
+}
+
+func (c *Cluster) copyDisk(source *Disk) *Disk {
+	c.t.Helper()
+	if memory, isInMemory := source.FS.(*vfs.MemFS); isInMemory {
+		return &Disk{FS: memory.CrashClone(vfs.CrashCloneCfg{}), Directory: source.Directory}
+	}
+	destination := c.newDisk()
+	require.NoError(c.t, os.CopyFS(destination.Directory, os.DirFS(source.Directory)))
+	return destination
+}
+
+// GetDisk returns the current disk of a node, for inspection or damage. A crash replaces it.
+func (c *Cluster) GetDisk(index int) *Disk { return c.getMachine(index).disk }
+
+// CopyDisk returns a copy of the synced data of a node. An in-memory copy is like
+// a block-level snapshot. A real directory is copied file by file, so its node must be down.
+func (c *Cluster) CopyDisk(index int) *Disk {
+	c.t.Helper()
+	return c.copyDisk(c.GetDisk(index))
+}
+
+// RestoreDisk replaces the disk of a node that is down with a copy of backup.
+func (c *Cluster) RestoreDisk(index int, backup *Disk) {
+	c.t.Helper()
+	c.replaceDisk(index, c.copyDisk(backup))
+}
+
+// WipeDisk replaces the disk of a node that is down with an empty one.
+func (c *Cluster) WipeDisk(index int) {
+	c.t.Helper()
+	c.replaceDisk(index, c.newDisk())
+}
+
+func (c *Cluster) replaceDisk(index int, disk *Disk) {
+	c.t.Helper()
+	require.Nil(c.t, c.GetNode(index), "%s is running", c.GetNodeName(index))
+	c.updateMachine(index, func(m *machine) { m.disk = disk })
+}
