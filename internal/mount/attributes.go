@@ -1,0 +1,161 @@
+package mount
+
+import (
+	"context"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+const (
+	// preferredCallLength is st_blksize, from which many programs size their buffers.
+	preferredCallLength = 4 << 20
+	// sectorLength is the unit of st_blocks.
+	sectorLength = 512
+	// spaceBlockLength is the unit of statfs.
+	spaceBlockLength = 4096
+)
+
+func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
+		attributes, err := s.readAttributes(ctx, input.Pid, target, input.Flags())
+		if err == nil {
+			fillAttributes(&out.Attr, target, attributes)
+		}
+		return err
+	})
+}
+
+func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOut) fuse.Status {
+	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
+		attributes, err := s.readAttributes(ctx, input.Pid, target, input.GetattrFlags)
+		if err != nil {
+			return err
+		}
+		var basic fuse.Attr
+		fillAttributes(&basic, target, attributes)
+		out.Statx = fuse.Statx{
+			Mask:      unix.STATX_BASIC_STATS | unix.STATX_BTIME,
+			Blksize:   basic.Blksize,
+			Nlink:     basic.Nlink,
+			Uid:       basic.Uid,
+			Gid:       basic.Gid,
+			Mode:      uint16(basic.Mode),
+			Ino:       basic.Ino,
+			Size:      basic.Size,
+			Blocks:    basic.Blocks,
+			Atime:     encodeTime(attributes.AccessTime),
+			Btime:     encodeTime(attributes.BirthTime),
+			Ctime:     encodeTime(attributes.ChangeTime),
+			Mtime:     encodeTime(attributes.ModifyTime),
+			RdevMajor: unix.Major(uint64(basic.Rdev)),
+			RdevMinor: unix.Minor(uint64(basic.Rdev)),
+		}
+		return nil
+	})
+}
+
+func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
+		if s.clampsSize && target.isRegular {
+			defer target.beginUpdate(input.Pid).startTimeout()
+		}
+		attributes, err := s.changeAttributes(ctx, input, target)
+		if err == nil {
+			fillAttributes(&out.Attr, target, attributes)
+		}
+		return err
+	})
+}
+
+func (s *server) changeAttributes(ctx context.Context, input *fuse.SetAttrIn, target *node) (*fs.Attributes, error) {
+	changes := decodeChanges(input)
+	if handleID, hasHandle := input.GetFh(); hasHandle && changes.Size != nil {
+		if handle := s.files.find(handleID); handle != nil {
+			if transaction := handle.transaction.Load(); transaction != nil {
+				return s.truncateInTransaction(ctx, transaction, target, *changes.Size)
+			}
+			changes.File = handle.file
+		}
+	}
+	return s.fileSystem.SetAttributes(ctx, getCredentials(&input.InHeader), target.inode, changes)
+}
+
+func decodeChanges(input *fuse.SetAttrIn) fs.AttributeChanges {
+	changes := fs.AttributeChanges{
+		SetsAccessTimeToNow: input.Valid&fuse.FATTR_ATIME_NOW != 0,
+		SetsModifyTimeToNow: input.Valid&fuse.FATTR_MTIME_NOW != 0,
+	}
+	if mode, isSet := input.GetMode(); isSet {
+		changes.Mode = &mode
+	}
+	if userID, isSet := input.GetUID(); isSet {
+		changes.UserID = &userID
+	}
+	if groupID, isSet := input.GetGID(); isSet {
+		changes.GroupID = &groupID
+	}
+	if size, isSet := input.GetSize(); isSet {
+		changes.Size = new(int64(size))
+	}
+	if accessTime, isSet := input.GetATime(); isSet && !changes.SetsAccessTimeToNow {
+		changes.AccessTime = &accessTime
+	}
+	if modifyTime, isSet := input.GetMTime(); isSet && !changes.SetsModifyTimeToNow {
+		changes.ModifyTime = &modifyTime
+	}
+	return changes
+}
+
+func (s *server) Access(_ <-chan struct{}, input *fuse.AccessIn) fuse.Status {
+	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
+		return s.fileSystem.CheckAccess(ctx, getCredentials(&input.InHeader), target.inode, input.Mask)
+	})
+}
+
+func (s *server) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	return s.serveNode(header, func(ctx context.Context, _ *node) error {
+		space, err := s.fileSystem.GetSpace(ctx)
+		if err != nil {
+			return err
+		}
+		*out = fuse.StatfsOut{
+			Blocks:  uint64(space.CapacityBytes) / spaceBlockLength,
+			Bfree:   uint64(space.CapacityBytes-min(space.UsedBytes, space.CapacityBytes)) / spaceBlockLength,
+			Bavail:  uint64(space.AvailableBytes) / spaceBlockLength,
+			Bsize:   spaceBlockLength,
+			Frsize:  spaceBlockLength,
+			NameLen: fs.MaxNameLength,
+		}
+		return nil
+	})
+}
+
+// fillEntry fills the reply that gives the kernel a reference to target. Its timeouts stay zero.
+func fillEntry(out *fuse.EntryOut, target *node, attributes *fs.Attributes) {
+	out.NodeId = target.id
+	fillAttributes(&out.Attr, target, attributes)
+}
+
+// fillAttributes fills every reply that reports attributes of target.
+func fillAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
+	target.recordSize(attributes.Size)
+	*out = fuse.Attr{
+		Ino:     attributes.Inode,
+		Size:    uint64(attributes.Size),
+		Blocks:  uint64(attributes.AllocatedBytes+sectorLength-1) / sectorLength,
+		Mode:    attributes.Mode,
+		Nlink:   attributes.LinkCount,
+		Owner:   fuse.Owner{Uid: attributes.UserID, Gid: attributes.GroupID},
+		Rdev:    attributes.Device,
+		Blksize: preferredCallLength,
+	}
+	out.SetTimes(&attributes.AccessTime, &attributes.ModifyTime, &attributes.ChangeTime)
+}
+
+func encodeTime(value time.Time) fuse.SxTime {
+	return fuse.SxTime{Sec: uint64(value.Unix()), Nsec: uint32(value.Nanosecond())}
+}

@@ -1,0 +1,233 @@
+package caller
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// MaxCallLength is the most that Linux transfers in one call (MAX_RW_COUNT).
+	MaxCallLength = 1<<31 - 4096
+	// MinFragmentLength is the length of the shortest request that another of
+	// the same call can follow: one byte in each of its 256 page slots.
+	MinFragmentLength = 256
+	// comparedLength bounds the bytes of a write request that are compared with the caller's buffer.
+	comparedLength = 4096
+	// currentPosition is the offset argument that selects the file position.
+	currentPosition = -1
+)
+
+// Request describes a direct READ or WRITE request that continues no known call.
+type Request struct {
+	ThreadID uint32
+	// Device and Inode identify the file, as st_dev and st_ino.
+	Device, Inode uint64
+	Offset        int64
+	Length        int
+	IsWrite       bool
+	// Data is the payload of a write.
+	Data []byte
+	// IsAppend reports that the file of a write has the O_APPEND flag.
+	IsAppend bool
+}
+
+// Call is a whole read or write system call.
+type Call struct {
+	// Length is the number of bytes that the kernel will request in total.
+	Length int64
+	// IsAppend reports that a write appends, given O_APPEND, RWF_APPEND and RWF_NOAPPEND.
+	IsAppend bool
+
+	threadID uint32
+	isWrite  bool
+	// completedCallCount is the number of reads (or writes) that the thread had
+	// completed before this one. It is set only if Length exceeds the first request.
+	completedCallCount int64
+	segments           []unix.RemoteIovec
+	// firstData is the payload of the first request, a prefix of the segments.
+	firstData []byte
+}
+
+// transfer holds the decoded arguments of a read or write system call.
+type transfer struct {
+	isWrite    bool
+	descriptor int32
+	segments   []unix.RemoteIovec
+	offset     int64
+	flags      uint32
+}
+
+// FindCall returns the call whose first request is request. With an error that
+// matches ErrNotInspectable, the result describes a call of that request alone.
+func (i *Inspector) FindCall(request Request) (Call, error) {
+	single := Call{
+		Length:    int64(request.Length),
+		IsAppend:  request.IsAppend,
+		threadID:  request.ThreadID,
+		isWrite:   request.IsWrite,
+		firstData: request.Data,
+	}
+	// A write is inspected at any length, because RWF_APPEND shows only in its arguments.
+	if !request.IsWrite && request.Length < MinFragmentLength {
+		return single, nil
+	}
+	call, err := i.inspectCall(request, single)
+	if errors.Is(err, ErrNotInspectable) {
+		return single, err
+	}
+	return call, err
+}
+
+func (i *Inspector) inspectCall(request Request, call Call) (Call, error) {
+	blockedCall, err := i.readSystemCall(request.ThreadID)
+	if err != nil {
+		return call, err
+	}
+	if blockedCall.number == unix.SYS_EXECVE || blockedCall.number == unix.SYS_EXECVEAT {
+		return call, nil // The kernel reads the headers of a program.
+	}
+	arguments, err := decodeTransfer(request.ThreadID, blockedCall)
+	if err != nil {
+		return call, err
+	}
+	var length int64
+	for _, segment := range arguments.segments {
+		length = min(length+int64(segment.Len), MaxCallLength)
+	}
+	if arguments.isWrite != request.IsWrite || length < call.Length {
+		return call, newUnrelatedCallError(request, "direction or length")
+	}
+	isAppend := request.IsWrite && arguments.flags&unix.RWF_NOAPPEND == 0 &&
+		(request.IsAppend || arguments.flags&unix.RWF_APPEND != 0)
+	if length == call.Length && isAppend == call.IsAppend {
+		// Whether or not this system call issued the request, the request stands alone.
+		return call, nil
+	}
+	if err := verifySource(request, arguments, isAppend); err != nil {
+		return call, err
+	}
+	if request.IsWrite {
+		sizeLimit, err := i.readFileSizeLimit(request.ThreadID)
+		if err != nil {
+			return call, err
+		}
+		length = max(min(length, sizeLimit-request.Offset), call.Length)
+	}
+	call.Length, call.IsAppend, call.segments = length, isAppend, arguments.segments
+	call.completedCallCount, err = i.readCompletedCallCount(&call)
+	return call, err
+}
+
+func decodeTransfer(threadID uint32, call systemCall) (transfer, error) {
+	arguments := transfer{descriptor: int32(call.arguments[0]), offset: currentPosition}
+	switch call.number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		arguments.isWrite = true
+	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
+	default:
+		return arguments, fmt.Errorf("%w: thread %d is in system call %d", ErrNotInspectable, threadID, call.number)
+	}
+	switch call.number {
+	case unix.SYS_PREAD64, unix.SYS_PWRITE64, unix.SYS_PREADV, unix.SYS_PWRITEV:
+		arguments.offset = int64(call.arguments[3])
+	case unix.SYS_PREADV2, unix.SYS_PWRITEV2:
+		arguments.offset, arguments.flags = int64(call.arguments[3]), uint32(call.arguments[5])
+	}
+	var err error
+	switch call.number {
+	case unix.SYS_READ, unix.SYS_WRITE, unix.SYS_PREAD64, unix.SYS_PWRITE64:
+		arguments.segments = []unix.RemoteIovec{newSegment(call.arguments[1], call.arguments[2])}
+	default:
+		arguments.segments, err = readVector(threadID, call.arguments[1], call.arguments[2])
+	}
+	return arguments, err
+}
+
+// verifySource checks that request is the first request of the system call with these arguments.
+func verifySource(request Request, arguments transfer, isAppend bool) error {
+	descriptorName := strconv.Itoa(int(arguments.descriptor))
+	// The device identifies the filesystem also through a bind mount, where the
+	// mount ID differs. AT_STATX_DONT_SYNC sends no request to the filesystem.
+	path := threadFile{request.ThreadID, "fd/" + descriptorName}.getPath()
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status); err != nil {
+		return classifyError(path, err)
+	}
+	if status.Ino != request.Inode || unix.Mkdev(status.Dev_major, status.Dev_minor) != request.Device {
+		return newUnrelatedCallError(request, "file")
+	}
+	// The offset of an append is the kernel's cached size, which no argument shows.
+	if !isAppend {
+		offset := arguments.offset
+		if offset == currentPosition {
+			content, err := readFile(threadFile{request.ThreadID, "fdinfo/" + descriptorName})
+			if err != nil {
+				return err
+			}
+			if offset, err = findNumber(content, "pos:"); err != nil {
+				return err
+			}
+		}
+		if offset != request.Offset {
+			return newUnrelatedCallError(request, "offset")
+		}
+	}
+	prefix := make([]byte, min(len(request.Data), comparedLength))
+	err := readSegments(request.ThreadID, sliceSegments(arguments.segments, 0, len(prefix)), prefix)
+	if errors.Is(err, ErrBadAddress) || (err == nil && !bytes.HasPrefix(request.Data, prefix)) {
+		return newUnrelatedCallError(request, "data")
+	}
+	return err
+}
+
+func newUnrelatedCallError(request Request, difference string) error {
+	return fmt.Errorf("%w: the system call of thread %d differs from the request in %s",
+		ErrNotInspectable, request.ThreadID, difference)
+}
+
+// readFileSizeLimit returns the soft RLIMIT_FSIZE of a thread, at which the
+// kernel shortens a write. prlimit(2) would need CAP_SYS_RESOURCE.
+func (i *Inspector) readFileSizeLimit(threadID uint32) (int64, error) {
+	var buffer [512]byte // The limit is on the third line.
+	content, err := i.readCachedFile(threadFile{threadID, "limits"}, buffer[:])
+	if err != nil {
+		return 0, err
+	}
+	fields := findFields(content, "Max file size")
+	if len(fields) == 0 {
+		return 0, fmt.Errorf("%w: thread %d has exited", ErrNotInspectable, threadID)
+	}
+	if string(fields[0]) == "unlimited" {
+		return math.MaxInt64, nil
+	}
+	limit, err := strconv.ParseUint(string(fields[0]), 10, 64)
+	return int64(min(limit, math.MaxInt64)), err
+}
+
+func (i *Inspector) readCompletedCallCount(call *Call) (int64, error) {
+	var buffer [256]byte
+	content, err := i.readCachedFile(threadFile{call.threadID, "io"}, buffer[:])
+	if err != nil {
+		return 0, err
+	}
+	if call.isWrite {
+		return findNumber(content, "syscw:")
+	}
+	return findNumber(content, "syscr:")
+}
+
+// IsInProgress reports whether the thread of call, which is longer than its
+// first request, has yet to return from it. Offsets cannot show this: after a
+// short transfer, the next call starts where the next request would have.
+func (i *Inspector) IsInProgress(call *Call) (bool, error) {
+	completedCallCount, err := i.readCompletedCallCount(call)
+	if errors.Is(err, ErrNotInspectable) {
+		return false, nil
+	}
+	return err == nil && completedCallCount == call.completedCallCount, err
+}

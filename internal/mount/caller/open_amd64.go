@@ -1,0 +1,5 @@
+package caller
+
+import "golang.org/x/sys/unix"
+
+const systemCallOpen = unix.SYS_OPEN

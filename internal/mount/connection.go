@@ -1,0 +1,190 @@
+package mount
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"runtime"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxRequestLength is the kernel's default bound on a READ or WRITE request.
+	maxRequestLength = 1 << 20
+	// maxBackgroundRequestCount bounds concurrent readahead, writeback, asynchronous I/O and RELEASE requests.
+	maxBackgroundRequestCount = 128
+	// pollProbeName is a file that go-fuse serves in the root directory.
+	pollProbeName = ".go-fuse-epoll-hack"
+	// nodeHandleType is the type of a FUSE file handle (FILEID_INO64_GEN).
+	nodeHandleType = 0x81
+)
+
+// connection is one mounted FUSE connection. It owns the descriptor, which
+// go-fuse would otherwise hide, because raiseSize and runIsolated need it.
+type connection struct {
+	mountPoint string
+	// device is st_dev of the mount's files.
+	device uint64
+	// descriptor is valid until serve returns. go-fuse reads, and closes, its duplicate serverDescriptor.
+	descriptor, serverDescriptor int
+	server                       *fuse.Server
+}
+
+// openConnection mounts a connection, on which calls block until it is started and served.
+func openConnection(mountPoint, subtype string) (*connection, error) {
+	descriptor, err := attach(mountPoint, subtype)
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{mountPoint: mountPoint, descriptor: descriptor}
+	if c.device, err = getDevice(unix.AT_FDCWD, mountPoint); err != nil {
+		return nil, c.abandon(err)
+	}
+	if c.serverDescriptor, err = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 3); err != nil {
+		return nil, c.abandon(fmt.Errorf("duplicate the FUSE descriptor: %w", err))
+	}
+	return c, nil
+}
+
+func (c *connection) abandon(cause error) error {
+	return errors.Join(cause, unix.Close(c.descriptor), detach(c.mountPoint))
+}
+
+// start negotiates the protocol. It unmounts the connection if it fails.
+func (c *connection) start(handler fuse.RawFileSystem, logger *slog.Logger) error {
+	var err error
+	c.server, err = fuse.NewServer(handler, fmt.Sprintf("/dev/fd/%d", c.serverDescriptor), &fuse.MountOptions{
+		MaxWrite:      maxRequestLength,
+		MaxBackground: maxBackgroundRequestCount,
+		EnableLocks:   true,
+		DisableSplice: true,
+		// With zero timeouts the kernel discards the attributes of a listing.
+		DisableReadDirPlus: true,
+		// Without ASYNC_DIO, an io_uring read past the end of a file repeats at one
+		// offset. Without HANDLE_KILLPRIV_V2, the kernel sends GETATTR while it holds
+		// the inode lock. ATOMIC_O_TRUNC stays off, because with it an open lowers
+		// the cached size without that lock; see size.go.
+		ExtraCapabilities:    fuse.CAP_ASYNC_DIO | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+		Logger:               slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	})
+	if err != nil {
+		return c.abandon(fmt.Errorf("start the FUSE server on %q: %w", c.mountPoint, err))
+	}
+	return nil
+}
+
+// serve handles requests until the connection ends, and then calls stopUsers,
+// after which no goroutine may use the connection except to unmount it.
+func (c *connection) serve(stopUsers func()) {
+	c.server.Serve()
+	stopUsers()
+	_ = unix.Close(c.descriptor)
+}
+
+// unmount detaches the connection, unless its mount point no longer leads to it.
+func (c *connection) unmount() error {
+	device, err := getDevice(unix.AT_FDCWD, c.mountPoint)
+	if err != nil {
+		return err
+	}
+	if device != c.device {
+		return fmt.Errorf("mount point %q no longer holds this mount", c.mountPoint)
+	}
+	return detach(c.mountPoint)
+}
+
+// runIsolated runs function, which makes system calls on this mount, on a
+// temporary thread that does not hold the connection open. Even SIGKILL waits
+// for the reply to a request, so an ordinary thread would keep the killed
+// process, and with it the connection, alive forever.
+func (c *connection) runIsolated(function func() error) error {
+	result := make(chan error, 1)
+	go func() {
+		// The goroutine stays locked, so the thread and its descriptor table end with it.
+		runtime.LockOSThread()
+		if unix.Gettid() == unix.Getpid() {
+			// The runtime never ends the main thread. Occupy it so that another is used.
+			defer runtime.UnlockOSThread()
+			result <- c.runIsolated(function)
+			return
+		}
+		if err := unix.Unshare(unix.CLONE_FILES); err != nil {
+			result <- fmt.Errorf("unshare the descriptor table: %w", err)
+			return
+		}
+		_, _ = unix.Close(c.descriptor), unix.Close(c.serverDescriptor)
+		result <- function()
+	}()
+	return <-result
+}
+
+// disablePolling provokes the one POLL request that the kernel sends before it
+// learns that polling is unsupported. os.Open on this mount would provoke it
+// from a system call that keeps the Go scheduler from serving it.
+func (c *connection) disablePolling() {
+	_ = c.runIsolated(func() error {
+		descriptor, err := unix.Open(filepath.Join(c.mountPoint, pollProbeName), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(descriptor)
+		_, err = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
+		return err
+	})
+}
+
+// openNode opens the kernel inode of nodeID, with or without a name. It needs
+// CAP_DAC_READ_SEARCH, and must be called within runIsolated.
+func (c *connection) openNode(nodeID uint64, flags int) (int, error) {
+	root, err := unix.Open(c.mountPoint, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("open mount point %q: %w", c.mountPoint, err)
+	}
+	defer unix.Close(root)
+	if device, err := getDevice(root, ""); err != nil || device != c.device {
+		return 0, fmt.Errorf("mount point %q no longer holds this mount", c.mountPoint)
+	}
+	const generation = 0
+	var handle []byte
+	for _, word := range []uint32{uint32(nodeID >> 32), uint32(nodeID), generation} {
+		handle = binary.NativeEndian.AppendUint32(handle, word)
+	}
+	descriptor, err := unix.OpenByHandleAt(root, unix.NewFileHandle(nodeHandleType, handle), flags|unix.O_CLOEXEC)
+	if err != nil {
+		return 0, fmt.Errorf("open node %d by handle: %w", nodeID, err)
+	}
+	return descriptor, nil
+}
+
+// invalidateAttributes makes the kernel discard the attributes in the replies
+// to all requests on nodeID that it has already sent. Like the other
+// notifications, it fails only if the kernel holds no state to correct.
+func (c *connection) invalidateAttributes(nodeID uint64) {
+	c.server.InodeNotify(nodeID, -1, 0)
+}
+
+// invalidatePages also writes back the dirty pages of nodeID and drops all its
+// pages. It waits for the page reads and writes in progress.
+func (c *connection) invalidatePages(nodeID uint64) {
+	c.server.InodeNotify(nodeID, 0, 0)
+}
+
+// raiseSize raises the kernel's cached size of nodeID to at least size, with a
+// NOTIFY_STORE of zero bytes at that offset. Storing the last byte would also
+// work, but needs a read and overwrites that byte in a dirty shared mapping.
+// go-fuse omits an empty store.
+func (c *connection) raiseSize(nodeID uint64, size int64) {
+	var message struct {
+		header fuse.OutHeader
+		store  fuse.NotifyStoreOut
+	}
+	message.header = fuse.OutHeader{Length: uint32(unsafe.Sizeof(message)), Status: -fuse.NOTIFY_STORE_CACHE}
+	message.store = fuse.NotifyStoreOut{Nodeid: nodeID, Offset: uint64(size)}
+	_, _ = unix.Write(c.descriptor, unsafe.Slice((*byte)(unsafe.Pointer(&message)), unsafe.Sizeof(message)))
+}

@@ -1,0 +1,20 @@
+// Package mount serves an fs.FileSystem through FUSE.
+//
+// Package fs holds every POSIX rule and permission check. This package only
+// translates requests, and prevents the kernel from weakening what fs promises.
+// Every file uses direct I/O and every kernel timeout is zero, which leaves
+// four kinds of kernel state:
+//
+//   - The kernel splits a large read or write into several requests. The first
+//     request recovers the whole call (package caller), and commits it or opens
+//     its snapshot. See transfer.go and splitcall.go.
+//   - The kernel prefers its cached file size to a reply in two cases. See size.go.
+//   - The kernel decides some renames from the identity of its own inodes, so
+//     every name gets its own node ID. See nodes.go.
+//   - Mappings, exec and sendfile use the page cache. See pagecache.go.
+//
+// Lock order: node.sizeLock, then any one of the other mutexes, none of which
+// is held during I/O. A request waits for an earlier SETATTR before it takes
+// sizeLock. No lock is held while the memory of a caller is read, because that
+// memory can be mapped from this mount.
+package mount

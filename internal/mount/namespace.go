@@ -1,0 +1,150 @@
+package mount
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	return s.serveNode(header, func(ctx context.Context, parent *node) error {
+		attributes, err := s.fileSystem.Lookup(ctx, getCredentials(header), parent.inode, name)
+		if err != nil {
+			return err
+		}
+		if attributes.Mode&unix.S_IFMT == unix.S_IFIFO {
+			if err := s.checkFIFOAccess(ctx, header, attributes.Inode); err != nil {
+				return err
+			}
+		}
+		boundName := nodeName{parent.id, name}
+		var appenderThreadID uint32
+		// The first lookup of a name gets a node of its own without inspection.
+		if attributes.IsRegular() && s.nodes.isBound(boundName, attributes.Inode) {
+			if flags, isOpening := s.inspector.GetOpenFlags(header.Pid); isOpening && flags&unix.O_APPEND != 0 {
+				appenderThreadID = header.Pid
+			}
+		}
+		fillEntry(out, s.nodes.lookUp(boundName, attributes.Inode, attributes.IsRegular(), appenderThreadID), attributes)
+		return nil
+	})
+}
+
+// checkFIFOAccess checks the permissions of a FIFO if its lookup is part of an
+// open, which the kernel performs without a further request or check.
+func (s *server) checkFIFOAccess(ctx context.Context, header *fuse.InHeader, inode uint64) error {
+	const exclusiveFlags = unix.O_CREAT | unix.O_EXCL
+	flags, isOpening := s.inspector.GetOpenFlags(header.Pid)
+	if !isOpening || flags&(unix.O_PATH|unix.O_DIRECTORY) != 0 || flags&exclusiveFlags == exclusiveFlags {
+		return nil
+	}
+	var mask uint32
+	if flags&unix.O_ACCMODE != unix.O_WRONLY {
+		mask |= fs.MayRead
+	}
+	if flags&unix.O_ACCMODE != unix.O_RDONLY {
+		mask |= fs.MayWrite
+	}
+	return s.fileSystem.CheckAccess(ctx, getCredentials(header), inode, mask)
+}
+
+func (s *server) Forget(nodeID, lookupCount uint64) {
+	s.nodes.forget(nodeID, lookupCount)
+}
+
+// createEntry serves a request that adds name to a directory through create.
+func (s *server) createEntry(header *fuse.InHeader, name string, out *fuse.EntryOut,
+	create func(ctx context.Context, credentials fs.Credentials, parentInode uint64) (*fs.Attributes, error),
+) fuse.Status {
+	return s.serveNode(header, func(ctx context.Context, parent *node) error {
+		attributes, err := create(ctx, getCredentials(header), parent.inode)
+		if err != nil {
+			return err
+		}
+		fillEntry(out, s.nodes.create(nodeName{parent.id, name}, attributes.Inode, attributes.IsRegular()), attributes)
+		return nil
+	})
+}
+
+func (s *server) Mkdir(_ <-chan struct{}, input *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return s.createEntry(&input.InHeader, name, out,
+		func(ctx context.Context, credentials fs.Credentials, parentInode uint64) (*fs.Attributes, error) {
+			return s.fileSystem.MakeDirectory(ctx, credentials, parentInode, name, input.Mode)
+		})
+}
+
+func (s *server) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	return s.createEntry(&input.InHeader, name, out,
+		func(ctx context.Context, credentials fs.Credentials, parentInode uint64) (*fs.Attributes, error) {
+			return s.fileSystem.MakeNode(ctx, credentials, parentInode, name, input.Mode, input.Rdev)
+		})
+}
+
+func (s *server) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return s.createEntry(header, name, out,
+		func(ctx context.Context, credentials fs.Credentials, parentInode uint64) (*fs.Attributes, error) {
+			return s.fileSystem.MakeSymlink(ctx, credentials, parentInode, name, target)
+		})
+}
+
+func (s *server) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	return s.createEntry(&input.InHeader, name, out,
+		func(ctx context.Context, credentials fs.Credentials, parentInode uint64) (*fs.Attributes, error) {
+			source := s.nodes.findNode(input.Oldnodeid)
+			if source == nil {
+				return nil, syscall.ESTALE
+			}
+			return s.fileSystem.Link(ctx, credentials, source.inode, parentInode, name)
+		})
+}
+
+func (s *server) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
+	var target string
+	status := s.serveNode(header, func(ctx context.Context, link *node) (err error) {
+		target, err = s.fileSystem.ReadSymlink(ctx, link.inode)
+		return err
+	})
+	return []byte(target), status
+}
+
+// removeEntry serves a request that removes name from a directory through remove.
+func (s *server) removeEntry(header *fuse.InHeader, name string,
+	remove func(ctx context.Context, credentials fs.Credentials, parentInode uint64, name string) error,
+) fuse.Status {
+	return s.serveNode(header, func(ctx context.Context, parent *node) error {
+		if err := remove(ctx, getCredentials(header), parent.inode, name); err != nil {
+			return err
+		}
+		s.nodes.unbind(nodeName{parent.id, name})
+		return nil
+	})
+}
+
+func (s *server) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return s.removeEntry(header, name, s.fileSystem.Unlink)
+}
+
+func (s *server) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return s.removeEntry(header, name, s.fileSystem.RemoveDirectory)
+}
+
+// Rename passes names, not the nodes that the kernel looked up: another mount
+// may have replaced either entry since, and fs checks both in its transaction.
+func (s *server) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newName string) fuse.Status {
+	return s.serveNode(&input.InHeader, func(ctx context.Context, oldParent *node) error {
+		newParent := s.nodes.findNode(input.Newdir)
+		if newParent == nil {
+			return syscall.ESTALE
+		}
+		credentials := getCredentials(&input.InHeader)
+		if _, err := s.fileSystem.Rename(ctx, credentials, oldParent.inode, oldName, newParent.inode, newName, input.Flags); err != nil {
+			return err
+		}
+		s.nodes.rename(nodeName{oldParent.id, oldName}, nodeName{newParent.id, newName}, input.Flags&unix.RENAME_EXCHANGE != 0)
+		return nil
+	})
+}

@@ -1,0 +1,167 @@
+package mount
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// nodeName is a name in the directory whose node ID is parentID.
+type nodeName struct {
+	parentID uint64
+	name     string
+}
+
+// node is one kernel inode. Several nodes can stand for one inode of the filesystem.
+type node struct {
+	id, inode uint64
+	isRegular bool
+
+	// These fields are guarded by nodeTable.mutex.
+
+	// name is where the node was last bound. The binding may have been replaced since.
+	name nodeName
+	// lookupCount is the kernel's reference count.
+	lookupCount uint64
+	// appenderThreadID is the thread that is opening the node with O_APPEND, or 0.
+	appenderThreadID uint32
+
+	// appenderCount is the number of open handles with O_APPEND.
+	appenderCount atomic.Int32
+	sizeState
+	pages pageCache
+}
+
+// nodeTable assigns one node ID to each (parent node ID, name, inode), and
+// never reuses an ID. With one ID per inode, a rename on another mount would
+// alias two names to one kernel inode. The kernel would then report a rename
+// between them as done without sending it, or run a mkdir twice.
+//
+// The table holds exactly the nodes that the kernel has not forgotten, so the
+// kernel's inode cache bounds it.
+type nodeTable struct {
+	mutex sync.Mutex
+	nodes map[uint64]*node
+	// bindings[name].name == name.
+	bindings map[nodeName]*node
+	lastID   uint64
+}
+
+func newNodeTable(rootInode uint64) *nodeTable {
+	return &nodeTable{
+		nodes:    map[uint64]*node{fuse.FUSE_ROOT_ID: {id: fuse.FUSE_ROOT_ID, inode: rootInode}},
+		bindings: make(map[nodeName]*node),
+		lastID:   fuse.FUSE_ROOT_ID,
+	}
+}
+
+// findNode returns the node with id, or nil.
+func (t *nodeTable) findNode(id uint64) *node {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.nodes[id]
+}
+
+// isBound reports whether name has a node for inode.
+func (t *nodeTable) isBound(name nodeName, inode uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	bound := t.bindings[name]
+	return bound != nil && bound.inode == inode
+}
+
+// lookUp adds a kernel reference to the node of inode under name, and creates the node if needed.
+//
+// appenderThreadID is not 0 if that thread is opening the name with O_APPEND.
+// The kernel serializes the appends to one of its inodes, so such a thread gets
+// a new node if the current one has another appender.
+func (t *nodeTable) lookUp(name nodeName, inode uint64, isRegular bool, appenderThreadID uint32) *node {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	bound := t.bindings[name]
+	if bound == nil || bound.inode != inode || (appenderThreadID != 0 && bound.hasOtherAppender(appenderThreadID)) {
+		bound = t.addLocked(name, inode, isRegular)
+	}
+	if appenderThreadID != 0 {
+		bound.appenderThreadID = appenderThreadID
+	}
+	bound.lookupCount++
+	return bound
+}
+
+func (n *node) hasOtherAppender(threadID uint32) bool {
+	return n.appenderCount.Load() > 0 || (n.appenderThreadID != 0 && n.appenderThreadID != threadID)
+}
+
+// addAppender records an open handle with O_APPEND on n.
+func (t *nodeTable) addAppender(n *node) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	n.appenderCount.Add(1)
+	n.appenderThreadID = 0
+}
+
+// create returns a new node with one kernel reference. The zero name creates a node without a name.
+func (t *nodeTable) create(name nodeName, inode uint64, isRegular bool) *node {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	created := t.addLocked(name, inode, isRegular)
+	created.lookupCount++
+	return created
+}
+
+func (t *nodeTable) addLocked(name nodeName, inode uint64, isRegular bool) *node {
+	t.lastID++
+	added := &node{id: t.lastID, inode: inode, isRegular: isRegular}
+	t.nodes[added.id] = added
+	t.bindLocked(name, added)
+	return added
+}
+
+// bindLocked binds name to n, or unbinds it if n is nil.
+func (t *nodeTable) bindLocked(name nodeName, n *node) {
+	if n == nil || name == (nodeName{}) {
+		delete(t.bindings, name)
+		return
+	}
+	n.name = name
+	t.bindings[name] = n
+}
+
+// unbind records that this mount has removed name.
+func (t *nodeTable) unbind(name nodeName) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.bindLocked(name, nil)
+}
+
+// rename moves bindings as the kernel moves its entries after a rename on this mount.
+func (t *nodeTable) rename(oldName, newName nodeName, isExchange bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	moved, displaced := t.bindings[oldName], t.bindings[newName]
+	if !isExchange {
+		displaced = nil
+	}
+	t.bindLocked(oldName, displaced)
+	t.bindLocked(newName, moved)
+}
+
+// forget drops lookupCount kernel references to a node, and the node with the last.
+func (t *nodeTable) forget(id, lookupCount uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	forgotten := t.nodes[id]
+	if forgotten == nil || id == fuse.FUSE_ROOT_ID {
+		return
+	}
+	forgotten.lookupCount -= min(lookupCount, forgotten.lookupCount)
+	if forgotten.lookupCount > 0 {
+		return
+	}
+	delete(t.nodes, id)
+	if t.bindings[forgotten.name] == forgotten {
+		delete(t.bindings, forgotten.name)
+	}
+}

@@ -1,0 +1,76 @@
+package mount
+
+import (
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+var (
+	firstName  = nodeName{fuse.FUSE_ROOT_ID, "first"}
+	secondName = nodeName{fuse.FUSE_ROOT_ID, "second"}
+)
+
+func TestNodeTableAssignsOneIDPerName(t *testing.T) {
+	table := newNodeTable(1)
+	first := table.lookUp(firstName, 10, true, 0)
+	require.Same(t, first, table.lookUp(firstName, 10, true, 0))
+	require.NotSame(t, first, table.lookUp(secondName, 10, true, 0), "same inode under another name")
+	require.NotSame(t, first, table.lookUp(firstName, 11, true, 0), "another inode under the same name")
+	require.Same(t, first, table.findNode(first.id), "the kernel still references the replaced node")
+}
+
+func TestNodeTableFollowsLocalRename(t *testing.T) {
+	table := newNodeTable(1)
+	first, second := table.lookUp(firstName, 10, true, 0), table.lookUp(secondName, 11, true, 0)
+	table.rename(firstName, secondName, true)
+	require.Same(t, second, table.lookUp(firstName, 11, true, 0))
+	require.Same(t, first, table.lookUp(secondName, 10, true, 0))
+
+	table.rename(firstName, secondName, false)
+	table.forget(first.id, 2)
+	require.Same(t, second, table.lookUp(secondName, 11, true, 0))
+	require.False(t, table.isBound(firstName, 10))
+}
+
+func TestNodeTableSeparatesAppenders(t *testing.T) {
+	table := newNodeTable(1)
+	shared := table.lookUp(firstName, 10, true, 0)
+	require.Same(t, shared, table.lookUp(firstName, 10, true, 100), "a single appender keeps the node")
+	require.Same(t, shared, table.lookUp(firstName, 10, true, 100))
+	second := table.lookUp(firstName, 10, true, 101)
+	require.NotSame(t, shared, second, "the first appender is still opening")
+	table.addAppender(second)
+	require.Same(t, second, table.lookUp(firstName, 10, true, 0))
+	require.NotSame(t, second, table.lookUp(firstName, 10, true, 101))
+}
+
+func TestNodeTableIsEmptyAfterForget(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		table := newNodeTable(1)
+		lookupCounts := map[uint64]uint64{}
+		names := rapid.SampledFrom([]nodeName{firstName, secondName, {7, "first"}})
+		t.Repeat(map[string]func(*rapid.T){
+			"lookUp": func(t *rapid.T) {
+				inode, threadID := rapid.Uint64Range(10, 12).Draw(t, "inode"), rapid.Uint32Max(2).Draw(t, "threadID")
+				found := table.lookUp(names.Draw(t, "name"), inode, true, threadID)
+				require.Equal(t, inode, found.inode)
+				lookupCounts[found.id]++
+			},
+			"createUnnamed": func(*rapid.T) { lookupCounts[table.create(nodeName{}, 13, true).id]++ },
+			"unbind":        func(t *rapid.T) { table.unbind(names.Draw(t, "name")) },
+			"rename": func(t *rapid.T) {
+				table.rename(names.Draw(t, "oldName"), names.Draw(t, "newName"), rapid.Bool().Draw(t, "isExchange"))
+			},
+		})
+		for id, lookupCount := range lookupCounts {
+			table.forget(id, lookupCount-1)
+			require.NotNil(t, table.findNode(id))
+			table.forget(id, 1)
+		}
+		require.Len(t, table.nodes, 1)
+		require.Empty(t, table.bindings)
+	})
+}

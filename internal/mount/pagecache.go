@@ -1,0 +1,101 @@
+package mount
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+// watchRetryInterval separates the attempts to watch a file while the cluster is unavailable.
+const watchRetryInterval = time.Second
+
+// pageCache tracks the pages that the kernel caches for a node's mappings,
+// programs and splices. From the first page read until the last handle closes,
+// a goroutine watches the file and drops the pages after each change. Every
+// open drops them too, which covers the time without a watch.
+type pageCache struct {
+	mutex sync.Mutex
+	// handleCount is the number of open handles. A mapping keeps its handle open.
+	handleCount int
+	// stopWatch is nil while the file is not watched.
+	stopWatch context.CancelFunc
+	// version is an inode version than which no cached page is older. It is valid during a watch.
+	version int64
+}
+
+func (p *pageCache) addHandle() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.handleCount++
+}
+
+func (p *pageCache) removeHandle() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.handleCount--
+	if p.handleCount == 0 && p.stopWatch != nil {
+		p.stopWatch()
+		p.stopWatch = nil
+	}
+}
+
+func (p *pageCache) getVersion() (version int64, isWatched bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.version, p.stopWatch != nil
+}
+
+// startWatch must succeed before a page of target is read.
+func (s *server) startWatch(ctx context.Context, target *node) error {
+	pages := &target.pages
+	if _, isWatched := pages.getVersion(); isWatched {
+		return nil
+	}
+	attributes, err := s.fileSystem.GetAttributes(ctx, target.inode)
+	if err != nil {
+		return err
+	}
+	pages.mutex.Lock()
+	defer pages.mutex.Unlock()
+	if pages.stopWatch == nil {
+		watchContext, stopWatch := context.WithCancel(s.ctx)
+		pages.stopWatch, pages.version = stopWatch, attributes.Version
+		s.background.Go(func() { s.watchFile(watchContext, target, attributes.Version) })
+	}
+	return nil
+}
+
+func (s *server) watchFile(ctx context.Context, target *node, version int64) {
+	for ctx.Err() == nil {
+		var attributes *fs.Attributes
+		err := s.fileSystem.WatchInode(ctx, target.inode, version)
+		if err == nil {
+			// The size is raised because a fault or a splice beyond it does not ask for it.
+			attributes, err = s.refreshCache(ctx, target, true)
+		}
+		if err == nil {
+			version = attributes.Version
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(watchRetryInterval):
+		}
+	}
+}
+
+// dropOutdatedPages drops the cached pages of target unless they have the
+// version of attributes. The caller holds target.sizeLock, and has not yet
+// raised the cached size, which would expose the zeros after the old end.
+func (s *server) dropOutdatedPages(target *node, attributes *fs.Attributes) {
+	pages := &target.pages
+	if version, isWatched := pages.getVersion(); !isWatched || version == attributes.Version {
+		return
+	}
+	s.connection.invalidatePages(target.id)
+	pages.mutex.Lock()
+	defer pages.mutex.Unlock()
+	pages.version = attributes.Version
+}

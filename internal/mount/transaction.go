@@ -1,0 +1,70 @@
+package mount
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+// The ioctl commands of a transaction on a descriptor: _IO('N', 0x80) and the next two.
+const (
+	// IoctlBegin makes the later writes and truncations of the descriptor one transaction.
+	IoctlBegin = 0x4e80 + iota
+	// IoctlCommit makes the transaction durable and visible.
+	IoctlCommit
+	// IoctlAbort discards the transaction, as the last close of the descriptor does.
+	IoctlAbort
+)
+
+func (s *server) Ioctl(_ <-chan struct{}, input *fuse.IoctlIn, _ []byte, _ *fuse.IoctlOut, _ []byte) fuse.Status {
+	if input.Cmd < IoctlBegin || input.Cmd > IoctlAbort || input.Flags&fuse.IOCTL_DIR != 0 {
+		return fuse.Status(syscall.ENOTTY)
+	}
+	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
+		if input.Cmd == IoctlBegin {
+			return beginTransaction(ctx, getCredentials(&input.InHeader), handle)
+		}
+		transaction := handle.transaction.Swap(nil)
+		if transaction == nil {
+			return syscall.EINVAL
+		}
+		if input.Cmd == IoctlCommit {
+			return transaction.Commit(ctx)
+		}
+		transaction.Abort()
+		return nil
+	})
+}
+
+func beginTransaction(ctx context.Context, credentials fs.Credentials, handle *fileHandle) error {
+	transaction, err := handle.file.Begin(ctx, credentials)
+	if err != nil {
+		return err
+	}
+	if !handle.transaction.CompareAndSwap(nil, transaction) {
+		transaction.Abort()
+		return syscall.EBUSY
+	}
+	return nil
+}
+
+// writeInTransaction stages one request. The commit makes the requests of a call atomic, so none is inspected.
+func writeInTransaction(ctx context.Context, transaction *fs.Transaction, input *fuse.WriteIn, data []byte) error {
+	if input.Flags&unix.O_APPEND != 0 {
+		return syscall.EINVAL // The end of the file is unknown until the commit.
+	}
+	return transaction.WriteAt(ctx, data, int64(input.Offset))
+}
+
+// truncateInTransaction stages a truncation, and returns the committed attributes, which it leaves unchanged.
+func (s *server) truncateInTransaction(ctx context.Context, transaction *fs.Transaction, target *node, size int64) (*fs.Attributes, error) {
+	attributes, err := s.fileSystem.GetAttributes(ctx, target.inode)
+	if err != nil {
+		return nil, err
+	}
+	return attributes, transaction.Truncate(ctx, size)
+}

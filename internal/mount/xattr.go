@@ -1,0 +1,51 @@
+package mount
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+func (s *server) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
+	return s.serveBytes(header, destination, func(ctx context.Context, target *node) ([]byte, error) {
+		return s.fileSystem.GetXattr(ctx, getCredentials(header), target.inode, name)
+	})
+}
+
+func (s *server) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, destination []byte) (uint32, fuse.Status) {
+	return s.serveBytes(header, destination, func(ctx context.Context, target *node) ([]byte, error) {
+		names, err := s.fileSystem.ListXattrs(ctx, getCredentials(header), target.inode)
+		var encodedNames []byte
+		for _, name := range names {
+			encodedNames = append(append(encodedNames, name...), 0)
+		}
+		return encodedNames, err
+	})
+}
+
+// serveBytes copies the result of read to destination. If it does not fit, the
+// status is ERANGE, which go-fuse turns into a success for a query of the length.
+func (s *server) serveBytes(header *fuse.InHeader, destination []byte, read func(context.Context, *node) ([]byte, error)) (uint32, fuse.Status) {
+	var value []byte
+	status := s.serveNode(header, func(ctx context.Context, target *node) (err error) {
+		value, err = read(ctx, target)
+		if err == nil && copy(destination, value) < len(value) {
+			return syscall.ERANGE
+		}
+		return err
+	})
+	return uint32(len(value)), status
+}
+
+func (s *server) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
+		return s.fileSystem.SetXattr(ctx, getCredentials(&input.InHeader), target.inode, name, value, input.Flags)
+	})
+}
+
+func (s *server) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return s.serveNode(header, func(ctx context.Context, target *node) error {
+		return s.fileSystem.RemoveXattr(ctx, getCredentials(header), target.inode, name)
+	})
+}
