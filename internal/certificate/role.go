@@ -19,7 +19,8 @@ const (
 	RoleWorker Role = "worker"
 )
 
-var allRoles = []Role{RoleNode, RoleAdmin, RoleWorker}
+// allRoles is in ascending order of privilege.
+var allRoles = []Role{RoleWorker, RoleAdmin, RoleNode}
 
 func (r Role) validate() error {
 	if !slices.Contains(allRoles, r) {
@@ -36,4 +37,10 @@ func GetRole(certificate *x509.Certificate) (Role, error) {
 	}
 	role := Role(units[0])
 	return role, role.validate()
+}
+
+// Includes reports whether r has every privilege of other. A node has those of
+// an admin, and an admin those of a worker. Every role includes the empty role.
+func (r Role) Includes(other Role) bool {
+	return slices.Index(allRoles, r) >= slices.Index(allRoles, other)
 }

@@ -1,0 +1,152 @@
+package rpc_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+func TestAttachmentBackpressure(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const attachmentBytes = 4 << 20
+		const admittedCount = rpc.BulkAttachmentBytes / attachmentBytes
+		attachment := buffer.Allocate(attachmentBytes)
+		var results []<-chan error
+		for range admittedCount + 16 {
+			results = append(results, f.startCall(t.Context(), methodBulkWait, nil, attachment))
+		}
+		advanceTime(time.Minute)
+		require.Equal(t, admittedCount, f.server.getObservations().waitCount)
+
+		require.NoError(t, f.call(methodBulkEcho), "downloads must not wait behind uploads")
+		require.NoError(t, <-f.startCall(t.Context(), methodEcho, nil, attachment), "each class has its own budget")
+		close(f.server.release)
+		for _, result := range results {
+			require.NoError(t, <-result)
+		}
+	})
+}
+
+func TestSilentClientReturnsItsAttachmentMemory(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		attachment := buffer.Allocate(rpc.MaxAttachmentBytes)
+		f.network.SetLatency(10*time.Millisecond, 0)
+		for range 2 {
+			f.client = f.startClient(f.network.NewEndpoint("client"))
+			f.startCall(t.Context(), methodEcho, nil, attachment)
+		}
+		// Both attachments are now partly transmitted, and together they hold the whole budget of their class.
+		advanceTime(100 * time.Millisecond)
+		f.network.Isolate("client")
+		f.client = f.startClient(f.network.NewEndpoint("other"))
+		start := time.Now()
+		require.NoError(t, <-f.startCall(t.Context(), methodEcho, nil, attachment))
+		require.InDelta(t, 11, time.Since(start).Seconds(), 1)
+	})
+}
+
+func TestExcessCallsAreRefused(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const callCount = 10
+		f.server.SetMaxCallCount(callCount)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range callCount {
+			f.startCall(ctx, methodWait, nil, nil)
+		}
+		require.Equal(t, callCount, f.server.getObservations().waitCount)
+		err := <-f.startCall(t.Context(), methodEcho, &wire.Value{Timestamp: 1}, buffer.Allocate(100))
+		requireOutcome(t, err, rpc.ErrNotSent)
+		require.ErrorIs(t, err, rpc.ErrOverloaded)
+		require.NoError(t, f.call(methodBulkEcho), "each class has its own budget")
+		cancel()
+		synctest.Wait()
+		require.NoError(t, f.call(methodEcho))
+	})
+}
+
+func TestExcessMessageBytesAreRefused(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		request := make(rawMessage, rpc.MaxMessageBytes)
+		for range 4 {
+			f.startCall(t.Context(), methodWait, &request, nil)
+			synctest.Wait()
+		}
+		require.ErrorIs(t, <-f.startCall(t.Context(), methodEcho, &wire.Value{Timestamp: 1}, nil), rpc.ErrOverloaded)
+		close(f.server.release)
+		synctest.Wait()
+		require.NoError(t, <-f.startCall(t.Context(), methodEcho, &wire.Value{Timestamp: 1}, nil))
+	})
+}
+
+func TestNestedCallsOnOneConnection(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		rpc.Handle(f.server.Server, methodCustom, func(ctx context.Context, request *wire.Value, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+			if request.Timestamp == 0 {
+				return nil, nil, nil
+			}
+			_, err := f.client.Call(ctx, serverAddress, methodCustom, &wire.Value{Timestamp: request.Timestamp - 1}, nil, nil)
+			return nil, nil, err
+		})
+		require.NoError(t, <-f.startCall(t.Context(), methodCustom, &wire.Value{Timestamp: 500}, nil))
+	})
+}
+
+func TestOneWayQueueIsBounded(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.network.Isolate("server")
+		message := &wire.Value{Data: make([]byte, 1<<20-100)}
+		acceptedCount := 0
+		for range 100 {
+			if f.client.Send(serverAddress, methodNotify, message) {
+				acceptedCount++
+			}
+		}
+		require.Equal(t, rpc.MaxQueueBytes>>20, acceptedCount)
+		f.network.Heal()
+		require.Len(t, f.server.getObservations().notifications, acceptedCount)
+		require.True(t, f.notify(1))
+	})
+}
+
+func TestServerStopsReadingWhileResponsesAreUnread(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const attachmentBytes = 4 << 20
+		attachment := buffer.Allocate(attachmentBytes)
+		require.NoError(t, f.call(methodEcho))
+		f.network.Block("server", "client")
+		var results []<-chan error
+		for range 30 {
+			results = append(results, f.startCall(t.Context(), methodEcho, nil, attachment))
+			synctest.Wait()
+		}
+		// Beyond the queue are the first call, the response being written and the request whose read had begun.
+		require.LessOrEqual(t, f.server.getObservations().echoCount, rpc.MaxQueueBytes/attachmentBytes+3)
+		f.network.Heal()
+		for _, result := range results {
+			require.NoError(t, <-result)
+		}
+	})
+}
+
+func TestBulkCallsUseSeveralConnections(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		connections := f.observeConnections()
+		for range 10 {
+			require.NoError(t, f.call(methodBulkEcho))
+		}
+		require.Len(t, connections, 1)
+		for range 10 {
+			f.startCall(t.Context(), methodBulkWait, nil, nil)
+		}
+		synctest.Wait()
+		require.Len(t, connections, 4)
+	})
+}

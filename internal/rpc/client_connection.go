@@ -1,0 +1,147 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// callResult is what a connection delivers to a waiting call.
+type callResult struct {
+	body frameBody
+	// isRemoteError means that body.message is an error text.
+	isRemoteError bool
+	// outcome is ErrNotSent or ErrUnreachable if there is no response, and cause is the reason.
+	outcome, cause error
+}
+
+// clientConnection is one attempt to connect, and then one connection. It is never reopened.
+type clientConnection struct {
+	peer   *peer
+	lane   int
+	ctx    context.Context // ends in closeLocked
+	cancel context.CancelFunc
+	socket socket
+	writer *frameWriter
+
+	// These fields are guarded by peer.mutex.
+
+	// calls holds channels with a capacity of one. Whoever removes an entry
+	// sends its result, except for cancelCall.
+	calls         map[uint64]chan<- callResult
+	isEstablished bool
+	connectionLiveness
+}
+
+func (c *clientConnection) run() {
+	client := c.peer.client
+	connection, err := client.network.Dial(c.ctx, c.peer.address)
+	if err != nil {
+		// Only the text is kept, for the reason given at wrapTransportError.
+		c.fail(errors.New(err.Error()))
+		return
+	}
+	defer connection.Close()
+	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
+	c.socket.Conn = connection
+	stream, roundTripTime, err := performClientHandshake(&c.socket, client.tlsConfig)
+	if err != nil {
+		c.fail(err)
+		return
+	}
+
+	c.peer.mutex.Lock()
+	if c.ctx.Err() == nil {
+		c.isEstablished = true
+		c.peer.markReachableLocked(roundTripTime)
+	}
+	c.peer.mutex.Unlock()
+	client.goroutines.Go(func() { c.fail(c.writer.run(c.ctx)) })
+	c.writer.attach(stream, &c.socket)
+
+	reader := frameReader{stream: stream, socket: &c.socket}
+	for err == nil {
+		err = c.receiveFrame(&reader)
+	}
+	c.fail(err)
+}
+
+func (c *clientConnection) receiveFrame(reader *frameReader) error {
+	header, err := reader.readHeader()
+	if err != nil {
+		return err
+	}
+	body, err := reader.readBody(header)
+	if err != nil {
+		return err
+	}
+	switch header.kind {
+	case kindResponse, kindError:
+		c.completeCall(header.callID, callResult{body: body, isRemoteError: header.kind == kindError})
+	case kindOverloaded:
+		c.completeCall(header.callID, callResult{outcome: ErrNotSent, cause: ErrOverloaded})
+	case kindPong:
+	case kindAbort:
+		defer body.release()
+		return fmt.Errorf("server closed the connection: %s", body.message.Bytes())
+	default:
+		body.release()
+		return fmt.Errorf("%w: a server cannot send kind %d", errMalformedFrame, header.kind)
+	}
+	return nil
+}
+
+func (c *clientConnection) completeCall(callID uint64, result callResult) {
+	c.peer.mutex.Lock()
+	results := c.calls[callID]
+	delete(c.calls, callID)
+	c.peer.mutex.Unlock()
+	if results == nil {
+		result.body.release()
+		return
+	}
+	results <- result
+}
+
+// cancelCall returns false if the call already has a result.
+func (c *clientConnection) cancelCall(callID uint64) bool {
+	c.peer.mutex.Lock()
+	_, isOutstanding := c.calls[callID]
+	delete(c.calls, callID)
+	if isOutstanding && !c.writer.withdraw(callID) {
+		c.peer.useLaneLocked(c.lane).writer.enqueue(allocateFrame(frameHeader{kind: kindCancel, callID: callID}))
+	}
+	c.peer.mutex.Unlock()
+	c.writer.flush()
+	return isOutstanding
+}
+
+// fail closes the connection. A failure to connect makes the peer unreachable.
+// The loss of an established connection does not, because the next one may succeed.
+func (c *clientConnection) fail(cause error) {
+	c.peer.mutex.Lock()
+	defer c.peer.mutex.Unlock()
+	switch {
+	case c.ctx.Err() != nil:
+	case c.isEstablished:
+		c.closeLocked(cause)
+	default:
+		c.peer.markUnreachableLocked(cause)
+	}
+}
+
+func (c *clientConnection) closeLocked(cause error) {
+	c.peer.lanes[c.lane] = nil
+	c.cancel()
+	for _, callID := range c.writer.stop() {
+		// A faulty server can answer a request that is still in the queue.
+		if results := c.calls[callID]; results != nil {
+			results <- callResult{outcome: ErrNotSent, cause: cause}
+			delete(c.calls, callID)
+		}
+	}
+	for _, results := range c.calls {
+		results <- callResult{outcome: ErrUnreachable, cause: cause}
+	}
+	clear(c.calls)
+}

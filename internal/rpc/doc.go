@@ -1,0 +1,46 @@
+// Package rpc carries protobuf calls and one-way messages over mutual TLS.
+//
+// # Frames
+//
+// A connection begins with a TLS handshake and a preface that holds the wire
+// version. Frames follow: a fixed header, a protobuf message and an optional
+// attachment. An attachment is raw bytes in a buffer.Buffer. It is encrypted
+// from the sender's buffer and arrives in an aligned buffer of the receiver,
+// without passing through protobuf. Calls are multiplexed by a call ID.
+//
+// A frame is never interleaved with another. Instead, a Client has separate
+// connections for each Class, opens them on demand and closes them when idle.
+//
+// # Outcomes
+//
+// A call is transmitted at most once. ErrNotSent means that no handler ran.
+// ErrUnreachable and a context error leave the outcome unknown: the handler may
+// have run, or may run later. The caller decides whether to retry.
+//
+// # Liveness
+//
+// A Client has no timeout for a call, because a handler may wait indefinitely.
+// It requires bytes from the peer instead. While it expects an answer it sends a
+// ping after 100 ms of silence, and after 600 to 700 ms without a byte on any
+// connection it fails every call to that peer. Later calls fail immediately with
+// ErrNotSent until a background probe completes a handshake.
+//
+// A ping can wait behind other frames, so a server also sends pongs without a
+// ping: while it receives a long transfer, and while it has stopped reading for
+// lack of attachment memory. A server closes the connection of a client that is
+// silent for 10 s with work in progress, which cancels that client's handlers.
+//
+// # Memory
+//
+// classBudget bounds the requests in a server, and maxQueueBytes the one-way
+// messages and responses that wait on a connection. A queued request is bounded
+// by its blocked caller, and leaves the queue if that caller cancels.
+//
+// # Lock order
+//
+//	Client.mutex (a leaf)
+//	peer.mutex -> frameWriter.mutex
+//	Server.mutex, serverConnection.mutex, socket.outputMutex (leaves)
+//
+// No goroutine waits for the network while it holds one of them.
+package rpc

@@ -1,0 +1,43 @@
+package rpc
+
+import (
+	"errors"
+	"fmt"
+)
+
+var (
+	// ErrNotSent means that the request certainly did not reach a handler.
+	ErrNotSent = errors.New("request not sent")
+	// ErrUnreachable means that the connection failed, and that the request may
+	// have reached a handler or may still reach one.
+	ErrUnreachable = errors.New("peer unreachable")
+
+	// ErrTooLarge is a cause of ErrNotSent: the request exceeds MaxMessageBytes or MaxAttachmentBytes.
+	ErrTooLarge = errors.New("frame too large")
+	// ErrOverloaded is a cause of ErrNotSent: the server has too many calls of this class in progress.
+	ErrOverloaded = errors.New("server overloaded")
+	// ErrClosed is a cause of ErrNotSent or ErrUnreachable: the Client was closed.
+	ErrClosed = errors.New("rpc client closed")
+	// ErrHandshake is a cause of ErrNotSent that a retry does not remove: one side
+	// rejected the other's certificate, protocol or wire version.
+	ErrHandshake = errors.New("handshake rejected")
+
+	errMalformedFrame = errors.New("malformed frame")
+)
+
+// RemoteError is an error that the server returned. Only its text is transmitted.
+type RemoteError struct {
+	Address string
+	Method  Method
+	Text    string
+}
+
+// Error implements error.
+func (e *RemoteError) Error() string {
+	return fmt.Sprintf("%s at %s: %s", e.Method.Name, e.Address, e.Text)
+}
+
+// wrapCallError adds the method, the address and the outcome, which is ErrNotSent or ErrUnreachable, to cause.
+func wrapCallError(address string, method Method, outcome, cause error) error {
+	return fmt.Errorf("%s at %s: %w: %w", method.Name, address, outcome, cause)
+}

@@ -1,0 +1,24 @@
+package rpc
+
+const (
+	BulkAttachmentBytes = bulkAttachmentBytes
+	MaxQueueBytes       = maxQueueBytes
+)
+
+// SetMaxCallCount lowers the limit of each class, because the race detector needs gigabytes for maxCallCount goroutines.
+func (s *Server) SetMaxCallCount(callCount int64) {
+	for _, budget := range s.budgets {
+		budget.callCount.Add(maxCallCount - callCount)
+	}
+}
+
+// AreBudgetsUnused reports whether every request has returned its reservation. The Server must be closed.
+func (s *Server) AreBudgetsUnused() bool {
+	for class, attachmentBytes := range [classCount]int64{otherAttachmentBytes, otherAttachmentBytes, bulkAttachmentBytes} {
+		budget := s.budgets[class]
+		if budget.callCount.Load() != 0 || budget.messageBytes.Load() != 0 || !budget.attachmentBytes.TryAcquire(attachmentBytes) {
+			return false
+		}
+	}
+	return true
+}

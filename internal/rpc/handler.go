@@ -1,0 +1,96 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/certificate"
+)
+
+// methodHandler has exactly one of handleCall and handleOneWay. Both release message.
+type methodHandler struct {
+	method       Method
+	handleCall   func(ctx context.Context, message, attachment *buffer.Buffer) (Message, *buffer.Buffer, error)
+	handleOneWay func(message *buffer.Buffer) error
+}
+
+// Handle registers the handler of method. It panics if method.ID is in use.
+//
+// Each call runs on its own goroutine, and its ctx ends when the caller cancels
+// or disconnects. The handler borrows attachment until it returns. The reference
+// of the buffer that it returns passes to the server, also with an error.
+//
+// The handler of a request with an attachment must not wait for another request
+// of the same class with an attachment: both draw on one memory budget.
+func Handle[T any, P messagePointer[T]](server *Server, method Method, handler func(ctx context.Context, request *T, attachment *buffer.Buffer) (Message, *buffer.Buffer, error)) {
+	server.registerHandler(&methodHandler{
+		method: method,
+		handleCall: func(ctx context.Context, message, attachment *buffer.Buffer) (Message, *buffer.Buffer, error) {
+			request, err := decodeMessage[T, P](message)
+			if err != nil {
+				return nil, nil, err
+			}
+			return handler(ctx, request, attachment)
+		},
+	})
+}
+
+// HandleOneWay registers the handler of the one-way messages of method. It panics if method.ID is in use.
+//
+// The handler runs on the goroutine that reads the connection, so it sees the
+// messages in order and must not block. It may keep message.
+func HandleOneWay[T any, P messagePointer[T]](server *Server, method Method, handler func(message *T)) {
+	server.registerHandler(&methodHandler{
+		method: method,
+		handleOneWay: func(encoded *buffer.Buffer) error {
+			message, err := decodeMessage[T, P](encoded)
+			if err == nil {
+				handler(message)
+			}
+			return err
+		},
+	})
+}
+
+func decodeMessage[T any, P messagePointer[T]](encoded *buffer.Buffer) (*T, error) {
+	defer encoded.Release()
+	message := new(T)
+	if err := P(message).UnmarshalVT(encoded.Bytes()); err != nil {
+		return nil, fmt.Errorf("malformed %T of %d bytes: %w", message, len(encoded.Bytes()), err)
+	}
+	return message, nil
+}
+
+func (s *Server) registerHandler(handler *methodHandler) {
+	registered := &s.handlers[handler.method.ID]
+	if !registered.CompareAndSwap(nil, handler) {
+		panic(fmt.Sprintf("rpc: %v has the ID of %v", handler.method, registered.Load().method))
+	}
+}
+
+// findHandler returns the handler of a request or one-way frame from a client with role.
+func (s *Server) findHandler(header frameHeader, role certificate.Role) (*methodHandler, error) {
+	handler := s.handlers[header.methodID].Load()
+	switch {
+	case handler == nil:
+		return nil, fmt.Errorf("unknown method ID %d", header.methodID)
+	case header.kind == kindRequest && handler.handleCall == nil:
+		return nil, fmt.Errorf("%v accepts only one-way messages", handler.method)
+	case header.kind == kindOneWay && handler.handleOneWay == nil:
+		return nil, fmt.Errorf("%v accepts no one-way messages", handler.method)
+	case s.tlsConfig != nil && !role.Includes(handler.method.MinimumRole):
+		return nil, fmt.Errorf("permission denied: %v requires the %s role, but the certificate has the %s role",
+			handler.method, handler.method.MinimumRole, role)
+	}
+	return handler, nil
+}
+
+type peerRoleKey struct{}
+
+// GetPeerRole returns the role in the caller's certificate, given the ctx of a
+// handler. It returns false if the server has no TLS.
+func GetPeerRole(ctx context.Context) (certificate.Role, bool) {
+	role, _ := ctx.Value(peerRoleKey{}).(certificate.Role)
+	return role, role != ""
+}

@@ -1,0 +1,163 @@
+package rpc
+
+import (
+	"fmt"
+	"time"
+)
+
+// The monitor measures silence in ticks, and schedules each tick from the end of
+// the previous one. A pause of this process therefore counts as one tick.
+const (
+	tickInterval = 100 * time.Millisecond
+	// peerTimeoutTicks without a byte on any connection make a peer unreachable.
+	peerTimeoutTicks = 6
+	// connectionTimeoutTicks without a byte close one connection of a reachable
+	// peer. It is long because packet loss can starve a single TCP stream.
+	connectionTimeoutTicks = 50
+	// keepaliveTicks is the longest interval between pings on a busy connection.
+	// They tell the server that the client still waits.
+	keepaliveTicks = 10
+
+	// probeTimeoutTicks is long enough to connect over a congested link.
+	probeTimeoutTicks = 30
+	// The delay between probes grows by one tick after each fastProbeCount failures.
+	fastProbeCount          = 20
+	maxProbeDelayTicks      = 3
+	rejectedProbeDelayTicks = 10
+
+	// roundTripSampleLifetime limits how long one slow handshake delays the detection of failures.
+	roundTripSampleLifetime = 30 * time.Second
+	// idleTimeout closes an unused connection, and ends the probes of an unused peer.
+	idleTimeout = time.Minute
+)
+
+// livenessState is the monitor's part of a peer.
+type livenessState struct {
+	// timer fires after tickInterval if isMonitored, and otherwise after idleTimeout.
+	timer       *time.Timer
+	isMonitored bool
+	silentTicks int
+
+	// wasUsed is set by callers. The monitor converts it to lastUseTime, which keeps the clock off their path.
+	wasUsed     bool
+	lastUseTime time.Time
+
+	failedProbeCount int
+	probeDelayTicks  int
+
+	// roundTripTime is that of the latest handshake. It extends the timeout, so
+	// a slow link causes one failure and not a series of them.
+	roundTripTime       time.Duration
+	roundTripSampleTime time.Time
+}
+
+// connectionLiveness is the monitor's part of a clientConnection.
+type connectionLiveness struct {
+	// hasUnansweredFrame is true from a write until bytes arrive. It makes one-way
+	// messages and canceled calls detect a failure too.
+	hasUnansweredFrame bool
+	lastReceiveCount   uint64
+	silentTicks        int
+	ticksSincePing     int
+	lastBusyTime       time.Time
+}
+
+func (p *peer) startMonitorLocked() {
+	if p.isMonitored {
+		return
+	}
+	p.isMonitored = true
+	if p.timer == nil {
+		p.timer = time.AfterFunc(tickInterval, p.handleTick)
+	} else {
+		p.timer.Reset(tickInterval)
+	}
+}
+
+func (p *peer) handleTick() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isRemoved {
+		return
+	}
+	now := time.Now()
+	if p.wasUsed {
+		p.wasUsed, p.lastUseTime = false, now
+	}
+	isBusy := p.checkConnectionsLocked(now)
+	hasConnection := p.lanes != [laneCount]*clientConnection{}
+	if !hasConnection && now.Sub(p.lastUseTime) >= idleTimeout {
+		p.removeLocked()
+		return
+	}
+	if !hasConnection && p.failure != nil {
+		if p.probeDelayTicks--; p.probeDelayTicks < 0 {
+			p.useLaneLocked(int(ClassRequest))
+		}
+	}
+	if p.isMonitored = isBusy || p.failure != nil; p.isMonitored {
+		p.timer.Reset(tickInterval)
+	} else {
+		p.timer.Reset(idleTimeout)
+	}
+}
+
+// checkConnectionsLocked reports whether any connection expects bytes from the peer.
+func (p *peer) checkConnectionsLocked(now time.Time) (isBusy bool) {
+	hasReceived := false
+	for _, connection := range p.lanes {
+		if connection != nil {
+			connectionIsBusy, connectionHasReceived := connection.checkLivenessLocked(now)
+			isBusy, hasReceived = isBusy || connectionIsBusy, hasReceived || connectionHasReceived
+		}
+	}
+	if hasReceived || !isBusy {
+		p.silentTicks = 0
+	} else if p.silentTicks++; p.silentTicks >= p.getTimeoutTicksLocked(now) {
+		p.markUnreachableLocked(newSilenceError(p.silentTicks))
+	}
+	return isBusy
+}
+
+func (p *peer) getTimeoutTicksLocked(now time.Time) int {
+	switch {
+	case p.failure != nil:
+		return probeTimeoutTicks
+	case now.Sub(p.roundTripSampleTime) < roundTripSampleLifetime:
+		// A new connection receives its first byte after two round trips.
+		return min(peerTimeoutTicks+int(2*p.roundTripTime/tickInterval), probeTimeoutTicks)
+	default:
+		return peerTimeoutTicks
+	}
+}
+
+func (c *clientConnection) checkLivenessLocked(now time.Time) (isBusy, hasReceived bool) {
+	receiveCount := c.socket.receiveCount.Load()
+	hasReceived, c.lastReceiveCount = receiveCount != c.lastReceiveCount, receiveCount
+	isBusy = c.hasUnansweredFrame || len(c.calls) > 0 || !c.isEstablished
+	if !isBusy {
+		if now.Sub(c.lastBusyTime) >= idleTimeout {
+			c.closeLocked(ErrClosed)
+		}
+		return false, hasReceived
+	}
+	c.lastBusyTime = now
+	c.silentTicks++
+	c.ticksSincePing++
+	if hasReceived {
+		c.silentTicks, c.hasUnansweredFrame = 0, false
+	}
+	switch {
+	case c.silentTicks >= connectionTimeoutTicks:
+		c.closeLocked(newSilenceError(c.silentTicks))
+	case c.isEstablished && (c.silentTicks == 1 || c.ticksSincePing >= keepaliveTicks) && !c.writer.isFull():
+		c.ticksSincePing = 0
+		c.writer.enqueue(allocateFrame(frameHeader{kind: kindPing}))
+		c.writer.flushInBackground()
+	}
+	return true, hasReceived
+}
+
+func newSilenceError(silentTicks int) error {
+	return fmt.Errorf("no bytes received for %v", time.Duration(silentTicks)*tickInterval)
+}

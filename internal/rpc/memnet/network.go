@@ -1,0 +1,132 @@
+package memnet
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// link is one direction between two endpoint names.
+type link struct{ source, destination string }
+
+// Network is the medium that endpoints share. Its faults refer to endpoints by
+// name, so they outlast a restart. They never affect an endpoint's connections to itself.
+type Network struct {
+	mutex  sync.Mutex
+	random *rand.Rand
+	// linksChanged is signaled when a link heals, an endpoint crashes or a dial is canceled.
+	linksChanged *sync.Cond
+
+	// listeners keeps a closed listener, so that a dial to its address is still subject to partitions.
+	listeners   map[string]*listener
+	connections map[*connection]struct{}
+
+	latency, jitter time.Duration
+	blockedLinks    map[link]bool
+	isolatedNames   map[string]bool
+	messageFaults   MessageFaults
+}
+
+// New returns a Network with no latency and no faults.
+func New(seed uint64) *Network {
+	network := &Network{
+		random:        rand.New(rand.NewPCG(seed, 0)),
+		listeners:     map[string]*listener{},
+		connections:   map[*connection]struct{}{},
+		blockedLinks:  map[link]bool{},
+		isolatedNames: map[string]bool{},
+	}
+	network.linksChanged = sync.NewCond(&network.mutex)
+	return network
+}
+
+// SetLatency delays each later write by latency plus a random duration below jitter, in each direction.
+func (n *Network) SetLatency(latency, jitter time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.latency, n.jitter = latency, jitter
+}
+
+// Block stops the bytes from the endpoint source to the endpoint destination.
+// The other direction of their existing connections still works.
+func (n *Network) Block(source, destination string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.blockedLinks[link{source, destination}] = true
+}
+
+// Partition blocks both directions between each endpoint in left and each in right.
+func (n *Network) Partition(left, right []string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, leftName := range left {
+		for _, rightName := range right {
+			n.blockedLinks[link{leftName, rightName}] = true
+			n.blockedLinks[link{rightName, leftName}] = true
+		}
+	}
+}
+
+// Isolate blocks both directions between the endpoint name and every other, including later ones.
+func (n *Network) Isolate(name string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isolatedNames[name] = true
+}
+
+// Heal undoes every Block, Partition and Isolate.
+func (n *Network) Heal() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	clear(n.blockedLinks)
+	clear(n.isolatedNames)
+	n.linksChanged.Broadcast()
+	for connection := range n.connections {
+		connection.changed.Broadcast()
+	}
+}
+
+// ResetConnections fails both ends of every connection of the endpoint name, and discards the bytes in transit.
+func (n *Network) ResetConnections(name string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for connection := range n.connections {
+		if connection.endpoint.name == name || connection.remote.endpoint.name == name {
+			connection.isReset = true
+			connection.changed.Broadcast()
+		}
+	}
+}
+
+func (n *Network) isBlockedLocked(source, destination *Endpoint) bool {
+	return source.name != destination.name &&
+		(n.isolatedNames[source.name] || n.isolatedNames[destination.name] || n.blockedLinks[link{source.name, destination.name}])
+}
+
+func (n *Network) drawLatencyLocked(source, destination *Endpoint) time.Duration {
+	if source.name == destination.name {
+		return 0
+	}
+	return n.latency + n.drawDurationLocked(n.jitter)
+}
+
+// drawDurationLocked returns a duration in [0, limit), or 0 if limit is not positive.
+func (n *Network) drawDurationLocked(limit time.Duration) time.Duration {
+	if limit <= 0 {
+		return 0
+	}
+	return time.Duration(n.random.Int64N(int64(limit)))
+}
+
+// waitLocked waits until condition is signaled, or at most until deadline.
+func (n *Network) waitLocked(condition *sync.Cond, deadline time.Time) {
+	timer := time.AfterFunc(time.Until(deadline), func() { n.broadcast(condition) })
+	defer timer.Stop()
+	condition.Wait()
+}
+
+func (n *Network) broadcast(condition *sync.Cond) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	condition.Broadcast()
+}

@@ -1,0 +1,73 @@
+package rpc
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// A server closes the connections of silent clients, to cancel their handlers
+// and free their memory. Like the client's monitor, it counts ticks.
+const (
+	serverTickInterval    = time.Second
+	handshakeTimeoutTicks = 10
+	busyTimeoutTicks      = 10
+	// idleTimeoutTicks exceeds the time after which a running client closes an idle connection.
+	idleTimeoutTicks = int(3 * idleTimeout / serverTickInterval)
+)
+
+// serverLiveness is the part of a serverConnection that proves the server's liveness and checks the client's.
+type serverLiveness struct {
+	isEstablished atomic.Bool
+	isReadingBody atomic.Bool
+
+	// These fields belong to the reading goroutine. firstUnansweredTime is when
+	// it first received bytes after the socket's sendCount became lastSendCount.
+	lastSendCount       uint64
+	firstUnansweredTime time.Time
+
+	// These fields belong to the server's monitor.
+	lastTransferCount uint64
+	silentTicks       int
+}
+
+// acknowledgeProgress sends a pong if bytes have arrived for a tickInterval
+// while none were sent. On a slow link the client's ping waits behind those bytes.
+func (c *serverConnection) acknowledgeProgress() {
+	now := time.Now()
+	if sendCount := c.socket.sendCount.Load(); sendCount != c.lastSendCount {
+		c.lastSendCount, c.firstUnansweredTime = sendCount, now
+	} else if now.Sub(c.firstUnansweredTime) >= tickInterval {
+		c.sendPong()
+		c.lastSendCount, c.firstUnansweredTime = c.socket.sendCount.Load(), now
+	}
+}
+
+func (c *serverConnection) sendPong() {
+	if !c.writer.isFull() {
+		c.sendFrame(allocateFrame(frameHeader{kind: kindPong}))
+	}
+}
+
+func (c *serverConnection) checkLiveness() {
+	c.silentTicks++
+	if !c.isEstablished.Load() {
+		if c.silentTicks >= handshakeTimeoutTicks {
+			c.cancel(fmt.Errorf("handshake incomplete after %v", handshakeTimeoutTicks*serverTickInterval))
+		}
+		return
+	}
+	if transferCount := c.socket.receiveCount.Load() + c.socket.sendCount.Load(); transferCount != c.lastTransferCount {
+		c.lastTransferCount, c.silentTicks = transferCount, 0
+	}
+	if c.silentTicks >= idleTimeoutTicks || c.silentTicks >= busyTimeoutTicks && c.isBusy() {
+		c.cancel(fmt.Errorf("no bytes transferred for %v", time.Duration(c.silentTicks)*serverTickInterval))
+	}
+}
+
+func (c *serverConnection) isBusy() bool {
+	c.mutex.Lock()
+	callCount := len(c.calls)
+	c.mutex.Unlock()
+	return callCount > 0 || c.isReadingBody.Load() || c.writer.isWriting()
+}
