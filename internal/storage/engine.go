@@ -72,7 +72,7 @@ func (e *Engine) buildOptions(config Config) *pebble.Options {
 	// memtables let them reach few sstables, or none.
 	memTableBytes := min(config.CacheBytes/8, 256<<20)
 	options := &pebble.Options{
-		FS:     config.FS,
+		FS:     paddingFS{FS: config.FS, zeros: make([]byte, memTableBytes/128)},
 		Lock:   e.lock,
 		Merger: counterMerger,
 		Logger: pebbleLogger{e},
