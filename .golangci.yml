@@ -162,6 +162,7 @@ linters:
           list-mode: lax
           files:
             - "**/internal/fs/**"
+            - "**/internal/fsck/**"
             - "!$test"
           deny:
             - pkg: github.com/nereidfs/nereid

@@ -7,6 +7,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -35,8 +36,15 @@ type Client struct {
 	Timeout time.Duration `toml:"timeout,omitzero"`
 }
 
-// Load reads and validates the configuration file at path.
+// ErrNoPath reports that neither the caller nor the environment names a file.
+var ErrNoPath = errors.New("no configuration file is given, and " + PathVariable + " is not set")
+
+// Load reads and validates the configuration file at path. An empty path selects
+// the value of PathVariable.
 func Load(path string) (Client, error) {
+	if path = cmp.Or(path, os.Getenv(PathVariable)); path == "" {
+		return Client{}, ErrNoPath
+	}
 	var client Client
 	if err := ReadTOML(path, &client); err != nil {
 		return Client{}, err

@@ -42,7 +42,7 @@ func TestLoadNamesInvalidSetting(t *testing.T) {
 		"":                                  "addresses must name",
 		"addresses = [\"127.0.0.1:1\"]":     "certificate_directory is required",
 		"addresses = 7":                     `line 1 (last key "addresses")`,
-		validContent + "colour = 1":         `unknown key "colour"`,
+		validContent + "palette = 1":        `unknown key "palette"`,
 		validContent + "timeout = 30":       "timeout must be at least",
 		validContent + "timeout = \"soon\"": `"soon"`,
 		strings.Replace(validContent, ":7400", "", 1):       `address "127.0.0.1" must have the form HOST:PORT`,

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	iofs "io/fs"
+	"log/slog"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/config"
+	"github.com/nereidfs/nereid/internal/connection"
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/rpc"
+)
+
+// Config locates a cluster.
+type Config struct {
+	// Addresses names some nodes as HOST:PORT. One reachable node is enough.
+	Addresses []string
+	// CertificateDirectory holds ca.crt, worker.crt and worker.key.
+	CertificateDirectory string
+	// Timeout bounds each request to the cluster, retries included. Zero selects 25 seconds.
+	Timeout time.Duration
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// LoadConfig reads a client.toml file. If path is empty, it reads the file that
+// the environment variable NEREID_CONFIG names.
+func LoadConfig(path string) (Config, error) {
+	loaded, err := config.Load(path)
+	return Config{Addresses: loaded.Addresses, CertificateDirectory: loaded.CertificateDirectory, Timeout: loaded.Timeout}, err
+}
+
+// Client is a session with a cluster. It is safe for concurrent use, and a process needs only one.
+type Client struct {
+	connection  *connection.Connection
+	fileSystem  *fs.FileSystem
+	credentials fs.Credentials
+}
+
+// Connect starts a session. ctx bounds only this call.
+func Connect(ctx context.Context, clientConfig Config) (*Client, error) {
+	credentials, err := getProcessCredentials()
+	if err != nil {
+		return nil, err
+	}
+	if clientConfig.Logger == nil {
+		clientConfig.Logger = slog.New(slog.DiscardHandler)
+	}
+	opened, err := connection.Open(ctx, config.Client{
+		Addresses:            clientConfig.Addresses,
+		CertificateDirectory: clientConfig.CertificateDirectory,
+		Timeout:              clientConfig.Timeout,
+	}, rpc.TCPNetwork{}, clientConfig.Logger)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{connection: opened, fileSystem: opened.FileSystem, credentials: credentials}, nil
+}
+
+func getProcessCredentials() (fs.Credentials, error) {
+	groups, err := os.Getgroups()
+	groupIDs := make([]uint32, len(groups))
+	for index, group := range groups {
+		groupIDs[index] = uint32(group)
+	}
+	return fs.Credentials{
+		UserID:     uint32(os.Geteuid()),
+		GroupID:    uint32(os.Getegid()),
+		ListGroups: func() []uint32 { return groupIDs },
+	}, err
+}
+
+// Close ends the session. Its open files become unusable, and its uncommitted transactions abort.
+func (c *Client) Close() error {
+	c.connection.Close()
+	return nil
+}
+
+// Wait returns when each of paths has existed. It is woken by the commit that
+// creates a path, does not poll, and outlasts outages. Only ctx limits the wait.
+func (c *Client) Wait(ctx context.Context, paths ...string) error {
+	for _, path := range paths {
+		err := c.fileSystem.WaitForPath(ctx, c.credentials, path)
+		if err != nil && ctx.Err() != nil {
+			return &iofs.PathError{Op: "wait", Path: path, Err: context.Cause(ctx)}
+		} else if err != nil {
+			return newPathError("wait", path, err)
+		}
+	}
+	return nil
+}
+
+// convertError reduces an error of package fs to its errno. EIO keeps its cause,
+// which the errno does not explain.
+func convertError(err error) error {
+	if errno := fs.GetErrno(err); errno != syscall.EIO {
+		return errno
+	}
+	return fmt.Errorf("%w: %w", syscall.EIO, err)
+}
+
+// newPathError returns nil if err is nil.
+func newPathError(operation, path string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &iofs.PathError{Op: operation, Path: path, Err: convertError(err)}
+}
+
+// newLinkError returns nil if err is nil.
+func newLinkError(operation, oldPath, newPath string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &os.LinkError{Op: operation, Old: oldPath, New: newPath, Err: convertError(err)}
+}

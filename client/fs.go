@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"errors"
+	iofs "io/fs"
+	"strings"
+)
+
+// FS is a directory tree as package io/fs sees it.
+type FS struct {
+	ctx    context.Context
+	client *Client
+	root   string
+}
+
+var _ interface {
+	iofs.ReadDirFS
+	iofs.ReadFileFS
+	iofs.ReadLinkFS
+	iofs.StatFS
+} = FS{}
+
+// FS returns the tree below the directory root. As with os.DirFS, a symbolic link can lead out of it.
+func (c *Client) FS(ctx context.Context, root string) FS {
+	return FS{ctx: ctx, client: c, root: strings.TrimRight(root, "/")}
+}
+
+// callWithName calls method with the path of name, and makes its error refer to name.
+func callWithName[T any](f FS, operation, name string, method func(context.Context, string) (T, error)) (result T, err error) {
+	if !iofs.ValidPath(name) {
+		return result, &iofs.PathError{Op: operation, Path: name, Err: iofs.ErrInvalid}
+	}
+	result, err = method(f.ctx, f.root+"/"+name)
+	if pathError, isPathError := errors.AsType[*iofs.PathError](err); isPathError {
+		pathError.Path = name
+	}
+	return result, err
+}
+
+// Open implements [io/fs.FS]. The result is a [*File].
+func (f FS) Open(name string) (iofs.File, error) {
+	file, err := callWithName(f, "open", name, f.client.Open)
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+// ReadDir implements [io/fs.ReadDirFS].
+func (f FS) ReadDir(name string) ([]iofs.DirEntry, error) {
+	return callWithName(f, "readdir", name, f.client.ReadDir)
+}
+
+// ReadFile implements [io/fs.ReadFileFS].
+func (f FS) ReadFile(name string) ([]byte, error) {
+	return callWithName(f, "read", name, f.client.ReadFile)
+}
+
+// ReadLink implements [io/fs.ReadLinkFS].
+func (f FS) ReadLink(name string) (string, error) {
+	return callWithName(f, "readlink", name, f.client.ReadLink)
+}
+
+// Lstat implements [io/fs.ReadLinkFS].
+func (f FS) Lstat(name string) (iofs.FileInfo, error) {
+	return callWithName(f, "lstat", name, f.client.Lstat)
+}
+
+// Stat implements [io/fs.StatFS].
+func (f FS) Stat(name string) (iofs.FileInfo, error) {
+	return callWithName(f, "stat", name, f.client.Stat)
+}

@@ -1,0 +1,110 @@
+package client_test
+
+import (
+	"context"
+	"crypto/rand"
+	"log"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/client"
+	"github.com/nereidfs/nereid/internal/certificate"
+	"github.com/nereidfs/nereid/internal/config"
+	"github.com/nereidfs/nereid/internal/connection"
+	"github.com/nereidfs/nereid/internal/node"
+	"github.com/nereidfs/nereid/internal/rpc"
+)
+
+// TestMain runs the tests and the examples against three nodes on loopback, which NEREID_CONFIG names.
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "nereid-client")
+	exitOnError(err)
+	exitOnError(certificate.GenerateCluster(directory))
+	var nodes []*node.Node
+	var addresses []string
+	for index := range 3 {
+		nodes = append(nodes, startNode(directory, index))
+		addresses = append(addresses, nodes[index].GetAddress())
+	}
+	initializeCluster(directory, addresses)
+
+	exitStatus := m.Run()
+	for _, runningNode := range nodes {
+		exitOnError(runningNode.Close())
+	}
+	exitOnError(os.RemoveAll(directory))
+	os.Exit(exitStatus)
+}
+
+func exitOnError(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func startNode(directory string, index int) *node.Node {
+	serverTLS, err := certificate.LoadServerTLS(directory)
+	exitOnError(err)
+	clientTLS, err := certificate.LoadClientTLS(directory, certificate.RoleNode)
+	exitOnError(err)
+	runningNode, err := node.Start(node.Config{
+		DataDirectory: filepath.Join(directory, strconv.Itoa(index)),
+		ListenAddress: "127.0.0.1:0",
+		ServerTLS:     serverTLS,
+		ClientTLS:     clientTLS,
+	})
+	exitOnError(err)
+	return runningNode
+}
+
+func initializeCluster(directory string, addresses []string) {
+	rpcClient, err := connection.NewRPCClient(directory, certificate.RoleAdmin, rpc.TCPNetwork{}, slog.New(slog.DiscardHandler))
+	exitOnError(err)
+	defer rpcClient.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	defer cancel()
+	exitOnError(node.Initialize(ctx, rpcClient, addresses))
+	configPath := filepath.Join(directory, "client.toml")
+	exitOnError(config.WriteTOML(configPath, config.Client{Addresses: addresses, CertificateDirectory: "."}))
+	exitOnError(os.Setenv(config.PathVariable, configPath))
+}
+
+// connectClient returns a client of the cluster that NEREID_CONFIG names.
+func connectClient(ctx context.Context) *client.Client {
+	clientConfig, err := client.LoadConfig("")
+	exitOnError(err)
+	cluster, err := client.Connect(ctx, clientConfig)
+	exitOnError(err)
+	return cluster
+}
+
+// setUpTest returns two clients and a new directory.
+func setUpTest(t *testing.T) (writer, reader *client.Client, directory string) {
+	t.Parallel()
+	writer, reader, directory = connectClient(t.Context()), connectClient(t.Context()), "/"+rand.Text()
+	t.Cleanup(func() {
+		require.NoError(t, writer.Close())
+		require.NoError(t, reader.Close())
+	})
+	require.NoError(t, writer.Mkdir(t.Context(), directory, 0o755))
+	return writer, reader, directory
+}
+
+func generateBytes(length int) []byte {
+	data := make([]byte, length)
+	_, _ = rand.Read(data)
+	return data
+}
+
+func readText(t *testing.T, cluster *client.Client, path string) string {
+	t.Helper()
+	content, err := cluster.ReadFile(t.Context(), path)
+	require.NoError(t, err)
+	return string(content)
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/nereidfs/nereid/internal/bench"
+)
+
+type handoffOptions struct {
+	handoff    bench.HandoffConfig
+	printsJSON bool
+}
+
+func newHandoffCommand() *cobra.Command {
+	var options handoffOptions
+	command := &cobra.Command{
+		Use:   "handoff MOUNT...",
+		Short: "Run and verify the stage handoff",
+		Long: `Each worker writes a file of new, incompressible data through one mount, rewrites
+its middle, truncates it and renames it. The file is at once read through the
+next mount, verified byte by byte and removed. The exit status is 1 after any
+failed call or mismatch.
+
+To hand off between machines, run the command on each of them with the same
+--run-name and --participants, and a different --participant-index. Each
+verifies the files of the previous one, and all print the combined result.`,
+		Example: "  nereid bench handoff DIR/mnt/* --workers 8 --file-size 2GiB --write-size 4MiB",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: bindRun(func(ctx context.Context, arguments []string) error {
+			options.handoff.Mounts = arguments
+			return runHandoff(ctx, options)
+		}),
+	}
+	flags, handoff := command.Flags(), &options.handoff
+	flags.IntVar(&handoff.WorkerCount, "workers", 8, "number of concurrent workers")
+	flags.IntVar(&handoff.FileCount, "files", 1, "number of files that each worker hands off in sequence")
+	addSizeFlag(flags, &handoff.FileSize, "file-size", 512<<20, "size of a file before it is truncated")
+	addSizeFlag(flags, &handoff.WriteSize, "write-size", 4<<20, "size of each write call")
+	addSizeFlag(flags, &handoff.ReadSize, "read-size", 4<<20, "size of each read call")
+	flags.IntVar(&handoff.Participant.Count, "participants", 1, "number of processes that take part")
+	flags.IntVar(&handoff.Participant.Index, "participant-index", 0, "index of this process, from 0")
+	flags.StringVar(&handoff.Participant.RunName, "run-name", "", "new `name` that all participants share")
+	addDurationFlag(flags, &handoff.Participant.Timeout, "participant-timeout", 10*time.Minute, "longest wait for another participant")
+	flags.BoolVar(&options.printsJSON, "json", false, "print one JSON object")
+	return command
+}
+
+func runHandoff(ctx context.Context, options handoffOptions) error {
+	ctx, stop := catchInterrupt(ctx)
+	defer stop()
+	result, err := bench.RunHandoff(ctx, options.handoff)
+	if err != nil {
+		return err
+	}
+	if options.printsJSON {
+		return errors.Join(printJSON(result), result.CheckSuccess())
+	}
+	fmt.Printf("Verified:       %.3f GB/s\n", result.VerifiedGBPerSecond)
+	fmt.Printf("Handed off:     %d files, %s, in %.2f s (last rename at %.2f s)\n",
+		result.VerifiedFileCount, humanize.Bytes(uint64(result.VerifiedBytes)), result.ElapsedSeconds, result.WriteSeconds)
+	fmt.Printf("Longest stall:  %.3f s\n", result.LongestStallSeconds)
+	fmt.Printf("Errors:         %d\n", result.ErrorCount)
+	fmt.Printf("Mismatches:     %d\n", result.MismatchCount)
+	return result.CheckSuccess()
+}

@@ -1,0 +1,156 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/nereidfs/nereid/client"
+)
+
+type copyOptions struct {
+	connection connectionOptions
+	isQuiet    bool
+}
+
+func newCopyCommand() *cobra.Command {
+	var options copyOptions
+	command := &cobra.Command{
+		Use:   "cp SOURCE DESTINATION",
+		Short: "Copy a file into or out of the cluster, without a mount",
+		Long: `Copy one file. nereid:/PATH names a file in the cluster, and anything else a
+local file. If DESTINATION is a directory, the copy gets the name of SOURCE.
+
+The destination appears atomically, with the permissions of the source less the
+umask. A source in the cluster is read from one snapshot.`,
+		Example: "  nereid cp sample.bam nereid:/results/\n  nereid cp nereid:/results/sample.bam copy.bam",
+		Args:    cobra.ExactArgs(2),
+		RunE: bindRun(func(ctx context.Context, arguments []string) error {
+			return runCopy(ctx, options, arguments[0], arguments[1])
+		}),
+	}
+	command.Flags().BoolVarP(&options.isQuiet, "quiet", "q", false, "show no progress bar, even on a terminal")
+	options.connection.addFlags(command.Flags())
+	return command
+}
+
+// location is a local path or a path in the cluster.
+type location struct {
+	path      string
+	isCluster bool
+}
+
+func parseLocation(argument string) (location, error) {
+	if !strings.HasPrefix(argument, clusterPrefix) {
+		return location{path: argument}, nil
+	}
+	path, err := parseClusterPath(argument)
+	return location{path: path, isCluster: true}, err
+}
+
+// pendingFile is a destination that appears at Commit.
+type pendingFile interface {
+	io.Writer
+	Commit() error
+	Abort()
+}
+
+func runCopy(ctx context.Context, options copyOptions, sourceArgument, destinationArgument string) error {
+	source, sourceErr := parseLocation(sourceArgument)
+	destination, destinationErr := parseLocation(destinationArgument)
+	if err := errors.Join(sourceErr, destinationErr); err != nil {
+		return err
+	}
+	if !source.isCluster && !destination.isCluster {
+		return fmt.Errorf("%q and %q are both local: write a cluster path as %s/PATH", source.path, destination.path, clusterPrefix)
+	}
+	if source.isCluster {
+		// See runWrite for why a copy from a local source catches no signal.
+		var stop context.CancelFunc
+		ctx, stop = catchInterrupt(ctx)
+		defer stop()
+	}
+	cluster, err := options.connection.connectClient(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+
+	input, err := source.openFile(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	info, err := input.Stat()
+	if err != nil {
+		return err
+	}
+	if info.IsDir() {
+		return fmt.Errorf("%s is a directory, and only files can be copied", sourceArgument)
+	}
+	output, err := destination.createFile(ctx, cluster, info.Name(), applyUmask(info.Mode().Perm()))
+	if err != nil {
+		return err
+	}
+	defer output.Abort()
+
+	var writer io.Writer = output
+	if !options.isQuiet && term.IsTerminal(int(os.Stderr.Fd())) {
+		bar := newProgressBar(info)
+		defer func() { _ = bar.Exit() }()
+		writer = io.MultiWriter(output, progressWriter{bar})
+	}
+	if err := copyStream(writer, input); err != nil {
+		return err
+	}
+	return output.Commit()
+}
+
+func (l location) openFile(ctx context.Context, cluster *client.Client) (fs.File, error) {
+	if l.isCluster {
+		return cluster.Open(ctx, l.path)
+	}
+	return os.Open(l.path)
+}
+
+// createFile starts the file at l, or the file sourceName in it if l is a directory.
+func (l location) createFile(ctx context.Context, cluster *client.Client, sourceName string, permissions fs.FileMode) (pendingFile, error) {
+	stat := os.Stat
+	if l.isCluster {
+		stat = func(path string) (fs.FileInfo, error) { return cluster.Stat(ctx, path) }
+	}
+	path := l.path
+	if info, err := stat(path); err == nil && info.IsDir() {
+		path = strings.TrimSuffix(path, "/") + "/" + filepath.Base(sourceName)
+	} else if err != nil && (strings.HasSuffix(path, "/") || !errors.Is(err, fs.ErrNotExist)) {
+		return nil, err
+	}
+	if l.isCluster {
+		return cluster.BeginReplace(ctx, path, permissions)
+	}
+	return createLocalFile(path, permissions)
+}
+
+func newProgressBar(source fs.FileInfo) *progressbar.ProgressBar {
+	if !source.Mode().IsRegular() || source.Size() == 0 {
+		return progressbar.DefaultBytes(-1, source.Name())
+	}
+	return progressbar.DefaultBytes(source.Size(), source.Name())
+}
+
+// progressWriter drops the errors of the bar, so that a source that grows does not fail the copy.
+type progressWriter struct{ bar *progressbar.ProgressBar }
+
+func (w progressWriter) Write(data []byte) (int, error) {
+	_ = w.bar.Add(len(data))
+	return len(data), nil
+}

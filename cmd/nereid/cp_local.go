@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// createLocalFile starts the local destination of a copy. It follows a symbolic link, as cp(1) does.
+func createLocalFile(path string, permissions fs.FileMode) (pendingFile, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		return specialFile{file}, err
+	}
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(permissions))
+	if err != nil {
+		return nil, fmt.Errorf("create %s: %w", path, err)
+	}
+	return &temporaryFile{file: file}, nil
+}
+
+// specialFile is a device or a pipe, which is written in place because a rename would replace it.
+type specialFile struct{ file *os.File }
+
+func (f specialFile) Write(data []byte) (int, error) { return f.file.Write(data) }
+func (f specialFile) Commit() error                  { return f.file.Close() }
+func (f specialFile) Abort()                         { _ = f.file.Close() }
+
+// temporaryFile is synced and renamed to its destination at Commit.
+type temporaryFile struct {
+	file *renameio.PendingFile
+}
+
+func (f *temporaryFile) Write(data []byte) (int, error) { return f.file.Write(data) }
+func (f *temporaryFile) Commit() error                  { return f.file.CloseAtomicallyReplace() }
+func (f *temporaryFile) Abort()                         { _ = f.file.Cleanup() }

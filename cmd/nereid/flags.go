@@ -1,0 +1,129 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/nereidfs/nereid/client"
+	"github.com/nereidfs/nereid/internal/config"
+)
+
+// byteSize is a flag value such as 4096, 16KiB or 1.5GB.
+type byteSize int64
+
+func (s *byteSize) Set(text string) error {
+	value, err := humanize.ParseBytes(text)
+	// ParseBytes ignores commas, so it would read the decimal comma of 1,5GB as 15GB.
+	if err != nil || value > math.MaxInt64 || strings.Contains(text, ",") {
+		return errors.New("expected a non-negative size such as 4096, 16KiB or 1.5GB")
+	}
+	*s = byteSize(value)
+	return nil
+}
+
+func (s *byteSize) String() string {
+	if *s == 0 {
+		return "0"
+	}
+	return humanize.IBytes(uint64(*s))
+}
+
+func (*byteSize) Type() string { return "size" }
+
+func addSizeFlag(flags *pflag.FlagSet, target *int64, name string, defaultSize int64, usage string) {
+	*target = defaultSize
+	flags.Var((*byteSize)(target), name, usage)
+}
+
+// duration is a flag value that must not be negative.
+type duration time.Duration
+
+func (d *duration) Set(text string) error {
+	value, err := time.ParseDuration(text)
+	if err != nil || value < 0 {
+		return errors.New("expected a non-negative duration such as 500ms, 30s or 2h")
+	}
+	*d = duration(value)
+	return nil
+}
+
+func (d *duration) String() string { return time.Duration(*d).String() }
+
+func (*duration) Type() string { return "duration" }
+
+func addDurationFlag(flags *pflag.FlagSet, target *time.Duration, name string, defaultDuration time.Duration, usage string) {
+	*target = defaultDuration
+	flags.Var((*duration)(target), name, usage)
+}
+
+// limitDuration applies the value of a --timeout flag, in which 0 means no limit.
+func limitDuration(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if timeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeoutCause(ctx, timeout, fmt.Errorf("--timeout %v expired: %w", timeout, context.DeadlineExceeded))
+}
+
+// connectionOptions locate a cluster. Each flag overrides the configuration file.
+type connectionOptions struct {
+	configPath           string
+	addresses            []string
+	certificateDirectory string
+}
+
+func (o *connectionOptions) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.configPath, "config", "", "`path` of client.toml (default $"+config.PathVariable+")")
+	flags.StringSliceVar(&o.addresses, "addresses", nil, "comma-separated `HOST:PORT` of some nodes, instead of those in client.toml")
+	flags.StringVar(&o.certificateDirectory, "certificate-directory", "", "`directory` of the certificates, instead of that in client.toml")
+}
+
+func (o *connectionOptions) loadConfig() (loaded config.Client, err error) {
+	if o.configPath != "" || o.addresses == nil || o.certificateDirectory == "" {
+		if loaded, err = config.Load(o.configPath); errors.Is(err, config.ErrNoPath) {
+			return loaded, fmt.Errorf("%w; pass --config, or both --addresses and --certificate-directory", err)
+		} else if err != nil {
+			return loaded, err
+		}
+	}
+	if o.addresses != nil {
+		loaded.Addresses = o.addresses
+	}
+	if o.certificateDirectory != "" {
+		loaded.CertificateDirectory = o.certificateDirectory
+	}
+	return loaded, loaded.Validate()
+}
+
+func (o *connectionOptions) connectClient(ctx context.Context) (*client.Client, error) {
+	loaded, err := o.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	return client.Connect(ctx, client.Config{
+		Addresses:            loaded.Addresses,
+		CertificateDirectory: loaded.CertificateDirectory,
+		Timeout:              loaded.Timeout,
+	})
+}
+
+func printJSON(value any) error {
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/nereidfs/nereid/internal/connection"
+	"github.com/nereidfs/nereid/internal/fsck"
+	"github.com/nereidfs/nereid/internal/rpc"
+)
+
+type fsckOptions struct {
+	connection connectionOptions
+	skipsData  bool
+	printsJSON bool
+}
+
+func newFsckCommand() *cobra.Command {
+	var options fsckOptions
+	command := &cobra.Command{
+		Use:   "fsck",
+		Short: "Check a live filesystem for damage",
+		Long: `Check a live filesystem from one snapshot, and change nothing: reachability, link
+counts, cycles, sizes against extents, every live byte, and agreement between
+replicas. The exit status is 1 if there is damage or the check cannot finish.`,
+		Args: cobra.NoArgs,
+		RunE: bindRun(func(ctx context.Context, _ []string) error { return runFsck(ctx, options) }),
+	}
+	command.Flags().BoolVar(&options.skipsData, "metadata-only", false, "do not read the bytes of files")
+	command.Flags().BoolVar(&options.printsJSON, "json", false, "print one JSON object")
+	options.connection.addFlags(command.Flags())
+	return command
+}
+
+func runFsck(ctx context.Context, options fsckOptions) error {
+	clientConfig, err := options.connection.loadConfig()
+	if err != nil {
+		return err
+	}
+	session, err := connection.Open(ctx, clientConfig, rpc.TCPNetwork{}, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	report, err := fsck.Check(ctx, fsck.Config{KV: session.KV, SkipsData: options.skipsData})
+	if err != nil {
+		return fmt.Errorf("the check did not finish: %w", err)
+	}
+	if report.ProblemCount > 0 {
+		err = fmt.Errorf("found %d problems", report.ProblemCount)
+	}
+	if options.printsJSON {
+		return errors.Join(printJSON(report), err)
+	}
+	for _, warning := range report.Warnings {
+		fmt.Println("Warning:", warning)
+	}
+	for _, problem := range report.Problems {
+		fmt.Println("Problem:", problem)
+	}
+	fmt.Printf("Checked %d inodes (%d directories) and %s of chunks: %d problems\n",
+		report.InodeCount, report.DirectoryCount, humanize.IBytes(uint64(report.VerifiedBytes)), report.ProblemCount)
+	return err
+}

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nereidfs/nereid/internal/connection"
+	"github.com/nereidfs/nereid/internal/mount"
+)
+
+type mountOptions struct {
+	daemon          daemonOptions
+	connection      connectionOptions
+	allowSplitCalls bool
+}
+
+func newMountCommand() *cobra.Command {
+	var options mountOptions
+	command := &cobra.Command{
+		Use:   "mount MOUNT_POINT",
+		Short: "Mount the filesystem",
+		Long: `Mount the filesystem and serve it in the foreground, until it is unmounted or
+the process receives SIGINT or SIGTERM.`,
+		Args: cobra.ExactArgs(1),
+		RunE: bindRun(func(ctx context.Context, arguments []string) error { return runMount(ctx, options, arguments[0]) }),
+	}
+	command.Flags().BoolVar(&options.allowSplitCalls, "allow-split-calls", false,
+		"mount even if callers cannot be inspected; a read or write is then atomic only per kernel request (1 MiB at most)")
+	options.connection.addFlags(command.Flags())
+	options.daemon.addFlags(command.Flags())
+	return command
+}
+
+func runMount(ctx context.Context, options mountOptions, mountPoint string) error {
+	clientConfig, err := options.connection.loadConfig()
+	if err != nil {
+		return err
+	}
+	daemon, err := startDaemon(options.daemon)
+	if err != nil {
+		return err
+	}
+	ctx, stop := catchInterrupt(ctx)
+	defer stop()
+	session, err := connection.Open(ctx, clientConfig, daemon.network, daemon.logger)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	mounted, err := mount.Start(ctx, mount.Config{
+		FileSystem:      session.FileSystem,
+		MountPoint:      mountPoint,
+		AllowSplitCalls: options.allowSplitCalls,
+		Logger:          daemon.logger,
+	})
+	if err != nil {
+		return err
+	}
+	daemon.reportReady("mount_point", mountPoint)
+
+	unmounted := make(chan struct{})
+	go func() {
+		mounted.Wait()
+		close(unmounted)
+	}()
+	select {
+	case <-unmounted:
+		return nil
+	case <-ctx.Done():
+		return mounted.Unmount()
+	}
+}

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+type waitOptions struct {
+	connection connectionOptions
+	timeout    time.Duration
+}
+
+func newWaitCommand() *cobra.Command {
+	var options waitOptions
+	command := &cobra.Command{
+		Use:   "wait /PATH...",
+		Short: "Wait until paths exist",
+		Long: `Return when each path has existed. A path starts at the root of the cluster's
+filesystem. The commit that creates it wakes this command, which does not poll
+and outlasts node failures.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: bindRun(func(ctx context.Context, arguments []string) error { return runWait(ctx, options, arguments) }),
+	}
+	addDurationFlag(command.Flags(), &options.timeout, "timeout", 0, "time after which to exit with status 1; 0 waits forever")
+	options.connection.addFlags(command.Flags())
+	return command
+}
+
+func runWait(ctx context.Context, options waitOptions, arguments []string) (err error) {
+	paths := make([]string, len(arguments))
+	for index, argument := range arguments {
+		if paths[index], err = parseClusterPath(argument); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := limitDuration(ctx, options.timeout)
+	defer cancel()
+	cluster, err := options.connection.connectClient(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	return cluster.Wait(ctx, paths...)
+}
+
+// clusterPrefix marks an argument as a path in the cluster.
+const clusterPrefix = "nereid:"
+
+// parseClusterPath accepts /PATH and nereid:/PATH.
+func parseClusterPath(argument string) (string, error) {
+	path := strings.TrimPrefix(argument, clusterPrefix)
+	if !strings.HasPrefix(path, "/") {
+		return "", fmt.Errorf("cluster path %q must start with a slash", path)
+	}
+	return path, nil
+}

@@ -1,0 +1,167 @@
+package acceptance
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestCopyTransfersFilesInBothDirections(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	inputDirectory, outputDirectory := t.TempDir(), t.TempDir()
+	inputPath, outputPath := filepath.Join(inputDirectory, "a file"), filepath.Join(outputDirectory, "a file")
+	require.NoError(t, os.Mkdir(c.getMountPath(0, "results"), 0o755))
+	require.NoError(t, os.WriteFile(inputPath, nil, 0o700))
+	for _, size := range []int{37*mebibyte + 5, 100, 0} {
+		content := generateBytes(size)
+		writeFile(t, inputPath, content)
+		c.runClient("cp", inputPath, "nereid:/results")
+		assertContent(t, content, c.getMountPath(0, "results/a file"))
+		c.runClient("cp", "nereid:/results/a file", "nereid:/copy")
+		c.runClient("cp", "nereid:/copy", outputPath)
+		assertContent(t, content, outputPath)
+		assert.True(t, string(content) == c.runClient("cp", "nereid:/copy", "/proc/self/fd/1"), "copy to a pipe")
+	}
+	info, err := os.Stat(outputPath)
+	require.NoError(t, err)
+	assert.EqualValues(t, 0o700, info.Mode())
+
+	for expectedMessage, arguments := range map[string][]string{
+		"/absent: no such file":            {"nereid:/absent", outputDirectory},
+		"/absent/file: no such file":       {inputPath, "nereid:/absent/file"},
+		"/new/: no such file":              {inputPath, "nereid:/new/"},
+		"/copy/file: not a directory":      {inputPath, "nereid:/copy/file"},
+		"nereid:/results is a directory":   {"nereid:/results", outputDirectory},
+		inputDirectory + " is a directory": {inputDirectory, "nereid:/"},
+	} {
+		assertFailure(t, c.newClientCommand(nil, "cp", arguments[0], arguments[1]), expectedMessage)
+	}
+	entries, err := os.ReadDir(outputDirectory)
+	require.NoError(t, err)
+	assert.Len(t, entries, 1)
+}
+
+func TestWriteCreatesAndPatchesFile(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	expected := make([]byte, 30*mebibyte)
+	for _, span := range []struct{ offset, length int }{{10 * mebibyte, 20 * mebibyte}, {12345, 17 * mebibyte}, {7, 3}, {0, 0}} {
+		data := generateBytes(span.length)
+		copy(expected[span.offset:], data)
+		requireSuccess(t, c.newClientCommand(bytes.NewReader(data), "write", "/file", "--offset", strconv.Itoa(span.offset)))
+		assertContent(t, expected, c.getMountPath(0, "file"))
+	}
+	c.runClient("write", "/empty")
+	assertContent(t, nil, c.getMountPath(0, "empty"))
+	assertFailure(t, c.newClientCommand(nil, "write", "/"), "is a directory")
+	assertFailure(t, c.newClientCommand(nil, "write", "/absent/file"), "no such file")
+	assertFailure(t, c.newClientCommand(strings.NewReader("x"), "write", "/file", "--offset", "2EiB"), "too large")
+}
+
+// startWithInput starts command, and returns when it has consumed nearly all of data.
+func startWithInput(t *testing.T, command *exec.Cmd, data []byte) io.Closer {
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	command.Stderr = t.Output()
+	require.NoError(t, command.Start())
+	_, err = input.Write(data)
+	require.NoError(t, err)
+	return input
+}
+
+func killCommand(t *testing.T, command *exec.Cmd) {
+	require.NoError(t, command.Process.Kill())
+	_ = command.Wait() // it may have finished before the signal
+}
+
+func TestKilledWriterLeavesAllOldOrAllNewBytes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	path := c.getMountPath(0, "file")
+	oldContent := generateBytes(40 * mebibyte)
+	writeFile(t, path, oldContent)
+
+	for _, arguments := range [][]string{
+		{"write", "/file"}, {"write", "/new"}, {"cp", "/proc/self/fd/0", "nereid:/file"}, {"cp", "/proc/self/fd/0", "nereid:/new"},
+	} {
+		command := c.newClientCommand(nil, arguments...)
+		startWithInput(t, command, generateBytes(30*mebibyte))
+		assertContent(t, oldContent, path)
+		killCommand(t, command)
+		assertContent(t, oldContent, path)
+		assert.NoFileExists(t, c.getMountPath(0, "new"))
+	}
+
+	// After the end of the input, the kill races with the commit. Each further
+	// listing, which is a few round trips, moves the kill later.
+	for _, listingCount := range []int{0, 1, 3, 10, 30, 100} {
+		newContent := generateBytes(len(oldContent) + mebibyte)
+		command := c.newClientCommand(nil, "write", "/file")
+		require.NoError(t, startWithInput(t, command, newContent).Close())
+		for range listingCount {
+			_, err := os.ReadDir(c.getMountPath(0, ""))
+			require.NoError(t, err)
+		}
+		killCommand(t, command)
+		// A commit that was sent before the kill can still land, so each read is checked by itself.
+		actual := []byte(c.runClient("cp", "nereid:/file", "/proc/self/fd/1"))
+		require.True(t, bytes.Equal(actual, oldContent) || bytes.Equal(actual, newContent), "mixed content after %d listings", listingCount)
+		c.runClient("cp", "/dev/null", "nereid:/file")
+		writeFile(t, path, oldContent)
+	}
+}
+
+func TestSpaceReturnsAfterUnlinkTruncateAndAbandonedWrite(t *testing.T) {
+	t.Parallel()
+	const fileSize = 64 * mebibyte
+	c := startCluster(t, 3, 2)
+	initialBytes := c.getStatus().UsedBytes
+	content := generateBytes(fileSize)
+	for _, name := range []string{"unlinked", "truncated", "open"} {
+		writeFile(t, c.getMountPath(0, name), content)
+	}
+	abandonedWrite := c.newClientCommand(nil, "write", "/truncated")
+	startWithInput(t, abandonedWrite, content)
+	waitUntil(t, "all replicas are counted", func() bool { return c.getStatus().UsedBytes >= initialBytes+11*fileSize })
+	killCommand(t, abandonedWrite)
+
+	openFile, err := os.Open(c.getMountPath(1, "open"))
+	require.NoError(t, err)
+	defer openFile.Close()
+	require.NoError(t, os.Remove(c.getMountPath(0, "open")))
+	require.NoError(t, os.Remove(c.getMountPath(0, "unlinked")))
+	require.NoError(t, os.Truncate(c.getMountPath(0, "truncated"), 0))
+	waitUntil(t, "only the open file uses space", func() bool { return c.getStatus().UsedBytes < initialBytes+4*fileSize })
+
+	actual, err := io.ReadAll(openFile)
+	require.NoError(t, err)
+	assert.True(t, bytes.Equal(content, actual), "content of the unlinked file")
+	require.NoError(t, openFile.Close())
+	waitUntil(t, "the closed file's space has returned", func() bool { return c.getStatus().UsedBytes < initialBytes+fileSize })
+}
+
+func TestWaitReturnsWhenPathsExistAcrossNodeFailure(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	writeFile(t, c.getMountPath(0, "first"), nil)
+	waiter := c.newClientCommand(nil, "wait", "/first", "nereid:/stage/second")
+	waiter.Stderr = t.Output()
+	require.NoError(t, waiter.Start())
+	assertFailure(t, c.newClientCommand(nil, "wait", "/first", "/absent", "--timeout", "2s"), "--timeout 2s expired")
+
+	c.control("kill-node", "0")
+	require.NoError(t, os.Mkdir(c.getMountPath(0, "stage"), 0o755))
+	writeFile(t, c.getMountPath(0, "stage/partial"), nil)
+	assert.NotEqual(t, "Z", getProcessState(waiter.Process.Pid), "wait returned before the path existed")
+	require.NoError(t, os.Rename(c.getMountPath(0, "stage/partial"), c.getMountPath(0, "stage/second")))
+	assert.NoError(t, waiter.Wait())
+}

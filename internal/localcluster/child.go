@@ -1,0 +1,97 @@
+package localcluster
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/rpc"
+)
+
+// ControlFlag names the flag that makes a node or mount process a member of a
+// local cluster. Its value is the argument of AttachChild.
+const ControlFlag = "cluster-control"
+
+// The descriptors that a member inherits.
+const (
+	readinessDescriptor = 3
+	listenerDescriptor  = 4
+)
+
+// A command writes the requested isolation state and sends isolationSignal. The
+// member applies that state and then writes it as the applied state. One signal
+// serves both directions, because a paused process would receive two different
+// signals in numeric order, not in the order in which they were sent.
+const (
+	isolationSignal = unix.SIGUSR1
+	requestedSuffix = ".isolation-requested"
+	appliedSuffix   = ".isolation-applied"
+)
+
+// controlFiles is the common prefix of a member's state files. A state is true
+// while its file exists.
+type controlFiles string
+
+func (c controlFiles) readState(suffix string) bool {
+	_, err := os.Stat(string(c) + suffix)
+	return err == nil
+}
+
+func (c controlFiles) writeState(suffix string, value bool) error {
+	if value {
+		return os.WriteFile(string(c)+suffix, nil, 0o644)
+	}
+	return removeIfPresent(string(c) + suffix)
+}
+
+// Child is a member's connection to the commands that control it.
+type Child struct {
+	// Network can be isolated, and listens on the inherited socket.
+	Network   rpc.Network
+	readiness *os.File
+}
+
+// AttachChild is called once by a member's process. It follows isolation
+// requests until the process exits.
+func AttachChild(controlPath string, logger *slog.Logger) *Child {
+	unix.CloseOnExec(readinessDescriptor)
+	network := rpc.NewIsolatingNetwork(inheritedNetwork{})
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, isolationSignal)
+	go func() {
+		control := controlFiles(controlPath)
+		for range signals {
+			isIsolated := control.readState(requestedSuffix)
+			if isIsolated == control.readState(appliedSuffix) {
+				continue
+			}
+			network.SetIsolated(isIsolated)
+			logger.Info("changed network isolation", "is_isolated", isIsolated)
+			if err := control.writeState(appliedSuffix, isIsolated); err != nil {
+				logger.Error("cannot acknowledge the isolation request", "error", err)
+			}
+		}
+	}()
+	return &Child{Network: network, readiness: os.NewFile(readinessDescriptor, "readiness pipe")}
+}
+
+// ReportReady tells the starting command that the member is ready. debugAddress
+// is empty if the member has no debug server.
+func (c *Child) ReportReady(debugAddress string) error {
+	defer c.readiness.Close()
+	_, err := fmt.Fprintln(c.readiness, debugAddress)
+	return err
+}
+
+type inheritedNetwork struct{ rpc.TCPNetwork }
+
+// Listen returns the inherited socket, which is bound to address. It works once.
+func (inheritedNetwork) Listen(address string) (net.Listener, error) {
+	file := os.NewFile(listenerDescriptor, address)
+	defer file.Close()
+	return net.FileListener(file)
+}
