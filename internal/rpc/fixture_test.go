@@ -58,21 +58,21 @@ func allocateRandomBuffer(length int) *buffer.Buffer {
 // credentials is a certificate directory.
 type credentials string
 
-func generateCredentials(t testing.TB) credentials {
-	directory := t.TempDir()
-	require.NoError(t, certificate.GenerateCluster(directory))
+func generateCredentials(tb testing.TB) credentials {
+	directory := tb.TempDir()
+	require.NoError(tb, certificate.GenerateCluster(directory))
 	return credentials(directory)
 }
 
-func (c credentials) loadServerTLS(t testing.TB) *tls.Config {
+func (c credentials) loadServerTLS(tb testing.TB) *tls.Config {
 	config, err := certificate.LoadServerTLS(string(c))
-	require.NoError(t, err)
+	require.NoError(tb, err)
 	return config
 }
 
-func (c credentials) loadClientTLS(t testing.TB, role certificate.Role) *tls.Config {
+func (c credentials) loadClientTLS(tb testing.TB, role certificate.Role) *tls.Config {
 	config, err := certificate.LoadClientTLS(string(c), role)
-	require.NoError(t, err)
+	require.NoError(tb, err)
 	return config
 }
 
@@ -124,10 +124,10 @@ func (s *testServer) handleWait(ctx context.Context, _ *rawMessage, _ *buffer.Bu
 	}
 }
 
-func startServer(t testing.TB, network rpc.Network, address string, config *tls.Config) *testServer {
+func startServer(tb testing.TB, network rpc.Network, address string, config *tls.Config) *testServer {
 	rpcServer, err := rpc.NewServer(rpc.ServerConfig{Network: network, Address: address, TLS: config})
-	require.NoError(t, err)
-	t.Cleanup(rpcServer.Close)
+	require.NoError(tb, err)
+	tb.Cleanup(rpcServer.Close)
 	server := &testServer{Server: rpcServer, release: make(chan struct{})}
 	rpc.Handle(rpcServer, methodEcho, server.handleEcho)
 	rpc.Handle(rpcServer, methodBulkEcho, server.handleEcho)
@@ -140,9 +140,9 @@ func startServer(t testing.TB, network rpc.Network, address string, config *tls.
 	return server
 }
 
-func startClient(t testing.TB, network rpc.Network, config *tls.Config) *rpc.Client {
+func startClient(tb testing.TB, network rpc.Network, config *tls.Config) *rpc.Client {
 	client := rpc.NewClient(rpc.ClientConfig{Network: network, TLS: config})
-	t.Cleanup(client.Close)
+	tb.Cleanup(client.Close)
 	return client
 }
 

@@ -164,7 +164,8 @@ func TestSilentPeerIsDetectedWithoutAnOutstandingCall(t *testing.T) {
 		"canceled call": func(f *fixture) {
 			ctx, cancel := context.WithTimeout(f.t.Context(), time.Millisecond)
 			defer cancel()
-			<-f.startCall(ctx, methodEcho, nil, nil)
+			f.startCall(ctx, methodEcho, nil, nil)
+			<-ctx.Done()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -219,32 +219,34 @@ func (w *frameWriter) attach(stream io.Writer, socket *socket) {
 
 // run performs the writes that may block. It returns after a write error or when ctx ends.
 func (w *frameWriter) run(ctx context.Context) error {
-	for w.err == nil {
+	for {
 		select {
 		case <-w.handoff:
-			w.drainQueue()
+			if err := w.drainQueue(); err != nil {
+				return err
+			}
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
-	return w.err
 }
 
 // drainQueue keeps the ownership after an error, so that no later frame is written.
-func (w *frameWriter) drainQueue() {
+func (w *frameWriter) drainQueue() error {
 	w.sendOutput(w.remainder, w.remainderOffset)
 	w.remainder, w.remainderOffset = nil, 0
 	for hasMore := true; hasMore; {
 		w.encryptBatch()
 		w.sendOutput(w.takeOutput(), 0)
 		if w.err != nil {
-			return
+			return w.err
 		}
 		w.mutex.Lock()
 		hasMore = w.takeBatchLocked() > 0
 		w.hasOwner = hasMore
 		w.mutex.Unlock()
 	}
+	return nil
 }
 
 func (w *frameWriter) isWriting() bool {
