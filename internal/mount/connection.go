@@ -52,7 +52,7 @@ func openConnection(mountPoint, subtype string) (*connection, error) {
 }
 
 func (c *connection) abandon(cause error) error {
-	return errors.Join(cause, unix.Close(c.descriptor), detach(c.mountPoint))
+	return errors.Join(cause, unix.Close(c.descriptor), Detach(c.mountPoint))
 }
 
 // start negotiates the protocol. It unmounts the connection if it fails.
@@ -96,7 +96,7 @@ func (c *connection) unmount() error {
 	if device != c.device {
 		return fmt.Errorf("mount point %q no longer holds this mount", c.mountPoint)
 	}
-	return detach(c.mountPoint)
+	return Detach(c.mountPoint)
 }
 
 // runIsolated runs function, which makes system calls on this mount, on a

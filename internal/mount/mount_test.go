@@ -40,6 +40,7 @@ func TestStartRejectsBadMountPoint(t *testing.T) {
 
 func TestStartReplacesStaleMount(t *testing.T) {
 	requireFUSE(t)
+	fileSystem := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3}))
 	mountPoint := t.TempDir()
 	device := openDescriptor(t, "/dev/fuse", unix.O_RDWR)
 	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", device)
@@ -47,7 +48,7 @@ func TestStartReplacesStaleMount(t *testing.T) {
 	require.NoError(t, unix.Close(device))
 	require.ErrorIs(t, unix.Stat(mountPoint, new(unix.Stat_t)), unix.ENOTCONN)
 
-	started := startMount(t, openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})), mountPoint)
+	started := startMount(t, fileSystem, mountPoint)
 	writeFile(t, filepath.Join(mountPoint, "file"), []byte("data"))
 	require.NoError(t, started.Unmount())
 	entries, err := os.ReadDir(mountPoint)

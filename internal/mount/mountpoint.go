@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
@@ -20,6 +21,8 @@ const (
 	mountHelper = "fusermount3"
 	// filesystemSubtype makes the type of a mount "fuse.nereid".
 	filesystemSubtype = "nereid"
+	// staleProbeTimeout bounds the wait for a mount whose process is paused.
+	staleProbeTimeout = 2 * time.Second
 )
 
 // canMountDirectly reports whether this process calls mount(2) itself, and then serves every user.
@@ -52,16 +55,27 @@ func prepareMountPoint(path string, logger *slog.Logger) (string, error) {
 	if filesystemType != "fuse."+filesystemSubtype {
 		return "", fmt.Errorf("mount point %q is busy: a filesystem of type %s is mounted on it", path, filesystemType)
 	}
-	// The kernel answers for a connection that has ended, and go-fuse answers for
-	// this name by itself, so a live mount responds also while its cluster is down.
-	if err := unix.Access(filepath.Join(mountPoint, pollProbeName), unix.F_OK); !errors.Is(err, unix.ENOTCONN) {
+	if !isStale(mountPoint) {
 		return "", fmt.Errorf("mount point %q is busy: another process serves a Nereid mount on it", path)
 	}
 	logger.Warn("removing a stale mount", "mount_point", mountPoint)
-	if err := detach(mountPoint); err != nil {
+	if err := Detach(mountPoint); err != nil {
 		return "", fmt.Errorf("mount point %q holds a stale mount: %w", path, err)
 	}
 	return mountPoint, nil
+}
+
+// isStale reports whether the process that served the mount on mountPoint has ended.
+func isStale(mountPoint string) bool {
+	result := make(chan error, 1)
+	// go-fuse answers for this name by itself, so a live mount responds also while its cluster is down.
+	go func() { result <- unix.Access(filepath.Join(mountPoint, pollProbeName), unix.F_OK) }()
+	select {
+	case err := <-result:
+		return errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
+	case <-time.After(staleProbeTimeout):
+		return false
+	}
 }
 
 // attach mounts a new FUSE connection on mountPoint and returns its descriptor.
@@ -116,9 +130,9 @@ func attachWithHelper(mountPoint, subtype string) (int, error) {
 	return 0, fmt.Errorf("%s sent no descriptor", mountHelper)
 }
 
-// detach unmounts mountPoint, also if it is in use. Without CAP_SYS_ADMIN the
+// Detach unmounts mountPoint, also if it is in use. Without CAP_SYS_ADMIN the
 // connection lasts until the last user has closed its files.
-func detach(mountPoint string) error {
+func Detach(mountPoint string) error {
 	if !canMountDirectly() {
 		if output, err := exec.Command(mountHelper, "-u", "-z", "--", mountPoint).CombinedOutput(); err != nil {
 			return fmt.Errorf("unmount %q with %s: %w %s", mountPoint, mountHelper, err, output)

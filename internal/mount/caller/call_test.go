@@ -26,7 +26,7 @@ type blockedWriter struct {
 	returned chan struct{}
 }
 
-func startBlockedWriter(t *testing.T, write func(descriptor int, data []byte)) *blockedWriter {
+func startBlockedWriter(t testing.TB, write func(descriptor int, data []byte)) *blockedWriter {
 	var descriptors [2]int
 	require.NoError(t, unix.Pipe2(descriptors[:], unix.O_CLOEXEC))
 	var status unix.Stat_t
@@ -158,4 +158,27 @@ func TestDescriptorCacheIsBounded(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Len(t, inspector.descriptors, maxCachedFileCount)
+}
+
+func BenchmarkFindCall(b *testing.B) {
+	writer := startBlockedWriter(b, writePlain)
+	wholeRequest := writer.request
+	wholeRequest.Length = len(writer.data)
+	for name, request := range map[string]Request{"whole": wholeRequest, "split": writer.request} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := writer.inspector.FindCall(request); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+	b.Run("whole without cached descriptors", func(b *testing.B) {
+		for b.Loop() {
+			writer.inspector.Close()
+			if _, err := writer.inspector.FindCall(wholeRequest); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
 }
