@@ -1,0 +1,59 @@
+// Package replication runs one Raft group per range, for all ranges of a node.
+//
+// # Rounds
+//
+// A Replica is driven by its mailbox. Messages, proposals, completed writes and
+// timers are posted there, and a worker of the node's scheduler handles all of
+// them in one round (round.go). Proposals that arrive together therefore share an
+// append, a sync and an apply batch. A write takes this path:
+//
+//	caller -> leader's worker -> followers' workers -> their logWriters -> leader's worker -> caller
+//	                  \-> leader's logWriter -------------------------------/
+//
+// Logs and state share one engine and so one write-ahead log. Only appends, terms
+// and votes are synced. Whatever a crash leaves is a prefix of what was written,
+// so applies, truncations, splits and removals need no sync of their own.
+//
+// # Failure detection and leases
+//
+// Raft is never ticked. Nodes that share ranges exchange heartbeats (peer.go,
+// package support), and a follower is bound to its leader for as long as its node
+// supports the leader's node (follower.go). The leader serves reads while a quorum
+// is certainly bound (read.go). When support ends, the followers campaign in the
+// order of the descriptor (election.go). A range with nothing to do has no
+// goroutine, and its only message is one probe per follower in idleProbeInterval.
+//
+// No range stays without a leader, because a replica that lacks one keeps asking:
+// it campaigns or probes, a bound replica that hears this probes its leader, and a
+// leader that has stepped down answers with a resignation.
+//
+// # Payloads
+//
+// An entry may name payloads. Raft sees a proposal or an append only once they
+// are durable and pinned on this node (gate.go), and the stored entry references
+// them until it is truncated (packages raftlog and truncation).
+//
+// # Snapshots, splits and members
+//
+// A receiver pulls a snapshot page by page into staging rows, and installs it
+// with one batch that a restart rolls forward (snapshot_*.go). Replicas of one
+// node never overlap (table.go). A split or a membership change is an entry that
+// carries the next descriptor, and applies only to the generation before it.
+// Replica IDs are never reused, and a removed replica leaves a tombstone.
+//
+// # Restored disks
+//
+// Each synced write advances the node's write counter, which every message
+// carries and every peer stores (counter.go). A node that is told of a counter
+// that its disk never had stops with ErrStaleDisk. This cannot be detected while
+// no peer that saw the lost writes is reachable, or if all such peers crashed
+// within counterWriteInterval of those writes.
+//
+// # Lock order
+//
+//	Replica.mutex (the left half of a split, then the right half)
+//	Replica.stateMutex (in the same order), logWriter.mutex
+//	replicaTable.mutex
+//	Host.peerMutex, peer.mutex
+//	mailbox.mutex, scheduler.mutex
+package replication

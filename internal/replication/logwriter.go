@@ -1,0 +1,125 @@
+package replication
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nereidfs/nereid/internal/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	maxPendingWriteCount = 1024
+	// diskStallTimeout is how long one sync may take before the node stops its
+	// heartbeats, so that its ranges elect other leaders.
+	diskStallTimeout = 10 * time.Second
+)
+
+// logWrite is a write of one replica, and the responses that wait for it.
+type logWrite struct {
+	replica *Replica
+	// batch is nil if the responses wait only for earlier writes.
+	batch           *pebble.Batch
+	counter         *wire.WriteCounter
+	localResponses  []*raftpb.Message
+	remoteResponses []*wire.RaftMessage
+}
+
+// logWriter is the group commit of a node. A worker commits its batch without
+// waiting for the sync, the engine covers all waiting batches with one sync, and
+// one goroutine releases the responses in order.
+//
+// A batch is in the engine's log before the worker continues, so everything that
+// the replica writes later (applies, truncations, splits) is ordered after it.
+type logWriter struct {
+	host       *Host
+	counterKey []byte
+	// mutex makes the order of the counter values that of the engine's log and of queue.
+	mutex        sync.Mutex
+	counterValue uint64
+	queue        chan logWrite
+	stopped      chan struct{}
+
+	durableCounter atomic.Pointer[wire.WriteCounter]
+	// stallTime is when the current sync counts as stalled, or 0 if there is none.
+	stallTime atomic.Int64
+}
+
+func startLogWriter(host *Host) *logWriter {
+	first := host.history.first
+	w := &logWriter{
+		host:         host,
+		counterKey:   encodeCounterKey(incarnationKeyPrefix, first.Incarnation),
+		counterValue: first.Value,
+		queue:        make(chan logWrite, maxPendingWriteCount),
+		stopped:      make(chan struct{}),
+	}
+	w.durableCounter.Store(first)
+	go w.run()
+	return w
+}
+
+// submit takes ownership of write.batch, which is visible on return. It blocks while the queue is full.
+func (w *logWriter) submit(write logWrite) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if write.batch != nil {
+		w.counterValue++
+		write.counter = &wire.WriteCounter{Incarnation: w.host.history.first.Incarnation, Value: w.counterValue}
+		if err := raftlog.WriteMessage(write.batch, w.counterKey, write.counter); err != nil {
+			return err
+		}
+		if err := w.host.config.Engine.ApplyNoSyncWait(write.batch, pebble.Sync); err != nil {
+			return err
+		}
+	}
+	w.queue <- write
+	return nil
+}
+
+func (w *logWriter) run() {
+	defer close(w.stopped)
+	for write := range w.queue {
+		if write.batch != nil {
+			w.waitForSync(write)
+		}
+		if w.host.ctx.Err() != nil {
+			continue
+		}
+		for _, response := range write.remoteResponses {
+			w.host.sendMessage(response)
+		}
+		write.replica.post(func(inbox *inbox) {
+			inbox.completedWriteCount++
+			inbox.localResponses = append(inbox.localResponses, write.localResponses...)
+		})
+	}
+}
+
+func (w *logWriter) waitForSync(write logWrite) {
+	defer write.batch.Close()
+	w.stallTime.Store(int64(w.host.readClock() + diskStallTimeout))
+	err := write.batch.SyncWait()
+	w.stallTime.Store(0)
+	if err != nil {
+		w.host.stop(fmt.Errorf("sync the log: %w", err))
+		return
+	}
+	w.durableCounter.Store(write.counter)
+}
+
+func (w *logWriter) isStalled(now time.Duration) bool {
+	stallTime := time.Duration(w.stallTime.Load())
+	return stallTime != 0 && now >= stallTime
+}
+
+// close waits for the submitted writes. No submit may be concurrent or follow.
+func (w *logWriter) close() {
+	close(w.queue)
+	<-w.stopped
+}

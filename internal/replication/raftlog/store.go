@@ -1,0 +1,99 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nereidfs/nereid/internal/storage"
+	"github.com/nereidfs/nereid/internal/storage/payload"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	keyLength           = 1 + 8 + 8
+	truncatedStateIndex = 0
+)
+
+// Store holds what the logs of one node share.
+type Store struct {
+	engine        *storage.Engine
+	payloads      *payload.Store
+	maxCacheBytes int64
+	cacheBytes    atomic.Int64
+}
+
+// NewStore returns a store whose logs cache maxCacheBytes of entries in all.
+func NewStore(engine *storage.Engine, payloads *payload.Store, maxCacheBytes int64) *Store {
+	return &Store{engine: engine, payloads: payloads, maxCacheBytes: maxCacheBytes}
+}
+
+// NewLog returns a log with no entries and a truncated index of 0.
+func (s *Store) NewLog(rangeID uint64) *Log {
+	return &Log{store: s, rangeID: rangeID}
+}
+
+// LoadLogs reads all stored logs in one scan, and returns them by range ID.
+func (s *Store) LoadLogs() (map[uint64]*Log, error) {
+	logs := map[uint64]*Log{}
+	start, end := []byte{byte(storage.TableLog)}, []byte{byte(storage.TableLog) + 1}
+	err := ScanRows(s.engine, start, end, func(key, value []byte) (bool, error) {
+		if len(key) != keyLength {
+			return false, fmt.Errorf("log key %x has %d bytes, expected %d", key, len(key), keyLength)
+		}
+		rangeID := binary.BigEndian.Uint64(key[1:])
+		if logs[rangeID] == nil {
+			logs[rangeID] = s.NewLog(rangeID)
+		}
+		return true, logs[rangeID].loadRow(decodeIndex(key), value)
+	})
+	return logs, err
+}
+
+func (l *Log) loadRow(index uint64, value []byte) error {
+	if index == truncatedStateIndex {
+		var state wire.RaftTruncatedState
+		err := state.UnmarshalVT(value)
+		l.truncatedIndex, l.truncated.term = state.Index, state.Term
+		return err
+	}
+	if index != l.GetLastIndex()+1 {
+		return fmt.Errorf("log of range %x has index %d after index %d", l.rangeID, index, l.GetLastIndex())
+	}
+	entry, err := decodeRow(index, value)
+	if err != nil {
+		return err
+	}
+	_, err = l.addSummary(entry)
+	return err
+}
+
+// WriteTruncatedState stores the index and term of the entry before the log of rangeID.
+func WriteTruncatedState(batch *pebble.Batch, rangeID, index, term uint64) error {
+	return WriteMessage(batch, encodeKey(rangeID, truncatedStateIndex), &wire.RaftTruncatedState{Index: index, Term: term})
+}
+
+func encodeKey(rangeID, index uint64) []byte {
+	key := append(make([]byte, 0, keyLength), byte(storage.TableLog))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, rangeID), index)
+}
+
+func decodeIndex(key []byte) uint64 {
+	return binary.BigEndian.Uint64(key[keyLength-8:])
+}
+
+// encodeHolder includes term, so that an entry and the one that overwrites it are distinct holders.
+func encodeHolder(rangeID, index, term uint64) []byte {
+	return binary.BigEndian.AppendUint64(encodeKey(rangeID, index), term)
+}
+
+func decodeRow(index uint64, value []byte) (*raftpb.Entry, error) {
+	entry := &wire.RaftEntry{}
+	if err := entry.UnmarshalVT(value); err != nil {
+		return nil, fmt.Errorf("decode log entry at index %d: %w", index, err)
+	}
+	return ConvertFromWire(entry, index), nil
+}

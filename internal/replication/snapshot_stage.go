@@ -1,0 +1,134 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nereidfs/nereid/internal/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/storage"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// stageSnapshot copies the rows of offer under recordStagedRow, a page at a time.
+// A staged row of storage.TableReference is a holder of its payload.
+func (h *Host) stageSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer) error {
+	request := &wire.RaftSnapshotPageRequest{SnapshotId: offer.SnapshotId}
+	for {
+		page := &wire.RaftSnapshotPage{}
+		if err := h.callNode(ctx, offer.Message.FromNodeId, methodFetchSnapshotPage, request, page); err != nil {
+			return err
+		}
+		if err := h.stagePage(ctx, offer.Message, page); err != nil || len(page.NextKey) == 0 {
+			return err
+		}
+		request = &wire.RaftSnapshotPageRequest{SnapshotId: offer.SnapshotId, StartKey: page.NextKey}
+	}
+}
+
+// decodePage returns the payload of each row, or nil for a row without one.
+func decodePage(page *wire.RaftSnapshotPage, descriptor *wire.RangeDescriptor) (references []*wire.PayloadReference, err error) {
+	if len(page.Keys) != len(page.Values) {
+		return nil, fmt.Errorf("snapshot page has %d keys and %d values", len(page.Keys), len(page.Values))
+	}
+	references = make([]*wire.PayloadReference, len(page.Keys))
+	for i, key := range page.Keys {
+		if len(key) < storage.GroupPrefixLength || !slices.Contains(storage.GroupTables, storage.Table(key[0])) {
+			return nil, fmt.Errorf("snapshot key %x is not in a group table", key)
+		}
+		if group, _ := storage.DecodeKey(key); !descriptor.ContainsGroup(group) {
+			return nil, fmt.Errorf("snapshot key %x is outside range %x", key, descriptor.RangeId)
+		}
+		if references[i], err = decodeReference(key, page.Values[i]); err != nil {
+			return nil, err
+		}
+	}
+	return references, nil
+}
+
+func (h *Host) stagePage(ctx context.Context, message *wire.RaftMessage, page *wire.RaftSnapshotPage) error {
+	references, err := decodePage(page, message.Range)
+	if err != nil {
+		return err
+	}
+	if err := h.snapshots.receiveRate.WaitN(ctx, page.SizeVT()); err != nil {
+		return err
+	}
+	payloads := slices.DeleteFunc(slices.Clone(references), func(reference *wire.PayloadReference) bool { return reference == nil })
+	if err := h.acquirePayloads(ctx, payloads, h.listAddresses(message.Range, message.FromNodeId), h.pullSnapshotPayload); err != nil {
+		return err
+	}
+	defer h.unpinPayloads(payloads)
+	prefix := encodeRecordKey(recordStagedRow, message.RangeId)
+	return writeBatch(h.config.Engine, pebble.NoSync, func(batch *pebble.Batch) error {
+		for i, key := range page.Keys {
+			if err := h.writeRow(batch, slices.Concat(prefix, key), page.Values[i], references[i]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// pullSnapshotPayload charges the rate limit only for a payload that is missing.
+func (h *Host) pullSnapshotPayload(ctx context.Context, reference *wire.PayloadReference, peerAddresses []string) error {
+	if h.config.Payloads.Pin(reference) {
+		return nil
+	}
+	if err := h.snapshots.receiveRate.WaitN(ctx, int(reference.Length)); err != nil {
+		return err
+	}
+	return h.config.Exchange.Pull(ctx, reference, peerAddresses)
+}
+
+// writeRow makes key a holder of reference, unless that is nil.
+func (h *Host) writeRow(batch *pebble.Batch, key, value []byte, reference *wire.PayloadReference) error {
+	if err := batch.Set(key, value, nil); err != nil || reference == nil {
+		return err
+	}
+	return h.config.Payloads.AddReference(batch, reference, key)
+}
+
+// drainStagedRows deletes the staged rows of rangeID in bounded batches. If
+// installs, each batch also writes its rows under their own keys, so an
+// interrupted call can be repeated.
+func (h *Host) drainStagedRows(rangeID uint64, installs bool) error {
+	start := encodeRecordKey(recordStagedRow, rangeID)
+	end := append(slices.Clone(start), 0xff) // Every table byte is lower.
+	for start != nil {
+		err := writeBatch(h.config.Engine, pebble.NoSync, func(batch *pebble.Batch) error {
+			pageStart := start
+			start = nil
+			err := raftlog.ScanRows(h.config.Engine, pageStart, end, func(stagedKey, value []byte) (bool, error) {
+				if batch.Len() >= snapshotPageBytes {
+					start = slices.Clone(stagedKey)
+					return false, nil
+				}
+				return true, h.drainStagedRow(batch, stagedKey, value, installs)
+			})
+			if start == nil && installs {
+				err = errors.Join(err, batch.Delete(encodeRecordKey(recordInstalling, rangeID), nil))
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *Host) drainStagedRow(batch *pebble.Batch, stagedKey, value []byte, installs bool) error {
+	key := stagedKey[recordKeyLength:]
+	reference, err := decodeReference(key, value)
+	if err == nil && installs {
+		err = h.writeRow(batch, key, value, reference)
+	}
+	if err == nil && reference != nil {
+		err = h.config.Payloads.RemoveReference(batch, reference, stagedKey)
+	}
+	return errors.Join(err, batch.Delete(stagedKey, nil))
+}

@@ -1,0 +1,112 @@
+package support
+
+import (
+	"time"
+
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	// Duration is the length of the support that one heartbeat earns.
+	Duration = time.Second
+	// GrantDuration is the part of Duration that the supported node relies on.
+	// Leases are safe while no clock runs over 11% faster than another.
+	GrantDuration = Duration * 9 / 10
+	// TickInterval is the period of Link.Tick.
+	TickInterval = 50 * time.Millisecond
+	// HeartbeatInterval is the period of heartbeats. An echo is up to one
+	// interval old when it is sent and is used for one more, so a grant has a
+	// margin of GrantDuration - 2*HeartbeatInterval.
+	HeartbeatInterval = 4 * TickInterval
+)
+
+// Grant is the peer's promise that Epoch lasts at least until Expiry on this
+// node's monotonic clock. The zero value promises nothing.
+type Grant struct {
+	Epoch  uint64
+	Expiry time.Duration
+}
+
+// Covers reports whether a follower that bound itself in epoch is still bound at now.
+func (g Grant) Covers(epoch uint64, now time.Duration) bool {
+	return epoch != 0 && epoch == g.Epoch && now < g.Expiry
+}
+
+// State is the support in both directions.
+type State struct {
+	// Epoch is this node's epoch of support for the peer, or 0 between epochs.
+	Epoch uint64
+	Grant Grant
+}
+
+// IsLive reports whether heartbeats arrive in both directions.
+func (s State) IsLive() bool {
+	return s.Epoch != 0 && s.Grant.Epoch != 0
+}
+
+// Link is one node's end of a pair.
+type Link struct {
+	incarnation uint64
+	// lastEpoch starts at the random incarnation, so a restart reuses no epoch.
+	lastEpoch uint64
+	state     State
+
+	// These fields describe the last accepted heartbeat.
+	peerIncarnation uint64
+	peerSendTime    int64
+	receiveTime     time.Duration
+	silentTickCount int
+}
+
+// NewLink returns a link without support. incarnation is random and below 1<<63.
+func NewLink(incarnation uint64) Link {
+	return Link{incarnation: incarnation, lastEpoch: incarnation}
+}
+
+// GetState returns the current support.
+func (l *Link) GetState() State {
+	return l.state
+}
+
+// FillHeartbeat sets the support fields of a heartbeat that is sent at now or later.
+func (l *Link) FillHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration) {
+	heartbeat.Incarnation = l.incarnation
+	heartbeat.SendTime = int64(now)
+	heartbeat.SupportEpoch = l.state.Epoch
+	heartbeat.EchoIncarnation = l.peerIncarnation
+	heartbeat.EchoSendTime = l.peerSendTime
+}
+
+// ReceiveHeartbeat begins or extends the support for the peer.
+//
+// An epoch belongs to one incarnation of the peer. Heartbeats from another are
+// ignored, so a peer that restarts loses its followers like one that stays down.
+// Ending the epoch at once would be unsafe, because the heartbeat may be a
+// delayed one from the previous incarnation.
+func (l *Link) ReceiveHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration) {
+	if l.state.Epoch == 0 {
+		l.lastEpoch++
+		l.state.Epoch = l.lastEpoch
+	} else if heartbeat.Incarnation != l.peerIncarnation || heartbeat.SendTime < l.peerSendTime {
+		return
+	}
+	l.peerIncarnation, l.peerSendTime = heartbeat.Incarnation, heartbeat.SendTime
+	l.receiveTime, l.silentTickCount = now, 0
+
+	l.state.Grant = Grant{}
+	if heartbeat.SupportEpoch != 0 && heartbeat.EchoIncarnation == l.incarnation {
+		l.state.Grant = Grant{Epoch: heartbeat.SupportEpoch, Expiry: time.Duration(heartbeat.EchoSendTime) + GrantDuration}
+	}
+}
+
+// Tick ends the epoch after Duration without a heartbeat.
+//
+// Safety needs only the clock. The tick count discounts time in which this
+// process did not run, so that a node that was paused or starved of CPU reads
+// its pending heartbeats before it suspects their senders.
+func (l *Link) Tick(now time.Duration) {
+	l.silentTickCount++
+	if now-l.receiveTime >= Duration && l.silentTickCount >= int(Duration/TickInterval) {
+		l.state = State{}
+	}
+}

@@ -1,0 +1,90 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// transferTimeout limits each phase of a transfer, during which proposals wait.
+const transferTimeout = 500 * time.Millisecond
+
+// transferState is a transfer of leadership. It first waits until every entry is
+// applied here and appended at the target, so no proposal gets an unknown outcome.
+type transferState struct {
+	targetID uint64
+	deadline time.Duration
+	// hasSentTimeoutNow ends the lease for the term: followers grant the target's
+	// vote requests despite their promises, however late these arrive.
+	hasSentTimeoutNow bool
+}
+
+// TransferLeadership returns once the voter on nodeID leads, or the attempt has failed.
+func (r *Replica) TransferLeadership(ctx context.Context, nodeID uint64) error {
+	if err := r.beginTransfer(nodeID); err != nil {
+		return err
+	}
+	timeoutCtx, cancel := context.WithTimeout(ctx, 2*transferTimeout)
+	defer cancel()
+	if err := r.waitForLeadership(timeoutCtx, func(l *leadership) bool { return l.route.LeaderNodeId == nodeID }); err != nil {
+		return fmt.Errorf("transfer leadership of range %x to node %x: %w", r.rangeID, nodeID, err)
+	}
+	return nil
+}
+
+func (r *Replica) beginTransfer(nodeID uint64) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leader == nil {
+		return ErrNotLeader
+	}
+	if nodeID == r.host.config.NodeID {
+		return nil
+	}
+	target := r.GetDescriptor().FindReplica(nodeID)
+	if !r.canLead(target) {
+		return fmt.Errorf("node %x is not a live voter of range %x with a correct clock", nodeID, r.rangeID)
+	}
+	if r.leader.transfer != nil {
+		return fmt.Errorf("range %x is already transferring leadership to replica %d", r.rangeID, r.leader.transfer.targetID)
+	}
+	r.leader.transfer = &transferState{targetID: target.ReplicaId, deadline: r.host.readClock() + transferTimeout}
+	r.scheduleRound()
+	return nil
+}
+
+func (r *Replica) canLead(member *wire.ReplicaDescriptor) bool {
+	return member != nil && member.Role == roleVoter && r.host.isMemberLive(member) && !r.host.getPeer(member.NodeId).isClockSkewed.Load()
+}
+
+// maintainTransfer may make the replica step down.
+func (r *Replica) maintainTransfer(now time.Duration) {
+	l := r.leader
+	if l.transfer == nil && r.host.isClockSkewed.Load() {
+		r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
+			if r.canLead(member) && progress.Match >= r.appliedIndex {
+				l.transfer = &transferState{targetID: member.ReplicaId, deadline: now + transferTimeout}
+			}
+		})
+	}
+	switch transfer := l.transfer; {
+	case transfer == nil:
+	case now >= transfer.deadline && transfer.hasSentTimeoutNow:
+		r.stepDown() // Only a new term can have a lease.
+	case now >= transfer.deadline:
+		l.transfer = nil
+	case !transfer.hasSentTimeoutNow && l.isReady && r.appliedIndex == r.log.GetLastIndex():
+		r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
+			transfer.hasSentTimeoutNow = transfer.hasSentTimeoutNow || member.ReplicaId == transfer.targetID && progress.Match == r.appliedIndex
+		})
+		if transfer.hasSentTimeoutNow {
+			transfer.deadline = now + transferTimeout
+			r.publishLeadership()
+			r.raft.TransferLeader(transfer.targetID)
+		}
+	}
+}

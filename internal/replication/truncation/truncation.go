@@ -1,0 +1,49 @@
+// Package truncation decides how much of its log a leader deletes. It performs
+// no I/O and reads no clock.
+//
+// An applied entry is useful only to a member that lacks it, and it costs disk
+// space, a flush if it outlives the memtable, and the space of its payloads.
+// The log is therefore deleted up to the slowest member that is worth waiting for.
+package truncation
+
+import "time"
+
+const (
+	// StallTimeout is how long the log waits for a member that makes no progress.
+	// It covers a restart.
+	StallTimeout = 10 * time.Second
+	// SmallSuffixBytes is the size up to which a suffix without payloads is kept
+	// for ever. Each election appends an entry, so without this rule a node that
+	// returns from an outage would need a snapshot of every range that it led.
+	SmallSuffixBytes = 64 << 10
+	// MaxSuffixBytes is the most that is kept for one member.
+	MaxSuffixBytes = 256 << 20
+)
+
+// Member is the progress of a follower or a learner.
+type Member struct {
+	// Index is the last entry that the member has, or will have from a snapshot in flight.
+	Index uint64
+	// SuffixBytes and SuffixPayloadCount measure the retained entries after Index.
+	SuffixBytes        uint64
+	SuffixPayloadCount uint64
+	// StallDuration is the time for which the member has been behind without progress.
+	StallDuration       time.Duration
+	HasSnapshotInFlight bool
+}
+
+// ChooseIndex returns the last index to delete. isFinal is false if a later
+// call may return a higher index although the log has not grown.
+func ChooseIndex(appliedIndex uint64, members []Member) (index uint64, isFinal bool) {
+	index, isFinal = appliedIndex, true
+	for _, member := range members {
+		switch {
+		case member.Index >= appliedIndex || member.SuffixBytes > MaxSuffixBytes:
+		case member.SuffixBytes <= SmallSuffixBytes && member.SuffixPayloadCount == 0:
+			index = min(index, member.Index)
+		case member.HasSnapshotInFlight || member.StallDuration < StallTimeout:
+			index, isFinal = min(index, member.Index), false
+		}
+	}
+	return index, isFinal
+}
