@@ -80,8 +80,9 @@ func (b *resultBuilder) buildResult(reader *mvcc.Reader, read *wire.Read, span m
 	result.Value = reader.Get(read.Group, read.Key)
 	b.byteCount += result.Value.SizeVT()
 	if scan := read.GetExtentScan(); scan != nil {
+		byteLimit := b.byteCount + int(cmp.Or(scan.ByteLimit, truncationBytes))
 		for extent := range reader.ScanExtents(read.Group, read.Key, scan.Offset, min(scan.EndOffset, result.Value.GetField(wire.ExtentFieldLength))) {
-			if result.IsTruncated = b.isFull(len(result.Extents), scan.ExtentLimit); result.IsTruncated {
+			if result.IsTruncated = b.isFull(len(result.Extents), scan.ExtentLimit) || b.byteCount >= byteLimit; result.IsTruncated {
 				break
 			}
 			if scan.OmitsData {

@@ -734,8 +734,10 @@ type ExtentScan struct {
 	Offset    int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
 	EndOffset int64                  `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
 	// extent_limit of 0 selects the store's maximum.
-	ExtentLimit   uint32 `protobuf:"varint,3,opt,name=extent_limit,json=extentLimit,proto3" json:"extent_limit,omitempty"`
-	OmitsData     bool   `protobuf:"varint,4,opt,name=omits_data,json=omitsData,proto3" json:"omits_data,omitempty"`
+	ExtentLimit uint32 `protobuf:"varint,3,opt,name=extent_limit,json=extentLimit,proto3" json:"extent_limit,omitempty"`
+	OmitsData   bool   `protobuf:"varint,4,opt,name=omits_data,json=omitsData,proto3" json:"omits_data,omitempty"`
+	// byte_limit, if not 0, truncates the selection once its extents have that many bytes.
+	ByteLimit     uint32 `protobuf:"varint,5,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +798,13 @@ func (x *ExtentScan) GetOmitsData() bool {
 		return x.OmitsData
 	}
 	return false
+}
+
+func (x *ExtentScan) GetByteLimit() uint32 {
+	if x != nil {
+		return x.ByteLimit
+	}
+	return 0
 }
 
 type Row struct {
@@ -1458,7 +1467,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x04Scan\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\fR\x06endKey\x12\x1b\n" +
 	"\trow_limit\x18\x02 \x01(\rR\browLimit\x12!\n" +
-	"\fspans_groups\x18\x03 \x01(\bR\vspansGroups\"\x85\x01\n" +
+	"\fspans_groups\x18\x03 \x01(\bR\vspansGroups\"\xa4\x01\n" +
 	"\n" +
 	"ExtentScan\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x1d\n" +
@@ -1466,7 +1475,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"end_offset\x18\x02 \x01(\x03R\tendOffset\x12!\n" +
 	"\fextent_limit\x18\x03 \x01(\rR\vextentLimit\x12\x1d\n" +
 	"\n" +
-	"omits_data\x18\x04 \x01(\bR\tomitsData\"W\n" +
+	"omits_data\x18\x04 \x01(\bR\tomitsData\x12\x1d\n" +
+	"\n" +
+	"byte_limit\x18\x05 \x01(\rR\tbyteLimit\"W\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12(\n" +

@@ -277,6 +277,7 @@ func (m *ExtentScan) CloneVT() *ExtentScan {
 	r.EndOffset = m.EndOffset
 	r.ExtentLimit = m.ExtentLimit
 	r.OmitsData = m.OmitsData
+	r.ByteLimit = m.ByteLimit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1113,6 +1114,11 @@ func (m *ExtentScan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ByteLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ByteLimit))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.OmitsData {
 		i--
@@ -1987,6 +1993,9 @@ func (m *ExtentScan) SizeVT() (n int) {
 	}
 	if m.OmitsData {
 		n += 2
+	}
+	if m.ByteLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ByteLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3531,6 +3540,25 @@ func (m *ExtentScan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitsData = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByteLimit", wireType)
+			}
+			m.ByteLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ByteLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
