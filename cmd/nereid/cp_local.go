@@ -5,8 +5,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"unsafe"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/buffer"
 )
 
 // createLocalFile starts the local destination of a copy. It follows a symbolic link, as cp(1) does.
@@ -35,8 +39,22 @@ func (f specialFile) Abort()                         { _ = f.file.Close() }
 // temporaryFile is synced and renamed to its destination at Commit.
 type temporaryFile struct {
 	file *renameio.PendingFile
+	size int64
 }
 
-func (f *temporaryFile) Write(data []byte) (int, error) { return f.file.Write(data) }
-func (f *temporaryFile) Commit() error                  { return f.file.CloseAtomicallyReplace() }
-func (f *temporaryFile) Abort()                         { _ = f.file.Cleanup() }
+// Write uses direct I/O for whole, aligned buffers. That avoids allocating page
+// cache and leaves the final sync no work; see journal/copy-direct-io.md.
+func (f *temporaryFile) Write(data []byte) (int, error) {
+	flags, address := 0, uintptr(unsafe.Pointer(unsafe.SliceData(data)))
+	if len(data) == copyBufferBytes && f.size%buffer.Alignment == 0 && address%buffer.Alignment == 0 {
+		flags = unix.O_DIRECT
+	}
+	// A filesystem without direct I/O refuses the flag, and the write is buffered.
+	_, _ = unix.FcntlInt(f.file.Fd(), unix.F_SETFL, flags)
+	length, err := f.file.Write(data)
+	f.size += int64(length)
+	return length, err
+}
+
+func (f *temporaryFile) Commit() error { return f.file.CloseAtomicallyReplace() }
+func (f *temporaryFile) Abort()        { _ = f.file.Cleanup() }
