@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -68,10 +69,8 @@ func (s *Store) commitInline(ctx context.Context, write change) (*Result, error)
 // waitForFold polls with reads, so that waiting writers add no log entries.
 func (s *Store) waitForFold(ctx context.Context, inode uint64, deadline time.Time) error {
 	for time.Now().Before(deadline) {
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, backlogPollInterval) {
 			return ctx.Err()
-		case <-time.After(backlogPollInterval):
 		}
 		header, err := s.kv.Get(ctx, inode, schema.StatKey())
 		if err != nil {

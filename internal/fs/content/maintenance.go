@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -85,7 +86,7 @@ func (s *Store) RunMaintenance(ctx context.Context, scanMarks ScanMarksFunc) {
 	for {
 		startTime := time.Now()
 		m.startDueTasks(ctx, scanMarks)
-		if !sleepFor(ctx, max(scanInterval, scanPauseFactor*time.Since(startTime))) {
+		if !clock.Sleep(ctx, max(scanInterval, scanPauseFactor*time.Since(startTime))) {
 			return
 		}
 	}
@@ -199,7 +200,7 @@ func (m *maintainer) runTask(ctx context.Context, key taskKey, rows []*wire.Row)
 	<-key.handler.slots
 	if err != nil && ctx.Err() == nil {
 		m.store.logger.Warn("content maintenance failed and will be retried", "task", key.handler.name, "inode", key.inode, "error", err)
-		sleepFor(ctx, taskRetryDelay)
+		clock.Sleep(ctx, taskRetryDelay)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -215,14 +216,4 @@ func (m *maintainer) getFoldState(inode uint64) *foldState {
 	}
 	m.foldStates[inode].lastUsed = time.Now()
 	return m.foldStates[inode]
-}
-
-// sleepFor reports false if ctx ended first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -1,0 +1,116 @@
+package content_test
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/testcluster"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// The benchmarks run three nodes in this process, on real disks and an in-memory network.
+func newBenchmarkFixture(b *testing.B) *fixture {
+	return newFixture(b, testcluster.Config{UsesRealDirectories: true, RunsMaintenance: true, DataRangeCount: 12})
+}
+
+// reportBacklog shows whether maintenance kept up with the timed calls.
+func (f *fixture) reportBacklog(b *testing.B) {
+	b.StopTimer()
+	header, extents := f.readExtentMap()
+	b.ReportMetric(float64(header.GetField(wire.ExtentFieldInlineBytes))/mebibyte, "inline-MiB")
+	b.ReportMetric(float64(len(extents))-float64(header.GetField(wire.ExtentFieldInlineCount)), "source-extents")
+	if intentCount := len(f.listIntents()); intentCount > 0 {
+		b.ReportMetric(float64(f.countStoredBytes()/intentCount)/kibibyte, "KiB/intent")
+	}
+}
+
+func BenchmarkSequentialWrite(b *testing.B) {
+	for _, writeLength := range []int{16 * kibibyte, 128 * kibibyte, 128*kibibyte + 1, 4 * mebibyte, 64 * mebibyte} {
+		b.Run(fmt.Sprint(writeLength), func(b *testing.B) {
+			f := newBenchmarkFixture(b)
+			writer := f.store.NewWriter(f.inode)
+			// The slices differ, so that the engine cannot compress them.
+			data := f.generateBytes(writeLength + 16*mebibyte)
+			b.SetBytes(int64(writeLength))
+			for offset := 0; b.Loop(); offset += writeLength {
+				_, err := writer.Write(f.ctx, makeRequest(data[offset%(16*mebibyte):][:writeLength], offset))
+				require.NoError(b, err)
+			}
+			f.reportBacklog(b)
+		})
+	}
+}
+
+func BenchmarkConcurrentAppend(b *testing.B) {
+	const appenderCount, recordLength = 256, 100
+	f := newBenchmarkFixture(b)
+	data := f.generateBytes(16*mebibyte + recordLength)
+	var (
+		appenders  sync.WaitGroup
+		startCount atomic.Int64
+	)
+	b.ResetTimer()
+	for range appenderCount {
+		appenders.Go(func() {
+			writer := f.store.NewWriter(f.inode)
+			for index := int(startCount.Add(1)); index <= b.N; index = int(startCount.Add(1)) {
+				request := makeRequest(data[index*recordLength%(16*mebibyte):][:recordLength], 0)
+				request.IsAppend = true
+				if _, err := writer.Write(f.ctx, request); !assert.NoError(b, err) {
+					return
+				}
+			}
+		})
+	}
+	appenders.Wait()
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "appends/s")
+	f.reportBacklog(b)
+}
+
+func BenchmarkSequentialRead(b *testing.B) {
+	const fileSize = 256 * mebibyte
+	f := newBenchmarkFixture(b)
+	expected := f.writeRandom(0, fileSize)
+	for _, readLength := range []int{32 * kibibyte, mebibyte, 4 * mebibyte} {
+		b.Run(fmt.Sprint(readLength), func(b *testing.B) {
+			reader, actual := f.store.NewReader(f.inode), make([]byte, readLength)
+			b.SetBytes(int64(readLength))
+			for offset := 0; b.Loop(); offset = (offset + readLength) % fileSize {
+				view, err := reader.OpenView(f.ctx, int64(offset), int64(readLength))
+				require.NoError(b, err)
+				_, err = view.ReadAt(f.ctx, actual, int64(offset))
+				require.NoError(b, err)
+				view.Close()
+				requireSameBytes(b, expected[offset:][:readLength], actual)
+			}
+		})
+	}
+}
+
+func BenchmarkTruncate(b *testing.B) {
+	for _, extentCount := range []int{1, 1000, 10000} {
+		b.Run(fmt.Sprint(extentCount, " extents"), func(b *testing.B) {
+			f := newFixture(b, testcluster.Config{UsesRealDirectories: true})
+			// Truncation never visits intents, so the extents need none.
+			var writes []*wire.Operation
+			for index := range int64(extentCount) {
+				extent := &wire.Extent{Offset: index << 32, Length: 1 << 32, SourceId: uint64(index + 1)}
+				writes = append(writes, kv.WriteExtent(f.inode, schema.StatKey(), &wire.WriteExtent{Extent: extent}))
+			}
+			for b.Loop() {
+				b.StopTimer()
+				f.commit(writes...)
+				b.StartTimer()
+				f.commit(content.BuildTruncate(f.inode, 0)...)
+			}
+		})
+	}
+}

@@ -1,0 +1,61 @@
+package content
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+func makePiece(sourceOffset, length int64) *wire.Extent {
+	return &wire.Extent{Offset: sourceOffset, Length: length, SourceId: 1, SourceOffset: sourceOffset}
+}
+
+func fillEntry(c *cache, piece *wire.Extent, fill byte) (hasRoom bool) {
+	entry, hasRoom := c.reserveEntry(1, piece)
+	if entry != nil {
+		data := buffer.Allocate(int(entry.extent.Length))
+		copy(data.Bytes(), bytes.Repeat([]byte{fill}, int(entry.extent.Length)))
+		c.completeEntry(entry, data)
+	}
+	return hasRoom
+}
+
+func TestCacheEvictsOnlyConsumedOrAbandonedEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCache(2 * pieceSize)
+		destination := make([]byte, pieceSize)
+		require.True(t, fillEntry(c, makePiece(0, pieceSize), 0))
+		require.True(t, fillEntry(c, makePiece(pieceSize, pieceSize), 0))
+		require.EqualValues(t, 10, c.copyPrefix(t.Context(), 1, makePiece(0, 10), destination[:10]))
+		require.False(t, fillEntry(c, makePiece(2*pieceSize, pieceSize), 0))
+
+		require.EqualValues(t, pieceSize, c.copyPrefix(t.Context(), 1, makePiece(0, pieceSize), destination))
+		require.True(t, fillEntry(c, makePiece(2*pieceSize, pieceSize), 0))
+		require.Zero(t, c.copyPrefix(t.Context(), 1, makePiece(0, pieceSize), destination))
+
+		require.False(t, fillEntry(c, makePiece(3*pieceSize, pieceSize), 0))
+		time.Sleep(abandonedEntryAge)
+		require.True(t, fillEntry(c, makePiece(3*pieceSize, pieceSize), 0))
+		require.EqualValues(t, 2*pieceSize, c.usedBytes)
+	})
+}
+
+func TestCacheCopiesAcrossEntriesUpToFailedFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCache(pieceSize)
+		fillEntry(c, makePiece(0, 3), 'a')
+		fillEntry(c, makePiece(0, 5), 'b')
+		failing, _ := c.reserveEntry(1, makePiece(0, 8))
+		time.AfterFunc(time.Second, func() { c.completeEntry(failing, nil) })
+		destination := make([]byte, 7)
+		count := c.copyPrefix(t.Context(), 1, makePiece(1, 7), destination)
+		require.Equal(t, "aabb", string(destination[:count]))
+		require.Zero(t, c.copyPrefix(t.Context(), 2, makePiece(1, 7), destination))
+	})
+}
