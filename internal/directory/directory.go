@@ -108,6 +108,9 @@ func (d *Directory) InsertRoute(route *wire.Route) {
 	d.mergeRouteLocked(route, 0)
 }
 
+// FindRoute returns the cached route of the range that contains group, or nil.
+func (d *Directory) FindRoute(group uint64) *wire.Route { return d.routes.Find(group) }
+
 // ListRoutes returns every cached route in group order. The routes are immutable.
 func (d *Directory) ListRoutes() []*wire.Route {
 	d.mutex.RLock()

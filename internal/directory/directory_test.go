@@ -336,7 +336,7 @@ func TestCostAtScale(t *testing.T) {
 		elected := routes[0].CloneVT()
 		elected.Term++
 		n.nodes[0].InsertRoute(elected)
-		routeDelay := n.waitForAll(n.nodes, func(node *testNode) bool { return node.routes.Find(0).Term == elected.Term })
+		routeDelay := n.waitForAll(n.nodes, func(node *testNode) bool { return node.FindRoute(0).Term == elected.Term })
 
 		n.Isolate(n.nodes[1].address)
 		survivors := slices.Delete(slices.Clone(n.nodes), 1, 2)

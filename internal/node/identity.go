@@ -50,12 +50,12 @@ func saveRecord(engine *storage.Engine, name string, record interface{ MarshalVT
 	return nil
 }
 
-func loadOrCreateIdentity(engine *storage.Engine) (*wire.NodeIdentity, error) {
+func loadOrCreateIdentity(engine *storage.Engine, fingerprint string) (*wire.NodeIdentity, error) {
 	identity := &wire.NodeIdentity{}
 	if err := loadRecord(engine, identityRecordName, identity); err != nil || identity.NodeId != 0 {
 		return identity, err
 	}
-	identity.NodeId = max(rand.Uint64(), 1)
+	identity.NodeId, identity.DirectoryFingerprint = max(rand.Uint64(), 1), fingerprint
 	return identity, saveRecord(engine, identityRecordName, identity)
 }
 

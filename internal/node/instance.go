@@ -24,11 +24,13 @@ const (
 type instance struct {
 	config Config
 	// self has the ID, the advertised address and the failure domain.
-	self     *wire.NodeRecord
-	engine   *storage.Engine
-	payloads *payload.Store
-	client   *rpc.Client
-	server   *rpc.Server
+	self *wire.NodeRecord
+	// fingerprint differs from the one in identity if the store is a copy.
+	fingerprint string
+	engine      *storage.Engine
+	payloads    *payload.Store
+	client      *rpc.Client
+	server      *rpc.Server
 
 	// lifetime ends with the first call of fail, which gives its cause, or with close.
 	lifetime context.Context
@@ -57,7 +59,10 @@ func (i *instance) open() (err error) {
 	if i.engine, err = openEngine(config, storeDirectory); err != nil {
 		return err
 	}
-	if i.identity, err = loadOrCreateIdentity(i.engine); err != nil {
+	if i.fingerprint, err = readFingerprint(config.FS, storeDirectory); err != nil {
+		return err
+	}
+	if i.identity, err = loadOrCreateIdentity(i.engine, i.fingerprint); err != nil {
 		return err
 	}
 	i.payloads, err = payload.Open(payload.Config{

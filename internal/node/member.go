@@ -1,10 +1,13 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/directory"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/kv"
@@ -15,6 +18,8 @@ import (
 	"github.com/nereidfs/nereid/internal/store"
 	"github.com/nereidfs/nereid/internal/wire"
 )
+
+const exclusionCheckInterval = 10 * time.Second
 
 // ErrForeignCluster reports a node that belongs to another cluster than the expected one.
 var ErrForeignCluster = errors.New("node belongs to another cluster")
@@ -110,19 +115,21 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 	})
 	m.router = kv.New(kv.Config{RPC: i.client, SeedAddresses: []string{i.self.Address}, Logger: config.Logger})
 	exchange := payload.NewExchange(i.payloads, i.client, i.server)
+	isCopy := i.identity.DirectoryFingerprint != i.fingerprint
 	m.store, err = store.Open(store.Config{
 		Replication: replication.Config{
-			NodeID:         i.self.NodeId,
-			Engine:         i.engine,
-			Payloads:       i.payloads,
-			Exchange:       exchange,
-			Client:         i.client,
-			Server:         i.server,
-			Clock:          config.Clock,
-			Logger:         config.Logger,
-			ResolveAddress: m.directory.ResolveAddress,
-			OnRouteChange:  m.directory.InsertRoute,
-			OnFailure:      i.fail,
+			NodeID:           i.self.NodeId,
+			Engine:           i.engine,
+			Payloads:         i.payloads,
+			Exchange:         exchange,
+			Client:           i.client,
+			Server:           i.server,
+			Clock:            config.Clock,
+			Logger:           config.Logger,
+			RequiresAllPeers: isCopy && !config.TrustsCopiedDirectory,
+			ResolveAddress:   m.directory.ResolveAddress,
+			OnRouteChange:    m.directory.InsertRoute,
+			OnFailure:        i.fail,
 		},
 		Router:     m.router,
 		SplitBytes: config.SplitBytes,
@@ -137,6 +144,9 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 	placement.RegisterHandlers(i.server, m.store)
 	i.member.Store(m)
 	i.startBackgroundTasks(m, exchange)
+	if isCopy {
+		i.tasks.Go(func() { i.acceptCopy(m.store.GetHost()) })
+	}
 	config.Logger.Info("serving", "cluster", ID(m.manifest.ClusterId), "node", ID(i.self.NodeId), "address", i.self.Address)
 	return nil
 }
@@ -144,6 +154,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 func (i *instance) startBackgroundTasks(m *member, exchange *payload.Exchange) {
 	i.tasks.Go(func() { m.directory.Run(i.lifetime) })
 	i.tasks.Go(func() { i.deleteStaleStores(m.directory) })
+	i.tasks.Go(func() { m.removeExcludedReplicas(i.lifetime) })
 	if !i.config.DisablesPlacement {
 		config := placement.CoordinatorConfig{NodeID: i.self.NodeId, Directory: m.directory, Client: i.client, Logger: i.config.Logger}
 		i.tasks.Go(func() { placement.RunCoordinator(i.lifetime, config) })
@@ -152,6 +163,20 @@ func (i *instance) startBackgroundTasks(m *member, exchange *payload.Exchange) {
 		config := fs.MaintenanceConfig{KV: m.router, ScanMarks: m.store.ScanMarks, Logger: i.config.Logger}
 		i.tasks.Go(func() { fs.RunMaintenance(i.lifetime, config) })
 		i.tasks.Go(func() { exchange.RunScrub(i.lifetime, m.listHolderPeers) })
+	}
+}
+
+// removeExcludedReplicas frees the replicas whose removal this node missed,
+// and that have no remaining peer to tell them.
+func (m *member) removeExcludedReplicas(ctx context.Context) {
+	host := m.store.GetHost()
+	for clock.Sleep(ctx, exclusionCheckInterval) {
+		for _, replica := range host.ListReplicas() {
+			local := replica.GetDescriptor()
+			if route := m.directory.FindRoute(local.FirstGroup); route != nil && route.Range.Generation > local.Generation {
+				host.ObserveDescriptor(route.Range)
+			}
+		}
 	}
 }
 

@@ -145,15 +145,12 @@ func (e *executor) addVoter(ctx context.Context, replica *replication.Replica, g
 	}
 
 	// A split may have raised the generation. The move continues with the left half.
-	status := replica.GetStatus()
-	if err := checkMajority(status.Members, targetNodeID, replacedNodeID); err != nil {
-		return err
-	}
+	generation = replica.GetDescriptor().Generation
 	return runStep(ctx, func(ctx context.Context) error {
 		if replacedNodeID == 0 {
-			return replica.PromoteLearner(ctx, status.Route.Range.Generation, targetNodeID)
+			return replica.PromoteLearner(ctx, generation, targetNodeID)
 		}
-		return replica.ReplaceVoter(ctx, status.Route.Range.Generation, replacedNodeID, targetNodeID)
+		return replica.ReplaceVoter(ctx, generation, replacedNodeID, targetNodeID)
 	})
 }
 
@@ -185,22 +182,4 @@ func waitForCatchUp(ctx context.Context, replica *replication.Replica, nodeID ui
 		}
 		requiredIndex = status.CommitIndex
 	}
-}
-
-// checkMajority refuses a change after which fewer than a majority of the voters would be live.
-func checkMajority(members []replication.MemberStatus, addedNodeID, removedNodeID uint64) error {
-	voterCount, liveCount := 0, 0
-	for _, member := range members {
-		nodeID := member.Replica.NodeId
-		if nodeID == addedNodeID || member.Replica.Role == wire.ReplicaDescriptor_VOTER && nodeID != removedNodeID {
-			voterCount++
-			if member.IsLive {
-				liveCount++
-			}
-		}
-	}
-	if liveCount <= voterCount/2 {
-		return fmt.Errorf("only %d of the %d new voters are live", liveCount, voterCount)
-	}
-	return nil
 }

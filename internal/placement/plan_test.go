@@ -159,7 +159,7 @@ func TestPlanConvergesAfterAnyChangeOfNodes(t *testing.T) {
 
 func TestPlanConvergesWithOneThousandNodes(t *testing.T) {
 	// The rounds scale with the ranges per node. BenchmarkPlanConvergence has the production count.
-	simulateLargeCluster(t, 2_000, 8_000)
+	simulateLargeCluster(t, 4_000, 16_000)
 }
 
 func BenchmarkPlanConvergence(b *testing.B) {
@@ -192,5 +192,6 @@ func simulateLargeCluster(t testing.TB, metadataRangeCount, dataRangeCount int) 
 		repairRoundCount, s.roundCount, repairMoveCount, s.moveCount, initialCopysetCount, s.countCopysets(), byteDeviation, leaderDeviation)
 	assert.Less(t, byteDeviation, 0.15)
 	assert.Less(t, leaderDeviation, 0.15)
-	assert.Less(t, s.countCopysets(), 2*initialCopysetCount)
+	// Random placement would have one copyset for each range.
+	assert.Less(t, s.countCopysets(), 10*len(s.Members))
 }

@@ -68,10 +68,13 @@ func (s *simulation) fillDataRanges(maxBytes int64) {
 	}
 }
 
-// setLiveness changes a node, and elects other leaders for the ranges that it can no longer lead.
+// setLiveness changes a node. If it is not live, the actions that need it fail, and its ranges elect other leaders.
 func (s *simulation) setLiveness(index int, liveness directory.Liveness) {
 	s.Members[index].Liveness = liveness
 	for _, route := range s.Routes {
+		if action := s.RunningActions[route.Range.RangeId]; action != nil && !(s.isLive(route.LeaderNodeId) && s.isLive(action.TargetNodeId)) {
+			delete(s.RunningActions, route.Range.RangeId)
+		}
 		for _, replica := range route.Range.Replicas {
 			if !s.isLive(route.LeaderNodeId) {
 				route.LeaderNodeId = replica.NodeId
