@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -95,19 +96,10 @@ func waitBeforeAttempt(ctx context.Context, attemptIndex int) error {
 	if attemptIndex < immediateAttemptCount {
 		return nil
 	}
-	if err := sleepFor(ctx, rand.N(min(time.Duration(attemptIndex)*time.Millisecond, maxRetryDelay))); err != nil {
-		return fmt.Errorf("gave up after %d attempts that conflicted with other calls: %w", attemptIndex, err)
+	if !clock.Sleep(ctx, rand.N(min(time.Duration(attemptIndex)*time.Millisecond, maxRetryDelay))) {
+		return fmt.Errorf("gave up after %d attempts that conflicted with other calls: %w", attemptIndex, ctx.Err())
 	}
 	return nil
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 func (a *attempt) commitMutations(anchorGroup uint64) (*wire.Outcome, error) {
@@ -116,14 +108,7 @@ func (a *attempt) commitMutations(anchorGroup uint64) (*wire.Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, operation := range a.mutations {
-		key := makeStoreKey(operation.Group, operation.Key)
-		if put := operation.GetPut(); put != nil {
-			a.guesses.recordValue(key, &wire.Value{Timestamp: outcome.Timestamp, Data: put.Data, Fields: put.Fields})
-		} else if operation.GetDelete() != nil {
-			a.guesses.recordValue(key, nil)
-		}
-	}
+	a.guesses.recordMutations(a.mutations, outcome.Timestamp)
 	return outcome, nil
 }
 

@@ -52,3 +52,18 @@ func (c *guessCache) recordValue(key storeKey, value *wire.Value) {
 	}
 	c.values.Add(key, value)
 }
+
+// recordMutations keeps the results of unguarded puts and deletes that committed at timestamp.
+func (c *guessCache) recordMutations(mutations []*wire.Operation, timestamp int64) {
+	for _, operation := range mutations {
+		key := makeStoreKey(operation.Group, operation.Key)
+		switch put := operation.GetPut(); {
+		case put != nil:
+			c.recordValue(key, &wire.Value{Timestamp: timestamp, Data: put.Data, Fields: put.Fields})
+		case operation.GetDelete() != nil:
+			c.recordValue(key, nil)
+		default:
+			c.values.Remove(key)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
@@ -62,7 +63,7 @@ func RunMaintenance(ctx context.Context, config MaintenanceConfig) {
 		handlers[index].batches = make(chan []*wire.Row)
 		workers.Go(func() { handlers[index].run(ctx, logger) })
 	}
-	for sleepFor(ctx, markScanInterval) == nil {
+	for clock.Sleep(ctx, markScanInterval) {
 		if err := dispatchMarks(ctx, config, handlers); err != nil && ctx.Err() == nil {
 			logger.Warn("scan of the work index failed", "error", err)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/fs/locktable"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
@@ -37,8 +38,8 @@ func (f *FileSystem) startPinRound(ctx context.Context, epoch int64) <-chan stru
 // runPinRound pins the inodes that have been open since generation or earlier,
 // and releases the pins of closed ones.
 func (f *FileSystem) runPinRound(ctx context.Context, generation uint64) error {
-	if err := sleepFor(ctx, pinDelay); err != nil {
-		return err
+	if !clock.Sleep(ctx, pinDelay) {
+		return ctx.Err()
 	}
 	var workers errgroup.Group
 	workers.SetLimit(pinConcurrency)

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -109,7 +110,7 @@ func (f *FileSystem) renewSession(ctx context.Context, expiredID uint64) error {
 // runHeartbeats keeps the session alive until ctx ends.
 func (f *FileSystem) runHeartbeats(ctx context.Context) {
 	// The first delay is random, so that clients that start together do not stay in step.
-	for delay := rand.N(heartbeatInterval); sleepFor(ctx, delay) == nil; {
+	for delay := rand.N(heartbeatInterval); clock.Sleep(ctx, delay); {
 		startTime := time.Now()
 		if err := f.sendHeartbeat(ctx); err != nil && ctx.Err() == nil {
 			f.logger.Warn("session heartbeat failed", "error", err)

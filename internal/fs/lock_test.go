@@ -1,0 +1,150 @@
+package fs_test
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+func exclusiveFlock(owner uint64) fs.Lock {
+	return fs.Lock{Type: fs.LockWrite, IsFlock: true, Owner: owner}
+}
+
+func makeRecordLock(lockType fs.LockType, owner uint64, firstOffset, lastOffset int64) fs.Lock {
+	return fs.Lock{Type: lockType, Owner: owner, FirstOffset: firstOffset, LastOffset: lastOffset}
+}
+
+func TestRecordLocksConflictAcrossClients(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client, ctx := cluster.openClient(), t.Context()
+		local, remote := client.openFile("file"), cluster.openClient().openFile("file")
+		lock := makeRecordLock(fs.LockWrite, 1, 10, 99)
+		lock.ProcessID = 42
+		require.NoError(t, local.SetLock(ctx, lock, false))
+
+		// Equal owner IDs on two clients are different owners.
+		assertErrno(t, syscall.EAGAIN, remote.SetLock(ctx, makeRecordLock(fs.LockRead, 1, 99, 200), false))
+		assert.NoError(t, remote.SetLock(ctx, makeRecordLock(fs.LockWrite, 1, 100, math.MaxInt64), false))
+		assert.NoError(t, remote.SetLock(ctx, exclusiveFlock(1), false))
+		conflict, err := remote.FindConflictingLock(ctx, makeRecordLock(fs.LockRead, 1, 0, 50))
+		require.NoError(t, err)
+		assert.Equal(t, new(makeRecordLock(fs.LockWrite, 0, 10, 99)), conflict)
+		conflict, err = local.FindConflictingLock(ctx, makeRecordLock(fs.LockRead, 2, 0, 50))
+		require.NoError(t, err)
+		assert.Equal(t, &lock, conflict)
+
+		// A process may unlock through any of its descriptors, and closing any of them releases the rest.
+		second := client.openFile("file")
+		require.NoError(t, second.SetLock(ctx, makeRecordLock(fs.LockUnlock, 1, 40, 49), false))
+		assert.NoError(t, remote.SetLock(ctx, makeRecordLock(fs.LockWrite, 1, 40, 49), false))
+		assertErrno(t, syscall.EAGAIN, remote.SetLock(ctx, makeRecordLock(fs.LockWrite, 1, 0, 99), false))
+		require.NoError(t, second.ReleaseLocks(ctx, 1))
+		assert.NoError(t, remote.SetLock(ctx, makeRecordLock(fs.LockWrite, 1, 0, 99), false))
+
+		require.NoError(t, remote.Close(ctx))
+		assert.NoError(t, local.SetLock(ctx, makeRecordLock(fs.LockWrite, 1, 0, math.MaxInt64), false))
+		assert.NoError(t, local.SetLock(ctx, exclusiveFlock(1), false))
+	})
+}
+
+func TestInvalidLockRequestsAreRefused(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client, ctx := cluster.openClient(), t.Context()
+		file, _, err := client.OpenPath(ctx, superuser, "file", syscall.O_RDONLY|syscall.O_CREAT, 0o644)
+		require.NoError(t, err)
+		assertErrno(t, syscall.EBADF, file.SetLock(ctx, makeRecordLock(fs.LockWrite, 1, 0, 0), false))
+		assertErrno(t, syscall.EINVAL, file.SetLock(ctx, makeRecordLock(fs.LockRead, 1, 5, 4), false))
+		assertErrno(t, syscall.EINVAL, file.SetLock(ctx, makeRecordLock(9, 1, 0, 0), false))
+		assert.NoError(t, file.SetLock(ctx, exclusiveFlock(1), false))
+		require.NoError(t, file.Close(ctx))
+		assertErrno(t, syscall.EBADF, file.SetLock(ctx, exclusiveFlock(1), false))
+	})
+}
+
+func TestBlockingLockGivesMutualExclusion(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		const ownerCount, incrementCount = 6, 15
+		clients, ctx := cluster.openClients(3), t.Context()
+		clients[0].writeFile("counter", make([]byte, 8))
+		runConcurrently(ownerCount, func(index int) {
+			for range incrementCount {
+				file := clients[index%len(clients)].openFile("counter")
+				require.NoError(t, file.SetLock(ctx, exclusiveFlock(uint64(index)), true))
+				count := binary.BigEndian.Uint64(readAll(t, file))
+				require.NoError(t, writeAt(t, file, binary.BigEndian.AppendUint64(nil, count+1), 0))
+				require.NoError(t, file.Close(ctx))
+			}
+		})
+		assert.EqualValues(t, ownerCount*incrementCount, binary.BigEndian.Uint64(clients[0].readFile("counter")))
+	})
+}
+
+func TestConcurrentFlockUpgradesDoNotDeadlock(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		files := []*fs.File{cluster.openClient().openFile("file"), cluster.openClient().openFile("file")}
+		for _, file := range files {
+			require.NoError(t, file.SetLock(t.Context(), fs.Lock{Type: fs.LockRead, IsFlock: true, Owner: 1}, false))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		runConcurrently(len(files), func(index int) {
+			assert.NoError(t, files[index].SetLock(ctx, exclusiveFlock(1), true))
+			assert.NoError(t, files[index].Close(ctx))
+		})
+	})
+}
+
+func TestInterruptedWaitLeavesNoLock(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		holder, waiter := cluster.openClient().openFile("file"), cluster.openClient().openFile("file")
+		require.NoError(t, holder.SetLock(t.Context(), exclusiveFlock(1), false))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		assertErrno(t, syscall.EINTR, waiter.SetLock(ctx, exclusiveFlock(1), true))
+
+		require.NoError(t, holder.SetLock(t.Context(), fs.Lock{IsFlock: true, Owner: 1}, false))
+		conflict, err := holder.FindConflictingLock(t.Context(), exclusiveFlock(2))
+		require.NoError(t, err)
+		assert.Nil(t, conflict)
+	})
+}
+
+func TestReleaseThatFailsInAnOutageIsRepeated(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client, other, ctx := cluster.openClient(), cluster.openClient(), t.Context()
+		// The second handle keeps the pin, whose release would also release the lock.
+		holder, second := client.openFile("file"), client.openFile("file")
+		require.NoError(t, holder.SetLock(ctx, exclusiveFlock(1), false))
+		cluster.CrashNode(0, 1, 2)
+		assertErrno(t, syscall.EIO, holder.Close(ctx))
+		for index := range 3 {
+			cluster.RestartNode(index)
+		}
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		assert.NoError(t, other.openFile("file").SetLock(ctx, exclusiveFlock(1), true))
+		assert.NoError(t, second.Close(ctx))
+	})
+}
+
+func TestFileThatUnlockedIsNotFenced(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client, ctx := cluster.openClient(), t.Context()
+		file := client.openFile("file")
+		require.NoError(t, file.SetLock(ctx, exclusiveFlock(1), false))
+		require.NoError(t, file.SetLock(ctx, fs.Lock{IsFlock: true, Owner: 1}, false))
+		cluster.Network.Isolate(client.process.Name)
+		cluster.WaitUntil("the session is removed", func() bool { return cluster.countSessionKeys() == 0 })
+		cluster.Heal()
+		assert.NoError(t, file.SetLock(ctx, exclusiveFlock(1), false))
+		assert.NoError(t, writeAt(t, file, []byte("data"), 0))
+	})
+}

@@ -1,0 +1,96 @@
+package fs_test
+
+import (
+	"context"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// startCall runs call in a goroutine, and returns the channel of its result.
+func startCall(call func() error) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- call() }()
+	return result
+}
+
+func assertBlocked(t *testing.T, result <-chan error) {
+	t.Helper()
+	time.Sleep(5 * time.Second)
+	assert.Empty(t, result)
+}
+
+// assertWoken allows a few round trips of virtual time, which is less than any polling interval.
+func assertWoken(t *testing.T, result <-chan error) {
+	t.Helper()
+	select {
+	case err := <-result:
+		assert.NoError(t, err)
+	case <-time.After(20 * time.Millisecond):
+		t.Error("the call is still blocked")
+	}
+}
+
+func TestWaitForPathIsWokenByTheCommit(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		waiter, writer := cluster.openClient(), cluster.openClient()
+		writer.makeSymlink("link", "results/output")
+		result := startCall(func() error { return waiter.WaitForPath(t.Context(), superuser, "link") })
+		assertBlocked(t, result)
+		inode := writer.makeDirectory("results")
+		assertBlocked(t, result)
+		cluster.CrashNode(cluster.WaitForLeader(inode))
+		assertBlocked(t, result)
+
+		// The path appears although the directory that the waiter reached gets no entry.
+		writer.makeDirectory("scratch")
+		writer.writeFile("scratch/output", nil)
+		writer.renamePath("results", "old")
+		writer.renamePath("scratch", "results")
+		assertWoken(t, result)
+	})
+}
+
+func TestWaitersSendNoRequests(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		results := make([]<-chan error, 300)
+		for index := range results {
+			results[index] = startCall(func() error { return client.WaitForPath(t.Context(), superuser, "output") })
+		}
+		assertBlocked(t, results[0])
+		requestCount := cluster.countRequests(client)
+		time.Sleep(time.Minute)
+		assert.Less(t, requestCount.Load(), int64(len(results)), "only the session's heartbeats are sent")
+		cluster.openClient().writeFile("output", nil)
+		for _, result := range results {
+			assertWoken(t, result)
+		}
+	})
+}
+
+func TestWaitForPathReportsTimeoutsAndBadPaths(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		client.writeFile("file", nil)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		assertErrno(t, syscall.ENOTDIR, client.WaitForPath(ctx, superuser, "file/name"))
+		assertErrno(t, syscall.ENOENT, client.WaitForPath(ctx, superuser, ""))
+		assert.ErrorIs(t, client.WaitForPath(ctx, superuser, "absent"), context.DeadlineExceeded)
+	})
+}
+
+func TestWatchInodeIsWokenByARemoteWrite(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		watcher, file := cluster.openClient(), cluster.openClient().openFile("file")
+		attributes := watcher.statPath("file")
+		result := startCall(func() error { return watcher.WatchInode(t.Context(), attributes.Inode, attributes.Version) })
+		assertBlocked(t, result)
+		require.NoError(t, writeAt(t, file, []byte("data"), 0))
+		assertWoken(t, result)
+	})
+}
