@@ -175,16 +175,19 @@ func (c *connection) invalidatePages(nodeID uint64) {
 	c.server.InodeNotify(nodeID, 0, 0)
 }
 
-// raiseSize raises the kernel's cached size of nodeID to at least size, with a
-// NOTIFY_STORE of zero bytes at that offset. Storing the last byte would also
-// work, but needs a read and overwrites that byte in a dirty shared mapping.
-// go-fuse omits an empty store.
+// raiseSize raises the kernel's cached size of nodeID to at least size, which is
+// positive, with a NOTIFY_STORE of the last byte from a null pointer. The kernel
+// raises the size, and then fails to copy the byte. The true byte would cost a
+// read, and would overwrite a store to it in a dirty shared mapping. An empty store
+// has no effect. runSelfTest checks that this works.
 func (c *connection) raiseSize(nodeID uint64, size int64) {
 	var message struct {
 		header fuse.OutHeader
 		store  fuse.NotifyStoreOut
 	}
-	message.header = fuse.OutHeader{Length: uint32(unsafe.Sizeof(message)), Status: -fuse.NOTIFY_STORE_CACHE}
-	message.store = fuse.NotifyStoreOut{Nodeid: nodeID, Offset: uint64(size)}
-	_, _ = unix.Write(c.descriptor, unsafe.Slice((*byte)(unsafe.Pointer(&message)), unsafe.Sizeof(message)))
+	const messageLength = unsafe.Sizeof(message)
+	message.header = fuse.OutHeader{Length: uint32(messageLength) + 1, Status: -fuse.NOTIFY_STORE_CACHE}
+	message.store = fuse.NotifyStoreOut{Nodeid: nodeID, Offset: uint64(size - 1), Size: 1}
+	segments := [...]unix.Iovec{{Base: (*byte)(unsafe.Pointer(&message)), Len: uint64(messageLength)}, {Base: nil, Len: 1}}
+	_, _, _ = unix.Syscall(unix.SYS_WRITEV, uintptr(c.descriptor), uintptr(unsafe.Pointer(&segments)), uintptr(len(segments)))
 }

@@ -122,7 +122,7 @@ func (s *server) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Stat
 			return syscall.EOPNOTSUPP
 		}
 		if input.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
-			handle.node.recordSize(int64(input.Offset + input.Length))
+			handle.node.recordGrowth(int64(input.Offset + input.Length))
 		}
 		return handle.file.Allocate(ctx, getCredentials(&input.InHeader), input.Mode, int64(input.Offset), int64(input.Length))
 	})
@@ -153,6 +153,6 @@ func (s *server) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (
 	ctx, cancel := s.newRequestContext(length)
 	defer cancel()
 	length, err := destination.file.CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), int64(input.OffOut), length)
-	destination.node.recordSize(int64(input.OffOut) + length)
+	destination.node.recordGrowth(int64(input.OffOut) + length)
 	return uint32(length), s.getStatus(&input.InHeader, err)
 }

@@ -57,6 +57,9 @@ func Start(ctx context.Context, config Config) (*Mount, error) {
 		}
 		logger.Warn("cannot inspect callers: a read or write is atomic only in pieces of up to 1 MiB", "error", err)
 	}
+	if !result.canRaiseSize {
+		logger.Warn("this kernel ignores corrections of its cached file sizes: a size can be stale while calls on one file race")
+	}
 
 	connection, err := openConnection(mountPoint, filesystemSubtype)
 	if err != nil {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -114,6 +115,7 @@ func (t *nodeTable) create(name nodeName, inode uint64, isRegular bool) *node {
 func (t *nodeTable) addLocked(name nodeName, inode uint64, isRegular bool) *node {
 	t.lastID++
 	added := &node{id: t.lastID, inode: inode, isRegular: isRegular}
+	added.minSize.Store(math.MaxInt64)
 	t.nodes[added.id] = added
 	t.bindLocked(name, added)
 	return added

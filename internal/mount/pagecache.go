@@ -47,7 +47,19 @@ func (p *pageCache) getVersion() (version int64, isWatched bool) {
 	return p.version, p.stopWatch != nil
 }
 
-// startWatch must succeed before a page of target is read.
+// readPages serves a read that fills the page cache.
+func (s *server) readPages(ctx context.Context, handle *fileHandle, destination []byte, offset int64) (int, error) {
+	if err := s.startWatch(ctx, handle.node); err != nil {
+		return 0, err
+	}
+	length, err := handle.file.ReadAt(ctx, destination, offset)
+	if err == nil && length < len(destination) {
+		// The kernel lowers its cached size to the end of a short read.
+		handle.node.recordSize(offset + int64(length))
+	}
+	return length, err
+}
+
 func (s *server) startWatch(ctx context.Context, target *node) error {
 	pages := &target.pages
 	if _, isWatched := pages.getVersion(); isWatched {

@@ -25,6 +25,7 @@ const (
 	// selfTestReportedSize, while a truncation to selfTestTruncatedSize is outstanding.
 	selfTestReportedSize  = 2 * selfTestWriteLength
 	selfTestTruncatedSize = 3 * selfTestWriteLength
+	selfTestRaisedSize    = 4 * selfTestWriteLength
 )
 
 // selfTestResult describes the running kernel.
@@ -34,6 +35,8 @@ type selfTestResult struct {
 	// clampsSize reports that stat returns at most the cached size while a
 	// truncate or fallocate that grows the file is outstanding.
 	clampsSize bool
+	// canRaiseSize reports that connection.raiseSize works.
+	canRaiseSize bool
 }
 
 // selfTest is a filesystem of one file, mounted briefly on a temporary directory.
@@ -47,10 +50,8 @@ type selfTest struct {
 	// mutex orders the requests, which the kernel already serializes, for the Go memory model.
 	mutex sync.Mutex
 	// call is set by the first WRITE request.
-	call *caller.Call
-	// inspectionError and observedSize are set by the WRITE and SETATTR requests.
-	inspectionError error
-	observedSize    int64
+	call   *caller.Call
+	result selfTestResult
 	// reportedSize is the size in replies.
 	reportedSize atomic.Uint64
 }
@@ -86,7 +87,7 @@ func runSelfTest(logger *slog.Logger) (selfTestResult, error) {
 	if callError != nil {
 		return selfTestResult{}, fmt.Errorf("self-test: %w", callError)
 	}
-	return selfTestResult{inspectionError: test.inspectionError, clampsSize: test.observedSize != selfTestReportedSize}, nil
+	return test.result, nil
 }
 
 func (t *selfTest) makeCalls() error {
@@ -98,7 +99,18 @@ func (t *selfTest) makeCalls() error {
 	if _, err := unix.Write(descriptor, t.data); err != nil {
 		return err
 	}
-	return unix.Ftruncate(descriptor, selfTestTruncatedSize)
+	if err := unix.Ftruncate(descriptor, selfTestTruncatedSize); err != nil {
+		return err
+	}
+	if err := unix.Fsync(descriptor); err != nil {
+		return err
+	}
+	var status unix.Statx_t
+	err = unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.result.canRaiseSize = status.Size == selfTestRaisedSize
+	return err
 }
 
 func (t *selfTest) getAttributes(nodeID uint64) fuse.Attr {
@@ -129,8 +141,8 @@ func (t *selfTest) Open(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fu
 func (t *selfTest) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.inspectionError == nil {
-		t.inspectionError = t.inspectWrite(input, data)
+	if t.result.inspectionError == nil {
+		t.result.inspectionError = t.inspectWrite(input, data)
 	}
 	return uint32(len(data)), fuse.OK
 }
@@ -166,10 +178,16 @@ func (t *selfTest) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.A
 	err := t.connection.runIsolated(func() error { return unix.Stat(t.path, &status) })
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.observedSize = status.Size
+	t.result.clampsSize = status.Size != selfTestReportedSize
 	out.Attr = t.getAttributes(input.NodeId)
 	if err != nil {
 		return fuse.EIO
 	}
+	return fuse.OK
+}
+
+// Fsync raises the cached size, which makeCalls cannot do from its isolated thread.
+func (t *selfTest) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
+	t.connection.raiseSize(input.NodeId, selfTestRaisedSize)
 	return fuse.OK
 }

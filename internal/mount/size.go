@@ -37,17 +37,26 @@ type sizeState struct {
 	// kernel, and for any invalidation. lseek holds it exclusively, so no older
 	// size is stored later and no invalidation discards its correction.
 	sizeLock sync.RWMutex
-	// maxSize is at least any size that the kernel has cached.
-	maxSize atomic.Int64
+	// minSize and maxSize bound every size that the kernel has cached.
+	minSize, maxSize atomic.Int64
 	// lastUpdate is the last SETATTR request, or nil. It is set only if server.clampsSize.
 	lastUpdate atomic.Pointer[attributeUpdate]
 }
 
-// recordSize must be called before the kernel can learn that the file has size bytes.
+// recordSize must be called before the kernel can set its cached size to size.
 func (s *sizeState) recordSize(size int64) {
+	s.recordGrowth(size)
 	for {
-		maxSize := s.maxSize.Load()
-		if size <= maxSize || s.maxSize.CompareAndSwap(maxSize, size) {
+		if minSize := s.minSize.Load(); size >= minSize || s.minSize.CompareAndSwap(minSize, size) {
+			return
+		}
+	}
+}
+
+// recordGrowth must be called before the kernel can raise its cached size to size.
+func (s *sizeState) recordGrowth(size int64) {
+	for {
+		if maxSize := s.maxSize.Load(); size <= maxSize || s.maxSize.CompareAndSwap(maxSize, size) {
 			return
 		}
 	}
@@ -124,9 +133,12 @@ func (s *server) refreshCache(ctx context.Context, target *node, raisesSize bool
 
 // raiseCachedSize makes the cached size at least size, and keeps older replies from lowering it.
 func (s *server) raiseCachedSize(target *node, size int64) {
-	target.recordSize(size)
 	s.connection.invalidateAttributes(target.id)
-	s.connection.raiseSize(target.id, size)
+	// A store allocates a page, so a file that has not grown gets none.
+	if target.minSize.Load() < size {
+		target.recordGrowth(size)
+		s.connection.raiseSize(target.id, size)
+	}
 }
 
 // waitForUpdate returns once the kernel has applied the SETATTR requests that have arrived.

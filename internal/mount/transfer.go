@@ -16,8 +16,8 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 		// Only a direct read names a lock owner. Any other fills the page cache.
 		if input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
 			length, err = s.readDirectly(ctx, input, handle, destination)
-		} else if err = s.startWatch(ctx, handle.node); err == nil {
-			length, err = handle.file.ReadAt(ctx, destination, int64(input.Offset))
+		} else {
+			length, err = s.readPages(ctx, handle, destination, int64(input.Offset))
 		}
 		return err
 	})
@@ -64,7 +64,7 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 			// A store to a shared mapping cannot extend a file that another mount has truncated.
 			return handle.file.WriteWithinSize(ctx, getCredentials(&input.InHeader), data, offset)
 		}
-		handle.node.recordSize(offset + int64(len(data)))
+		handle.node.recordGrowth(offset + int64(len(data)))
 		if transaction := handle.transaction.Load(); transaction != nil {
 			return writeInTransaction(ctx, transaction, input, data)
 		}

@@ -55,7 +55,9 @@ var transferForms = map[string]transferForm{
 	},
 	"with flags": {
 		64 << 10,
-		func(descriptor int, data []byte) (int, error) { return unix.Preadv2(descriptor, splitBuffer(data), 0, 0) },
+		func(descriptor int, data []byte) (int, error) {
+			return unix.Preadv2(descriptor, splitBuffer(data), 0, 0)
+		},
 		func(descriptor int, data []byte) (int, error) {
 			return unix.Pwritev2(descriptor, splitBuffer(data), 0, unix.RWF_DSYNC)
 		},
