@@ -64,7 +64,7 @@ func TestWriteCreatesAndPatchesFile(t *testing.T) {
 	assertContent(t, nil, c.getMountPath(0, "empty"))
 	assertFailure(t, c.newClientCommand(nil, "write", "/"), "is a directory")
 	assertFailure(t, c.newClientCommand(nil, "write", "/absent/file"), "no such file")
-	assertFailure(t, c.newClientCommand(strings.NewReader("x"), "write", "/file", "--offset", "2EiB"), "too large")
+	assertFailure(t, c.newClientCommand(strings.NewReader("x"), "write", "/file", "--offset", "4EiB"), "too large")
 }
 
 // startWithInput starts command, and returns when it has consumed nearly all of data.

@@ -4,6 +4,7 @@ package connection
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -41,13 +42,32 @@ func Open(ctx context.Context, client config.Client, network rpc.Network, logger
 		return nil, err
 	}
 	kvClient := kv.New(kv.Config{RPC: rpcClient, SeedAddresses: client.Addresses, Timeout: client.Timeout, Logger: logger})
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go detectRejection(ctx, rpcClient, client.Addresses, cancel)
 	fileSystem, err := fs.Open(ctx, fs.Config{KV: kvClient, Logger: logger})
 	if err != nil {
+		if cause := context.Cause(ctx); errors.Is(cause, rpc.ErrHandshake) {
+			err = cause
+		}
 		kvClient.Close()
 		rpcClient.Close()
 		return nil, fmt.Errorf("connect to the cluster at %s: %w", strings.Join(client.Addresses, ", "), err)
 	}
 	return &Connection{KV: kvClient, FileSystem: fileSystem, rpc: rpcClient}, nil
+}
+
+// detectRejection calls onRejection if every address rejects the handshake. The
+// store client would retry until its timeout, because to it one rejection may
+// only mean that an address has passed to another cluster.
+func detectRejection(ctx context.Context, client *rpc.Client, addresses []string, onRejection func(error)) {
+	var err error
+	for _, address := range addresses {
+		if _, err = client.Call(ctx, address, kv.MethodGetSpace, nil, nil, nil); !errors.Is(err, rpc.ErrHandshake) {
+			return
+		}
+	}
+	onRejection(err)
 }
 
 // Close ends the session, which releases its open files and locks.

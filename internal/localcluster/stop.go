@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"os/exec"
 	"time"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/mount"
 )
 
 const (
@@ -72,14 +72,5 @@ func (m Member) unmount() error {
 	if err != nil || len(mounts) == 0 {
 		return err
 	}
-	if os.Geteuid() != 0 {
-		if output, err := exec.Command("fusermount3", "-u", "-z", mountPoint).CombinedOutput(); err != nil {
-			return fmt.Errorf("unmount %s with fusermount3: %w: %s", mountPoint, err, output)
-		}
-		return nil
-	}
-	if err := unix.Unmount(mountPoint, unix.MNT_FORCE|unix.MNT_DETACH); err != nil {
-		return fmt.Errorf("unmount %s: %w", mountPoint, err)
-	}
-	return nil
+	return mount.Detach(mountPoint)
 }
