@@ -34,6 +34,7 @@ type keyPair struct {
 // GenerateCluster writes a new CA and a certificate for each role to directory,
 // which it creates if necessary. It changes nothing if directory already has a
 // CA certificate, because a new CA would invalidate every issued certificate.
+// Calls for one directory must not overlap.
 func GenerateCluster(directory string) error {
 	if err := generateCluster(directory); err != nil {
 		return fmt.Errorf("generate certificates in %s: %w", directory, err)

@@ -48,7 +48,7 @@ func TestSilentClientReturnsItsAttachmentMemory(t *testing.T) {
 		f.client = f.startClient(f.network.NewEndpoint("other"))
 		start := time.Now()
 		require.NoError(t, <-f.startCall(t.Context(), methodEcho, nil, attachment))
-		require.InDelta(t, 11, time.Since(start).Seconds(), 1)
+		require.InDelta(t, 4, time.Since(start).Seconds(), 1)
 	})
 }
 

@@ -28,13 +28,16 @@
 // A ping can wait behind other frames, so a server also sends pongs without a
 // ping: while it receives a long transfer, and while it has stopped reading for
 // lack of attachment memory. A server closes the connection of a client that is
-// silent for 10 s with work in progress, which cancels that client's handlers.
+// silent for 3 s within a frame, or for 10 s with calls in progress, which
+// cancels that client's handlers.
 //
 // # Memory
 //
 // classBudget bounds the requests in a server, and maxQueueBytes the one-way
 // messages and responses that wait on a connection. A queued request is bounded
-// by its blocked caller, and leaves the queue if that caller cancels.
+// by its blocked caller, and leaves the queue if that caller cancels. The
+// server does not know the length of a response before its handler returns, so
+// a handler that allocates large responses must bound its own concurrency.
 //
 // # Lock order
 //

@@ -177,9 +177,9 @@ func (f *fixture) startClient(network rpc.Network) *rpc.Client {
 
 // startCall returns a channel that receives the error of the call.
 func (f *fixture) startCall(ctx context.Context, method rpc.Method, request rpc.Message, attachment *buffer.Buffer) <-chan error {
-	result := make(chan error, 1)
+	client, result := f.client, make(chan error, 1)
 	go func() {
-		response, err := f.client.Call(ctx, serverAddress, method, request, nil, attachment)
+		response, err := client.Call(ctx, serverAddress, method, request, nil, attachment)
 		response.Release()
 		result <- err
 	}()

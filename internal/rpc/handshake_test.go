@@ -141,7 +141,7 @@ func TestServerClosesSilentConnections(t *testing.T) {
 		expected time.Duration
 	}{
 		"incomplete handshake": {"NER", 10 * time.Second},
-		"incomplete frame":     {currentPreface + encodeHeader(1, methodEcho.ID, 1, 0, 100), 11 * time.Second},
+		"incomplete frame":     {currentPreface + encodeHeader(1, methodEcho.ID, 1, 0, 100), 4 * time.Second},
 		"idle":                 {currentPreface, 181 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {

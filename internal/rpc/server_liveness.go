@@ -11,7 +11,9 @@ import (
 const (
 	serverTickInterval    = time.Second
 	handshakeTimeoutTicks = 10
-	busyTimeoutTicks      = 10
+	// bodyTimeoutTicks is the shortest, because an incomplete request holds attachment memory that other clients wait for.
+	bodyTimeoutTicks = 3
+	busyTimeoutTicks = 10
 	// idleTimeoutTicks exceeds the time after which a running client closes an idle connection.
 	idleTimeoutTicks = int(3 * idleTimeout / serverTickInterval)
 )
@@ -60,14 +62,21 @@ func (c *serverConnection) checkLiveness() {
 	if transferCount := c.socket.receiveCount.Load() + c.socket.sendCount.Load(); transferCount != c.lastTransferCount {
 		c.lastTransferCount, c.silentTicks = transferCount, 0
 	}
-	if c.silentTicks >= idleTimeoutTicks || c.silentTicks >= busyTimeoutTicks && c.isBusy() {
+	if c.silentTicks >= c.getTimeoutTicks() {
 		c.cancel(fmt.Errorf("no bytes transferred for %v", time.Duration(c.silentTicks)*serverTickInterval))
 	}
 }
 
-func (c *serverConnection) isBusy() bool {
+func (c *serverConnection) getTimeoutTicks() int {
 	c.mutex.Lock()
 	callCount := len(c.calls)
 	c.mutex.Unlock()
-	return callCount > 0 || c.isReadingBody.Load() || c.writer.isWriting()
+	switch {
+	case c.isReadingBody.Load():
+		return bodyTimeoutTicks
+	case callCount > 0 || c.writer.isWriting():
+		return busyTimeoutTicks
+	default:
+		return idleTimeoutTicks
+	}
 }
