@@ -178,18 +178,19 @@ func (r *Replica) hasLaggingMember() (isLagging bool) {
 // Followers learn the truncated index from the leader's next message.
 func (r *Replica) truncateLeaderLog(now time.Duration) (isFinal bool, err error) {
 	var members []truncation.Member
+	addMember := func(index uint64, stallDuration time.Duration) {
+		byteCount, payloadCount := r.log.MeasureSuffix(index)
+		members = append(members, truncation.Member{Index: index, SuffixBytes: byteCount, SuffixPayloadCount: payloadCount, StallDuration: stallDuration})
+	}
 	r.visitMembers(func(_ *wire.ReplicaDescriptor, state *memberState, progress tracker.Progress) {
 		if !state.isBehind || progress.Match != state.matchIndex {
 			state.matchIndex, state.progressTime = progress.Match, now
 		}
 		state.isBehind = progress.Match < r.appliedIndex
-		member := truncation.Member{
-			Index:               max(progress.Match, state.snapshotIndex),
-			StallDuration:       now - state.progressTime,
-			HasSnapshotInFlight: state.snapshotIndex != 0,
+		addMember(progress.Match, now-state.progressTime)
+		if state.snapshotIndex != 0 {
+			addMember(state.snapshotIndex, 0)
 		}
-		member.SuffixBytes, member.SuffixPayloadCount = r.log.MeasureSuffix(member.Index)
-		members = append(members, member)
 	})
 	index, isFinal := truncation.ChooseIndex(r.appliedIndex, members)
 	r.leader.evaluatedIndex = r.appliedIndex

@@ -161,7 +161,7 @@ func (r *Replica) leaveJointConsensus() error {
 
 func (r *Replica) applyMembershipChange(index uint64, next *wire.RangeDescriptor) error {
 	if provesRemoval(next, r.replicaID) {
-		return r.destroy(next.NextReplicaId)
+		return r.destroy()
 	}
 	current := r.GetDescriptor()
 	err := writeBatch(r.host.config.Engine, pebble.NoSync, func(batch *pebble.Batch) error {

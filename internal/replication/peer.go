@@ -208,14 +208,13 @@ func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 	defer p.mutex.Unlock()
 	now := h.readClock()
 	isFirstContact := !p.hasConfirmedDisk.Swap(true)
-	beginsEpoch := p.link.GetState().Epoch == 0
-	p.link.ReceiveHeartbeat(heartbeat, now)
+	needsReply := p.link.ReceiveHeartbeat(heartbeat, now)
 	p.clockOffset = time.Duration(heartbeat.WallTime - h.config.Clock.ReadWall())
 	hasSkewChanged := p.isClockSkewed.Swap(heartbeat.IsClockSkewed) != heartbeat.IsClockSkewed
 	if heartbeat.RequestsHeartbeats {
 		p.requestExpiry = now + support.Duration
 	}
-	if isFirstContact || beginsEpoch {
+	if isFirstContact || needsReply {
 		h.sendHeartbeat(p, now)
 	}
 	p.publishState(hasSkewChanged)

@@ -15,12 +15,12 @@ func (r *Replica) receiveMessage(message *wire.RaftMessage) error {
 	switch {
 	case message.ToReplicaId > r.replicaID:
 		// A range has one replica on a node, so this one was removed. The sender repeats the message.
-		return r.destroy(message.ToReplicaId)
+		return r.destroy()
 	case message.ToReplicaId < r.replicaID:
 		return nil
 	case message.Kind == wire.RaftMessage_REMOVAL:
 		if message.Range.GetRangeId() == r.rangeID && provesRemoval(message.Range, r.replicaID) {
-			return r.destroy(message.Range.NextReplicaId)
+			return r.destroy()
 		}
 		return nil
 	}

@@ -17,7 +17,7 @@ import (
 // from another member; this covers one whose known members have all left too.
 func (h *Host) ObserveDescriptor(descriptor *wire.RangeDescriptor) {
 	if r, _ := h.replicas.find(descriptor.RangeId, 0); r != nil && provesRemoval(descriptor, r.replicaID) {
-		r.post(func(inbox *inbox) { inbox.removalProof = descriptor })
+		r.post(func(inbox *inbox) { inbox.isRemoved = true })
 	}
 }
 
@@ -34,8 +34,11 @@ func (r *Replica) announceRemoval(replicaID uint64, descriptor *wire.RangeDescri
 	}
 }
 
-// destroy replaces the replica, in one batch, by a tombstone that refuses the replica IDs below nextReplicaID.
-func (r *Replica) destroy(nextReplicaID uint64) error {
+// destroy replaces the replica, in one batch, by a tombstone that refuses its ID and
+// all lower ones. No higher ID may be refused: the descriptor that proves the
+// removal may already list this node again.
+func (r *Replica) destroy() error {
+	nextReplicaID := r.replicaID + 1
 	r.shutDown()
 	descriptor := r.GetDescriptor()
 	err := writeBatch(r.host.config.Engine, pebble.NoSync, func(batch *pebble.Batch) error {

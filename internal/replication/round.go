@@ -45,8 +45,8 @@ func (r *Replica) runRound(inbox *inbox) error {
 	if r.isShutDown {
 		return nil
 	}
-	if inbox.removalProof != nil {
-		return r.destroy(inbox.removalProof.NextReplicaId)
+	if inbox.isRemoved {
+		return r.destroy()
 	}
 	if err := r.startRaft(); err != nil {
 		return err

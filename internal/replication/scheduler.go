@@ -90,8 +90,8 @@ type inbox struct {
 	hasTimerFired bool
 	// blocksSnapshot means that the replica overlaps a snapshot, so it is behind or has been removed.
 	blocksSnapshot bool
-	// removalProof is a committed descriptor that excludes the replica.
-	removalProof *wire.RangeDescriptor
+	// isRemoved means that a committed descriptor excludes the replica.
+	isRemoved bool
 }
 
 type mailbox struct {

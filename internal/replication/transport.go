@@ -6,17 +6,18 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nereidfs/nereid/internal/certificate"
 	"github.com/nereidfs/nereid/internal/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
 var (
-	methodHeartbeat         = rpc.Method{ID: 16, Name: "replication.Heartbeat", Class: rpc.ClassControl}
-	methodControlMessage    = rpc.Method{ID: 17, Name: "replication.ControlMessage", Class: rpc.ClassControl}
-	methodLogMessage        = rpc.Method{ID: 18, Name: "replication.LogMessage", Class: rpc.ClassRequest}
-	methodOfferSnapshot     = rpc.Method{ID: 19, Name: "replication.OfferSnapshot", Class: rpc.ClassRequest}
-	methodFetchSnapshotPage = rpc.Method{ID: 20, Name: "replication.FetchSnapshotPage", Class: rpc.ClassBulk}
+	methodHeartbeat         = rpc.Method{ID: 16, Name: "replication.Heartbeat", Class: rpc.ClassControl, MinimumRole: certificate.RoleNode}
+	methodControlMessage    = rpc.Method{ID: 17, Name: "replication.ControlMessage", Class: rpc.ClassControl, MinimumRole: certificate.RoleNode}
+	methodLogMessage        = rpc.Method{ID: 18, Name: "replication.LogMessage", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
+	methodOfferSnapshot     = rpc.Method{ID: 19, Name: "replication.OfferSnapshot", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
+	methodFetchSnapshotPage = rpc.Method{ID: 20, Name: "replication.FetchSnapshotPage", Class: rpc.ClassBulk, MinimumRole: certificate.RoleNode}
 )
 
 // readIndexContextLength is the length of the context of a Raft heartbeat that has one.

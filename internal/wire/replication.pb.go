@@ -154,6 +154,8 @@ type NodeHeartbeat struct {
 	ReceiverCounter *WriteCounter `protobuf:"bytes,10,opt,name=receiver_counter,json=receiverCounter,proto3" json:"receiver_counter,omitempty"`
 	WallTime        int64         `protobuf:"varint,11,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	IsClockSkewed   bool          `protobuf:"varint,12,opt,name=is_clock_skewed,json=isClockSkewed,proto3" json:"is_clock_skewed,omitempty"`
+	// declines_support is true while the receiver's heartbeats are overdue at the sender.
+	DeclinesSupport bool `protobuf:"varint,13,opt,name=declines_support,json=declinesSupport,proto3" json:"declines_support,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *NodeHeartbeat) GetWallTime() int64 {
 func (x *NodeHeartbeat) GetIsClockSkewed() bool {
 	if x != nil {
 		return x.IsClockSkewed
+	}
+	return false
+}
+
+func (x *NodeHeartbeat) GetDeclinesSupport() bool {
+	if x != nil {
+		return x.DeclinesSupport
 	}
 	return false
 }
@@ -958,7 +967,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x1finternal/wire/replication.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\"F\n" +
 	"\fWriteCounter\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value\"\x82\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\xad\x04\n" +
 	"\rNodeHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x06R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -974,7 +983,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x10receiver_counter\x18\n" +
 	" \x01(\v2\x19.nereid.wire.WriteCounterR\x0freceiverCounter\x12\x1b\n" +
 	"\twall_time\x18\v \x01(\x03R\bwallTime\x12&\n" +
-	"\x0fis_clock_skewed\x18\f \x01(\bR\risClockSkewed\"\x82\x06\n" +
+	"\x0fis_clock_skewed\x18\f \x01(\bR\risClockSkewed\x12)\n" +
+	"\x10declines_support\x18\r \x01(\bR\x0fdeclinesSupport\"\x82\x06\n" +
 	"\vRaftMessage\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.nereid.wire.RaftMessage.KindR\x04kind\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x06R\arangeId\x12 \n" +

@@ -55,6 +55,7 @@ func (m *NodeHeartbeat) CloneVT() *NodeHeartbeat {
 	r.ReceiverCounter = m.ReceiverCounter.CloneVT()
 	r.WallTime = m.WallTime
 	r.IsClockSkewed = m.IsClockSkewed
+	r.DeclinesSupport = m.DeclinesSupport
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -377,6 +378,16 @@ func (m *NodeHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeclinesSupport {
+		i--
+		if m.DeclinesSupport {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.IsClockSkewed {
 		i--
@@ -1123,6 +1134,9 @@ func (m *NodeHeartbeat) SizeVT() (n int) {
 	if m.IsClockSkewed {
 		n += 2
 	}
+	if m.DeclinesSupport {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1694,6 +1708,26 @@ func (m *NodeHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsClockSkewed = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclinesSupport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeclinesSupport = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

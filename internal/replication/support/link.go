@@ -18,6 +18,8 @@ const (
 	// interval old when it is sent and is used for one more, so a grant has a
 	// margin of GrantDuration - 2*HeartbeatInterval.
 	HeartbeatInterval = 4 * TickInterval
+	// overdueTickCount ticks without a heartbeat make it overdue.
+	overdueTickCount = 6
 )
 
 // Grant is the peer's promise that Epoch lasts at least until Expiry on this
@@ -51,11 +53,13 @@ type Link struct {
 	lastEpoch uint64
 	state     State
 
-	// These fields describe the last accepted heartbeat.
-	peerIncarnation uint64
-	peerSendTime    int64
-	receiveTime     time.Duration
-	silentTickCount int
+	// These fields describe the last heartbeat that extended the support.
+	peerIncarnation     uint64
+	peerSendTime        int64
+	extensionTime       time.Duration
+	ticksSinceExtension int
+
+	ticksSinceHeartbeat int
 }
 
 // NewLink returns a link without support. incarnation is random and below 1<<63.
@@ -68,45 +72,62 @@ func (l *Link) GetState() State {
 	return l.state
 }
 
+func (l *Link) isHeartbeatOverdue() bool {
+	return l.state.Epoch != 0 && l.ticksSinceHeartbeat >= overdueTickCount
+}
+
 // FillHeartbeat sets the support fields of a heartbeat that is sent at now or later.
+//
+// A node that can send but not receive cannot lead. It declines support as soon
+// as it misses a heartbeat, so its followers are released about as early as if
+// it had stopped.
 func (l *Link) FillHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration) {
 	heartbeat.Incarnation = l.incarnation
 	heartbeat.SendTime = int64(now)
 	heartbeat.SupportEpoch = l.state.Epoch
 	heartbeat.EchoIncarnation = l.peerIncarnation
 	heartbeat.EchoSendTime = l.peerSendTime
+	heartbeat.DeclinesSupport = l.isHeartbeatOverdue()
 }
 
-// ReceiveHeartbeat begins or extends the support for the peer.
+// ReceiveHeartbeat begins or extends the support for the peer. It reports whether
+// the peer should get a heartbeat at once.
 //
 // An epoch belongs to one incarnation of the peer. Heartbeats from another are
 // ignored, so a peer that restarts loses its followers like one that stays down.
 // Ending the epoch at once would be unsafe, because the heartbeat may be a
 // delayed one from the previous incarnation.
-func (l *Link) ReceiveHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration) {
-	if l.state.Epoch == 0 {
+func (l *Link) ReceiveHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration) (needsReply bool) {
+	beginsEpoch := l.state.Epoch == 0
+	if beginsEpoch {
 		l.lastEpoch++
 		l.state.Epoch = l.lastEpoch
 	} else if heartbeat.Incarnation != l.peerIncarnation || heartbeat.SendTime < l.peerSendTime {
-		return
+		return false
 	}
-	l.peerIncarnation, l.peerSendTime = heartbeat.Incarnation, heartbeat.SendTime
-	l.receiveTime, l.silentTickCount = now, 0
+	needsReply = beginsEpoch || l.isHeartbeatOverdue()
+	l.ticksSinceHeartbeat = 0
+	if beginsEpoch || !heartbeat.DeclinesSupport {
+		l.peerIncarnation, l.peerSendTime = heartbeat.Incarnation, heartbeat.SendTime
+		l.extensionTime, l.ticksSinceExtension = now, 0
+	}
 
 	l.state.Grant = Grant{}
 	if heartbeat.SupportEpoch != 0 && heartbeat.EchoIncarnation == l.incarnation {
 		l.state.Grant = Grant{Epoch: heartbeat.SupportEpoch, Expiry: time.Duration(heartbeat.EchoSendTime) + GrantDuration}
 	}
+	return needsReply
 }
 
-// Tick ends the epoch after Duration without a heartbeat.
+// Tick ends the epoch after Duration without an extension.
 //
 // Safety needs only the clock. The tick count discounts time in which this
 // process did not run, so that a node that was paused or starved of CPU reads
 // its pending heartbeats before it suspects their senders.
 func (l *Link) Tick(now time.Duration) {
-	l.silentTickCount++
-	if now-l.receiveTime >= Duration && l.silentTickCount >= int(Duration/TickInterval) {
+	l.ticksSinceHeartbeat++
+	l.ticksSinceExtension++
+	if now-l.extensionTime >= Duration && l.ticksSinceExtension >= int(Duration/TickInterval) {
 		l.state = State{}
 	}
 }

@@ -20,16 +20,16 @@ const (
 	MaxSuffixBytes = 256 << 20
 )
 
-// Member is the progress of a follower or a learner.
+// Member is the progress of a follower or a learner. A snapshot in flight counts
+// as one more member, which is at the snapshot's index and never stalls.
 type Member struct {
-	// Index is the last entry that the member has, or will have from a snapshot in flight.
+	// Index is the last entry that the member has.
 	Index uint64
 	// SuffixBytes and SuffixPayloadCount measure the retained entries after Index.
 	SuffixBytes        uint64
 	SuffixPayloadCount uint64
 	// StallDuration is the time for which the member has been behind without progress.
-	StallDuration       time.Duration
-	HasSnapshotInFlight bool
+	StallDuration time.Duration
 }
 
 // ChooseIndex returns the last index to delete. isFinal is false if a later
@@ -41,7 +41,7 @@ func ChooseIndex(appliedIndex uint64, members []Member) (index uint64, isFinal b
 		case member.Index >= appliedIndex || member.SuffixBytes > MaxSuffixBytes:
 		case member.SuffixBytes <= SmallSuffixBytes && member.SuffixPayloadCount == 0:
 			index = min(index, member.Index)
-		case member.HasSnapshotInFlight || member.StallDuration < StallTimeout:
+		case member.StallDuration < StallTimeout:
 			index, isFinal = min(index, member.Index), false
 		}
 	}

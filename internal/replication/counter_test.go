@@ -1,0 +1,71 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// loseAcknowledgedWrite commits a write on nodes 0 and 1, stops both, and gives node 0 a disk from before the write.
+func loseAcknowledgedWrite(c *testCluster) {
+	c.writeValue(1, "old")
+	c.requireConvergence()
+	c.crashNode(2)
+	backup := c.nodes[0].disk.CrashClone(vfs.CrashCloneCfg{})
+	c.writeValue(1, "new")
+	time.Sleep(time.Second)
+	c.crashNode(0)
+	c.crashNode(1)
+	c.nodes[0].disk = backup
+	c.expectsFailure.Store(true)
+}
+
+func (c *testCluster) requireStaleDisk(index int) {
+	c.t.Helper()
+	process := c.getProcess(index)
+	c.waitUntil("the host has stopped", func() bool { return process.failure.Load() != nil })
+	require.ErrorIs(c.t, *process.failure.Load(), ErrStaleDisk)
+}
+
+func TestRestoredDiskIsDetectedByRestartedPeer(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		loseAcknowledgedWrite(c)
+		for index := range c.nodes {
+			c.startNode(index)
+		}
+		c.requireStaleDisk(0)
+		assert.False(t, isClosed(c.getProcess(0).DiskConfirmed()))
+		c.requireValue(1, "new")
+	})
+}
+
+func TestRestoredDiskIsDetectedAfterItsCounterAdvanced(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		loseAcknowledgedWrite(c)
+		for range 10 {
+			c.startNode(0)
+			c.crashNode(0)
+		}
+		c.startNode(0)
+		time.Sleep(2 * confirmationTimeout)
+		c.startNode(1)
+		c.requireStaleDisk(0)
+	})
+}
+
+func TestCopiedDiskWaitsForAllPeers(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		loseAcknowledgedWrite(c)
+		c.nodes[0].requiresAllPeers = true
+		c.startNode(0)
+		c.startNode(2)
+		time.Sleep(time.Minute)
+		assert.Nil(t, c.findLeader(1))
+		c.startNode(1)
+		c.requireStaleDisk(0)
+		c.requireValue(1, "new")
+	})
+}
