@@ -2,10 +2,8 @@ package fs
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"syscall"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/clock"
@@ -81,7 +79,7 @@ func (t *transactor) runTransaction(ctx context.Context, anchorGroup uint64, pla
 			}
 			continue
 		}
-		if GetErrno(planError) == syscall.EIO && !errors.Is(planError, ErrSessionExpired) {
+		if isUnavailable(planError) {
 			return nil, planError
 		}
 		if isConfirmed, err := current.confirmReads(); err != nil {

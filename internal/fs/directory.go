@@ -131,6 +131,8 @@ func (d *Directory) readPage(ctx context.Context, read readFunction, pageIndex i
 	}
 	for _, row := range rows {
 		page = append(page, decodeEntry(schema.ParseName(row.Key), row.Value))
+		// A lookup of the name often follows, and can then read the inode in the same round trip.
+		d.file.fileSystem.guesses.recordValue(makeStoreKey(inode, row.Key), row.Value)
 	}
 	d.page, d.pageIndex = page, pageIndex
 	if results[1].IsTruncated && pageIndex == len(d.pageStarts)-1 {

@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	// minEpochDuration makes an epoch last two scans of the work index, which is one second.
-	minEpochDuration = markScanInterval * 3 / 2
+	epochDuration = time.Second
 	// sessionTimeoutEpochs is the lag after which a session expires. An epoch ends
 	// only after every session group has been read, so an outage does not count.
 	sessionTimeoutEpochs = 11
@@ -27,16 +26,13 @@ const (
 type sessionMonitor struct {
 	*transactor
 	logger *slog.Logger
-	// lastAdvanceTime is used only by advanceEpoch.
-	lastAdvanceTime time.Time
 }
 
 // advanceEpoch costs one read of every heartbeat, whatever the number of nodes that reclaim.
 func (m *sessionMonitor) advanceEpoch(ctx context.Context, rows []*wire.Row) error {
-	if len(rows) == 0 || time.Since(m.lastAdvanceTime) < minEpochDuration {
+	if len(rows) == 0 {
 		return nil
 	}
-	m.lastAdvanceTime = time.Now()
 	epoch, err := readEpoch(ctx, m.kv)
 	if err != nil {
 		return err

@@ -35,6 +35,11 @@ func GetErrno(err error) syscall.Errno {
 	}
 }
 
+// isUnavailable reports an error that is not an answer of the filesystem. A commit may have taken effect.
+func isUnavailable(err error) bool {
+	return GetErrno(err) == syscall.EIO && !errors.Is(err, ErrSessionExpired)
+}
+
 func isConditionError(err error) bool {
 	var conditionError *kv.ConditionError
 	return errors.As(err, &conditionError)

@@ -168,7 +168,7 @@ func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock) 
 	switch {
 	case err == nil && !table.HasOwner(request.Owner):
 		f.openTable.removeOwner(file.open, request.Owner)
-	case err == nil && !hasConflict, errors.Is(err, kv.ErrUnavailable):
+	case err == nil && !hasConflict, isUnavailable(err):
 		f.openTable.addHolder(file.open, lockHolder{file, request.Owner})
 	}
 	if err == nil && hasConflict {

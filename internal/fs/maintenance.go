@@ -25,83 +25,69 @@ const (
 // MaintenanceConfig configures RunMaintenance.
 type MaintenanceConfig struct {
 	KV *kv.Client
-	// ScanMarks visits the marked keys of the ranges that this node leads, until visit returns false.
+	// ScanMarks visits the marked keys of the ranges that this node leads, in key order, until visit returns false.
 	ScanMarks func(ctx context.Context, visit func(*wire.Row) bool) error
 	// Logger may be nil.
 	Logger *slog.Logger
 }
 
-// markHandler does one kind of background work, in a goroutine of its own.
+// markHandler does one kind of background work. Each has its own scans, so that
+// a backlog of orphans does not delay the expiry of sessions.
 type markHandler struct {
-	name       string
+	name     string
+	interval time.Duration
+	// lastGroup ends the scan.
+	lastGroup  uint64
 	acceptsRow func(*wire.Row) bool
-	// handleBatch receives all accepted marks of a scan. Work that it leaves stays marked.
+	// handleBatch receives the accepted marks of a scan, even if there is none. Work that it leaves stays marked.
 	handleBatch func(context.Context, []*wire.Row) error
-	// batches has no buffer, so a handler that is busy skips a scan.
-	batches chan []*wire.Row
 }
 
 // RunMaintenance does the background work of the ranges that this node leads,
 // until ctx ends. Every step is conditional, so stale marks and several nodes
 // that work on one mark do no harm.
 func RunMaintenance(ctx context.Context, config MaintenanceConfig) {
-	logger := getLogger(config.Logger)
-	contentStore := content.New(content.Config{KV: config.KV, Logger: logger})
-	defer contentStore.Close()
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	workers.Go(func() { contentStore.RunMaintenance(ctx, config.ScanMarks) })
-
-	sessions := &sessionMonitor{transactor: newTransactor(config.KV), logger: logger}
+	config.Logger = getLogger(config.Logger)
+	sessions := &sessionMonitor{transactor: newTransactor(config.KV), logger: config.Logger}
 	orphans := &reclaimer{kv: config.KV}
-	handlers := []markHandler{
-		{name: "epoch", acceptsRow: isEpochRow, handleBatch: sessions.advanceEpoch},
-		{name: "ended sessions", acceptsRow: isEndedSessionRow, handleBatch: sessions.removeEndedSessions},
-		{name: "orphans", acceptsRow: isOrphanRow, handleBatch: orphans.reclaimOrphans},
+	var workers sync.WaitGroup
+	for _, handler := range []markHandler{
+		{"epoch", epochDuration, schema.EpochGroup, isEpochRow, sessions.advanceEpoch},
+		{"ended sessions", markScanInterval, wire.FirstMetadataGroup - 1, isEndedSessionRow, sessions.removeEndedSessions},
+		{"orphans", markScanInterval, wire.FirstDataGroup - 1, isOrphanRow, orphans.reclaimOrphans},
+	} {
+		workers.Go(func() { handler.run(ctx, config) })
 	}
-	for index := range handlers {
-		handlers[index].batches = make(chan []*wire.Row)
-		workers.Go(func() { handlers[index].run(ctx, logger) })
-	}
-	for clock.Sleep(ctx, markScanInterval) {
-		if err := dispatchMarks(ctx, config, handlers); err != nil && ctx.Err() == nil {
-			logger.Warn("scan of the work index failed", "error", err)
+	contentStore := content.New(content.Config{KV: config.KV, Logger: config.Logger})
+	defer contentStore.Close()
+	contentStore.RunMaintenance(ctx, config.ScanMarks)
+	workers.Wait()
+}
+
+func (h markHandler) run(ctx context.Context, config MaintenanceConfig) {
+	for delay := h.interval; clock.Sleep(ctx, delay); {
+		startTime := time.Now()
+		if err := h.handleMarks(ctx, config); err != nil && ctx.Err() == nil {
+			config.Logger.Info("maintenance will be repeated", "work", h.name, "error", err)
 		}
+		delay = max(h.interval-time.Since(startTime), h.interval/2)
 	}
 }
 
-func dispatchMarks(ctx context.Context, config MaintenanceConfig, handlers []markHandler) error {
-	batches := make([][]*wire.Row, len(handlers))
+func (h markHandler) handleMarks(ctx context.Context, config MaintenanceConfig) error {
+	var rows []*wire.Row
 	err := config.ScanMarks(ctx, func(row *wire.Row) bool {
-		for index, handler := range handlers {
-			if len(batches[index]) < maxBatchLength && handler.acceptsRow(row) {
-				batches[index] = append(batches[index], row)
-			}
+		if h.acceptsRow(row) {
+			rows = append(rows, row)
 		}
-		return true
+		return row.Group <= h.lastGroup && len(rows) < maxBatchLength
 	})
-	for index, handler := range handlers {
-		select {
-		case handler.batches <- batches[index]:
-		default:
-		}
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-func (h *markHandler) run(ctx context.Context, logger *slog.Logger) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case rows := <-h.batches:
-			batchContext, cancel := context.WithTimeout(ctx, batchTimeout)
-			if err := h.handleBatch(batchContext, rows); err != nil && ctx.Err() == nil {
-				logger.Info("maintenance will be repeated", "work", h.name, "error", err)
-			}
-			cancel()
-		}
-	}
+	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	return h.handleBatch(ctx, rows)
 }
 
 func isEpochRow(row *wire.Row) bool { return row.Group == schema.EpochGroup }

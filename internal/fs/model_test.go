@@ -53,6 +53,9 @@ func compareWithLinux(t *testing.T, cluster *testCluster, seed uint64) {
 		}
 		expectedStates := local.readState()
 		generator.paths = slices.Sorted(maps.Keys(expectedStates))
+		generator.directories = slices.DeleteFunc(slices.Clone(generator.paths), func(path string) bool {
+			return expectedStates[path].Mode&syscall.S_IFMT != syscall.S_IFDIR
+		})
 		if index%comparisonInterval == comparisonInterval-1 {
 			states := map[string]inodeState{}
 			generator.client.addStates(states, ".")
@@ -72,8 +75,8 @@ type callGenerator struct {
 	ctx    context.Context
 	client *testClient
 	user   fs.Credentials
-	// paths are those that exist.
-	paths []string
+	// paths are those that exist, and directories are a subset of them.
+	paths, directories []string
 }
 
 func choose[T any](generator *callGenerator, options ...T) T {
@@ -93,6 +96,9 @@ func (g *callGenerator) chooseOldPath() string {
 func (g *callGenerator) chooseNewPath() string {
 	if len(g.paths) == 0 || g.IntN(4) == 0 {
 		return g.chooseName()
+	}
+	if len(g.directories) > 0 && g.IntN(4) > 0 {
+		return choose(g, g.directories...) + "/" + g.chooseName()
 	}
 	return choose(g, g.paths...) + "/" + g.chooseName()
 }
@@ -132,6 +138,10 @@ func (g *callGenerator) changeAttributes(path string, followsSymlink bool, chang
 }
 
 func (g *callGenerator) generateCall() modelCall {
+	// In a tree of a few files, nearly every call fails with EEXIST or ENOTDIR.
+	if len(g.directories) < 3 {
+		return g.generateMkdir(fmt.Sprint("directory", g.Uint32()), 0o777)
+	}
 	return choose(g, g.generateCreation, g.generateCreation, g.generateRemoval, g.generateRename, g.generateRename,
 		g.generateOpen, g.generateOpen, g.generateAttributeCall, g.generateAttributeCall, g.generateXattrCall)()
 }
@@ -163,11 +173,15 @@ func (g *callGenerator) generateCreation() modelCall {
 				})()
 			})}
 	default:
-		return modelCall{fmt.Sprintf("mkdir %s %#o", path, mode), func() error { return unix.Mkdir(path, mode) },
-			g.inParent(path, func(parent uint64, name string) error {
-				return getError(g.client.MakeDirectory(g.ctx, g.user, parent, name, mode))
-			})}
+		return g.generateMkdir(path, mode)
 	}
+}
+
+func (g *callGenerator) generateMkdir(path string, mode uint32) modelCall {
+	return modelCall{fmt.Sprintf("mkdir %s %#o", path, mode), func() error { return unix.Mkdir(path, mode) },
+		g.inParent(path, func(parent uint64, name string) error {
+			return getError(g.client.MakeDirectory(g.ctx, g.user, parent, name, mode))
+		})}
 }
 
 func (g *callGenerator) generateRemoval() modelCall {

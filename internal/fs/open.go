@@ -89,11 +89,11 @@ func checkOpen(credentials Credentials, access accessRecord, flags int) error {
 	if err := credentials.checkPermission(access, mask); err != nil {
 		return err
 	}
+	if flags&unix.O_NOATIME != 0 && !credentials.actsAsOwner(access) {
+		return credentials.checkOwner(access)
+	}
 	if !access.isDirectory() && access.getType() != syscall.S_IFREG {
 		return fmt.Errorf("inode %#x is a special file, which only a kernel can open: %w", access.inode, syscall.ENXIO)
-	}
-	if flags&unix.O_NOATIME != 0 {
-		return credentials.checkOwner(access)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/rpc/memnet"
 )
 
@@ -85,6 +87,31 @@ func TestRemoveDirectoryAndCreateExcludeEachOther(t *testing.T) {
 			successCounts[outcome[0]]++
 		}
 		assert.Len(t, successCounts, 2, "each call must win at least once")
+	})
+}
+
+func TestErrorIsTrueAtOneInstant(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		remover, exchanger, ctx := cluster.openClient(), cluster.openClient(), t.Context()
+		cluster.Network.SetMessageFaults(memnet.MessageFaults{
+			DelayProbability: 1, MaxDelay: 10 * time.Millisecond,
+			Matches: func(source, _ string, _ rpc.Method) bool { return source == remover.process.Name },
+		})
+		for round := range 20 {
+			target, spare := fmt.Sprint("target", round), fmt.Sprint("spare", round)
+			exchanger.makeDirectory(target)
+			exchanger.makeDirectory(spare)
+			result := startCall(func() error { return remover.RemoveDirectory(ctx, superuser, fs.RootInode, target) })
+			// The name target always belongs to an empty directory, but each of its former inodes is filled for a while.
+			for range 10 {
+				if getError(exchanger.Rename(ctx, superuser, fs.RootInode, target, fs.RootInode, spare, fs.RenameExchange)) != nil {
+					break
+				}
+				exchanger.writeFile(spare+"/file", nil)
+				exchanger.unlinkPath(spare + "/file")
+			}
+			assert.NoError(t, <-result)
+		}
 	})
 }
 
@@ -234,7 +261,7 @@ func runRacesWithFaults(t *testing.T, cluster *testCluster, seed uint64) {
 
 	census := treeCensus{}
 	census.visitDirectory(t, clients[0], fs.RootInode, fs.RootInode)
-	for _, inodes := range append(created, directories[1:]) {
+	for _, inodes := range slices.Concat(created, [][]uint64{directories[1:]}) {
 		for _, inode := range inodes {
 			if census[inode] == 0 {
 				cluster.waitUntilReclaimed(inode)

@@ -31,13 +31,15 @@ func (m byteModel) hasConflict(request locktable.Lock) bool {
 // listLocks returns the maximal runs of equal type.
 func (m byteModel) listLocks() (locks locktable.Table) {
 	for owner, types := range m {
-		for first, last := 0, 0; first < byteCount; first = last + 1 {
-			for last = first; last+1 < byteCount && types[last+1] == types[first]; {
+		for first := 0; first < byteCount; {
+			last := first
+			for last+1 < byteCount && types[last+1] == types[first] {
 				last++
 			}
 			if types[first] != locktable.Unlock {
 				locks = append(locks, makeLock(owner, types[first], first, last))
 			}
+			first = last + 1
 		}
 	}
 	return locks

@@ -1,0 +1,21 @@
+package fs
+
+import (
+	"context"
+
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// ExpireSessions is the step of maintenance that follows a scan of heartbeats.
+func ExpireSessions(ctx context.Context, client *kv.Client, heartbeats []*wire.Row, currentEpoch int64) error {
+	monitor := &sessionMonitor{transactor: newTransactor(client), logger: getLogger(nil)}
+	_, err := monitor.expireSessions(ctx, heartbeats, currentEpoch)
+	return err
+}
+
+// StopHeartbeats stops the heartbeats and pin rounds, but does not end the session.
+func (f *FileSystem) StopHeartbeats() {
+	f.stopBackground()
+	f.background.Wait()
+}
