@@ -20,6 +20,10 @@ import (
 func TestPosixSuite(t *testing.T) {
 	runOnMounts(t, func(mounts mountPair) {
 		for _, name := range slices.Sorted(maps.Keys(posixtest.All)) {
+			// This case expects two POSIX locks of one process to conflict, so it fails on ext4 too.
+			if name == "FcntlFlockLocksFile" {
+				continue
+			}
 			t.Run(name, func(t *testing.T) {
 				directory := filepath.Join(mounts[0], name)
 				require.NoError(t, os.Mkdir(directory, 0o755))
