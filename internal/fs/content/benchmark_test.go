@@ -2,6 +2,7 @@ package content_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -75,23 +76,66 @@ func BenchmarkConcurrentAppend(b *testing.B) {
 	f.reportBacklog(b)
 }
 
+// appendInline appends data as extents of extentLength, with many in each log entry, and marks the header.
+func (f *fixture) appendInline(data []byte, extentLength int) {
+	for batch := range slices.Chunk(data, min(1000*extentLength, mebibyte)) {
+		var operations []*wire.Operation
+		for part := range slices.Chunk(batch, extentLength) {
+			write := &wire.WriteExtent{Mode: wire.WriteExtent_APPEND, Extent: &wire.Extent{Length: int64(len(part)), Data: part}}
+			operations = append(operations, kv.WriteExtent(f.inode, schema.StatKey(), write).WithMark())
+		}
+		f.commit(operations...)
+	}
+}
+
+// BenchmarkFold measures the rate above which one file's backlog grows.
+func BenchmarkFold(b *testing.B) {
+	for extentLength, extentCount := range map[int]int{100: 50_000, 16 * kibibyte: 1024} {
+		b.Run(fmt.Sprint(extentLength), func(b *testing.B) {
+			f := newFixture(b, testcluster.Config{UsesRealDirectories: true})
+			foldFile := f.store.NewFoldFunc(f.inode)
+			b.SetBytes(int64(extentLength * extentCount))
+			for b.Loop() {
+				b.StopTimer()
+				f.appendInline(f.generateBytes(extentLength*extentCount), extentLength)
+				b.StartTimer()
+				require.NoError(b, foldFile(f.ctx))
+			}
+			b.ReportMetric(float64(b.N*extentCount)/b.Elapsed().Seconds(), "extents/s")
+		})
+	}
+}
+
 func BenchmarkSequentialRead(b *testing.B) {
 	const fileSize = 256 * mebibyte
-	f := newBenchmarkFixture(b)
-	expected := f.writeRandom(0, fileSize)
-	for _, readLength := range []int{32 * kibibyte, mebibyte, 4 * mebibyte} {
-		b.Run(fmt.Sprint(readLength), func(b *testing.B) {
-			reader, actual := f.store.NewReader(f.inode), make([]byte, readLength)
-			b.SetBytes(int64(readLength))
-			for offset := 0; b.Loop(); offset = (offset + readLength) % fileSize {
-				view, err := reader.OpenView(f.ctx, int64(offset), int64(readLength))
-				require.NoError(b, err)
-				_, err = view.ReadAt(f.ctx, actual, int64(offset))
-				require.NoError(b, err)
-				view.Close()
-				requireSameBytes(b, expected[offset:][:readLength], actual)
+	for _, origin := range []string{"staged", "folded"} {
+		b.Run(origin, func(b *testing.B) {
+			f := newBenchmarkFixture(b)
+			var expected []byte
+			if origin == "staged" {
+				expected = f.writeRandom(0, fileSize)
+			} else {
+				expected = f.generateBytes(fileSize)
+				f.appendInline(expected, 16*kibibyte)
+			}
+			f.waitUntilIdle()
+			for _, readLength := range []int{32 * kibibyte, mebibyte, 4 * mebibyte} {
+				b.Run(fmt.Sprint(readLength), func(b *testing.B) { f.measureReads(b, expected, readLength) })
 			}
 		})
+	}
+}
+
+func (f *fixture) measureReads(b *testing.B, expected []byte, readLength int) {
+	reader, actual := f.store.NewReader(f.inode), make([]byte, readLength)
+	b.SetBytes(int64(readLength))
+	for offset := 0; b.Loop(); offset = (offset + readLength) % len(expected) {
+		view, err := reader.OpenView(f.ctx, int64(offset), int64(readLength))
+		require.NoError(b, err)
+		_, err = view.ReadAt(f.ctx, actual, int64(offset))
+		require.NoError(b, err)
+		view.Close()
+		requireSameBytes(b, expected[offset:][:readLength], actual)
 	}
 }
 

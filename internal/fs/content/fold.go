@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// foldPageBytes limits the memory of one fold.
+	foldPageBytes = 4 << 20
 	// maxFoldPageCount limits one fold, so that a busy file yields its slot to others.
 	maxFoldPageCount = 64
 	// A tail that stays inline is joined into one extent once it has more than maxTailCount.
@@ -30,7 +32,7 @@ type foldState struct {
 // foldFile moves the inline extents from state.cursor to the end of the file into intents.
 func (s *Store) foldFile(ctx context.Context, inode uint64, state *foldState) error {
 	for range maxFoldPageCount {
-		results, err := s.kv.Read(ctx, buildExtentRead(inode, &wire.ExtentScan{Offset: state.cursor, EndOffset: MaxFileSize}))
+		results, err := s.kv.Read(ctx, buildExtentRead(inode, &wire.ExtentScan{Offset: state.cursor, EndOffset: MaxFileSize, ByteLimit: foldPageBytes}))
 		if err != nil || !isAlive(results[0].Value) {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -49,6 +50,20 @@ func TestStaleScanDeletesNoResolvedIntent(t *testing.T) {
 		f.waitUntilIdle()
 		f.startMaintenance(replayRows(staleRows))
 		time.Sleep(time.Minute)
+		f.requireContent(expected)
+	})
+}
+
+func TestLateDuplicateOfLiveIntentChangesNothing(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		const maxDelay = 3 * time.Second
+		f.startMaintenance(f.scanMarks)
+		f.cluster.Network.SetMessageFaults(memnet.MessageFaults{DuplicateProbability: 1, MaxDelay: maxDelay})
+		expected := f.writeRandom(0, 3*mebibyte)
+		f.cluster.Network.SetMessageFaults(memnet.MessageFaults{})
+		time.Sleep(2 * maxDelay)
+		f.waitUntilIdle()
+		require.Equal(t, len(expected), f.countStoredBytes())
 		f.requireContent(expected)
 	})
 }
