@@ -48,11 +48,3 @@ func (b *classBudget) releaseCall(header frameHeader) {
 	b.callCount.Add(-1)
 	b.messageBytes.Add(-int64(header.messageBytes))
 }
-
-// releaseRequest returns the call, the message and the attachment of a request.
-func (b *classBudget) releaseRequest(header frameHeader) {
-	b.releaseCall(header)
-	if header.attachmentBytes > 0 {
-		b.attachmentBytes.Release(int64(header.attachmentBytes))
-	}
-}

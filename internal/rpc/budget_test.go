@@ -34,6 +34,27 @@ func TestAttachmentBackpressure(t *testing.T) {
 	})
 }
 
+func TestReleaseAttachmentAllowsNestedUploads(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		attachment := buffer.Allocate(rpc.MaxAttachmentBytes)
+		rpc.Handle(f.server.Server, methodCustom, func(ctx context.Context, request *wire.Value, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+			ctx, cancel := context.WithTimeout(ctx, time.Minute)
+			defer cancel()
+			rpc.ReleaseAttachment(ctx)
+			rpc.ReleaseAttachment(ctx)
+			if request.Timestamp == 0 {
+				return nil, nil, nil
+			}
+			_, err := f.client.Call(ctx, serverAddress, methodCustom, &wire.Value{Timestamp: request.Timestamp - 1}, nil, attachment)
+			return nil, nil, err
+		})
+		// The budget of this class holds two such attachments.
+		require.NoError(t, <-f.startCall(t.Context(), methodCustom, &wire.Value{Timestamp: 3}, attachment))
+		f.server.Close()
+		require.True(t, f.server.AreBudgetsUnused())
+	})
+}
+
 func TestSilentClientReturnsItsAttachmentMemory(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		attachment := buffer.Allocate(rpc.MaxAttachmentBytes)

@@ -21,8 +21,9 @@ type methodHandler struct {
 // or disconnects. The handler borrows attachment until it returns. The reference
 // of the buffer that it returns passes to the server, also with an error.
 //
-// The handler of a request with an attachment must not wait for another request
-// of the same class with an attachment: both draw on one memory budget.
+// A handler that holds an attachment must call ReleaseAttachment before it waits
+// for anything that depends on another attachment of its class, on any server.
+// Otherwise full memory budgets can wait for each other.
 func Handle[T any, P messagePointer[T]](server *Server, method Method, handler func(ctx context.Context, request *T, attachment *buffer.Buffer) (Message, *buffer.Buffer, error)) {
 	server.registerHandler(&methodHandler{
 		method: method,
@@ -84,13 +85,4 @@ func (s *Server) findHandler(header frameHeader, role certificate.Role) (*method
 			handler.method, handler.method.MinimumRole, role)
 	}
 	return handler, nil
-}
-
-type peerRoleKey struct{}
-
-// GetPeerRole returns the role in the caller's certificate, given the ctx of a
-// handler. It returns false if the server has no TLS.
-func GetPeerRole(ctx context.Context) (certificate.Role, bool) {
-	role, _ := ctx.Value(peerRoleKey{}).(certificate.Role)
-	return role, role != ""
 }

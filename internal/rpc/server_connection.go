@@ -18,28 +18,17 @@ type serverConnection struct {
 	socket socket
 	writer *frameWriter
 
+	// role is constant after the handshake.
+	role certificate.Role
+
 	// These fields belong to the reading goroutine.
-	reader frameReader
-	role   certificate.Role
-	// callContext carries role. It is not derived from ctx: the handlers are
-	// canceled only after the writer stops, so that a client never receives the
-	// cancellation of a closing server as the result of its call.
-	callContext      context.Context
+	reader           frameReader
 	hasLoggedDiscard bool
 
 	serverLiveness
 
 	mutex sync.Mutex
 	calls map[uint64]context.CancelFunc
-}
-
-// serverCall is a request that was admitted and read.
-type serverCall struct {
-	connection *serverConnection
-	handler    *methodHandler
-	ctx        context.Context
-	header     frameHeader
-	body       frameBody
 }
 
 func newServerConnection(server *Server, networkConnection net.Conn) *serverConnection {
@@ -77,7 +66,7 @@ func (c *serverConnection) serveFrames() error {
 	if err != nil {
 		return err
 	}
-	c.role, c.callContext = role, context.WithValue(context.Background(), peerRoleKey{}, role)
+	c.role = role
 	c.reader = frameReader{stream: stream, socket: &c.socket}
 	c.server.goroutines.Go(func() { c.cancel(c.writer.run(c.ctx)) })
 	c.writer.attach(stream, &c.socket)
@@ -163,13 +152,13 @@ func (c *serverConnection) receiveRequest(header frameHeader) error {
 		budget.releaseCall(header)
 		return err
 	}
-	call := &serverCall{connection: c, handler: handler, header: header}
+	call := &serverCall{connection: c, handler: handler, budget: budget, header: header}
 	if call.body, err = c.reader.readBody(header); err == nil {
-		call.ctx, err = c.registerCall(header.callID)
+		call.Context, err = c.registerCall(header.callID)
 	}
 	if err != nil {
-		call.body.release()
-		budget.releaseRequest(header)
+		call.body.message.Release()
+		call.releaseReservations()
 		return err
 	}
 	c.server.startCall(call)
@@ -192,13 +181,16 @@ func (c *serverConnection) reserveAttachment(budget *classBudget, attachmentByte
 	return budget.attachmentBytes.Acquire(c.ctx, attachmentBytes)
 }
 
+// registerCall returns a context that is not derived from c.ctx. The handlers
+// are canceled only after the writer stops, so that a client never receives the
+// cancellation of a closing server as the result of its call.
 func (c *serverConnection) registerCall(callID uint64) (context.Context, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.calls[callID] != nil {
 		return nil, fmt.Errorf("%w: call ID %d is already in progress", errMalformedFrame, callID)
 	}
-	ctx, cancelCall := context.WithCancel(c.callContext)
+	ctx, cancelCall := context.WithCancel(context.Background())
 	c.calls[callID] = cancelCall
 	return ctx, nil
 }
@@ -214,21 +206,4 @@ func (c *serverConnection) unregisterCall(callID uint64) {
 func (c *serverConnection) sendFrame(frame outgoingFrame) {
 	c.writer.enqueue(frame)
 	c.writer.flush()
-}
-
-func (call *serverCall) execute() {
-	connection, callID := call.connection, call.header.callID
-	response, attachment, err := call.handler.handleCall(call.ctx, call.body.message, call.body.attachment)
-	var frame outgoingFrame
-	if err == nil {
-		frame, err = encodeFrame(frameHeader{kind: kindResponse, callID: callID}, response, attachment)
-	}
-	if err != nil {
-		frame = encodeErrorFrame(kindError, callID, err)
-	}
-	attachment.Release()
-	call.body.attachment.Release()
-	connection.server.budgets[call.handler.method.Class].releaseRequest(call.header)
-	connection.unregisterCall(callID)
-	connection.sendFrame(frame)
 }

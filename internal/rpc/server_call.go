@@ -1,0 +1,78 @@
+package rpc
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/nereidfs/nereid/internal/certificate"
+)
+
+// serverCall is an admitted request. It is also the context of its handler.
+type serverCall struct {
+	context.Context
+	connection *serverConnection
+	handler    *methodHandler
+	budget     *classBudget
+	header     frameHeader
+	body       frameBody
+
+	isAttachmentReleased atomic.Bool
+}
+
+type serverCallKey struct{}
+
+// Value implements context.Context.
+func (c *serverCall) Value(key any) any {
+	if key == (serverCallKey{}) {
+		return c
+	}
+	return c.Context.Value(key)
+}
+
+// GetPeerRole returns the role in the caller's certificate, given the ctx of a
+// handler. It returns false if the server has no TLS.
+func GetPeerRole(ctx context.Context) (certificate.Role, bool) {
+	call, isHandler := ctx.Value(serverCallKey{}).(*serverCall)
+	if !isHandler {
+		return "", false
+	}
+	return call.connection.role, call.connection.role != ""
+}
+
+// ReleaseAttachment ends the borrowing of the request's attachment before the
+// handler of ctx returns, and frees its share of the server's memory budget. The
+// handler must not use the attachment afterwards. It is idempotent, and does
+// nothing if ctx is not derived from that of a handler.
+func ReleaseAttachment(ctx context.Context) {
+	if call, isHandler := ctx.Value(serverCallKey{}).(*serverCall); isHandler {
+		call.releaseAttachment()
+	}
+}
+
+func (c *serverCall) releaseAttachment() {
+	if c.header.attachmentBytes > 0 && !c.isAttachmentReleased.Swap(true) {
+		c.body.attachment.Release()
+		c.budget.attachmentBytes.Release(int64(c.header.attachmentBytes))
+	}
+}
+
+func (c *serverCall) releaseReservations() {
+	c.releaseAttachment()
+	c.budget.releaseCall(c.header)
+}
+
+func (c *serverCall) execute() {
+	callID := c.header.callID
+	response, attachment, err := c.handler.handleCall(c, c.body.message, c.body.attachment)
+	var frame outgoingFrame
+	if err == nil {
+		frame, err = encodeFrame(frameHeader{kind: kindResponse, callID: callID}, response, attachment)
+	}
+	if err != nil {
+		frame = encodeErrorFrame(kindError, callID, err)
+	}
+	attachment.Release()
+	c.releaseReservations()
+	c.connection.unregisterCall(callID)
+	c.connection.sendFrame(frame)
+}
