@@ -21,10 +21,10 @@ func newTestConfig(fileSystem vfs.FS) Config {
 	return Config{FS: fileSystem, Directory: testDirectory, CacheBytes: MinCacheBytes, Logger: slog.New(slog.DiscardHandler)}
 }
 
-func openEngine(t testing.TB, config Config) *Engine {
-	t.Helper()
+func openEngine(tb testing.TB, config Config) *Engine {
+	tb.Helper()
 	engine, err := Open(config)
-	require.NoError(t, err)
+	require.NoError(tb, err)
 	return engine
 }
 

@@ -60,3 +60,9 @@ func (f *paddedFile) Write(data []byte) (int, error) {
 	}
 	return length, err
 }
+
+// Preallocate does nothing. Pebble would reserve a full memtable's size for
+// each log, which its disk usage metric omits and a nearly full disk lacks.
+func (f *paddedFile) Preallocate(_, _ int64) error {
+	return nil
+}

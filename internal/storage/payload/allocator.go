@@ -23,6 +23,9 @@ const (
 	// maxReuseAttemptCount bounds the segments that one allocation examines
 	// before it creates one.
 	maxReuseAttemptCount = 3
+	// maxSampleCount bounds the summaries that one selection examines in each
+	// map. A missed segment costs a new file, and no disk space.
+	maxSampleCount = 1024
 )
 
 // segment is the constant-size summary of one segment file.
@@ -168,12 +171,16 @@ func (a *allocator) deactivateSegment() {
 	a.active, a.activeFreeList = nil, nil
 }
 
-// selectSegment returns the emptiest reusable segment, or nil. It prefers those
-// whose free extents still have their disk blocks.
+// selectSegment returns the emptiest reusable segment of a random sample, or
+// nil. It prefers those whose free extents still have their disk blocks.
 func (a *allocator) selectSegment(length int64) (selected *segment) {
 	maxUsedBytes := a.segmentBytes - max(a.segmentBytes/reuseDivisor, length)
 	for _, candidates := range []iter.Seq[*segment]{maps.Keys(a.releaseTimes), maps.Values(a.segments)} {
+		sampleCount := 0
 		for candidate := range candidates {
+			if sampleCount++; sampleCount > maxSampleCount {
+				break
+			}
 			if candidate.isReleasing || candidate.maxFreeLength < length || candidate.usedBytes > maxUsedBytes {
 				continue
 			}

@@ -80,7 +80,7 @@ func TestAcquireWakesWhenCopyIsDurable(t *testing.T) {
 		payload := generatePayload(1, 1<<20)
 		c.peers[0].holdPayload(payload, "a")
 		var syncEndTime time.Time
-		c.local.setSegmentHook(errorfs.OpFileSyncData, func() error {
+		c.local.setFileHook(segmentSuffix, errorfs.OpFileSyncData, func() error {
 			time.Sleep(3 * arrivalTimeout)
 			syncEndTime = time.Now()
 			return nil
@@ -102,7 +102,7 @@ func TestQueuedCopyIsNotPulled(t *testing.T) {
 		c.local.config.CapacityBytes = 0
 		resumeTime := time.Now().Add(queueDuration)
 		blocker := generatePayload(0, wire.MaxPayloadSize)
-		c.local.setSegmentHook(errorfs.OpFileWriteAt, func() error {
+		c.local.setFileHook(segmentSuffix, errorfs.OpFileWriteAt, func() error {
 			time.Sleep(time.Until(resumeTime))
 			return nil
 		})

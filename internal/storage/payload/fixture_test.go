@@ -47,31 +47,31 @@ type fixture struct {
 	*Store
 	t    testing.TB
 	disk *vfs.MemFS
-	// segmentHook, if set, precedes each operation on a segment file and may fail it.
-	segmentHook atomic.Pointer[errorfs.InjectorFunc]
-	onFatal     func(error)
+	// diskHook, if set, precedes each operation on the disk and may fail it.
+	diskHook atomic.Pointer[errorfs.InjectorFunc]
+	onFatal  func(error)
 }
 
 // newFixture opens a store on a crashable in-memory disk.
-func newFixture(t testing.TB, capacityBytes int64) *fixture {
-	f := &fixture{t: t}
+func newFixture(tb testing.TB, capacityBytes int64) *fixture {
+	f := &fixture{t: tb}
 	f.openMemoryStore(vfs.NewCrashableMem(), capacityBytes)
-	t.Cleanup(f.closeStore)
+	tb.Cleanup(f.closeStore)
 	return f
 }
 
 // newDiskFixture opens a store on the real disk.
-func newDiskFixture(t testing.TB, segmentBytes int64) *fixture {
-	f := &fixture{t: t}
-	f.openStore(Config{FS: vfs.Default, Directory: t.TempDir() + "/payloads", SegmentBytes: segmentBytes}, 0)
-	t.Cleanup(f.closeStore)
+func newDiskFixture(tb testing.TB, segmentBytes int64) *fixture {
+	f := &fixture{t: tb}
+	f.openStore(Config{FS: vfs.Default, Directory: tb.TempDir() + "/payloads", SegmentBytes: segmentBytes}, 0)
+	tb.Cleanup(f.closeStore)
 	return f
 }
 
 func (f *fixture) openMemoryStore(disk *vfs.MemFS, capacityBytes int64) {
 	f.disk = disk
 	fileSystem := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if hook := f.segmentHook.Load(); hook != nil && strings.HasSuffix(operation.Path, segmentSuffix) {
+		if hook := f.diskHook.Load(); hook != nil {
 			return (*hook)(operation)
 		}
 		return nil
@@ -107,14 +107,15 @@ func (f *fixture) crashStore(config vfs.CrashCloneCfg) {
 	f.openMemoryStore(disk, f.config.CapacityBytes)
 }
 
-func (f *fixture) setSegmentHook(kind errorfs.OpKind, hook func() error) {
+// setFileHook runs hook before each operation of one kind on the files whose names end in suffix.
+func (f *fixture) setFileHook(suffix string, kind errorfs.OpKind, hook func() error) {
 	injector := errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind != kind {
+		if operation.Kind != kind || !strings.HasSuffix(operation.Path, suffix) {
 			return nil
 		}
 		return hook()
 	})
-	f.segmentHook.Store(&injector)
+	f.diskHook.Store(&injector)
 }
 
 func (f *fixture) stagePayload(payload testPayload) {

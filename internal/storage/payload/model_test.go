@@ -145,7 +145,7 @@ func (f *fixture) requireConsistentIndex() {
 	require.Equal(f.t, f.countRecords(kindLocation), f.countRecords(kindExtent))
 }
 
-// crashDuringLoad restarts the store from its disk as of a random operation on a segment file.
+// crashDuringLoad restarts the store from its disk as of a random disk operation.
 func crashDuringLoad(f *fixture, workers []*modelWorker, random *rand.Rand) {
 	var disk *vfs.MemFS
 	syncedCounts := make([]int64, len(workers))
@@ -157,14 +157,14 @@ func crashDuringLoad(f *fixture, workers []*modelWorker, random *rand.Rand) {
 		disk = f.disk.CrashClone(crashConfig)
 	})
 	var remainingCount atomic.Int64
-	remainingCount.Store(1 + random.Int64N(400))
+	remainingCount.Store(1 + random.Int64N(600))
 	hook := errorfs.InjectorFunc(func(errorfs.Op) error {
 		if remainingCount.Add(-1) == 0 {
 			cloneDisk()
 		}
 		return nil
 	})
-	f.segmentHook.Store(&hook)
+	f.diskHook.Store(&hook)
 	var group sync.WaitGroup
 	for _, worker := range workers {
 		group.Go(func() {
@@ -174,6 +174,7 @@ func crashDuringLoad(f *fixture, workers []*modelWorker, random *rand.Rand) {
 		})
 	}
 	group.Wait()
+	f.diskHook.Store(nil)
 	cloneDisk()
 	f.closeStore()
 	f.openMemoryStore(disk, 0)
@@ -185,6 +186,7 @@ func crashDuringLoad(f *fixture, workers []*modelWorker, random *rand.Rand) {
 func TestModelWithCrashes(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			runStoreTest(t, func(t *testing.T, f *fixture) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				payloads := make([]testPayload, modelPayloadCount)

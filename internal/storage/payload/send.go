@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/certificate"
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -14,7 +15,7 @@ import (
 // The request of each method is a wire.PayloadReference.
 var (
 	methodStage    = rpc.Method{ID: 32, Name: "StagePayload", Class: rpc.ClassBulk}
-	methodFetch    = rpc.Method{ID: 33, Name: "FetchPayload", Class: rpc.ClassBulk}
+	methodFetch    = rpc.Method{ID: 33, Name: "FetchPayload", Class: rpc.ClassBulk, MinimumRole: certificate.RoleNode}
 	methodAnnounce = rpc.Method{ID: 34, Name: "AnnouncePayload", Class: rpc.ClassRequest}
 )
 

@@ -77,7 +77,7 @@ func TestPinAndReaderDelayFreeing(t *testing.T) {
 		f.holdPayload(readPayload, "a")
 		require.True(t, f.Pin(pinnedPayload.PayloadReference))
 		resume := make(chan struct{})
-		f.setSegmentHook(errorfs.OpFileReadAt, func() error { <-resume; return nil })
+		f.setFileHook(segmentSuffix, errorfs.OpFileReadAt, func() error { <-resume; return nil })
 		var reader sync.WaitGroup
 		reader.Go(func() { f.requireContent(readPayload) })
 		synctest.Wait()
@@ -112,6 +112,31 @@ func TestExtentIsReusedOnlyAfterRemovalIsDurable(t *testing.T) {
 	})
 }
 
+func TestExtentStaysReservedDuringSyncOfRemoval(t *testing.T) {
+	runStoreTest(t, func(t *testing.T, f *fixture) {
+		const length = testSegmentBytes / 2
+		removed, neighbor, added := generatePayload(1, length), generatePayload(2, length), generatePayload(3, length)
+		f.holdPayload(removed, "a")
+		f.holdPayload(neighbor, "a")
+		neighborLocation := f.findLocation(neighbor)
+		f.removeHolder(neighbor, "a")
+		advanceTime(collectionInterval)
+
+		resume := make(chan struct{})
+		f.setFileHook(".log", errorfs.OpFileSyncData, func() error { <-resume; return nil })
+		f.removeHolder(removed, "a")
+		advanceTime(collectionInterval)
+		f.stagePayload(added)
+		addedLocation := f.findLocation(added)
+		disk := f.disk.CrashClone(vfs.CrashCloneCfg{})
+		close(resume)
+		f.closeStore()
+		f.openMemoryStore(disk, 0)
+		require.Equal(t, neighborLocation.SegmentId, addedLocation.SegmentId)
+		f.requireContent(removed)
+	})
+}
+
 func TestDelayedBatchIsCollected(t *testing.T) {
 	runStoreTest(t, func(t *testing.T, f *fixture) {
 		payload := generatePayload(1, 5000)
@@ -128,7 +153,7 @@ func TestDelayedBatchIsCollected(t *testing.T) {
 func TestConcurrentWritersShareSyncs(t *testing.T) {
 	runStoreTest(t, func(t *testing.T, f *fixture) {
 		var syncCount atomic.Int32
-		f.setSegmentHook(errorfs.OpFileSyncData, func() error {
+		f.setFileHook(segmentSuffix, errorfs.OpFileSyncData, func() error {
 			syncCount.Add(1)
 			time.Sleep(time.Millisecond)
 			return nil
@@ -155,7 +180,7 @@ func TestFailedSyncStopsNode(t *testing.T) {
 			fatalErr = err
 			runtime.Goexit()
 		}
-		f.setSegmentHook(errorfs.OpFileSyncData, func() error { return syscall.EIO })
+		f.setFileHook(segmentSuffix, errorfs.OpFileSyncData, func() error { return syscall.EIO })
 		payload := generatePayload(1, 5000)
 		var writer sync.WaitGroup
 		writer.Go(func() {
@@ -171,10 +196,10 @@ func TestFailedSyncStopsNode(t *testing.T) {
 func TestFailedWriteLeaksNothing(t *testing.T) {
 	runStoreTest(t, func(t *testing.T, f *fixture) {
 		payload := generatePayload(1, 5000)
-		f.setSegmentHook(errorfs.OpFileWriteAt, func() error { return syscall.ENOSPC })
+		f.setFileHook(segmentSuffix, errorfs.OpFileWriteAt, func() error { return syscall.ENOSPC })
 		require.ErrorIs(t, f.Stage(t.Context(), payload.PayloadReference, payload.data), ErrNoSpace)
 		require.Zero(t, f.allocator.getUsedBytes())
-		f.segmentHook.Store(nil)
+		f.diskHook.Store(nil)
 		f.stagePayload(payload)
 		f.requireContent(payload)
 		f.requireEmpty()

@@ -34,8 +34,6 @@ type space struct {
 	capacityBytes, usedBytes int64
 	// freeBytes includes the reserve.
 	freeBytes int64
-	// diskFreeBytes is the filesystem's figure, whatever Config.CapacityBytes is.
-	diskFreeBytes int64
 }
 
 // getReserveBytes is 1% of the capacity and at least 1 GiB, but at most an eighth.
@@ -49,16 +47,16 @@ func (s *Store) measureSpace() space {
 	measured := space{
 		capacityBytes: s.config.CapacityBytes,
 		usedBytes:     s.allocator.getUsedBytes() + s.engineBytes.Load(),
-		diskFreeBytes: math.MaxInt64,
+		freeBytes:     math.MaxInt64,
 	}
-	diskBytes := int64(max(unknownCapacityBytes, measured.capacityBytes))
+	diskBytes := max(unknownCapacityBytes, measured.capacityBytes)
 	if disk, err := s.config.FS.GetDiskUsage(s.config.Directory); err == nil {
-		diskBytes, measured.diskFreeBytes = int64(disk.TotalBytes), int64(disk.AvailBytes)
+		diskBytes, measured.freeBytes = int64(disk.TotalBytes), int64(disk.AvailBytes)
 	}
 	if measured.capacityBytes == 0 || measured.capacityBytes > diskBytes {
 		measured.capacityBytes = diskBytes
 	}
-	measured.freeBytes = min(measured.capacityBytes-measured.usedBytes, measured.diskFreeBytes)
+	measured.freeBytes = min(measured.capacityBytes-measured.usedBytes, measured.freeBytes)
 	return measured
 }
 
@@ -88,7 +86,7 @@ func (s *Store) checkSpace(length int64, level admission) error {
 // causing ErrNoSpace soon.
 func (s *Store) hasSpareDisk() bool {
 	measured := s.measureSpace()
-	return measured.diskFreeBytes-measured.getReserveBytes() > 4*s.config.SegmentBytes
+	return measured.freeBytes-measured.getReserveBytes() > 4*s.config.SegmentBytes
 }
 
 func (s *Store) updateEngineBytes() {
