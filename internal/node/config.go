@@ -59,8 +59,9 @@ type Config struct {
 	OnFatal func(error)
 }
 
-// DefaultRepairDelay exceeds the time that a machine needs to reboot.
-const DefaultRepairDelay = 5 * time.Minute
+// DefaultRepairDelay exceeds the time that a restart of the process needs. A longer
+// outage costs little, because repair is throttled and stops when the node returns.
+const DefaultRepairDelay = time.Minute
 
 // applyDefaults returns config with its optional dependencies filled in.
 func (config Config) applyDefaults() Config {

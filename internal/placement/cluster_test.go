@@ -85,6 +85,13 @@ func isBalanced(status *node.Status, nodeCount int) bool {
 	})
 }
 
+func waitUntilReplaced(cluster *testcluster.Cluster, lostID node.ID) {
+	cluster.WaitUntil("the lost node has no replica", func() bool {
+		status := cluster.GetStatus()
+		return status.UnavailableRangeCount == 0 && !slices.ContainsFunc(status.Ranges, func(r node.RangeStatus) bool { return slices.Contains(r.Voters, lostID) })
+	})
+}
+
 func sumGenerations(status *node.Status) (sum uint64) {
 	for _, r := range status.Ranges {
 		sum += r.Generation
@@ -132,7 +139,8 @@ func TestLostNodeIsReplacedAfterTheDelay(t *testing.T) {
 
 func TestEveryDiskIsReplacedInTurnWithoutDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, testcluster.Config{RunsPlacement: true})
+		cluster := testcluster.Start(t, testcluster.Config{RunsPlacement: true,
+			ConfigureNode: func(_ int, config *node.Config) { config.RepairDelay = time.Hour }})
 		load := startWorkload(t, cluster)
 		for index := range 3 {
 			time.Sleep(time.Second)
@@ -140,10 +148,7 @@ func TestEveryDiskIsReplacedInTurnWithoutDelay(t *testing.T) {
 			cluster.CrashNode(index)
 			cluster.WipeDisk(index)
 			cluster.RestartNode(index)
-			// WaitUntil gives up before node.DefaultRepairDelay.
-			cluster.WaitUntil("the old ID has no replica", func() bool {
-				return !slices.ContainsFunc(cluster.GetStatus().Nodes, func(member node.MemberStatus) bool { return member.ID == oldID })
-			})
+			waitUntilReplaced(cluster, oldID)
 		}
 		load.stopAndVerify()
 	})

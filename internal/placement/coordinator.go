@@ -73,13 +73,14 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) {
 		case <-timer.C:
 			c.runRound(ctx)
 			planTime = time.Now().Add(c.interval)
+			timer.Reset(c.interval)
 		case result := <-c.results:
 			c.recordResult(result)
 			if replanTime := time.Now().Add(c.interval / replanDivisor); result.err == nil && replanTime.Before(planTime) {
 				planTime = replanTime
+				timer.Reset(c.interval / replanDivisor)
 			}
 		}
-		timer.Reset(time.Until(planTime))
 	}
 }
 
@@ -107,14 +108,18 @@ func (c *coordinator) runRound(ctx context.Context) {
 	}
 	c.interval = baseInterval + time.Duration(len(view.Routes))*intervalPerRange
 	for _, assignment := range Plan(view) {
-		c.runningActions[assignment.Action.Range.RangeId] = assignment.Action
-		c.tasks.Go(func() { c.runAction(ctx, assignment) })
+		rangeID := assignment.Action.Range.RangeId
+		c.runningActions[rangeID] = assignment.Action
+		timeout := getCatchUpTimeout(c.sizeBytes[rangeID]) + 2*stepTimeout
+		c.tasks.Go(func() { c.runAction(ctx, assignment, timeout) })
 	}
 }
 
-func (c *coordinator) runAction(ctx context.Context, assignment Assignment) {
+func (c *coordinator) runAction(ctx context.Context, assignment Assignment, timeout time.Duration) {
+	callContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	address, _ := c.Directory.ResolveAddress(assignment.LeaderNodeID)
-	route, err := SendAction(ctx, c.Client, address, assignment.Action)
+	route, err := SendAction(callContext, c.Client, address, assignment.Action)
 	if err == nil {
 		// The next round must not plan from the old route, and gossip may be slower.
 		c.Directory.InsertRoute(route)

@@ -25,6 +25,8 @@ const (
 	// A learner has baseCatchUpTimeout, plus the time to copy its range at minCopyBytesPerSecond, to catch up.
 	baseCatchUpTimeout    = 30 * time.Second
 	minCopyBytesPerSecond = 1 << 20
+	// successorCatchUpTimeout is how long the target of a leadership transfer has to catch up.
+	successorCatchUpTimeout = time.Second
 	// silentLearnerTimeout is how long a learner's node may fail to answer heartbeats.
 	silentLearnerTimeout = 3 * time.Second
 )
@@ -115,7 +117,7 @@ func transferLeadership(ctx context.Context, replica *replication.Replica, targe
 	if !hasRole(replica.GetDescriptor(), targetNodeID, wire.ReplicaDescriptor_VOTER) {
 		return fmt.Errorf("target node %016x is not a voter", targetNodeID)
 	}
-	if err := waitForCatchUp(ctx, replica, targetNodeID, time.Second); err != nil {
+	if err := waitForCatchUp(ctx, replica, targetNodeID, successorCatchUpTimeout); err != nil {
 		return err
 	}
 	return runStep(ctx, func(ctx context.Context) error { return replica.TransferLeadership(ctx, targetNodeID) })
@@ -140,7 +142,7 @@ func (e *executor) addVoter(ctx context.Context, replica *replication.Replica, g
 		return err
 	}
 	sizeBytes := listLeaderSizes(e.store)[replica.GetDescriptor().RangeId]
-	if err := waitForCatchUp(ctx, replica, targetNodeID, baseCatchUpTimeout+time.Duration(sizeBytes/minCopyBytesPerSecond)*time.Second); err != nil {
+	if err := waitForCatchUp(ctx, replica, targetNodeID, getCatchUpTimeout(sizeBytes)); err != nil {
 		return err
 	}
 
@@ -152,6 +154,10 @@ func (e *executor) addVoter(ctx context.Context, replica *replication.Replica, g
 		}
 		return replica.ReplaceVoter(ctx, generation, replacedNodeID, targetNodeID)
 	})
+}
+
+func getCatchUpTimeout(sizeBytes int64) time.Duration {
+	return baseCatchUpTimeout + time.Duration(sizeBytes/minCopyBytesPerSecond)*time.Second
 }
 
 // waitForCatchUp returns once the member on nodeID has every entry that was

@@ -125,9 +125,10 @@ func buildModel(view View) *model {
 		totalBytes[getSpace(route.Range)] += view.SizeBytes[route.Range.RangeId]
 		rangeCount[getSpace(route.Range)]++
 	}
-	for s := range spaceCount {
-		m.baseWeight[s] = max(minBaseWeight, totalBytes[s]/max(rangeCount[s], 1)/8)
-	}
+	meanDataBytes, meanMetadataBytes := totalBytes[dataSpace]/max(rangeCount[dataSpace], 1), totalBytes[metadataSpace]/max(rangeCount[metadataSpace], 1)
+	m.baseWeight[dataSpace] = max(minBaseWeight, meanDataBytes/8)
+	// While the bytes are mostly data, the size of a metadata range matters less than its requests.
+	m.baseWeight[metadataSpace] = max(minBaseWeight, meanMetadataBytes/8, meanDataBytes)
 
 	for _, route := range view.Routes {
 		r := m.addRange(route, view.SizeBytes[route.Range.RangeId])
