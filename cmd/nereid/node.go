@@ -39,6 +39,7 @@ existing cluster through --join.`,
 	flags.StringVar(&options.node.AdvertiseAddress, "advertise-address", "", "`HOST:PORT` that peers and clients dial (default --listen-address)")
 	flags.StringSliceVar(&options.node.JoinAddresses, "join", nil, "comma-separated `HOST:PORT` of members of an existing cluster")
 	flags.StringVar(&options.node.FailureDomain, "failure-domain", "", "`name` shared by nodes that fail together, such as a rack")
+	flags.BoolVar(&options.node.TrustsCopiedDirectory, "trust-copied-directory", false, "serve from a copied data directory without waiting for every peer; an outdated copy can then lose writes")
 	addDurationFlag(flags, &options.node.RepairDelay, "repair-delay", node.DefaultRepairDelay, "time after which the replicas of an unreachable node are rebuilt elsewhere")
 	addSizeFlag(flags, &options.node.CapacityBytes, "capacity", 0, "disk space that the node may use (default: the whole filesystem)")
 	addSizeFlag(flags, &options.node.CacheBytes, "cache-size", 0, "memory for cached keys (default: automatic)")

@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestCopyTransfersFilesInBothDirections(t *testing.T) {
@@ -50,6 +52,30 @@ func TestCopyTransfersFilesInBothDirections(t *testing.T) {
 	assert.Len(t, entries, 1)
 }
 
+func TestCopyShowsProgressOnlyOnTerminal(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	output, err := c.newClientCommand(nil, "cp", binaryPath, "nereid:/").CombinedOutput()
+	require.NoError(t, err)
+	assert.Empty(t, output)
+
+	controller, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
+	require.NoError(t, err)
+	defer controller.Close()
+	require.NoError(t, unix.IoctlSetPointerInt(int(controller.Fd()), unix.TIOCSPTLCK, 0))
+	terminalIndex, err := unix.IoctlGetUint32(int(controller.Fd()), unix.TIOCGPTN)
+	require.NoError(t, err)
+	terminal, err := os.OpenFile(fmt.Sprint("/dev/pts/", terminalIndex), os.O_WRONLY|unix.O_NOCTTY, 0)
+	require.NoError(t, err)
+	command := c.newClientCommand(nil, "cp", "nereid:/nereid", t.TempDir())
+	command.Stderr = terminal
+	require.NoError(t, command.Start())
+	require.NoError(t, terminal.Close())
+	output, _ = io.ReadAll(controller) // ends with EIO when the command exits
+	require.NoError(t, command.Wait())
+	assert.Contains(t, string(output), "100%")
+}
+
 func TestWriteCreatesAndPatchesFile(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 1)
@@ -68,7 +94,7 @@ func TestWriteCreatesAndPatchesFile(t *testing.T) {
 }
 
 // startWithInput starts command, and returns when it has consumed nearly all of data.
-func startWithInput(t *testing.T, command *exec.Cmd, data []byte) io.Closer {
+func startWithInput(t *testing.T, command *exec.Cmd, data []byte) io.WriteCloser {
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
 	command.Stderr = t.Output()
@@ -118,6 +144,27 @@ func TestKilledWriterLeavesAllOldOrAllNewBytes(t *testing.T) {
 		c.runClient("cp", "/dev/null", "nereid:/file")
 		writeFile(t, path, oldContent)
 	}
+}
+
+func TestWriteMemoryIsBelowInputSize(t *testing.T) {
+	const memoryLimit, blockSize, blockCount = 512 * mebibyte, 10 * mebibyte, 60
+	c := startCluster(t, 3, 1)
+	command, block := c.newClientCommand(nil, "write", "/file"), generateBytes(blockSize)
+	input := startWithInput(t, command, nil)
+	for range blockCount {
+		_, err := input.Write(block)
+		require.NoError(t, err)
+	}
+	_, statusTail, _ := strings.Cut(string(readFile(t, fmt.Sprintf("/proc/%d/status", command.Process.Pid))), "VmHWM:")
+	peakKibibytes, err := strconv.Atoi(strings.Fields(statusTail)[0])
+	require.NoError(t, err)
+	assert.Less(t, peakKibibytes<<10, memoryLimit)
+
+	require.NoError(t, input.Close())
+	require.NoError(t, command.Wait())
+	info, err := os.Stat(c.getMountPath(0, "file"))
+	require.NoError(t, err)
+	assert.EqualValues(t, blockSize*blockCount, info.Size())
 }
 
 func TestSpaceReturnsAfterUnlinkTruncateAndAbandonedWrite(t *testing.T) {
