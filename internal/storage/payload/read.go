@@ -9,12 +9,12 @@ import (
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
+// maxReadBytes bounds the buffers, and with them the threads, that wait for the disk.
+const maxReadBytes = 32 << 20
+
 // Read returns the verified bytes [offset, offset+length) of a payload, or
 // ErrNotFound or ErrCorrupt. The caller releases the buffer.
 func (s *Store) Read(ctx context.Context, reference *wire.PayloadReference, offset, length int) (*buffer.Buffer, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
 	pinned, location, err := s.pinEntry(reference)
 	if err != nil {
 		return nil, err
@@ -29,6 +29,11 @@ func (s *Store) Read(ctx context.Context, reference *wire.PayloadReference, offs
 
 	start := offset - offset%wire.ChecksumBlockSize
 	end := min(alignUp(int64(offset+length), wire.ChecksumBlockSize), int64(reference.Length))
+	weight := max(end-int64(start), wire.ChecksumBlockSize)
+	if err := s.readBudget.Acquire(ctx, weight); err != nil {
+		return nil, err
+	}
+	defer s.readBudget.Release(weight)
 	data := buffer.Allocate(int(alignUp(end, buffer.Alignment)) - start)
 	err = s.files.useFile(location.SegmentId, func(file *segmentFile) error {
 		if _, err := file.ReadAt(data.Bytes(), location.Offset+int64(start)); err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nereidfs/nereid/internal/buffer"
 	"github.com/nereidfs/nereid/internal/clock"
@@ -53,10 +54,11 @@ type Config struct {
 
 // Store holds the payloads of one node. Its methods may be called concurrently.
 type Store struct {
-	config    Config
-	engine    *storage.Engine
-	files     *fileCache
-	allocator *allocator
+	config     Config
+	engine     *storage.Engine
+	files      *fileCache
+	allocator  *allocator
+	readBudget *semaphore.Weighted
 
 	engineBytes atomic.Int64
 	// lastSequenceNumber is that of the newest candidate record.
@@ -83,7 +85,7 @@ func Open(config Config) (*Store, error) {
 	if err := storage.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, err
 	}
-	s := &Store{config: config, engine: config.Engine, entries: make(map[wire.PayloadID]*entry)}
+	s := &Store{config: config, engine: config.Engine, readBudget: semaphore.NewWeighted(maxReadBytes), entries: make(map[wire.PayloadID]*entry)}
 	s.files = &fileCache{engine: s.engine, fileSystem: config.FS, directory: config.Directory, files: make(map[uint64]*segmentFile)}
 	s.allocator = &allocator{
 		engine:         s.engine,
