@@ -74,11 +74,15 @@ func hasPayload(host *Host, reference *wire.PayloadReference) bool {
 	return err == nil
 }
 
+func hasLease(replica *Replica) bool {
+	return replica.leadership.Load().lease.isValid(replica.host.readClock())
+}
+
 // findLeader returns the replica of group that holds a lease, on a node other than excludedIndexes, or nil.
 func (c *testCluster) findLeader(group uint64, excludedIndexes ...int) *Replica {
 	for index := range c.nodes {
 		replica := c.findReplica(index, group)
-		if replica != nil && !slices.Contains(excludedIndexes, index) && replica.leadership.Load().lease.isValid(replica.host.readClock()) {
+		if replica != nil && !slices.Contains(excludedIndexes, index) && hasLease(replica) {
 			return replica
 		}
 	}

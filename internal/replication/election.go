@@ -55,7 +55,7 @@ func (r *Replica) admitVoteRequest(request *wire.RaftMessage) bool {
 	case r.leader != nil:
 		r.leader.isProbed = true
 		return false
-	case r.isBound() || now < r.host.firstVoteTime:
+	case r.isBound() || now < r.getReleaseTime():
 		f.campaign.deferredRequest, f.isLeaderSuspected = request, true
 		return false
 	}
@@ -110,8 +110,8 @@ func (r *Replica) computeCampaignDelay() time.Duration {
 // maintainElection is maintainFollower for a replica that is not bound.
 func (r *Replica) maintainElection(now time.Duration, hasPeerChange bool) (time.Duration, error) {
 	c := &r.follower.campaign
-	if now < r.host.firstVoteTime {
-		return r.host.firstVoteTime, nil
+	if releaseTime := r.getReleaseTime(); now < releaseTime {
+		return releaseTime, nil
 	}
 	if request := c.deferredRequest; request != nil {
 		c.deferredRequest = nil

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/rpc"
@@ -51,6 +53,8 @@ type testNode struct {
 	disk             *vfs.MemFS
 	clockRate        float64
 	requiresAllPeers bool
+	// stallEnd, if set, blocks each sync until it is closed.
+	stallEnd atomic.Pointer[chan struct{}]
 	// process is nil while the node is down.
 	process atomic.Pointer[testProcess]
 }
@@ -132,35 +136,65 @@ func newTestLogger(t *testing.T, name string) *slog.Logger {
 	return slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", name)
 }
 
+// startProcess opens the stores and a host. config needs NodeID, Client, Server, Clock, Logger and ResolveAddress.
+func startProcess(t testing.TB, engineConfig storage.Config, config Config, descriptors []*wire.RangeDescriptor) *Host {
+	var err error
+	engineConfig.Logger = slog.New(slog.DiscardHandler)
+	config.Engine, err = storage.Open(engineConfig)
+	require.NoError(t, err)
+	require.NoError(t, Bootstrap(config.Engine, config.NodeID, descriptors))
+	config.Payloads, err = payload.Open(payload.Config{
+		Engine: config.Engine, FS: engineConfig.FS, Directory: engineConfig.Directory + "-payloads",
+		CapacityBytes: 4 << 30, SegmentBytes: 256 << 10, Logger: config.Logger,
+	})
+	require.NoError(t, err)
+	config.Exchange = payload.NewExchange(config.Payloads, config.Client, config.Server)
+	config.NewStateMachine = func(*Replica) StateMachine { return &registerMachine{payloads: config.Payloads} }
+	host, err := Open(config)
+	require.NoError(t, err)
+	config.Server.Start()
+	return host
+}
+
+func stopServing(host *Host) {
+	host.Close()
+	host.config.Server.Close()
+	host.config.Client.Close()
+}
+
+func closeStores(t testing.TB, host *Host) {
+	assert.NoError(t, host.config.Payloads.Close())
+	assert.NoError(t, host.config.Engine.Close())
+}
+
 func (c *testCluster) startNode(index int, descriptors ...*wire.RangeDescriptor) {
 	node := c.nodes[index]
 	logger := newTestLogger(c.t, node.name)
-	engine, err := storage.Open(storage.Config{FS: node.disk, Directory: "/engine", CacheBytes: storage.MinCacheBytes, Logger: slog.New(slog.DiscardHandler)})
-	require.NoError(c.t, err)
-	require.NoError(c.t, Bootstrap(engine, getNodeID(index), descriptors))
-	payloads, err := payload.Open(payload.Config{Engine: engine, FS: node.disk, Directory: "/payloads", CapacityBytes: 4 << 30, SegmentBytes: 256 << 10, Logger: logger})
-	require.NoError(c.t, err)
 	process := &testProcess{endpoint: c.network.NewEndpoint(node.name), clock: &testClock{origin: time.Now(), rate: node.clockRate}}
 	server, err := rpc.NewServer(rpc.ServerConfig{Network: process.endpoint, Address: node.name})
 	require.NoError(c.t, err)
-	client := rpc.NewClient(rpc.ClientConfig{Network: process.endpoint})
-	process.Host, err = Open(Config{
-		NodeID: getNodeID(index), Engine: engine, Payloads: payloads, Exchange: payload.NewExchange(payloads, client, server),
-		Client: client, Server: server, Clock: process.clock, Logger: logger, RequiresAllPeers: node.requiresAllPeers,
-		ResolveAddress:  func(nodeID uint64) (string, bool) { return fmt.Sprint("node", nodeID-1), nodeID != 0 },
-		NewStateMachine: func(*Replica) StateMachine { return &registerMachine{payloads: payloads} },
-		OnRouteChange: func(route *wire.Route) {
-			logger.Debug("route changed", "route", route)
-		},
+	disk := errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if stallEnd := node.stallEnd.Load(); stallEnd != nil && (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) {
+			<-*stallEnd
+		}
+		return nil
+	}))
+	process.Host = startProcess(c.t, storage.Config{FS: disk, Directory: "/engine", CacheBytes: storage.MinCacheBytes}, Config{
+		NodeID:           getNodeID(index),
+		Client:           rpc.NewClient(rpc.ClientConfig{Network: process.endpoint}),
+		Server:           server,
+		Clock:            process.clock,
+		Logger:           logger,
+		RequiresAllPeers: node.requiresAllPeers,
+		ResolveAddress:   func(nodeID uint64) (string, bool) { return fmt.Sprint("node", nodeID-1), nodeID != 0 },
+		OnRouteChange:    func(route *wire.Route) { logger.Debug("route changed", "route", route) },
 		OnFailure: func(err error) {
 			process.failure.Store(&err)
 			if !c.expectsFailure.Load() {
 				c.t.Errorf("%s stopped: %v", node.name, err)
 			}
 		},
-	})
-	require.NoError(c.t, err)
-	server.Start()
+	}, descriptors)
 	node.process.Store(process)
 }
 
@@ -173,14 +207,11 @@ func (c *testCluster) crashNode(index int) {
 	}
 	process.endpoint.Crash()
 	node.disk = node.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * c.random.IntN(3), RNG: c.random})
-	process.Close()
-	process.config.Server.Close()
-	process.config.Client.Close()
+	stopServing(process.Host)
 	// Requests that were running may still use the stores until their timeouts.
 	c.backgroundWork.Go(func() {
 		time.Sleep(2 * requestTimeout)
-		require.NoError(c.t, process.config.Payloads.Close())
-		require.NoError(c.t, process.config.Engine.Close())
+		closeStores(c.t, process.Host)
 	})
 }
 

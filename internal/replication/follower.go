@@ -87,11 +87,14 @@ func (r *Replica) releasePromise() {
 	r.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 }
 
-// sendResignation sends a RESIGNATION or a PROBE from a replica that does not lead.
+// sendResignation sends a RESIGNATION or a PROBE from a replica that does not
+// lead. Before the release time it names term 0, which releases nobody.
 func (r *Replica) sendResignation(kind wire.RaftMessage_Kind, replicaID uint64) {
 	message := r.newMessage(kind, replicaID)
 	message.Term = r.raftStatus.GetTerm()
-	if r.raftStatus.RaftState == raft.StateCandidate {
+	if r.host.readClock() < r.getReleaseTime() {
+		message.Term = 0
+	} else if r.raftStatus.RaftState == raft.StateCandidate {
 		message.Term--
 	}
 	r.host.sendMessage(message)

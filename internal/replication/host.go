@@ -94,13 +94,7 @@ func Open(config Config) (*Host, error) {
 	rpc.Handle(config.Server, methodFetchSnapshotPage, h.handleSnapshotPage)
 	h.startTask(h.runHeartbeats)
 	h.startTask(h.runCounterWriter)
-	h.startTask(func() {
-		if h.waitForDiskConfirmation() {
-			close(h.diskConfirmed)
-			h.announceStart()
-			h.scheduler.run(h.ctx)
-		}
-	})
+	h.startTask(h.runReplicas)
 	return h, nil
 }
 
@@ -109,13 +103,29 @@ func (h *Host) Close() {
 	h.closeOnce.Do(func() {
 		h.stop(nil)
 		h.tasks.Wait()
-		for _, replica := range h.replicas.listAll() {
-			replica.mutex.Lock()
-			replica.shutDown()
-			replica.mutex.Unlock()
-		}
+		h.shutDownReplicas()
 		h.logWriter.close()
 	})
+}
+
+// runReplicas returns when the host has stopped and has failed the pending requests.
+func (h *Host) runReplicas() {
+	if h.waitForDiskConfirmation() {
+		close(h.diskConfirmed)
+		h.announceStart()
+		h.scheduler.run(h.ctx)
+		h.shutDownReplicas()
+	}
+}
+
+func (h *Host) shutDownReplicas() {
+	for _, replica := range h.replicas.listAll() {
+		replica.mutex.Lock()
+		if !replica.isShutDown {
+			replica.shutDown()
+		}
+		replica.mutex.Unlock()
+	}
 }
 
 // DiskConfirmed returns a channel that is closed once the peers have confirmed

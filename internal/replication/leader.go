@@ -40,12 +40,14 @@ type leaderState struct {
 	// There is no lease meanwhile: followers may apply a split first, and its right
 	// half may then accept writes.
 	hasPendingChange bool
+	// deferredChange is a proposal of a descriptor that waits for the end of the delegated leases.
+	deferredChange *proposal
 
 	// reads is in order of arrival.
 	reads      []*readBatch
 	lastReadID uint64
 
-	// transfer is nil unless leadership is being transferred. Proposals wait meanwhile.
+	// transfer is nil unless leadership is being transferred.
 	transfer *transferState
 }
 
@@ -88,6 +90,9 @@ func (r *Replica) endLeadership() bool {
 	}
 	r.leader = nil
 	r.publishLeadership()
+	if l.deferredChange != nil {
+		l.waiting = append(l.waiting, l.deferredChange)
+	}
 	r.rejectRequests(l.waiting, nil)
 	for _, p := range l.appended {
 		r.completeProposal(p, nil, ErrUnknownOutcome)
@@ -135,16 +140,25 @@ func (r *Replica) maintainLeader(now time.Duration, hasPeerChange bool) (time.Du
 		return 0, err
 	}
 	r.submitRequests()
+	err := r.tickLeader(now, isTickDue)
+	if expiry := r.getDelegationExpiry(); now < expiry && (l.deferredChange != nil || l.transfer != nil) {
+		return min(l.nextTickTime, expiry), err
+	}
+	return l.nextTickTime, err
+}
 
+// tickLeader truncates the log, repeats lost messages and sets nextTickTime.
+func (r *Replica) tickLeader(now time.Duration, isTickDue bool) error {
+	l := r.leader
 	if !isTickDue {
 		if l.isIdle() && (r.hasPendingRequests() || r.appliedIndex != l.evaluatedIndex || r.hasLaggingMember()) {
 			l.nextTickTime = now + leaderTickInterval
 		}
-		if byteCount, _ := r.log.MeasureSuffix(l.evaluatedIndex); byteCount < truncationStepBytes {
-			return l.nextTickTime, nil
+		if entryBytes, _ := r.log.MeasureSuffix(l.evaluatedIndex); entryBytes < truncationStepBytes {
+			return nil
 		}
 		_, err := r.truncateLeaderLog(now)
-		return l.nextTickTime, err
+		return err
 	}
 	isLogFinal, err := r.truncateLeaderLog(now)
 	needsHeartbeat := r.hasPendingRequests() || r.hasLaggingMember()
@@ -156,12 +170,12 @@ func (r *Replica) maintainLeader(now time.Duration, hasPeerChange bool) (time.Du
 		r.stepTimerMessage(raftpb.MsgBeat)
 	}
 	l.isProbed = false
-	return l.nextTickTime, err
+	return err
 }
 
 func (r *Replica) hasPendingRequests() bool {
 	l := r.leader
-	return !l.isReady || r.appliedIndex < r.log.GetLastIndex() || len(l.appended) > 0 || len(l.reads) > 0 || l.transfer != nil
+	return !l.isReady || r.appliedIndex < r.log.GetLastIndex() || len(l.appended) > 0 || len(l.reads) > 0 || l.transfer != nil || l.deferredChange != nil
 }
 
 // hasLaggingMember reports whether a live member lacks an entry or is not bound in its current epoch.
@@ -179,8 +193,8 @@ func (r *Replica) hasLaggingMember() (isLagging bool) {
 func (r *Replica) truncateLeaderLog(now time.Duration) (isFinal bool, err error) {
 	var members []truncation.Member
 	addMember := func(index uint64, stallDuration time.Duration) {
-		byteCount, payloadCount := r.log.MeasureSuffix(index)
-		members = append(members, truncation.Member{Index: index, SuffixBytes: byteCount, SuffixPayloadCount: payloadCount, StallDuration: stallDuration})
+		entryBytes, payloadBytes := r.log.MeasureSuffix(index)
+		members = append(members, truncation.Member{Index: index, SuffixBytes: entryBytes, SuffixPayloadBytes: payloadBytes, StallDuration: stallDuration})
 	}
 	r.visitMembers(func(_ *wire.ReplicaDescriptor, state *memberState, progress tracker.Progress) {
 		if !state.isBehind || progress.Match != state.matchIndex {

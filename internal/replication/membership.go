@@ -142,7 +142,7 @@ func newMembershipProposal(ctx context.Context, current, next *wire.RangeDescrip
 // leaveJointConsensus lets any leader finish a joint change, whoever began it.
 func (r *Replica) leaveJointConsensus() error {
 	l, current := r.leader, r.GetDescriptor()
-	if !l.isReady || l.hasPendingChange || l.transfer != nil || !isJoint(current) {
+	if !l.isReady || l.hasPendingChange || l.deferredChange != nil || l.transfer != nil || !isJoint(current) {
 		return nil
 	}
 	next := cloneForChange(current)
@@ -155,7 +155,7 @@ func (r *Replica) leaveJointConsensus() error {
 		}
 	}
 	p, err := newMembershipProposal(r.host.ctx, current, next)
-	l.waiting = append(l.waiting, p)
+	l.deferredChange = p
 	return err
 }
 

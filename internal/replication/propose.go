@@ -78,8 +78,6 @@ func (r *Replica) propose(p *proposal) (any, error) {
 		return p.result, p.err
 	case <-p.ctx.Done():
 		return nil, p.ctx.Err()
-	case <-h.ctx.Done():
-		return nil, ErrUnknownOutcome
 	}
 }
 
@@ -106,30 +104,40 @@ func (r *Replica) admitRequests(proposals []*proposal, read *readBatch) {
 		r.rejectRequests(proposals, read)
 		return
 	}
-	r.leader.waiting = append(r.leader.waiting, proposals...)
+	l := r.leader
+	for _, p := range proposals {
+		switch {
+		case p.descriptor == nil:
+			l.waiting = append(l.waiting, p)
+		case !l.isReady || l.hasPendingChange || l.deferredChange != nil || p.descriptor.Generation != r.GetDescriptor().Generation+1:
+			r.completeProposal(p, nil, ErrDescriptorChanged)
+		default:
+			l.deferredChange = p
+			r.publishLeadership()
+		}
+	}
 	if read != nil {
-		r.leader.reads = append(r.leader.reads, read)
+		l.reads = append(l.reads, read)
 	}
 	r.submitRequests()
 }
 
-// submitRequests steps the waiting proposals as one message, so they share an
-// append and a sync. No other step may come before the next Ready.
+// submitRequests steps the waiting proposals as one message, so they share an append and a sync.
 func (r *Replica) submitRequests() {
 	l := r.leader
 	r.submitReads()
-	if l.transfer != nil || len(l.waiting) == 0 {
+	if l.transfer != nil && l.transfer.holdsProposals {
 		return
+	}
+	if l.deferredChange != nil && r.host.readClock() >= r.getDelegationExpiry() {
+		l.waiting, l.deferredChange, l.hasPendingChange = append(l.waiting, l.deferredChange), nil, true
+		r.publishLeadership()
 	}
 	entries := make([]*raftpb.Entry, 0, len(l.waiting))
 	for _, p := range l.waiting {
-		if err := r.checkProposal(p); err != nil {
+		if err := p.ctx.Err(); err != nil && p.descriptor == nil {
 			r.completeProposal(p, nil, err)
 			continue
-		}
-		if p.descriptor != nil {
-			l.hasPendingChange = true
-			r.publishLeadership()
 		}
 		if payloads := p.pinnedPayloads; len(payloads) > 0 {
 			r.roundCleanups = append(r.roundCleanups, func() { r.host.unpinPayloads(payloads) })
@@ -143,13 +151,6 @@ func (r *Replica) submitRequests() {
 		// Raft drops no proposal here: the replica leads, is a voter, transfers nothing and sets no limit.
 		r.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.replicaID), Entries: entries})
 	}
-}
-
-func (r *Replica) checkProposal(p *proposal) error {
-	if p.descriptor != nil && (!r.leader.isReady || r.leader.hasPendingChange || p.descriptor.Generation != r.GetDescriptor().Generation+1) {
-		return ErrDescriptorChanged
-	}
-	return p.ctx.Err()
 }
 
 // assignIndexes receives the new entries of a Ready, which end with the stepped proposals.

@@ -3,49 +3,11 @@ package replication
 import (
 	"context"
 	"encoding/binary"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/nereidfs/nereid/internal/wire"
 )
-
-// lease lists the promises that a leader has received in its term. It is immutable.
-type lease struct {
-	descriptor *wire.RangeDescriptor
-	leaderID   uint64
-	promises   map[uint64]promise
-}
-
-// isValid reports whether a quorum is certainly still bound at now.
-func (l *lease) isValid(now time.Duration) bool {
-	return l != nil && hasQuorum(l.descriptor, func(member *wire.ReplicaDescriptor) bool {
-		promise, hasPromise := l.promises[member.ReplicaId]
-		return member.ReplicaId == l.leaderID || hasPromise && promise.peer.state.Load().Grant.Covers(promise.epoch, now)
-	})
-}
-
-func (r *Replica) buildLease() *lease {
-	l := r.leader
-	if l == nil || !l.isReady || l.hasPendingChange || l.transfer != nil && l.transfer.hasSentTimeoutNow {
-		return nil
-	}
-	built := &lease{descriptor: r.GetDescriptor(), leaderID: r.replicaID, promises: map[uint64]promise{}}
-	for _, member := range built.descriptor.Replicas {
-		if state := l.members[member.ReplicaId]; state != nil {
-			built.promises[member.ReplicaId] = promise{peer: r.host.getPeer(member.NodeId), epoch: state.supportEpoch}
-		}
-	}
-	return built
-}
-
-// observeSupport records the promise in a response of the leader's term.
-func (r *Replica) observeSupport(response *wire.RaftMessage) {
-	if member := r.leader.getMember(response.FromReplicaId); response.SupportEpoch != 0 && response.SupportEpoch != member.supportEpoch {
-		member.supportEpoch = response.SupportEpoch
-		r.publishLeadership()
-	}
-}
 
 // View calls view under a read lock that excludes applies, splits, snapshots and
 // removal. The state may be stale. view must be short, and must check the bounds.
@@ -110,8 +72,6 @@ func (r *Replica) waitForReadIndex(ctx context.Context) error {
 		return batch.err
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-r.host.ctx.Done():
-		return ErrNotLeader
 	}
 }
 

@@ -25,6 +25,8 @@ type Replica struct {
 	// descriptor is nil while the replica is uninitialized. It changes under mutex and stateMutex.
 	descriptor atomic.Pointer[wire.RangeDescriptor]
 	leadership atomic.Pointer[leadership]
+	// delegationExpiry is the latest monotonic time that DelegateLease has promised.
+	delegationExpiry atomic.Int64
 
 	// stateMutex excludes views while the rows, the descriptor or the state machine change.
 	stateMutex sync.RWMutex

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/rpc/memnet"
@@ -100,6 +101,22 @@ func (s *simulation) callRegister(random *rand.Rand, leader *Replica, group uint
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.history = append(s.history, operation)
+}
+
+// checkDelegation verifies at the end of a delegation that no other replica has led and the descriptor is unchanged.
+func (s *simulation) checkDelegation(_ *rand.Rand, leader *Replica, _ uint64) {
+	duration := time.Duration(float64(leader.DelegateLease()) / s.nodes[getNodeIndex(leader)].clockRate)
+	if duration <= time.Millisecond {
+		return
+	}
+	route := leader.GetRoute()
+	time.Sleep(duration - time.Millisecond)
+	for index := range s.nodes {
+		if replica := s.findReplica(index, route.Range.FirstGroup); replica != nil && replica.rangeID == leader.rangeID {
+			assert.LessOrEqual(s.t, replica.GetDescriptor().Generation, route.Range.Generation)
+			assert.False(s.t, replica.IsLeader() && replica.GetRoute().Term > route.Term, "node %d leads during a delegation", index)
+		}
+	}
 }
 
 // writePayload ignores failures: requireConvergence checks whatever was committed.
@@ -224,6 +241,7 @@ func TestRandomFaults(t *testing.T) {
 				for range 6 {
 					s.runLoop(&workers, 100*time.Millisecond, s.callRegister)
 				}
+				s.runLoop(&workers, time.Second, s.checkDelegation)
 				s.runLoop(&workers, 300*time.Millisecond, s.writePayload)
 				s.runLoop(&workers, 500*time.Millisecond, s.reconfigure)
 				s.runLoop(&workers, time.Second, s.reconfigure)

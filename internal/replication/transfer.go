@@ -13,10 +13,13 @@ import (
 // transferTimeout limits each phase of a transfer, during which proposals wait.
 const transferTimeout = 500 * time.Millisecond
 
-// transferState is a transfer of leadership. It first waits until every entry is
-// applied here and appended at the target, so no proposal gets an unknown outcome.
+// transferState is a transfer of leadership. It waits for the end of the delegated
+// leases. It then holds new proposals until every entry is applied here and
+// appended at the target, so no proposal gets an unknown outcome.
 type transferState struct {
-	targetID uint64
+	targetID       uint64
+	holdsProposals bool
+	// deadline ends the current phase. It is set once holdsProposals.
 	deadline time.Duration
 	// hasSentTimeoutNow ends the lease for the term: followers grant the target's
 	// vote requests despite their promises, however late these arrive.
@@ -28,7 +31,7 @@ func (r *Replica) TransferLeadership(ctx context.Context, nodeID uint64) error {
 	if err := r.beginTransfer(nodeID); err != nil {
 		return err
 	}
-	timeoutCtx, cancel := context.WithTimeout(ctx, 2*transferTimeout)
+	timeoutCtx, cancel := context.WithTimeout(ctx, max(r.getDelegationExpiry()-r.host.readClock(), 0)+2*transferTimeout)
 	defer cancel()
 	if err := r.waitForLeadership(timeoutCtx, func(l *leadership) bool { return l.route.LeaderNodeId == nodeID }); err != nil {
 		return fmt.Errorf("transfer leadership of range %x to node %x: %w", r.rangeID, nodeID, err)
@@ -52,7 +55,8 @@ func (r *Replica) beginTransfer(nodeID uint64) error {
 	if r.leader.transfer != nil {
 		return fmt.Errorf("range %x is already transferring leadership to replica %d", r.rangeID, r.leader.transfer.targetID)
 	}
-	r.leader.transfer = &transferState{targetID: target.ReplicaId, deadline: r.host.readClock() + transferTimeout}
+	r.leader.transfer = &transferState{targetID: target.ReplicaId}
+	r.publishLeadership()
 	r.scheduleRound()
 	return nil
 }
@@ -67,16 +71,24 @@ func (r *Replica) maintainTransfer(now time.Duration) {
 	if l.transfer == nil && r.host.isClockSkewed.Load() {
 		r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
 			if r.canLead(member) && progress.Match >= r.appliedIndex {
-				l.transfer = &transferState{targetID: member.ReplicaId, deadline: now + transferTimeout}
+				l.transfer = &transferState{targetID: member.ReplicaId}
+				r.publishLeadership()
 			}
 		})
 	}
-	switch transfer := l.transfer; {
-	case transfer == nil:
+	transfer := l.transfer
+	if transfer == nil || !transfer.holdsProposals && now < r.getDelegationExpiry() {
+		return
+	}
+	if !transfer.holdsProposals {
+		transfer.holdsProposals, transfer.deadline = true, now+transferTimeout
+	}
+	switch {
 	case now >= transfer.deadline && transfer.hasSentTimeoutNow:
 		r.stepDown() // Only a new term can have a lease.
 	case now >= transfer.deadline:
 		l.transfer = nil
+		r.publishLeadership()
 	case !transfer.hasSentTimeoutNow && l.isReady && r.appliedIndex == r.log.GetLastIndex():
 		r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
 			transfer.hasSentTimeoutNow = transfer.hasSentTimeoutNow || member.ReplicaId == transfer.targetID && progress.Match == r.appliedIndex

@@ -18,9 +18,9 @@ const entryOverheadBytes = 256
 type summary struct {
 	term     uint64
 	payloads []*wire.PayloadReference
-	// totalBytes and totalPayloadCount are running sums that include this entry.
+	// totalBytes and totalPayloadBytes are running sums that include this entry.
 	totalBytes        uint64
-	totalPayloadCount uint64
+	totalPayloadBytes uint64
 	// cached is nil if the entry must be read from the engine.
 	cached *raftpb.Entry
 }
@@ -55,11 +55,11 @@ func (l *Log) getSummary(index uint64) *summary {
 	return &l.summaries[index-l.truncatedIndex-1]
 }
 
-// MeasureSuffix returns the size of the retained entries after index, and their number of payloads.
-func (l *Log) MeasureSuffix(index uint64) (byteCount, payloadCount uint64) {
+// MeasureSuffix returns the size of the retained entries after index, and that of their payloads.
+func (l *Log) MeasureSuffix(index uint64) (entryBytes, payloadBytes uint64) {
 	lastIndex := l.GetLastIndex()
 	base, last := l.getSummary(min(max(index, l.truncatedIndex), lastIndex)), l.getSummary(lastIndex)
-	return last.totalBytes - base.totalBytes, last.totalPayloadCount - base.totalPayloadCount
+	return last.totalBytes - base.totalBytes, last.totalPayloadBytes - base.totalPayloadBytes
 }
 
 // Term implements raft.Storage.
@@ -159,12 +159,16 @@ func (l *Log) addSummary(entry *raftpb.Entry) (*summary, error) {
 	if err != nil {
 		return nil, err
 	}
+	var payloadBytes uint64
+	for _, reference := range header.GetPayloads() {
+		payloadBytes += uint64(reference.Length)
+	}
 	previous := l.getSummary(l.GetLastIndex())
 	l.summaries = append(l.summaries, summary{
 		term:              entry.GetTerm(),
 		payloads:          header.GetPayloads(),
 		totalBytes:        previous.totalBytes + uint64(measureEntry(entry)),
-		totalPayloadCount: previous.totalPayloadCount + uint64(len(header.GetPayloads())),
+		totalPayloadBytes: previous.totalPayloadBytes + payloadBytes,
 	})
 	return &l.summaries[len(l.summaries)-1], nil
 }

@@ -13,11 +13,12 @@ const (
 	// It covers a restart.
 	StallTimeout = 10 * time.Second
 	// SmallSuffixBytes is the size up to which a suffix without payloads is kept
-	// for ever. Each election appends an entry, so without this rule a node that
+	// indefinitely. Each election appends an entry, so without this rule a node that
 	// returns from an outage would need a snapshot of every range that it led.
 	SmallSuffixBytes = 64 << 10
-	// MaxSuffixBytes is the most that is kept for one member.
-	MaxSuffixBytes = 256 << 20
+	// MaxSuffixBytes and MaxSuffixPayloadBytes are the most that is kept for one member.
+	MaxSuffixBytes        = 256 << 20
+	MaxSuffixPayloadBytes = 4 << 30
 )
 
 // Member is the progress of a follower or a learner. A snapshot in flight counts
@@ -25,9 +26,9 @@ const (
 type Member struct {
 	// Index is the last entry that the member has.
 	Index uint64
-	// SuffixBytes and SuffixPayloadCount measure the retained entries after Index.
+	// SuffixBytes and SuffixPayloadBytes measure the retained entries after Index.
 	SuffixBytes        uint64
-	SuffixPayloadCount uint64
+	SuffixPayloadBytes uint64
 	// StallDuration is the time for which the member has been behind without progress.
 	StallDuration time.Duration
 }
@@ -38,8 +39,8 @@ func ChooseIndex(appliedIndex uint64, members []Member) (index uint64, isFinal b
 	index, isFinal = appliedIndex, true
 	for _, member := range members {
 		switch {
-		case member.Index >= appliedIndex || member.SuffixBytes > MaxSuffixBytes:
-		case member.SuffixBytes <= SmallSuffixBytes && member.SuffixPayloadCount == 0:
+		case member.Index >= appliedIndex || member.SuffixBytes > MaxSuffixBytes || member.SuffixPayloadBytes > MaxSuffixPayloadBytes:
+		case member.SuffixBytes <= SmallSuffixBytes && member.SuffixPayloadBytes == 0:
 			index = min(index, member.Index)
 		case member.StallDuration < StallTimeout:
 			index, isFinal = min(index, member.Index), false
