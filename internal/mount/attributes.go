@@ -123,9 +123,9 @@ func (s *server) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.Stat
 			return err
 		}
 		*out = fuse.StatfsOut{
-			Blocks:  uint64(space.CapacityBytes) / spaceBlockLength,
-			Bfree:   uint64(space.CapacityBytes-min(space.UsedBytes, space.CapacityBytes)) / spaceBlockLength,
-			Bavail:  uint64(space.AvailableBytes) / spaceBlockLength,
+			Blocks:  space.CapacityBytes / spaceBlockLength,
+			Bfree:   (space.CapacityBytes - min(space.UsedBytes, space.CapacityBytes)) / spaceBlockLength,
+			Bavail:  space.AvailableBytes / spaceBlockLength,
 			Bsize:   spaceBlockLength,
 			Frsize:  spaceBlockLength,
 			NameLen: fs.MaxNameLength,

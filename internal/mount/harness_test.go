@@ -37,13 +37,13 @@ const (
 )
 
 // requireFUSE skips the test only where it lacks the privileges to mount.
-func requireFUSE(t testing.TB) {
+func requireFUSE(t *testing.T) {
 	if _, err := os.Stat("/dev/fuse"); err != nil || os.Geteuid() != 0 || !caller.HasCapability(unix.CAP_SYS_ADMIN) {
 		t.Skip("needs root, CAP_SYS_ADMIN and /dev/fuse")
 	}
 }
 
-func openFileSystem(t testing.TB, cluster *testcluster.Cluster) *fs.FileSystem {
+func openFileSystem(t *testing.T, cluster *testcluster.Cluster) *fs.FileSystem {
 	fileSystem, err := fs.Open(t.Context(), fs.Config{KV: cluster.NewClient(), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	t.Cleanup(func() { fileSystem.Close() })
@@ -51,13 +51,13 @@ func openFileSystem(t testing.TB, cluster *testcluster.Cluster) *fs.FileSystem {
 }
 
 // createMountPoint returns an empty directory that every user can reach.
-func createMountPoint(t testing.TB) string {
+func createMountPoint(t *testing.T) string {
 	mountPoint := t.TempDir()
 	require.NoError(t, os.Chmod(filepath.Dir(mountPoint), 0o755))
 	return mountPoint
 }
 
-func startMount(t testing.TB, fileSystem *fs.FileSystem, mountPoint string) *mount.Mount {
+func startMount(t *testing.T, fileSystem *fs.FileSystem, mountPoint string) *mount.Mount {
 	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	started, err := mount.Start(t.Context(), mount.Config{FileSystem: fileSystem, MountPoint: mountPoint, Logger: logger})
 	require.NoError(t, err)
@@ -108,28 +108,28 @@ func runOnMounts(t *testing.T, body func(mounts mountPair)) []*mount.Mount {
 }
 
 // openFile returns a descriptor that is closed at the end of the test.
-func openFile(t testing.TB, path string, flags int) int {
+func openFile(t *testing.T, path string, flags int) int {
 	descriptor := openDescriptor(t, path, flags)
 	t.Cleanup(func() { _ = unix.Close(descriptor) })
 	return descriptor
 }
 
 // openDescriptor returns a descriptor that the test closes.
-func openDescriptor(t testing.TB, path string, flags int) int {
+func openDescriptor(t *testing.T, path string, flags int) int {
 	t.Helper()
 	descriptor, err := unix.Open(path, flags|unix.O_CLOEXEC, 0o644)
 	require.NoError(t, err, "open %s", path)
 	return descriptor
 }
 
-func writeAt(t testing.TB, descriptor int, data []byte, offset int64) {
+func writeAt(t *testing.T, descriptor int, data []byte, offset int64) {
 	t.Helper()
 	length, err := unix.Pwrite(descriptor, data, offset)
 	require.NoError(t, err)
 	require.Equal(t, len(data), length)
 }
 
-func readAt(t testing.TB, descriptor, length int, offset int64) []byte {
+func readAt(t *testing.T, descriptor, length int, offset int64) []byte {
 	t.Helper()
 	data := make([]byte, length)
 	length, err := unix.Pread(descriptor, data, offset)
@@ -137,12 +137,12 @@ func readAt(t testing.TB, descriptor, length int, offset int64) []byte {
 	return data[:length]
 }
 
-func writeFile(t testing.TB, path string, data []byte) {
+func writeFile(t *testing.T, path string, data []byte) {
 	t.Helper()
 	require.NoError(t, os.WriteFile(path, data, 0o644))
 }
 
-func requireContent(t testing.TB, path string, expected []byte) {
+func requireContent(t *testing.T, path string, expected []byte) {
 	t.Helper()
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -150,7 +150,7 @@ func requireContent(t testing.TB, path string, expected []byte) {
 	require.True(t, bytes.Equal(expected, content), "content of %s", path)
 }
 
-func getStatus(t testing.TB, path string) unix.Stat_t {
+func getStatus(t *testing.T, path string) unix.Stat_t {
 	t.Helper()
 	var status unix.Stat_t
 	require.NoError(t, unix.Lstat(path, &status))
@@ -169,7 +169,7 @@ func isUniform(data []byte) bool {
 }
 
 // repeatInBackground calls function repeatedly until stop is called or the test has failed.
-func repeatInBackground(t testing.TB, function func()) (stop func()) {
+func repeatInBackground(t *testing.T, function func()) (stop func()) {
 	var isStopped atomic.Bool
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -192,13 +192,13 @@ func runConcurrently(count int, function func(index int)) {
 	running.Wait()
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
+func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, conditionTimeout, time.Millisecond, description)
 }
 
 // runAsUser runs function on a thread with the filesystem credentials of a user.
-func runAsUser(t testing.TB, userID int, groupIDs []int, function func()) {
+func runAsUser(t *testing.T, userID int, groupIDs []int, function func()) {
 	runConcurrently(1, func(int) {
 		runtime.LockOSThread() // The thread ends with the goroutine.
 		require.NoError(t, unix.Setgroups(groupIDs))

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/mount/caller"
 )
@@ -27,8 +29,7 @@ type Config struct {
 
 // Mount is a mounted filesystem.
 type Mount struct {
-	connection *connection
-	server     *server
+	server *server
 	// done is closed once the connection has ended and every file is closed.
 	done chan struct{}
 }
@@ -65,21 +66,24 @@ func Start(ctx context.Context, config Config) (*Mount, error) {
 	if err != nil {
 		return nil, err
 	}
-	mount := &Mount{
-		connection: connection,
-		server:     newServer(config.FileSystem, connection, result.clampsSize, logger),
-		done:       make(chan struct{}),
-	}
-	if err := connection.start(mount.server, logger); err != nil {
-		mount.server.close()
+	server := newServer(config.FileSystem, connection, result.clampsSize, logger)
+	return startServing(server, server)
+}
+
+// startServing passes the requests of the connection of server to handler.
+func startServing(server *server, handler fuse.RawFileSystem) (*Mount, error) {
+	connection := server.connection
+	if err := connection.start(handler, server.logger); err != nil {
+		server.close()
 		return nil, err
 	}
+	mount := &Mount{server: server, done: make(chan struct{})}
 	go func() {
 		defer close(mount.done)
-		connection.serve(mount.server.close)
+		connection.serve(server.close)
 	}()
 	connection.disablePolling()
-	logger.Info("mounted", "mount_point", mountPoint, "kernel_clamps_size", result.clampsSize)
+	server.logger.Info("mounted", "mount_point", connection.mountPoint, "kernel_clamps_size", server.clampsSize)
 	return mount, nil
 }
 
@@ -96,7 +100,7 @@ func (m *Mount) Unmount() error {
 		return nil
 	default:
 	}
-	if err := m.connection.unmount(); err != nil {
+	if err := m.server.connection.unmount(); err != nil {
 		return err
 	}
 	m.server.cancel()

@@ -16,20 +16,18 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 		if err != nil {
 			return err
 		}
-		if attributes.Mode&unix.S_IFMT == unix.S_IFIFO {
+		var appenderThreadID uint32
+		switch attributes.Mode & unix.S_IFMT {
+		case unix.S_IFREG:
+			if flags, isOpening := s.inspector.GetOpenFlags(header.Pid); isOpening && flags&unix.O_APPEND != 0 {
+				appenderThreadID = header.Pid
+			}
+		case unix.S_IFIFO:
 			if err := s.checkFIFOAccess(ctx, header, attributes.Inode); err != nil {
 				return err
 			}
 		}
-		boundName := nodeName{parent.id, name}
-		var appenderThreadID uint32
-		// The first lookup of a name gets a node of its own without inspection.
-		if attributes.IsRegular() && s.nodes.isBound(boundName, attributes.Inode) {
-			if flags, isOpening := s.inspector.GetOpenFlags(header.Pid); isOpening && flags&unix.O_APPEND != 0 {
-				appenderThreadID = header.Pid
-			}
-		}
-		fillEntry(out, s.nodes.lookUp(boundName, attributes.Inode, attributes.IsRegular(), appenderThreadID), attributes)
+		fillEntry(out, s.nodes.lookUp(nodeName{parent.id, name}, attributes.Inode, attributes.IsRegular(), appenderThreadID), attributes)
 		return nil
 	})
 }

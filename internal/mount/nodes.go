@@ -64,14 +64,6 @@ func (t *nodeTable) findNode(id uint64) *node {
 	return t.nodes[id]
 }
 
-// isBound reports whether name has a node for inode.
-func (t *nodeTable) isBound(name nodeName, inode uint64) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	bound := t.bindings[name]
-	return bound != nil && bound.inode == inode
-}
-
 // lookUp adds a kernel reference to the node of inode under name, and creates the node if needed.
 //
 // appenderThreadID is not 0 if that thread is opening the name with O_APPEND.

@@ -32,7 +32,7 @@ func TestNodeTableFollowsLocalRename(t *testing.T) {
 	table.rename(firstName, secondName, false)
 	table.forget(first.id, 2)
 	require.Same(t, second, table.lookUp(secondName, 11, true, 0))
-	require.False(t, table.isBound(firstName, 10))
+	require.NotContains(t, table.bindings, firstName)
 }
 
 func TestNodeTableSeparatesAppenders(t *testing.T) {

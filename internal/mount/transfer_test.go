@@ -3,7 +3,9 @@ package mount_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"os"
+	"os/exec"
 	"os/signal"
 	"runtime"
 	"slices"
@@ -240,9 +242,40 @@ func TestAppendFlagsOfOneCall(t *testing.T) {
 		requireContent(t, secondPath, []byte("remote+end"))
 
 		_, err = unix.Pwritev2(appending, [][]byte{[]byte("R")}, 0, unix.RWF_NOAPPEND)
-		if err != unix.EOPNOTSUPP { //nolint:errorlint // Before Linux 6.9 the flag does not exist.
+		if !errors.Is(err, unix.EOPNOTSUPP) { // Before Linux 6.9 the flag does not exist.
 			require.NoError(t, err)
 			requireContent(t, secondPath, []byte("Remote+end"))
 		}
 	})
+}
+
+func TestCallerInContainerIsInspected(t *testing.T) {
+	mounts := runOnMounts(t, func(mounts mountPair) {
+		bindPoint := t.TempDir()
+		require.NoError(t, unix.Mount(mounts[0], bindPoint, "", unix.MS_BIND, ""))
+		defer func() { assert.NoError(t, unix.Unmount(bindPoint, unix.MNT_DETACH)) }()
+		data := generateBytes(3 * mebibyte)
+		command := exec.Command("dd", "of="+bindPoint+"/file", "bs=3M", "iflag=fullblock")
+		command.Stdin, command.SysProcAttr = bytes.NewReader(data), &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}
+		require.NoError(t, command.Run())
+		requireContent(t, mounts[1]+"/file", data)
+	})
+	for _, started := range mounts {
+		require.Zero(t, started.GetUninspectedRequestCount())
+	}
+}
+
+func TestAbandonedCallAndRemovedFilesAreForgotten(t *testing.T) {
+	mounts := runOnMounts(t, func(mounts mountPair) {
+		require.NoError(t, os.Mkdir(mounts[0]+"/directory", 0o755))
+		path, _ := mounts.getPaths("directory/file")
+		writeFile(t, path, make([]byte, 3*mebibyte))
+		length, err := unix.Read(openFile(t, path, unix.O_RDONLY), allocateWithInaccessiblePage(t, 3*mebibyte, mebibyte))
+		require.NoError(t, err)
+		require.Equal(t, mebibyte, length)
+		require.NoError(t, os.RemoveAll(mounts[0]+"/directory"))
+	})
+	for _, started := range mounts {
+		waitUntil(t, "the mount holds nothing", func() bool { return started.CountResources() == 0 })
+	}
 }

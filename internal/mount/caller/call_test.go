@@ -26,11 +26,11 @@ type blockedWriter struct {
 	returned chan struct{}
 }
 
-func startBlockedWriter(t testing.TB, write func(descriptor int, data []byte)) *blockedWriter {
+func startBlockedWriter(tb testing.TB, write func(descriptor int, data []byte)) *blockedWriter {
 	var descriptors [2]int
-	require.NoError(t, unix.Pipe2(descriptors[:], unix.O_CLOEXEC))
+	require.NoError(tb, unix.Pipe2(descriptors[:], unix.O_CLOEXEC))
 	var status unix.Stat_t
-	require.NoError(t, unix.Fstat(descriptors[1], &status))
+	require.NoError(tb, unix.Fstat(descriptors[1], &status))
 	writer := &blockedWriter{
 		inspector: NewInspector(),
 		data:      make([]byte, 4<<20),
@@ -48,18 +48,18 @@ func startBlockedWriter(t testing.TB, write func(descriptor int, data []byte)) *
 		write(descriptors[1], writer.data)
 		writer.returned <- struct{}{}
 		_ = unix.PthreadSigmask(unix.SIG_SETMASK, &unix.Sigset_t{}, nil)
-		<-t.Context().Done()
+		<-tb.Context().Done()
 	}()
-	t.Cleanup(func() {
+	tb.Cleanup(func() {
 		writer.inspector.Close()
-		require.NoError(t, writer.reader.Close())
+		require.NoError(tb, writer.reader.Close())
 	})
 	writer.request = Request{
 		ThreadID: uint32(<-threadIDs), Device: status.Dev, Inode: status.Ino,
 		Length: firstRequestLength, IsWrite: true, Data: make([]byte, firstRequestLength),
 	}
 	_, err := io.ReadFull(writer.reader, writer.request.Data)
-	require.NoError(t, err)
+	require.NoError(tb, err)
 	return writer
 }
 

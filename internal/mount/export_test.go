@@ -1,0 +1,31 @@
+package mount
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+// StartIntercepted mounts fileSystem, with every size correction, behind the handler that intercept returns.
+func StartIntercepted(t *testing.T, fileSystem *fs.FileSystem, intercept func(fuse.RawFileSystem) fuse.RawFileSystem) string {
+	logger, mountPoint := slog.New(slog.NewTextHandler(t.Output(), nil)), t.TempDir()
+	connection, err := openConnection(mountPoint, filesystemSubtype)
+	require.NoError(t, err)
+	server := newServer(fileSystem, connection, true, logger)
+	started, err := startServing(server, intercept(server))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, started.Unmount()) })
+	return mountPoint
+}
+
+// CountResources returns the number of nodes other than the root, open handles and split calls.
+func (m *Mount) CountResources() int {
+	s := m.server
+	s.nodes.mutex.Lock()
+	defer s.nodes.mutex.Unlock()
+	return len(s.nodes.nodes) - 1 + len(s.nodes.bindings) + len(s.files.list()) + len(s.directories.list()) + len(s.splitCalls.list())
+}
