@@ -80,10 +80,15 @@ func (f *fixture) runCheck() *fsck.Report {
 	return report
 }
 
-func (f *fixture) findIntent() *wire.Row {
-	results, err := f.kv.Read(f.t.Context(), kv.ScanKeys(schema.GetDataGroup(f.large, 0), nil, nil, 1))
+// findRow returns the first row of group at or after key.
+func (f *fixture) findRow(group uint64, key []byte) *wire.Row {
+	results, err := f.kv.Read(f.t.Context(), kv.ScanKeys(group, key, nil, 1))
 	require.NoError(f.t, err)
 	return results[0].Rows[0]
+}
+
+func (f *fixture) findExtentKey(inode uint64) []byte {
+	return f.findRow(inode, wire.ExtentPrefix(schema.StatKey())).Key
 }
 
 func putEntry(directory uint64, name string, inode uint64, fileType int64) *wire.Operation {
@@ -133,11 +138,11 @@ func TestDamageIsReported(t *testing.T) {
 	}
 	for name, buildDamage := range map[string]func(f *fixture) damage{
 		"lost intent": func(f *fixture) damage {
-			intent := f.findIntent()
+			intent := f.findRow(schema.GetDataGroup(f.large, 0), nil)
 			return makeDamage(fsck.KindUnreadableBytes, f.large, kv.Delete(intent.Group, intent.Key))
 		},
 		"lost extent": func(f *fixture) damage {
-			return makeDamage(fsck.KindWrongHeader, f.large, kv.Delete(f.large, wire.AppendOffset(wire.ExtentPrefix(schema.StatKey()), largeFileSize)))
+			return makeDamage(fsck.KindWrongHeader, f.large, kv.Delete(f.large, f.findExtentKey(f.large)))
 		},
 		"size below the extents": func(f *fixture) damage {
 			return makeDamage(fsck.KindWrongHeader, f.large, addToStat(f.large, wire.ExtentFieldLength, -1))
@@ -218,8 +223,7 @@ func TestReplicasAreCompared(t *testing.T) {
 		disk := f.cluster.GetDisk(followerIndex)
 		engine, err := storage.Open(storage.Config{FS: disk.FS, Directory: disk.FS.PathJoin(disk.Directory, "store", "engine"), Logger: f.cluster.GetLogger()})
 		require.NoError(t, err)
-		extentKey := wire.AppendOffset(wire.ExtentPrefix(schema.StatKey()), 100)
-		require.NoError(t, engine.Delete(storage.EncodeKey(storage.TableLatest, f.small, extentKey), pebble.Sync))
+		require.NoError(t, engine.Delete(storage.EncodeKey(storage.TableLatest, f.small, f.findExtentKey(f.small)), pebble.Sync))
 		require.NoError(t, engine.Close())
 		f.cluster.RestartNode(followerIndex)
 		f.cluster.WaitUntil("every replica answers", func() bool {

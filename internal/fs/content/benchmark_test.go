@@ -108,19 +108,22 @@ func BenchmarkFold(b *testing.B) {
 
 func BenchmarkSequentialRead(b *testing.B) {
 	const fileSize = 256 * mebibyte
-	for _, origin := range []string{"staged", "folded"} {
-		b.Run(origin, func(b *testing.B) {
+	for _, writeLength := range []int{16 * kibibyte, 256 * kibibyte, fileSize} {
+		b.Run(fmt.Sprint("write=", writeLength), func(b *testing.B) {
 			f := newBenchmarkFixture(b)
-			var expected []byte
-			if origin == "staged" {
-				expected = f.writeRandom(0, fileSize)
+			expected := f.generateBytes(fileSize)
+			if writeLength == 16*kibibyte {
+				f.appendInline(expected, writeLength)
 			} else {
-				expected = f.generateBytes(fileSize)
-				f.appendInline(expected, 16*kibibyte)
+				writer := f.store.NewWriter(f.inode)
+				for offset := 0; offset < fileSize; offset += writeLength {
+					_, err := writer.Write(f.ctx, makeRequest(expected[offset:][:writeLength], offset))
+					require.NoError(b, err)
+				}
 			}
 			f.waitUntilIdle()
 			for _, readLength := range []int{32 * kibibyte, mebibyte, 4 * mebibyte} {
-				b.Run(fmt.Sprint(readLength), func(b *testing.B) { f.measureReads(b, expected, readLength) })
+				b.Run(fmt.Sprint("read=", readLength), func(b *testing.B) { f.measureReads(b, expected, readLength) })
 			}
 		})
 	}
