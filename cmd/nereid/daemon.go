@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// daemonGCPercent applies unless GOGC is set. Payloads use pooled buffers, so
-	// the garbage is small messages, and a cycle also empties the idle pools.
+	// daemonGCPercent applies unless GOGC is set. It trades memory for fewer cycles,
+	// each of which also evicts pooled buffers; see journal/garbage-collection.md.
 	daemonGCPercent = 200
 
 	mutexProfileFraction = 100
