@@ -9,9 +9,9 @@ import (
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
-// An extent is an ordinary key: wire.ExtentPrefix and the extent's end offset, so
-// that one seek finds the first extent that ends after an offset. Value.data
-// holds inline bytes, and the fields are these.
+// An extent is an ordinary key: wire.ExtentPrefix, a kind and the extent's end
+// offset, so that one seek finds the first extent of a kind that ends after an
+// offset. Value.data holds inline bytes, and the fields are these.
 const (
 	extentFieldLength = iota
 	extentFieldSourceID
@@ -20,7 +20,26 @@ const (
 	extentFieldWriteTimestamp
 )
 
+// The two kinds have separate keys, because a source extent that replaces many
+// inline ones covers their tombstones. With shared keys, each seek into it
+// would step over them until the engine has compacted them away.
+const (
+	inlineKind = 'i'
+	sourceKind = 's'
+)
+
 const offsetLength = 8
+
+func encodeExtentKey(prefix []byte, kind byte, endOffset int64) []byte {
+	return wire.AppendOffset(append(slices.Clip(prefix), kind), endOffset)
+}
+
+func getExtentKey(prefix []byte, extent *wire.Extent) []byte {
+	if extent.SourceId == 0 {
+		return encodeExtentKey(prefix, inlineKind, extent.GetEndOffset())
+	}
+	return encodeExtentKey(prefix, sourceKind, extent.GetEndOffset())
+}
 
 // storedExtent is an extent with the value that holds it.
 type storedExtent struct {
@@ -40,17 +59,41 @@ func decodeExtent(endOffset int64, value *wire.Value) (storedExtent, bool) {
 	return storedExtent{extent, value}, validateExtent(extent) == nil
 }
 
-// scanExtents yields the extents that overlap [offset, endOffset), unclipped.
+// scanExtents yields the extents that overlap [offset, endOffset), unclipped. It
+// looks for inline extents only in the gaps between source extents.
 func (r *Reader) scanExtents(group uint64, prefix []byte, offset, endOffset int64) iter.Seq[storedExtent] {
+	return func(yield func(storedExtent) bool) {
+		gapOffset := offset
+		yieldGap := func(gapEndOffset, maxEndOffset int64) bool {
+			for extent := range r.scanKind(group, prefix, inlineKind, gapOffset, gapEndOffset, maxEndOffset) {
+				if !yield(extent) {
+					return false
+				}
+			}
+			return true
+		}
+		for extent := range r.scanKind(group, prefix, sourceKind, offset, endOffset, math.MaxInt64) {
+			if !yieldGap(extent.Offset, extent.Offset) || !yield(extent) {
+				return
+			}
+			gapOffset = extent.GetEndOffset()
+		}
+		yieldGap(endOffset, min(endOffset, math.MaxInt64-wire.MaxDataSize)+wire.MaxDataSize)
+	}
+}
+
+// scanKind yields the extents of kind that overlap [offset, endOffset) and end at or before maxEndOffset.
+func (r *Reader) scanKind(group uint64, prefix []byte, kind byte, offset, endOffset, maxEndOffset int64) iter.Seq[storedExtent] {
 	return func(yield func(storedExtent) bool) {
 		if offset >= endOffset {
 			return
 		}
-		for row := range r.Scan(NewSpan(group, wire.AppendOffset(prefix, offset+1), wire.GetPrefixEnd(prefix))) {
-			if len(row.Key) != len(prefix)+offsetLength {
+		firstKey := encodeExtentKey(prefix, kind, offset+1)
+		for row := range r.Scan(NewSpan(group, firstKey, append(encodeExtentKey(prefix, kind, maxEndOffset), 0))) {
+			if len(row.Key) != len(firstKey) {
 				continue
 			}
-			extent, isValid := decodeExtent(int64(binary.BigEndian.Uint64(row.Key[len(prefix):])), row.Value)
+			extent, isValid := decodeExtent(int64(binary.BigEndian.Uint64(row.Key[len(row.Key)-offsetLength:])), row.Value)
 			// Stopping at the last extent spares a walk over the tombstones after it.
 			if isValid && (extent.Offset >= endOffset || !yield(extent) || extent.GetEndOffset() >= endOffset) {
 				return
@@ -157,7 +200,7 @@ func (m *extentMap) removePart(extent storedExtent, offset, endOffset int64) *wi
 // insert adds extent, which overlaps no other, and joins it to its predecessor if it continues it.
 func (m *extentMap) insert(extent *wire.Extent) {
 	if extent.SourceId != 0 {
-		predecessor, isValid := decodeExtent(extent.Offset, m.writer.Get(m.group, wire.AppendOffset(m.prefix, extent.Offset)))
+		predecessor, isValid := decodeExtent(extent.Offset, m.writer.Get(m.group, encodeExtentKey(m.prefix, sourceKind, extent.Offset)))
 		if isValid && predecessor.SourceId == extent.SourceId && predecessor.SourceOffset+predecessor.Length == extent.SourceOffset {
 			m.deleteExtent(predecessor)
 			predecessor.Length += extent.Length
@@ -174,12 +217,12 @@ func (m *extentMap) putExtent(extent *wire.Extent, writeTimestamp int64) {
 		extentFieldSourceOffset:   extent.SourceOffset,
 		extentFieldWriteTimestamp: writeTimestamp,
 	}}
-	m.writer.writeVersion(m.group, wire.AppendOffset(m.prefix, extent.GetEndOffset()), nil, value)
+	m.writer.writeVersion(m.group, getExtentKey(m.prefix, extent), nil, value)
 	m.countExtent(extent, 1)
 }
 
 func (m *extentMap) deleteExtent(extent storedExtent) {
-	m.writer.writeVersion(m.group, wire.AppendOffset(m.prefix, extent.GetEndOffset()), extent.value, nil)
+	m.writer.writeVersion(m.group, getExtentKey(m.prefix, extent.Extent), extent.value, nil)
 	m.countExtent(extent.Extent, -1)
 }
 
