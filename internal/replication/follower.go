@@ -45,7 +45,23 @@ type followerState struct {
 	// isLeaderSuspected asks for a probe, because another replica has no leader or a snapshot overlaps this one.
 	isLeaderSuspected bool
 
+	// acknowledged is the last append that was acknowledged since the leader's last heartbeat.
+	acknowledged struct{ term, index uint64 }
+
 	campaign campaignState
+}
+
+// isRepeatedAcknowledgement records response, and reports whether it tells the
+// leader nothing new. Such responses, to appends that only advance the commit
+// index, would be a quarter of all messages. If the first one was lost, the
+// leader sends a heartbeat and then another append, which is answered.
+func (f *followerState) isRepeatedAcknowledgement(response *raftpb.Message) bool {
+	if response.GetType() != raftpb.MsgAppResp || response.GetReject() || response.GetIndex() == 0 {
+		return false
+	}
+	previous := f.acknowledged
+	f.acknowledged.term, f.acknowledged.index = response.GetTerm(), response.GetIndex()
+	return f.acknowledged == previous
 }
 
 // observeLeader binds the replica to the sender of an append, a heartbeat or a snapshot.
@@ -60,11 +76,15 @@ func (r *Replica) observeLeader(message *wire.RaftMessage) {
 	}
 	now := r.host.readClock()
 	p := r.host.getPeer(message.FromNodeId)
+	previous := *f
 	*f = followerState{
 		lastLeaderID:         message.FromReplicaId,
 		leaderTruncatedIndex: message.TruncatedIndex,
 		isLeaderIdle:         message.IsLeaderIdle,
 		contactTime:          now,
+	}
+	if getMessageType(message) == raftpb.MsgApp {
+		f.acknowledged = previous.acknowledged
 	}
 	if epoch := p.state.Load().Epoch; epoch != 0 {
 		f.promise = promise{leaderID: message.FromReplicaId, term: message.Term, peer: p, epoch: epoch}

@@ -235,7 +235,7 @@ func (r *Replica) writeLog(message *raftpb.Message, offer *wire.RaftSnapshotOffe
 	for _, response := range message.Responses {
 		if response.GetTo() == r.replicaID {
 			write.localResponses = append(write.localResponses, response)
-		} else {
+		} else if !r.follower.isRepeatedAcknowledgement(response) {
 			r.observeResponse(response)
 			write.remoteResponses = append(write.remoteResponses, r.convertToWire(response))
 		}
@@ -250,7 +250,7 @@ func (r *Replica) writeLog(message *raftpb.Message, offer *wire.RaftSnapshotOffe
 		if err := r.writeHardState(write.batch); err != nil {
 			return err
 		}
-	case len(message.Responses) == 0:
+	case len(write.localResponses) == 0 && len(write.remoteResponses) == 0:
 		return nil
 	case r.pendingWriteCount == 0:
 		for _, response := range write.remoteResponses {
