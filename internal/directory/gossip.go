@@ -28,7 +28,7 @@ type link struct {
 	nodeID uint64
 	// changeSignal fires when the local log grows.
 	changeSignal chan struct{}
-	// ownership is a semaphore for the fields below. A cancelled goroutine may
+	// ownership is a semaphore for the fields below. A canceled goroutine may
 	// still be in a call when the next one for the same partner starts.
 	ownership chan struct{}
 

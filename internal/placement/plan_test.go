@@ -12,8 +12,8 @@ import (
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
-func newFilledSimulation(t testing.TB, domains []string) *simulation {
-	s := newSimulation(t, domains, 4*max(len(domains), 6), 16*max(len(domains), 6))
+func newFilledSimulation(tb testing.TB, domains []string) *simulation {
+	s := newSimulation(tb, domains, 4*max(len(domains), 6), 16*max(len(domains), 6))
 	s.fillDataRanges(96 << 20)
 	s.runUntilStable()
 	return s
@@ -169,8 +169,8 @@ func BenchmarkPlanConvergence(b *testing.B) {
 }
 
 // simulateLargeCluster grows a cluster from 950 to 1,000 nodes while it loses five.
-func simulateLargeCluster(t testing.TB, metadataRangeCount, dataRangeCount int) {
-	s := newSimulation(t, makeDefaultDomains(955), metadataRangeCount, dataRangeCount)
+func simulateLargeCluster(tb testing.TB, metadataRangeCount, dataRangeCount int) {
+	s := newSimulation(tb, makeDefaultDomains(955), metadataRangeCount, dataRangeCount)
 	s.fillDataRanges(16 << 30)
 	initialCopysetCount := s.countCopysets()
 	s.addNodes(makeDefaultDomains(50))
@@ -180,7 +180,7 @@ func simulateLargeCluster(t testing.TB, metadataRangeCount, dataRangeCount int) 
 		s.setLiveness(index, directory.Lost)
 		for s.measureLoad().replicaCounts[index] > 0 {
 			s.runRound()
-			require.Less(t, s.roundCount, 2000, "repair does not finish")
+			require.Less(tb, s.roundCount, 2000, "repair does not finish")
 		}
 	}
 	repairRoundCount, repairMoveCount := s.roundCount, s.moveCount
@@ -188,10 +188,10 @@ func simulateLargeCluster(t testing.TB, metadataRangeCount, dataRangeCount int) 
 
 	l := s.measureLoad()
 	byteDeviation, leaderDeviation := getMaxDeviation(l.bytes[lostCount:]), getMaxDeviation(l.leaderCounts[lostCount:])
-	t.Logf("%d+%d rounds, %d+%d moves; copysets %d -> %d; deviation: bytes %.3f, leaders %.3f",
+	tb.Logf("%d+%d rounds, %d+%d moves; copysets %d -> %d; deviation: bytes %.3f, leaders %.3f",
 		repairRoundCount, s.roundCount, repairMoveCount, s.moveCount, initialCopysetCount, s.countCopysets(), byteDeviation, leaderDeviation)
-	assert.Less(t, byteDeviation, 0.15)
-	assert.Less(t, leaderDeviation, 0.15)
+	assert.Less(tb, byteDeviation, 0.15)
+	assert.Less(tb, leaderDeviation, 0.15)
 	// Random placement would have one copyset for each range.
-	assert.Less(t, s.countCopysets(), 10*len(s.Members))
+	assert.Less(tb, s.countCopysets(), 10*len(s.Members))
 }

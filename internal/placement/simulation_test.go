@@ -24,8 +24,8 @@ type simulation struct {
 }
 
 // newSimulation returns an initial layout on one node for each entry of domains.
-func newSimulation(t testing.TB, domains []string, metadataRangeCount, dataRangeCount int) *simulation {
-	s := &simulation{t: t, random: rand.New(rand.NewPCG(1, 2)), routesByID: map[uint64]*wire.Route{}, memberIndexes: map[uint64]int{}}
+func newSimulation(tb testing.TB, domains []string, metadataRangeCount, dataRangeCount int) *simulation {
+	s := &simulation{t: tb, random: rand.New(rand.NewPCG(1, 2)), routesByID: map[uint64]*wire.Route{}, memberIndexes: map[uint64]int{}}
 	s.SizeBytes, s.RunningActions = map[uint64]int64{}, map[uint64]*wire.PlacementAction{}
 	for _, descriptor := range BuildInitialRanges(s.addNodes(domains), metadataRangeCount, dataRangeCount, s.random) {
 		route := &wire.Route{Range: descriptor, LeaderNodeId: descriptor.Replicas[0].NodeId}
@@ -72,7 +72,7 @@ func (s *simulation) fillDataRanges(maxBytes int64) {
 func (s *simulation) setLiveness(index int, liveness directory.Liveness) {
 	s.Members[index].Liveness = liveness
 	for _, route := range s.Routes {
-		if action := s.RunningActions[route.Range.RangeId]; action != nil && !(s.isLive(route.LeaderNodeId) && s.isLive(action.TargetNodeId)) {
+		if action := s.RunningActions[route.Range.RangeId]; action != nil && (!s.isLive(route.LeaderNodeId) || !s.isLive(action.TargetNodeId)) {
 			delete(s.RunningActions, route.Range.RangeId)
 		}
 		for _, replica := range route.Range.Replicas {

@@ -29,7 +29,7 @@ func (c *Cluster) StartClient() *Client {
 	logger := c.logger.With("process", client.Name)
 	client.endpoint = c.Network.NewEndpoint(client.Name)
 	client.RPC = rpc.NewClient(rpc.ClientConfig{Network: client.endpoint, Logger: logger})
-	client.KV = kv.New(kv.Config{RPC: client.RPC, SeedAddresses: addresses, Logger: logger})
+	client.KV = kv.New(kv.Config{RPC: client.RPC, SeedAddresses: addresses, UsesLeases: true, Logger: logger})
 	c.clients = append(c.clients, client)
 	return client
 }

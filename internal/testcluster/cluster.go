@@ -64,20 +64,20 @@ type Cluster struct {
 }
 
 // Start returns a usable cluster with a root directory. It stops when the test ends.
-func Start(t testing.TB, config Config) *Cluster {
-	t.Helper()
+func Start(tb testing.TB, config Config) *Cluster {
+	tb.Helper()
 	c := &Cluster{
 		Network: memnet.New(config.Seed),
-		t:       t,
+		t:       tb,
 		config:  config,
-		logger:  newFailureLogger(t, config.LogLevel),
+		logger:  newFailureLogger(tb, config.LogLevel),
 		random:  rand.New(rand.NewPCG(config.Seed, 0)),
 	}
 	c.Admin = rpc.NewClient(rpc.ClientConfig{Network: c.Network.NewEndpoint("admin"), Logger: c.logger})
 	if config.UsesRealDirectories {
-		c.temporaryDirectory = t.TempDir()
+		c.temporaryDirectory = tb.TempDir()
 	}
-	t.Cleanup(c.close)
+	tb.Cleanup(c.close)
 	for range cmp.Or(config.NodeCount, 3) {
 		c.startNode(c.addMachine(), nil)
 	}
@@ -85,7 +85,7 @@ func Start(t testing.TB, config Config) *Cluster {
 		ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 		defer cancel()
 		layout := node.Layout{MetadataRangeCount: cmp.Or(config.MetadataRangeCount, 2), DataRangeCount: cmp.Or(config.DataRangeCount, 2)}
-		require.NoError(t, node.InitializeWithLayout(ctx, c.Admin, c.ListAddresses(), layout))
+		require.NoError(tb, node.InitializeWithLayout(ctx, c.Admin, c.ListAddresses(), layout))
 	}
 	return c
 }

@@ -24,14 +24,14 @@ func (l *logTail) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// newFailureLogger returns a logger whose last lines are printed if t fails.
-func newFailureLogger(t testing.TB, level slog.Level) *slog.Logger {
+// newFailureLogger returns a logger whose last lines are printed if tb fails.
+func newFailureLogger(tb testing.TB, level slog.Level) *slog.Logger {
 	tail := &logTail{}
-	t.Cleanup(func() {
+	tb.Cleanup(func() {
 		tail.mutex.Lock()
 		defer tail.mutex.Unlock()
-		if t.Failed() {
-			t.Logf("end of the cluster's log:\n%s", strings.Join(tail.lines, ""))
+		if tb.Failed() {
+			tb.Logf("end of the cluster's log:\n%s", strings.Join(tail.lines, ""))
 		}
 	})
 	return slog.New(slog.NewTextHandler(tail, &slog.HandlerOptions{Level: level}))
