@@ -17,7 +17,7 @@ import (
 
 const (
 	// incarnationKeyPrefix continues with an incarnation of this node, and
-	// peerKeyPrefix with a node ID. Each value is the last wire.WriteCounter.
+	// peerKeyPrefix with a node ID. Each value is a wire.WriteCounter.
 	incarnationKeyPrefix = string(storage.TableNode) + "replication/incarnation/"
 	peerKeyPrefix        = string(storage.TableNode) + "replication/peer/"
 
@@ -65,18 +65,33 @@ type writeHistory struct {
 	first *wire.WriteCounter
 }
 
-// beginIncarnation durably draws a new incarnation.
-func beginIncarnation(engine *storage.Engine) (*writeHistory, error) {
+// beginIncarnation durably records the last counter of the previous incarnation,
+// which is the highest one in records, and draws a new incarnation.
+func beginIncarnation(engine *storage.Engine, records map[uint64]*storedReplica) (*writeHistory, error) {
 	previous, err := readCounters(engine, incarnationKeyPrefix)
 	if err != nil {
 		return nil, err
 	}
-	first := &wire.WriteCounter{Incarnation: generateID(), Value: 1}
+	last := &wire.WriteCounter{}
 	for _, counter := range previous {
-		first.Value = max(first.Value, counter.Value+1)
+		if counter.Value > last.Value {
+			last = counter
+		}
 	}
-	return &writeHistory{previous: previous, first: first}, writeBatch(engine, pebble.Sync, func(batch *pebble.Batch) error {
-		return raftlog.WriteMessage(batch, encodeCounterKey(incarnationKeyPrefix, first.Incarnation), first)
+	for _, stored := range records {
+		last.Value = max(last.Value, stored.hardState.WriteCounter, stored.tombstone.WriteCounter)
+	}
+	history := &writeHistory{previous: previous, first: &wire.WriteCounter{Incarnation: generateID(), Value: last.Value + 1}}
+	return history, writeBatch(engine, pebble.Sync, func(batch *pebble.Batch) error {
+		for _, counter := range []*wire.WriteCounter{last, history.first} {
+			if counter.Incarnation == 0 {
+				continue
+			}
+			if err := raftlog.WriteMessage(batch, encodeCounterKey(incarnationKeyPrefix, counter.Incarnation), counter); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 

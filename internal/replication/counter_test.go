@@ -56,6 +56,18 @@ func TestRestoredDiskIsDetectedAfterItsCounterAdvanced(t *testing.T) {
 	})
 }
 
+func TestCounterSurvivesRemovalOfLastReplica(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 4}, func(t *testing.T, c *testCluster) {
+		c.moveReplica(0, 1, 3)
+		c.requireConvergence()
+		require.NoError(t, c.getProcess(1).config.Engine.Sync())
+		c.crashNode(1)
+		c.startNode(1)
+		c.moveReplica(0, 3, 1)
+		assert.Nil(t, c.getProcess(1).failure.Load())
+	})
+}
+
 func TestCopiedDiskWaitsForAllPeers(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		loseAcknowledgedWrite(c)

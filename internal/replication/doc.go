@@ -53,7 +53,7 @@
 // # Lock order
 //
 //	Replica.mutex (the left half of a split, then the right half)
-//	Replica.stateMutex (in the same order), logWriter.mutex
+//	Replica.stateMutex (in the same order)
 //	replicaTable.mutex
 //	Host.peerMutex, peer.mutex
 //	mailbox.mutex, scheduler.mutex

@@ -59,7 +59,11 @@ type Host struct {
 // Open loads the replicas in config.Engine and starts to serve them. It does not
 // wait for peers: the replicas stay stopped until DiskConfirmed is closed.
 func Open(config Config) (*Host, error) {
-	history, err := beginIncarnation(config.Engine)
+	records, err := readReplicaRecords(config.Engine)
+	if err != nil {
+		return nil, fmt.Errorf("read replica records: %w", err)
+	}
+	history, err := beginIncarnation(config.Engine, records)
 	if err != nil {
 		return nil, fmt.Errorf("advance the write counter: %w", err)
 	}
@@ -83,7 +87,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.logWriter = startLogWriter(h)
-	if err := h.loadRecords(); err != nil {
+	if err := h.loadRecords(records); err != nil {
 		h.Close()
 		return nil, fmt.Errorf("load replicas: %w", err)
 	}

@@ -2,14 +2,12 @@ package replication
 
 import (
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/nereidfs/nereid/internal/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -25,23 +23,23 @@ type logWrite struct {
 	replica *Replica
 	// batch is nil if the responses wait only for earlier writes.
 	batch           *pebble.Batch
-	counter         *wire.WriteCounter
+	counterValue    uint64
 	localResponses  []*raftpb.Message
 	remoteResponses []*wire.RaftMessage
 }
 
 // logWriter is the group commit of a node. A worker commits its batch without
 // waiting for the sync, the engine covers all waiting batches with one sync, and
-// one goroutine releases the responses in order.
+// one goroutine releases the responses of each replica in order.
 //
 // A batch is in the engine's log before the worker continues, so everything that
 // the replica writes later (applies, truncations, splits) is ordered after it.
 type logWriter struct {
-	host       *Host
-	counterKey []byte
-	// mutex makes the order of the counter values that of the engine's log and of queue.
-	mutex        sync.Mutex
-	counterValue uint64
+	host *Host
+	// counterValue is the last value that a write has drawn. Each write stores its
+	// value in its replica's hard state, and the disk's value is the maximum. With
+	// one key for the node, the workers would have to commit one at a time.
+	counterValue atomic.Uint64
 	queue        chan logWrite
 	stopped      chan struct{}
 
@@ -52,13 +50,8 @@ type logWriter struct {
 
 func startLogWriter(host *Host) *logWriter {
 	first := host.history.first
-	w := &logWriter{
-		host:         host,
-		counterKey:   encodeCounterKey(incarnationKeyPrefix, first.Incarnation),
-		counterValue: first.Value,
-		queue:        make(chan logWrite, maxPendingWriteCount),
-		stopped:      make(chan struct{}),
-	}
+	w := &logWriter{host: host, queue: make(chan logWrite, maxPendingWriteCount), stopped: make(chan struct{})}
+	w.counterValue.Store(first.Value)
 	w.durableCounter.Store(first)
 	go w.run()
 	return w
@@ -66,14 +59,7 @@ func startLogWriter(host *Host) *logWriter {
 
 // submit takes ownership of write.batch, which is visible on return. It blocks while the queue is full.
 func (w *logWriter) submit(write logWrite) error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	if write.batch != nil {
-		w.counterValue++
-		write.counter = &wire.WriteCounter{Incarnation: w.host.history.first.Incarnation, Value: w.counterValue}
-		if err := raftlog.WriteMessage(write.batch, w.counterKey, write.counter); err != nil {
-			return err
-		}
 		if err := w.host.config.Engine.ApplyNoSyncWait(write.batch, pebble.Sync); err != nil {
 			return err
 		}
@@ -110,7 +96,9 @@ func (w *logWriter) waitForSync(write logWrite) {
 		w.host.stop(fmt.Errorf("sync the log: %w", err))
 		return
 	}
-	w.durableCounter.Store(write.counter)
+	if durable := w.durableCounter.Load(); write.counterValue > durable.Value {
+		w.durableCounter.Store(&wire.WriteCounter{Incarnation: durable.Incarnation, Value: write.counterValue})
+	}
 }
 
 func (w *logWriter) isStalled(now time.Duration) bool {

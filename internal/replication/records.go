@@ -33,7 +33,7 @@ const (
 	recordInstalling recordKind = 'i'
 	// recordStagedRow continues with the key of a row of a snapshot.
 	recordStagedRow recordKind = 's'
-	// recordTombstone is the lowest replica ID that may be created, as a uvarint.
+	// recordTombstone is a wire.RaftTombstone.
 	recordTombstone recordKind = 't'
 
 	recordKeyLength = 1 + 1 + 8
@@ -107,14 +107,15 @@ type storedReplica struct {
 	descriptor    *wire.RangeDescriptor
 	applied       wire.RaftAppliedState
 	hardState     wire.RaftHardState
+	tombstone     wire.RaftTombstone
 	isInstalling  bool
 	hasStagedRows bool
 }
 
-func (h *Host) readReplicaRecords() (map[uint64]*storedReplica, error) {
+func readReplicaRecords(engine *storage.Engine) (map[uint64]*storedReplica, error) {
 	records := map[uint64]*storedReplica{}
 	start, end := []byte{byte(storage.TableReplica)}, []byte{byte(storage.TableReplica) + 1}
-	return records, raftlog.ScanRows(h.config.Engine, start, end, func(key, value []byte) (bool, error) {
+	return records, raftlog.ScanRows(engine, start, end, func(key, value []byte) (bool, error) {
 		if len(key) < recordKeyLength {
 			return false, fmt.Errorf("replica key %x is shorter than %d bytes", key, recordKeyLength)
 		}
@@ -135,7 +136,7 @@ func (h *Host) readReplicaRecords() (map[uint64]*storedReplica, error) {
 		case recordStagedRow:
 			stored.hasStagedRows = true
 		case recordTombstone:
-			h.replicas.tombstones[rangeID], _ = binary.Uvarint(value)
+			return true, stored.tombstone.UnmarshalVT(value)
 		default:
 			return false, fmt.Errorf("replica key %x has the unknown kind %q", key, key[1])
 		}
@@ -144,12 +145,8 @@ func (h *Host) readReplicaRecords() (map[uint64]*storedReplica, error) {
 }
 
 // loadRecords creates the peers and the replicas that the engine holds.
-func (h *Host) loadRecords() error {
+func (h *Host) loadRecords(records map[uint64]*storedReplica) error {
 	if err := h.loadPeerCounters(); err != nil {
-		return err
-	}
-	records, err := h.readReplicaRecords()
-	if err != nil {
 		return err
 	}
 	logs, err := h.logs.LoadLogs()
@@ -165,6 +162,9 @@ func (h *Host) loadRecords() error {
 }
 
 func (h *Host) loadReplica(rangeID uint64, stored *storedReplica, log *raftlog.Log) error {
+	if nextReplicaID := stored.tombstone.NextReplicaId; nextReplicaID != 0 {
+		h.replicas.tombstones[rangeID] = nextReplicaID
+	}
 	if stored.isInstalling || stored.hasStagedRows {
 		if err := h.drainStagedRows(rangeID, stored.isInstalling); err != nil {
 			return err
@@ -194,5 +194,6 @@ func (h *Host) loadReplica(rangeID uint64, stored *storedReplica, log *raftlog.L
 	r.log = log
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
-	return r.initialize(stored.descriptor, stored.applied.Index, stored.applied.State, stored.descriptor.Replicas[0] == stored.descriptor.FindReplica(h.config.NodeID))
+	campaignsFirst := stored.descriptor.Replicas[0].ReplicaId == replicaID
+	return r.initialize(stored.descriptor, stored.applied.Index, stored.applied.State, campaignsFirst)
 }

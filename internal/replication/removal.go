@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -38,7 +37,7 @@ func (r *Replica) announceRemoval(replicaID uint64, descriptor *wire.RangeDescri
 // all lower ones. No higher ID may be refused: the descriptor that proves the
 // removal may already list this node again.
 func (r *Replica) destroy() error {
-	nextReplicaID := r.replicaID + 1
+	tombstone := &wire.RaftTombstone{NextReplicaId: r.replicaID + 1, WriteCounter: r.host.logWriter.counterValue.Load()}
 	r.shutDown()
 	descriptor := r.GetDescriptor()
 	err := writeBatch(r.host.config.Engine, pebble.NoSync, func(batch *pebble.Batch) error {
@@ -48,13 +47,13 @@ func (r *Replica) destroy() error {
 			batch.Delete(encodeRecordKey(recordApplied, r.rangeID), nil),
 			batch.Delete(encodeRecordKey(recordDescriptor, r.rangeID), nil),
 			batch.Delete(encodeRecordKey(recordHardState, r.rangeID), nil),
-			batch.Set(encodeRecordKey(recordTombstone, r.rangeID), binary.AppendUvarint(nil, nextReplicaID), nil))
+			raftlog.WriteMessage(batch, encodeRecordKey(recordTombstone, r.rangeID), tombstone))
 	})
 	if err != nil {
 		return fmt.Errorf("remove replica %d: %w", r.replicaID, err)
 	}
 	r.host.updatePeers(r, descriptor, nil)
-	r.host.replicas.remove(r, nextReplicaID)
+	r.host.replicas.remove(r, tombstone.NextReplicaId)
 	r.host.logger.Debug("removed replica", "range_id", r.rangeID, "replica_id", r.replicaID)
 	return nil
 }

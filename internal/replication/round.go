@@ -243,7 +243,8 @@ func (r *Replica) writeLog(message *raftpb.Message, offer *wire.RaftSnapshotOffe
 	switch {
 	case len(message.Entries) > 0 || r.needsSync:
 		r.needsSync = false
-		write.batch = r.host.config.Engine.NewBatch()
+		write.batch, write.counterValue = r.host.config.Engine.NewBatch(), r.host.logWriter.counterValue.Add(1)
+		r.hardState.WriteCounter = write.counterValue
 		if err := r.log.Append(write.batch, message.Entries); err != nil {
 			return err
 		}

@@ -791,7 +791,9 @@ type RaftHardState struct {
 	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Vote      uint64                 `protobuf:"varint,3,opt,name=vote,proto3" json:"vote,omitempty"`
 	// commit is a lower bound: a change of commit alone is not written.
-	Commit        uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
+	Commit uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
+	// write_counter is the WriteCounter value of the replica's last log write.
+	WriteCounter  uint64 `protobuf:"varint,5,opt,name=write_counter,json=writeCounter,proto3" json:"write_counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,6 +856,68 @@ func (x *RaftHardState) GetCommit() uint64 {
 	return 0
 }
 
+func (x *RaftHardState) GetWriteCounter() uint64 {
+	if x != nil {
+		return x.WriteCounter
+	}
+	return 0
+}
+
+// RaftTombstone replaces the records of a removed replica.
+type RaftTombstone struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// next_replica_id is the lowest ID that a new replica of the range may have.
+	NextReplicaId uint64 `protobuf:"varint,1,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
+	// write_counter is at least that of every deleted RaftHardState.
+	WriteCounter  uint64 `protobuf:"varint,2,opt,name=write_counter,json=writeCounter,proto3" json:"write_counter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftTombstone) Reset() {
+	*x = RaftTombstone{}
+	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftTombstone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftTombstone) ProtoMessage() {}
+
+func (x *RaftTombstone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftTombstone.ProtoReflect.Descriptor instead.
+func (*RaftTombstone) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RaftTombstone) GetNextReplicaId() uint64 {
+	if x != nil {
+		return x.NextReplicaId
+	}
+	return 0
+}
+
+func (x *RaftTombstone) GetWriteCounter() uint64 {
+	if x != nil {
+		return x.WriteCounter
+	}
+	return 0
+}
+
 // RaftAppliedState is stored in the batch that applies the entry at index.
 type RaftAppliedState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -865,7 +929,7 @@ type RaftAppliedState struct {
 
 func (x *RaftAppliedState) Reset() {
 	*x = RaftAppliedState{}
-	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +941,7 @@ func (x *RaftAppliedState) String() string {
 func (*RaftAppliedState) ProtoMessage() {}
 
 func (x *RaftAppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +954,7 @@ func (x *RaftAppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftAppliedState.ProtoReflect.Descriptor instead.
 func (*RaftAppliedState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftAppliedState) GetIndex() uint64 {
@@ -918,7 +982,7 @@ type RaftTruncatedState struct {
 
 func (x *RaftTruncatedState) Reset() {
 	*x = RaftTruncatedState{}
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +994,7 @@ func (x *RaftTruncatedState) String() string {
 func (*RaftTruncatedState) ProtoMessage() {}
 
 func (x *RaftTruncatedState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1007,7 @@ func (x *RaftTruncatedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftTruncatedState.ProtoReflect.Descriptor instead.
 func (*RaftTruncatedState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftTruncatedState) GetIndex() uint64 {
@@ -1036,13 +1100,17 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x10RaftSnapshotPage\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x19\n" +
-	"\bnext_key\x18\x03 \x01(\fR\anextKey\"n\n" +
+	"\bnext_key\x18\x03 \x01(\fR\anextKey\"\x93\x01\n" +
 	"\rRaftHardState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x03 \x01(\x04R\x04vote\x12\x16\n" +
-	"\x06commit\x18\x04 \x01(\x04R\x06commit\">\n" +
+	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12#\n" +
+	"\rwrite_counter\x18\x05 \x01(\x04R\fwriteCounter\"\\\n" +
+	"\rRaftTombstone\x12&\n" +
+	"\x0fnext_replica_id\x18\x01 \x01(\x04R\rnextReplicaId\x12#\n" +
+	"\rwrite_counter\x18\x02 \x01(\x04R\fwriteCounter\">\n" +
 	"\x10RaftAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\">\n" +
@@ -1063,7 +1131,7 @@ func file_internal_wire_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_replication_proto_goTypes = []any{
 	(RaftMessage_Kind)(0),           // 0: nereid.wire.RaftMessage.Kind
 	(*WriteCounter)(nil),            // 1: nereid.wire.WriteCounter
@@ -1075,10 +1143,11 @@ var file_internal_wire_replication_proto_goTypes = []any{
 	(*RaftSnapshotPageRequest)(nil), // 7: nereid.wire.RaftSnapshotPageRequest
 	(*RaftSnapshotPage)(nil),        // 8: nereid.wire.RaftSnapshotPage
 	(*RaftHardState)(nil),           // 9: nereid.wire.RaftHardState
-	(*RaftAppliedState)(nil),        // 10: nereid.wire.RaftAppliedState
-	(*RaftTruncatedState)(nil),      // 11: nereid.wire.RaftTruncatedState
-	(*RangeDescriptor)(nil),         // 12: nereid.wire.RangeDescriptor
-	(*PayloadReference)(nil),        // 13: nereid.wire.PayloadReference
+	(*RaftTombstone)(nil),           // 10: nereid.wire.RaftTombstone
+	(*RaftAppliedState)(nil),        // 11: nereid.wire.RaftAppliedState
+	(*RaftTruncatedState)(nil),      // 12: nereid.wire.RaftTruncatedState
+	(*RangeDescriptor)(nil),         // 13: nereid.wire.RangeDescriptor
+	(*PayloadReference)(nil),        // 14: nereid.wire.PayloadReference
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.NodeHeartbeat.sender_counter:type_name -> nereid.wire.WriteCounter
@@ -1086,10 +1155,10 @@ var file_internal_wire_replication_proto_depIdxs = []int32{
 	0,  // 2: nereid.wire.RaftMessage.kind:type_name -> nereid.wire.RaftMessage.Kind
 	1,  // 3: nereid.wire.RaftMessage.sender_counter:type_name -> nereid.wire.WriteCounter
 	4,  // 4: nereid.wire.RaftMessage.entries:type_name -> nereid.wire.RaftEntry
-	12, // 5: nereid.wire.RaftMessage.range:type_name -> nereid.wire.RangeDescriptor
-	13, // 6: nereid.wire.RaftEntryHeader.payloads:type_name -> nereid.wire.PayloadReference
-	12, // 7: nereid.wire.RaftEntryHeader.range:type_name -> nereid.wire.RangeDescriptor
-	12, // 8: nereid.wire.RaftEntryHeader.right_range:type_name -> nereid.wire.RangeDescriptor
+	13, // 5: nereid.wire.RaftMessage.range:type_name -> nereid.wire.RangeDescriptor
+	14, // 6: nereid.wire.RaftEntryHeader.payloads:type_name -> nereid.wire.PayloadReference
+	13, // 7: nereid.wire.RaftEntryHeader.range:type_name -> nereid.wire.RangeDescriptor
+	13, // 8: nereid.wire.RaftEntryHeader.right_range:type_name -> nereid.wire.RangeDescriptor
 	3,  // 9: nereid.wire.RaftSnapshotOffer.message:type_name -> nereid.wire.RaftMessage
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
@@ -1110,7 +1179,7 @@ func file_internal_wire_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replication_proto_rawDesc), len(file_internal_wire_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
