@@ -34,6 +34,7 @@ func (e event) wait(t *testing.T, description string) {
 	case <-e.occurred:
 	case <-time.After(conditionTimeout):
 		t.Errorf("no %s within %s", description, conditionTimeout)
+		e.signal()
 	}
 }
 
@@ -43,6 +44,7 @@ type interceptor struct {
 	isActive                              atomic.Bool
 	beforeSetAttr, afterSetAttr           func(size uint64)
 	beforeOpen, beforeWrite, afterGetAttr func()
+	afterLookup, afterSeekGetAttr         func()
 }
 
 func startInterceptor(t *testing.T, fileSystem *fs.FileSystem, hooks *interceptor) (mountPoint string) {
@@ -65,8 +67,16 @@ func (i *interceptor) SetAttr(cancel <-chan struct{}, input *fuse.SetAttrIn, out
 }
 
 func (i *interceptor) GetAttr(cancel <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		defer i.runHook(i.afterSeekGetAttr)
+	}
 	defer i.runHook(i.afterGetAttr)
 	return i.RawFileSystem.GetAttr(cancel, input, out)
+}
+
+func (i *interceptor) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	defer i.runHook(i.afterLookup)
+	return i.RawFileSystem.Lookup(cancel, header, name, out)
 }
 
 func (i *interceptor) Open(cancel <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -77,6 +87,48 @@ func (i *interceptor) Open(cancel <-chan struct{}, input *fuse.OpenIn, out *fuse
 func (i *interceptor) Write(cancel <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	i.runHook(i.beforeWrite)
 	return i.RawFileSystem.Write(cancel, input, data)
+}
+
+// truncateRemotely changes a size without the knowledge of the kernel.
+func truncateRemotely(t *testing.T, fileSystem *fs.FileSystem, inode uint64, size int64) {
+	_, err := fileSystem.SetAttributes(t.Context(), fs.Credentials{}, inode, fs.AttributeChanges{Size: &size})
+	assert.NoError(t, err)
+}
+
+// The kernel applies an older reply just before that of lseek, which it then discards.
+func TestSeekToEndIgnoresOlderReply(t *testing.T) {
+	requireFUSE(t)
+	const currentSize = 700
+	fileSystem := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3}))
+	for _, olderSize := range []int64{5, 5000} {
+		lookupReply, seekReply, lookupReturn := newEvent(), newEvent(), newEvent()
+		hooks := &interceptor{
+			afterLookup: func() {
+				lookupReply.signal()
+				seekReply.wait(t, "reply to the lseek")
+			},
+			afterSeekGetAttr: func() {
+				seekReply.signal()
+				lookupReturn.wait(t, "return of the lookup")
+			},
+		}
+		path := startInterceptor(t, fileSystem, hooks) + "/file"
+		descriptor := openFile(t, path, unix.O_RDWR|unix.O_CREAT)
+		require.NoError(t, unix.Ftruncate(descriptor, currentSize))
+		inode := getStatus(t, path).Ino
+		hooks.isActive.Store(true)
+
+		truncateRemotely(t, fileSystem, inode, olderSize)
+		go func() {
+			defer lookupReturn.signal()
+			assert.NoError(t, unix.Access(path, unix.F_OK))
+		}()
+		lookupReply.wait(t, "reply to the lookup")
+		truncateRemotely(t, fileSystem, inode, currentSize)
+		size, err := unix.Seek(descriptor, 0, unix.SEEK_END)
+		require.NoError(t, err)
+		require.EqualValues(t, currentSize, size)
+	}
 }
 
 // A truncation's late reply lowers the cached size after a stat has raised it,
@@ -120,8 +172,7 @@ func TestStatWaitsForEarlierTruncate(t *testing.T) {
 		assert.NoError(t, unix.Ftruncate(descriptor, grownSize))
 	})
 	shrinkCommit.wait(t, "first truncation")
-	_, err := fileSystem.SetAttributes(t.Context(), fs.Credentials{}, inode, fs.AttributeChanges{Size: new(int64(remoteSize))})
-	assert.NoError(t, err)
+	truncateRemotely(t, fileSystem, inode, remoteSize)
 	var status unix.Stat_t
 	assert.NoError(t, unix.Fstat(descriptor, &status))
 	statReturn.signal()
