@@ -9,10 +9,16 @@ import (
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
+// ReplicaCount is the number of voters of a metadata or data range.
+const ReplicaCount = 3
+
 const (
 	usageInterval = 500 * time.Millisecond
 	// usageThresholdBytes is the smallest change that a node publishes. It keeps an idle cluster silent.
 	usageThresholdBytes = 64 << 10
+	// Other programs on the disk change the available bytes too. Such a change is
+	// published only when it exceeds the available bytes divided by availableThresholdDivisor.
+	availableThresholdDivisor = 1000
 )
 
 // GetSpace returns the sum of the counters of the live nodes.
@@ -28,9 +34,6 @@ func (d *Directory) GetSpace() *wire.SpaceResponse {
 	return space
 }
 
-// ReplicaCount is the number of voters of a metadata or data range.
-const ReplicaCount = 3
-
 func (d *Directory) runUsageReports(ctx context.Context) {
 	for clock.Sleep(ctx, usageInterval) {
 		d.publishUsage(d.config.GetUsage())
@@ -41,7 +44,8 @@ func (d *Directory) publishUsage(usage payload.Usage) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	self := d.members[d.nodeID].record
-	if exceedsThreshold(self.UsedBytes, usage.UsedBytes) || exceedsThreshold(self.AvailableBytes, usage.AvailableBytes) {
+	if getDistance(self.UsedBytes, usage.UsedBytes) >= usageThresholdBytes ||
+		getDistance(self.AvailableBytes, usage.AvailableBytes) > usage.AvailableBytes/availableThresholdDivisor {
 		self = self.CloneVT()
 		self.Version++
 		setUsage(self, usage)
@@ -49,9 +53,7 @@ func (d *Directory) publishUsage(usage payload.Usage) {
 	}
 }
 
-func exceedsThreshold(publishedBytes, currentBytes uint64) bool {
-	return max(publishedBytes, currentBytes)-min(publishedBytes, currentBytes) >= usageThresholdBytes
-}
+func getDistance(a, b uint64) uint64 { return max(a, b) - min(a, b) }
 
 func setUsage(record *wire.NodeRecord, usage payload.Usage) {
 	record.CapacityBytes, record.UsedBytes, record.AvailableBytes = usage.CapacityBytes, usage.UsedBytes, usage.AvailableBytes

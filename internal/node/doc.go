@@ -17,6 +17,9 @@
 // and joins with an empty one and a new ID. The old store is deleted only after
 // every range has replaced the old ID, which takes a majority of the other replicas.
 //
+// A node whose data directory is a file copy cannot rely on meeting a peer that
+// saw its latest writes, so its replicas stay stopped until all peers have answered.
+//
 // # Data directory
 //
 //	store/engine      the Pebble instance, with the identity and the peers

@@ -21,12 +21,12 @@ func loseWriteOnNodeZero(t *testing.T, config testcluster.Config) (cluster *test
 	cluster = testcluster.Start(t, config)
 	client, oldNodeID = cluster.NewClient(), cluster.GetNode(0).GetID()
 	putValue(t, client, "old")
+	// Node 2 must see nothing that node 0 does after the copy, or it could detect the restore.
+	cluster.CrashNode(2)
 	cluster.StopNode(0)
 	backup := cluster.CopyDisk(0)
 	cluster.RestartNode(0)
-	cluster.TransferLeadership(testGroup, 0)
 
-	cluster.CrashNode(2)
 	putValue(t, client, "new")
 	cluster.CrashNode(0)
 	cluster.RestoreDisk(0, backup)

@@ -9,8 +9,9 @@
 //
 // Safety does not depend on there being one coordinator, or on its view. The
 // leader executes an action only if the generation of the range is the planned
-// one, and changes the voters only if the new one has caught up and both the old
-// and the new set of voters have a responsive majority.
+// one, and promotes a learner only once it has caught up. Package replication
+// refuses a change after which the range would have no live majority, and any
+// leader finishes a joint consensus by itself.
 //
 // # Planning
 //
