@@ -78,7 +78,7 @@ func (s *server) addFile(out *fuse.OpenOut, target *node, file *fs.File, flags u
 	if handle.isAppender {
 		s.nodes.addAppender(target)
 	}
-	target.pages.addHandle()
+	target.pages.addHandle(flags&unix.O_ACCMODE == unix.O_RDWR)
 	out.Fh = s.files.add(handle)
 	out.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/nereidfs/nereid/internal/fs"
 )
 
@@ -19,15 +21,19 @@ type pageCache struct {
 	mutex sync.Mutex
 	// handleCount is the number of open handles. A mapping keeps its handle open.
 	handleCount int
+	// mayBeDirty reports that a handle has been open for reading and writing, as a
+	// writable shared mapping requires, since handleCount was last 0.
+	mayBeDirty bool
 	// stopWatch is nil while the file is not watched.
 	stopWatch context.CancelFunc
 	// version is an inode version than which no cached page is older. It is valid during a watch.
 	version int64
 }
 
-func (p *pageCache) addHandle() {
+func (p *pageCache) addHandle(isReadWrite bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.mayBeDirty = isReadWrite || (p.mayBeDirty && p.handleCount > 0)
 	p.handleCount++
 }
 
@@ -41,10 +47,10 @@ func (p *pageCache) removeHandle() {
 	}
 }
 
-func (p *pageCache) getVersion() (version int64, isWatched bool) {
+func (p *pageCache) getState() (version int64, isWatched, mayBeDirty bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.version, p.stopWatch != nil
+	return p.version, p.stopWatch != nil, p.mayBeDirty
 }
 
 // readPages serves a read that fills the page cache.
@@ -62,7 +68,7 @@ func (s *server) readPages(ctx context.Context, handle *fileHandle, destination 
 
 func (s *server) startWatch(ctx context.Context, target *node) error {
 	pages := &target.pages
-	if _, isWatched := pages.getVersion(); isWatched {
+	if _, isWatched, _ := pages.getState(); isWatched {
 		return nil
 	}
 	attributes, err := s.fileSystem.GetAttributes(ctx, target.inode)
@@ -103,8 +109,15 @@ func (s *server) watchFile(ctx context.Context, target *node, version int64) {
 // raised the cached size, which would expose the zeros after the old end.
 func (s *server) dropOutdatedPages(target *node, attributes *fs.Attributes) {
 	pages := &target.pages
-	if version, isWatched := pages.getVersion(); !isWatched || version == attributes.Version {
+	version, isWatched, mayBeDirty := pages.getState()
+	if !isWatched || version == attributes.Version {
 		return
+	}
+	if mayBeDirty {
+		// The invalidation would write each dirty page in a commit of its own.
+		s.callOwnMount(target, unix.O_RDONLY, attributes, func(descriptor int) error {
+			return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		})
 	}
 	s.connection.invalidatePages(target.id)
 	pages.mutex.Lock()

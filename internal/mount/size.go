@@ -186,30 +186,3 @@ func (s *server) readAttributesForSeek(ctx context.Context, target *node) (*fs.A
 	}
 	return attributes, nil
 }
-
-// callOwnMount opens target with flags and passes the descriptor to function.
-// The resulting requests are answered at once, GETATTR with attributes. A
-// failure leaves the kernel's size uncorrected, which is right unless calls race.
-func (s *server) callOwnMount(target *node, flags int, attributes *fs.Attributes, function func(descriptor int) error) {
-	err := s.connection.runIsolated(func() error {
-		threadID := uint32(unix.Gettid())
-		s.ownThreads.Store(threadID, attributes)
-		defer s.ownThreads.Delete(threadID)
-		descriptor, err := s.connection.openNode(target.id, flags)
-		if err != nil {
-			return err
-		}
-		defer unix.Close(descriptor)
-		return function(descriptor)
-	})
-	// ESTALE means that the kernel has dropped the inode, and its size with it.
-	if err != nil && !errors.Is(err, unix.ESTALE) && s.ctx.Err() == nil {
-		s.countAndLog(&s.failedOwnCallCount, "cannot correct a file size that the kernel caches", err)
-	}
-}
-
-// isOwnThread reports whether a request results from callOwnMount. It is answered with handle ID 0.
-func (s *server) isOwnThread(header *fuse.InHeader) bool {
-	_, isOwnThread := s.ownThreads.Load(header.Pid)
-	return isOwnThread
-}
