@@ -54,7 +54,7 @@ func Connect(ctx context.Context, clientConfig Config) (*Client, error) {
 		Addresses:            clientConfig.Addresses,
 		CertificateDirectory: clientConfig.CertificateDirectory,
 		Timeout:              clientConfig.Timeout,
-	}, rpc.TCPNetwork{}, clientConfig.Logger)
+	}, connection.Options{Network: rpc.TCPNetwork{}, Logger: clientConfig.Logger})
 	if err != nil {
 		return nil, err
 	}

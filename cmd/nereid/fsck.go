@@ -42,7 +42,7 @@ func runFsck(ctx context.Context, options fsckOptions) error {
 	if err != nil {
 		return err
 	}
-	session, err := connection.Open(ctx, clientConfig, rpc.TCPNetwork{}, slog.New(slog.DiscardHandler))
+	session, err := connection.Open(ctx, clientConfig, connection.Options{Network: rpc.TCPNetwork{}, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}

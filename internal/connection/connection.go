@@ -32,20 +32,28 @@ type Connection struct {
 	rpc        *rpc.Client
 }
 
+// Options configures a Connection.
+type Options struct {
+	Network rpc.Network
+	Logger  *slog.Logger
+	// UsesLeases is kv.Config.UsesLeases.
+	UsesLeases bool
+}
+
 // Open connects to the cluster that client describes.
-func Open(ctx context.Context, client config.Client, network rpc.Network, logger *slog.Logger) (*Connection, error) {
+func Open(ctx context.Context, client config.Client, options Options) (*Connection, error) {
 	if err := client.Validate(); err != nil {
 		return nil, err
 	}
-	rpcClient, err := NewRPCClient(client.CertificateDirectory, certificate.RoleWorker, network, logger)
+	rpcClient, err := NewRPCClient(client.CertificateDirectory, certificate.RoleWorker, options.Network, options.Logger)
 	if err != nil {
 		return nil, err
 	}
-	kvClient := kv.New(kv.Config{RPC: rpcClient, SeedAddresses: client.Addresses, Timeout: client.Timeout, Logger: logger})
+	kvClient := kv.New(kv.Config{RPC: rpcClient, SeedAddresses: client.Addresses, Timeout: client.Timeout, UsesLeases: options.UsesLeases, Logger: options.Logger})
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go detectRejection(ctx, rpcClient, client.Addresses, cancel)
-	fileSystem, err := fs.Open(ctx, fs.Config{KV: kvClient, Logger: logger})
+	fileSystem, err := fs.Open(ctx, fs.Config{KV: kvClient, Logger: options.Logger})
 	if err != nil {
 		if cause := context.Cause(ctx); errors.Is(cause, rpc.ErrHandshake) {
 			err = cause

@@ -3,7 +3,6 @@ package fs_test
 import (
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -14,8 +13,6 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/rpc"
-	"github.com/nereidfs/nereid/internal/rpc/memnet"
 )
 
 func TestHandoffIsVisibleOnAnotherClient(t *testing.T) {
@@ -196,18 +193,6 @@ func TestRemovedDirectoryAcceptsNoEntry(t *testing.T) {
 	})
 }
 
-// countRequests returns the counter of the requests that client sends from now on.
-func (c *testCluster) countRequests(client *testClient) *atomic.Int64 {
-	var count atomic.Int64
-	c.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(source, _ string, _ rpc.Method) bool {
-		if source == client.process.Name {
-			count.Add(1)
-		}
-		return false
-	}})
-	return &count
-}
-
 func TestCallsInOneDirectoryTakeOneRequest(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		client, ctx := cluster.openClient(), t.Context()
@@ -217,8 +202,6 @@ func TestCallsInOneDirectoryTakeOneRequest(t *testing.T) {
 		for _, name := range []string{"old", "new"} {
 			assertErrno(t, syscall.ENOENT, getError(client.Lookup(ctx, superuser, parent, name)))
 		}
-		// Without latency no virtual time passes, so no heartbeat is counted.
-		cluster.Network.SetLatency(0, 0)
 		requestCount := cluster.countRequests(client)
 		assertRequestCount := func(expected int64, call string, err error) {
 			require.NoError(t, err)
@@ -233,7 +216,7 @@ func TestCallsInOneDirectoryTakeOneRequest(t *testing.T) {
 		assertRequestCount(1, "chmod", getError(client.SetAttributes(ctx, superuser, file.GetInode(), fs.AttributeChanges{Mode: new(uint32(0o600))})))
 		assertRequestCount(1, "rename", getError(client.Rename(ctx, superuser, parent, "old", parent, "new", 0)))
 		assertRequestCount(1, "lookup", getError(client.Lookup(ctx, superuser, parent, "new")))
-		assertRequestCount(1, "open", getOpenError(client.OpenFile(ctx, superuser, file.GetInode(), syscall.O_RDONLY)))
+		assertRequestCount(0, "open under the lease of the lookup", getOpenError(client.OpenFile(ctx, superuser, file.GetInode(), syscall.O_RDONLY)))
 		assertRequestCount(1, "unlink", client.Unlink(ctx, superuser, parent, "new"))
 	})
 }

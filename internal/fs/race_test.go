@@ -148,6 +148,8 @@ func TestConstantlyReplacedFileOpensAsOneWholeVersion(t *testing.T) {
 				for finishedCount.Load() < writerCount {
 					data := client.readFile("current")
 					assert.Equal(t, bytes.Repeat(data[:1], length), data)
+					// A read from the cache does not block, so only this lets virtual time advance.
+					time.Sleep(10 * time.Microsecond)
 				}
 				return
 			}
@@ -172,7 +174,6 @@ func TestCreatesAndAppendsNeverRetry(t *testing.T) {
 			logs[index] = client.openFile("directory/log")
 			client.writeFile(fmt.Sprint("directory/first", index), nil)
 		}
-		cluster.Network.SetLatency(0, 0)
 		requestCount := cluster.countRequests(clients[0])
 		offsets := make([]int64, len(clients)*callCount)
 		runConcurrently(len(offsets), func(index int) {

@@ -33,7 +33,7 @@ func (f *FileSystem) ListAttributes(ctx context.Context, inodes []uint64) ([]*At
 		for _, inode := range batch {
 			reads = append(reads, kv.ReadKey(inode, schema.AccessKey()), kv.ReadKey(inode, schema.StatKey()))
 		}
-		results, err := f.kv.Read(ctx, reads...)
+		results, err := f.kv.ReadCached(ctx, reads...)
 		if err != nil {
 			return nil, err
 		}
@@ -51,7 +51,7 @@ func (f *FileSystem) ListAttributes(ctx context.Context, inodes []uint64) ([]*At
 
 // readWithAccess returns the access record of inode and the results of reads in its group, from one snapshot.
 func (f *FileSystem) readWithAccess(ctx context.Context, inode uint64, reads ...*wire.Read) (accessRecord, []*wire.ReadResult, error) {
-	results, err := f.kv.Read(ctx, append(reads, kv.ReadKey(inode, schema.AccessKey()))...)
+	results, err := f.kv.ReadCached(ctx, append(reads, kv.ReadKey(inode, schema.AccessKey()))...)
 	if err != nil {
 		return accessRecord{}, nil, err
 	}

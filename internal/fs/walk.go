@@ -101,7 +101,7 @@ func (w *pathWalk) readSteps(ctx context.Context) ([]pathStep, error) {
 	for index, key := range keys {
 		reads[index] = key.buildRead()
 	}
-	results, err := w.fileSystem.kv.Read(ctx, reads...)
+	results, err := w.fileSystem.kv.ReadCached(ctx, reads...)
 	if err != nil {
 		return nil, err
 	}

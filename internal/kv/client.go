@@ -23,6 +23,7 @@ var (
 	MethodExecuteBulk = rpc.Method{ID: 2, Name: "execute bulk", Class: rpc.ClassBulk}
 	MethodLocate      = rpc.Method{ID: 3, Name: "locate", Class: rpc.ClassRequest}
 	MethodGetSpace    = rpc.Method{ID: 4, Name: "get space", Class: rpc.ClassRequest}
+	MethodPollRecalls = rpc.Method{ID: 5, Name: "poll recalls", Class: rpc.ClassRequest}
 )
 
 // DefaultTimeout limits one call, retries included.
@@ -35,7 +36,10 @@ type Config struct {
 	SeedAddresses []string
 	// Timeout limits one call. 0 selects DefaultTimeout.
 	Timeout time.Duration
-	Logger  *slog.Logger
+	// UsesLeases makes ReadCached keep results under read leases. It suits a long-lived client, because
+	// when the client ends, a write to a key that it has just read waits for the lease to expire.
+	UsesLeases bool
+	Logger     *slog.Logger
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -55,6 +59,7 @@ type Client struct {
 	addresses   sync.Map
 	locateCalls singleflight.Group
 
+	// senderID is never 0.
 	senderID uint64
 	sequence atomic.Uint64
 	// observedTimestamp is the highest timestamp in any response, and
@@ -64,6 +69,9 @@ type Client struct {
 	startTime         time.Time
 
 	unsettled unsettledSet
+	// cache is nil without Config.UsesLeases.
+	cache   *leaseCache
+	pollers recallPollers
 
 	// overdueBytes limits the payloads that are committed but still on their way to a follower.
 	overdueBytes *semaphore.Weighted
@@ -74,7 +82,7 @@ type Client struct {
 // New returns a client. It connects on first use.
 func New(config Config) *Client {
 	lifetime, cancel := context.WithCancel(context.Background())
-	return &Client{
+	c := &Client{
 		rpc:           config.RPC,
 		seedAddresses: config.SeedAddresses,
 		timeout:       cmp.Or(config.Timeout, DefaultTimeout),
@@ -82,10 +90,15 @@ func New(config Config) *Client {
 		lifetime:      lifetime,
 		cancel:        cancel,
 		routes:        routing.NewTable(),
-		senderID:      rand.Uint64(),
+		senderID:      rand.Uint64() | 1,
 		startTime:     time.Now(),
 		overdueBytes:  semaphore.NewWeighted(maxOverdueBytes),
+		pollers:       recallPollers{lastReadTimes: map[uint64]time.Time{}},
 	}
+	if config.UsesLeases {
+		c.cache = newLeaseCache()
+	}
+	return c
 }
 
 // Close stops the background work. It does not close Config.RPC.

@@ -43,6 +43,7 @@ func (c *Client) Commit(ctx context.Context, transaction *wire.Transaction) (*wi
 }
 
 func (c *Client) commitRequest(ctx context.Context, transaction *wire.Transaction) (*wire.Outcome, error) {
+	defer c.cache.beginWrite(transaction)()
 	startTime := time.Now()
 	response, _, err := c.executeCall(ctx, rangeCall{request: newTransactionRequest(transaction)})
 	if err != nil {

@@ -13,4 +13,8 @@
 // A commit that times out has an unknown outcome. The client then settles the
 // request at its anchor in the background, and later calls on the same groups
 // wait for that. A failed write therefore never lands on top of a later one.
+//
+// ReadCached answers from a cache while a read lease lasts. A leader recalls the
+// lease before another client's write applies (see package store/readlease), and
+// the client stops caching a key for the duration of its own write.
 package kv

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,7 +28,19 @@ func (c *Client) Get(ctx context.Context, group uint64, key []byte) (*wire.Value
 // Read returns one result for each of reads. It is linearizable for each group,
 // and the reads of one group share a snapshot.
 func (c *Client) Read(ctx context.Context, reads ...*wire.Read) ([]*wire.ReadResult, error) {
-	return c.readAt(ctx, 0, reads)
+	return c.executeReads(ctx, &readBatch{reads: reads})
+}
+
+// ReadCached is Read, with the same guarantees, that uses and takes read leases if
+// the client is configured to. The results must not be modified. Extents and
+// released extents must be read through their header, not as keys, and an
+// ExtentScan may return more than its limits.
+func (c *Client) ReadCached(ctx context.Context, reads ...*wire.Read) ([]*wire.ReadResult, error) {
+	batch := &readBatch{reads: reads}
+	if c.cache != nil {
+		batch.cacheEntries = make([]*cacheEntry, len(reads))
+	}
+	return c.executeReads(ctx, batch)
 }
 
 // readBatch is the state of one call. Its methods take indexes into reads, sorted by group.
@@ -36,20 +49,30 @@ type readBatch struct {
 	timestamp int64
 	reads     []*wire.Read
 	results   []*wire.ReadResult
+	// cacheEntries is nil unless the call uses leases.
+	cacheEntries []*cacheEntry
 }
 
-func (c *Client) readAt(ctx context.Context, timestamp int64, reads []*wire.Read) ([]*wire.ReadResult, error) {
+func (c *Client) executeReads(ctx context.Context, batch *readBatch) ([]*wire.ReadResult, error) {
+	batch.client, batch.results = c, make([]*wire.ReadResult, len(batch.reads))
+	indexes := make([]int, len(batch.reads))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(batch.reads[a].Group, batch.reads[b].Group) })
+	// The keys of an unsettled write are not cached, so a cached result need not wait for one.
+	if batch.cacheEntries != nil {
+		if indexes = c.cache.findResults(batch.reads, indexes, batch.results, batch.cacheEntries); len(indexes) == 0 {
+			return batch.results, nil
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	indexes := make([]int, len(reads))
-	for index, read := range reads {
-		indexes[index] = index
-		if err := c.unsettled.waitForGroup(ctx, read.Group); err != nil {
+	for _, index := range indexes {
+		if err := c.unsettled.waitForGroup(ctx, batch.reads[index].Group); err != nil {
 			return nil, err
 		}
 	}
-	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(reads[a].Group, reads[b].Group) })
-	batch := readBatch{client: c, timestamp: timestamp, reads: reads, results: make([]*wire.ReadResult, len(reads))}
 	if err := batch.readRanges(ctx, indexes); err != nil {
 		return nil, err
 	}
@@ -85,10 +108,15 @@ func (b *readBatch) readRange(ctx context.Context, indexes []int) error {
 	for position, index := range indexes {
 		request.Reads[position] = b.reads[index]
 	}
-	response, _, err := b.client.executeCall(ctx, rangeCall{
+	call := rangeCall{
 		request:   &wire.RangeRequest{Group: request.Reads[0].Group, Body: &wire.RangeRequest_Read{Read: request}},
 		lastGroup: request.Reads[len(indexes)-1].Group,
-	})
+	}
+	if b.cacheEntries != nil {
+		request.LeaseClientId, call.beforeAttempt = b.client.senderID, b.client.pollRecalls
+	}
+	sendTime := time.Now()
+	response, _, err := b.client.executeCall(ctx, call)
 	switch {
 	case errors.Is(err, errRangeSplit):
 		return b.readRanges(ctx, indexes)
@@ -98,7 +126,14 @@ func (b *readBatch) readRange(ctx context.Context, indexes []int) error {
 		return fmt.Errorf("%w: the response has %d results, expected %d", ErrUnavailable, len(response.ReadResults), len(indexes))
 	}
 	for position, index := range indexes {
-		b.results[index] = response.ReadResults[position]
+		result := response.ReadResults[position]
+		if result.LeaseNanoseconds > 0 && b.cacheEntries[index] != nil {
+			b.client.cache.fillEntry(b.cacheEntries[index], b.reads[index], result, sendTime)
+		}
+		if result.Window != nil {
+			result = selectResult(result, b.reads[index])
+		}
+		b.results[index] = result
 	}
 	return nil
 }

@@ -81,7 +81,7 @@ func (s *Snapshot) renewUntilReleased(ctx context.Context) {
 
 // Read is Client.Read at the snapshot's timestamp.
 func (s *Snapshot) Read(ctx context.Context, reads ...*wire.Read) ([]*wire.ReadResult, error) {
-	return s.client.readAt(ctx, s.Timestamp, reads)
+	return s.client.executeReads(ctx, &readBatch{timestamp: s.Timestamp, reads: reads})
 }
 
 // Release ends the snapshot. It does not wait.

@@ -60,11 +60,12 @@ func (s *unsettledSet) waitForGroup(ctx context.Context, group uint64) error {
 }
 
 func (c *Client) settleInBackground(transaction *wire.Transaction) {
-	markSettled := c.unsettled.add(transaction)
+	markSettled, endWrite := c.unsettled.add(transaction), c.cache.beginWrite(transaction)
 	anchorGroup, id := transaction.AnchorGroup, transaction.Id
 	c.background.Go(func() {
 		for retry := (retryState{}); retry.wait(c.lifetime) == nil; {
 			if _, err := c.Settle(c.lifetime, anchorGroup, id, false); err == nil {
+				endWrite()
 				markSettled()
 				return
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/buffer"
 	"github.com/nereidfs/nereid/internal/replication"
+	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/storage/payload"
 	"github.com/nereidfs/nereid/internal/store/machine"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -20,6 +21,8 @@ func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.T
 	if err != nil {
 		return nil, err
 	}
+	// Followers need their own attachment budgets to append the entry, so none is held while waiting for them.
+	rpc.ReleaseAttachment(ctx)
 	if slices.ContainsFunc(transaction.Operations, isInlineWrite) && r.store.payloads.GetUsage().AvailableBytes == 0 {
 		return nil, fmt.Errorf("inline write to group %#x: %w", transaction.AnchorGroup, payload.ErrNoSpace)
 	}

@@ -25,6 +25,14 @@ func getRangeServer(replica *replication.Replica) *rangeServer {
 
 // proposeCommand applies command once. A lock conflict is part of the result.
 func (r *rangeServer) proposeCommand(ctx context.Context, command *wire.Command, payloads ...*wire.PayloadReference) (*machine.Result, error) {
+	if keys, writerID := listWrittenKeys(command); len(keys) > 0 {
+		defer r.store.leases.EndWrite(keys)
+		if err := r.store.leases.BeginWrite(ctx, writerID, keys); err != nil {
+			return nil, err
+		}
+		// An abandoned proposal may still apply, and no lease may be granted until it has.
+		ctx = context.WithoutCancel(ctx)
+	}
 	command.Timestamp = r.store.clock.getTimestamp() + 1
 	encoded, err := command.MarshalVT()
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/store/mvcc"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -41,10 +42,11 @@ func (r *rangeServer) readKeys(ctx context.Context, request *wire.ReadRequest) (
 		spans[index] = getReadSpan(read)
 	}
 	results := make([]*wire.ReadResult, len(request.Reads))
+	leaseDurations := r.grantLeases(request)
 	var builder resultBuilder
 	timestamp, err := r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: request.Timestamp}, func(reader *mvcc.Reader) {
 		for index := 0; index < len(spans) && builder.byteCount <= maxResponseBytes; index++ {
-			results[index] = builder.buildResult(reader, request.Reads[index], spans[index])
+			results[index] = builder.buildResult(reader, request.Reads[index], spans[index], leaseDurations[index])
 		}
 	})
 	if err != nil {
@@ -64,8 +66,8 @@ type resultBuilder struct {
 	byteCount int
 }
 
-func (b *resultBuilder) buildResult(reader *mvcc.Reader, read *wire.Read, span mvcc.Span) *wire.ReadResult {
-	result := &wire.ReadResult{}
+func (b *resultBuilder) buildResult(reader *mvcc.Reader, read *wire.Read, span mvcc.Span, leaseDuration time.Duration) *wire.ReadResult {
+	result := &wire.ReadResult{LeaseNanoseconds: int64(leaseDuration)}
 	if scan := read.GetScan(); scan != nil {
 		result.LastGroup = span.LastGroup
 		for row := range reader.Scan(span) {
@@ -79,7 +81,11 @@ func (b *resultBuilder) buildResult(reader *mvcc.Reader, read *wire.Read, span m
 	}
 	result.Value = reader.Get(read.Group, read.Key)
 	b.byteCount += result.Value.SizeVT()
-	if scan := read.GetExtentScan(); scan != nil {
+	if read.GetExtentScan() != nil && leaseDuration > 0 && b.byteCount < truncationBytes {
+		result.Window = readWindow(reader, read, result.Value)
+		b.byteCount += result.Window.SizeVT()
+	}
+	if scan := read.GetExtentScan(); scan != nil && result.Window == nil {
 		byteLimit := b.byteCount + int(cmp.Or(scan.ByteLimit, truncationBytes))
 		for extent := range reader.ScanExtents(read.Group, read.Key, scan.Offset, min(scan.EndOffset, result.Value.GetField(wire.ExtentFieldLength))) {
 			if result.IsTruncated = b.isFull(len(result.Extents), scan.ExtentLimit) || b.byteCount >= byteLimit; result.IsTruncated {

@@ -14,6 +14,7 @@ import (
 	"github.com/nereidfs/nereid/internal/storage/payload"
 	"github.com/nereidfs/nereid/internal/store/machine"
 	"github.com/nereidfs/nereid/internal/store/mvcc"
+	"github.com/nereidfs/nereid/internal/store/readlease"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -41,6 +42,7 @@ type Store struct {
 	splitBytes int64
 	clock      *nodeClock
 	attempts   attemptSet
+	leases     *readlease.Table
 
 	// lifetime ends with Close. Work that uses the engine holds a count in
 	// tasks, which is added to only under tasksMutex while lifetime lasts.
@@ -60,6 +62,7 @@ func Open(config Config) (*Store, error) {
 		logger:     cmp.Or(config.Replication.Logger, slog.Default()),
 		splitBytes: cmp.Or(config.SplitBytes, DefaultSplitBytes),
 		clock:      &nodeClock{source: config.Replication.Clock},
+		leases:     readlease.NewTable(config.Replication.Clock),
 		attempts:   attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},
 	}
 	config.Replication.NewStateMachine = func(replica *replication.Replica) replication.StateMachine {
@@ -72,6 +75,7 @@ func Open(config Config) (*Store, error) {
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	rpc.Handle(config.Replication.Server, kv.MethodExecute, s.handleRequest)
 	rpc.Handle(config.Replication.Server, kv.MethodExecuteBulk, s.handleRequest)
+	rpc.Handle(config.Replication.Server, kv.MethodPollRecalls, s.handleRecallPoll)
 	s.startTask(s.runSweeps)
 	return s, nil
 }

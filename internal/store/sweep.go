@@ -70,6 +70,7 @@ func (s *Store) runSweeps(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		s.clock.recordSample()
+		s.leases.DropExpired()
 		limits := sweepLimits{
 			recoveryTimestamp: s.clock.getPastTimestamp(recoveryDelay),
 			holdTimestamp:     s.clock.getPastTimestamp(holdTimeout),

@@ -29,7 +29,11 @@ func (c *Cluster) StartClient() *Client {
 	logger := c.logger.With("process", client.Name)
 	client.endpoint = c.Network.NewEndpoint(client.Name)
 	client.RPC = rpc.NewClient(rpc.ClientConfig{Network: client.endpoint, Logger: logger})
-	client.KV = kv.New(kv.Config{RPC: client.RPC, SeedAddresses: addresses, UsesLeases: true, Logger: logger})
+	config := kv.Config{RPC: client.RPC, SeedAddresses: addresses, UsesLeases: true, Logger: logger}
+	if c.config.ConfigureClient != nil {
+		c.config.ConfigureClient(&config)
+	}
+	client.KV = kv.New(config)
 	c.clients = append(c.clients, client)
 	return client
 }

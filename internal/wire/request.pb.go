@@ -128,7 +128,7 @@ func (x HoldRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldRequest_Action.Descriptor instead.
 func (HoldRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // RangeRequest is addressed to the range that contains group. Without a body,
@@ -516,7 +516,9 @@ type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Reads []*Read                `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
 	// timestamp is 0 for the latest state. Any other value needs a hold.
-	Timestamp     int64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp int64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// lease_client_id, if not 0, asks for read leases. It is the sender_id of the client's requests.
+	LeaseClientId uint64 `protobuf:"fixed64,3,opt,name=lease_client_id,json=leaseClientId,proto3" json:"lease_client_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +563,13 @@ func (x *ReadRequest) GetReads() []*Read {
 func (x *ReadRequest) GetTimestamp() int64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetLeaseClientId() uint64 {
+	if x != nil {
+		return x.LeaseClientId
 	}
 	return 0
 }
@@ -878,7 +887,11 @@ type ReadResult struct {
 	// timestamp is that of the snapshot. Every later write to the group has a higher one.
 	Timestamp int64 `protobuf:"varint,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// last_group is the upper bound of the range, for a Scan with spans_groups.
-	LastGroup     uint64 `protobuf:"fixed64,6,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
+	LastGroup uint64 `protobuf:"fixed64,6,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
+	// For lease_nanoseconds after the node received the request, it recalls the key before another client changes it.
+	LeaseNanoseconds int64 `protobuf:"varint,7,opt,name=lease_nanoseconds,json=leaseNanoseconds,proto3" json:"lease_nanoseconds,omitempty"`
+	// window may replace extents in the result of a leased ExtentScan, whose span it includes.
+	Window        *ExtentWindow `protobuf:"bytes,8,opt,name=window,proto3" json:"window,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +968,187 @@ func (x *ReadResult) GetLastGroup() uint64 {
 	return 0
 }
 
+func (x *ReadResult) GetLeaseNanoseconds() int64 {
+	if x != nil {
+		return x.LeaseNanoseconds
+	}
+	return 0
+}
+
+func (x *ReadResult) GetWindow() *ExtentWindow {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
+// ExtentWindow holds all extents in [offset, end_offset), with their data.
+type ExtentWindow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	EndOffset     int64                  `protobuf:"varint,2,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	Extents       []*Extent              `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtentWindow) Reset() {
+	*x = ExtentWindow{}
+	mi := &file_internal_wire_request_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtentWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtentWindow) ProtoMessage() {}
+
+func (x *ExtentWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtentWindow.ProtoReflect.Descriptor instead.
+func (*ExtentWindow) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ExtentWindow) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ExtentWindow) GetEndOffset() int64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *ExtentWindow) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
+// RecallRequest asks a node which keys the client must drop from its cache.
+type RecallRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ClientId uint64                 `protobuf:"fixed64,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// acknowledged_batch_id names the last response, whose keys the client has dropped.
+	AcknowledgedBatchId uint64 `protobuf:"fixed64,2,opt,name=acknowledged_batch_id,json=acknowledgedBatchId,proto3" json:"acknowledged_batch_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *RecallRequest) Reset() {
+	*x = RecallRequest{}
+	mi := &file_internal_wire_request_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallRequest) ProtoMessage() {}
+
+func (x *RecallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
+func (*RecallRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RecallRequest) GetClientId() uint64 {
+	if x != nil {
+		return x.ClientId
+	}
+	return 0
+}
+
+func (x *RecallRequest) GetAcknowledgedBatchId() uint64 {
+	if x != nil {
+		return x.AcknowledgedBatchId
+	}
+	return 0
+}
+
+type RecallResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BatchId       uint64                 `protobuf:"fixed64,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
+	Keys          []*Read                `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallResponse) Reset() {
+	*x = RecallResponse{}
+	mi := &file_internal_wire_request_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallResponse) ProtoMessage() {}
+
+func (x *RecallResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
+func (*RecallResponse) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RecallResponse) GetBatchId() uint64 {
+	if x != nil {
+		return x.BatchId
+	}
+	return 0
+}
+
+func (x *RecallResponse) GetKeys() []*Read {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // ReadBytesRequest reads [offset, offset+length) of a byte stream. The stream
 // consists of the payloads of the keys made by AppendOffset(prefix, end offset
 // of the payload). Those payloads must be immutable, because any replica may answer.
@@ -969,7 +1163,7 @@ type ReadBytesRequest struct {
 
 func (x *ReadBytesRequest) Reset() {
 	*x = ReadBytesRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1175,7 @@ func (x *ReadBytesRequest) String() string {
 func (*ReadBytesRequest) ProtoMessage() {}
 
 func (x *ReadBytesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1188,7 @@ func (x *ReadBytesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBytesRequest.ProtoReflect.Descriptor instead.
 func (*ReadBytesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadBytesRequest) GetPrefix() []byte {
@@ -1030,7 +1224,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1236,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1249,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchRequest) GetKey() []byte {
@@ -1087,7 +1281,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1293,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1306,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SettleRequest) GetId() *RequestID {
@@ -1146,7 +1340,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1352,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1365,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeartbeatRequest) GetId() *RequestID {
@@ -1194,7 +1388,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1400,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1413,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HoldRequest) GetAction() HoldRequest_Action {
@@ -1257,7 +1451,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[14]
+	mi := &file_internal_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1463,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[14]
+	mi := &file_internal_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1476,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PrepareRequest) GetAttemptId() *RequestID {
@@ -1325,7 +1519,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[15]
+	mi := &file_internal_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1531,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[15]
+	mi := &file_internal_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1544,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResolveRequest) GetAttemptId() *RequestID {
@@ -1378,7 +1572,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[16]
+	mi := &file_internal_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1584,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[16]
+	mi := &file_internal_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1597,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChecksumRequest) GetTimestamp() int64 {
@@ -1453,10 +1647,11 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x0fINVALID_REQUEST\x10\x02\x12\x14\n" +
 	"\x10SNAPSHOT_EXPIRED\x10\x03\x12\x11\n" +
 	"\rBYTES_MISSING\x10\x04\x12\f\n" +
-	"\bNO_SPACE\x10\x05\"T\n" +
+	"\bNO_SPACE\x10\x05\"|\n" +
 	"\vReadRequest\x12'\n" +
 	"\x05reads\x18\x01 \x03(\v2\x11.nereid.wire.ReadR\x05reads\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\xa0\x01\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12&\n" +
+	"\x0flease_client_id\x18\x03 \x01(\x06R\rleaseClientId\"\xa0\x01\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12'\n" +
@@ -1481,7 +1676,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x03Row\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12(\n" +
-	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\xeb\x01\n" +
+	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\xcb\x02\n" +
 	"\n" +
 	"ReadResult\x12(\n" +
 	"\x05value\x18\x01 \x01(\v2\x12.nereid.wire.ValueR\x05value\x12$\n" +
@@ -1490,7 +1685,20 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\x12\x1c\n" +
 	"\ttimestamp\x18\x05 \x01(\x03R\ttimestamp\x12\x1d\n" +
 	"\n" +
-	"last_group\x18\x06 \x01(\x06R\tlastGroup\"Z\n" +
+	"last_group\x18\x06 \x01(\x06R\tlastGroup\x12+\n" +
+	"\x11lease_nanoseconds\x18\a \x01(\x03R\x10leaseNanoseconds\x121\n" +
+	"\x06window\x18\b \x01(\v2\x19.nereid.wire.ExtentWindowR\x06window\"t\n" +
+	"\fExtentWindow\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x02 \x01(\x03R\tendOffset\x12-\n" +
+	"\aextents\x18\x03 \x03(\v2\x13.nereid.wire.ExtentR\aextents\"`\n" +
+	"\rRecallRequest\x12\x1b\n" +
+	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x122\n" +
+	"\x15acknowledged_batch_id\x18\x02 \x01(\x06R\x13acknowledgedBatchId\"R\n" +
+	"\x0eRecallResponse\x12\x19\n" +
+	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12%\n" +
+	"\x04keys\x18\x02 \x03(\v2\x11.nereid.wire.ReadR\x04keys\"Z\n" +
 	"\x10ReadBytesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -1542,7 +1750,7 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_wire_request_proto_goTypes = []any{
 	(RangeError_Code)(0),     // 0: nereid.wire.RangeError.Code
 	(HoldRequest_Action)(0),  // 1: nereid.wire.HoldRequest.Action
@@ -1555,58 +1763,64 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*ExtentScan)(nil),       // 8: nereid.wire.ExtentScan
 	(*Row)(nil),              // 9: nereid.wire.Row
 	(*ReadResult)(nil),       // 10: nereid.wire.ReadResult
-	(*ReadBytesRequest)(nil), // 11: nereid.wire.ReadBytesRequest
-	(*WatchRequest)(nil),     // 12: nereid.wire.WatchRequest
-	(*SettleRequest)(nil),    // 13: nereid.wire.SettleRequest
-	(*HeartbeatRequest)(nil), // 14: nereid.wire.HeartbeatRequest
-	(*HoldRequest)(nil),      // 15: nereid.wire.HoldRequest
-	(*PrepareRequest)(nil),   // 16: nereid.wire.PrepareRequest
-	(*ResolveRequest)(nil),   // 17: nereid.wire.ResolveRequest
-	(*ChecksumRequest)(nil),  // 18: nereid.wire.ChecksumRequest
-	(*Transaction)(nil),      // 19: nereid.wire.Transaction
-	(*Outcome)(nil),          // 20: nereid.wire.Outcome
-	(*Route)(nil),            // 21: nereid.wire.Route
-	(*Value)(nil),            // 22: nereid.wire.Value
-	(*Extent)(nil),           // 23: nereid.wire.Extent
-	(*RequestID)(nil),        // 24: nereid.wire.RequestID
-	(*Operation)(nil),        // 25: nereid.wire.Operation
+	(*ExtentWindow)(nil),     // 11: nereid.wire.ExtentWindow
+	(*RecallRequest)(nil),    // 12: nereid.wire.RecallRequest
+	(*RecallResponse)(nil),   // 13: nereid.wire.RecallResponse
+	(*ReadBytesRequest)(nil), // 14: nereid.wire.ReadBytesRequest
+	(*WatchRequest)(nil),     // 15: nereid.wire.WatchRequest
+	(*SettleRequest)(nil),    // 16: nereid.wire.SettleRequest
+	(*HeartbeatRequest)(nil), // 17: nereid.wire.HeartbeatRequest
+	(*HoldRequest)(nil),      // 18: nereid.wire.HoldRequest
+	(*PrepareRequest)(nil),   // 19: nereid.wire.PrepareRequest
+	(*ResolveRequest)(nil),   // 20: nereid.wire.ResolveRequest
+	(*ChecksumRequest)(nil),  // 21: nereid.wire.ChecksumRequest
+	(*Transaction)(nil),      // 22: nereid.wire.Transaction
+	(*Outcome)(nil),          // 23: nereid.wire.Outcome
+	(*Route)(nil),            // 24: nereid.wire.Route
+	(*Value)(nil),            // 25: nereid.wire.Value
+	(*Extent)(nil),           // 26: nereid.wire.Extent
+	(*RequestID)(nil),        // 27: nereid.wire.RequestID
+	(*Operation)(nil),        // 28: nereid.wire.Operation
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
-	19, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
+	22, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
 	5,  // 1: nereid.wire.RangeRequest.read:type_name -> nereid.wire.ReadRequest
-	11, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
-	12, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
-	13, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
-	14, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
-	15, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
-	16, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
-	17, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
-	18, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
+	14, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
+	15, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
+	16, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
+	17, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
+	18, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
+	19, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
+	20, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
+	21, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
 	4,  // 10: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
-	20, // 11: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
+	23, // 11: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
 	10, // 12: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
 	0,  // 13: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
-	21, // 14: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
+	24, // 14: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
 	6,  // 15: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
 	7,  // 16: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
 	8,  // 17: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
-	22, // 18: nereid.wire.Row.value:type_name -> nereid.wire.Value
-	22, // 19: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
+	25, // 18: nereid.wire.Row.value:type_name -> nereid.wire.Value
+	25, // 19: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
 	9,  // 20: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
-	23, // 21: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
-	24, // 22: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
-	24, // 23: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
-	24, // 24: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
-	1,  // 25: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
-	24, // 26: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
-	24, // 27: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
-	25, // 28: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
-	24, // 29: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	26, // 21: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
+	11, // 22: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
+	26, // 23: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
+	6,  // 24: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
+	27, // 25: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
+	27, // 26: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
+	27, // 27: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
+	1,  // 28: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
+	27, // 29: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
+	27, // 30: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
+	28, // 31: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
+	27, // 32: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -1638,7 +1852,7 @@ func file_internal_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

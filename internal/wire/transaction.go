@@ -39,6 +39,11 @@ func (id *RequestID) IsYoungerThan(other *RequestID) bool {
 	) > 0
 }
 
+// IsMutation reports whether the operation can change a key.
+func (o *Operation) IsMutation() bool {
+	return o.GetMutation() != nil || o.GetMarkChange() != Operation_KEEP_MARK
+}
+
 // WithConditions adds conditions to the operation and returns it.
 func (o *Operation) WithConditions(conditions ...*Condition) *Operation {
 	o.Conditions = append(o.Conditions, conditions...)

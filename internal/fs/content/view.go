@@ -44,7 +44,7 @@ func (v *View) readSnapshot(ctx context.Context, readahead *wire.ExtentScan) (_ 
 	if readahead != nil {
 		reads = append(reads, buildExtentRead(v.inode, readahead))
 	}
-	results, err := v.store.kv.Read(ctx, reads...)
+	results, err := v.store.kv.ReadCached(ctx, reads...)
 	if err != nil {
 		return nil, nil, err
 	}

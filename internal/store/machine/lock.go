@@ -32,7 +32,7 @@ const (
 )
 
 func getLockMode(operation *wire.Operation) lockMode {
-	if !mvcc.IsMutation(operation) {
+	if !operation.IsMutation() {
 		return modeRead
 	}
 	update := operation.GetUpdate()
@@ -80,7 +80,7 @@ func (m *Machine) FindReadConflict(span mvcc.Span, beforeTimestamp int64) *Lock 
 	}
 	for lock := range locks {
 		for _, prepared := range lock.Prepare.Operations {
-			if lock.Timestamp < beforeTimestamp && mvcc.IsMutation(prepared) && span.ContainsKey(prepared.Group, prepared.Key) {
+			if lock.Timestamp < beforeTimestamp && prepared.IsMutation() && span.ContainsKey(prepared.Group, prepared.Key) {
 				return lock
 			}
 		}

@@ -11,7 +11,7 @@ import (
 // ValidateOperation. It returns the values that they request.
 func (w *Writer) Mutate(operations []*wire.Operation) (returnedValues []*wire.Value) {
 	for _, operation := range operations {
-		if !IsMutation(operation) && !operation.ReturnsValue {
+		if !operation.IsMutation() && !operation.ReturnsValue {
 			continue
 		}
 		value := w.Get(operation.Group, operation.Key)
@@ -26,11 +26,6 @@ func (w *Writer) Mutate(operations []*wire.Operation) (returnedValues []*wire.Va
 		}
 	}
 	return returnedValues
-}
-
-// IsMutation reports whether operation can change a key.
-func IsMutation(operation *wire.Operation) bool {
-	return operation.Mutation != nil || operation.MarkChange != wire.Operation_KEEP_MARK
 }
 
 // mutateKey returns the value that replaces previous, which it does not modify.

@@ -1,0 +1,16 @@
+// Package readlease tracks which clients may answer reads of a key from their
+// own cache, and recalls that right before the key changes.
+//
+// A grant is registered before its read takes a snapshot, and is refused while a
+// write of the key is between BeginWrite and its apply. So every write either
+// precedes the snapshot or finds the grant. The writer then waits until the
+// client has acknowledged the recall, or the grant has expired.
+//
+// The table is not replicated. A grant ends no later than the lease of the
+// range's leader, so a new leader has nothing to recall.
+//
+// Clients fetch recalls by polling, because they accept no connections. A poll
+// returns as soon as there is a recall, and the next poll acknowledges it.
+//
+// Lock order: shard.mutex, then Table.holderMutex.
+package readlease
