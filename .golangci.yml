@@ -57,7 +57,7 @@ linters:
     thelper:
       test: { begin: false }
       benchmark: { begin: false }
-      tb: { begin: false }
+      tb: { begin: false, name: false }
     usetesting:
       context-background: false
     # Imports point downward only. Each rule denies the project's packages and
@@ -106,6 +106,7 @@ linters:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
             - github.com/nereidfs/nereid/internal/wire
+            - github.com/nereidfs/nereid/internal/certificate
             - github.com/nereidfs/nereid/internal/rpc
             - github.com/nereidfs/nereid/internal/storage
         replication:
@@ -120,6 +121,7 @@ linters:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
             - github.com/nereidfs/nereid/internal/wire
+            - github.com/nereidfs/nereid/internal/certificate
             - github.com/nereidfs/nereid/internal/replication
             - github.com/nereidfs/nereid/internal/rpc
             - github.com/nereidfs/nereid/internal/storage
@@ -136,6 +138,7 @@ linters:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
             - github.com/nereidfs/nereid/internal/wire
+            - github.com/nereidfs/nereid/internal/certificate
             - github.com/nereidfs/nereid/internal/kv
             - github.com/nereidfs/nereid/internal/routing
             - github.com/nereidfs/nereid/internal/rpc
@@ -152,6 +155,7 @@ linters:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
             - github.com/nereidfs/nereid/internal/wire
+            - github.com/nereidfs/nereid/internal/certificate
             - github.com/nereidfs/nereid/internal/kv
             - github.com/nereidfs/nereid/internal/replication
             - github.com/nereidfs/nereid/internal/routing

@@ -3,7 +3,10 @@ package acceptance
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -54,11 +57,50 @@ func TestNodeWithEmptyDiskRejoins(t *testing.T) {
 	assertContent(t, content, c.getMountPath(0, "file"))
 }
 
+func TestNodeWithRestoredDiskNeverServesOldContent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	writeContent := func(content string) {
+		requireSuccess(t, c.newClientCommand(strings.NewReader(content), "write", "/file"))
+	}
+	readArguments := []string{"cp", "nereid:/file", "/proc/self/fd/1"}
+	writeContent("old")
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	c.control("kill-node", "0")
+	requireSuccess(t, exec.Command("cp", "-a", c.getPath("node", "0"), backupDirectory))
+	c.control("start")
+	c.control("kill-node", "2")
+	writeContent("new")
+
+	// Nodes 0 and 2 are now a majority on which the second write does not exist.
+	c.control("kill-node", "0")
+	c.control("kill-node", "1")
+	require.NoError(t, os.RemoveAll(c.getPath("node", "0")))
+	require.NoError(t, os.Rename(backupDirectory, c.getPath("node", "0")))
+	c.control("start-node", "0")
+	c.control("start-node", "2")
+	defaultConfig := c.setClientTimeout("5s")
+	assertFailure(t, c.newClientCommand(nil, readArguments...), "unavailable")
+	writeFile(t, c.getPath("client.toml"), defaultConfig)
+
+	c.control("start-node", "1")
+	assert.Equal(t, "new", c.runClient(readArguments...))
+	waitUntil(t, "node 0 is rebuilt", func() bool { return strings.Contains(c.runClient("status"), "healthy") })
+	c.control("kill-node", "1")
+	assert.Equal(t, "new", c.runClient(readArguments...))
+}
+
+// setClientTimeout applies to the clients and mounts that start later. It returns the previous client.toml.
+func (c *cluster) setClientTimeout(timeout string) []byte {
+	previous := readFile(c.t, c.getPath("client.toml"))
+	writeFile(c.t, c.getPath("client.toml"), fmt.Appendf(nil, "%stimeout = %q\n", previous, timeout))
+	return previous
+}
+
 func TestIsolatedOrKilledMountFailsAndRecovers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 2)
-	configPath := c.getPath("client.toml")
-	writeFile(t, configPath, append(readFile(t, configPath), "timeout = \"3s\"\n"...))
+	c.setClientTimeout("3s")
 	c.control("kill-mount", "0")
 	assert.ErrorIs(t, os.Mkdir(c.getMountPath(0, "directory"), 0o755), syscall.ENOTCONN)
 	c.control("start-mount", "0")

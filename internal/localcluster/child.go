@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -59,7 +60,7 @@ type Child struct {
 // requests until the process exits.
 func AttachChild(controlPath string, logger *slog.Logger) *Child {
 	unix.CloseOnExec(readinessDescriptor)
-	network := rpc.NewIsolatingNetwork(inheritedNetwork{})
+	network := rpc.NewIsolatingNetwork(inheritedNetwork{getSocket: sync.OnceValue(openInheritedSocket)})
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, isolationSignal)
 	go func() {
@@ -87,11 +88,23 @@ func (c *Child) ReportReady(debugAddress string) error {
 	return err
 }
 
-type inheritedNetwork struct{ rpc.TCPNetwork }
+type inheritedNetwork struct {
+	rpc.TCPNetwork
+	// getSocket is lazy because only a node inherits a socket.
+	getSocket func() *os.File
+}
 
-// Listen returns the inherited socket, which is bound to address. It works once.
-func (inheritedNetwork) Listen(address string) (net.Listener, error) {
-	file := os.NewFile(listenerDescriptor, address)
-	defer file.Close()
-	return net.FileListener(file)
+func openInheritedSocket() *os.File {
+	unix.CloseOnExec(listenerDescriptor)
+	return os.NewFile(listenerDescriptor, "inherited socket")
+}
+
+// Listen returns a duplicate of the inherited socket, which is bound to the
+// node's address. A node that discards a stale disk listens a second time.
+func (n inheritedNetwork) Listen(string) (net.Listener, error) {
+	listener, err := net.FileListener(n.getSocket())
+	if err != nil {
+		return nil, err
+	}
+	return rpc.WrapTCPListener(listener), nil
 }

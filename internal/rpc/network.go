@@ -39,7 +39,12 @@ func (TCPNetwork) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tcpListener{listener}, nil
+	return WrapTCPListener(listener), nil
+}
+
+// WrapTCPListener makes the connections of a TCP listener implement NonblockingWriter.
+func WrapTCPListener(listener net.Listener) net.Listener {
+	return tcpListener{listener}
 }
 
 // Dial implements Network.
