@@ -8,7 +8,6 @@ import (
 	_ "net/http/pprof" // registers its handlers with http.DefaultServeMux
 	"os"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -18,10 +17,6 @@ import (
 )
 
 const (
-	// daemonGCPercent applies unless GOGC is set. It trades memory for fewer cycles,
-	// each of which also evicts pooled buffers; see journal/garbage-collection.md.
-	daemonGCPercent = 200
-
 	mutexProfileFraction = 100
 	blockProfileRate     = 100 * time.Microsecond
 )
@@ -29,11 +24,13 @@ const (
 // daemonOptions are common to the long-running commands, node and mount.
 type daemonOptions struct {
 	logLevel     slog.Level
+	memoryTarget int64
 	debugAddress string
 	controlPath  string
 }
 
-func (o *daemonOptions) addFlags(flags *pflag.FlagSet) {
+func (o *daemonOptions) addFlags(flags *pflag.FlagSet, defaultMemoryTarget int64) {
+	addSizeFlag(flags, &o.memoryTarget, "memory-target", defaultMemoryTarget, "memory above which garbage is collected more often; not a hard limit")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&o.debugAddress, "debug-address", "", "`HOST:PORT` on which to serve net/http/pprof, without authentication")
 	flags.StringVar(&o.controlPath, localcluster.ControlFlag, "", "set by cluster start")
@@ -50,9 +47,7 @@ type daemon struct {
 }
 
 func startDaemon(options daemonOptions) (*daemon, error) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(daemonGCPercent)
-	}
+	configureGC(options.memoryTarget)
 	d := &daemon{
 		logger:  slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: options.logLevel})),
 		network: rpc.TCPNetwork{},

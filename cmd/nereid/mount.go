@@ -28,7 +28,7 @@ the process receives SIGINT or SIGTERM.`,
 	command.Flags().BoolVar(&options.allowSplitCalls, "allow-split-calls", false,
 		"mount even if callers cannot be inspected; a read or write is then atomic only per kernel request (1 MiB at most)")
 	options.connection.addFlags(command.Flags())
-	options.daemon.addFlags(command.Flags())
+	options.daemon.addFlags(command.Flags(), defaultMountMemoryTarget)
 	return command
 }
 

@@ -44,7 +44,7 @@ existing cluster through --join.`,
 	addSizeFlag(flags, &options.node.CapacityBytes, "capacity", 0, "disk space that the node may use (default: the whole filesystem)")
 	addSizeFlag(flags, &options.node.CacheBytes, "cache-size", 0, "memory for cached keys (default: automatic)")
 	addSizeFlag(flags, &options.node.SplitBytes, "split-size", 0, "size at which a range splits (default: automatic)")
-	options.daemon.addFlags(flags)
+	options.daemon.addFlags(flags, defaultNodeMemoryTarget)
 	requireFlags(command, "data-directory", "listen-address", "certificate-directory")
 	return command
 }

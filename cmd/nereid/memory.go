@@ -1,0 +1,37 @@
+package main
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+)
+
+// The targets leave room for memory outside the Go runtime, so that a node fits
+// in 1 GiB and a mount in 256 MiB. See journal/garbage-collection.md.
+const (
+	defaultNodeMemoryTarget  = 896 << 20
+	defaultMountMemoryTarget = 224 << 20
+
+	// gcPercent trades memory below the target for fewer cycles, each of which also evicts pooled buffers.
+	gcPercent = 200
+)
+
+// configureGC makes the collector keep the process near targetBytes, unless GOGC or GOMEMLIMIT is set.
+func configureGC(targetBytes int64) {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(gcPercent)
+		updateMemoryLimit(targetBytes)
+	}
+}
+
+// updateMemoryLimit runs after each cycle. It keeps the limit well above the live
+// memory, because near a fixed limit the collector would run without pause.
+func updateMemoryLimit(targetBytes int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(samples)
+	liveBytes := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+	debug.SetMemoryLimit(max(targetBytes, liveBytes*3/2))
+	// The next cycle frees this object. It holds a pointer so that it shares no allocation.
+	runtime.AddCleanup(new(*byte), updateMemoryLimit, targetBytes)
+}
