@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -112,13 +113,19 @@ func TestCallsFailWithoutMajority(t *testing.T) {
 	}
 	cluster.RestartNode(0)
 
-	calls := []func() (int, error){
-		func() (int, error) { return unix.Pwrite(descriptor, newData, 0) },
-		func() (int, error) { return unix.Pread(descriptor, make([]byte, 100), 0) },
-		func() (int, error) { return 0, unix.Stat(path, new(unix.Stat_t)) },
-	}
-	runConcurrently(len(calls), func(index int) {
-		_, err := calls[index]()
+	runConcurrently(3, func(index int) {
+		var err error
+		if index == 0 {
+			_, err = unix.Pwrite(descriptor, newData, 0)
+		}
+		// A read can succeed until the lease that covers it has expired.
+		for deadline := time.Now().Add(conditionTimeout); index > 0 && err == nil && time.Now().Before(deadline); {
+			if index == 1 {
+				_, err = unix.Pread(descriptor, make([]byte, 100), 0)
+			} else {
+				err = unix.Stat(path, new(unix.Stat_t))
+			}
+		}
 		assert.ErrorIs(t, err, unix.EIO, "call %d", index)
 	})
 

@@ -20,7 +20,7 @@ import (
 func TestPosixSuite(t *testing.T) {
 	runOnMounts(t, func(mounts mountPair) {
 		for _, name := range slices.Sorted(maps.Keys(posixtest.All)) {
-			// This case expects two POSIX locks of one process to conflict, so it fails on ext4 too.
+			// This case expects two POSIX locks of one process to conflict, which POSIX forbids.
 			if name == "FcntlFlockLocksFile" {
 				continue
 			}
