@@ -14,8 +14,16 @@ Three nodes and two mounts ran two handoffs with 8 workers: 64 MiB files in 4 Mi
 | 200 | 8–18 | 280–297 MiB | 4 | 151–179 MiB |
 | 400 | 3–6 | 390–462 MiB | 2 | 178–184 MiB |
 
+The first choice was 200 with no limit. Those runs were too short for a mount to reach its steady state. A longer load (16 workers with 32 MiB files, then 9,600 files of 32 KiB; one run each) left a mount with about 120 MB live, and showed the mistake:
+
+| Setting | Node cycles | Node peak RSS | Mount cycles | Mount peak RSS |
+|---|---|---|---|---|
+| GOGC=100 | 674 | 240 MiB | 18 | 261 MiB |
+| GOGC=200 | 300 | 349 MiB | 8 | 373 MiB |
+| GOGC=200 with a target of 896 and 224 MiB | 283 | 495 MiB | 19 | 215 MiB |
+
+The node stayed far below its target in all three, so its peak depends on the live heap at one cycle and is noisy.
+
 ## Decision
 
-200, unless `GOGC` is set. It removes two thirds or more of a node's cycles for 120 MiB. 400 saves few more, and its cost grows with the live heap.
-
-These runs were too short for a mount to reach its steady state, which is higher. No soft memory limit is set: near such a limit the collector takes up to half of the CPU, which is worse for heartbeats than a larger heap.
+`GOGC=200` with a soft memory limit, `--memory-target`. A fixed limit is dangerous: once the live heap approaches it, the collector takes up to half of the CPU, which would delay heartbeats. After each cycle the limit is therefore set to the target or 1.5 times the live memory, whichever is more. A process that outgrows its target runs as with `GOGC=50`.
