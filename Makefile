@@ -1,6 +1,6 @@
 TOOLS := bin/tools
 
-.PHONY: build test lint generate demo
+.PHONY: build test lint generate demo soak
 
 build:
 	CGO_ENABLED=0 go build -o bin/nereid ./cmd/nereid
@@ -15,6 +15,13 @@ lint: $(TOOLS)/golangci-lint
 
 generate: $(TOOLS)/buf $(TOOLS)/protoc-gen-go $(TOOLS)/protoc-gen-go-vtproto
 	$(TOOLS)/buf generate
+
+DURATION ?= 1h
+SEED ?= 1
+
+soak: build
+	go test -count=1 -timeout 0 -v -run TestSoak ./internal/soak -soak.strict \
+		-soak.binary "$(CURDIR)/bin/nereid" -soak.duration $(DURATION) -soak.seed $(SEED)
 
 demo: build
 	scripts/demo.sh
