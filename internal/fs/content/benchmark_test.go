@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,7 @@ func newBenchmarkFixture(b *testing.B) *fixture {
 // reportBacklog shows whether maintenance kept up with the timed calls.
 func (f *fixture) reportBacklog(b *testing.B) {
 	b.StopTimer()
+	b.ReportMetric(float64(len(f.listMarks())), "marks")
 	header, extents := f.readExtentMap()
 	b.ReportMetric(float64(header.GetField(wire.ExtentFieldInlineBytes))/mebibyte, "inline-MiB")
 	b.ReportMetric(float64(len(extents))-float64(header.GetField(wire.ExtentFieldInlineCount)), "source-extents")
@@ -160,4 +162,22 @@ func BenchmarkTruncate(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkReclaim reports how long after the retention time the intents of a truncated file are gone.
+func BenchmarkReclaim(b *testing.B) {
+	f := newBenchmarkFixture(b)
+	var totalDelay time.Duration
+	for b.Loop() {
+		f.writeRandom(0, 1024*mebibyte)
+		f.waitUntilIdle()
+		startTime := time.Now()
+		f.commit(content.BuildTruncate(f.inode, 0)...)
+		time.Sleep(content.RetentionTime)
+		for len(f.listIntents()) > 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		totalDelay += time.Since(startTime) - content.RetentionTime
+	}
+	b.ReportMetric(totalDelay.Seconds()/float64(b.N), "s/GiB")
 }

@@ -32,7 +32,7 @@ type viewLease struct {
 // scheduleLease protects the snapshot at timestamp, which was requested at startTime.
 func (s *Store) scheduleLease(inode uint64, timestamp int64, startTime time.Time) *viewLease {
 	lease := &viewLease{released: make(chan struct{})}
-	lease.timer = time.AfterFunc(leaseDelay-time.Since(startTime), func() {
+	lease.timer = time.AfterFunc(max(leaseDelay-time.Since(startTime), time.Millisecond), func() {
 		s.startBackground(func() { s.renewLease(s.lifetime, inode, timestamp, lease.released) })
 	})
 	return lease
