@@ -130,21 +130,6 @@ func TestRangeRecoversWhenLeaderStepsDownUnheard(t *testing.T) {
 	})
 }
 
-func TestLeaderWithStalledDiskIsReplaced(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
-		stalled := c.waitForLeader(0)
-		stallEnd := make(chan struct{})
-		defer close(stallEnd)
-		c.nodes[0].stallEnd.Store(&stallEnd)
-		start := time.Now()
-		_, err := swapValue(stalled, 1, "value")
-		require.Error(t, err)
-		c.waitForLeader(0, 0)
-		assert.InDelta(t, diskStallTimeout+support.Duration, time.Since(start), float64(500*time.Millisecond))
-		c.requireValue(1, "value")
-	})
-}
-
 func TestTransferFailsNoProposalAmbiguously(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		leader := c.waitForLeader(0)

@@ -137,21 +137,21 @@ func newTestLogger(t *testing.T, name string) *slog.Logger {
 }
 
 // startProcess opens the stores and a host. config needs NodeID, Client, Server, Clock, Logger and ResolveAddress.
-func startProcess(t testing.TB, engineConfig storage.Config, config Config, descriptors []*wire.RangeDescriptor) *Host {
+func startProcess(tb testing.TB, engineConfig storage.Config, config Config, descriptors []*wire.RangeDescriptor) *Host {
 	var err error
 	engineConfig.Logger = slog.New(slog.DiscardHandler)
 	config.Engine, err = storage.Open(engineConfig)
-	require.NoError(t, err)
-	require.NoError(t, Bootstrap(config.Engine, config.NodeID, descriptors))
+	require.NoError(tb, err)
+	require.NoError(tb, Bootstrap(config.Engine, config.NodeID, descriptors))
 	config.Payloads, err = payload.Open(payload.Config{
 		Engine: config.Engine, FS: engineConfig.FS, Directory: engineConfig.Directory + "-payloads",
 		CapacityBytes: 4 << 30, SegmentBytes: 256 << 10, Logger: config.Logger,
 	})
-	require.NoError(t, err)
+	require.NoError(tb, err)
 	config.Exchange = payload.NewExchange(config.Payloads, config.Client, config.Server)
 	config.NewStateMachine = func(*Replica) StateMachine { return &registerMachine{payloads: config.Payloads} }
 	host, err := Open(config)
-	require.NoError(t, err)
+	require.NoError(tb, err)
 	config.Server.Start()
 	return host
 }
@@ -162,9 +162,9 @@ func stopServing(host *Host) {
 	host.config.Client.Close()
 }
 
-func closeStores(t testing.TB, host *Host) {
-	assert.NoError(t, host.config.Payloads.Close())
-	assert.NoError(t, host.config.Engine.Close())
+func closeStores(tb testing.TB, host *Host) {
+	assert.NoError(tb, host.config.Payloads.Close())
+	assert.NoError(tb, host.config.Engine.Close())
 }
 
 func (c *testCluster) startNode(index int, descriptors ...*wire.RangeDescriptor) {

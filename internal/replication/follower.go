@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/nereidfs/nereid/internal/replication/support"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -89,7 +88,7 @@ func (r *Replica) observeLeader(message *wire.RaftMessage) {
 	if epoch := p.state.Load().Epoch; epoch != 0 {
 		f.promise = promise{leaderID: message.FromReplicaId, term: message.Term, peer: p, epoch: epoch}
 	} else {
-		f.campaign.earliestTime = now + support.Duration
+		f.campaign = previous.campaign // A leader without support postpones no election.
 	}
 }
 

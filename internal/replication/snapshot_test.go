@@ -29,9 +29,11 @@ func (c *testCluster) countSnapshotPages() *atomic.Int64 {
 	return &count
 }
 
-// writePages fills several snapshot pages, and waits until no log holds the entries.
+const writtenPageCount = 3
+
+// writePages fills writtenPageCount snapshot pages, and waits until no log holds the entries.
 func (c *testCluster) writePages() {
-	for group := range uint64(30) {
+	for group := range uint64(10*writtenPageCount - 5) {
 		c.writeValue(group, strings.Repeat("v", snapshotPageBytes/10))
 	}
 	c.waitForEmptyLog(c.waitForLeader(0))
@@ -54,7 +56,7 @@ func TestSnapshotReplacesStateAndPullsMissingPayloads(t *testing.T) {
 		pageCount := c.countSnapshotPages()
 		c.startNode(2)
 		c.requireConvergence()
-		assert.InDelta(t, 4, pageCount.Load(), 1)
+		assert.Equal(t, int64(writtenPageCount), pageCount.Load())
 		assert.Equal(t, uint64(1), c.getProcess(2).config.Exchange.GetStatistics().PullCount)
 		c.waitUntil("the deleted payload is freed", func() bool { return !hasPayload(c.getProcess(2).Host, deleted) })
 	})
@@ -87,7 +89,7 @@ func TestSlowSnapshotIsFollowedByLog(t *testing.T) {
 		c.writePayload(2)
 		assert.Greater(t, c.waitForEmptyLog(c.waitForLeader(0)), truncation.StallTimeout)
 		c.requireConvergence()
-		assert.InDelta(t, 4, pageCount.Load(), 1)
+		assert.Equal(t, int64(writtenPageCount), pageCount.Load())
 	})
 }
 
