@@ -3,7 +3,11 @@
 set -eu
 
 packages=
-command -v samtools >/dev/null || packages="$packages samtools"
+for program in samtools spin; do
+	command -v $program >/dev/null || packages="$packages $program"
+done
+# Spin compiles its verifiers.
+command -v gcc >/dev/null || packages="$packages gcc libc6-dev"
 # Root mounts without fusermount3.
 if [ "$(id -u)" -eq 0 ]; then
 	sudo=

@@ -27,12 +27,12 @@ type participant struct {
 	indexes []uint32
 }
 
-// conditionFailure carries a participant's false condition through an errgroup.
-type conditionFailure struct {
+// participantError carries a participant's false condition through an errgroup.
+type participantError struct {
 	outcome *wire.Outcome
 }
 
-func (conditionFailure) Error() string { return "a participant's condition is false" }
+func (participantError) Error() string { return "a participant's condition is false" }
 
 // runAttempt tries once to commit a transaction with groups outside descriptor.
 // It returns machine.ErrAttemptAborted if another attempt may succeed.
@@ -45,7 +45,7 @@ func (r *rangeServer) runAttempt(ctx context.Context, descriptor *wire.RangeDesc
 
 	var result *machine.Result
 	err := r.store.prepareParticipants(attemptContext, running, transaction.AnchorGroup, participants)
-	if failure, isFailure := errors.AsType[conditionFailure](err); isFailure {
+	if failure, isFailure := errors.AsType[participantError](err); isFailure {
 		commit.Operations, commit.Failure, err = nil, failure.outcome, nil
 	}
 	if err == nil {
@@ -107,7 +107,7 @@ func (s *Store) prepareParticipants(ctx context.Context, running *attempt, ancho
 			s.clock.observeTimestamp(outcome.Timestamp)
 			if outcome.Status == wire.Outcome_CONDITION_FAILED {
 				outcome.FailedOperationIndex = part.indexes[outcome.FailedOperationIndex]
-				return conditionFailure{outcome}
+				return participantError{outcome}
 			}
 			return nil
 		})

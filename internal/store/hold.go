@@ -62,7 +62,7 @@ func (r *rangeServer) computeChecksum(ctx context.Context, firstGroup uint64, ti
 	_, err = r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: timestamp, acceptsStale: true}, func(reader *mvcc.Reader) {
 		for row := range reader.Scan(spans[0]) {
 			row.Value.IsMarked = false
-			// Neither generated marshalling nor a hash can fail.
+			// Neither generated marshaling nor a hash can fail.
 			encoded, _ := row.MarshalVT()
 			_, _ = digest.Write(encoded)
 		}

@@ -105,7 +105,7 @@ func (m *Machine) EncodeSplitState() []byte {
 }
 
 func encodeState(state *wire.RangeState) []byte {
-	// Generated marshalling cannot fail for a message without required fields.
+	// Generated marshaling cannot fail for a message without required fields.
 	encoded, _ := state.MarshalVT()
 	return encoded
 }
