@@ -7,6 +7,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/directory"
 	"github.com/nereidfs/nereid/internal/replication"
+	"github.com/nereidfs/nereid/internal/storage"
 	"github.com/nereidfs/nereid/internal/store"
 )
 
@@ -82,6 +83,9 @@ func (n *Node) GetAddress() string { return n.current.Load().self.Address }
 
 // GetID returns the node ID, which changes when the node abandons a stale disk.
 func (n *Node) GetID() uint64 { return n.current.Load().self.NodeId }
+
+// GetEngine returns the engine, for inspection. It is closed when the node stops or abandons a stale disk.
+func (n *Node) GetEngine() *storage.Engine { return n.current.Load().engine }
 
 // GetStore returns nil while the node waits for a cluster.
 func (n *Node) GetStore() *store.Store {

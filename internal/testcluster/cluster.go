@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/node"
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/rpc/memnet"
@@ -40,8 +41,12 @@ type Config struct {
 	SkipsInitialization bool
 	// ConfigureNode, if not nil, may change the configuration each time that a node starts.
 	ConfigureNode func(index int, config *node.Config)
+	// ConfigureClient, if not nil, may change the configuration of each new client.
+	ConfigureClient func(config *kv.Config)
 	// LogLevel is the lowest level that is kept for printing.
 	LogLevel slog.Level
+	// Logger, if not nil, receives the log instead.
+	Logger *slog.Logger
 }
 
 // Cluster is a set of nodes and clients in this process.
@@ -70,8 +75,11 @@ func Start(tb testing.TB, config Config) *Cluster {
 		Network: memnet.New(config.Seed),
 		t:       tb,
 		config:  config,
-		logger:  newFailureLogger(tb, config.LogLevel),
+		logger:  config.Logger,
 		random:  rand.New(rand.NewPCG(config.Seed, 0)),
+	}
+	if c.logger == nil {
+		c.logger = newFailureLogger(tb, config.LogLevel)
 	}
 	c.Admin = rpc.NewClient(rpc.ClientConfig{Network: c.Network.NewEndpoint("admin"), Logger: c.logger})
 	if config.UsesRealDirectories {

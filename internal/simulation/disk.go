@@ -1,0 +1,73 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// slowFS makes each sync take virtual time, during which a crash loses the writes that it covers.
+type slowFS struct {
+	vfs.FS
+	waitForDisk func()
+}
+
+type slowFile struct {
+	vfs.File
+	waitForDisk func()
+}
+
+func (s slowFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return slowFile{file, s.waitForDisk}, nil
+}
+
+func (s slowFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return s.wrapFile(s.FS.Create(name, category))
+}
+
+func (s slowFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return s.wrapFile(s.FS.OpenReadWrite(name, category, options...))
+}
+
+func (s slowFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return s.wrapFile(s.FS.ReuseForWrite(oldName, newName, category))
+}
+
+func (s slowFS) OpenDir(name string) (vfs.File, error) { return s.wrapFile(s.FS.OpenDir(name)) }
+
+func (f slowFile) Sync() error {
+	f.waitForDisk()
+	return f.File.Sync()
+}
+
+func (f slowFile) SyncData() error {
+	f.waitForDisk()
+	return f.File.SyncData()
+}
+
+type diskStall struct {
+	nodeIndex int
+	ended     chan struct{}
+}
+
+func (s *simulation) waitForDisk(nodeIndex int) {
+	time.Sleep(s.scenario.SyncLatency/4 + rand.N(s.scenario.SyncLatency))
+	if stall := s.faults.stalledDisk; stall != nil && stall.nodeIndex == nodeIndex {
+		<-stall.ended
+	}
+}
+
+func (s *simulation) stallDisk() {
+	stall := &diskStall{nodeIndex: rand.IntN(s.cluster.CountNodes()), ended: make(chan struct{})}
+	s.runOutage(func() {
+		s.recordEvent("fault: stall the disk of node%d", stall.nodeIndex)
+		s.faults.stalledDisk = stall
+	}, func() {
+		s.faults.stalledDisk = nil
+		close(stall.ended)
+	})
+}

@@ -1,0 +1,179 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+	"sync"
+	"testing"
+	"testing/cryptotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/node"
+	"github.com/nereidfs/nereid/internal/testcluster"
+)
+
+// Scheduler controls the patched Go runtime.
+type Scheduler struct {
+	Seed func(seed uint64)
+	// SetPreemption makes one in yieldPeriod mutex acquisitions yield, and one in stallPeriod sleep. 0 disables.
+	SetPreemption func(yieldPeriod, stallPeriod uint64, maxStallNanoseconds int64)
+}
+
+// simulation is the state of one run.
+type simulation struct {
+	t         *testing.T
+	scheduler Scheduler
+	scenario  scenario
+	logger    *slog.Logger
+	cluster   *testcluster.Cluster
+	history   *history
+	workloads []workload
+	faults    faultState
+	// clients holds the clients that have not crashed.
+	clients []*client
+	// inodes holds the inodes that workloads have created, for range faults to aim at.
+	inodes []uint64
+
+	// faultPhase ends when no more faults and bursts may start.
+	faultPhase context.Context
+	// workers counts the goroutines that make calls.
+	workers sync.WaitGroup
+}
+
+// Run simulates one seed, and prints each violation and a summary. It must be the only test of its process.
+func Run(t *testing.T, seed uint64, scheduler Scheduler, logOutput io.Writer) {
+	cryptotest.SetGlobalRandom(t, seed)
+	s := &simulation{scheduler: scheduler, history: newHistory()}
+	var lastRandom uint64
+	synctest.Test(t, func(t *testing.T) {
+		scheduler.Seed(seed)
+		s.t, s.logger = t, newLogger(logOutput)
+		startCollector(t)
+		s.runScenario(seed)
+		lastRandom = rand.Uint64()
+	})
+	s.t = t
+	debug.SetGCPercent(200)
+	undecidedCount := s.history.checkLinearizability(s.reportViolation)
+	// lastRandom depends on the number of scheduling decisions, so it reveals a divergence that no call saw.
+	fmt.Printf("summary: digest=%x-%x calls=%d unknown=%d faults=%d undecided=%d\n",
+		s.history.digest.Sum(nil)[:8], lastRandom, s.history.callCount, s.history.unknownCount, s.faults.count, undecidedCount)
+}
+
+// newLogger formats every record even if output discards it, so that printing does not change the run.
+func newLogger(output io.Writer) *slog.Logger {
+	startTime := time.Now()
+	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey && attribute.Value.Kind() == slog.KindTime {
+				return slog.Float64(slog.TimeKey, float64(attribute.Value.Time().Sub(startTime).Microseconds())/1e6)
+			}
+			return attribute
+		},
+	}))
+}
+
+// startCollector collects garbage while every other goroutine is blocked, where it cannot change their order.
+func startCollector(t *testing.T) {
+	const minGrowthBytes = 24 << 20
+	ctx, cancel := context.WithCancel(context.Background())
+	var collector sync.WaitGroup
+	t.Cleanup(func() {
+		cancel()
+		collector.Wait()
+	})
+	collector.Go(func() {
+		samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
+		for clock.Sleep(ctx, 250*time.Millisecond) {
+			synctest.Wait()
+			if metrics.Read(samples); samples[0].Value.Uint64() > samples[1].Value.Uint64()*3/2+minGrowthBytes {
+				runtime.GC()
+			}
+		}
+	})
+}
+
+func (s *simulation) reportViolation(property, format string, arguments ...any) {
+	fmt.Printf("violation of %s: %s\n", property, fmt.Sprintf(format, arguments...))
+	s.t.Fail()
+}
+
+func (s *simulation) runScenario(seed uint64) {
+	s.scenario = drawScenario()
+	s.logger.Info("scenario", "seed", seed, "settings", fmt.Sprintf("%+v", s.scenario))
+	s.scheduler.SetPreemption(s.scenario.YieldPeriod, 0, 0)
+	s.startCluster(seed)
+	s.createWorkloads()
+	s.runFaultPhase()
+	for _, check := range []func(){s.checkLiveness, s.checkSessions, s.checkFilesystem, s.checkLeaks} {
+		if !s.t.Failed() {
+			check()
+		}
+	}
+	for _, c := range s.clients {
+		c.close()
+	}
+}
+
+func (s *simulation) startCluster(seed uint64) {
+	s.cluster = testcluster.Start(s.t, testcluster.Config{
+		NodeCount: s.scenario.NodeCount, MetadataRangeCount: s.scenario.MetadataRangeCount, DataRangeCount: s.scenario.DataRangeCount,
+		Seed: seed, RunsPlacement: true, RunsMaintenance: true, Logger: s.logger,
+		ConfigureNode: func(index int, config *node.Config) {
+			config.SplitBytes, config.RepairDelay = s.scenario.SplitBytes, s.scenario.RepairDelay
+			config.FS = slowFS{FS: config.FS, waitForDisk: func() { s.waitForDisk(index) }}
+		},
+		ConfigureClient: func(config *kv.Config) {
+			config.Timeout, config.UsesLeases = s.scenario.CallTimeout, drawBool(s.scenario.LeaseProbability)
+		},
+	})
+	s.cluster.Network.SetLatency(s.scenario.NetworkLatency/2, s.scenario.NetworkLatency)
+}
+
+func (s *simulation) createWorkloads() {
+	creator := s.newClient()
+	defer creator.close()
+	for _, kind := range workloadKinds {
+		if slices.Contains(s.scenario.Workloads, kind.name) {
+			s.workloads = append(s.workloads, kind.create(s, creator))
+		}
+	}
+}
+
+// runFaultPhase returns when every fault has ended. Calls may still be in progress.
+func (s *simulation) runFaultPhase() {
+	if s.scenario.AddsNode {
+		s.cluster.AddNode()
+	}
+	var cancel context.CancelFunc
+	s.faultPhase, cancel = context.WithTimeout(context.Background(), time.Duration(s.scenario.BurstCount)*s.scenario.BurstInterval)
+	defer cancel()
+	for range s.scenario.ClientCount {
+		s.startClient()
+	}
+	s.injectFaults()
+	<-s.faultPhase.Done()
+	s.logger.Info("all faults have ended")
+}
+
+// waitForBurst returns shortly after the next burst begins, or false if the fault phase is over.
+func (s *simulation) waitForBurst(maxOffset time.Duration) bool {
+	burstTime := time.Now().Truncate(s.scenario.BurstInterval).Add(s.scenario.BurstInterval)
+	return clock.Sleep(s.faultPhase, time.Until(burstTime)+rand.N(maxOffset))
+}
+
+// getCommitLatency estimates the duration of one commit without faults.
+func (s *simulation) getCommitLatency() time.Duration {
+	return 4*s.scenario.NetworkLatency + s.scenario.SyncLatency
+}
