@@ -107,6 +107,18 @@ func (a *attempt) checkReplaceable(credentials Credentials, entry locatedEntry, 
 	return nil
 }
 
+// checkNotMoved fails with ESTALE if directory is not 0, is not at entry, and still has a name.
+func (a *attempt) checkNotMoved(directory uint64, entry locatedEntry) error {
+	if directory == 0 || directory == entry.Inode {
+		return nil
+	}
+	value, err := a.getValue(makeAccessKey(directory))
+	if err == nil && decodeAccess(directory, value).parent != 0 {
+		return entry.newError(syscall.ESTALE)
+	}
+	return err
+}
+
 // setEntry makes the name of entry refer to the inode of target, or removes it
 // if target is the zero value. The directory's counters and times change by
 // commuting updates.

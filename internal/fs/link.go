@@ -68,15 +68,21 @@ func (a *attempt) checkLinkable(access accessRecord, mayBeUnnamed bool) error {
 
 // Unlink removes a name that is not a directory's.
 func (f *FileSystem) Unlink(ctx context.Context, credentials Credentials, parent uint64, name string) error {
-	return f.removeEntry(ctx, credentials, parent, name, false)
+	return f.removeEntry(ctx, credentials, parent, name, false, 0)
 }
 
 // RemoveDirectory removes an empty directory.
 func (f *FileSystem) RemoveDirectory(ctx context.Context, credentials Credentials, parent uint64, name string) error {
-	return f.removeEntry(ctx, credentials, parent, name, true)
+	return f.RemoveDirectoryExpecting(ctx, credentials, parent, name, 0)
 }
 
-func (f *FileSystem) removeEntry(ctx context.Context, credentials Credentials, parent uint64, name string, expectsDirectory bool) error {
+// RemoveDirectoryExpecting is RemoveDirectory for a caller that will treat
+// expectedDirectory as removed. It fails with ESTALE if that directory has moved away from name.
+func (f *FileSystem) RemoveDirectoryExpecting(ctx context.Context, credentials Credentials, parent uint64, name string, expectedDirectory uint64) error {
+	return f.removeEntry(ctx, credentials, parent, name, true, expectedDirectory)
+}
+
+func (f *FileSystem) removeEntry(ctx context.Context, credentials Credentials, parent uint64, name string, expectsDirectory bool, expectedDirectory uint64) error {
 	_, err := f.runTransaction(ctx, parent, func(a *attempt) error {
 		entry, err := a.getEntry(credentials, parent, name)
 		if err != nil {
@@ -89,7 +95,10 @@ func (f *FileSystem) removeEntry(ctx context.Context, credentials Credentials, p
 			return err
 		}
 		a.setEntry(entry, Entry{})
-		return a.dropLink(entry)
+		if err := a.dropLink(entry); err != nil {
+			return err
+		}
+		return a.checkNotMoved(expectedDirectory, entry)
 	})
 	return err
 }

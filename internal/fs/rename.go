@@ -22,6 +22,12 @@ type RenameResult struct {
 
 // Rename moves an entry atomically, as renameat2(2) does.
 func (f *FileSystem) Rename(ctx context.Context, credentials Credentials, oldParent uint64, oldName string, newParent uint64, newName string, flags uint32) (RenameResult, error) {
+	return f.RenameExpecting(ctx, credentials, oldParent, oldName, newParent, newName, flags, 0)
+}
+
+// RenameExpecting is Rename for a caller that will treat expectedDirectory as
+// replaced. It fails with ESTALE if that directory has moved away from newName.
+func (f *FileSystem) RenameExpecting(ctx context.Context, credentials Credentials, oldParent uint64, oldName string, newParent uint64, newName string, flags uint32, expectedDirectory uint64) (RenameResult, error) {
 	if flags != 0 && flags != RenameNoReplace && flags != RenameExchange {
 		return RenameResult{}, fmt.Errorf("rename flags %#x are not supported: %w", flags, syscall.EINVAL)
 	}
@@ -45,7 +51,10 @@ func (f *FileSystem) Rename(ctx context.Context, credentials Credentials, oldPar
 		if destination, err = a.getEntry(credentials, newParent, newName); err != nil {
 			return err
 		}
-		return a.renameEntry(credentials, source, destination, flags)
+		if err := a.renameEntry(credentials, source, destination, flags); err != nil || flags == RenameExchange {
+			return err
+		}
+		return a.checkNotMoved(expectedDirectory, destination)
 	})
 	if err != nil {
 		return RenameResult{}, err

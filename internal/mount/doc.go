@@ -10,7 +10,8 @@
 //     its snapshot. See transfer.go and splitcall.go.
 //   - The kernel prefers its cached file size to a reply in two cases. See size.go.
 //   - The kernel decides some renames from the identity of its own inodes, so
-//     every name gets its own node ID. See nodes.go.
+//     every name gets its own node ID. See nodes.go. It also assumes that a call
+//     removed the directory that it looked up. See victim.go.
 //   - Mappings, exec and sendfile use the page cache. See pagecache.go.
 //
 // Lock order: node.sizeLock, then any one of the other mutexes, none of which

@@ -16,6 +16,7 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 		if err != nil {
 			return err
 		}
+		s.lastLookups.record(header.Pid, nodeName{parent.id, name}, attributes)
 		var appenderThreadID uint32
 		switch attributes.Mode & unix.S_IFMT {
 		case unix.S_IFREG:
@@ -127,7 +128,10 @@ func (s *server) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) f
 }
 
 func (s *server) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return s.removeEntry(header, name, s.fileSystem.RemoveDirectory)
+	return s.removeEntry(header, name, func(ctx context.Context, credentials fs.Credentials, parentInode uint64, name string) error {
+		victim := s.lastLookups.findDirectory(header.Pid, nodeName{header.NodeId, name})
+		return s.fileSystem.RemoveDirectoryExpecting(ctx, credentials, parentInode, name, victim)
+	})
 }
 
 // Rename passes names, not the nodes that the kernel looked up: another mount
@@ -139,7 +143,8 @@ func (s *server) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newNam
 			return syscall.ESTALE
 		}
 		credentials := getCredentials(&input.InHeader)
-		if _, err := s.fileSystem.Rename(ctx, credentials, oldParent.inode, oldName, newParent.inode, newName, input.Flags); err != nil {
+		victim := s.lastLookups.findDirectory(input.Pid, nodeName{newParent.id, newName})
+		if _, err := s.fileSystem.RenameExpecting(ctx, credentials, oldParent.inode, oldName, newParent.inode, newName, input.Flags, victim); err != nil {
 			return err
 		}
 		s.nodes.rename(nodeName{oldParent.id, oldName}, nodeName{newParent.id, newName}, input.Flags&unix.RENAME_EXCHANGE != 0)

@@ -48,6 +48,7 @@ type server struct {
 	files       handleTable[fileHandle]
 	directories handleTable[fs.Directory]
 	splitCalls  splitCallTable
+	lastLookups lastLookups
 	// ownThreads maps the ID of each thread in callOwnMount to its *fs.Attributes.
 	ownThreads sync.Map
 
