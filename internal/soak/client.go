@@ -29,6 +29,8 @@ type client struct {
 	index      int
 	mountIndex int
 	random     *rand.Rand
+	// creationTime precedes the opening of each descriptor of the client.
+	creationTime time.Duration
 }
 
 // record runs one call, and checks that it is available.
@@ -53,10 +55,20 @@ func (c *client) recordWithLimit(name string, limit time.Duration, invoke func()
 	if limit == stallLimit && !run.timeline.isCutOff(call) {
 		run.report.raiseMaximum("longest call during "+run.timeline.getFaultName(call), call.End-call.Start)
 	}
+	// A descriptor on a killed mount stays dead after the mount has been replaced.
+	if isMountDead(call) && c.wasCutOff(call) {
+		return call
+	}
 	if err := run.timeline.checkAvailability(call, limit); err != nil {
 		run.addFinding(Availability, fmt.Errorf("%s: %s %w", c.round.directory, name, err))
 	}
 	return call
+}
+
+// wasCutOff reports whether the client was cut off at any time until the end of call.
+func (c *client) wasCutOff(call history.Call) bool {
+	call.Start = c.creationTime
+	return c.round.run.timeline.isCutOff(call)
 }
 
 // expectSuccess reports whether call succeeded. A definite error is a violation.

@@ -82,7 +82,10 @@ func drawSkewed(random *rand.Rand, count int) int {
 
 func (r *round) newClient(mountIndex int) *client {
 	index := r.lastClientIndex.Add(1)
-	return &client{round: r, index: int(index), mountIndex: mountIndex, random: rand.New(rand.NewPCG(r.seed, uint64(index)))}
+	return &client{
+		round: r, index: int(index), mountIndex: mountIndex,
+		random: rand.New(rand.NewPCG(r.seed, uint64(index))), creationTime: r.run.getTime(),
+	}
 }
 
 // newClients spreads clients over the mounts. It omits a faulty mount, which

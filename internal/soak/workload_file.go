@@ -38,12 +38,10 @@ type fileRound struct {
 	// offsets holds the start of each block, and the end of the last. The blocks are
 	// unaligned and of very different lengths, so that small and large writes overlap.
 	offsets []int
-	// openTime precedes every open of the file.
-	openTime time.Duration
 }
 
 func (w fileWorkload) execute(r *round) outcome {
-	f := &fileRound{round: r, fileWorkload: w, offsets: []int{0}, openTime: r.run.getTime()}
+	f := &fileRound{round: r, fileWorkload: w, offsets: []int{0}}
 	clients := r.newClients(fileClientCount)
 	for index := range history.BlockCount {
 		f.offsets = append(f.offsets, f.offsets[index]+drawLogUniform(clients[0].random, w.maxBlockLength/64, w.maxBlockLength))
@@ -90,8 +88,7 @@ func (f *fileRound) runClient(c *client, descriptor int) {
 		c.pause(f.maxPause)
 		operation := f.runOperation(c, descriptor)
 		f.add(operation)
-		if f.isUnlinked && errors.Is(operation.Err, syscall.ESTALE) &&
-			f.run.timeline.isCutOff(history.Call{Mount: c.mountIndex, Start: f.openTime, End: operation.End}) {
+		if f.isUnlinked && errors.Is(operation.Err, syscall.ESTALE) && c.wasCutOff(operation.Call) {
 			return // the mount may have lost its session
 		}
 		if !c.expectSuccess(operation.Name, operation.Call) && !errors.Is(operation.Err, syscall.EIO) {
