@@ -62,7 +62,6 @@ func TestSmallListingIsOneRequest(t *testing.T) {
 		directory, err := client.OpenDirectory(t.Context(), superuser, fs.RootInode)
 		require.NoError(t, err)
 		defer directory.Close()
-		cluster.Network.SetLatency(0, 0)
 		requestCount := cluster.countRequests(client)
 		assert.Equal(t, []string{".", "..", "file"}, readNames(t, directory, 0))
 		assert.EqualValues(t, 1, requestCount.Load())

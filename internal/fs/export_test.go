@@ -19,3 +19,8 @@ func (f *FileSystem) StopHeartbeats() {
 	f.stopBackground()
 	f.background.Wait()
 }
+
+// ReclaimOrphan is the step of maintenance that follows the wait for the epoch.
+func ReclaimOrphan(ctx context.Context, client *kv.Client, inode uint64, orphan *wire.Value) error {
+	return ignoreConditionError((&reclaimer{kv: client}).reclaimOrphan(ctx, inode, orphan))
+}

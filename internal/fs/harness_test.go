@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,8 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/testcluster"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -92,6 +95,19 @@ func (c *testCluster) waitUntilReclaimed(inode uint64) time.Duration {
 	startTime := time.Now()
 	c.WaitUntil("the inode is reclaimed", func() bool { return c.getValue(inode, schema.StatKey()) == nil })
 	return time.Since(startTime)
+}
+
+// countRequests stops the heartbeats of client, and returns the counter of the store requests that it sends from now on.
+func (c *testCluster) countRequests(client *testClient) *atomic.Int64 {
+	client.StopHeartbeats()
+	var count atomic.Int64
+	c.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(source, _ string, method rpc.Method) bool {
+		if source == client.process.Name && method != kv.MethodLocate {
+			count.Add(1)
+		}
+		return false
+	}})
+	return &count
 }
 
 func (c *testClient) resolveParent(path string) (uint64, string) {

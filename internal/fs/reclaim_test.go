@@ -203,3 +203,17 @@ func TestManyUnlinkedFilesAreReclaimedTogether(t *testing.T) {
 		assert.Equal(t, make([]*fs.Attributes, len(inodes)), attributes)
 	})
 }
+
+func TestWaitForAnEarlierUnlinkDoesNotCoverALaterOne(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		inode := client.writeFile("first", []byte("data"))
+		require.NoError(t, getError(client.Link(t.Context(), superuser, inode, fs.RootInode, "second")))
+		client.unlinkPath("first")
+		earlierOrphan := cluster.getValue(inode, schema.OrphanKey())
+		file := client.openFile("second")
+		client.unlinkPath("second")
+		require.NoError(t, fs.ReclaimOrphan(t.Context(), cluster.kv, inode, earlierOrphan))
+		assert.Equal(t, "data", string(readAll(t, file)))
+	})
+}

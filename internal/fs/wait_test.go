@@ -64,7 +64,7 @@ func TestWaitersSendNoRequests(t *testing.T) {
 		assertBlocked(t, results[0])
 		requestCount := cluster.countRequests(client)
 		time.Sleep(time.Minute)
-		assert.Less(t, requestCount.Load(), int64(len(results)), "only the session's heartbeats are sent")
+		assert.Zero(t, requestCount.Load())
 		cluster.openClient().writeFile("output", nil)
 		for _, result := range results {
 			assertWoken(t, result)
