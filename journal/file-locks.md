@@ -1,0 +1,23 @@
+# File locks are one key per inode, and the pin is the fence
+
+**Problem.** Locks must hold across clients, go away when their client dies, and stop a holder that was only paused
+from writing after it has lost them. The fence is checked by every write of a lock holder, so it must not turn a
+write into a transaction on two ranges. These choices were made by reasoning, not by measurement.
+
+**Storage.** One key for each lock would need a condition on an interval of keys, which the store does not have. The
+whole table is therefore one value, replaced on condition of its version. A waiter watches that key and does not poll.
+The cost is that lock calls on one inode are serial, that every change wakes every waiter, and that the table has a
+limit (8,192 intervals).
+
+**Fence.**
+
+1. A condition on the session's heartbeat key. It is in the system range, so every write would need a prepare.
+2. A condition on the lock table's version. Another owner's unrelated lock would fail the write.
+3. A condition on the session's pin, which is in the inode's group. Chosen.
+
+Setting a lock first pins the inode. Cleanup of an ended session deletes the pin and the session's locks in one log
+entry, so the old holder can write exactly until another can lock. The index of pins also finds the locks, and they
+need no index of their own. The first lock on an inode costs one more commit, which needs the system range.
+
+**Not built.** Deadlock detection (EDEADLK) needs a graph of waiters across all inodes and clients. Linux itself
+detects no deadlock for OFD locks or `flock`. Waiters are not served in order.
