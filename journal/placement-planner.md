@@ -31,30 +31,36 @@ round a running action completes with probability one half. Deviation is that of
 
 | Scenario | Rounds | Moves | Copysets | Bytes | Leaders |
 |---|---|---|---|---|---|
-| 6 to 9 nodes, 121 ranges | 43 | 120 | 21 | 4.1% | 4.1% |
-| the same, without the preference for existing copysets | 38 | 104 | 37 | 3.7% | 4.1% |
-| 955 nodes gain 50 and lose 5, 20,001 ranges | 63 | 2,937 | 3,821 to 5,283 | 4.4% | 5.0% |
-| the same, without the preference | 67 | 2,754 | 3,821 to 5,706 | 4.3% | 5.0% |
-| 955 nodes gain 50 and lose 5, 90,001 ranges | 268 | 12,158 | 3,821 to 7,938 | 4.1% | 2.2% |
+| 6 to 9 nodes, 121 ranges | 44 | 123 | 26 | 4.6% | 4.1% |
+| the same, without the preference for existing copysets | 47 | 121 | 53 | 3.2% | 4.1% |
+| 955 nodes gain 50 and lose 5, 20,001 ranges | 72 | 3,278 | 3,821 to 5,675 | 4.8% | 5.0% |
+| the same, without the preference | 72 | 3,179 | 3,821 to 6,447 | 5.1% | 5.0% |
+| 955 nodes gain 50 and lose 5, 90,001 ranges | 295 | 13,120 | 3,821 to 8,863 | 5.1% | 2.2% |
 
-One plan at 90,001 ranges took about 0.23 s of CPU on a shared machine.
+The last simulation took 134 s on a heavily shared machine, which is at most 0.45 s for each plan.
 
 With real processes on one shared machine, 1.25 GiB of files and two workers writing 16 KiB calls into one
 directory, growth from 6 to 9 nodes was within 5% in range bytes and 4% in leaders 6 s after the third
-node started, with no failed action.
+node started. In a second run a node was then killed, with a repair delay of 5 s. Its 47 replicas were
+replaced within 8 s of the kill. The workers had no failed call, and their longest stall was 0.16 s.
+Both runs preceded the choice by skew described below.
 
 ## What went wrong
 
 - **Replicas moved twice.** Growth from 6 to 9 nodes took 131 moves to put 117 replicas on the new nodes.
   While the new nodes were throttled, old nodes slightly below their share took replicas from the others, and later gave some away.
   Reserving the excess for nodes outside the tolerance gave 120 moves.
-- **One busy metadata range distorted the counts.** In the real run above, inline extents made one range
+- **One busy metadata range distorted the counts.** In the first real run, inline extents made one range
   large compared with the 1 MiB constant, and replica counts were up to 21% from the mean.
   The constant for metadata is now at least the mean size of a data range.
-- **Used bytes are not range bytes.** In the same run three nodes used about 190 MiB (up to 29%) more than the others
+- **Moving the largest range first gave equal bytes and unequal counts.** The second real run ended 38% from the mean
+  in replica count, and the count of data ranges decides a node's share of new writes. A move now takes the range that
+  keeps the mean replica size of both nodes closest to the cluster's. Over 50 simulated clusters with uneven ranges, the
+  worst count went from 28.5% to 11.0% and the worst bytes from 8.8% to 6.3%. It costs copysets: 8,863 instead of 7,938 at 90,001 ranges.
+- **Used bytes are not range bytes.** In the first run three nodes used about 190 MiB (up to 29%) more than the others
   at equal range bytes, presumably the log and uncompacted engine files of that busy range. The planner ignores this,
   because moving the range would only move the overhead.
-- **Copysets grow more than guessed.** We expected less than double at 90,001 ranges, and got 2.1 times. Each old
+- **Copysets grow more than guessed.** We expected less than double at 90,001 ranges, and got 2.3 times. Each old
   node gives away only a few replicas, so a new node needs many sources. Random placement would have 90,001.
 - **A lost response blocked a range for good**, because the coordinator's call had no timeout. Found by reading.
 

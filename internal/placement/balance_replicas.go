@@ -7,8 +7,12 @@ import (
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
-// tolerancePercent is the deviation from a node's fair share that causes no action.
-const tolerancePercent = 5
+const (
+	// tolerancePercent is the deviation from a node's fair share that causes no action.
+	tolerancePercent = 5
+	// newCopysetCost weighs a new copyset against an imbalance in the replica counts.
+	newCopysetCost = 4
+)
 
 func (n *nodeModel) getTolerance(s space) int64 {
 	return n.fairWeight[s] / 100 * tolerancePercent
@@ -45,27 +49,23 @@ func (m *model) findMove(s space, nodes []*nodeModel, target *nodeModel) (*range
 		if !isWorthMoving(s, m.baseWeight[s], source, target) {
 			continue
 		}
-		var largest *rangeModel
+		best := moveChoice{model: m, target: target}
 		for _, r := range source.ranges[s] {
-			if canMove(r, source, target) && (largest == nil || r.weight > largest.weight) {
-				largest = r
-			}
+			best.considerMove(r, source)
 		}
-		if largest == nil {
-			continue
+		if best.r != nil {
+			m.considerPeerRanges(s, &best)
+			return best.r, best.source
 		}
-		if r, otherSource := m.findMoveIntoExistingCopyset(s, target); r != nil {
-			return r, otherSource
-		}
-		return largest, source
 	}
 	return nil, nil
 }
 
-// findMoveIntoExistingCopyset searches the ranges of the nodes that already share a range with target.
-func (m *model) findMoveIntoExistingCopyset(s space, target *nodeModel) (*rangeModel, *nodeModel) {
-	isSearched := map[*nodeModel]bool{target: true}
-	for _, sharedRange := range target.ranges[s] {
+// considerPeerRanges offers the ranges of the nodes that already share a range
+// with the target, because only those can move into an existing copyset.
+func (m *model) considerPeerRanges(s space, best *moveChoice) {
+	isSearched := map[*nodeModel]bool{best.target: true}
+	for _, sharedRange := range best.target.ranges[s] {
 		for _, peer := range sharedRange.voters {
 			if isSearched[peer] {
 				continue
@@ -73,14 +73,49 @@ func (m *model) findMoveIntoExistingCopyset(s space, target *nodeModel) (*rangeM
 			isSearched[peer] = true
 			for _, r := range peer.ranges[s] {
 				for _, source := range r.voters {
-					if canMove(r, source, target) && m.copysets[r.getCopyset()^source.id^target.id] {
-						return r, source
+					if canMove(r, source, best.target) && m.keepsCopysets(r, source, best.target) {
+						best.considerMove(r, source)
 					}
 				}
 			}
 		}
 	}
-	return nil, nil
+}
+
+func (m *model) keepsCopysets(r *rangeModel, source, target *nodeModel) bool {
+	return m.copysets[r.getCopyset()^source.id^target.id]
+}
+
+// moveChoice is the cheapest move to target among those considered.
+type moveChoice struct {
+	model  *model
+	target *nodeModel
+	r      *rangeModel
+	source *nodeModel
+	cost   float64
+}
+
+// considerMove prefers a range whose size keeps the replicas of both nodes near
+// the mean size. Nodes of equal weight then also have equal counts, and so
+// receive equal shares of the new writes.
+func (c *moveChoice) considerMove(r *rangeModel, source *nodeModel) {
+	if !canMove(r, source, c.target) {
+		return
+	}
+	meanWeight := float64(c.model.meanWeight[r.space])
+	// The skew of a node is the number of replicas that it lacks for its weight.
+	getSkew := func(node *nodeModel) float64 {
+		return float64(node.weight[r.space])/meanWeight - float64(node.voterCount[r.space])
+	}
+	// This is half of the change in the sum of the squared skews.
+	rangeSkew := float64(r.weight)/meanWeight - 1
+	cost := rangeSkew * (getSkew(c.target) - getSkew(source) + rangeSkew)
+	if !c.model.keepsCopysets(r, source, c.target) {
+		cost += newCopysetCost
+	}
+	if c.r == nil || cost < c.cost {
+		c.r, c.source, c.cost = r, source, cost
+	}
 }
 
 // isWorthMoving reports whether moving weight from source to target clearly

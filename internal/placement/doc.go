@@ -26,6 +26,7 @@
 // The metadata space and the data space are balanced separately, because one
 // costs CPU and the other costs disk and network. The weight of a replica is its
 // size plus a constant, so empty ranges are balanced by count and full ones by bytes.
+// Of the moves that improve the weights, it takes the one that best evens out the counts.
 //
 // Each balancing action lowers a sum of squares over the nodes, and running
 // actions count as complete. Balancing therefore ends and never reverses itself

@@ -41,6 +41,7 @@ type nodeModel struct {
 	ranges      [spaceCount][]*rangeModel
 	weight      [spaceCount]int64
 	fairWeight  [spaceCount]int64
+	voterCount  [spaceCount]int
 	leaderCount [spaceCount]int
 	// These count the running and planned actions that involve the node.
 	incomingCopyCount, outgoingCopyCount, transferCount int
@@ -106,6 +107,7 @@ type model struct {
 	ranges    []*rangeModel
 	// baseWeight is the weight of an empty range.
 	baseWeight [spaceCount]int64
+	meanWeight [spaceCount]int64
 	copysets   map[uint64]bool
 	actions    []Assignment
 }
@@ -129,6 +131,8 @@ func buildModel(view View) *model {
 	m.baseWeight[dataSpace] = max(minBaseWeight, meanDataBytes/8)
 	// While the bytes are mostly data, the size of a metadata range matters less than its requests.
 	m.baseWeight[metadataSpace] = max(minBaseWeight, meanMetadataBytes/8, meanDataBytes)
+	m.meanWeight[dataSpace] = m.baseWeight[dataSpace] + meanDataBytes
+	m.meanWeight[metadataSpace] = m.baseWeight[metadataSpace] + meanMetadataBytes
 
 	for _, route := range view.Routes {
 		r := m.addRange(route, view.SizeBytes[route.Range.RangeId])
@@ -177,6 +181,7 @@ func (r *rangeModel) addVoter(node *nodeModel) {
 		r.voters = append(r.voters, node)
 		node.ranges[r.space] = append(node.ranges[r.space], r)
 		node.weight[r.space] += r.weight
+		node.voterCount[r.space]++
 	}
 }
 
@@ -184,6 +189,7 @@ func (r *rangeModel) removeVoter(node *nodeModel) {
 	if index := slices.Index(r.voters, node); index >= 0 {
 		r.voters = slices.Delete(r.voters, index, index+1)
 		node.weight[r.space] -= r.weight
+		node.voterCount[r.space]--
 	}
 }
 

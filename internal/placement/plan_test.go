@@ -2,6 +2,7 @@ package placement
 
 import (
 	"maps"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -31,6 +32,27 @@ func TestGrowthFromSixToNineNodesBalancesBytesAndLeaders(t *testing.T) {
 	assert.Less(t, getMaxDeviation(l.replicaCounts), 0.15)
 	assert.Less(t, getMaxDeviation(l.leaderCounts), 0.10)
 	assert.LessOrEqual(t, float64(s.moveCount), 1.1*(l.replicaCounts[6]+l.replicaCounts[7]+l.replicaCounts[8]), "replicas moved more than once")
+}
+
+func TestGrowthWithUnevenRangesBalancesBytesAndCounts(t *testing.T) {
+	var worstByteDeviation, worstCountDeviation float64
+	for seed := range uint64(50) {
+		s := newSimulation(t, makeDefaultDomains(6), 24, 96)
+		// With fewer stripes than ranges, many ranges are empty and some are several times the mean.
+		s.random = rand.New(rand.NewPCG(seed, 0))
+		for range 80 {
+			s.SizeBytes[s.Routes[25+s.random.IntN(96)].Range.RangeId] += 16 << 20
+		}
+		s.runUntilStable()
+		s.addNodes(makeDefaultDomains(3))
+		s.runUntilStable()
+		l := s.measureLoad()
+		worstByteDeviation = max(worstByteDeviation, getMaxDeviation(l.bytes))
+		worstCountDeviation = max(worstCountDeviation, getMaxDeviation(l.replicaCounts))
+	}
+	t.Logf("worst deviation: bytes %.3f, replicas %.3f", worstByteDeviation, worstCountDeviation)
+	assert.Less(t, worstByteDeviation, 0.15)
+	assert.Less(t, worstCountDeviation, 0.15)
 }
 
 func TestEmptyRangesAreBalancedByCount(t *testing.T) {
