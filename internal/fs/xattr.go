@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"strings"
@@ -76,7 +77,7 @@ func (f *FileSystem) GetXattr(ctx context.Context, credentials Credentials, inod
 	if results[0].Value == nil {
 		return nil, newXattrError(inode, name, syscall.ENODATA)
 	}
-	return results[0].Value.Data, nil
+	return bytes.Clone(results[0].Value.Data), nil
 }
 
 // ListXattrs returns the names of the extended attributes that the caller may see, in byte order.
@@ -117,7 +118,7 @@ func (f *FileSystem) SetXattr(ctx context.Context, credentials Credentials, inod
 			countDelta = 1
 		}
 		a.addMutations(
-			kv.Put(inode, schema.XattrKey(name), &wire.Value{Data: append([]byte(nil), value...)}),
+			kv.Put(inode, schema.XattrKey(name), &wire.Value{Data: bytes.Clone(value)}),
 			buildStatUpdate(inode, kv.AddToField(schema.StatFieldXattrCount, countDelta)))
 		return nil
 	})
