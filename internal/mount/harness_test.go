@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -35,6 +36,10 @@ const (
 	// conditionTimeout bounds the wait for an asynchronous effect.
 	conditionTimeout = 30 * time.Second
 )
+
+// clusterSemaphore bounds the clusters that run at once. They share one
+// scheduler and one heap, and dozens of them starve each other's heartbeats.
+var clusterSemaphore = semaphore.NewWeighted(4)
 
 // requireFUSE skips the test only where it lacks the privileges to mount.
 func requireFUSE(t *testing.T) {
@@ -84,6 +89,8 @@ func runOnMounts(t *testing.T, body func(mounts mountPair)) []*mount.Mount {
 	}
 	requireFUSE(t)
 	t.Parallel()
+	require.NoError(t, clusterSemaphore.Acquire(t.Context(), 1))
+	t.Cleanup(func() { clusterSemaphore.Release(1) })
 	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3, RunsMaintenance: true})
 	mountPoints := []string{createMountPoint(t), createMountPoint(t)}
 	var mounts []*mount.Mount
