@@ -105,7 +105,7 @@ func (c *Client) exchangeFrames(ctx context.Context, address string, method Meth
 	}
 	results := make(chan callResult, 1)
 	connection := peer.useLaneLocked(peer.selectLaneLocked(method.Class, request.attachment != nil))
-	connection.calls[request.callID] = results
+	connection.calls[request.callID] = outstandingCall{results: results, isLongPoll: method.IsLongPoll}
 	connection.writer.enqueue(request)
 	peer.mutex.Unlock()
 	connection.writer.flush()

@@ -15,6 +15,13 @@ type callResult struct {
 	outcome, cause error
 }
 
+// outstandingCall is a call that waits for its result.
+type outstandingCall struct {
+	// results has a capacity of one.
+	results    chan<- callResult
+	isLongPoll bool
+}
+
 // clientConnection is one attempt to connect, and then one connection. It is never reopened.
 type clientConnection struct {
 	peer   *peer
@@ -26,9 +33,8 @@ type clientConnection struct {
 
 	// These fields are guarded by peer.mutex.
 
-	// calls holds channels with a capacity of one. Whoever removes an entry
-	// sends its result, except for cancelCall.
-	calls         map[uint64]chan<- callResult
+	// Whoever removes an entry of calls sends its result, except for cancelCall.
+	calls         map[uint64]outstandingCall
 	isEstablished bool
 	connectionLiveness
 }
@@ -93,7 +99,7 @@ func (c *clientConnection) receiveFrame(reader *frameReader) error {
 
 func (c *clientConnection) completeCall(callID uint64, result callResult) {
 	c.peer.mutex.Lock()
-	results := c.calls[callID]
+	results := c.calls[callID].results
 	delete(c.calls, callID)
 	c.peer.mutex.Unlock()
 	if results == nil {
@@ -135,13 +141,13 @@ func (c *clientConnection) closeLocked(cause error) {
 	c.cancel()
 	for _, callID := range c.writer.stop() {
 		// A faulty server can answer a request that is still in the queue.
-		if results := c.calls[callID]; results != nil {
+		if results := c.calls[callID].results; results != nil {
 			results <- callResult{outcome: ErrNotSent, cause: cause}
 			delete(c.calls, callID)
 		}
 	}
-	for _, results := range c.calls {
-		results <- callResult{outcome: ErrUnreachable, cause: cause}
+	for _, call := range c.calls {
+		call.results <- callResult{outcome: ErrUnreachable, cause: cause}
 	}
 	clear(c.calls)
 }

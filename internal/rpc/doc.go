@@ -23,7 +23,9 @@
 // It requires bytes from the peer instead. While it expects an answer it sends a
 // ping after 100 ms of silence, and after 600 to 700 ms without a byte on any
 // connection it fails every call to that peer. Later calls fail immediately with
-// ErrNotSent until a background probe completes a handshake.
+// ErrNotSent until a background probe completes a handshake. A connection whose
+// calls are all long polls expects an answer only every 2 s, which adds that time
+// to the detection until any other frame is sent to the peer.
 //
 // A ping can wait behind other frames, so a server also sends pongs without a
 // ping: while it receives a long transfer, and while it has stopped reading for

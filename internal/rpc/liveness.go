@@ -17,6 +17,9 @@ const (
 	// keepaliveTicks is the longest interval between pings on a busy connection.
 	// They tell the server that the client still waits.
 	keepaliveTicks = 10
+	// longPollPingInterval is the pause between the pings of a connection that has only long polls.
+	// It adds to their failure detection, and must stay well below the server's busyTimeoutTicks.
+	longPollPingInterval = 2 * time.Second
 
 	// probeTimeoutTicks is long enough to connect over a congested link.
 	probeTimeoutTicks = 30
@@ -33,7 +36,7 @@ const (
 
 // livenessState is the monitor's part of a peer.
 type livenessState struct {
-	// timer fires after tickInterval if isMonitored, and otherwise after idleTimeout.
+	// timer fires after tickInterval if isMonitored, and otherwise after getIdleDelayLocked.
 	timer       *time.Timer
 	isMonitored bool
 	silentTicks int
@@ -98,8 +101,19 @@ func (p *peer) handleTick() {
 	if p.isMonitored = isBusy || p.failure != nil; p.isMonitored {
 		p.timer.Reset(tickInterval)
 	} else {
-		p.timer.Reset(idleTimeout)
+		p.timer.Reset(p.getIdleDelayLocked(now))
 	}
+}
+
+// getIdleDelayLocked returns the time until the next tick while no connection is busy, so that every call is a long poll.
+func (p *peer) getIdleDelayLocked(now time.Time) time.Duration {
+	delay := idleTimeout
+	for _, connection := range p.lanes {
+		if connection != nil && len(connection.calls) > 0 {
+			delay = min(delay, longPollPingInterval-now.Sub(connection.lastBusyTime))
+		}
+	}
+	return delay
 }
 
 // checkConnectionsLocked reports whether any connection expects bytes from the peer.
@@ -134,8 +148,14 @@ func (p *peer) getTimeoutTicksLocked(now time.Time) int {
 func (c *clientConnection) checkLivenessLocked(now time.Time) (isBusy, hasReceived bool) {
 	receiveCount := c.socket.receiveCount.Load()
 	hasReceived, c.lastReceiveCount = receiveCount != c.lastReceiveCount, receiveCount
-	isBusy = c.hasUnansweredFrame || len(c.calls) > 0 || !c.isEstablished
+	isBusy = c.hasUnansweredFrame || !c.isEstablished || c.hasOrdinaryCallLocked()
+	if !isBusy && len(c.calls) > 0 && now.Sub(c.lastBusyTime) >= longPollPingInterval {
+		// Bytes that arrived since the previous tick may be that old, so only a new ping proves liveness.
+		c.hasUnansweredFrame, isBusy, hasReceived = true, true, false
+	}
 	if !isBusy {
+		// The next period of silence must start at tick 1, which sends the ping.
+		c.silentTicks = 0
 		if now.Sub(c.lastBusyTime) >= idleTimeout {
 			c.closeLocked(ErrClosed)
 		}
@@ -156,6 +176,15 @@ func (c *clientConnection) checkLivenessLocked(now time.Time) (isBusy, hasReceiv
 		c.writer.flushInBackground()
 	}
 	return true, hasReceived
+}
+
+func (c *clientConnection) hasOrdinaryCallLocked() bool {
+	for _, call := range c.calls {
+		if !call.isLongPoll {
+			return true
+		}
+	}
+	return false
 }
 
 func newSilenceError(silentTicks int) error {

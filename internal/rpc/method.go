@@ -42,6 +42,9 @@ type Method struct {
 	// MinimumRole is the least privileged role that the server accepts for this
 	// method. The zero value accepts every role, as does a server without TLS.
 	MinimumRole certificate.Role
+	// IsLongPoll marks a call that waits for an event, possibly for hours. While a
+	// connection has only such calls, it is pinged once per longPollPingInterval.
+	IsLongPoll bool
 }
 
 // String returns the name and the ID.

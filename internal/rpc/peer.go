@@ -67,7 +67,7 @@ func (p *peer) countCallsLocked(lane int) int {
 func (p *peer) useLaneLocked(lane int) *clientConnection {
 	connection := p.lanes[lane]
 	if connection == nil {
-		connection = &clientConnection{peer: p, lane: lane, writer: newFrameWriter(), calls: map[uint64]chan<- callResult{}}
+		connection = &clientConnection{peer: p, lane: lane, writer: newFrameWriter(), calls: map[uint64]outstandingCall{}}
 		connection.ctx, connection.cancel = context.WithCancel(context.Background())
 		p.lanes[lane] = connection
 		p.client.goroutines.Go(connection.run)
