@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	iofs "io/fs"
@@ -43,18 +44,20 @@ type Client struct {
 
 // Connect starts a session. ctx bounds only this call.
 func Connect(ctx context.Context, clientConfig Config) (*Client, error) {
+	return connectClient(ctx, clientConfig, connection.Options{})
+}
+
+func connectClient(ctx context.Context, clientConfig Config, options connection.Options) (*Client, error) {
 	credentials, err := getProcessCredentials()
 	if err != nil {
 		return nil, err
 	}
-	if clientConfig.Logger == nil {
-		clientConfig.Logger = slog.New(slog.DiscardHandler)
-	}
+	options.Network, options.Logger = rpc.TCPNetwork{}, cmp.Or(clientConfig.Logger, slog.New(slog.DiscardHandler))
 	opened, err := connection.Open(ctx, config.Client{
 		Addresses:            clientConfig.Addresses,
 		CertificateDirectory: clientConfig.CertificateDirectory,
 		Timeout:              clientConfig.Timeout,
-	}, connection.Options{Network: rpc.TCPNetwork{}, Logger: clientConfig.Logger})
+	}, options)
 	if err != nil {
 		return nil, err
 	}
@@ -80,11 +83,11 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// Wait returns when each of paths has existed. It is woken by the commit that
-// creates a path, does not poll, and outlasts outages. Only ctx limits the wait.
+// Wait waits for each of paths in turn, until it exists. It is woken by the commit
+// that creates a path, does not poll, and outlasts outages. Only ctx limits the wait.
 func (c *Client) Wait(ctx context.Context, paths ...string) error {
 	for _, path := range paths {
-		err := c.fileSystem.WaitForPath(ctx, c.credentials, path)
+		err := fs.WaitForPath(ctx, c.connection.KV, c.credentials, path)
 		if err != nil && ctx.Err() != nil {
 			return &iofs.PathError{Op: "wait", Path: path, Err: context.Cause(ctx)}
 		} else if err != nil {
@@ -92,6 +95,17 @@ func (c *Client) Wait(ctx context.Context, paths ...string) error {
 		}
 	}
 	return nil
+}
+
+// Wait is Client.Wait for a process that makes no other call. It starts no
+// session, and so spares the cluster the heartbeats of one.
+func Wait(ctx context.Context, clientConfig Config, paths ...string) error {
+	waiter, err := connectClient(ctx, clientConfig, connection.Options{OmitsSession: true})
+	if err != nil {
+		return err
+	}
+	defer waiter.Close()
+	return waiter.Wait(ctx, paths...)
 }
 
 // convertError reduces an error of package fs to its errno. EIO keeps its cause,

@@ -104,16 +104,17 @@ func (o *connectionOptions) loadConfig() (loaded config.Client, err error) {
 	return loaded, loaded.Validate()
 }
 
-func (o *connectionOptions) connectClient(ctx context.Context) (*client.Client, error) {
+func (o *connectionOptions) loadClientConfig() (client.Config, error) {
 	loaded, err := o.loadConfig()
+	return client.Config{Addresses: loaded.Addresses, CertificateDirectory: loaded.CertificateDirectory, Timeout: loaded.Timeout}, err
+}
+
+func (o *connectionOptions) connectClient(ctx context.Context) (*client.Client, error) {
+	clientConfig, err := o.loadClientConfig()
 	if err != nil {
 		return nil, err
 	}
-	return client.Connect(ctx, client.Config{
-		Addresses:            loaded.Addresses,
-		CertificateDirectory: loaded.CertificateDirectory,
-		Timeout:              loaded.Timeout,
-	})
+	return client.Connect(ctx, clientConfig)
 }
 
 func printJSON(value any) error {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/nereidfs/nereid/client"
 )
 
 type waitOptions struct {
@@ -19,9 +21,9 @@ func newWaitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "wait /PATH...",
 		Short: "Wait until paths exist",
-		Long: `Return when each path has existed. A path starts at the root of the cluster's
-filesystem. The commit that creates it wakes this command, which does not poll
-and outlasts node failures.`,
+		Long: `Wait for each path in turn, until it exists. A path starts at the root of the
+cluster's filesystem. The commit that creates it wakes this command, which does
+not poll and outlasts node failures.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: bindRun(func(ctx context.Context, arguments []string) error { return runWait(ctx, options, arguments) }),
 	}
@@ -39,12 +41,11 @@ func runWait(ctx context.Context, options waitOptions, arguments []string) (err 
 	}
 	ctx, cancel := limitDuration(ctx, options.timeout)
 	defer cancel()
-	cluster, err := options.connection.connectClient(ctx)
+	clientConfig, err := options.connection.loadClientConfig()
 	if err != nil {
 		return err
 	}
-	defer cluster.Close()
-	return cluster.Wait(ctx, paths...)
+	return client.Wait(ctx, clientConfig, paths...)
 }
 
 // clusterPrefix marks an argument as a path in the cluster.

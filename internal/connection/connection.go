@@ -27,7 +27,8 @@ func NewRPCClient(certificateDirectory string, role certificate.Role, network rp
 
 // Connection is a session with a cluster, in the worker role.
 type Connection struct {
-	KV         *kv.Client
+	KV *kv.Client
+	// FileSystem is nil with Options.OmitsSession.
 	FileSystem *fs.FileSystem
 	rpc        *rpc.Client
 }
@@ -38,6 +39,8 @@ type Options struct {
 	Logger  *slog.Logger
 	// UsesLeases is kv.Config.UsesLeases.
 	UsesLeases bool
+	// OmitsSession connects to the store only, so that an idle connection sends no heartbeats.
+	OmitsSession bool
 }
 
 // Open connects to the cluster that client describes.
@@ -53,7 +56,12 @@ func Open(ctx context.Context, client config.Client, options Options) (*Connecti
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go detectRejection(ctx, rpcClient, client.Addresses, cancel)
-	fileSystem, err := fs.Open(ctx, fs.Config{KV: kvClient, Logger: options.Logger})
+	var fileSystem *fs.FileSystem
+	if options.OmitsSession {
+		err = fs.CheckFormat(ctx, kvClient)
+	} else {
+		fileSystem, err = fs.Open(ctx, fs.Config{KV: kvClient, Logger: options.Logger})
+	}
 	if err != nil {
 		if cause := context.Cause(ctx); errors.Is(cause, rpc.ErrHandshake) {
 			err = cause
@@ -80,7 +88,9 @@ func detectRejection(ctx context.Context, client *rpc.Client, addresses []string
 
 // Close ends the session, which releases its open files and locks.
 func (c *Connection) Close() {
-	c.FileSystem.Close()
+	if c.FileSystem != nil {
+		c.FileSystem.Close()
+	}
 	c.KV.Close()
 	c.rpc.Close()
 }

@@ -2,18 +2,12 @@ package fs
 
 import (
 	"context"
-	"errors"
 	"strings"
-	"syscall"
-
-	"golang.org/x/sync/errgroup"
-
-	"github.com/nereidfs/nereid/internal/kv"
 )
 
 // Lookup returns the attributes of the inode that has name in parent. name may be "." or "..".
 func (f *FileSystem) Lookup(ctx context.Context, credentials Credentials, parent uint64, name string) (*Attributes, error) {
-	walk := pathWalk{fileSystem: f, credentials: credentials, inode: parent, names: []string{name}}
+	walk := pathWalk{transactor: f.transactor, credentials: credentials, inode: parent, names: []string{name}}
 	err := walk.run(ctx)
 	return walk.attributes, err
 }
@@ -36,46 +30,13 @@ func (f *FileSystem) ResolveParent(ctx context.Context, credentials Credentials,
 	if len(names) == 0 {
 		return RootInode, ".", nil
 	}
-	walk := pathWalk{fileSystem: f, credentials: credentials, inode: RootInode, names: names, stopsAtParent: true}
+	walk := pathWalk{transactor: f.transactor, credentials: credentials, inode: RootInode, names: names, stopsAtParent: true}
 	err = walk.run(ctx)
 	return walk.parent, walk.name, err
 }
 
-// WaitForPath returns once path resolves. It sends nothing while the entries on
-// the path are unchanged, and outlasts outages.
-func (f *FileSystem) WaitForPath(ctx context.Context, credentials Credentials, path string) error {
-	if err := validatePath(path); err != nil {
-		return err
-	}
-	for ctx.Err() == nil {
-		walk, err := f.walkPath(ctx, credentials, path, true)
-		switch {
-		case errors.Is(err, kv.ErrUnavailable), errors.Is(err, syscall.ESTALE):
-		case errors.Is(err, syscall.ENOENT):
-			f.waitForAnyChange(ctx, walk.entries)
-		default:
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-// waitForAnyChange returns when one of entries has changed or ctx has ended.
-func (f *FileSystem) waitForAnyChange(ctx context.Context, entries []entryVersion) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var watchers errgroup.Group
-	for _, entry := range entries {
-		watchers.Go(func() error {
-			defer cancel()
-			return f.kv.Watch(ctx, entry.key.group, []byte(entry.key.key), entry.timestamp)
-		})
-	}
-	_ = watchers.Wait() // The only error is the end of ctx.
-}
-
-func (f *FileSystem) walkPath(ctx context.Context, credentials Credentials, path string, followsSymlink bool) (*pathWalk, error) {
-	walk := &pathWalk{fileSystem: f, credentials: credentials, inode: RootInode, followsSymlink: followsSymlink}
+func (t *transactor) walkPath(ctx context.Context, credentials Credentials, path string, followsSymlink bool) (*pathWalk, error) {
+	walk := &pathWalk{transactor: t, credentials: credentials, inode: RootInode, followsSymlink: followsSymlink}
 	if err := validatePath(path); err != nil {
 		return walk, err
 	}

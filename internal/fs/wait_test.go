@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/fs"
 )
 
 // startCall runs call in a goroutine, and returns the channel of its result.
@@ -38,7 +40,7 @@ func TestWaitForPathIsWokenByTheCommit(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		waiter, writer := cluster.openClient(), cluster.openClient()
 		writer.makeSymlink("link", "results/output")
-		result := startCall(func() error { return waiter.WaitForPath(t.Context(), superuser, "link") })
+		result := startCall(func() error { return fs.WaitForPath(t.Context(), waiter.process.KV, superuser, "link") })
 		assertBlocked(t, result)
 		inode := writer.makeDirectory("results")
 		assertBlocked(t, result)
@@ -59,7 +61,7 @@ func TestWaitersSendNoRequests(t *testing.T) {
 		client := cluster.openClient()
 		results := make([]<-chan error, 300)
 		for index := range results {
-			results[index] = startCall(func() error { return client.WaitForPath(t.Context(), superuser, "output") })
+			results[index] = startCall(func() error { return fs.WaitForPath(t.Context(), client.process.KV, superuser, "output") })
 		}
 		assertBlocked(t, results[0])
 		requestCount := cluster.countRequests(client)
@@ -78,9 +80,9 @@ func TestWaitForPathReportsTimeoutsAndBadPaths(t *testing.T) {
 		client.writeFile("file", nil)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		assertErrno(t, syscall.ENOTDIR, client.WaitForPath(ctx, superuser, "file/name"))
-		assertErrno(t, syscall.ENOENT, client.WaitForPath(ctx, superuser, ""))
-		assert.ErrorIs(t, client.WaitForPath(ctx, superuser, "absent"), context.DeadlineExceeded)
+		assertErrno(t, syscall.ENOTDIR, fs.WaitForPath(ctx, client.process.KV, superuser, "file/name"))
+		assertErrno(t, syscall.ENOENT, fs.WaitForPath(ctx, client.process.KV, superuser, ""))
+		assert.ErrorIs(t, fs.WaitForPath(ctx, client.process.KV, superuser, "absent"), context.DeadlineExceeded)
 	})
 }
 

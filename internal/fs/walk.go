@@ -17,7 +17,7 @@ const maxRestartCount = 8
 // pathWalk resolves names one after another. As on Linux, each step is
 // linearizable and the whole walk is not atomic.
 type pathWalk struct {
-	fileSystem     *FileSystem
+	transactor     *transactor
 	credentials    Credentials
 	followsSymlink bool
 	stopsAtParent  bool
@@ -79,7 +79,7 @@ func (w *pathWalk) run(ctx context.Context) error {
 // The guesses that proved right were unchanged from before the call, so the
 // result is that of a walk that made these reads one after another.
 func (w *pathWalk) readSteps(ctx context.Context) ([]pathStep, error) {
-	guesses := w.fileSystem.guesses
+	guesses := w.transactor.guesses
 	var keys []storeKey
 	var guessedSteps []pathStep
 	for inode, names := w.inode, w.names; ; names = names[1:] {
@@ -101,7 +101,7 @@ func (w *pathWalk) readSteps(ctx context.Context) ([]pathStep, error) {
 	for index, key := range keys {
 		reads[index] = key.buildRead()
 	}
-	results, err := w.fileSystem.kv.ReadCached(ctx, reads...)
+	results, err := w.transactor.kv.ReadCached(ctx, reads...)
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,7 @@ var (
 	MethodLocate      = rpc.Method{ID: 3, Name: "locate", Class: rpc.ClassRequest}
 	MethodGetSpace    = rpc.Method{ID: 4, Name: "get space", Class: rpc.ClassRequest}
 	MethodPollRecalls = rpc.Method{ID: 5, Name: "poll recalls", Class: rpc.ClassRequest}
+	MethodWatch       = rpc.Method{ID: 6, Name: "watch", Class: rpc.ClassRequest, IsLongPoll: true}
 )
 
 // DefaultTimeout limits one call, retries included.

@@ -165,5 +165,8 @@ func getMethod(request *wire.RangeRequest, attachment *buffer.Buffer) rpc.Method
 	if attachment != nil || request.GetReadBytes() != nil {
 		return MethodExecuteBulk
 	}
+	if request.GetWatch() != nil {
+		return MethodWatch
+	}
 	return MethodExecute
 }

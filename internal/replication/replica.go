@@ -98,6 +98,12 @@ func (r *Replica) IsLeader() bool {
 	return r.leadership.Load().isLeader && r.host.ctx.Err() == nil
 }
 
+// WatchLeadership returns a channel that is closed at the next change of the role,
+// the lease or the descriptor. Even an idle leader steps down once it loses its quorum.
+func (r *Replica) WatchLeadership() <-chan struct{} {
+	return r.leadership.Load().superseded
+}
+
 // GetStateMachine returns what Config.NewStateMachine returned for the replica.
 func (r *Replica) GetStateMachine() StateMachine {
 	return r.stateMachine

@@ -75,6 +75,7 @@ func Open(config Config) (*Store, error) {
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	rpc.Handle(config.Replication.Server, kv.MethodExecute, s.handleRequest)
 	rpc.Handle(config.Replication.Server, kv.MethodExecuteBulk, s.handleRequest)
+	rpc.Handle(config.Replication.Server, kv.MethodWatch, s.handleRequest)
 	rpc.Handle(config.Replication.Server, kv.MethodPollRecalls, s.handleRecallPoll)
 	s.startTask(s.runSweeps)
 	return s, nil

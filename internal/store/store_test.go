@@ -288,6 +288,20 @@ func TestWatchSurvivesFailover(t *testing.T) {
 	})
 }
 
+func TestWatchLeavesLeaderThatOnlyClientsReach(t *testing.T) {
+	runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {
+		watcher, finished := cluster.NewClient(), make(chan error, 1)
+		go func() { finished <- watcher.Watch(t.Context(), getGroup(0), testKey, 0) }()
+		time.Sleep(time.Minute)
+		leader := cluster.WaitForLeader(getGroup(0))
+		cluster.Network.Partition([]string{cluster.GetNodeName(leader)}, []string{cluster.GetNodeName((leader + 1) % 3), cluster.GetNodeName((leader + 2) % 3)})
+		requireCommit(t, cluster.NewClient(), newAddition(0, 1))
+		time.Sleep(time.Second)
+		require.Len(t, finished, 1)
+		require.NoError(t, <-finished)
+	})
+}
+
 func TestRangesSplitOnSizeAndPayloadsStayReadable(t *testing.T) {
 	const payloadSize, groupCount = 100_000, 16
 	config := testcluster.Config{ConfigureNode: func(_ int, config *node.Config) { config.SplitBytes = 3 * payloadSize }}

@@ -2,14 +2,10 @@ package store
 
 import (
 	"context"
-	"time"
 
 	"github.com/nereidfs/nereid/internal/store/mvcc"
 	"github.com/nereidfs/nereid/internal/wire"
 )
-
-// watchCheckInterval is how often a waiting watch confirms that this replica still leads.
-const watchCheckInterval = time.Second
 
 func (r *rangeServer) watchKey(ctx context.Context, group uint64, request *wire.WatchRequest) error {
 	for {
@@ -23,6 +19,8 @@ func (r *rangeServer) watchKey(ctx context.Context, group uint64, request *wire.
 func (r *rangeServer) waitForChange(ctx context.Context, group uint64, request *wire.WatchRequest) (isChanged bool, err error) {
 	changed, stop := r.Watch(group, request.Key)
 	defer stop()
+	// A former leader may never apply the change, so the next read must send the client elsewhere.
+	leadershipChanged := r.replica.WatchLeadership()
 	_, err = r.readSnapshot(ctx, snapshotRequest{spans: []mvcc.Span{newKeySpan(group, request.Key)}}, func(reader *mvcc.Reader) {
 		isChanged = reader.Get(group, request.Key).GetTimestamp() != request.Timestamp
 	})
@@ -31,7 +29,7 @@ func (r *rangeServer) waitForChange(ctx context.Context, group uint64, request *
 	}
 	select {
 	case <-changed:
-	case <-time.After(watchCheckInterval):
+	case <-leadershipChanged:
 	case <-r.store.lifetime.Done():
 		return false, errClosed
 	case <-ctx.Done():

@@ -1,0 +1,52 @@
+package fs
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nereidfs/nereid/internal/kv"
+)
+
+// CheckFormat returns an error unless the store answers and holds a filesystem.
+func CheckFormat(ctx context.Context, client *kv.Client) error {
+	_, err := readEpoch(ctx, client)
+	return err
+}
+
+// WaitForPath returns once path resolves. It sends no request while the entries on
+// the path are unchanged, and outlasts outages. It opens no inode, so it needs no
+// FileSystem, whose session costs a commit per heartbeat.
+func WaitForPath(ctx context.Context, client *kv.Client, credentials Credentials, path string) error {
+	if err := validatePath(path); err != nil {
+		return err
+	}
+	reader := newTransactor(client)
+	for ctx.Err() == nil {
+		walk, err := reader.walkPath(ctx, credentials, path, true)
+		switch {
+		case errors.Is(err, kv.ErrUnavailable), errors.Is(err, syscall.ESTALE):
+		case errors.Is(err, syscall.ENOENT):
+			waitForAnyChange(ctx, client, walk.entries)
+		default:
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// waitForAnyChange returns when one of entries has changed or ctx has ended.
+func waitForAnyChange(ctx context.Context, client *kv.Client, entries []entryVersion) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var watchers errgroup.Group
+	for _, entry := range entries {
+		watchers.Go(func() error {
+			defer cancel()
+			return client.Watch(ctx, entry.key.group, []byte(entry.key.key), entry.timestamp)
+		})
+	}
+	_ = watchers.Wait() // The only error is the end of ctx.
+}
