@@ -43,6 +43,19 @@ func TestPausedLeaderServesNoStaleRead(t *testing.T) {
 	})
 }
 
+func TestNewLeaderReadsOnlyAfterCommitInItsTerm(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		time.Sleep(time.Second)
+		c.dropMessages(func(_, _ string, method rpc.Method) bool { return method == methodLogMessage })
+		c.crashNode(0)
+		leader := c.findReplica(1, 0)
+		c.waitUntil("node 1 leads", leader.IsLeader)
+		time.Sleep(time.Second)
+		_, err := readValue(leader, 1)
+		assert.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
+
 func TestLeaseIsCheckedAfterView(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		leader := c.waitForLeader(0)
