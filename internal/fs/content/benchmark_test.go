@@ -14,13 +14,19 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/node"
 	"github.com/nereidfs/nereid/internal/testcluster"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
-// The benchmarks run three nodes in this process, on real disks and an in-memory network.
-func newBenchmarkFixture(b *testing.B) *fixture {
-	return newFixture(b, testcluster.Config{UsesRealDirectories: true, RunsMaintenance: true, DataRangeCount: 12})
+// newBenchmarkFixture runs three nodes with default sizes in this process, on real disks and an in-memory network.
+func newBenchmarkFixture(b *testing.B, runsMaintenance bool) *fixture {
+	return newFixture(b, testcluster.Config{
+		UsesRealDirectories: true,
+		RunsMaintenance:     runsMaintenance,
+		DataRangeCount:      12,
+		ConfigureNode:       func(_ int, config *node.Config) { config.CacheBytes, config.CapacityBytes, config.SegmentBytes = 0, 0, 0 },
+	})
 }
 
 // reportBacklog shows whether maintenance kept up with the timed calls.
@@ -38,7 +44,7 @@ func (f *fixture) reportBacklog(b *testing.B) {
 func BenchmarkSequentialWrite(b *testing.B) {
 	for _, writeLength := range []int{16 * kibibyte, 128 * kibibyte, 128*kibibyte + 1, 4 * mebibyte, 64 * mebibyte} {
 		b.Run(fmt.Sprint(writeLength), func(b *testing.B) {
-			f := newBenchmarkFixture(b)
+			f := newBenchmarkFixture(b, true)
 			writer := f.store.NewWriter(f.inode)
 			// The slices differ, so that the engine cannot compress them.
 			data := f.generateBytes(writeLength + 16*mebibyte)
@@ -54,7 +60,7 @@ func BenchmarkSequentialWrite(b *testing.B) {
 
 func BenchmarkConcurrentAppend(b *testing.B) {
 	const appenderCount, recordLength = 256, 100
-	f := newBenchmarkFixture(b)
+	f := newBenchmarkFixture(b, true)
 	data := f.generateBytes(16*mebibyte + recordLength)
 	var (
 		appenders  sync.WaitGroup
@@ -94,7 +100,7 @@ func (f *fixture) appendInline(data []byte, extentLength int) {
 func BenchmarkFold(b *testing.B) {
 	for extentLength, extentCount := range map[int]int{100: 50_000, 16 * kibibyte: 1024} {
 		b.Run(fmt.Sprint(extentLength), func(b *testing.B) {
-			f := newFixture(b, testcluster.Config{UsesRealDirectories: true})
+			f := newBenchmarkFixture(b, false)
 			foldFile := f.store.NewFoldFunc(f.inode)
 			b.SetBytes(int64(extentLength * extentCount))
 			for b.Loop() {
@@ -112,7 +118,7 @@ func BenchmarkSequentialRead(b *testing.B) {
 	const fileSize = 256 * mebibyte
 	for _, writeLength := range []int{16 * kibibyte, 256 * kibibyte, fileSize} {
 		b.Run(fmt.Sprint("write=", writeLength), func(b *testing.B) {
-			f := newBenchmarkFixture(b)
+			f := newBenchmarkFixture(b, true)
 			expected := f.generateBytes(fileSize)
 			if writeLength == 16*kibibyte {
 				f.appendInline(expected, writeLength)
@@ -147,7 +153,7 @@ func (f *fixture) measureReads(b *testing.B, expected []byte, readLength int) {
 func BenchmarkTruncate(b *testing.B) {
 	for _, extentCount := range []int{1, 1000, 10000} {
 		b.Run(fmt.Sprint(extentCount, " extents"), func(b *testing.B) {
-			f := newFixture(b, testcluster.Config{UsesRealDirectories: true})
+			f := newBenchmarkFixture(b, false)
 			// Truncation never visits intents, so the extents need none.
 			var writes []*wire.Operation
 			for index := range int64(extentCount) {
@@ -166,7 +172,7 @@ func BenchmarkTruncate(b *testing.B) {
 
 // BenchmarkReclaim reports how long after the retention time the intents of a truncated file are gone.
 func BenchmarkReclaim(b *testing.B) {
-	f := newBenchmarkFixture(b)
+	f := newBenchmarkFixture(b, true)
 	var totalDelay time.Duration
 	for b.Loop() {
 		f.writeRandom(0, 1024*mebibyte)

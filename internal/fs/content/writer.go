@@ -26,7 +26,7 @@ type WriteRequest struct {
 }
 
 // Writer writes through one open handle of a file, so that sequential writes
-// form one extent. It is safe for concurrent use, and holds no resources.
+// join into few extents. It is safe for concurrent use, and holds no resources.
 type Writer struct {
 	store   *Store
 	inode   uint64
