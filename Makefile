@@ -1,6 +1,6 @@
 TOOLS := bin/tools
 
-.PHONY: build test lint generate demo soak
+.PHONY: build test lint generate demo soak simulate replay planted-bugs
 
 build:
 	CGO_ENABLED=0 go build -o bin/nereid ./cmd/nereid
@@ -22,6 +22,21 @@ SEED ?= 1
 soak: build
 	go test -count=1 -timeout 0 -v -run TestSoak ./internal/soak -soak.strict \
 		-soak.binary "$(CURDIR)/bin/nereid" -soak.duration $(DURATION) -soak.seed $(SEED)
+
+SEED_COUNT ?= 5000
+SIMULATE := go run ./internal/simulation/simulate
+
+simulate:
+	$(SIMULATE) -seed $(SEED) -count $(SEED_COUNT) $(SIMULATE_FLAGS)
+
+replay:
+	$(SIMULATE) -seed $(SEED) -replay $(SIMULATE_FLAGS)
+
+planted-bugs:
+	@for patch in internal/simulation/testdata/bugs/*.patch; do \
+		echo "$$patch"; \
+		$(SIMULATE) -count $(SEED_COUNT) -patch "$$patch" -max-failures 1 -expect-failure || exit 1; \
+	done
 
 demo: build
 	scripts/demo.sh

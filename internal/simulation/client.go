@@ -47,6 +47,7 @@ var workloadKinds = []workloadKind{
 // client is one process that uses the filesystem.
 type client struct {
 	*testcluster.Client
+	process int
 	// fileSystem is nil until the client has a session.
 	fileSystem *fs.FileSystem
 	// ctx ends when the client crashes or closes.
@@ -55,6 +56,8 @@ type client struct {
 	workers sync.WaitGroup
 	// files holds the handles that the client's workers share, by inode.
 	files map[uint64]*fs.File
+	// unsettledCalls holds, by object, the calls with an unknown outcome that may still take effect.
+	unsettledCalls map[string][]call
 	// expiryCount is the number of sessions that the client has lost, as far as it knows.
 	expiryCount int
 	// expectedExpiryCount is the number that would justify what the client has seen, and expiryEvidence says what that was.
@@ -78,7 +81,9 @@ func (h expiryCounter) Handle(ctx context.Context, record slog.Record) error {
 }
 
 func (s *simulation) newClient() *client {
-	c := &client{Client: s.cluster.StartClient(), files: map[uint64]*fs.File{}}
+	c := &client{Client: s.cluster.StartClient(), files: map[uint64]*fs.File{}, unsettledCalls: map[string][]call{}}
+	s.startedClientCount++
+	c.process = -s.startedClientCount
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }
@@ -114,6 +119,7 @@ func (s *simulation) startWorker(c *client, work func()) {
 	c.workers.Add(1)
 	s.workers.Go(func() {
 		defer c.workers.Done()
+		s.scheduler.SetProcess(c.process)
 		work()
 	})
 }

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/clock"
-	"github.com/nereidfs/nereid/internal/rpc"
-	"github.com/nereidfs/nereid/internal/rpc/memnet"
 )
 
 const (
@@ -30,10 +28,12 @@ type faultKind struct {
 var injectors = [][]faultKind{
 	{{"partition", (*simulation).partitionNetwork}, {"one-way-partition", (*simulation).blockLinks}, {"isolate-leader", (*simulation).isolateLeader},
 		{"isolate-client", (*simulation).isolateClient}, {"reset-connections", (*simulation).resetConnections}},
-	{{"message-faults", (*simulation).disturbMessages}},
+	{{"lose-messages", (*simulation).loseMessages}, {"delay-messages", (*simulation).delayMessages},
+		{"duplicate-messages", (*simulation).duplicateMessages}, {"mixed-message-faults", (*simulation).mixMessageFaults}},
 	{{"crash-one", (*simulation).crashOneNode}, {"crash-several", (*simulation).crashSeveralNodes}, {"crash-all", (*simulation).crashAllNodes},
 		{"wipe-disk", (*simulation).wipeDisk}, {"restore-disk", (*simulation).restoreDisk}, {"corrupt-payload", (*simulation).corruptPayloads}},
-	{{"stall-disk", (*simulation).stallDisk}, {"stall-goroutines", (*simulation).stallGoroutines}},
+	{{"stall-disk", (*simulation).stallDisk}, {"stall-goroutines", (*simulation).stallGoroutines}, {"stall-leader", (*simulation).stallLeader},
+		{"pause-node", (*simulation).pauseNode}, {"pause-client", (*simulation).pauseClient}},
 	{{"clock-jump", (*simulation).stepClock}},
 	{{"clock-drift", (*simulation).driftClocks}},
 	{{"crash-client", (*simulation).crashClient}},
@@ -47,6 +47,8 @@ type faultState struct {
 	quietLock sync.RWMutex
 	// stalledDisk is nil unless the syncs of a node are blocked.
 	stalledDisk *diskStall
+	// lastDeliveryTime is when every late or duplicated message has been sent.
+	lastDeliveryTime time.Time
 	// victimIndex is the only node whose disk is damaged, because a range survives the loss of one replica.
 	victimIndex int
 	// lostNodeID is the ID that the victim had when it last lost writes.
@@ -103,11 +105,13 @@ func (s *simulation) listEndpointNames() []string {
 // separateEndpoints cuts side off from the other nodes, and from the other clients unless those reach both sides.
 func (s *simulation) separateEndpoints(side []string) {
 	others := drawElement(s.cluster.ListAddresses(), s.listEndpointNames())
+	s.runOutage(func() { s.partitionEndpoints(side, others) }, s.cluster.Heal)
+}
+
+func (s *simulation) partitionEndpoints(side, others []string) {
 	others = slices.DeleteFunc(others, func(name string) bool { return slices.Contains(side, name) })
-	s.runOutage(func() {
-		s.recordEvent("fault: partition %v from %v", side, others)
-		s.cluster.Network.Partition(side, others)
-	}, s.cluster.Heal)
+	s.recordEvent("fault: partition %v from %v", side, others)
+	s.cluster.Network.Partition(side, others)
 }
 
 func (s *simulation) partitionNetwork() {
@@ -116,7 +120,7 @@ func (s *simulation) partitionNetwork() {
 
 // isolateLeader leaves a client with the deposed leader, which must not answer it from stale state.
 func (s *simulation) isolateLeader() {
-	_, leaderIndex := s.cluster.FindLeader(drawElement(s.inodes...))
+	_, leaderIndex := s.cluster.FindLeader(s.drawInode())
 	s.separateEndpoints([]string{s.cluster.GetNodeName(leaderIndex), drawElement(s.listClientNames()...)})
 }
 
@@ -147,32 +151,50 @@ func (s *simulation) resetConnections() {
 	s.cluster.Network.ResetConnections(name)
 }
 
-func (s *simulation) disturbMessages() {
-	drawProbability := func() float64 { return drawElement(0, 0.02, 0.1, 0.3) }
-	faults := memnet.MessageFaults{
-		DropRequestProbability: drawProbability(), DropResponseProbability: drawProbability(),
-		DelayProbability: drawProbability(), DuplicateProbability: drawProbability(),
-		// The longest delay brings a message after the outcome of its request has been deleted.
-		MaxDelay: drawElement(10*time.Millisecond, 100*time.Millisecond, time.Second, 10*time.Second, 100*time.Second),
-	}
-	classes := drawSubset(0.7, rpc.ClassControl, rpc.ClassRequest, rpc.ClassBulk)
+// stallGoroutines delays random goroutines of all processes, as an overloaded machine does.
+func (s *simulation) stallGoroutines() {
+	period := drawElement[uint64](300, 3000)
 	s.runOutage(func() {
-		s.recordEvent("fault: messages of classes %v suffer %+v", classes, faults)
-		faults.Matches = func(_, _ string, method rpc.Method) bool { return slices.Contains(classes, method.Class) }
-		s.cluster.Network.SetMessageFaults(faults)
-	}, func() { s.cluster.Network.SetMessageFaults(memnet.MessageFaults{}) })
+		s.recordEvent("fault: one in %d mutex acquisitions stalls", period)
+		s.scheduler.SetStalls(0, period, maxStallDuration.Nanoseconds())
+	}, s.endStalls)
 }
 
-// stallGoroutines pauses random goroutines of all processes, as an overloaded machine does.
-func (s *simulation) stallGoroutines() {
-	stallPeriod := drawElement[uint64](300, 3000)
-	s.runOutage(func() {
-		s.recordEvent("fault: one in %d mutex acquisitions stalls", stallPeriod)
-		s.scheduler.SetPreemption(s.scenario.YieldPeriod, stallPeriod, maxStallDuration.Nanoseconds())
-	}, func() {
-		s.scheduler.SetPreemption(s.scenario.YieldPeriod, 0, 0)
-		time.Sleep(maxStallDuration)
-	})
+func (s *simulation) endStalls() {
+	s.scheduler.SetStalls(0, 0, 0)
+	time.Sleep(maxStallDuration)
+}
+
+// stallLeader cuts a leader off from the other nodes, and makes it slow to notice.
+func (s *simulation) stallLeader() {
+	s.faults.quietLock.RLock()
+	defer s.faults.quietLock.RUnlock()
+	_, index := s.cluster.FindLeader(s.drawInode())
+	s.recordEvent("fault: stall and isolate node%d", index)
+	s.scheduler.SetStalls(getNodeProcess(index), drawElement[uint64](30, 100, 300), maxStallDuration.Nanoseconds())
+	s.partitionEndpoints([]string{s.cluster.GetNodeName(index), drawElement(s.listClientNames()...)}, s.listEndpointNames())
+	clock.Sleep(s.faultPhase, maxStallDuration)
+	s.cluster.Heal()
+	s.endStalls()
+}
+
+func (s *simulation) pauseNode() {
+	s.faults.quietLock.RLock()
+	defer s.faults.quietLock.RUnlock()
+	index := rand.IntN(s.cluster.CountNodes())
+	s.pauseProcess(s.cluster.GetNodeName(index), getNodeProcess(index), drawDuration(maxOutageDuration))
+}
+
+func (s *simulation) pauseClient() {
+	paused := drawElement(s.clients...)
+	s.pauseProcess(paused.Name, paused.process, drawDuration(maxLongOutageDuration))
+}
+
+// pauseProcess acts like SIGSTOP and SIGCONT.
+func (s *simulation) pauseProcess(name string, process int, duration time.Duration) {
+	s.recordEvent("fault: pause %s for %v", name, duration)
+	s.scheduler.PauseProcess(process, duration.Nanoseconds())
+	time.Sleep(duration)
 }
 
 func (s *simulation) stepClock() {

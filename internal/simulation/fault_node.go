@@ -15,7 +15,7 @@ import (
 // One injector runs all faults of this file, so every node is running when one of them begins.
 
 func (s *simulation) crashOneNode() {
-	_, leaderIndex := s.cluster.FindLeader(drawElement(s.inodes...))
+	_, leaderIndex := s.cluster.FindLeader(s.drawInode())
 	s.crashNodes(drawElement(leaderIndex, rand.IntN(s.cluster.CountNodes())))
 }
 
@@ -44,6 +44,7 @@ func (s *simulation) crashNodes(indexes ...int) {
 func (s *simulation) restartNode(index int) {
 	s.recordEvent("restart node%d", index)
 	s.cluster.RestartNode(index)
+	s.scheduler.SetProcess(0)
 }
 
 // mayLoseDisk reports whether every range has recovered from the previous loss.

@@ -17,9 +17,14 @@ var rangeFaults = []faultKind{
 	{"split", (*simulation).splitRange}, {"move", (*simulation).moveReplica}, {"transfer", (*simulation).transferLeadership},
 }
 
+// drawInode prefers the inodes that the workloads created first and use throughout.
+func (s *simulation) drawInode() uint64 {
+	return drawElement(s.inodes[:drawElement(min(len(s.inodes), 6), len(s.inodes))]...)
+}
+
 // drawGroup prefers the groups that calls use.
 func (s *simulation) drawGroup() uint64 {
-	return drawElement(drawElement(s.inodes...), drawElement(s.inodes...), s.inodes[len(s.inodes)-1],
+	return drawElement(s.drawInode(), s.drawInode(), s.inodes[len(s.inodes)-1],
 		wire.FirstDataGroup|rand.Uint64(), schema.GetSessionGroup(rand.Uint64()))
 }
 

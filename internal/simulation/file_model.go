@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // The state of a file holds the tag of each unit.
@@ -77,4 +78,34 @@ func formatRead(size int, tags []uint64) string {
 		text = strconv.AppendUint(append(text, ' '), tag, 10)
 	}
 	return string(text)
+}
+
+// resolveAppends removes the unknown outcomes from the history of a file that only
+// grows, if it ends with a read of everything: that read shows where each append landed.
+func resolveAppends(calls []call) []call {
+	getFirstStep := func(recorded call) fileStep {
+		if input, isFileOperation := recorded.operation.(fileOperation); isFileOperation {
+			return input.steps[0]
+		}
+		return fileStep{}
+	}
+	lastCall := calls[len(calls)-1]
+	if getFirstStep(lastCall) != (fileStep{action: actionRead, length: maxReadLength}) || slices.ContainsFunc(calls[:len(calls)-1], func(recorded call) bool {
+		return !recorded.isReadOnly() && getFirstStep(recorded).action != actionAppend || !recorded.isUnknown && recorded.endTime > lastCall.startTime
+	}) {
+		return calls
+	}
+	finalTags := strings.Fields(lastCall.result)[2:]
+	var resolved []call
+	for _, recorded := range calls {
+		if recorded.isUnknown {
+			offset := slices.Index(finalTags, strconv.FormatUint(getFirstStep(recorded).firstTag, 10))
+			if offset < 0 {
+				continue
+			}
+			recorded.isUnknown, recorded.result = false, strconv.Itoa(offset)
+		}
+		resolved = append(resolved, recorded)
+	}
+	return resolved
 }

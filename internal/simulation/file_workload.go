@@ -79,13 +79,17 @@ func (w *fileWorkload) drawStep(action fileAction) fileStep {
 }
 
 func (w *fileWorkload) runStep(c *client) {
-	steps := []fileStep{w.drawStep(drawElement(w.actions...))}
-	if action := steps[0].action; (action == actionWrite || action == actionTruncate) && drawBool(w.transactionProbability) {
+	shared, action := drawElement(w.files...), drawElement(w.actions...)
+	if w.findCallToSettle(c, shared.name) != nil {
+		action = actionRead
+	}
+	steps := []fileStep{w.drawStep(action)}
+	if (action == actionWrite || action == actionTruncate) && drawBool(w.transactionProbability) {
 		for range 1 + rand.IntN(2) {
 			steps = append(steps, w.drawStep(drawElement(actionWrite, actionWrite, actionTruncate)))
 		}
 	}
-	_ = w.runOperation(c, drawElement(w.files...), steps...) // The history has the error.
+	_ = w.runOperation(c, shared, steps...) // The history has the error.
 }
 
 func (w *fileWorkload) probe(c *client) error {

@@ -12,8 +12,8 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// maxStepCount bounds the search for a linearization of one object. Unlike a timeout, it replays.
-const maxStepCount = 3_000_000
+// maxStepCount bounds the transitions and comparisons in the search for a linearization of one object. Unlike a timeout, it replays.
+const maxStepCount = 20_000_000
 
 // state is the value of a file or of the namespace. It is immutable, and empty at first.
 type state []uint64
@@ -34,6 +34,24 @@ type call struct {
 	startTime, endTime int64
 	result             string
 	isUnknown          bool
+}
+
+// settles reports whether unknown can no longer take effect once c has returned.
+func (c call) settles(unknown call) bool {
+	return !c.isUnknown && c.client == unknown.client && c.getInode() == unknown.getInode() && c.startTime > unknown.endTime
+}
+
+// findCallToSettle returns an operation whose inode the client should read instead of making another change, or nil.
+// The search for a linearization is exponential in the number of unknown outcomes that overlap.
+func (s *simulation) findCallToSettle(c *client, object string) operation {
+	unsettledCount := 0
+	for _, other := range s.clients {
+		unsettledCount += len(other.unsettledCalls[object])
+	}
+	if unsettled := c.unsettledCalls[object]; len(unsettled) > 0 && (unsettledCount > 2 || drawBool(0.7)) {
+		return unsettled[0].operation
+	}
+	return nil
 }
 
 type history struct {
@@ -68,6 +86,10 @@ func (s *simulation) recordCall(c *client, object string, input operation, execu
 	}
 	if err == nil || !input.isReadOnly() {
 		h.callsByObject[object] = append(h.callsByObject[object], recorded)
+		c.unsettledCalls[object] = slices.DeleteFunc(c.unsettledCalls[object], recorded.settles)
+		if err != nil {
+			c.unsettledCalls[object] = append(c.unsettledCalls[object], recorded)
+		}
 	}
 	s.recordEvent("call %d-%d (%v) %s %s: %v -> %s", recorded.startTime, recorded.endTime, time.Since(startTime), c.Name, object, input, result)
 	s.checkError(c, input, err)
@@ -90,14 +112,22 @@ func (h *history) checkLinearizability(reportViolation func(property, format str
 
 // checkCalls also returns the call that ends first among those that the model never accepted.
 func checkCalls(calls []call) (porcupine.CheckResult, call) {
+	calls = slices.Clone(calls)
+	for index := range calls {
+		calls[index].endTime = findDeadline(calls[index], calls[index+1:])
+	}
+	calls = resolveAppends(calls)
 	operations := make([]porcupine.Operation, len(calls))
 	for index, recorded := range calls {
-		operations[index] = porcupine.Operation{Input: index, Call: recorded.startTime, Return: findDeadline(recorded, calls[index+1:])}
+		operations[index] = porcupine.Operation{Input: index, Call: recorded.startTime, Return: recorded.endTime}
 	}
 	stepCount, wasAccepted := 0, make([]bool, len(calls))
 	model := porcupine.NondeterministicModel{
-		Init:  func() []any { return []any{state(nil)} },
-		Equal: func(left, right any) bool { return slices.Equal(left.(state), right.(state)) },
+		Init: func() []any { return []any{state(nil)} },
+		Equal: func(left, right any) bool {
+			stepCount++
+			return slices.Equal(left.(state), right.(state))
+		},
 		Step: func(before, input, _ any) []any {
 			if stepCount++; stepCount > maxStepCount {
 				return nil
@@ -126,13 +156,12 @@ func checkCalls(calls []call) (porcupine.CheckResult, call) {
 }
 
 // findDeadline returns the time by which recorded has taken effect, if it ever does.
-// A client settles an unknown outcome before its next call on the inode.
 func findDeadline(recorded call, laterCalls []call) int64 {
 	if !recorded.isUnknown {
 		return recorded.endTime
 	}
 	for _, later := range laterCalls {
-		if !later.isUnknown && later.client == recorded.client && later.getInode() == recorded.getInode() && later.startTime > recorded.endTime {
+		if later.settles(recorded) {
 			return later.endTime
 		}
 	}

@@ -144,6 +144,9 @@ func (o namespaceOperation) String() string {
 	if o.action == actionRename {
 		return fmt.Sprintf("rename %v to %v flags %d", o.source, o.target, o.flags)
 	}
+	if o.action == actionCountLinks {
+		return fmt.Sprintf("nlink of tag %d", o.tag)
+	}
 	return fmt.Sprintf("%s %v tag %d", o.action, o.target, o.tag)
 }
 

@@ -9,6 +9,8 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 )
 
+const namespaceObject = "namespace"
+
 // recentTagCount is the number of newest files, and of newest directories, that calls choose from.
 const recentTagCount = 3
 
@@ -77,6 +79,9 @@ func (w *namespaceWorkload) allocateTag(isDirectory bool) inodeTag {
 
 func (w *namespaceWorkload) runStep(c *client) {
 	input := namespaceOperation{action: drawElement(w.actions...), target: w.drawLocation()}
+	if unsettled := w.findCallToSettle(c, namespaceObject); unsettled != nil {
+		input.action, input.target = drawElement(actionLookup, actionList), unsettled.(namespaceOperation).target
+	}
 	switch input.action {
 	case actionCreate, actionMakeDirectory:
 		input.tag = w.allocateTag(input.action == actionMakeDirectory)
@@ -110,7 +115,7 @@ func (w *namespaceWorkload) runOperation(c *client, input namespaceOperation) er
 	if input.inode = w.inodesByTag[input.target.directory]; input.action == actionCountLinks {
 		input.inode = w.inodesByTag[input.tag]
 	}
-	return w.recordCall(c, "namespace", input, func() (string, error) {
+	return w.recordCall(c, namespaceObject, input, func() (string, error) {
 		result, err := w.executeOperation(c, input)
 		switch errno := fs.GetErrno(err); {
 		case errno == 0 || errno == syscall.EIO:

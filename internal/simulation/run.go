@@ -23,10 +23,16 @@ import (
 )
 
 // Scheduler controls the patched Go runtime.
-type Scheduler struct {
-	Seed func(seed uint64)
-	// SetPreemption makes one in yieldPeriod mutex acquisitions yield, and one in stallPeriod sleep. 0 disables.
-	SetPreemption func(yieldPeriod, stallPeriod uint64, maxStallNanoseconds int64)
+type Scheduler interface {
+	SetSeed(seed uint64)
+	// SetYieldPeriod makes one in period mutex acquisitions yield first. 0 disables.
+	SetYieldPeriod(period uint64)
+	// SetProcess assigns the calling goroutine, and those that it starts later, to a simulated process.
+	SetProcess(process int)
+	// SetStalls makes one in period mutex acquisitions of process, or of all if it is 0, sleep first. A period of 0 disables.
+	SetStalls(process int, period uint64, maxNanoseconds int64)
+	// PauseProcess stops each goroutine of process at its next mutex acquisition, until nanoseconds from now.
+	PauseProcess(process int, nanoseconds int64)
 }
 
 // simulation is the state of one run.
@@ -40,7 +46,8 @@ type simulation struct {
 	workloads []workload
 	faults    faultState
 	// clients holds the clients that have not crashed.
-	clients []*client
+	clients            []*client
+	startedClientCount int
 	// inodes holds the inodes that workloads have created, for range faults to aim at.
 	inodes []uint64
 
@@ -56,7 +63,7 @@ func Run(t *testing.T, seed uint64, scheduler Scheduler, logOutput io.Writer) {
 	s := &simulation{scheduler: scheduler, history: newHistory()}
 	var lastRandom uint64
 	synctest.Test(t, func(t *testing.T) {
-		scheduler.Seed(seed)
+		scheduler.SetSeed(seed)
 		s.t, s.logger = t, newLogger(logOutput)
 		startCollector(t)
 		s.runScenario(seed)
@@ -112,7 +119,7 @@ func (s *simulation) reportViolation(property, format string, arguments ...any) 
 func (s *simulation) runScenario(seed uint64) {
 	s.scenario = drawScenario()
 	s.logger.Info("scenario", "seed", seed, "settings", fmt.Sprintf("%+v", s.scenario))
-	s.scheduler.SetPreemption(s.scenario.YieldPeriod, 0, 0)
+	s.scheduler.SetYieldPeriod(s.scenario.YieldPeriod)
 	s.startCluster(seed)
 	s.createWorkloads()
 	s.runFaultPhase()
@@ -131,6 +138,8 @@ func (s *simulation) startCluster(seed uint64) {
 		NodeCount: s.scenario.NodeCount, MetadataRangeCount: s.scenario.MetadataRangeCount, DataRangeCount: s.scenario.DataRangeCount,
 		Seed: seed, RunsPlacement: true, RunsMaintenance: true, Logger: s.logger,
 		ConfigureNode: func(index int, config *node.Config) {
+			// The node starts on this goroutine, whose caller leaves the process again.
+			s.scheduler.SetProcess(getNodeProcess(index))
 			config.SplitBytes, config.RepairDelay = s.scenario.SplitBytes, s.scenario.RepairDelay
 			config.FS = slowFS{FS: config.FS, waitForDisk: func() { s.waitForDisk(index) }}
 		},
@@ -138,6 +147,7 @@ func (s *simulation) startCluster(seed uint64) {
 			config.Timeout, config.UsesLeases = s.scenario.CallTimeout, drawBool(s.scenario.LeaseProbability)
 		},
 	})
+	s.scheduler.SetProcess(0)
 	s.cluster.Network.SetLatency(s.scenario.NetworkLatency/2, s.scenario.NetworkLatency)
 }
 
@@ -155,6 +165,7 @@ func (s *simulation) createWorkloads() {
 func (s *simulation) runFaultPhase() {
 	if s.scenario.AddsNode {
 		s.cluster.AddNode()
+		s.scheduler.SetProcess(0)
 	}
 	var cancel context.CancelFunc
 	s.faultPhase, cancel = context.WithTimeout(context.Background(), time.Duration(s.scenario.BurstCount)*s.scenario.BurstInterval)
@@ -164,6 +175,7 @@ func (s *simulation) runFaultPhase() {
 	}
 	s.injectFaults()
 	<-s.faultPhase.Done()
+	time.Sleep(time.Until(s.faults.lastDeliveryTime))
 	s.logger.Info("all faults have ended")
 }
 
@@ -177,3 +189,6 @@ func (s *simulation) waitForBurst(maxOffset time.Duration) bool {
 func (s *simulation) getCommitLatency() time.Duration {
 	return 4*s.scenario.NetworkLatency + s.scenario.SyncLatency
 }
+
+// Nodes are the positive processes of the Scheduler, and clients the negative ones.
+func getNodeProcess(index int) int { return index + 1 }

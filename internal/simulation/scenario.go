@@ -37,7 +37,7 @@ type scenario struct {
 func drawScenario() scenario {
 	s := scenario{
 		NodeCount:          drawElement(3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6),
-		MetadataRangeCount: 1 + rand.IntN(4),
+		MetadataRangeCount: drawElement(1, 2, 4, 4, 6),
 		DataRangeCount:     1 + rand.IntN(2),
 		AddsNode:           drawBool(0.15),
 		SplitBytes:         drawElement[int64](0, 0, 0, 1<<20),
@@ -60,7 +60,7 @@ func drawScenario() scenario {
 	if drawBool(0.05) {
 		kinds = rangeFaults
 	}
-	for _, kind := range drawSubset(drawElement(0.15, 0.3, 0.6), kinds...) {
+	for _, kind := range drawSubset(drawElement(0.1, 0.2, 0.4), kinds...) {
 		s.Faults = append(s.Faults, kind.name)
 	}
 	return s

@@ -15,11 +15,11 @@ var (
 	printsLog = flag.Bool("log", false, "print the calls, the faults and the log of every process")
 )
 
-// TestSeed uses functions that only the patched runtime has. Package runner builds and starts it.
+// TestSeed uses a type that only the patched runtime has. Package runner builds and starts it.
 func TestSeed(t *testing.T) {
 	var logOutput io.Writer = io.Discard
 	if *printsLog {
 		logOutput = os.Stdout
 	}
-	Run(t, *seed, Scheduler{Seed: runtime.SeedSimulation, SetPreemption: runtime.SetSimulatedPreemption}, logOutput)
+	Run(t, *seed, runtime.SimulationScheduler{}, logOutput)
 }

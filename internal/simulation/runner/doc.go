@@ -9,7 +9,7 @@
 //   - The goroutines of the bubble have their own run queue, from which the
 //     scheduler draws at random. There is no time slice.
 //   - sync.Mutex.Lock may yield, or stall for some virtual time, so goroutines
-//     interleave between their critical sections.
+//     interleave between their critical sections. It also pauses simulated processes.
 //   - A goroutine that waits for a mutex lets virtual time advance, so a disk can
 //     be slow while its caller holds one.
 //   - Neither an address nor a garbage collection changes the order of anything.

@@ -21,6 +21,8 @@ var (
 	timeLimit       = flag.Duration("time-limit", 0, "start no seed after this duration; 0 sets no limit")
 	maxFailureCount = flag.Int("max-failures", 10, "start no seed after this many have failed")
 	outputDirectory = flag.String("output-directory", "bin/simulation", "directory for the test binary and the patched sources")
+	isVerbose       = flag.Bool("verbose", false, "print the summary of each seed")
+	expectsFailure  = flag.Bool("expect-failure", false, "succeed only if a seed fails")
 	isReplay        = flag.Bool("replay", false, "run only the first seed, and print its calls, its faults and the log of every process")
 	patchPath       = flag.String("patch", "", "file with a patch that plants a bug or adds logging")
 )
@@ -63,21 +65,30 @@ func runCommand() error {
 }
 
 func runSeeds(ctx context.Context, binary runner.Binary) error {
-	var runCount, failureCount int
+	var runCount, failureCount, undecidedCount int
 	var cpuTime time.Duration
 	startTime := time.Now()
 	binary.RunSeeds(ctx, *firstSeed, *seedCount, *processCount, func(result runner.Result) bool {
 		runCount++
 		cpuTime += result.CPUTime
+		if result.IsUndecided {
+			undecidedCount++
+		}
+		if *isVerbose {
+			fmt.Printf("seed %d took %.2f s: %s\n", result.Seed, result.CPUTime.Seconds(), result.Summary)
+		}
 		if result.Failure != "" {
 			failureCount++
 			fmt.Printf("seed %d: %s\n", result.Seed, result.Failure)
 		}
 		return failureCount < *maxFailureCount && (*timeLimit == 0 || time.Since(startTime) < *timeLimit)
 	})
-	fmt.Printf("ran %d seeds from %d in %.0f s, with %.2f s of CPU time each\n",
-		runCount, *firstSeed, time.Since(startTime).Seconds(), cpuTime.Seconds()/float64(max(runCount, 1)))
-	if failureCount > 0 {
+	fmt.Printf("ran %d seeds from %d in %.0f s, with %.2f s of CPU time each; %d had an undecided history\n",
+		runCount, *firstSeed, time.Since(startTime).Seconds(), cpuTime.Seconds()/float64(max(runCount, 1)), undecidedCount)
+	switch {
+	case *expectsFailure && failureCount == 0:
+		return errors.New("no seed failed, but -expect-failure is set")
+	case !*expectsFailure && failureCount > 0:
 		return fmt.Errorf("%d seeds failed; replay one with: make replay SEED=number", failureCount)
 	}
 	return ctx.Err()

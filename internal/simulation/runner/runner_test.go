@@ -1,0 +1,44 @@
+package runner
+
+import (
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestSeedsPassAndReplay(t *testing.T) {
+	const seedCount, replayCount = 40, 8
+	binary, err := Build(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	summaries := map[uint64]string{}
+	binary.RunSeeds(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result Result) bool {
+		summaries[result.Seed] = result.Summary
+		return assert.Empty(t, result.Failure, "replay it with: make replay SEED=%d\n%s", result.Seed, result.Output)
+	})
+	require.Len(t, summaries, seedCount)
+
+	// Printing the log changes the timing and the addresses of the process, and must change nothing else.
+	for seed := uint64(1); seed <= replayCount; seed++ {
+		require.Contains(t, summaries[seed], "digest=")
+		require.NotEqual(t, summaries[seed], summaries[seed+1])
+		require.Equal(t, summaries[seed], binary.RunSeed(t.Context(), seed, "-log").Summary, "seed %d", seed)
+	}
+}
+
+func TestPatchAppliesOnlyToTheExpectedText(t *testing.T) {
+	directory := t.TempDir()
+	directories, path := map[string]string{"MODULE": directory}, filepath.Join(directory, "file")
+	require.NoError(t, os.WriteFile(path, []byte("one\ntwo three\n"), 0o644))
+
+	contents := map[string]string{}
+	require.NoError(t, applyPatch("Comment.\n@@ $MODULE/file\n one\n-two\n+2\n@@ $MODULE/file\n+four\n@@ $MODULE/new\n+five\n", directories, contents))
+	require.Equal(t, map[string]string{path: "one\n2 three\nfour\n", filepath.Join(directory, "new"): "five\n"}, contents)
+
+	require.ErrorContains(t, applyPatch("@@ $MODULE/file\n-six\n", directories, contents), `does not contain "six"`)
+	require.ErrorContains(t, applyPatch("@@ $MODULE/file\none\n", directories, contents), `line "one"`)
+	require.ErrorIs(t, applyPatch("@@ $MODULE/absent\n-one\n", directories, contents), os.ErrNotExist)
+}
