@@ -25,7 +25,9 @@ func newBenchmarkFixture(b *testing.B, runsMaintenance bool) *fixture {
 		UsesRealDirectories: true,
 		RunsMaintenance:     runsMaintenance,
 		DataRangeCount:      12,
-		ConfigureNode:       func(_ int, config *node.Config) { config.CacheBytes, config.CapacityBytes, config.SegmentBytes = 0, 0, 0 },
+		ConfigureNode: func(_ int, config *node.Config) {
+			config.CacheBytes, config.CapacityBytes, config.SegmentBytes = 0, 0, 0
+		},
 	})
 }
 
