@@ -43,7 +43,7 @@ func compareWithLinux(t *testing.T, cluster *testCluster, seed uint64) {
 	var successCount int
 	for index := range callCount {
 		generator.client = clients[generator.IntN(len(clients))]
-		generator.user = choose(generator, superuser, superuser, makeUser(1, 1), makeUser(1, 1), makeUser(2, 2, 1), makeUser(3, 3))
+		generator.user = choose(generator, superuser, superuser, superuser, makeUser(1, 1), makeUser(1, 1), makeUser(2, 2, 1), makeUser(3, 3))
 		call := generator.generateCall()
 		expected, err := local.runAs(generator.user, call.runLocally), call.run()
 		history = append(history[max(len(history)-comparisonInterval, 0):], fmt.Sprintf("user %d: %s: %v\n", generator.user.UserID, call.description, expected))
@@ -83,7 +83,7 @@ func choose[T any](generator *callGenerator, options ...T) T {
 	return options[generator.IntN(len(options))]
 }
 
-func (g *callGenerator) chooseName() string { return choose(g, "a", "b", "c", "d") }
+func (g *callGenerator) chooseName() string { return choose(g, "a", "b", "c", "d", "e", "f", "g", "h") }
 
 // chooseOldPath returns a path that probably exists.
 func (g *callGenerator) chooseOldPath() string {
@@ -139,7 +139,7 @@ func (g *callGenerator) changeAttributes(path string, followsSymlink bool, chang
 
 func (g *callGenerator) generateCall() modelCall {
 	// In a tree of a few files, nearly every call fails with EEXIST or ENOTDIR.
-	if len(g.directories) < 3 {
+	if len(g.directories) < 5 {
 		return g.generateMkdir(fmt.Sprint("directory", g.Uint32()), 0o777)
 	}
 	return choose(g, g.generateCreation, g.generateCreation, g.generateRemoval, g.generateRename, g.generateRename,
