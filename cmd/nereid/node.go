@@ -41,6 +41,7 @@ existing cluster through --join.`,
 	flags.StringVar(&options.node.FailureDomain, "failure-domain", "", "`name` shared by nodes that fail together, such as a rack")
 	flags.BoolVar(&options.node.TrustsCopiedDirectory, "trust-copied-directory", false, "serve from a copied data directory without waiting for every peer; an outdated copy can then lose writes")
 	addDurationFlag(flags, &options.node.RepairDelay, "repair-delay", node.DefaultRepairDelay, "time after which the replicas of an unreachable node are rebuilt elsewhere")
+	addDurationFlag(flags, &options.node.ScrubInterval, "scrub-interval", node.DefaultScrubInterval, "time between two verifications of all checksums on the disk")
 	addSizeFlag(flags, &options.node.CapacityBytes, "capacity", 0, "disk space that the node may use (default: the whole filesystem)")
 	addSizeFlag(flags, &options.node.CacheBytes, "cache-size", 0, "memory for cached keys (default: automatic)")
 	addSizeFlag(flags, &options.node.SplitBytes, "split-size", 0, "size at which a range splits (default: automatic)")

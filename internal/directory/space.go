@@ -34,6 +34,12 @@ func (d *Directory) GetSpace() *wire.SpaceResponse {
 	return space
 }
 
+// IsFull reports whether the node nodeID is live and has reported that it has no available bytes.
+func (d *Directory) IsFull(nodeID uint64) bool {
+	member, isKnown := d.FindMember(nodeID)
+	return isKnown && member.Liveness == Live && member.Record.CapacityBytes > 0 && member.Record.AvailableBytes == 0
+}
+
 func (d *Directory) runUsageReports(ctx context.Context) {
 	for clock.Sleep(ctx, usageInterval) {
 		d.publishUsage(d.config.GetUsage())

@@ -129,7 +129,7 @@ func buildInode(access accessRecord, linkCount int64) []*wire.Operation {
 		changes = append(changes, kv.SetFieldToTimestamp(fieldIndex))
 	}
 	return []*wire.Operation{
-		kv.Put(access.inode, schema.AccessKey(), access.encode()),
+		kv.Put(access.inode, schema.AccessKey(), access.encode()).WithSpaceCheck(),
 		kv.Update(access.inode, schema.StatKey(), changes...),
 	}
 }

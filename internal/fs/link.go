@@ -37,7 +37,7 @@ func (f *FileSystem) linkInode(ctx context.Context, credentials Credentials, ino
 		if err := a.checkLinkable(access, f.openTable.isLinkable(inode)); err != nil {
 			return err
 		}
-		a.addMutations(buildStatUpdate(inode, kv.AddToField(schema.StatFieldLinkCount, 1)).WithReturnedValue())
+		a.addMutations(buildStatUpdate(inode, kv.AddToField(schema.StatFieldLinkCount, 1)).WithReturnedValue().WithSpaceCheck())
 		a.setEntry(entry, Entry{Inode: inode, Type: access.getType()})
 		return a.dropLink(entry)
 	})

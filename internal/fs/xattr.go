@@ -118,7 +118,7 @@ func (f *FileSystem) SetXattr(ctx context.Context, credentials Credentials, inod
 			countDelta = 1
 		}
 		a.addMutations(
-			kv.Put(inode, schema.XattrKey(name), &wire.Value{Data: bytes.Clone(value)}),
+			kv.Put(inode, schema.XattrKey(name), &wire.Value{Data: bytes.Clone(value)}).WithSpaceCheck(),
 			buildStatUpdate(inode, kv.AddToField(schema.StatFieldXattrCount, countDelta)))
 		return nil
 	})

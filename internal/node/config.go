@@ -46,6 +46,8 @@ type Config struct {
 	// RepairDelay is how long a node stays unreachable before its replicas are
 	// created elsewhere. Zero selects DefaultRepairDelay.
 	RepairDelay time.Duration
+	// ScrubInterval is the time between two verifications of the whole disk. Zero selects DefaultScrubInterval.
+	ScrubInterval time.Duration
 	// DisablesPlacement and DisablesMaintenance stop background work, so that a test controls every change.
 	DisablesPlacement   bool
 	DisablesMaintenance bool
@@ -63,9 +65,13 @@ type Config struct {
 // outage costs little, because repair is throttled and stops when the node returns.
 const DefaultRepairDelay = time.Minute
 
+// DefaultScrubInterval is the default of Config.ScrubInterval.
+const DefaultScrubInterval = 24 * time.Hour
+
 // applyDefaults returns config with its optional dependencies filled in.
 func (config Config) applyDefaults() Config {
 	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
+	config.ScrubInterval = cmp.Or(config.ScrubInterval, DefaultScrubInterval)
 	config.Network = cmp.Or[rpc.Network](config.Network, rpc.TCPNetwork{})
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Clock = cmp.Or(config.Clock, clock.NewSystem())
@@ -81,6 +87,8 @@ func (config Config) validate() error {
 		return errors.New("listen address is empty")
 	case config.RepairDelay < 0:
 		return fmt.Errorf("repair delay is %v, expected a positive duration", config.RepairDelay)
+	case config.ScrubInterval < 0:
+		return fmt.Errorf("scrub interval is %v, expected a positive duration", config.ScrubInterval)
 	case isWildcard(cmp.Or(config.AdvertiseAddress, config.ListenAddress)):
 		return fmt.Errorf("peers cannot dial the wildcard address %q: set an advertise address with a host",
 			cmp.Or(config.AdvertiseAddress, config.ListenAddress))

@@ -50,7 +50,7 @@ func (i *instance) acceptCopy(host *replication.Host) {
 			i.installMutex.Lock()
 			defer i.installMutex.Unlock()
 			i.identity.DirectoryFingerprint = i.fingerprint
-			if err := saveRecord(i.engine, identityRecordName, i.identity); err != nil {
+			if err := saveIdentity(i.engine, i.identity); err != nil {
 				i.fail(err)
 			}
 			return

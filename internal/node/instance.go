@@ -18,7 +18,12 @@ const (
 	storeDirectoryName   = "store"
 	engineDirectoryName  = "engine"
 	payloadDirectoryName = "payload"
+	membershipFileName   = "membership"
 )
+
+func getStoreDirectory(config Config) string {
+	return config.FS.PathJoin(config.DataDirectory, storeDirectoryName)
+}
 
 // instance is a node with one node ID, from the opening of its store to the closing.
 type instance struct {
@@ -48,15 +53,24 @@ func startInstance(config Config) (*instance, error) {
 	i := &instance{config: config}
 	i.lifetime, i.fail = context.WithCancelCause(context.Background())
 	if err := i.open(); err != nil {
-		return nil, errors.Join(err, i.close())
+		return nil, errors.Join(err, context.Cause(i.lifetime), i.close())
 	}
 	return i, nil
 }
 
 func (i *instance) open() (err error) {
 	config := i.config
-	storeDirectory := config.FS.PathJoin(config.DataDirectory, storeDirectoryName)
-	if i.engine, err = openEngine(config, storeDirectory); err != nil {
+	storeDirectory := getStoreDirectory(config)
+	i.engine, err = storage.Open(storage.Config{
+		FS:            config.FS,
+		Directory:     config.FS.PathJoin(storeDirectory, engineDirectoryName),
+		CacheBytes:    config.CacheBytes,
+		CapacityBytes: config.CapacityBytes,
+		Logger:        config.Logger,
+		OnFatal:       config.OnFatal,
+		OnCorruption:  i.fail,
+	})
+	if err != nil {
 		return err
 	}
 	if i.fingerprint, err = readFingerprint(config.FS, storeDirectory); err != nil {
@@ -105,22 +119,19 @@ func (i *instance) open() (err error) {
 	return nil
 }
 
-func openEngine(config Config, storeDirectory string) (*storage.Engine, error) {
-	return storage.Open(storage.Config{
-		FS:         config.FS,
-		Directory:  config.FS.PathJoin(storeDirectory, engineDirectoryName),
-		CacheBytes: config.CacheBytes,
-		Logger:     config.Logger,
-		OnFatal:    config.OnFatal,
-	})
-}
-
 // recoverMembership returns the membership on the disk, or nil if the node has never been a member.
 func (i *instance) recoverMembership() (*wire.ClusterMembership, error) {
-	if i.identity.Manifest != nil {
-		return loadMembership(i.engine)
+	saved, err := readMembershipFile(i.config, getStoreDirectory(i.config))
+	if i.identity.Manifest == nil {
+		if err == nil {
+			return saved.Membership, nil // The engine lost its content, or the first start was interrupted.
+		}
+		return loadStaleMembership(i.config)
 	}
-	return loadStaleMembership(i.config)
+	if err != nil {
+		i.config.Logger.Warn("using the initial addresses of the peers", "error", err)
+	}
+	return &wire.ClusterMembership{Manifest: i.identity.Manifest, Peers: saved.GetMembership().GetPeers()}, nil
 }
 
 // close stops whatever open has started. Each part stops before those that it uses.

@@ -81,11 +81,11 @@ func validateManifest(manifest *wire.ClusterManifest) error {
 // saveMembership stores the manifest before it creates any replica, so that an
 // interrupted call can be completed only with the same manifest.
 func (i *instance) saveMembership(membership *wire.ClusterMembership) error {
-	if i.identity.IsBootstrapped {
-		return nil
+	if err := i.writeMembershipFile(membership); err != nil || i.identity.IsBootstrapped {
+		return err
 	}
 	i.identity.Manifest = membership.Manifest
-	if err := errors.Join(savePeers(i.engine, membership.Peers), saveRecord(i.engine, identityRecordName, i.identity)); err != nil {
+	if err := saveIdentity(i.engine, i.identity); err != nil {
 		return err
 	}
 	descriptors := slices.DeleteFunc(slices.Clone(membership.Manifest.Ranges), func(descriptor *wire.RangeDescriptor) bool {
@@ -95,7 +95,7 @@ func (i *instance) saveMembership(membership *wire.ClusterMembership) error {
 		return fmt.Errorf("create the initial replicas: %w", err)
 	}
 	i.identity.IsBootstrapped = true
-	return saveRecord(i.engine, identityRecordName, i.identity)
+	return saveIdentity(i.engine, i.identity)
 }
 
 func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
@@ -108,10 +108,12 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 		SeedAddresses: config.JoinAddresses,
 		LossTimeout:   config.RepairDelay,
 		GetUsage:      i.payloads.GetUsage,
-		SavePeers:     func(peers []*wire.NodeRecord) error { return savePeers(i.engine, peers) },
-		Client:        i.client,
-		Server:        i.server,
-		Logger:        config.Logger,
+		SavePeers: func(peers []*wire.NodeRecord) error {
+			return i.writeMembershipFile(&wire.ClusterMembership{Manifest: m.manifest, Peers: peers})
+		},
+		Client: i.client,
+		Server: i.server,
+		Logger: config.Logger,
 	})
 	m.router = kv.New(kv.Config{RPC: i.client, SeedAddresses: []string{i.self.Address}, Logger: config.Logger})
 	exchange := payload.NewExchange(i.payloads, i.client, i.server)
@@ -133,6 +135,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 		},
 		Router:     m.router,
 		SplitBytes: config.SplitBytes,
+		IsPeerFull: m.directory.IsFull,
 	})
 	if err != nil {
 		m.router.Close()
@@ -162,7 +165,7 @@ func (i *instance) startBackgroundTasks(m *member, exchange *payload.Exchange) {
 	if !i.config.DisablesMaintenance {
 		config := fs.MaintenanceConfig{KV: m.router, ScanMarks: m.store.ScanMarks, Logger: i.config.Logger}
 		i.tasks.Go(func() { fs.RunMaintenance(i.lifetime, config) })
-		i.tasks.Go(func() { exchange.RunScrub(i.lifetime, m.listHolderPeers) })
+		i.tasks.Go(func() { exchange.RunScrub(i.lifetime, i.config.ScrubInterval, m.listHolderPeers) })
 	}
 }
 

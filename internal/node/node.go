@@ -6,14 +6,13 @@ import (
 	"sync/atomic"
 
 	"github.com/nereidfs/nereid/internal/directory"
-	"github.com/nereidfs/nereid/internal/replication"
 	"github.com/nereidfs/nereid/internal/storage"
 	"github.com/nereidfs/nereid/internal/store"
 )
 
 // Node is a running storage node.
 type Node struct {
-	// current is replaced when the node abandons a stale disk.
+	// current is replaced when the node abandons a stale or corrupt store.
 	current atomic.Pointer[instance]
 	cancel  context.CancelFunc
 	done    chan struct{}
@@ -28,6 +27,9 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	first, err := startInstance(config)
+	if isStoreUnusable(err) {
+		first, err = replaceStore(config, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +44,7 @@ func Start(config Config) (*Node, error) {
 	return n, nil
 }
 
-// superviseInstances closes the current instance when ctx ends or the instance fails, and replaces one with a stale disk.
+// superviseInstances closes the current instance when ctx ends or the instance fails, and replaces one with a stale or corrupt store.
 func (n *Node) superviseInstances(ctx context.Context, config Config) error {
 	for {
 		current := n.current.Load()
@@ -52,15 +54,10 @@ func (n *Node) superviseInstances(ctx context.Context, config Config) error {
 		case <-current.lifetime.Done():
 		}
 		failure := context.Cause(current.lifetime)
-		if err := current.close(); err != nil || !errors.Is(failure, replication.ErrStaleDisk) {
-			return errors.Join(failure, err)
+		if failure = errors.Join(failure, current.close()); !isStoreUnusable(failure) {
+			return failure
 		}
-
-		config.Logger.Warn("the disk is stale: joining the cluster as a new node", "node", ID(current.self.NodeId), "cause", failure)
-		if err := retireStore(config, current.self.NodeId); err != nil {
-			return err
-		}
-		next, err := startInstance(config)
+		next, err := replaceStore(config, failure)
 		if err != nil {
 			return err
 		}
@@ -81,10 +78,10 @@ func (n *Node) Done() <-chan struct{} { return n.done }
 // GetAddress returns the advertised address.
 func (n *Node) GetAddress() string { return n.current.Load().self.Address }
 
-// GetID returns the node ID, which changes when the node abandons a stale disk.
+// GetID returns the node ID, which changes when the node abandons a stale or corrupt store.
 func (n *Node) GetID() uint64 { return n.current.Load().self.NodeId }
 
-// GetEngine returns the engine, for inspection. It is closed when the node stops or abandons a stale disk.
+// GetEngine returns the engine, for inspection. It is closed when the node stops or abandons a stale or corrupt store.
 func (n *Node) GetEngine() *storage.Engine { return n.current.Load().engine }
 
 // GetStore returns nil while the node waits for a cluster.

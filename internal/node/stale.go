@@ -11,6 +11,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/directory"
+	"github.com/nereidfs/nereid/internal/replication"
 	"github.com/nereidfs/nereid/internal/storage"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -24,14 +25,28 @@ func getStaleDirectory(config Config, nodeID uint64) string {
 	return config.FS.PathJoin(config.DataDirectory, staleDirectoryPrefix+ID(nodeID).String())
 }
 
-// retireStore renames the closed store of nodeID. It may hold the only copy of
-// a range whose other replicas are lost too, so it is not deleted yet.
-func retireStore(config Config, nodeID uint64) error {
-	staleDirectory := getStaleDirectory(config, nodeID)
-	if err := config.FS.Rename(config.FS.PathJoin(config.DataDirectory, storeDirectoryName), staleDirectory); err != nil {
-		return fmt.Errorf("retire the stale store: %w", err)
+// isStoreUnusable reports whether failure is cured by a new store and a new node ID.
+func isStoreUnusable(failure error) bool {
+	return errors.Is(failure, replication.ErrStaleDisk) || errors.Is(failure, storage.ErrCorrupt)
+}
+
+// replaceStore retires the closed store and starts an instance on an empty one.
+// The old store may hold the only copy of a range whose other replicas are lost
+// too, so it is only renamed.
+func replaceStore(config Config, cause error) (*instance, error) {
+	saved, err := readMembershipFile(config, getStoreDirectory(config))
+	if err != nil {
+		return nil, errors.Join(cause, err)
 	}
-	return storage.SyncDirectory(config.FS, config.DataDirectory)
+	nodeID := saved.Node.GetNodeId()
+	config.Logger.Warn("the store is stale or corrupt: joining the cluster as a new node", "node", ID(nodeID), "cause", cause)
+	if err := config.FS.Rename(getStoreDirectory(config), getStaleDirectory(config, nodeID)); err != nil {
+		return nil, fmt.Errorf("retire the stale store: %w", err)
+	}
+	if err := storage.SyncDirectory(config.FS, config.DataDirectory); err != nil {
+		return nil, err
+	}
+	return startInstance(config)
 }
 
 // listStaleNodeIDs returns the IDs of the retired stores in the data directory.
@@ -51,23 +66,14 @@ func listStaleNodeIDs(config Config) ([]uint64, error) {
 }
 
 // loadStaleMembership returns the membership in a retired store, or nil. A node
-// therefore finds its cluster even if it crashed just after retireStore.
+// therefore finds its cluster even if it crashed during replaceStore.
 func loadStaleMembership(config Config) (*wire.ClusterMembership, error) {
 	nodeIDs, err := listStaleNodeIDs(config)
-	if err != nil {
+	if err != nil || len(nodeIDs) == 0 {
 		return nil, err
 	}
-	for _, nodeID := range nodeIDs {
-		engine, err := openEngine(config, getStaleDirectory(config, nodeID))
-		if err != nil {
-			return nil, err
-		}
-		membership, err := loadMembership(engine)
-		if err := errors.Join(err, engine.Close()); err != nil || membership.Manifest != nil {
-			return membership, err
-		}
-	}
-	return nil, nil
+	saved, err := readMembershipFile(config, getStaleDirectory(config, nodeIDs[0]))
+	return saved.GetMembership(), err
 }
 
 // deleteStaleStores deletes each retired store once no range has a replica on its node ID.

@@ -84,18 +84,22 @@ func checkFormatVersion(fileSystem vfs.FS, directory string) error {
 }
 
 func writeFormatVersion(fileSystem vfs.FS, directory string, version int) error {
-	path := fileSystem.PathJoin(directory, formatFileName)
+	return ReplaceFile(fileSystem, fileSystem.PathJoin(directory, formatFileName), fmt.Appendln(nil, version))
+}
+
+// ReplaceFile atomically and durably sets the content of the file at path.
+func ReplaceFile(fileSystem vfs.FS, path string, content []byte) error {
 	temporaryPath := path + ".tmp"
 	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		_, err = fmt.Fprintln(file, version)
+		_, err = file.Write(content)
 		err = errors.Join(err, file.Sync(), file.Close())
 	}
 	if err == nil {
 		err = fileSystem.Rename(temporaryPath, path)
 	}
 	if err != nil {
-		return fmt.Errorf("write disk format version: %w", err)
+		return fmt.Errorf("write %s: %w", path, err)
 	}
-	return SyncDirectory(fileSystem, directory)
+	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
 }

@@ -1,13 +1,17 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -21,6 +25,9 @@ const (
 // ErrDirectoryInUse reports that another engine holds the directory's lock.
 var ErrDirectoryInUse = errors.New("directory is in use by another node")
 
+// ErrCorrupt reports that a file of the engine is damaged. The engine cannot be repaired in place.
+var ErrCorrupt = errors.New("engine is corrupt")
+
 // Config configures an Engine.
 type Config struct {
 	FS        vfs.FS
@@ -28,21 +35,28 @@ type Config struct {
 	// CacheBytes is the memory that the memtables and the block cache share.
 	// Memtable and file sizes scale with it. Zero selects DefaultCacheBytes.
 	CacheBytes int64
-	Logger     *slog.Logger
+	// CapacityBytes is the disk space of the node. Zero selects the filesystem's.
+	CapacityBytes int64
+	Logger        *slog.Logger
 	// OnFatal, if not nil, is called by Engine.Fail before it panics. It should
 	// exit the process.
 	OnFatal func(error)
+	// OnCorruption receives an ErrCorrupt each time that a read, a compaction or
+	// the scrub finds damage, before that operation fails. It must not block.
+	// The default is Engine.Fail.
+	OnCorruption func(error)
 }
 
 // Engine is the one Pebble instance of a node.
 type Engine struct {
 	*pebble.DB
+	config  Config
+	options *pebble.Options
 	lock    *pebble.Lock
-	logger  *slog.Logger
-	onFatal func(error)
 }
 
 // Open locks config.Directory and opens the engine in it, creating both if necessary.
+// It returns ErrCorrupt if the manifest or a write-ahead log is damaged.
 func Open(config Config) (*Engine, error) {
 	if config.CacheBytes == 0 {
 		config.CacheBytes = DefaultCacheBytes
@@ -57,29 +71,60 @@ func Open(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	engine := &Engine{lock: lock, logger: config.Logger, onFatal: config.OnFatal}
+	engine := &Engine{config: config, lock: lock}
+	engine.options = engine.buildOptions()
 	if err := checkFormatVersion(config.FS, config.Directory); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	if engine.DB, err = pebble.Open(config.Directory, engine.buildOptions(config)); err != nil {
+	if engine.DB, err = pebble.Open(config.Directory, engine.options); err != nil {
+		if isDamage(err) {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
 		return nil, errors.Join(fmt.Errorf("open engine in %s: %w", config.Directory, err), lock.Close())
 	}
 	return engine, nil
 }
 
-func (e *Engine) buildOptions(config Config) *pebble.Options {
-	// Most log entries and inline extents are deleted within seconds. Large
-	// memtables let them reach few sstables, or none.
-	memTableBytes := min(config.CacheBytes/8, 256<<20)
+// isDamage reports whether err is caused by the content or the absence of a file, and not by the environment.
+func isDamage(err error) bool {
+	return pebble.IsCorruptionError(err) || record.IsInvalidRecord(err) || errors.Is(err, fs.ErrNotExist)
+}
+
+func (e *Engine) reportCorruption(path string, cause error) {
+	err := fmt.Errorf("%w: %s: %w", ErrCorrupt, path, cause)
+	if e.config.OnCorruption == nil {
+		e.Fail(err)
+	}
+	e.config.OnCorruption(err)
+}
+
+// computeMemTableBytes also determines the sizes of the logs, the tables and the base level.
+//
+// Most log entries and inline extents are deleted within seconds. Large memtables
+// let them reach few sstables, or none. On a small disk, however, the recycled
+// logs and one compaction must fit in the reserve, which is an eighth of it.
+func computeMemTableBytes(config Config) int64 {
+	capacityBytes := cmp.Or(config.CapacityBytes, math.MaxInt64)
+	if disk, err := config.FS.GetDiskUsage(config.Directory); err == nil {
+		capacityBytes = min(capacityBytes, int64(disk.TotalBytes))
+	}
+	return max(MinCacheBytes/8, min(config.CacheBytes/8, capacityBytes/256, 256<<20))
+}
+
+func (e *Engine) buildOptions() *pebble.Options {
+	config := e.config
+	memTableBytes := computeMemTableBytes(config)
 	options := &pebble.Options{
 		FS:     paddingFS{FS: config.FS, zeros: make([]byte, memTableBytes/128)},
 		Lock:   e.lock,
 		Merger: counterMerger,
 		Logger: pebbleLogger{e},
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { e.logger.Error("engine background error", "error", err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.Fail(info.Details) },
-			WriteStallBegin: func(info pebble.WriteStallBeginInfo) { e.logger.Warn("engine write stall", "reason", info.Reason) },
+			BackgroundError: func(err error) { e.config.Logger.Error("engine background error", "error", err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.reportCorruption(info.Path, info.Details) },
+			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+				e.config.Logger.Warn("engine write stall", "reason", info.Reason)
+			},
 		},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   config.CacheBytes,
@@ -99,6 +144,7 @@ func (e *Engine) buildOptions(config Config) *pebble.Options {
 	options.Levels[0].BlockSize = 16 << 10
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.EnsureDefaults()
 	return options
 }
 
@@ -111,9 +157,9 @@ func (e *Engine) Sync() error {
 // as a failed sync: the kernel may have discarded the dirty pages, so a retry
 // could succeed without the data. It does not return.
 func (e *Engine) Fail(err error) {
-	e.logger.Error("fatal storage error", "error", err)
-	if e.onFatal != nil {
-		e.onFatal(err)
+	e.config.Logger.Error("fatal storage error", "error", err)
+	if e.config.OnFatal != nil {
+		e.config.OnFatal(err)
 	}
 	panic(fmt.Errorf("fatal storage error: %w", err))
 }
@@ -129,11 +175,11 @@ type pebbleLogger struct {
 }
 
 func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.engine.logger.Debug(fmt.Sprintf(format, arguments...))
+	l.engine.config.Logger.Debug(fmt.Sprintf(format, arguments...))
 }
 
 func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.engine.logger.Error(fmt.Sprintf(format, arguments...))
+	l.engine.config.Logger.Error(fmt.Sprintf(format, arguments...))
 }
 
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {

@@ -9,7 +9,6 @@ import (
 	"github.com/nereidfs/nereid/internal/buffer"
 	"github.com/nereidfs/nereid/internal/replication"
 	"github.com/nereidfs/nereid/internal/rpc"
-	"github.com/nereidfs/nereid/internal/storage/payload"
 	"github.com/nereidfs/nereid/internal/store/machine"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -23,9 +22,6 @@ func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.T
 	}
 	// Followers need their own attachment budgets to append the entry, so none is held while waiting for them.
 	rpc.ReleaseAttachment(ctx)
-	if slices.ContainsFunc(transaction.Operations, isInlineWrite) && r.store.payloads.GetUsage().AvailableBytes == 0 {
-		return nil, fmt.Errorf("inline write to group %#x: %w", transaction.AnchorGroup, payload.ErrNoSpace)
-	}
 	for {
 		descriptor := r.replica.GetDescriptor()
 		if !descriptor.ContainsGroup(transaction.AnchorGroup) {
@@ -33,6 +29,9 @@ func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.T
 		}
 		if !r.replica.IsLeader() {
 			return nil, replication.ErrNotLeader
+		}
+		if err := r.store.checkSpace(descriptor, transaction); err != nil {
+			return nil, err
 		}
 		var result *machine.Result
 		if slices.ContainsFunc(transaction.Operations, func(operation *wire.Operation) bool { return !descriptor.ContainsGroup(operation.Group) }) {
@@ -52,13 +51,6 @@ func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.T
 
 func newCommitCommand(transaction *wire.Transaction, commit *wire.CommitCommand) *wire.Command {
 	return &wire.Command{Group: transaction.AnchorGroup, Body: &wire.Command_Commit{Commit: commit}}
-}
-
-// isInlineWrite reports whether operation adds bytes to an extent map. A full disk
-// refuses only these and payloads, so that deletion and its bookkeeping still work.
-func isInlineWrite(operation *wire.Operation) bool {
-	write := operation.GetWriteExtent()
-	return len(write.GetExtent().GetData()) > 0 && write.Mode != wire.WriteExtent_REPLACE
 }
 
 // stagePayload stores the payload of transaction here, even on a follower, which then need not pull it.

@@ -29,10 +29,13 @@ type Config struct {
 	Router *kv.Client
 	// SplitBytes is the size at which a range splits. 0 selects DefaultSplitBytes.
 	SplitBytes int64
+	// IsPeerFull reports whether another node is live and has no available bytes.
+	IsPeerFull func(nodeID uint64) bool
 }
 
 // Store serves the replicas of one node.
 type Store struct {
+	nodeID     uint64
 	host       *replication.Host
 	engine     *storage.Engine
 	payloads   *payload.Store
@@ -40,6 +43,7 @@ type Store struct {
 	router     *kv.Client
 	logger     *slog.Logger
 	splitBytes int64
+	isPeerFull func(nodeID uint64) bool
 	clock      *nodeClock
 	attempts   attemptSet
 	leases     *readlease.Table
@@ -55,12 +59,14 @@ type Store struct {
 // Open starts the replicas in the engine and registers the store's handlers.
 func Open(config Config) (*Store, error) {
 	s := &Store{
+		nodeID:     config.Replication.NodeID,
 		engine:     config.Replication.Engine,
 		payloads:   config.Replication.Payloads,
 		exchange:   config.Replication.Exchange,
 		router:     config.Router,
 		logger:     cmp.Or(config.Replication.Logger, slog.Default()),
 		splitBytes: cmp.Or(config.SplitBytes, DefaultSplitBytes),
+		isPeerFull: config.IsPeerFull,
 		clock:      &nodeClock{source: config.Replication.Clock},
 		leases:     readlease.NewTable(config.Replication.Clock),
 		attempts:   attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},

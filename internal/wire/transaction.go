@@ -73,3 +73,9 @@ func (o *Operation) WithReturnedValue() *Operation {
 	o.ReturnsValue = true
 	return o
 }
+
+// WithSpaceCheck makes the operation fail on a full disk, and returns it.
+func (o *Operation) WithSpaceCheck() *Operation {
+	o.NeedsSpace = true
+	return o
+}

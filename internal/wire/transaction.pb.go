@@ -535,7 +535,10 @@ type Operation struct {
 	MarkChange Operation_MarkChange `protobuf:"varint,11,opt,name=mark_change,json=markChange,proto3,enum=nereid.wire.Operation_MarkChange" json:"mark_change,omitempty"`
 	// returns_value requests the value after this operation. Only the operations
 	// of the anchor group may set it.
-	ReturnsValue  bool `protobuf:"varint,12,opt,name=returns_value,json=returnsValue,proto3" json:"returns_value,omitempty"`
+	ReturnsValue bool `protobuf:"varint,12,opt,name=returns_value,json=returnsValue,proto3" json:"returns_value,omitempty"`
+	// needs_space refuses the transaction while a replica of the anchor's range has
+	// a full disk. Payloads and inline extents imply it.
+	NeedsSpace    bool `protobuf:"varint,13,opt,name=needs_space,json=needsSpace,proto3" json:"needs_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,6 +672,13 @@ func (x *Operation) GetMarkChange() Operation_MarkChange {
 func (x *Operation) GetReturnsValue() bool {
 	if x != nil {
 		return x.ReturnsValue
+	}
+	return false
+}
+
+func (x *Operation) GetNeedsSpace() bool {
+	if x != nil {
+		return x.NeedsSpace
 	}
 	return false
 }
@@ -1282,7 +1292,7 @@ const file_internal_wire_transaction_proto_rawDesc = "" +
 	"\fanchor_group\x18\x02 \x01(\x06R\vanchorGroup\x126\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x16.nereid.wire.OperationR\n" +
-	"operations\"\x8b\x05\n" +
+	"operations\"\xac\x05\n" +
 	"\tOperation\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x126\n" +
@@ -1300,7 +1310,9 @@ const file_internal_wire_transaction_proto_rawDesc = "" +
 	"clearMarks\x12B\n" +
 	"\vmark_change\x18\v \x01(\x0e2!.nereid.wire.Operation.MarkChangeR\n" +
 	"markChange\x12#\n" +
-	"\rreturns_value\x18\f \x01(\bR\freturnsValue\"9\n" +
+	"\rreturns_value\x18\f \x01(\bR\freturnsValue\x12\x1f\n" +
+	"\vneeds_space\x18\r \x01(\bR\n" +
+	"needsSpace\"9\n" +
 	"\n" +
 	"MarkChange\x12\r\n" +
 	"\tKEEP_MARK\x10\x00\x12\f\n" +

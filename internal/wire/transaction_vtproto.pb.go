@@ -101,6 +101,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.Group = m.Group
 	r.MarkChange = m.MarkChange
 	r.ReturnsValue = m.ReturnsValue
+	r.NeedsSpace = m.NeedsSpace
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -615,6 +616,16 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.NeedsSpace {
+		i--
+		if m.NeedsSpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.ReturnsValue {
 		i--
@@ -1338,6 +1349,9 @@ func (m *Operation) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MarkChange))
 	}
 	if m.ReturnsValue {
+		n += 2
+	}
+	if m.NeedsSpace {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2485,6 +2499,26 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReturnsValue = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -244,7 +244,7 @@ func TestScrubRepairsColdPayloads(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), firstScrubDelay+time.Minute)
 		defer cancel()
-		c.local.exchange.RunScrub(ctx, resolvePeers)
+		c.local.exchange.RunScrub(ctx, 24*time.Hour, resolvePeers)
 		start := time.Now()
 		result, err := c.local.exchange.scrubPayloads(t.Context(), resolvePeers)
 		require.NoError(t, err)

@@ -21,7 +21,6 @@ const (
 	minScrubCost = 256 << 10
 	// firstScrubDelay leaves a restarted node's disk to catch-up.
 	firstScrubDelay = time.Hour
-	scrubInterval   = 24 * time.Hour
 	scrubBatchSize  = 256
 )
 
@@ -33,11 +32,16 @@ type scrubResult struct {
 	payloadCount, corruptCount, unrepairedCount int
 }
 
-// RunScrub verifies every payload periodically, at a limited rate, and repairs
-// the corrupt ones. It returns when ctx ends, which must precede Store.Close.
-func (e *Exchange) RunScrub(ctx context.Context, resolvePeers PeerResolver) {
-	for delay := firstScrubDelay; clock.Sleep(ctx, delay); delay = scrubInterval {
-		result, err := e.scrubPayloads(ctx, resolvePeers)
+// RunScrub verifies the engine's tables and every payload once per interval, at a
+// limited rate, and repairs the corrupt payloads. It returns when ctx ends, which
+// must precede Store.Close.
+func (e *Exchange) RunScrub(ctx context.Context, interval time.Duration, resolvePeers PeerResolver) {
+	for delay := min(interval, firstScrubDelay); clock.Sleep(ctx, delay); delay = interval {
+		var result scrubResult
+		err := e.store.engine.VerifyTables(func(tableBytes int64) error { return paceScrub(ctx, tableBytes) })
+		if err == nil {
+			result, err = e.scrubPayloads(ctx, resolvePeers)
+		}
 		if err == nil {
 			e.store.config.Logger.Info("scrub completed", "payload_count", result.payloadCount,
 				"corrupt_count", result.corruptCount, "unrepaired_count", result.unrepairedCount)
@@ -45,6 +49,12 @@ func (e *Exchange) RunScrub(ctx context.Context, resolvePeers PeerResolver) {
 			e.store.config.Logger.Error("scrub failed", "error", err)
 		}
 	}
+}
+
+// paceScrub waits for the time that the rate limit allots to length bytes.
+func paceScrub(ctx context.Context, length int64) error {
+	clock.Sleep(ctx, time.Duration(max(length, minScrubCost))*time.Second/scrubBytesPerSecond)
+	return ctx.Err()
 }
 
 // scrubPayloads starts at a random ID and wraps around, so that restarts which
@@ -74,8 +84,8 @@ func (e *Exchange) scrubPayloads(ctx context.Context, resolvePeers PeerResolver)
 }
 
 func (e *Exchange) scrubPayload(ctx context.Context, reference *wire.PayloadReference, resolvePeers PeerResolver, result *scrubResult) error {
-	if !clock.Sleep(ctx, time.Duration(max(reference.Length, minScrubCost))*time.Second/scrubBytesPerSecond) {
-		return ctx.Err()
+	if err := paceScrub(ctx, int64(reference.Length)); err != nil {
+		return err
 	}
 	result.payloadCount++
 	data, err := e.store.Read(ctx, reference, 0, int(reference.Length))

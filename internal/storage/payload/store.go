@@ -107,6 +107,7 @@ func Open(config Config) (*Store, error) {
 	s.cancelWorkers = cancel
 	s.startWorker(ctx, "collect payloads", collectionInterval, (&collector{store: s}).collectPayloads)
 	s.startWorker(ctx, "release space", releaseInterval, s.releaseSpace)
+	s.startWorker(ctx, "compact the engine", compactionInterval, s.compactEngine)
 	return s, nil
 }
 

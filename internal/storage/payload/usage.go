@@ -1,9 +1,14 @@
 package payload
 
 import (
+	"context"
 	"fmt"
 	"math"
+	"time"
 )
+
+// compactionInterval is the period of compactEngine.
+const compactionInterval = 2 * time.Second
 
 // unknownCapacityBytes is the capacity of a disk that reports none, such as an in-memory one.
 const unknownCapacityBytes = 1 << 40
@@ -91,4 +96,13 @@ func (s *Store) hasSpareDisk() bool {
 
 func (s *Store) updateEngineBytes() {
 	s.engineBytes.Store(int64(s.engine.Metrics().DiskSpaceUsage()))
+}
+
+// compactEngine frees the space of deleted keys while the disk is nearly full.
+// The engine compacts only in response to writes, which a full disk refuses.
+func (s *Store) compactEngine(ctx context.Context) error {
+	if measured := s.measureSpace(); measured.freeBytes >= 2*measured.getReserveBytes() {
+		return nil
+	}
+	return s.engine.CompactDeletions(ctx)
 }

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/nereidfs/nereid/internal/storage"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// writeMembershipFile records the node's ID, cluster and peers outside the
+// engine, so that a node whose engine is unreadable still finds its cluster.
+// The file is a wire.DescribeNodeResponse followed by its checksum.
+func (i *instance) writeMembershipFile(membership *wire.ClusterMembership) error {
+	content, err := (&wire.DescribeNodeResponse{Node: i.self, Membership: membership}).MarshalVT()
+	if err != nil {
+		return err
+	}
+	path := i.config.FS.PathJoin(getStoreDirectory(i.config), membershipFileName)
+	return storage.ReplaceFile(i.config.FS, path, binary.BigEndian.AppendUint32(content, wire.ComputeChecksum(content)))
+}
+
+func readMembershipFile(config Config, storeDirectory string) (*wire.DescribeNodeResponse, error) {
+	path := config.FS.PathJoin(storeDirectory, membershipFileName)
+	file, err := config.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	length := len(content) - crc32.Size
+	if length <= 0 || binary.BigEndian.Uint32(content[length:]) != wire.ComputeChecksum(content[:length]) {
+		return nil, fmt.Errorf("%s has an incorrect checksum", path)
+	}
+	saved := &wire.DescribeNodeResponse{}
+	if err := saved.UnmarshalVT(content[:length]); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", path, err)
+	}
+	return saved, nil
+}
