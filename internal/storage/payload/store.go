@@ -108,6 +108,7 @@ func Open(config Config) (*Store, error) {
 	s.startWorker(ctx, "collect payloads", collectionInterval, (&collector{store: s}).collectPayloads)
 	s.startWorker(ctx, "release space", releaseInterval, s.releaseSpace)
 	s.startWorker(ctx, "compact the engine", compactionInterval, s.compactEngine)
+	s.startWorker(ctx, "compact the idle engine", idleInterval, (&idleCompactor{store: s}).compactIfIdle)
 	return s, nil
 }
 

@@ -1,0 +1,34 @@
+package payload
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/storage"
+)
+
+func TestIdleEngineFreesDeletedKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keyCount, valueLength = 100, 32 << 10
+		f := newFixture(t, 0)
+		getKey := func(index uint64) []byte { return storage.EncodeKey(storage.TableLatest, index, nil) }
+		for index := range uint64(keyCount) {
+			require.NoError(t, f.engine.Set(getKey(index), generatePayload(index, valueLength).data.Bytes(), pebble.NoSync))
+		}
+		require.NoError(t, f.engine.Compact(t.Context(), getKey(0), getKey(keyCount), false))
+		for index := range uint64(keyCount) {
+			require.NoError(t, f.engine.Delete(getKey(index), pebble.NoSync))
+		}
+
+		time.Sleep(4 * idleInterval)
+		require.Less(t, f.engine.Metrics().Table.Local.LiveSize, uint64(valueLength))
+		flushCount := f.engine.Metrics().Flush.Count
+		require.NoError(t, f.engine.Set(getKey(0), nil, pebble.NoSync))
+		time.Sleep(3 * idleInterval)
+		require.Equal(t, flushCount, f.engine.Metrics().Flush.Count, "one small write starts no pass")
+	})
+}
