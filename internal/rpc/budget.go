@@ -14,6 +14,13 @@ const (
 	otherAttachmentBytes      = 2 * MaxAttachmentBytes
 )
 
+// These limits apply to the responses that ReserveResponse has admitted, until they
+// are written. A client that stops reading holds only the share of its connections.
+const (
+	serverResponseBytes     = 128 << 20
+	connectionResponseBytes = 8 << 20
+)
+
 // classBudget bounds the requests of one class, from their header until their handler returns.
 //
 // A request above the call or message limit is refused. Making it wait could

@@ -2,6 +2,8 @@ package rpc_test
 
 import (
 	"context"
+	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -169,5 +171,36 @@ func TestBulkCallsUseSeveralConnections(t *testing.T) {
 		}
 		synctest.Wait()
 		require.Len(t, connections, 4)
+	})
+}
+
+func TestResponseBudgetIsSharedByClients(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const responseBytes, callCount = 4 << 20, 16
+		method := rpc.Method{ID: methodCustom.ID, Name: "download", Class: rpc.ClassBulk}
+		response := buffer.Allocate(responseBytes)
+		var admittedCount atomic.Int64
+		rpc.Handle(f.server.Server, method, func(ctx context.Context, _ *wire.Value, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+			if err := rpc.ReserveResponse(ctx, responseBytes); err != nil {
+				return nil, nil, err
+			}
+			admittedCount.Add(1)
+			<-f.server.release
+			return nil, response.Retain(), nil
+		})
+		var results []<-chan error
+		for clientIndex := range 5 {
+			f.client = f.startClient(f.network.NewEndpoint(strconv.Itoa(clientIndex)))
+			for range callCount {
+				results = append(results, f.startCall(t.Context(), method, nil, nil))
+				synctest.Wait()
+			}
+			advanceTime(time.Second)
+			require.EqualValues(t, min(clientIndex+1, 4)*rpc.ServerResponseBytes/4/responseBytes, admittedCount.Load(), "one client may use a quarter")
+		}
+		close(f.server.release)
+		for _, result := range results {
+			require.NoError(t, <-result)
+		}
 	})
 }

@@ -2,6 +2,7 @@ package rpc
 
 const (
 	BulkAttachmentBytes = bulkAttachmentBytes
+	ServerResponseBytes = serverResponseBytes
 	MaxQueueBytes       = maxQueueBytes
 )
 
@@ -20,5 +21,5 @@ func (s *Server) AreBudgetsUnused() bool {
 			return false
 		}
 	}
-	return true
+	return s.responseBytes.TryAcquire(serverResponseBytes)
 }

@@ -77,6 +77,8 @@ type outgoingFrame struct {
 	// encoded is the header and the message.
 	encoded    *buffer.Buffer
 	attachment *buffer.Buffer
+	// onRelease, if not nil, runs when the frame is written or discarded.
+	onRelease func()
 }
 
 // encodeFrame fills in the lengths of header, and retains attachment. message and attachment may be nil.
@@ -127,6 +129,9 @@ func (f outgoingFrame) getMemoryBytes() int {
 func (f outgoingFrame) release() {
 	f.encoded.Release()
 	f.attachment.Release()
+	if f.onRelease != nil {
+		f.onRelease()
+	}
 }
 
 // frameBody owns one reference to each of its buffers. An empty part is nil.

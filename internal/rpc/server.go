@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -35,11 +37,12 @@ type ServerConfig struct {
 
 // Server dispatches requests to the handlers that Handle and HandleOneWay registered.
 type Server struct {
-	listener  net.Listener
-	tlsConfig *tls.Config
-	logger    *slog.Logger
-	handlers  [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
-	budgets   [classCount]*classBudget
+	listener      net.Listener
+	tlsConfig     *tls.Config
+	logger        *slog.Logger
+	handlers      [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
+	budgets       [classCount]*classBudget
+	responseBytes *semaphore.Weighted
 
 	ctx        context.Context // ends in Close
 	cancel     context.CancelFunc
@@ -62,12 +65,13 @@ func NewServer(config ServerConfig) (*Server, error) {
 		return nil, fmt.Errorf("start RPC server: %w", err)
 	}
 	server := &Server{
-		listener:    listener,
-		tlsConfig:   prepareTLSConfig(config.TLS),
-		logger:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		budgets:     newClassBudgets(),
-		idleWorkers: make(chan *serverCall),
-		connections: map[*serverConnection]struct{}{},
+		listener:      listener,
+		tlsConfig:     prepareTLSConfig(config.TLS),
+		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		budgets:       newClassBudgets(),
+		responseBytes: semaphore.NewWeighted(serverResponseBytes),
+		idleWorkers:   make(chan *serverCall),
+		connections:   map[*serverConnection]struct{}{},
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	return server, nil

@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nereidfs/nereid/internal/certificate"
 )
 
@@ -17,6 +19,8 @@ type serverConnection struct {
 	cancel context.CancelCauseFunc
 	socket socket
 	writer *frameWriter
+	// responseBytes is acquired before that of the server.
+	responseBytes *semaphore.Weighted
 
 	// role is constant after the handshake.
 	role certificate.Role
@@ -33,10 +37,11 @@ type serverConnection struct {
 
 func newServerConnection(server *Server, networkConnection net.Conn) *serverConnection {
 	connection := &serverConnection{
-		server: server,
-		socket: socket{Conn: networkConnection},
-		writer: newFrameWriter(),
-		calls:  map[uint64]context.CancelFunc{},
+		server:        server,
+		socket:        socket{Conn: networkConnection},
+		writer:        newFrameWriter(),
+		responseBytes: semaphore.NewWeighted(connectionResponseBytes),
+		calls:         map[uint64]context.CancelFunc{},
 	}
 	connection.ctx, connection.cancel = context.WithCancelCause(server.ctx)
 	return connection

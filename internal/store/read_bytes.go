@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/storage/payload"
 	"github.com/nereidfs/nereid/internal/store/mvcc"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -21,6 +22,9 @@ type payloadSlice struct {
 // readBytes serves immutable payloads. Any replica that has them answers, but
 // only the leader can tell that they are missing.
 func (r *rangeServer) readBytes(ctx context.Context, group uint64, request *wire.ReadBytesRequest) (*buffer.Buffer, error) {
+	if err := rpc.ReserveResponse(ctx, int(request.Length)); err != nil {
+		return nil, err
+	}
 	data, err := r.readPayloads(ctx, group, request, true)
 	if errors.Is(err, errBytesMissing) || errors.Is(err, payload.ErrNotFound) {
 		return r.readPayloads(ctx, group, request, false)

@@ -79,6 +79,9 @@ func (e *Exchange) handleStage(ctx context.Context, reference *wire.PayloadRefer
 }
 
 func (e *Exchange) handleFetch(ctx context.Context, reference *wire.PayloadReference, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	if err := rpc.ReserveResponse(ctx, int(reference.Length)); err != nil {
+		return nil, nil, err
+	}
 	data, err := e.store.Read(ctx, reference, 0, int(reference.Length))
 	return nil, data, err
 }
