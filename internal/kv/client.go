@@ -76,7 +76,7 @@ type Client struct {
 
 	// overdueBytes limits the payloads that are committed but still on their way to a follower.
 	overdueBytes *semaphore.Weighted
-	// slowUntil maps an address to the time.Time until which no writer waits for it.
+	// slowUntil maps a node ID to the time.Time until which no writer waits for it, and readers prefer the leader.
 	slowUntil sync.Map
 }
 

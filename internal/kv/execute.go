@@ -127,6 +127,9 @@ func (c *Client) chooseNode(route *wire.Route, failedNodeID uint64, ignoresLeade
 	var nodeID uint64
 	for _, index := range rand.Perm(len(replicas)) {
 		if nodeID = replicas[index].NodeId; isUsable(nodeID) {
+			if ignoresLeader && c.isSlow(nodeID) && isUsable(route.LeaderNodeId) {
+				return route.LeaderNodeId
+			}
 			return nodeID
 		}
 	}
@@ -143,7 +146,13 @@ func (c *Client) sendAttempt(
 	}
 	request.ObservedTimestamp = c.observedTimestamp.Load()
 	response := &wire.RangeResponse{}
-	responseAttachment, err := c.rpc.Call(ctx, address, getMethod(request, attachment), request, response, attachment)
+	method := getMethod(request, attachment)
+	if method == MethodExecuteBulk {
+		var stop func()
+		ctx, stop = c.cancelIfSlowFollower(ctx, nodeID, request.Group)
+		defer stop()
+	}
+	responseAttachment, err := c.rpc.Call(ctx, address, method, request, response, attachment)
 	if err != nil {
 		return nil, nil, fmt.Errorf("node %s: %w", address, err)
 	}

@@ -23,8 +23,8 @@ const (
 
 // followerCopy is one transfer of a payload to a follower.
 type followerCopy struct {
-	address string
-	cancel  context.CancelFunc
+	nodeID uint64
+	cancel context.CancelFunc
 	// err is valid once finished is closed.
 	finished chan struct{}
 	err      error
@@ -51,7 +51,7 @@ func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, d
 		beforeAttempt: func(route *wire.Route, leaderNodeID uint64) {
 			for _, replica := range route.Range.Replicas {
 				if address, isKnown := c.getAddress(replica.NodeId); isKnown && replica.NodeId != leaderNodeID && copies[replica.NodeId] == nil {
-					copies[replica.NodeId] = c.startCopy(address, reference, data)
+					copies[replica.NodeId] = c.startCopy(replica.NodeId, address, reference, data)
 				}
 			}
 		},
@@ -63,15 +63,15 @@ func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, d
 		if err != nil {
 			transfer.cancel()
 		} else if errors.Is(c.finishCopy(transfer, int64(reference.Length)), payload.ErrNoSpace) {
-			err = fmt.Errorf("%w: the disk of node %s is full", ErrNoSpace, transfer.address)
+			err = fmt.Errorf("%w: the disk of node %016x is full", ErrNoSpace, transfer.nodeID)
 		}
 	}
 	return err
 }
 
-func (c *Client) startCopy(address string, reference *wire.PayloadReference, data *buffer.Buffer) *followerCopy {
+func (c *Client) startCopy(nodeID uint64, address string, reference *wire.PayloadReference, data *buffer.Buffer) *followerCopy {
 	ctx, cancel := context.WithTimeout(c.lifetime, c.timeout)
-	transfer := &followerCopy{address: address, cancel: cancel, finished: make(chan struct{})}
+	transfer := &followerCopy{nodeID: nodeID, cancel: cancel, finished: make(chan struct{})}
 	data.Retain()
 	c.background.Go(func() {
 		defer cancel()
@@ -97,14 +97,14 @@ func (c *Client) finishCopy(transfer *followerCopy, length int64) error {
 		return nil
 	}
 	defer transfer.cancel()
-	if slowUntil, wasSlow := c.slowUntil.Load(transfer.address); wasSlow && time.Now().Before(slowUntil.(time.Time)) {
+	if c.isSlow(transfer.nodeID) {
 		return nil
 	}
 	select {
 	case <-transfer.finished:
 		return transfer.err
 	case <-time.After(followerTimeout):
-		c.slowUntil.Store(transfer.address, time.Now().Add(slowPeriod))
+		c.markSlow(transfer.nodeID)
 		return nil
 	}
 }

@@ -24,6 +24,9 @@
 // order of the descriptor (election.go). A range with nothing to do has no
 // goroutine, and its only message is one probe per follower in idleProbeInterval.
 //
+// A node whose clock is skewed, or whose log syncs far slower than those of its
+// peers, transfers its leadership away and campaigns last (transfer.go).
+//
 // No range stays without a leader, because a replica that lacks one keeps asking:
 // it campaigns or probes, a bound replica that hears this probes its leader, and a
 // leader that has stepped down answers with a resignation.

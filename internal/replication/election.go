@@ -90,7 +90,7 @@ func (r *Replica) postponeCampaign() {
 // computeCampaignDelay orders the live voters as the descriptor does, without the last leader.
 func (r *Replica) computeCampaignDelay() time.Duration {
 	var delay time.Duration
-	if r.host.isClockSkewed.Load() {
+	if r.host.avoidsLeadership.Load() {
 		delay += yieldDelay
 	}
 	if r.follower.campaign.isPreferred {

@@ -49,7 +49,9 @@ type Host struct {
 	diskConfirmed chan struct{}
 	// firstVoteTime is when the promises of the previous incarnation have expired.
 	firstVoteTime time.Duration
-	isClockSkewed atomic.Bool
+	// avoidsLeadership is true while the clock is skewed or the disk is slow.
+	avoidsLeadership atomic.Bool
+	syncMonitor      support.SyncMonitor
 
 	proposalBudget *semaphore.Weighted
 	// inboundBytes is the size of the entries that wait in mailboxes.

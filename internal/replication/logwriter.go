@@ -44,8 +44,6 @@ type logWriter struct {
 	stopped      chan struct{}
 
 	durableCounter atomic.Pointer[wire.WriteCounter]
-	// stallTime is when the current sync counts as stalled, or 0 if there is none.
-	stallTime atomic.Int64
 }
 
 func startLogWriter(host *Host) *logWriter {
@@ -89,9 +87,9 @@ func (w *logWriter) run() {
 
 func (w *logWriter) waitForSync(write logWrite) {
 	defer write.batch.Close()
-	w.stallTime.Store(int64(w.host.readClock() + diskStallTimeout))
+	w.host.syncMonitor.BeginSync(w.host.readClock())
 	err := write.batch.SyncWait()
-	w.stallTime.Store(0)
+	w.host.syncMonitor.EndSync(w.host.readClock())
 	if err != nil {
 		w.host.stop(fmt.Errorf("sync the log: %w", err))
 		return
@@ -99,11 +97,6 @@ func (w *logWriter) waitForSync(write logWrite) {
 	if durable := w.durableCounter.Load(); write.counterValue > durable.Value {
 		w.durableCounter.Store(&wire.WriteCounter{Incarnation: durable.Incarnation, Value: write.counterValue})
 	}
-}
-
-func (w *logWriter) isStalled(now time.Duration) bool {
-	stallTime := time.Duration(w.stallTime.Load())
-	return stallTime != 0 && now >= stallTime
 }
 
 // close waits for the submitted writes. No submit may be concurrent or follow.

@@ -112,8 +112,35 @@ func TestLeaderWithStalledDiskIsReplaced(t *testing.T) {
 		_, err := swapValue(stalled, 1, "value")
 		require.Error(t, err)
 		c.waitForLeader(0, 0)
-		// The leader still answers the first campaign with a Raft heartbeat, which may cost one more attempt.
-		assert.WithinRange(t, time.Now(), start.Add(diskStallTimeout), start.Add(diskStallTimeout+support.Duration+2*electionTimeout))
+		assert.Less(t, time.Since(start), support.Duration)
 		c.requireValue(1, "value")
+		assert.Error(t, c.waitForLeader(0, 0).TransferLeadership(t.Context(), getNodeID(0)))
+	})
+}
+
+func TestStallOfEveryDiskMovesNoLeadership(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		leader := c.waitForLeader(0)
+		route := leader.GetRoute()
+		for index := range c.nodes {
+			time.AfterFunc(requestTimeout*2/3, c.stallDisk(index))
+		}
+		_, err := swapValue(leader, 1, "value")
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		assert.Equal(t, route.Term, c.waitForLeader(0).GetRoute().Term)
+	})
+}
+
+func TestNodeWithStalledDiskStopsItsHeartbeats(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		defer c.stallDisk(1)()
+		_, err := swapValue(c.waitForLeader(0), 1, "value")
+		require.NoError(t, err)
+		stalled := c.getProcess(0).getPeer(getNodeID(1))
+		time.Sleep(diskStallTimeout / 2)
+		assert.True(t, stalled.state.Load().IsLive())
+		time.Sleep(diskStallTimeout/2 + 2*support.Duration)
+		assert.False(t, stalled.state.Load().IsLive())
 	})
 }

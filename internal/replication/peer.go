@@ -20,7 +20,7 @@ type peer struct {
 	// hasConfirmedDisk is true once the peer has reported a counter that this disk
 	// has had. Before that, the peer is sent only heartbeats without a counter.
 	hasConfirmedDisk atomic.Bool
-	isClockSkewed    atomic.Bool
+	avoidsLeadership atomic.Bool
 	// storedCounter belongs to runCounterWriter.
 	storedCounter *wire.WriteCounter
 
@@ -34,6 +34,7 @@ type peer struct {
 	requestExpiry     time.Duration
 	nextHeartbeatTime time.Duration
 	clockOffset       time.Duration
+	syncLatency       time.Duration
 }
 
 // getPeer returns the peer nodeID, which it creates if necessary.
@@ -133,13 +134,14 @@ func (h *Host) runHeartbeats() {
 
 func (h *Host) tickPeers() {
 	peers := h.listPeers()
-	var clockOffsets []time.Duration
+	var clockOffsets, syncLatencies []time.Duration
 	for _, p := range peers {
 		now := h.readClock()
 		p.mutex.Lock()
 		p.link.Tick(now)
 		if p.link.GetState().IsLive() {
 			clockOffsets = append(clockOffsets, p.clockOffset)
+			syncLatencies = append(syncLatencies, p.syncLatency)
 		}
 		if (len(p.replicas) > 0 || now < p.requestExpiry) && now >= p.nextHeartbeatTime {
 			h.sendHeartbeat(p, now)
@@ -147,8 +149,11 @@ func (h *Host) tickPeers() {
 		p.publishState(false)
 		p.mutex.Unlock()
 	}
-	if isSkewed := support.IsClockSkewed(clockOffsets); h.isClockSkewed.Swap(isSkewed) != isSkewed && isSkewed {
-		h.logger.Warn("wall clock is far from the median of the peers; transferring leadership", "peer_offsets", clockOffsets)
+	syncLatency := h.syncMonitor.GetLatency(h.readClock())
+	isUnfit := support.IsClockSkewed(clockOffsets) || support.IsDiskSlow(syncLatency, syncLatencies)
+	if h.avoidsLeadership.Swap(isUnfit) != isUnfit && isUnfit {
+		h.logger.Warn("wall clock or sync latency is far from that of the peers; transferring leadership",
+			"peer_clock_offsets", clockOffsets, "sync_latency", syncLatency, "peer_sync_latencies", syncLatencies)
 		for _, replica := range h.ListReplicas() {
 			replica.post(func(inbox *inbox) { inbox.hasPeerChange = true })
 		}
@@ -169,7 +174,7 @@ func (h *Host) announceStart() {
 // sendHeartbeat requires p.mutex.
 func (h *Host) sendHeartbeat(p *peer, now time.Duration) {
 	address, isKnown := h.config.ResolveAddress(p.nodeID)
-	if !isKnown || h.logWriter.isStalled(now) {
+	if !isKnown || h.syncMonitor.GetCurrentLatency(now) >= diskStallTimeout {
 		return
 	}
 	heartbeat := &wire.NodeHeartbeat{
@@ -177,8 +182,9 @@ func (h *Host) sendHeartbeat(p *peer, now time.Duration) {
 		ToNodeId:           p.nodeID,
 		RequestsHeartbeats: len(p.replicas) > 0,
 		ReceiverCounter:    p.counter,
+		SyncLatency:        int64(h.syncMonitor.GetLatency(now)),
 		WallTime:           h.config.Clock.ReadWall(),
-		IsClockSkewed:      h.isClockSkewed.Load(),
+		AvoidsLeadership:   h.avoidsLeadership.Load(),
 	}
 	if p.hasConfirmedDisk.Load() {
 		heartbeat.SenderCounter = h.logWriter.durableCounter.Load()
@@ -210,12 +216,13 @@ func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 	isFirstContact := !p.hasConfirmedDisk.Swap(true)
 	needsReply := p.link.ReceiveHeartbeat(heartbeat, now)
 	p.clockOffset = time.Duration(heartbeat.WallTime - h.config.Clock.ReadWall())
-	hasSkewChanged := p.isClockSkewed.Swap(heartbeat.IsClockSkewed) != heartbeat.IsClockSkewed
+	p.syncLatency = time.Duration(heartbeat.SyncLatency)
+	hasAvoidanceChanged := p.avoidsLeadership.Swap(heartbeat.AvoidsLeadership) != heartbeat.AvoidsLeadership
 	if heartbeat.RequestsHeartbeats {
 		p.requestExpiry = now + support.Duration
 	}
 	if isFirstContact || needsReply {
 		h.sendHeartbeat(p, now)
 	}
-	p.publishState(hasSkewChanged)
+	p.publishState(hasAvoidanceChanged)
 }

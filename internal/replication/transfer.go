@@ -15,7 +15,8 @@ const transferTimeout = 500 * time.Millisecond
 
 // transferState is a transfer of leadership. It waits for the end of the delegated
 // leases. It then holds new proposals until every entry is applied here and
-// appended at the target, so no proposal gets an unknown outcome.
+// appended at the target, so no proposal gets an unknown outcome. A node that
+// avoids leadership does not wait for its own applies, which need its disk.
 type transferState struct {
 	targetID       uint64
 	holdsProposals bool
@@ -50,7 +51,7 @@ func (r *Replica) beginTransfer(nodeID uint64) error {
 	}
 	target := r.GetDescriptor().FindReplica(nodeID)
 	if !r.canLead(target) {
-		return fmt.Errorf("node %x is not a live voter of range %x with a correct clock", nodeID, r.rangeID)
+		return fmt.Errorf("node %x is not a live voter of range %x with a correct clock and a fast disk", nodeID, r.rangeID)
 	}
 	if r.leader.transfer != nil {
 		return fmt.Errorf("range %x is already transferring leadership to replica %d", r.rangeID, r.leader.transfer.targetID)
@@ -62,13 +63,13 @@ func (r *Replica) beginTransfer(nodeID uint64) error {
 }
 
 func (r *Replica) canLead(member *wire.ReplicaDescriptor) bool {
-	return member != nil && member.Role == roleVoter && r.host.isMemberLive(member) && !r.host.getPeer(member.NodeId).isClockSkewed.Load()
+	return member != nil && member.Role == roleVoter && r.host.isMemberLive(member) && !r.host.getPeer(member.NodeId).avoidsLeadership.Load()
 }
 
 // maintainTransfer may make the replica step down.
 func (r *Replica) maintainTransfer(now time.Duration) {
 	l := r.leader
-	if l.transfer == nil && r.host.isClockSkewed.Load() {
+	if l.transfer == nil && r.host.avoidsLeadership.Load() {
 		r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
 			if r.canLead(member) && progress.Match >= r.appliedIndex {
 				l.transfer = &transferState{targetID: member.ReplicaId}
@@ -89,9 +90,9 @@ func (r *Replica) maintainTransfer(now time.Duration) {
 	case now >= transfer.deadline:
 		l.transfer = nil
 		r.publishLeadership()
-	case !transfer.hasSentTimeoutNow && l.isReady && r.appliedIndex == r.log.GetLastIndex():
+	case !transfer.hasSentTimeoutNow && l.isReady && (r.appliedIndex == r.log.GetLastIndex() || r.host.avoidsLeadership.Load()):
 		r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
-			transfer.hasSentTimeoutNow = transfer.hasSentTimeoutNow || member.ReplicaId == transfer.targetID && progress.Match == r.appliedIndex
+			transfer.hasSentTimeoutNow = transfer.hasSentTimeoutNow || member.ReplicaId == transfer.targetID && progress.Match == r.log.GetLastIndex()
 		})
 		if transfer.hasSentTimeoutNow {
 			transfer.deadline = now + transferTimeout

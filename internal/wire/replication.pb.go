@@ -153,11 +153,14 @@ type NodeHeartbeat struct {
 	// receiver_counter is the highest counter that the sender has seen from the receiver.
 	ReceiverCounter *WriteCounter `protobuf:"bytes,10,opt,name=receiver_counter,json=receiverCounter,proto3" json:"receiver_counter,omitempty"`
 	WallTime        int64         `protobuf:"varint,11,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	IsClockSkewed   bool          `protobuf:"varint,12,opt,name=is_clock_skewed,json=isClockSkewed,proto3" json:"is_clock_skewed,omitempty"`
+	// avoids_leadership is true while the sender has a skewed clock or a slow disk.
+	AvoidsLeadership bool `protobuf:"varint,12,opt,name=avoids_leadership,json=avoidsLeadership,proto3" json:"avoids_leadership,omitempty"`
 	// declines_support is true while the receiver's heartbeats are overdue at the sender.
 	DeclinesSupport bool `protobuf:"varint,13,opt,name=declines_support,json=declinesSupport,proto3" json:"declines_support,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// sync_latency is the longest recent sync of the sender's log, in nanoseconds.
+	SyncLatency   int64 `protobuf:"varint,14,opt,name=sync_latency,json=syncLatency,proto3" json:"sync_latency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeHeartbeat) Reset() {
@@ -267,9 +270,9 @@ func (x *NodeHeartbeat) GetWallTime() int64 {
 	return 0
 }
 
-func (x *NodeHeartbeat) GetIsClockSkewed() bool {
+func (x *NodeHeartbeat) GetAvoidsLeadership() bool {
 	if x != nil {
-		return x.IsClockSkewed
+		return x.AvoidsLeadership
 	}
 	return false
 }
@@ -279,6 +282,13 @@ func (x *NodeHeartbeat) GetDeclinesSupport() bool {
 		return x.DeclinesSupport
 	}
 	return false
+}
+
+func (x *NodeHeartbeat) GetSyncLatency() int64 {
+	if x != nil {
+		return x.SyncLatency
+	}
+	return 0
 }
 
 // RaftMessage is one message between two replicas of a range.
@@ -1031,7 +1041,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x1finternal/wire/replication.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\"F\n" +
 	"\fWriteCounter\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value\"\xad\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\xd5\x04\n" +
 	"\rNodeHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x06R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -1046,9 +1056,10 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x0esender_counter\x18\t \x01(\v2\x19.nereid.wire.WriteCounterR\rsenderCounter\x12D\n" +
 	"\x10receiver_counter\x18\n" +
 	" \x01(\v2\x19.nereid.wire.WriteCounterR\x0freceiverCounter\x12\x1b\n" +
-	"\twall_time\x18\v \x01(\x03R\bwallTime\x12&\n" +
-	"\x0fis_clock_skewed\x18\f \x01(\bR\risClockSkewed\x12)\n" +
-	"\x10declines_support\x18\r \x01(\bR\x0fdeclinesSupport\"\x82\x06\n" +
+	"\twall_time\x18\v \x01(\x03R\bwallTime\x12+\n" +
+	"\x11avoids_leadership\x18\f \x01(\bR\x10avoidsLeadership\x12)\n" +
+	"\x10declines_support\x18\r \x01(\bR\x0fdeclinesSupport\x12!\n" +
+	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\"\x82\x06\n" +
 	"\vRaftMessage\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.nereid.wire.RaftMessage.KindR\x04kind\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x06R\arangeId\x12 \n" +

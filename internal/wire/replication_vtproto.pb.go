@@ -54,8 +54,9 @@ func (m *NodeHeartbeat) CloneVT() *NodeHeartbeat {
 	r.SenderCounter = m.SenderCounter.CloneVT()
 	r.ReceiverCounter = m.ReceiverCounter.CloneVT()
 	r.WallTime = m.WallTime
-	r.IsClockSkewed = m.IsClockSkewed
+	r.AvoidsLeadership = m.AvoidsLeadership
 	r.DeclinesSupport = m.DeclinesSupport
+	r.SyncLatency = m.SyncLatency
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -398,6 +399,11 @@ func (m *NodeHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SyncLatency != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncLatency))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.DeclinesSupport {
 		i--
 		if m.DeclinesSupport {
@@ -408,9 +414,9 @@ func (m *NodeHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
-	if m.IsClockSkewed {
+	if m.AvoidsLeadership {
 		i--
-		if m.IsClockSkewed {
+		if m.AvoidsLeadership {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1198,11 +1204,14 @@ func (m *NodeHeartbeat) SizeVT() (n int) {
 	if m.WallTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallTime))
 	}
-	if m.IsClockSkewed {
+	if m.AvoidsLeadership {
 		n += 2
 	}
 	if m.DeclinesSupport {
 		n += 2
+	}
+	if m.SyncLatency != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncLatency))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1776,7 +1785,7 @@ func (m *NodeHeartbeat) UnmarshalVT(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsClockSkewed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AvoidsLeadership", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1793,7 +1802,7 @@ func (m *NodeHeartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsClockSkewed = bool(v != 0)
+			m.AvoidsLeadership = bool(v != 0)
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeclinesSupport", wireType)
@@ -1814,6 +1823,25 @@ func (m *NodeHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DeclinesSupport = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatency", wireType)
+			}
+			m.SyncLatency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
