@@ -132,6 +132,21 @@ func (s *simulation) runBursts(c *client, load workload) {
 	}
 }
 
+// runObserved lets any client make a read directly before and after change. The first read
+// takes a lease, and the second is stale unless change has recalled that lease.
+func (s *simulation) runObserved(probability float64, observe func(observer *client), change func()) {
+	observer := drawElement(s.clients...)
+	if observer.fileSystem == nil || !drawBool(probability) {
+		change()
+		return
+	}
+	observe(observer)
+	change()
+	if observer.ctx.Err() == nil {
+		observe(observer)
+	}
+}
+
 // getFile returns the client's shared handle of inode.
 func (c *client) getFile(inode uint64) (*fs.File, error) {
 	if file := c.files[inode]; file != nil {

@@ -31,6 +31,7 @@ var injectors = [][]faultKind{
 	{{"lose-messages", (*simulation).loseMessages}, {"delay-messages", (*simulation).delayMessages},
 		{"duplicate-messages", (*simulation).duplicateMessages}, {"mixed-message-faults", (*simulation).mixMessageFaults}},
 	{{"crash-one", (*simulation).crashOneNode}, {"crash-several", (*simulation).crashSeveralNodes}, {"crash-all", (*simulation).crashAllNodes},
+		{"restart-last-follower", (*simulation).restartLastFollower},
 		{"wipe-disk", (*simulation).wipeDisk}, {"restore-disk", (*simulation).restoreDisk}, {"corrupt-payload", (*simulation).corruptPayloads}},
 	{{"stall-disk", (*simulation).stallDisk}, {"stall-goroutines", (*simulation).stallGoroutines}, {"stall-leader", (*simulation).stallLeader},
 		{"pause-node", (*simulation).pauseNode}, {"pause-client", (*simulation).pauseClient}},
@@ -135,11 +136,19 @@ func (s *simulation) blockLinks() {
 	}, s.cluster.Heal)
 }
 
+// drawClient prefers the holder of a lock.
+func (s *simulation) drawClient() *client {
+	if slices.Contains(s.clients, s.lockHolder) && drawBool(0.7) {
+		return s.lockHolder
+	}
+	return drawElement(s.clients...)
+}
+
 func (s *simulation) isolateClient() {
-	name := drawElement(s.listClientNames()...)
+	name := s.drawClient().Name
 	s.recordEvent("fault: isolate %s", name)
 	s.cluster.Network.Isolate(name)
-	clock.Sleep(s.faultPhase, drawDuration(maxLongOutageDuration))
+	clock.Sleep(s.faultPhase, drawElement(rand.N(maxOutageDuration), rand.N(maxLongOutageDuration)))
 	s.cluster.Heal()
 }
 
@@ -186,8 +195,8 @@ func (s *simulation) pauseNode() {
 }
 
 func (s *simulation) pauseClient() {
-	paused := drawElement(s.clients...)
-	s.pauseProcess(paused.Name, paused.process, drawDuration(maxLongOutageDuration))
+	paused := s.drawClient()
+	s.pauseProcess(paused.Name, paused.process, drawElement(rand.N(maxOutageDuration), rand.N(maxLongOutageDuration)))
 }
 
 // pauseProcess acts like SIGSTOP and SIGCONT.
@@ -221,7 +230,7 @@ func (s *simulation) driftClocks() {
 
 // crashClient replaces a client with a new process.
 func (s *simulation) crashClient() {
-	crashed := drawElement(s.clients...)
+	crashed := s.drawClient()
 	s.recordEvent("fault: crash %s", crashed.Name)
 	crashed.Crash()
 	s.startClient()

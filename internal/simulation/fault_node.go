@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/replication/support"
 )
 
 // One injector runs all faults of this file, so every node is running when one of them begins.
@@ -45,6 +47,24 @@ func (s *simulation) restartNode(index int) {
 	s.recordEvent("restart node%d", index)
 	s.cluster.RestartNode(index)
 	s.scheduler.SetProcess(0)
+}
+
+// restartLastFollower leaves a leader with one follower, which then forgets its promise in a restart and joins the others.
+func (s *simulation) restartLastFollower() {
+	leader, leaderIndex := s.cluster.FindLeader(s.drawInode())
+	if leader == nil || len(leader.GetPeerAddresses()) == 0 {
+		return
+	}
+	followerIndex := slices.Index(s.cluster.ListAddresses(), drawElement(leader.GetPeerAddresses()...))
+	leaderName := s.cluster.GetNodeName(leaderIndex)
+	s.partitionEndpoints([]string{leaderName}, slices.Delete(s.cluster.ListAddresses(), followerIndex, followerIndex+1))
+	time.Sleep(support.Duration + rand.N(support.Duration))
+	s.partitionEndpoints([]string{leaderName, drawElement(s.listClientNames()...)}, s.listEndpointNames())
+	s.recordEvent("fault: crash node%d", followerIndex)
+	s.cluster.CrashNode(followerIndex)
+	s.restartNode(followerIndex)
+	time.Sleep(2 * support.Duration)
+	s.cluster.Heal()
 }
 
 // mayLoseDisk reports whether every range has recovered from the previous loss.

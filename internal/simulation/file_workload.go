@@ -89,7 +89,14 @@ func (w *fileWorkload) runStep(c *client) {
 			steps = append(steps, w.drawStep(drawElement(actionWrite, actionWrite, actionTruncate)))
 		}
 	}
-	_ = w.runOperation(c, shared, steps...) // The history has the error.
+	// The history has the errors.
+	execute := func() { _ = w.runOperation(c, shared, steps...) }
+	if (fileOperation{steps: steps}).isReadOnly() {
+		execute()
+		return
+	}
+	read := w.drawStep(drawElement(actionRead, actionRead, actionStat))
+	w.runObserved(w.scenario.ObserverProbability, func(observer *client) { _ = w.runOperation(observer, shared, read) }, execute)
 }
 
 func (w *fileWorkload) probe(c *client) error {

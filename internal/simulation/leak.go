@@ -38,7 +38,7 @@ func (s *simulation) checkLeaks() {
 }
 
 func (c *client) removeEntries(directory uint64) error {
-	entries, err := c.listDirectory(directory)
+	entries, err := c.listDirectory(directory, 0)
 	for _, entry := range entries {
 		if attributes := (fs.Attributes{Mode: entry.Type}); !attributes.IsDirectory() {
 			err = c.fileSystem.Unlink(c.ctx, superuser, directory, entry.Name)

@@ -70,6 +70,7 @@ func (w *lockWorkload) appendUnderLock(c *client, waits bool, holdDuration time.
 	if err != nil {
 		return err
 	}
+	w.lockHolder = c
 	clock.Sleep(w.faultPhase, holdDuration)
 	offset, err := file.Append(c.ctx, superuser, bytes.NewReader(binary.LittleEndian.AppendUint64(nil, uint64(attributes.Size))), wordBytes)
 	if err == nil && offset != attributes.Size {

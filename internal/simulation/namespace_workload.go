@@ -1,11 +1,14 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"syscall"
+	"time"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/fs"
 )
 
@@ -30,7 +33,7 @@ type namespaceWorkload struct {
 
 func newNamespaceWorkload(s *simulation, creator *client) workload {
 	w := &namespaceWorkload{
-		simulation: s, nameCount: 2 + rand.IntN(3), subdirectoryProbability: drawElement(0, 0.3, 0.6),
+		simulation: s, nameCount: 2 + rand.IntN(5), subdirectoryProbability: drawElement(0, 0.3, 0.6),
 		actions: append(drawSubset(0.7, actionCreate, actionMakeDirectory, actionLink, actionUnlink, actionRemoveDirectory,
 			actionRename, actionLookup, actionList, actionCountLinks), drawElement(actionCreate, actionMakeDirectory), actionRename, actionLookup),
 		lastTag: lastTopTag, inodesByTag: map[inodeTag]uint64{}, tagsByInode: map[uint64]inodeTag{},
@@ -94,7 +97,14 @@ func (w *namespaceWorkload) runStep(c *client) {
 			input.action, input.tag = actionCountLinks, input.target.directory
 		}
 	}
-	_ = w.runOperation(c, input) // The history has the error.
+	// The history has the errors.
+	execute := func() { _ = w.runOperation(c, input) }
+	if input.isReadOnly() {
+		execute()
+		return
+	}
+	read := namespaceOperation{action: actionLookup, target: drawElement(input.target, cmp.Or(input.source, input.target))}
+	w.runObserved(w.scenario.ObserverProbability, func(observer *client) { _ = w.runOperation(observer, read) }, execute)
 }
 
 func (w *namespaceWorkload) probe(c *client) error {
@@ -161,7 +171,7 @@ func (w *namespaceWorkload) executeOperation(c *client, input namespaceOperation
 }
 
 func (w *namespaceWorkload) executeListing(c *client, inode uint64) (listing string, err error) {
-	entries, err := c.listDirectory(inode)
+	entries, err := c.listDirectory(inode, drawElement(0, 0, drawDuration(3*w.scenario.BurstInterval)))
 	for _, entry := range entries {
 		if _, isKnown := w.tagsByInode[entry.Inode]; !isKnown {
 			attributes, err := c.fileSystem.GetAttributes(c.ctx, entry.Inode)
@@ -175,8 +185,8 @@ func (w *namespaceWorkload) executeListing(c *client, inode uint64) (listing str
 	return listing, err
 }
 
-// listDirectory omits "." and "..".
-func (c *client) listDirectory(inode uint64) ([]fs.Entry, error) {
+// listDirectory waits for pageDelay after each page, and omits "." and "..".
+func (c *client) listDirectory(inode uint64, pageDelay time.Duration) ([]fs.Entry, error) {
 	directory, err := c.fileSystem.OpenDirectory(c.ctx, superuser, inode)
 	if err != nil {
 		return nil, err
@@ -191,5 +201,6 @@ func (c *client) listDirectory(inode uint64) ([]fs.Entry, error) {
 			return entries[2:], nil
 		}
 		entries = append(entries, page...)
+		clock.Sleep(c.ctx, pageDelay)
 	}
 }

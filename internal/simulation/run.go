@@ -48,6 +48,8 @@ type simulation struct {
 	// clients holds the clients that have not crashed.
 	clients            []*client
 	startedClientCount int
+	// lockHolder is the last client that took a lock, for faults to aim at.
+	lockHolder *client
 	// inodes holds the inodes that workloads have created, for range faults to aim at.
 	inodes []uint64
 

@@ -24,6 +24,8 @@ type scenario struct {
 	// LeaseProbability is the share of the clients that use read leases.
 	LeaseProbability float64
 	CallTimeout      time.Duration
+	// ObserverProbability is the share of the changes that a second client reads directly before and after.
+	ObserverProbability float64
 
 	BurstCount    int
 	BurstInterval time.Duration
@@ -36,22 +38,23 @@ type scenario struct {
 
 func drawScenario() scenario {
 	s := scenario{
-		NodeCount:          drawElement(3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6),
-		MetadataRangeCount: drawElement(1, 2, 4, 4, 6),
-		DataRangeCount:     1 + rand.IntN(2),
-		AddsNode:           drawBool(0.15),
-		SplitBytes:         drawElement[int64](0, 0, 0, 1<<20),
-		RepairDelay:        drawElement(2*time.Second, 5*time.Second, 15*time.Second),
-		NetworkLatency:     drawElement(50*time.Microsecond, 500*time.Microsecond, 2*time.Millisecond),
-		SyncLatency:        drawElement(200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond),
-		YieldPeriod:        drawElement[uint64](0, 4, 32),
-		ClientCount:        2 + rand.IntN(3),
-		LeaseProbability:   drawElement(0, 0.7, 1, 1, 1),
-		CallTimeout:        drawElement(500*time.Millisecond, 2*time.Second, kv.DefaultTimeout, kv.DefaultTimeout),
-		BurstCount:         20 + rand.IntN(20),
-		BurstInterval:      drawElement(200*time.Millisecond, 400*time.Millisecond, 700*time.Millisecond),
-		FaultInterval:      drawElement(time.Second, 3*time.Second, 8*time.Second),
-		ChecksLeaks:        drawBool(0.2),
+		NodeCount:           drawElement(3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6),
+		MetadataRangeCount:  drawElement(1, 2, 4, 4, 6),
+		DataRangeCount:      1 + rand.IntN(2),
+		AddsNode:            drawBool(0.15),
+		SplitBytes:          drawElement[int64](0, 0, 0, 1<<20),
+		RepairDelay:         drawElement(2*time.Second, 5*time.Second, 15*time.Second),
+		NetworkLatency:      drawElement(50*time.Microsecond, 500*time.Microsecond, 2*time.Millisecond),
+		SyncLatency:         drawElement(200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond),
+		YieldPeriod:         drawElement[uint64](0, 4, 32),
+		ClientCount:         2 + rand.IntN(3),
+		LeaseProbability:    drawElement(0, 0.7, 1, 1, 1),
+		CallTimeout:         drawElement(500*time.Millisecond, 2*time.Second, kv.DefaultTimeout, kv.DefaultTimeout),
+		ObserverProbability: drawElement(0, 0.2, 0.7),
+		BurstCount:          20 + rand.IntN(20),
+		BurstInterval:       drawElement(200*time.Millisecond, 400*time.Millisecond, 700*time.Millisecond, 1500*time.Millisecond),
+		FaultInterval:       drawElement(time.Second, 3*time.Second, 8*time.Second),
+		ChecksLeaks:         drawBool(0.2),
 	}
 	for _, kind := range drawSubset(0.4, workloadKinds...) {
 		s.Workloads = append(s.Workloads, kind.name)
