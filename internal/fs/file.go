@@ -242,6 +242,10 @@ func (file *File) CopyRange(ctx context.Context, credentials Credentials, source
 	}
 	defer view.Close()
 	length = min(length, max(view.GetSize()-sourceOffset, 0))
+	// The kernel misses this case when two names or two appenders give the file two kernel inodes.
+	if source.GetInode() == file.GetInode() && offset < sourceOffset+length && sourceOffset-length < offset {
+		return 0, fmt.Errorf("copy of %d bytes from offset %d to offset %d of one file overlaps: %w", length, sourceOffset, offset, syscall.EINVAL)
+	}
 	if err := file.Write(ctx, credentials, &viewReader{ctx, view, sourceOffset}, offset, length); err != nil {
 		return 0, err
 	}

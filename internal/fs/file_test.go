@@ -95,6 +95,19 @@ func TestCopyRangeStopsAtTheEndOfTheSource(t *testing.T) {
 	})
 }
 
+func TestCopyRangeRejectsOverlapWithinOneFile(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		client.writeFile("file", []byte("abcd"))
+		source, destination := client.openFile("file"), client.openFile("file")
+		assertErrno(t, syscall.EINVAL, getError(destination.CopyRange(t.Context(), superuser, source, 0, 1, 2)))
+		assertErrno(t, syscall.EINVAL, getError(destination.CopyRange(t.Context(), superuser, source, 1, 0, 2)))
+		require.NoError(t, getError(destination.CopyRange(t.Context(), superuser, source, 2, 0, 100)))
+		require.NoError(t, getError(destination.CopyRange(t.Context(), superuser, source, 0, 4, 100)))
+		assert.Equal(t, "cdcdcdcd", string(readAll(t, destination)))
+	})
+}
+
 func TestBeginWriteShowsNothingBeforeCommit(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		client, reader, ctx := cluster.openClient(), cluster.openClient(), t.Context()
