@@ -216,9 +216,11 @@ func TestReplicasAreCompared(t *testing.T) {
 		require.Empty(t, f.runCheck().Problems)
 		followerIndex := (f.cluster.WaitForLeader(f.small) + 1) % 3
 		f.cluster.StopNode(followerIndex)
+		startTime := time.Now()
 		report := f.runCheck()
 		require.Empty(t, report.Problems)
-		require.NotEmpty(t, report.Warnings)
+		require.Greater(t, len(report.Warnings), 3)
+		require.Less(t, time.Since(startTime), 6*time.Second, "in virtual time, only the first range may wait for the stopped node")
 
 		disk := f.cluster.GetDisk(followerIndex)
 		engine, err := storage.Open(storage.Config{FS: disk.FS, Directory: disk.FS.PathJoin(disk.Directory, "store", "engine"), Logger: f.cluster.GetLogger()})

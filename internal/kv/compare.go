@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -19,6 +21,7 @@ type ReplicaDifference struct {
 // CompareReplicas compares the rows of every voter of every range in the snapshot.
 func (s *Snapshot) CompareReplicas(ctx context.Context) ([]ReplicaDifference, error) {
 	var differences []ReplicaDifference
+	unreachableNodes := map[uint64]bool{}
 	for group := s.firstGroup; ; {
 		body := &wire.RangeRequest_Checksum{Checksum: &wire.ChecksumRequest{Timestamp: s.Timestamp}}
 		request := &wire.RangeRequest{Group: group, Body: body}
@@ -26,7 +29,7 @@ func (s *Snapshot) CompareReplicas(ctx context.Context) ([]ReplicaDifference, er
 		if err != nil {
 			return nil, err
 		}
-		rangeDifferences, err := s.compareRange(ctx, request, expected)
+		rangeDifferences, err := s.compareRange(ctx, request, expected, unreachableNodes)
 		if errors.Is(err, errRangeSplit) {
 			continue
 		} else if err != nil {
@@ -43,7 +46,11 @@ func (s *Snapshot) CompareReplicas(ctx context.Context) ([]ReplicaDifference, er
 // replicaAttemptLimit gives a replica about two seconds to apply what its leader has.
 const replicaAttemptLimit = 60
 
-func (s *Snapshot) compareRange(ctx context.Context, request *wire.RangeRequest, expected *wire.RangeResponse) ([]ReplicaDifference, error) {
+// compareRange adds the nodes that stay unreachable to unreachableNodes, and does not retry for
+// those that are already in it. A dead node would otherwise delay every range.
+func (s *Snapshot) compareRange(
+	ctx context.Context, request *wire.RangeRequest, expected *wire.RangeResponse, unreachableNodes map[uint64]bool,
+) ([]ReplicaDifference, error) {
 	var differences []ReplicaDifference
 	checkedNodes := map[uint64]bool{}
 	for retry := (retryState{}); ; {
@@ -75,7 +82,11 @@ func (s *Snapshot) compareRange(ctx context.Context, request *wire.RangeRequest,
 				differences = append(differences, difference)
 			}
 		}
-		if len(failures) == 0 || retry.attemptCount == replicaAttemptLimit {
+		hasNewFailure := slices.ContainsFunc(failures, func(failure ReplicaDifference) bool { return !unreachableNodes[failure.NodeID] })
+		if !hasNewFailure || retry.attemptCount == replicaAttemptLimit {
+			for _, failure := range failures {
+				unreachableNodes[failure.NodeID] = errors.Is(failure.Err, rpc.ErrNotSent)
+			}
 			return append(differences, failures...), nil
 		}
 		retry.record(s.client.refreshRoute(ctx, request.Group))
