@@ -34,6 +34,24 @@ func TestPermissionsUseCallerCredentials(t *testing.T) {
 	})
 }
 
+func TestLinkOfAnotherUsersFileMatchesLocalFilesystem(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		localDirectory := t.TempDir()
+		require.NoError(t, os.Chmod(localDirectory, 0o777))
+		for _, mode := range []os.FileMode{0o600, 0o644, 0o666} {
+			var results [2]error
+			for index, directory := range []string{localDirectory, mounts[0]} {
+				name := mode.String()
+				writeFile(t, directory+"/"+name, nil)
+				require.NoError(t, os.Chmod(directory+"/"+name, mode))
+				parent := openFile(t, directory, unix.O_DIRECTORY)
+				runAsUser(t, testUserID, nil, func() { results[index] = unix.Linkat(parent, name, parent, name+".link", 0) })
+			}
+			assert.Equal(t, results[0], results[1], "mode %v", mode)
+		}
+	})
+}
+
 func TestOtherUserIsInspectedAndClearsSetuid(t *testing.T) {
 	mounts := runOnMounts(t, func(mounts mountPair) {
 		ownerPath, userPath := mounts.getPaths("file")

@@ -2,6 +2,9 @@ package mount
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"os"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -97,8 +100,30 @@ func (s *server) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *f
 			if source == nil {
 				return nil, syscall.ESTALE
 			}
+			if err := s.checkLinkSource(ctx, credentials, source.inode); err != nil {
+				return nil, err
+			}
 			return s.fileSystem.Link(ctx, credentials, source.inode, parentInode, name)
 		})
+}
+
+// checkLinkSource applies the part of fs.protected_hardlinks that the kernel skips
+// on this mount: a user may link another's file only with read and write permission.
+func (s *server) checkLinkSource(ctx context.Context, credentials fs.Credentials, inode uint64) error {
+	if credentials.UserID == 0 {
+		return nil
+	}
+	attributes, err := s.fileSystem.GetAttributes(ctx, inode)
+	if err != nil || attributes.UserID == credentials.UserID {
+		return err
+	}
+	if setting, _ := os.ReadFile("/proc/sys/fs/protected_hardlinks"); string(setting) == "0\n" {
+		return nil
+	}
+	if err := s.fileSystem.CheckAccess(ctx, credentials, inode, fs.MayRead|fs.MayWrite); !errors.Is(err, syscall.EACCES) {
+		return err
+	}
+	return fmt.Errorf("user %d may not link inode %#x of user %d: %w", credentials.UserID, inode, attributes.UserID, syscall.EPERM)
 }
 
 func (s *server) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
