@@ -3,10 +3,10 @@
 set -eu
 
 packages=
-for program in samtools spin; do
+for program in bcftools bwa fio git make python3 rsync samtools snakemake spin sqlite3; do
 	command -v $program >/dev/null || packages="$packages $program"
 done
-# Spin compiles its verifiers.
+# Spin compiles its verifiers, and the acceptance tests compile programs on a mount.
 command -v gcc >/dev/null || packages="$packages gcc libc6-dev"
 # Root mounts without fusermount3.
 if [ "$(id -u)" -eq 0 ]; then
