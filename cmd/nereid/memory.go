@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+
+	"github.com/nereidfs/nereid/internal/buffer"
 )
 
 // The targets leave room for memory outside the Go runtime, so that a node fits
@@ -31,7 +33,7 @@ func updateMemoryLimit(targetBytes int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
 	liveBytes := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
-	debug.SetMemoryLimit(max(targetBytes, liveBytes*3/2))
+	debug.SetMemoryLimit(max(targetBytes-buffer.GetArenaBytes(), liveBytes*3/2))
 	// The next cycle frees this object. It holds a pointer so that it shares no allocation.
 	runtime.AddCleanup(new(*byte), updateMemoryLimit, targetBytes)
 }

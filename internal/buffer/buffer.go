@@ -16,19 +16,26 @@ const Alignment = 4096
 // pools[n] holds buffers with a capacity of Alignment<<n bytes.
 var pools [32]sync.Pool
 
-// Buffer is a byte slice with a reference count. A buffer that is never
-// released is collected like any other memory.
+// Buffer is a byte slice with a reference count. A large buffer that is never
+// released keeps its slot in the arena, and later ones use the heap instead.
 type Buffer struct {
 	data           []byte
 	referenceCount atomic.Int32
+	// arena is nil if data is on the heap.
+	arena       *arena
+	arenaOffset int
 }
 
 // Allocate returns a buffer of length bytes with one reference. Its content is arbitrary.
 func Allocate(length int) *Buffer {
 	poolIndex := getPoolIndex(length)
-	buffer, _ := pools[poolIndex].Get().(*Buffer)
+	capacity := Alignment << poolIndex
+	buffer := sharedArena.allocateBuffer(capacity)
 	if buffer == nil {
-		buffer = &Buffer{data: allocateAligned(Alignment << poolIndex)}
+		buffer, _ = pools[poolIndex].Get().(*Buffer)
+	}
+	if buffer == nil {
+		buffer = &Buffer{data: alignSlice(make([]byte, capacity+Alignment), Alignment)[:capacity:capacity]}
 	}
 	buffer.data = buffer.data[:length]
 	buffer.referenceCount.Store(1)
@@ -39,10 +46,9 @@ func getPoolIndex(length int) int {
 	return bits.Len(uint(max(length, 1)-1) / Alignment)
 }
 
-func allocateAligned(capacity int) []byte {
-	memory := make([]byte, capacity+Alignment)
-	padding := int(-uintptr(unsafe.Pointer(unsafe.SliceData(memory))) % Alignment)
-	return memory[padding : padding+capacity : padding+capacity]
+// alignSlice returns memory from its first address that is a multiple of alignment.
+func alignSlice(memory []byte, alignment uintptr) []byte {
+	return memory[-uintptr(unsafe.Pointer(unsafe.SliceData(memory)))%alignment:]
 }
 
 // Bytes returns the content, which is valid until the last Release. A nil buffer has none.
@@ -72,6 +78,8 @@ func (b *Buffer) Release() {
 		return
 	}
 	switch referenceCount := b.referenceCount.Add(-1); {
+	case referenceCount == 0 && b.arena != nil:
+		b.arena.freeSlot(b.arenaOffset)
 	case referenceCount == 0:
 		pools[getPoolIndex(cap(b.data))].Put(b)
 	case referenceCount < 0:
