@@ -60,8 +60,8 @@ func (c *Client) executeReads(ctx context.Context, batch *readBatch) ([]*wire.Re
 		indexes[index] = index
 	}
 	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(batch.reads[a].Group, batch.reads[b].Group) })
-	// The keys of an unsettled write are not cached, so a cached result need not wait for one.
-	if batch.cacheEntries != nil {
+	// A call waits for the unsettled writes to its groups, even if they concern other keys than the cached ones.
+	if batch.cacheEntries != nil && !c.unsettled.hasGroupOf(batch.reads) {
 		if indexes = c.cache.findResults(batch.reads, indexes, batch.results, batch.cacheEntries); len(indexes) == 0 {
 			return batch.results, nil
 		}

@@ -44,6 +44,13 @@ func (s *unsettledSet) add(transaction *wire.Transaction) (markSettled func()) {
 	}
 }
 
+// hasGroupOf reports whether a request is unsettled on the group of one of reads.
+func (s *unsettledSet) hasGroupOf(reads []*wire.Read) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.ContainsFunc(reads, func(read *wire.Read) bool { return len(s.settledByGroup[read.Group]) > 0 })
+}
+
 // waitForGroup returns once the requests that are now unsettled on group are settled.
 func (s *unsettledSet) waitForGroup(ctx context.Context, group uint64) error {
 	s.mutex.RLock()
