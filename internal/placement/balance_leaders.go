@@ -8,7 +8,7 @@ import (
 )
 
 // planLeaderBalance transfers leadership away from the nodes that lead the most ranges.
-func (m *model) planLeaderBalance() {
+func (m *model) planLeaderBalance(refusesLeadership map[uint64]bool) {
 	nodes := slices.Clone(m.liveNodes)
 	slices.SortStableFunc(nodes, func(a, b *nodeModel) int { return cmp.Compare(b.countLeaders(), a.countLeaders()) })
 	minGain := len(m.ranges) * tolerancePercent / 100 / max(len(nodes), 1)
@@ -16,7 +16,7 @@ func (m *model) planLeaderBalance() {
 	for hasProgress := true; hasProgress; {
 		hasProgress = false
 		for _, source := range nodes {
-			if r, target := findTransfer(source, minGain); r != nil {
+			if r, target := findTransfer(source, minGain, refusesLeadership); r != nil {
 				m.addAction(r, wire.PlacementAction_TRANSFER_LEADERSHIP, 0, target.id)
 				hasProgress = true
 			}
@@ -26,7 +26,7 @@ func (m *model) planLeaderBalance() {
 
 // findTransfer returns the best transfer from source with a gain above minGain.
 // It returns nil if that transfer is throttled, because a worse one would have to be corrected later.
-func findTransfer(source *nodeModel, minGain int) (*rangeModel, *nodeModel) {
+func findTransfer(source *nodeModel, minGain int, refusesLeadership map[uint64]bool) (*rangeModel, *nodeModel) {
 	var bestRange *rangeModel
 	var bestTarget *nodeModel
 	for s := range spaceCount {
@@ -35,7 +35,7 @@ func findTransfer(source *nodeModel, minGain int) (*rangeModel, *nodeModel) {
 				continue
 			}
 			for _, target := range r.voters {
-				if gain := getTransferGain(s, source, target); gain > minGain && target.isLive() {
+				if gain := getTransferGain(s, source, target); gain > minGain && target.isLive() && !refusesLeadership[target.id] {
 					minGain, bestRange, bestTarget = gain, r, target
 				}
 			}

@@ -23,6 +23,8 @@ const (
 	replanDivisor = 20
 	// retryDelay is how long a range gets no action after one has failed.
 	retryDelay = 3 * time.Second
+	// maxTransferBackoff bounds how long a node gets no leadership after transfers to it have kept failing.
+	maxTransferBackoff = 2 * time.Minute
 )
 
 // CoordinatorConfig holds the dependencies of RunCoordinator.
@@ -43,6 +45,15 @@ type coordinator struct {
 	nextPollTime   time.Time
 	results        chan actionResult
 	tasks          sync.WaitGroup
+
+	// transferBackoffs is indexed by target node ID. A plan counts each transfer as complete, so one that keeps
+	// failing, as to a node with a skewed clock, would cause others that the next plan reverses.
+	transferBackoffs map[uint64]backoff
+}
+
+type backoff struct {
+	duration time.Duration
+	endTime  time.Time
 }
 
 type actionResult struct {
@@ -58,6 +69,7 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) {
 		sizeBytes:         map[uint64]int64{},
 		runningActions:    map[uint64]*wire.PlacementAction{},
 		retryTimes:        map[uint64]time.Time{},
+		transferBackoffs:  map[uint64]backoff{},
 		interval:          baseInterval,
 		results:           make(chan actionResult),
 	}
@@ -96,11 +108,16 @@ func (c *coordinator) runRound(ctx context.Context) {
 	}
 
 	view := View{
-		Members:        c.Directory.ListMembers(),
-		Routes:         c.Directory.ListRoutes(),
-		SizeBytes:      c.sizeBytes,
-		RunningActions: c.runningActions,
-		IsDeferred:     map[uint64]bool{},
+		Members:           c.Directory.ListMembers(),
+		Routes:            c.Directory.ListRoutes(),
+		SizeBytes:         c.sizeBytes,
+		RunningActions:    c.runningActions,
+		IsDeferred:        map[uint64]bool{},
+		RefusesLeadership: map[uint64]bool{},
+	}
+	maps.DeleteFunc(c.transferBackoffs, func(_ uint64, b backoff) bool { return time.Since(b.endTime) > maxTransferBackoff })
+	for nodeID, b := range c.transferBackoffs {
+		view.RefusesLeadership[nodeID] = time.Now().Before(b.endTime)
 	}
 	maps.DeleteFunc(c.retryTimes, func(_ uint64, retryTime time.Time) bool { return time.Now().After(retryTime) })
 	for rangeID := range c.retryTimes {
@@ -135,10 +152,23 @@ func (c *coordinator) recordResult(result actionResult) {
 	delete(c.runningActions, action.Range.RangeId)
 	logger := c.Logger.With("kind", action.Kind, "range", fmt.Sprintf("%016x", action.Range.RangeId),
 		"source", fmt.Sprintf("%016x", action.SourceNodeId), "target", fmt.Sprintf("%016x", action.TargetNodeId))
+	if action.Kind == wire.PlacementAction_TRANSFER_LEADERSHIP {
+		c.updateTransferBackoff(action.TargetNodeId, result.err)
+	}
 	if result.err != nil {
 		c.retryTimes[action.Range.RangeId] = time.Now().Add(retryDelay)
 		logger.Info("placement action failed", "error", result.err)
 		return
 	}
 	logger.Info("placement action succeeded")
+}
+
+// updateTransferBackoff doubles the backoff of nodeID once for all the transfers that fail together.
+func (c *coordinator) updateTransferBackoff(nodeID uint64, transferError error) {
+	if previous := c.transferBackoffs[nodeID]; transferError == nil {
+		delete(c.transferBackoffs, nodeID)
+	} else if time.Now().After(previous.endTime) {
+		duration := min(max(2*previous.duration, retryDelay), maxTransferBackoff)
+		c.transferBackoffs[nodeID] = backoff{duration, time.Now().Add(duration)}
+	}
 }

@@ -21,6 +21,8 @@ type View struct {
 	RunningActions map[uint64]*wire.PlacementAction
 	// IsDeferred names ranges that get no action.
 	IsDeferred map[uint64]bool
+	// RefusesLeadership is indexed by node ID, and names the nodes that get no leadership for balance.
+	RefusesLeadership map[uint64]bool
 }
 
 // Assignment is an action and the leader that is to execute it.
@@ -38,7 +40,7 @@ func Plan(view View) []Assignment {
 	for s := range spaceCount {
 		m.planReplicaBalance(s)
 	}
-	m.planLeaderBalance()
+	m.planLeaderBalance(view.RefusesLeadership)
 	return m.actions
 }
 
