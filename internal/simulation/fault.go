@@ -208,7 +208,7 @@ func (s *simulation) pauseProcess(name string, process int, duration time.Durati
 
 func (s *simulation) stepClock() {
 	index := rand.IntN(s.cluster.CountNodes())
-	offset := drawElement(time.Second, -time.Second) * drawElement[time.Duration](1, 5, 100, 100_000)
+	offset := time.Duration(drawElement(1, -1)*drawElement(1, 5, 100, 100_000)) * time.Second
 	s.recordEvent("fault: step the wall clock of node%d by %v", index, offset)
 	s.cluster.GetClock(index).StepWall(offset)
 	s.waitForOutage()

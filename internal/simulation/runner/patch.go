@@ -27,7 +27,7 @@ func parsePatch(patch string) ([]substitution, error) {
 		lines := strings.Split(strings.TrimRight(section, "\n"), "\n")
 		var oldLines, newLines []string
 		for _, line := range lines[1:] {
-			if line == "" || !strings.Contains("-+ ", line[:1]) {
+			if line == "" || !strings.ContainsAny(line[:1], "-+ ") {
 				return nil, fmt.Errorf("line %q in the patch of %s starts with neither '-', '+' nor ' '", line, lines[0])
 			}
 			if line[0] != '+' {

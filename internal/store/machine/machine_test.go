@@ -245,3 +245,15 @@ func TestCommandIsRefusedAfterSplitMovesOneOfItsGroups(t *testing.T) {
 	require.Zero(t, r.readCounter(0))
 	require.Equal(t, wire.Outcome_COMMITTED, r.commitOperations(newID(1), newIncrement()).Outcome.Status)
 }
+
+func TestCollectionAfterSplitSparesRowsOfOtherHalf(t *testing.T) {
+	r := newTestRange(t)
+	r.commitOperations(newID(1), newIncrement())
+	outcomeKey := encodeRequestKey(storage.TableRecord, group+1, newID(2))
+	require.NoError(t, r.engine.Set(outcomeKey, nil, pebble.NoSync))
+	left := loadRange(t, r.engine, &wire.RangeDescriptor{LastGroup: group, Generation: 1}, r.EncodeSplitState())
+	left.collectAll()
+	require.Equal(t, 1, r.countRows(storage.TableRecord))
+	r.collectAll()
+	require.Zero(t, r.countRows(storage.TableRecord), "the row was collectable")
+}

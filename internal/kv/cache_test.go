@@ -1,0 +1,34 @@
+package kv
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+func TestLeaseCountsFromRequestAndEndsWithRecall(t *testing.T) {
+	const leaseDuration = 500 * time.Millisecond
+	for name, test := range map[string]struct {
+		beforeResponse func(*leaseCache, []*wire.Read)
+		isCached       bool
+	}{
+		"prompt response":              {func(*leaseCache, []*wire.Read) {}, true},
+		"response later than a lease":  {func(*leaseCache, []*wire.Read) { time.Sleep(leaseDuration) }, false},
+		"response overtaken by recall": {(*leaseCache).recallKeys, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cache, reads, entries := newLeaseCache(), []*wire.Read{ReadKey(1, []byte("key"))}, make([]*cacheEntry, 1)
+			isCached := func() bool { return len(cache.findResults(reads, []int{0}, make([]*wire.ReadResult, 1), entries)) == 0 }
+			require.False(t, isCached())
+			entry, sendTime := entries[0], time.Now()
+			test.beforeResponse(cache, reads)
+			require.False(t, isCached())
+			cache.fillEntry(entry, reads[0], &wire.ReadResult{LeaseNanoseconds: int64(leaseDuration)}, sendTime)
+			require.Equal(t, test.isCached, isCached(), name)
+		})
+	}
+}
