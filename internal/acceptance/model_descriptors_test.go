@@ -106,8 +106,6 @@ func (g *callGenerator) generateDescriptorCall() modelCall {
 	case 2:
 		path := g.chooseNewPath()
 		return g.newSlotCall(func(descriptor int) (any, error) {
-			// The kernel checks its cached link count, which only a stat refreshes.
-			_ = unix.Fstat(descriptor, new(unix.Stat_t))
 			return 0, unix.Linkat(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", descriptor), unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW)
 		}, "linkat(%q)", path)
 	default:

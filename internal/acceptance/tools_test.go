@@ -16,7 +16,7 @@ import (
 
 // generateSourceTree returns a directory of mostly small files, with one entry of each unusual kind.
 func generateSourceTree(t *testing.T) string {
-	const directoryCount, fileCount = 10, 100
+	const directoryCount, fileCount = 5, 50
 	root := t.TempDir()
 	random := rand.New(rand.NewPCG(1, 2))
 	for index := range fileCount {

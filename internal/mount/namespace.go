@@ -94,17 +94,20 @@ func (s *server) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, name 
 }
 
 func (s *server) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	return s.createEntry(&input.InHeader, name, out,
-		func(ctx context.Context, credentials fs.Credentials, parentInode uint64) (*fs.Attributes, error) {
-			source := s.nodes.findNode(input.Oldnodeid)
-			if source == nil {
-				return nil, syscall.ESTALE
-			}
-			if err := s.checkLinkSource(ctx, credentials, source.inode); err != nil {
-				return nil, err
-			}
-			return s.fileSystem.Link(ctx, credentials, source.inode, parentInode, name)
-		})
+	return s.serveNode(&input.InHeader, func(ctx context.Context, parent *node) error {
+		source, credentials := s.nodes.findNode(input.Oldnodeid), getCredentials(&input.InHeader)
+		if source == nil {
+			return syscall.ESTALE
+		}
+		if err := s.checkLinkSource(ctx, credentials, source.inode); err != nil {
+			return err
+		}
+		attributes, err := s.fileSystem.Link(ctx, credentials, source.inode, parent.inode, name)
+		if err == nil {
+			fillEntry(out, s.nodes.link(nodeName{parent.id, name}, source), attributes)
+		}
+		return err
+	})
 }
 
 // checkLinkSource applies the part of fs.protected_hardlinks that the kernel skips

@@ -182,6 +182,20 @@ func TestWorkingDirectoryFollowsLocalRename(t *testing.T) {
 	})
 }
 
+func TestUnnamedFileCanBeLinkedTwice(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		unnamed := openFile(t, mounts[0], unix.O_TMPFILE|unix.O_RDWR)
+		// The reply to this change makes the kernel cache a link count of 0.
+		require.NoError(t, unix.Fchmod(unnamed, 0o600))
+		for index, name := range []string{"/first", "/second"} {
+			writeAt(t, unnamed, []byte("x"), int64(index))
+			require.NoError(t, unix.Linkat(unnamed, "", unix.AT_FDCWD, mounts[0]+name, unix.AT_EMPTY_PATH))
+		}
+		require.NoError(t, os.Remove(mounts[0]+"/first"))
+		requireContent(t, mounts[1]+"/second", []byte("xx"))
+	})
+}
+
 func TestRenameFlagsAndLinks(t *testing.T) {
 	runOnMounts(t, func(mounts mountPair) {
 		first, remoteFirst := mounts.getPaths("first")

@@ -104,6 +104,21 @@ func (t *nodeTable) create(name nodeName, inode uint64, isRegular bool) *node {
 	return created
 }
 
+// link adds a kernel reference to the node for a new name of source. An O_TMPFILE node
+// takes its first name itself, because the kernel would otherwise keep its link count at 0.
+func (t *nodeTable) link(name nodeName, source *node) *node {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	linked := source
+	if source.name == (nodeName{}) {
+		t.bindLocked(name, source)
+	} else {
+		linked = t.addLocked(name, source.inode, source.isRegular)
+	}
+	linked.lookupCount++
+	return linked
+}
+
 func (t *nodeTable) addLocked(name nodeName, inode uint64, isRegular bool) *node {
 	t.lastID++
 	added := &node{id: t.lastID, inode: inode, isRegular: isRegular}
