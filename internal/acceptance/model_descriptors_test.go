@@ -104,6 +104,8 @@ func (g *callGenerator) generateDescriptorCall() modelCall {
 		mode := g.chooseMode()
 		return g.newSlotCall(func(descriptor int) (any, error) { return 0, unix.Fchmod(descriptor, mode) }, "fchmod(%#o)", mode)
 	case 2:
+		// The kernel applies fs.protected_hardlinks to its cached mode and owner, except for the superuser.
+		g.user = modelUser{}
 		path := g.chooseNewPath()
 		return g.newSlotCall(func(descriptor int) (any, error) {
 			return 0, unix.Linkat(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", descriptor), unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW)
