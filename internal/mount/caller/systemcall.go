@@ -87,13 +87,17 @@ func readTickCount(threadID uint32) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	return parseTickCount(content)
+}
+
+func parseTickCount(content []byte) (int64, error) {
 	// The command name, field 2, is in parentheses and can contain any byte.
 	const firstFieldNumber, userTimeFieldNumber = 3, 14
 	fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:])
 	var userTickCount, systemTickCount int64
 	timeFields := bytes.Join(fields[min(userTimeFieldNumber-firstFieldNumber, len(fields)):], []byte(" "))
 	if _, err := fmt.Sscan(string(timeFields), &userTickCount, &systemTickCount); err != nil {
-		return 0, fmt.Errorf("parse CPU time of thread %d in %q: %w", threadID, content, err)
+		return 0, fmt.Errorf("parse CPU time in %q: %w", content, err)
 	}
 	return userTickCount + systemTickCount, nil
 }

@@ -74,11 +74,15 @@ func (s *Store) evictExpiredEntries() {
 // readCandidates returns the first batch of sequence numbers in [first, last].
 func (s *Store) readCandidates(first, last uint64) (candidates []candidate, err error) {
 	bounds := &pebble.IterOptions{LowerBound: encodeNumericKey(kindCandidate, first), UpperBound: encodeNumericKey(kindCandidate, last+1)}
+	var decodeErr error
 	err = scanRecords(s.engine, bounds, func(key, value []byte) bool {
+		if decodeErr = checkRecordLength(key, value, len(wire.PayloadID{})); decodeErr != nil {
+			return false
+		}
 		candidates = append(candidates, candidate{sequenceNumber: decodeLastNumber(key), id: wire.PayloadID(value)})
 		return len(candidates) < collectionBatchSize
 	})
-	return candidates, err
+	return candidates, errors.Join(err, decodeErr)
 }
 
 // collectCandidates deletes the candidates whose payloads are held, absent or

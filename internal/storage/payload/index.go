@@ -90,6 +90,21 @@ func hasHolder(reader pebble.Reader, id wire.PayloadID) (isHeld bool, err error)
 	return isHeld, err
 }
 
+func decodeLocation(value []byte, location *wire.PayloadLocation) error {
+	if err := location.UnmarshalVT(value); err != nil {
+		return err
+	}
+	return location.Reference.Validate()
+}
+
+// checkRecordLength returns an error unless the value of the record at key has expectedLength bytes.
+func checkRecordLength(key, value []byte, expectedLength int) error {
+	if len(value) != expectedLength {
+		return fmt.Errorf("payload record %x has %d bytes, expected %d", key, len(value), expectedLength)
+	}
+	return nil
+}
+
 // readLocation returns nil if the payload is absent.
 func readLocation(reader pebble.Reader, id wire.PayloadID) (*wire.PayloadLocation, error) {
 	value, closer, err := reader.Get(encodeLocationKey(id))
@@ -98,7 +113,7 @@ func readLocation(reader pebble.Reader, id wire.PayloadID) (*wire.PayloadLocatio
 	}
 	location := new(wire.PayloadLocation)
 	if err == nil {
-		err = errors.Join(location.UnmarshalVT(value), closer.Close())
+		err = errors.Join(decodeLocation(value, location), closer.Close())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read location of payload %x: %w", id, err)
@@ -129,11 +144,15 @@ func deleteLocation(batch *pebble.Batch, location *wire.PayloadLocation) error {
 
 // readExtents returns the recorded extents of a segment.
 func readExtents(reader pebble.Reader, segmentID uint64) (extents []extent, err error) {
+	var decodeErr error
 	err = scanRecords(reader, getPrefixBounds(encodeNumericKey(kindExtent, segmentID)), func(key, value []byte) bool {
+		if decodeErr = checkRecordLength(key, value, 4); decodeErr != nil {
+			return false
+		}
 		extents = append(extents, extent{offset: int64(decodeLastNumber(key)), length: int64(binary.BigEndian.Uint32(value))})
 		return true
 	})
-	return extents, err
+	return extents, errors.Join(err, decodeErr)
 }
 
 // readSegmentCounters returns the recorded bytes of each segment.
@@ -164,7 +183,7 @@ func readReferences(reader pebble.Reader, bounds *pebble.IterOptions, limit int)
 	var decodeErr error
 	err = scanRecords(reader, bounds, func(_, value []byte) bool {
 		var location wire.PayloadLocation
-		decodeErr = location.UnmarshalVT(value)
+		decodeErr = decodeLocation(value, &location)
 		references = append(references, location.Reference)
 		return decodeErr == nil && len(references) < limit
 	})
