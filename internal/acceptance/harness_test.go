@@ -219,15 +219,21 @@ func getProcessState(pid int) string {
 	return string(stat[bytes.LastIndexByte(stat, ')')+2])
 }
 
+type nodeStatus struct {
+	Address        string `json:"address"`
+	Liveness       string `json:"liveness"`
+	LeaderCount    int64  `json:"leader_count"`
+	RangeBytes     int64  `json:"range_bytes"`
+	AvailableBytes int64  `json:"available_bytes"`
+}
+
 type clusterStatus struct {
-	ClusterID string `json:"cluster_id"`
-	Nodes     []struct {
-		Address  string `json:"address"`
-		Liveness string `json:"liveness"`
-	} `json:"nodes"`
-	Ranges []struct {
+	ClusterID string       `json:"cluster_id"`
+	Nodes     []nodeStatus `json:"nodes"`
+	Ranges    []struct {
 		Voters []string `json:"voters"`
 	} `json:"ranges"`
+	CapacityBytes         int64 `json:"capacity_bytes"`
 	UsedBytes             int64 `json:"used_bytes"`
 	UnavailableRangeCount int   `json:"unavailable_range_count"`
 }

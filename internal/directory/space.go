@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/clock"
@@ -21,14 +22,26 @@ const (
 	availableThresholdDivisor = 1000
 )
 
-// GetSpace returns the sum of the counters of the live nodes.
+// GetSpace returns the sum of the counters of the live nodes. It counts the
+// capacity and the available bytes of a shared filesystem once.
 func (d *Directory) GetSpace() *wire.SpaceResponse {
 	space := &wire.SpaceResponse{ReplicaCount: ReplicaCount}
+	type fileSystemID struct {
+		host   string
+		device uint64
+	}
+	isCounted := map[fileSystemID]bool{}
 	for _, member := range d.listUnorderedMembers() {
-		if member.Liveness == Live {
-			space.CapacityBytes += member.Record.CapacityBytes
-			space.UsedBytes += member.Record.UsedBytes
-			space.AvailableBytes += member.Record.AvailableBytes
+		if member.Liveness != Live {
+			continue
+		}
+		record := member.Record
+		space.UsedBytes += record.UsedBytes
+		host, _, err := net.SplitHostPort(record.Address)
+		if id := (fileSystemID{host, record.Device}); err != nil || id.device == 0 || !isCounted[id] {
+			isCounted[id] = true
+			space.CapacityBytes += record.CapacityBytes
+			space.AvailableBytes += record.AvailableBytes
 		}
 	}
 	return space

@@ -16,13 +16,15 @@
 // acknowledged, the node must not vote again under its ID. It renames its store
 // and joins with an empty one and a new ID. The old store is deleted only after
 // every range has replaced the old ID, which takes a majority of the other replicas.
+// A corrupt engine is replaced in the same way, whether the start, a read or the scrub finds it.
 //
 // A node whose data directory is a file copy cannot rely on meeting a peer that
 // saw its latest writes, so its replicas stay stopped until all peers have answered.
 //
 // # Data directory
 //
-//	store/engine      the Pebble instance, with the identity and the peers
+//	store/engine      the Pebble instance, with the identity
+//	store/membership  the node ID, the manifest and the peers, readable without the engine
 //	store/payload     the payload store
 //	stale-NODE_ID     a former store
 //

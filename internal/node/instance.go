@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/storage"
@@ -100,6 +101,9 @@ func (i *instance) open() (err error) {
 		Address:       cmp.Or(config.AdvertiseAddress, i.server.Address()),
 		FailureDomain: config.FailureDomain,
 	}
+	if i.self.Device, err = findSharedDevice(config); err != nil {
+		return err
+	}
 
 	membership, err := i.recoverMembership()
 	if err != nil {
@@ -117,6 +121,18 @@ func (i *instance) open() (err error) {
 	i.registerHandlers()
 	i.server.Start()
 	return nil
+}
+
+// findSharedDevice returns the value of wire.NodeRecord.Device.
+func findSharedDevice(config Config) (uint64, error) {
+	info, err := config.FS.Stat(config.DataDirectory)
+	if err != nil || config.CapacityBytes != 0 {
+		return 0, err
+	}
+	if status, isReal := info.Sys().(*syscall.Stat_t); isReal {
+		return status.Dev, nil
+	}
+	return 0, nil
 }
 
 // recoverMembership returns the membership on the disk, or nil if the node has never been a member.

@@ -2,10 +2,8 @@ package node
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 
 	"github.com/nereidfs/nereid/internal/storage"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -25,12 +23,8 @@ func (i *instance) writeMembershipFile(membership *wire.ClusterMembership) error
 
 func readMembershipFile(config Config, storeDirectory string) (*wire.DescribeNodeResponse, error) {
 	path := config.FS.PathJoin(storeDirectory, membershipFileName)
-	file, err := config.FS.Open(path)
+	content, err := storage.ReadFile(config.FS, path)
 	if err != nil {
-		return nil, err
-	}
-	content, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
 	length := len(content) - crc32.Size

@@ -13,8 +13,14 @@ const minGarbageDivisor = 50
 // data, rewrites them. It advances one table at a time, because a compaction
 // frees its input only when it ends.
 func (e *Engine) CompactDeletions(ctx context.Context) error {
-	if err := e.Flush(); err != nil {
+	flushed, err := e.AsyncFlush()
+	if err != nil {
 		return err
+	}
+	select {
+	case <-flushed:
+	case <-ctx.Done():
+		return nil
 	}
 	metrics := e.Metrics()
 	garbageBytes := metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate

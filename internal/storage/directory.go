@@ -87,6 +87,16 @@ func writeFormatVersion(fileSystem vfs.FS, directory string, version int) error 
 	return ReplaceFile(fileSystem, fileSystem.PathJoin(directory, formatFileName), fmt.Appendln(nil, version))
 }
 
+// ReadFile returns the content of the file at path.
+func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	return content, errors.Join(err, file.Close())
+}
+
 // ReplaceFile atomically and durably sets the content of the file at path.
 func ReplaceFile(fileSystem vfs.FS, path string, content []byte) error {
 	temporaryPath := path + ".tmp"

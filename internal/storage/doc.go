@@ -9,6 +9,9 @@
 // The first byte of a key is its Table (see layout.go). Large values are in
 // package payload.
 //
-// A failed sync, a failed commit and a corrupt table all stop the node through
-// Engine.Fail. The other replicas serve its ranges meanwhile.
+// A failed sync or a failed commit stops the node through Engine.Fail. Damage to
+// a table, a log or the manifest is reported as ErrCorrupt, after which the engine
+// must be replaced. The other replicas serve the node's ranges meanwhile.
+//
+// A write to a log that finds the disk full waits for space (ballast.go).
 package storage

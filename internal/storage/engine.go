@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	DefaultCacheBytes = 256 << 20
 	// MinCacheBytes is the smallest Config.CacheBytes. It suits simulations.
 	MinCacheBytes = 2 << 20
+	// logInterval is the least time between two reports of a recurring event.
+	logInterval = 10 * time.Second
 )
 
 // ErrDirectoryInUse reports that another engine holds the directory's lock.
@@ -52,6 +55,7 @@ type Engine struct {
 	*pebble.DB
 	config  Config
 	options *pebble.Options
+	ballast ballastFS
 	lock    *pebble.Lock
 }
 
@@ -72,11 +76,21 @@ func Open(config Config) (*Engine, error) {
 		return nil, err
 	}
 	engine := &Engine{config: config, lock: lock}
-	engine.options = engine.buildOptions()
-	if err := checkFormatVersion(config.FS, config.Directory); err != nil {
+	memTableBytes := computeMemTableBytes(config)
+	engine.ballast = ballastFS{
+		FS:     config.FS,
+		path:   config.FS.PathJoin(config.Directory, ballastFileName),
+		length: min(maxBallastBytes, 4*memTableBytes),
+		logger: config.Logger,
+	}
+	engine.options = engine.buildOptions(memTableBytes)
+	if err := errors.Join(checkFormatVersion(config.FS, config.Directory), engine.RestoreBallast()); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	if engine.DB, err = pebble.Open(config.Directory, engine.options); err != nil {
+	if err = checkManifest(config.FS, config.Directory); err == nil {
+		engine.DB, err = pebble.Open(config.Directory, engine.options)
+	}
+	if err != nil {
 		if isDamage(err) {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
@@ -111,19 +125,22 @@ func computeMemTableBytes(config Config) int64 {
 	return max(MinCacheBytes/8, min(config.CacheBytes/8, capacityBytes/256, 256<<20))
 }
 
-func (e *Engine) buildOptions() *pebble.Options {
+func (e *Engine) buildOptions(memTableBytes int64) *pebble.Options {
 	config := e.config
-	memTableBytes := computeMemTableBytes(config)
+	// Pebble repeats a failed flush without a delay.
+	errorRate, stallRate := &rate.Sometimes{Interval: logInterval}, &rate.Sometimes{Interval: logInterval}
 	options := &pebble.Options{
-		FS:     paddingFS{FS: config.FS, zeros: make([]byte, memTableBytes/128)},
+		FS:     paddingFS{FS: e.ballast, zeros: make([]byte, memTableBytes/128)},
 		Lock:   e.lock,
 		Merger: counterMerger,
 		Logger: pebbleLogger{e},
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { e.config.Logger.Error("engine background error", "error", err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.reportCorruption(info.Path, info.Details) },
+			BackgroundError: func(err error) {
+				errorRate.Do(func() { e.config.Logger.Error("engine background error", "error", err.Error()) })
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { e.reportCorruption(info.Path, info.Details) },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
-				e.config.Logger.Warn("engine write stall", "reason", info.Reason)
+				stallRate.Do(func() { e.config.Logger.Warn("engine write stall", "reason", info.Reason) })
 			},
 		},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
@@ -137,6 +154,7 @@ func (e *Engine) buildOptions() *pebble.Options {
 		LBaseMaxBytes:              8 * memTableBytes,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		FlushDelayDeleteRange:      time.Minute,
+		MaxManifestFileSize:        memTableBytes,
 		MaxOpenFiles:               4096,
 	}
 	options.TargetFileSizes[0] = memTableBytes / 4

@@ -37,8 +37,11 @@ type NodeRecord struct {
 	CapacityBytes  uint64 `protobuf:"varint,6,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	UsedBytes      uint64 `protobuf:"varint,7,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	AvailableBytes uint64 `protobuf:"varint,8,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// device is st_dev of the data directory if the node may use that whole
+	// filesystem, and otherwise 0. Nodes with one host and one device share their space.
+	Device        uint64 `protobuf:"varint,9,opt,name=device,proto3" json:"device,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -123,6 +126,13 @@ func (x *NodeRecord) GetUsedBytes() uint64 {
 func (x *NodeRecord) GetAvailableBytes() uint64 {
 	if x != nil {
 		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetDevice() uint64 {
+	if x != nil {
+		return x.Device
 	}
 	return 0
 }
@@ -379,7 +389,7 @@ var File_internal_wire_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_wire_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/gossip.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\"\x92\x02\n" +
+	"\x1ainternal/wire/gossip.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\"\xaa\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
@@ -390,7 +400,8 @@ const file_internal_wire_gossip_proto_rawDesc = "" +
 	"\x0ecapacity_bytes\x18\x06 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\a \x01(\x04R\tusedBytes\x12'\n" +
-	"\x0favailable_bytes\x18\b \x01(\x04R\x0eavailableBytes\"I\n" +
+	"\x0favailable_bytes\x18\b \x01(\x04R\x0eavailableBytes\x12\x16\n" +
+	"\x06device\x18\t \x01(\x04R\x06device\"I\n" +
 	"\fGossipCursor\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1a\n" +

@@ -100,9 +100,10 @@ func (s *Store) updateEngineBytes() {
 
 // compactEngine frees the space of deleted keys while the disk is nearly full.
 // The engine compacts only in response to writes, which a full disk refuses.
+// With more space, it restores the engine's ballast.
 func (s *Store) compactEngine(ctx context.Context) error {
 	if measured := s.measureSpace(); measured.freeBytes >= 2*measured.getReserveBytes() {
-		return nil
+		return s.engine.RestoreBallast()
 	}
 	return s.engine.CompactDeletions(ctx)
 }

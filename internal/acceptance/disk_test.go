@@ -1,0 +1,192 @@
+package acceptance
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// fillDisks creates files of fileSize bytes in several directories until each gets ENOSPC, and returns the directories.
+func (c *cluster) fillDisks(fileSize int) (directories []string) {
+	var workers sync.WaitGroup
+	for workerIndex := range 8 {
+		directory := c.getMountPath(workerIndex%2, strconv.Itoa(workerIndex))
+		require.NoError(c.t, os.Mkdir(directory, 0o755))
+		directories = append(directories, directory)
+	}
+	for _, directory := range directories {
+		workers.Go(func() {
+			var err error
+			for fileIndex := 0; err == nil; fileIndex++ {
+				err = os.WriteFile(filepath.Join(directory, strconv.Itoa(fileIndex)), generateBytes(fileSize), 0o644)
+			}
+			assert.ErrorIs(c.t, err, syscall.ENOSPC)
+		})
+	}
+	workers.Wait()
+	return directories
+}
+
+// assertRecoveryFromFullDisks expects that deletion makes room for a new file, and that no node has stopped.
+func (c *cluster) assertRecoveryFromFullDisks(fileSize int) {
+	t := c.t
+	for _, directory := range c.fillDisks(fileSize) {
+		require.NoError(t, os.RemoveAll(directory))
+	}
+	content := generateBytes(16 * mebibyte)
+	waitUntil(t, "every node has space", func() bool {
+		return !slices.ContainsFunc(c.getStatus().Nodes, func(node nodeStatus) bool { return node.AvailableBytes < 2*int64(len(content)) })
+	})
+	writeFile(t, c.getMountPath(0, "file"), content)
+	assertContent(t, content, c.getMountPath(1, "file"))
+	c.waitForLiveNodes(3)
+	assert.Contains(t, c.runClient("fsck"), ": 0 problems")
+}
+
+func TestClusterRecoversFromReachingItsCapacity(t *testing.T) {
+	for name, fileSize := range map[string]int{"payloads": 2 * mebibyte, "inline": 30_000} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			c.control("start", "--node-flag=--capacity=64MiB")
+			c.assertRecoveryFromFullDisks(fileSize)
+		})
+	}
+}
+
+// mountSmallFilesystem covers directory with an empty filesystem of 192 MiB.
+func mountSmallFilesystem(t *testing.T, directory string) {
+	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=192m"); err != nil {
+		t.Skipf("cannot mount a small filesystem: %v", err)
+	}
+	t.Cleanup(func() { assert.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+}
+
+func TestNodeSurvivesInlineWritesThatFillOnlyItsFilesystem(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2)
+	c.control("kill-node", "0")
+	mountSmallFilesystem(t, c.getPath("node", "0"))
+	c.control("start-node", "0")
+	c.waitUntilHealthy()
+	c.assertRecoveryFromFullDisks(30_000)
+}
+
+func TestClusterSurvivesAnotherProgramFillingItsSharedDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.control("start")
+	c.control("stop")
+	require.NoError(t, os.Rename(c.getPath("node"), c.getPath("original")))
+	require.NoError(t, os.Mkdir(c.getPath("node"), 0o755))
+	mountSmallFilesystem(t, c.getPath("node"))
+	require.NoError(t, os.CopyFS(c.getPath("node"), os.DirFS(c.getPath("original"))))
+	c.control("start")
+	c.waitForLiveNodes(3)
+	assert.EqualValues(t, 192*mebibyte, c.getStatus().CapacityBytes)
+	for fileIndex := range 500 {
+		writeFile(t, c.getMountPath(0, strconv.Itoa(fileIndex)), nil)
+	}
+
+	require.ErrorIs(t, os.WriteFile(c.getPath("node", "foreign"), make([]byte, 192*mebibyte), 0o644), syscall.ENOSPC)
+	assert.ErrorIs(t, os.WriteFile(c.getMountPath(0, "0"), generateBytes(mebibyte), 0o644), syscall.ENOSPC)
+	assert.ErrorIs(t, os.Mkdir(c.getMountPath(0, "directory"), 0o755), syscall.ENOSPC)
+	for fileIndex := range 500 {
+		require.NoError(t, os.Remove(c.getMountPath(1, strconv.Itoa(fileIndex))))
+	}
+
+	require.NoError(t, os.Remove(c.getPath("node", "foreign")))
+	waitUntil(t, "every node has space", func() bool {
+		return !slices.ContainsFunc(c.getStatus().Nodes, func(node nodeStatus) bool { return node.AvailableBytes == 0 })
+	})
+	c.assertHandoff(0, 1)
+	c.waitForLiveNodes(3)
+}
+
+func (c *cluster) waitUntilHealthy() {
+	c.t.Helper()
+	waitUntil(c.t, "every replica is on a live node", func() bool { return strings.Contains(c.runClient("status"), "healthy") })
+}
+
+func (c *cluster) waitForLogMessage(nodeIndex int, message string) {
+	c.t.Helper()
+	waitUntil(c.t, fmt.Sprintf("node %d logs %q", nodeIndex, message), func() bool {
+		return bytes.Contains(readFile(c.t, c.getPath("log", fmt.Sprintf("node-%d.log", nodeIndex))), []byte(message))
+	})
+}
+
+// corruptFiles overwrites 8 bytes in every 32 KiB of the files of a node's store that match pattern.
+func (c *cluster) corruptFiles(nodeIndex int, pattern string) {
+	c.t.Helper()
+	paths, err := filepath.Glob(c.getPath("node", strconv.Itoa(nodeIndex), "store", pattern))
+	require.NoError(c.t, err)
+	require.NotEmpty(c.t, paths)
+	for _, path := range paths {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		require.NoError(c.t, err)
+		info, err := file.Stat()
+		require.NoError(c.t, err)
+		for offset := int64(100); offset < min(info.Size(), 32*mebibyte); offset += 32 << 10 {
+			_, err = file.WriteAt(generateBytes(8), offset)
+			require.NoError(c.t, err)
+		}
+		require.NoError(c.t, file.Close())
+	}
+}
+
+func TestScrubRepairsPayloadsOfRunningNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.control("start", "--node-flag=--scrub-interval=1s")
+	content := generateBytes(mebibyte)
+	requireSuccess(t, c.newClientCommand(bytes.NewReader(content), "write", "/file"))
+	// All three copies are damaged in turn, so the final read depends on the repairs.
+	for nodeIndex := range 3 {
+		c.waitForLogMessage(nodeIndex, "payload_count=1 corrupt_count=0")
+	}
+	for nodeIndex := range 3 {
+		c.control("pause-node", strconv.Itoa(nodeIndex))
+		c.corruptFiles(nodeIndex, "payload/*")
+		c.control("resume-node", strconv.Itoa(nodeIndex))
+		waitUntil(t, "the payload is repaired", func() bool {
+			nodeLog := string(readFile(t, c.getPath("log", fmt.Sprintf("node-%d.log", nodeIndex))))
+			_, tail, isDetected := strings.Cut(nodeLog, "corrupt payload")
+			return isDetected && strings.Contains(tail, "corrupt_count=0")
+		})
+	}
+	assertContent(t, content, c.getMountPath(0, "file"))
+}
+
+func TestNodeWithCorruptEngineRejoins(t *testing.T) {
+	for name, pattern := range map[string]string{"tables": "engine/*.sst", "logs": "engine/*.log", "manifest": "engine/MANIFEST-*"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			c.control("start", "--node-flag=--scrub-interval=2s")
+			// A restart moves the log into a table.
+			c.control("kill-node", "0")
+			c.control("start-node", "0")
+			content := generateBytes(5 * mebibyte)
+			writeFile(t, c.getMountPath(0, "file"), content)
+			c.control("kill-node", "0")
+			c.corruptFiles(0, pattern)
+			c.control("start-node", "0")
+
+			assertContent(t, content, c.getMountPath(1, "file"))
+			c.waitForLogMessage(0, "deleting a stale store")
+			c.waitUntilHealthy()
+			c.control("kill-node", "1")
+			assert.True(t, string(content) == c.runClient("cp", "nereid:/file", "/dev/stdout"), "content without node 1")
+		})
+	}
+}
