@@ -24,18 +24,16 @@ const (
 	nodeHandleType = 0x81
 )
 
-// connection is one mounted FUSE connection. It owns the descriptor, which
-// go-fuse would otherwise hide, because raiseSize and runIsolated need it.
+// connection is one mounted FUSE connection.
 type connection struct {
 	mountPoint string
 	// device is st_dev of the mount's files.
 	device uint64
-	// descriptor is valid until serve returns. go-fuse reads, and closes, its duplicate serverDescriptor.
-	descriptor, serverDescriptor int
-	server                       *fuse.Server
+	// descriptor is valid until serve returns.
+	descriptor int
 }
 
-// openConnection mounts a connection, on which calls block until it is started and served.
+// openConnection mounts a connection, on which calls block until it is served.
 func openConnection(mountPoint, subtype string) (*connection, error) {
 	descriptor, err := attach(mountPoint, subtype)
 	if err != nil {
@@ -43,26 +41,19 @@ func openConnection(mountPoint, subtype string) (*connection, error) {
 	}
 	c := &connection{mountPoint: mountPoint, descriptor: descriptor}
 	if c.device, err = getDevice(unix.AT_FDCWD, mountPoint); err != nil {
-		return nil, c.abandon(err)
-	}
-	if c.serverDescriptor, err = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 3); err != nil {
-		return nil, c.abandon(fmt.Errorf("duplicate the FUSE descriptor: %w", err))
+		return nil, errors.Join(err, unix.Close(descriptor), Detach(mountPoint))
 	}
 	return c, nil
 }
 
-func (c *connection) abandon(cause error) error {
-	return errors.Join(cause, unix.Close(c.descriptor), Detach(c.mountPoint))
-}
-
-// start negotiates the protocol. It unmounts the connection if it fails.
-func (c *connection) start(handler fuse.RawFileSystem, logger *slog.Logger) error {
-	var err error
-	c.server, err = fuse.NewServer(handler, fmt.Sprintf("/dev/fd/%d", c.serverDescriptor), &fuse.MountOptions{
+// serve passes requests to handler until the connection ends. It then calls
+// cancelRequests, waits for the requests, and calls stopUsers, after which no
+// goroutine may use the connection except to unmount it.
+func (c *connection) serve(handler fuse.RawFileSystem, logger *slog.Logger, cancelRequests, stopUsers func()) {
+	protocol := fuse.NewProtocolServer(handler, &fuse.MountOptions{
 		MaxWrite:      maxRequestLength,
 		MaxBackground: maxBackgroundRequestCount,
 		EnableLocks:   true,
-		DisableSplice: true,
 		// With zero timeouts the kernel discards the attributes of a listing.
 		DisableReadDirPlus: true,
 		// Without ASYNC_DIO, an io_uring read past the end of a file repeats at one
@@ -73,16 +64,7 @@ func (c *connection) start(handler fuse.RawFileSystem, logger *slog.Logger) erro
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 		Logger:               slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	})
-	if err != nil {
-		return c.abandon(fmt.Errorf("start the FUSE server on %q: %w", c.mountPoint, err))
-	}
-	return nil
-}
-
-// serve handles requests until the connection ends, and then calls stopUsers,
-// after which no goroutine may use the connection except to unmount it.
-func (c *connection) serve(stopUsers func()) {
-	c.server.Serve()
+	(&transport{descriptor: c.descriptor, protocol: protocol, logger: logger, cancelRequests: cancelRequests}).serve()
 	stopUsers()
 	_ = unix.Close(c.descriptor)
 }
@@ -118,7 +100,7 @@ func (c *connection) runIsolated(function func() error) error {
 			result <- fmt.Errorf("unshare the descriptor table: %w", err)
 			return
 		}
-		_, _ = unix.Close(c.descriptor), unix.Close(c.serverDescriptor)
+		_ = unix.Close(c.descriptor)
 		result <- function()
 	}()
 	return <-result
@@ -166,13 +148,25 @@ func (c *connection) openNode(nodeID uint64, flags int) (int, error) {
 // to all requests on nodeID that it has already sent. Like the other
 // notifications, it fails only if the kernel holds no state to correct.
 func (c *connection) invalidateAttributes(nodeID uint64) {
-	c.server.InodeNotify(nodeID, -1, 0)
+	c.invalidateNode(nodeID, -1)
 }
 
 // invalidatePages also writes back the dirty pages of nodeID and drops all its
 // pages. It waits for the page reads and writes in progress.
 func (c *connection) invalidatePages(nodeID uint64) {
-	c.server.InodeNotify(nodeID, 0, 0)
+	c.invalidateNode(nodeID, 0)
+}
+
+// invalidateNode invalidates the attributes and, unless offset is negative, the pages from offset.
+func (c *connection) invalidateNode(nodeID uint64, offset int64) {
+	var message struct {
+		header       fuse.OutHeader
+		invalidation fuse.NotifyInvalInodeOut
+	}
+	const messageLength = unsafe.Sizeof(message)
+	message.header = fuse.OutHeader{Length: uint32(messageLength), Status: -fuse.NOTIFY_INVAL_INODE}
+	message.invalidation = fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset}
+	_, _ = unix.Write(c.descriptor, unsafe.Slice((*byte)(unsafe.Pointer(&message)), messageLength))
 }
 
 // raiseSize raises the kernel's cached size of nodeID to at least size, which is

@@ -16,8 +16,7 @@ func StartIntercepted(t *testing.T, fileSystem *fs.FileSystem, intercept func(fu
 	connection, err := openConnection(mountPoint, filesystemSubtype)
 	require.NoError(t, err)
 	server := newServer(fileSystem, connection, true, logger)
-	started, err := startServing(server, intercept(server))
-	require.NoError(t, err)
+	started := startServing(server, intercept(server))
 	t.Cleanup(func() { require.NoError(t, started.Unmount()) })
 	return mountPoint
 }

@@ -67,24 +67,20 @@ func Start(ctx context.Context, config Config) (*Mount, error) {
 		return nil, err
 	}
 	server := newServer(config.FileSystem, connection, result.clampsSize, logger)
-	return startServing(server, server)
+	return startServing(server, server), nil
 }
 
 // startServing passes the requests of the connection of server to handler.
-func startServing(server *server, handler fuse.RawFileSystem) (*Mount, error) {
+func startServing(server *server, handler fuse.RawFileSystem) *Mount {
 	connection := server.connection
-	if err := connection.start(handler, server.logger); err != nil {
-		server.close()
-		return nil, err
-	}
 	mount := &Mount{server: server, done: make(chan struct{})}
 	go func() {
 		defer close(mount.done)
-		connection.serve(server.close)
+		connection.serve(handler, server.logger, server.cancel, server.close)
 	}()
 	connection.disablePolling()
 	server.logger.Info("mounted", "mount_point", connection.mountPoint, "kernel_clamps_size", server.clampsSize)
-	return mount, nil
+	return mount
 }
 
 // Wait returns once the filesystem has been unmounted, by Unmount or externally.

@@ -74,11 +74,8 @@ func runSelfTest(logger *slog.Logger) (selfTestResult, error) {
 		data:          make([]byte, selfTestWriteLength),
 	}
 	_, _ = rand.Read(test.data)
-	if err := connection.start(test, logger); err != nil {
-		return selfTestResult{}, err
-	}
 	var serving sync.WaitGroup
-	serving.Go(func() { connection.serve(test.inspector.Close) })
+	serving.Go(func() { connection.serve(test, logger, func() {}, test.inspector.Close) })
 	callError := connection.runIsolated(test.makeCalls)
 	if err := connection.unmount(); err != nil {
 		return selfTestResult{}, errors.Join(callError, err)
