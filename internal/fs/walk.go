@@ -21,6 +21,8 @@ type pathWalk struct {
 	credentials    Credentials
 	followsSymlink bool
 	stopsAtParent  bool
+	// A walk that ends at inodeWithoutStat does not read its stat key.
+	inodeWithoutStat uint64
 
 	// inode is the position of the walk, and names are the components that remain.
 	inode uint64
@@ -84,7 +86,9 @@ func (w *pathWalk) readSteps(ctx context.Context) ([]pathStep, error) {
 	var guessedSteps []pathStep
 	for inode, names := w.inode, w.names; ; names = names[1:] {
 		if len(names) == 0 || validateName(names[0]) != nil {
-			keys = append(keys, makeAccessKey(inode), makeStoreKey(inode, schema.StatKey()))
+			if keys = append(keys, makeAccessKey(inode)); inode != w.inodeWithoutStat {
+				keys = append(keys, makeStoreKey(inode, schema.StatKey()))
+			}
 			break
 		}
 		accessKey, entryKey := makeAccessKey(inode), makeEntryKey(inode, names[0])
@@ -107,12 +111,14 @@ func (w *pathWalk) readSteps(ctx context.Context) ([]pathStep, error) {
 	}
 	var steps []pathStep
 	for index := 0; ; index++ {
-		step := pathStep{access: results[2*index].Value, next: results[2*index+1].Value}
-		steps = append(steps, step)
+		step := pathStep{access: results[2*index].Value}
 		guesses.recordValue(keys[2*index], step.access)
-		if nextKey := keys[2*index+1]; nextKey.key != string(schema.StatKey()) {
-			guesses.recordValue(nextKey, step.next)
+		if nextIndex := 2*index + 1; nextIndex < len(keys) {
+			if step.next = results[nextIndex].Value; keys[nextIndex].key != string(schema.StatKey()) {
+				guesses.recordValue(keys[nextIndex], step.next)
+			}
 		}
+		steps = append(steps, step)
 		if index == len(guessedSteps) ||
 			step.access.GetTimestamp() != guessedSteps[index].access.Timestamp ||
 			step.next.GetTimestamp() != guessedSteps[index].next.Timestamp {

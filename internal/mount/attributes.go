@@ -143,6 +143,9 @@ func fillEntry(out *fuse.EntryOut, target *node, attributes *fs.Attributes) {
 // fillAttributes fills every reply that reports attributes of target.
 func fillAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
 	target.recordSize(attributes.Size)
+	if attributes.IsDirectory() {
+		target.directoryAttributes.Store(attributes)
+	}
 	*out = fuse.Attr{
 		Ino:     attributes.Inode,
 		Size:    uint64(attributes.Size),

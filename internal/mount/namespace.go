@@ -15,7 +15,7 @@ import (
 
 func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return s.serveNode(header, func(ctx context.Context, parent *node) error {
-		attributes, err := s.fileSystem.Lookup(ctx, getCredentials(header), parent.inode, name)
+		attributes, err := s.lookUpAttributes(ctx, getCredentials(header), parent, name)
 		if err != nil {
 			return err
 		}
@@ -34,6 +34,17 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 		fillEntry(out, s.nodes.lookUp(nodeName{parent.id, name}, attributes.Inode, attributes.IsRegular(), appenderThreadID), attributes)
 		return nil
 	})
+}
+
+// lookUpAttributes returns the attributes for the reply to a lookup. The kernel
+// asks again before it reports the times or the link count of a directory.
+func (s *server) lookUpAttributes(ctx context.Context, credentials fs.Credentials, parent *node, name string) (*fs.Attributes, error) {
+	if bound := s.nodes.findBinding(nodeName{parent.id, name}); bound != nil {
+		if previous := bound.directoryAttributes.Load(); previous != nil {
+			return s.fileSystem.RepeatLookup(ctx, credentials, parent.inode, name, previous)
+		}
+	}
+	return s.fileSystem.Lookup(ctx, credentials, parent.inode, name)
 }
 
 // checkFIFOAccess checks the permissions of a FIFO if its lookup is part of an

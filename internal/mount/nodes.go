@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/nereidfs/nereid/internal/fs"
 )
 
 // nodeName is a name in the directory whose node ID is parentID.
@@ -30,6 +32,8 @@ type node struct {
 
 	// appenderCount is the number of open handles with O_APPEND.
 	appenderCount atomic.Int32
+	// directoryAttributes holds the attributes of the last reply. It is nil unless the node is a directory.
+	directoryAttributes atomic.Pointer[fs.Attributes]
 	sizeState
 	pages pageCache
 }
@@ -62,6 +66,13 @@ func (t *nodeTable) findNode(id uint64) *node {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.nodes[id]
+}
+
+// findBinding returns the node that name was last bound to, or nil.
+func (t *nodeTable) findBinding(name nodeName) *node {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.bindings[name]
 }
 
 // lookUp adds a kernel reference to the node of inode under name, and creates the node if needed.
