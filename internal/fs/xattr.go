@@ -21,9 +21,16 @@ const (
 	securityXattrPrefix = "security."
 )
 
+// selinuxXattrName is not supported, because the kernel labels a FUSE mount as a
+// whole. On EOPNOTSUPP, ls -l stops asking for the label of each file.
+const selinuxXattrName = "security.selinux"
+
 func validateXattrName(name string) error {
 	if name == "" || len(name) > MaxXattrNameLength {
 		return fmt.Errorf("attribute name has %d bytes, expected 1 to %d: %w", len(name), MaxXattrNameLength, syscall.ERANGE)
+	}
+	if name == selinuxXattrName {
+		return fmt.Errorf("attribute %q: %w", name, syscall.EOPNOTSUPP)
 	}
 	for _, prefix := range []string{userXattrPrefix, trustedXattrPrefix, securityXattrPrefix} {
 		if name == prefix || strings.Contains(name, "\x00") {
