@@ -27,11 +27,12 @@ type Config struct {
 // FileSystem is one client of the filesystem, with its own session. It is safe for concurrent use.
 type FileSystem struct {
 	*transactor
-	content   *content.Store
-	logger    *slog.Logger
-	allocator *inodeAllocator
-	session   *session
-	openTable *openTable
+	content    *content.Store
+	logger     *slog.Logger
+	allocator  *inodeAllocator
+	session    *session
+	openTable  *openTable
+	prefetcher *prefetcher
 
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup
@@ -73,6 +74,7 @@ func Open(ctx context.Context, config Config) (*FileSystem, error) {
 		allocator:      newInodeAllocator(config.KV),
 		session:        clientSession,
 		openTable:      &openTable{inodes: map[uint64]*openInode{}},
+		prefetcher:     newPrefetcher(lifetime, config.KV),
 		stopBackground: stop,
 	}
 	fileSystem.background.Go(func() { fileSystem.runHeartbeats(lifetime) })
@@ -92,6 +94,7 @@ func (f *FileSystem) Close() {
 	f.closeOnce.Do(func() {
 		f.stopBackground()
 		f.background.Wait()
+		f.prefetcher.wait()
 		f.content.Close()
 		ctx, cancel := context.WithTimeout(context.Background(), heartbeatInterval)
 		defer cancel()

@@ -3,12 +3,18 @@ package fs
 import (
 	"context"
 	"strings"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
 )
 
 // Lookup returns the attributes of the inode that has name in parent. name may be "." or "..".
 func (f *FileSystem) Lookup(ctx context.Context, credentials Credentials, parent uint64, name string) (*Attributes, error) {
 	walk := pathWalk{transactor: f.transactor, credentials: credentials, inode: parent, names: []string{name}}
+	isHit := f.kv.HasLease(parent, schema.EntryKey(name))
 	err := walk.run(ctx)
+	if err == nil && f.kv.UsesLeases() && !walk.access.isDirectory() {
+		f.prefetcher.recordLookup(parent, name, isHit)
+	}
 	return walk.attributes, err
 }
 

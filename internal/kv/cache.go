@@ -11,7 +11,8 @@ const (
 	maxCacheBytes = 32 << 20
 	// cacheEntryBytes approximates the memory of an entry without its key and its result.
 	cacheEntryBytes = 384
-	purgeInterval   = time.Second
+	// purgeInterval is short against a lease, so that expired entries take little of maxCacheBytes.
+	purgeInterval = 200 * time.Millisecond
 	// leaseSafetyFactor allows for a node's clock that runs faster than this one.
 	leaseSafetyFactor = 0.9
 )
@@ -26,8 +27,10 @@ type cacheKey struct {
 // overtaken by its own recall is never cached.
 type cacheEntry struct {
 	// result holds the value and, for a header, a window of its extents. It is valid until expiry.
-	result    *wire.ReadResult
-	expiry    time.Time
+	result *wire.ReadResult
+	expiry time.Time
+	// readTime is the start of the last read. A recent one may be about to fill the entry.
+	readTime  time.Time
 	sizeBytes int
 }
 
@@ -57,8 +60,11 @@ func (c *leaseCache) findResults(reads []*wire.Read, indexes []int, results []*w
 		count, isComplete := 0, true
 		for ; count < len(indexes) && reads[indexes[count]].Group == reads[indexes[0]].Group; count++ {
 			index := indexes[count]
-			if entries[index] = c.getEntry(reads[index]); entries[index] != nil && now.Before(entries[index].expiry) {
-				results[index] = selectResult(entries[index].result, reads[index])
+			if entries[index] = c.getEntry(reads[index]); entries[index] != nil {
+				entries[index].readTime = now
+				if now.Before(entries[index].expiry) {
+					results[index] = selectResult(entries[index].result, reads[index])
+				}
 			}
 			isComplete = isComplete && results[index] != nil
 		}
@@ -68,6 +74,13 @@ func (c *leaseCache) findResults(reads []*wire.Read, indexes []int, results []*w
 		indexes = indexes[count:]
 	}
 	return missingIndexes
+}
+
+func (c *leaseCache) hasLease(group uint64, key []byte) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.entries[cacheKey{group, string(key)}]
+	return entry != nil && time.Now().Before(entry.expiry)
 }
 
 // getEntry returns nil if the result of read cannot be cached now.
@@ -140,7 +153,7 @@ func (c *leaseCache) purgeExpired(now time.Time) {
 	}
 	c.purgeTime = now
 	for key, entry := range c.entries {
-		if !now.Before(entry.expiry) {
+		if !now.Before(entry.expiry) && now.Sub(entry.readTime) > purgeInterval {
 			c.deleteEntry(key)
 		}
 	}

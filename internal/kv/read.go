@@ -43,6 +43,14 @@ func (c *Client) ReadCached(ctx context.Context, reads ...*wire.Read) ([]*wire.R
 	return c.executeReads(ctx, batch)
 }
 
+// UsesLeases reports whether ReadCached takes read leases.
+func (c *Client) UsesLeases() bool { return c.cache != nil }
+
+// HasLease reports whether ReadCached could now answer a read of key without a request.
+func (c *Client) HasLease(group uint64, key []byte) bool {
+	return c.cache != nil && c.cache.hasLease(group, key)
+}
+
 // readBatch is the state of one call. Its methods take indexes into reads, sorted by group.
 type readBatch struct {
 	client    *Client

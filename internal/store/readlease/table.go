@@ -2,6 +2,7 @@ package readlease
 
 import (
 	"context"
+	"hash/maphash"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,7 @@ type Key struct {
 // Table holds the grants of one node. It is safe for concurrent use.
 type Table struct {
 	clock  clock.Clock
+	seed   maphash.Seed
 	shards [shardCount]shard
 
 	holderMutex sync.Mutex
@@ -57,7 +59,7 @@ func (g grant) isOver(now time.Duration) bool {
 
 // NewTable returns an empty table. Its times are those of source.ReadMonotonic.
 func NewTable(source clock.Clock) *Table {
-	t := &Table{clock: source, holders: map[uint64]*holder{}}
+	t := &Table{clock: source, seed: maphash.MakeSeed(), holders: map[uint64]*holder{}}
 	for index := range t.shards {
 		t.shards[index].keys = map[Key]*keyState{}
 	}
@@ -65,8 +67,8 @@ func NewTable(source clock.Clock) *Table {
 }
 
 func (t *Table) lockShard(key Key) *shard {
-	const fibonacciMultiplier = 0x9e3779b97f4a7c15
-	s := &t.shards[(key.Group*fibonacciMultiplier)>>32%shardCount]
+	// The whole key selects the shard, because one group can have more leased keys than a shard holds.
+	s := &t.shards[maphash.Comparable(t.seed, key)%shardCount]
 	s.mutex.Lock()
 	return s
 }

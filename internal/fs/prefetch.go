@@ -1,0 +1,163 @@
+package fs
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const (
+	// prefetchLength is the number of entries in a window. rm -r, the slowest
+	// reader, must get through one window within a lease.
+	prefetchLength = 256
+	// maxPrefetchedDirectoryCount bounds the directories whose lookups are tracked.
+	maxPrefetchedDirectoryCount = 1024
+	// maxConcurrentPrefetchCount bounds the prefetches in progress. A further one is skipped.
+	maxConcurrentPrefetchCount = 16
+	// maxMissInterval is the longest time between two misses that count together.
+	maxMissInterval = 100 * time.Millisecond
+	// The number of misses that start a prefetch doubles, up to
+	// maxMissThreshold, after each window that has saved fewer round trips than it cost.
+	minMissThreshold = 2
+	maxMissThreshold = 4096
+	// entriesPerRoundTrip is the number of prefetched entries that cost as much as one missed lookup.
+	entriesPerRoundTrip = 8
+)
+
+// prefetcher takes read leases on the entries and attributes of files whose
+// neighbors are being looked up. It only fills the cache of the store client, so
+// no result depends on it. See journal/attribute-prefetch.md.
+type prefetcher struct {
+	kv       *kv.Client
+	lifetime context.Context
+	workers  sync.WaitGroup
+
+	// mutex guards the other fields, and every lookupPattern.
+	mutex        sync.Mutex
+	patterns     *simplelru.LRU[uint64, *lookupPattern]
+	runningCount int
+}
+
+// lookupPattern describes the recent lookups of files in one directory.
+type lookupPattern struct {
+	missCount, missThreshold int
+	lastMissTime             time.Time
+	isPrefetching            bool
+	window                   prefetchWindow
+	// hitCount is the number of cached lookups since window was requested.
+	hitCount int
+}
+
+// prefetchWindow is a sequence of entries that has been prefetched.
+type prefetchWindow struct {
+	length int
+	// nextKey begins the following window, and is nil at the end of the directory.
+	nextKey []byte
+	// A lookup at or after middleName prefetches the following window.
+	middleName string
+}
+
+func newPrefetcher(lifetime context.Context, client *kv.Client) *prefetcher {
+	patterns, _ := simplelru.NewLRU[uint64, *lookupPattern](maxPrefetchedDirectoryCount, nil) // Only a non-positive capacity fails.
+	return &prefetcher{kv: client, lifetime: lifetime, patterns: patterns}
+}
+
+// wait returns once no prefetch is in progress. The lifetime must have ended.
+func (p *prefetcher) wait() {
+	// Whoever has seen the lifetime in progress holds the mutex until its worker has started.
+	p.mutex.Lock()
+	p.mutex.Unlock() //nolint:staticcheck // The empty critical section is the barrier.
+	p.workers.Wait()
+}
+
+// recordLookup notes that a file was found under name, in the cache if isHit is set.
+func (p *prefetcher) recordLookup(directory uint64, name string, isHit bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	pattern, isTracked := p.patterns.Get(directory)
+	switch {
+	case isHit && isTracked:
+		pattern.hitCount++
+		if window := pattern.window; window.nextKey != nil && name >= window.middleName && pattern.isWindowUseful() {
+			p.startPrefetch(directory, pattern, window.nextKey, false)
+		}
+	case isHit:
+	case !isTracked:
+		p.patterns.Add(directory, &lookupPattern{missCount: 1, missThreshold: minMissThreshold, lastMissTime: time.Now()})
+	case pattern.recordMiss():
+		p.startPrefetch(directory, pattern, schema.EntryKey(name), true)
+	}
+}
+
+func (l *lookupPattern) isWindowUseful() bool {
+	return l.hitCount*entriesPerRoundTrip >= l.window.length
+}
+
+// recordMiss reports whether the miss calls for a prefetch.
+func (l *lookupPattern) recordMiss() bool {
+	now := time.Now()
+	if l.isPrefetching || now.Sub(l.lastMissTime) > maxMissInterval {
+		l.missCount = 0
+	}
+	l.missCount, l.lastMissTime = l.missCount+1, now
+	return l.missCount >= l.missThreshold
+}
+
+// startPrefetch needs the mutex.
+func (p *prefetcher) startPrefetch(directory uint64, pattern *lookupPattern, firstKey []byte, includesEarlier bool) {
+	if pattern.isPrefetching || p.runningCount == maxConcurrentPrefetchCount || p.lifetime.Err() != nil {
+		return
+	}
+	if pattern.isWindowUseful() {
+		pattern.missThreshold = minMissThreshold
+	} else {
+		pattern.missThreshold = min(2*pattern.missThreshold, maxMissThreshold)
+	}
+	pattern.isPrefetching, pattern.missCount, pattern.hitCount = true, 0, 0
+	p.runningCount++
+	p.workers.Go(func() {
+		window := p.prefetchEntries(directory, firstKey, includesEarlier)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		pattern.isPrefetching, pattern.window = false, window
+		p.runningCount--
+	})
+}
+
+// prefetchEntries caches the window at firstKey. With includesEarlier it also
+// caches the entries before it, if they are few, so that a small directory is
+// cached whole. After a failure, the lookups make their own requests.
+func (p *prefetcher) prefetchEntries(directory uint64, firstKey []byte, includesEarlier bool) prefetchWindow {
+	scans := []*wire.Read{kv.ScanKeys(directory, firstKey, wire.GetPrefixEnd(schema.EntryPrefix()), prefetchLength)}
+	if includesEarlier {
+		scans = append(scans, kv.ScanKeys(directory, schema.EntryPrefix(), firstKey, prefetchLength))
+	}
+	results, err := p.kv.Read(p.lifetime, scans...)
+	if err != nil {
+		return prefetchWindow{}
+	}
+	var window prefetchWindow
+	rows := results[0].Rows
+	if results[0].IsTruncated {
+		window.nextKey, window.middleName = getKeyAfter(rows), schema.ParseName(rows[len(rows)/2].Key)
+	} else if includesEarlier && !results[1].IsTruncated {
+		rows = append(rows, results[1].Rows...)
+	}
+	window.length = len(rows)
+	reads := make([]*wire.Read, 0, 3*len(rows))
+	for _, row := range rows {
+		reads = append(reads, kv.ReadKey(directory, row.Key))
+		// A subdirectory is in another range, and its stat key changes often.
+		if entry := decodeEntry("", row.Value); !entry.isDirectory() {
+			reads = append(reads, kv.ReadKey(entry.Inode, schema.AccessKey()), kv.ReadKey(entry.Inode, schema.StatKey()))
+		}
+	}
+	_, _ = p.kv.ReadCached(p.lifetime, reads...)
+	return window
+}
