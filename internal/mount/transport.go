@@ -3,8 +3,6 @@ package mount
 import (
 	"errors"
 	"log/slog"
-	"os"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,32 +12,30 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func envInt(name string, value int) int {
-	if v, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return v
-	}
-	return value
-}
-
-var (
-	maxReaderCount = int32(envInt("X_READERS", 4))
-	pollDuration   = time.Duration(envInt("X_POLL", 100)) * time.Microsecond
-	xSingle        = envInt("X_SINGLE", 0)
-	xYield         = envInt("X_YIELD", 0)
-	xPollers       = int32(envInt("X_POLLERS", 1))
-)
-
 const (
 	// messageBufferLength holds the largest request or reply with its headers.
 	messageBufferLength = maxRequestLength + 4096
-	// maxSpareCount bounds the idle workers that do not read, each of which keeps its buffers.
-	maxSpareCount = 16
+	// maxReaderCount and maxSpareCount bound the idle workers, each of which keeps its buffers.
+	maxReaderCount = 8
+	maxSpareCount  = 16
+	// sequentialRequestCount is the number of consecutive requests that make their thread the sole caller.
+	sequentialRequestCount = 64
+	// watchdogInterval is half of the longest time for which no worker reads.
+	watchdogInterval = 500 * time.Microsecond
 
 	opcodeForget      = 2
+	opcodeRead        = 15
+	opcodeWrite       = 16
 	opcodeBatchForget = 42
 )
 
-// transport moves messages between the FUSE device and go-fuse's protocol decoder.
+// transport moves messages between the FUSE device and go-fuse's decoder.
+//
+// A worker reads a request, serves it and writes the reply. The last reader to
+// get a request normally starts another, because its request may block. While
+// one thread makes all requests, one worker serves them without a second reader,
+// which saves a thread switch per request. The watchdog adds a reader if that
+// worker blocks. See journal/fuse-transport.md.
 type transport struct {
 	descriptor int
 	protocol   *fuse.ProtocolServer
@@ -50,18 +46,29 @@ type transport struct {
 	workers sync.WaitGroup
 	// readerCount is the number of workers that wait for a request, or are about to.
 	readerCount atomic.Int32
-	pollerCount atomic.Int32
-	spareCount  atomic.Int32
+	// handlerCount is the number of requests in progress.
+	handlerCount atomic.Int32
+	spareCount   atomic.Int32
 	// promotions turns a spare worker into a reader.
 	promotions chan struct{}
-	ended      chan struct{}
-	endOnce    sync.Once
+
+	// The last runLength requests were from lastThreadID and did not overlap.
+	// Both are hints, so their updates may race.
+	lastThreadID atomic.Uint32
+	runLength    atomic.Int64
+	// unattendedCount rises whenever a worker leaves no reader, and unattended is then signaled.
+	unattendedCount atomic.Uint64
+	unattended      chan struct{}
+
+	ended   chan struct{}
+	endOnce sync.Once
 }
 
 // serve returns once the connection has ended and no request is in progress.
 func (t *transport) serve() {
-	t.promotions, t.ended = make(chan struct{}), make(chan struct{})
+	t.promotions, t.unattended, t.ended = make(chan struct{}), make(chan struct{}, 1), make(chan struct{})
 	t.addReader()
+	t.runWatchdog()
 	t.workers.Wait()
 }
 
@@ -84,6 +91,23 @@ func (t *transport) end(cause error) {
 	})
 }
 
+// runWatchdog adds a reader when one request has left none for watchdogInterval.
+func (t *transport) runWatchdog() {
+	for {
+		select {
+		case <-t.ended:
+			return
+		case <-t.unattended:
+		}
+		unattendedCount := t.unattendedCount.Load()
+		time.Sleep(watchdogInterval)
+		// A later request has signaled t.unattended again.
+		if t.unattendedCount.Load() == unattendedCount && t.readerCount.Load() == 0 {
+			t.addReader()
+		}
+	}
+}
+
 func (t *transport) runWorker() {
 	// Unlike the Go heap, a mapping costs only the pages that messages have touched.
 	memory, err := unix.Mmap(-1, 0, 2*messageBufferLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
@@ -95,34 +119,75 @@ func (t *transport) runWorker() {
 	request, reply := memory[:messageBufferLength], memory[messageBufferLength:]
 	for {
 		length, err := unix.Read(t.descriptor, request)
-		if errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT) {
-			continue
-		} else if err != nil {
+		switch {
+		case errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT):
+		case err != nil:
 			t.end(err)
 			return
-		}
-		opcode := (*fuse.InHeader)(unsafe.Pointer(&request[0])).Opcode
-		if opcode == opcodeForget || opcode == opcodeBatchForget {
-			t.protocol.HandleRequest([][]byte{request[:length]}, nil)
-			continue
-		}
-		if t.readerCount.Add(-1) == 0 && xSingle == 0 {
-			t.addReader()
-		}
-		if length, _ = t.protocol.HandleRequest([][]byte{request[:length]}, [][]byte{reply}); length > 0 {
-			// A write fails only if the request or the connection no longer exists.
-			_, _ = unix.Write(t.descriptor, reply[:length])
-		}
-		if t.readerCount.Load() < maxReaderCount {
-			t.readerCount.Add(1)
-			t.pollBriefly()
-		} else if !t.waitAsSpare() {
+		case !t.serveRequest(request[:length], reply):
 			return
 		}
 	}
 }
 
-func (t *transport) waitAsSpare() bool {
+// serveRequest is called by a reader, and reports whether the worker is a reader again.
+func (t *transport) serveRequest(request, reply []byte) bool {
+	header := *(*fuse.InHeader)(unsafe.Pointer(&request[0]))
+	if header.Opcode == opcodeForget || header.Opcode == opcodeBatchForget {
+		// These never block, and have no reply.
+		t.protocol.HandleRequest([][]byte{request}, nil)
+		return true
+	}
+	t.leaveReaders(header.Pid)
+	t.handlerCount.Add(1)
+	length, _ := t.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	isOverlapped := t.handlerCount.Add(-1) > 0
+	// With asynchronous I/O and readahead, one thread has several requests outstanding.
+	if (header.Opcode == opcodeRead || header.Opcode == opcodeWrite) && (isOverlapped || t.hasSoleCaller() && t.hasQueuedRequest()) {
+		t.runLength.Store(0)
+	}
+	if length > 0 {
+		// A write fails only if the request or the connection no longer exists.
+		_, _ = unix.Write(t.descriptor, reply[:length])
+	}
+	if readerCount := t.readerCount.Load(); readerCount >= maxReaderCount || readerCount > 0 && t.hasSoleCaller() {
+		return t.waitForPromotion()
+	}
+	t.readerCount.Add(1)
+	return true
+}
+
+// leaveReaders makes sure that some worker will read while this one serves a
+// request of threadID, which is 0 if the kernel itself made the request.
+func (t *transport) leaveReaders(threadID uint32) {
+	if threadID == 0 || t.lastThreadID.Swap(threadID) == threadID {
+		t.runLength.Add(1)
+	} else {
+		t.runLength.Store(0)
+	}
+	if t.readerCount.Add(-1) > 0 {
+		return
+	}
+	if !t.hasSoleCaller() {
+		t.addReader()
+		return
+	}
+	t.unattendedCount.Add(1)
+	select {
+	case t.unattended <- struct{}{}:
+	default:
+	}
+}
+
+func (t *transport) hasSoleCaller() bool { return t.runLength.Load() >= sequentialRequestCount }
+
+func (t *transport) hasQueuedRequest() bool {
+	count, _ := unix.Poll([]unix.PollFd{{Fd: int32(t.descriptor), Events: unix.POLLIN}}, 0)
+	return count != 0
+}
+
+// waitForPromotion reports whether the worker has become a reader. Otherwise it must end.
+func (t *transport) waitForPromotion() bool {
 	defer t.spareCount.Add(-1)
 	if t.spareCount.Add(1) > maxSpareCount {
 		return false
@@ -132,21 +197,5 @@ func (t *transport) waitAsSpare() bool {
 		return true
 	case <-t.ended:
 		return false
-	}
-}
-
-func (t *transport) pollBriefly() {
-	defer t.pollerCount.Add(-1)
-	if t.pollerCount.Add(1) > xPollers {
-		return
-	}
-	descriptors := []unix.PollFd{{Fd: int32(t.descriptor), Events: unix.POLLIN}}
-	for start := time.Now(); time.Since(start) < pollDuration; {
-		if count, _ := unix.Poll(descriptors, 0); count != 0 {
-			return
-		}
-		if xYield != 0 {
-			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-		}
 	}
 }
