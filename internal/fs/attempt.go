@@ -27,7 +27,7 @@ type transactor struct {
 }
 
 func newTransactor(client *kv.Client) *transactor {
-	return &transactor{kv: client, guesses: newGuessCache()}
+	return &transactor{kv: client, guesses: newGuessCache(client)}
 }
 
 // attempt is one try of an optimistic transaction. Every value that its plan

@@ -74,7 +74,7 @@ func Open(ctx context.Context, config Config) (*FileSystem, error) {
 		allocator:      newInodeAllocator(config.KV),
 		session:        clientSession,
 		openTable:      &openTable{inodes: map[uint64]*openInode{}},
-		prefetcher:     newPrefetcher(lifetime, config.KV),
+		prefetcher:     newPrefetcher(config.KV),
 		stopBackground: stop,
 	}
 	fileSystem.background.Go(func() { fileSystem.runHeartbeats(lifetime) })
@@ -94,7 +94,7 @@ func (f *FileSystem) Close() {
 	f.closeOnce.Do(func() {
 		f.stopBackground()
 		f.background.Wait()
-		f.prefetcher.wait()
+		f.prefetcher.close()
 		f.content.Close()
 		ctx, cancel := context.WithTimeout(context.Background(), heartbeatInterval)
 		defer cancel()

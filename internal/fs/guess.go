@@ -33,14 +33,19 @@ func (k storeKey) buildRead() *wire.Read { return kv.ReadKey(k.group, []byte(k.k
 // be stale, so none reaches a caller before a condition or a read has confirmed it.
 type guessCache struct {
 	values *lru.Cache[storeKey, *wire.Value]
+	kv     *kv.Client
 }
 
-func newGuessCache() *guessCache {
+func newGuessCache(client *kv.Client) *guessCache {
 	values, _ := lru.New[storeKey, *wire.Value](guessCapacity) // Only a non-positive capacity fails.
-	return &guessCache{values: values}
+	return &guessCache{values: values, kv: client}
 }
 
 func (c *guessCache) findValue(key storeKey) (value *wire.Value, isKnown bool) {
+	var leased [1]*wire.Value
+	if c.kv.GetLeased(key.group, leased[:], []byte(key.key)) {
+		return leased[0], true
+	}
 	return c.values.Get(key)
 }
 

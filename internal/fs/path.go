@@ -3,33 +3,7 @@ package fs
 import (
 	"context"
 	"strings"
-
-	"github.com/nereidfs/nereid/internal/fs/schema"
 )
-
-// Lookup returns the attributes of the inode that has name in parent. name may be "." or "..".
-func (f *FileSystem) Lookup(ctx context.Context, credentials Credentials, parent uint64, name string) (*Attributes, error) {
-	walk := pathWalk{transactor: f.transactor, credentials: credentials, inode: parent, names: []string{name}}
-	isHit := f.kv.HasLease(parent, schema.EntryKey(name))
-	err := walk.run(ctx)
-	if err == nil && f.kv.UsesLeases() && !walk.access.isDirectory() {
-		f.prefetcher.recordLookup(parent, name, isHit)
-	}
-	return walk.attributes, err
-}
-
-// RepeatLookup is Lookup for a caller that found a directory with the attributes
-// previous under name, and needs only its identity, mode and owner to be current.
-// The other attributes change with every entry, so no lease on them lasts.
-func (f *FileSystem) RepeatLookup(ctx context.Context, credentials Credentials, parent uint64, name string, previous *Attributes) (*Attributes, error) {
-	walk := pathWalk{transactor: f.transactor, credentials: credentials, inode: parent, names: []string{name}, inodeWithoutStat: previous.Inode}
-	if err := walk.run(ctx); err != nil || walk.inode != previous.Inode {
-		return walk.attributes, err
-	}
-	attributes := *previous
-	attributes.Mode, attributes.UserID, attributes.GroupID = walk.access.mode, walk.access.userID, walk.access.groupID
-	return &attributes, nil
-}
 
 // ResolvePath returns the attributes of the inode at path. A relative path and
 // the absolute target of a symbolic link begin at the root of this filesystem.

@@ -36,6 +36,7 @@ const (
 type prefetcher struct {
 	kv       *kv.Client
 	lifetime context.Context
+	cancel   context.CancelFunc
 	workers  sync.WaitGroup
 
 	// mutex guards the other fields, and every lookupPattern.
@@ -63,16 +64,17 @@ type prefetchWindow struct {
 	middleName string
 }
 
-func newPrefetcher(lifetime context.Context, client *kv.Client) *prefetcher {
+func newPrefetcher(client *kv.Client) *prefetcher {
 	patterns, _ := simplelru.NewLRU[uint64, *lookupPattern](maxPrefetchedDirectoryCount, nil) // Only a non-positive capacity fails.
-	return &prefetcher{kv: client, lifetime: lifetime, patterns: patterns}
+	lifetime, cancel := context.WithCancel(context.Background())
+	return &prefetcher{kv: client, lifetime: lifetime, cancel: cancel, patterns: patterns}
 }
 
-// wait returns once no prefetch is in progress. The lifetime must have ended.
-func (p *prefetcher) wait() {
-	// Whoever has seen the lifetime in progress holds the mutex until its worker has started.
+func (p *prefetcher) close() {
+	// Under the mutex, so that no worker starts afterwards.
 	p.mutex.Lock()
-	p.mutex.Unlock() //nolint:staticcheck // The empty critical section is the barrier.
+	p.cancel()
+	p.mutex.Unlock()
 	p.workers.Wait()
 }
 

@@ -76,11 +76,18 @@ func (c *leaseCache) findResults(reads []*wire.Read, indexes []int, results []*w
 	return missingIndexes
 }
 
-func (c *leaseCache) hasLease(group uint64, key []byte) bool {
+func (c *leaseCache) findValues(group uint64, values []*wire.Value, keys [][]byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entry := c.entries[cacheKey{group, string(key)}]
-	return entry != nil && time.Now().Before(entry.expiry)
+	now := time.Now()
+	for index, key := range keys {
+		entry := c.entries[cacheKey{group, string(key)}]
+		if entry == nil || !now.Before(entry.expiry) {
+			return false
+		}
+		values[index] = entry.result.Value
+	}
+	return true
 }
 
 // getEntry returns nil if the result of read cannot be cached now.

@@ -46,9 +46,10 @@ func (c *Client) ReadCached(ctx context.Context, reads ...*wire.Read) ([]*wire.R
 // UsesLeases reports whether ReadCached takes read leases.
 func (c *Client) UsesLeases() bool { return c.cache != nil }
 
-// HasLease reports whether ReadCached could now answer a read of key without a request.
-func (c *Client) HasLease(group uint64, key []byte) bool {
-	return c.cache != nil && c.cache.hasLease(group, key)
+// GetLeased is ReadCached for keys of one group, without a request or an allocation.
+// It sets values[i] to the value of keys[i], or returns false unless each key is leased.
+func (c *Client) GetLeased(group uint64, values []*wire.Value, keys ...[]byte) bool {
+	return c.cache != nil && !c.unsettled.hasGroup(group) && c.cache.findValues(group, values, keys)
 }
 
 // readBatch is the state of one call. Its methods take indexes into reads, sorted by group.

@@ -46,9 +46,13 @@ func (s *unsettledSet) add(transaction *wire.Transaction) (markSettled func()) {
 
 // hasGroupOf reports whether a request is unsettled on the group of one of reads.
 func (s *unsettledSet) hasGroupOf(reads []*wire.Read) bool {
+	return slices.ContainsFunc(reads, func(read *wire.Read) bool { return s.hasGroup(read.Group) })
+}
+
+func (s *unsettledSet) hasGroup(group uint64) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return slices.ContainsFunc(reads, func(read *wire.Read) bool { return len(s.settledByGroup[read.Group]) > 0 })
+	return len(s.settledByGroup[group]) > 0
 }
 
 // waitForGroup returns once the requests that are now unsettled on group are settled.

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -198,4 +199,30 @@ func TestAppendersOnOneMountRunInParallel(t *testing.T) {
 		assert.NoError(t, err)
 	})
 	require.EqualValues(t, appenderCount*len("record"), getStatus(t, path).Size)
+}
+
+func TestBlockedSoleCallerDoesNotBlockOthers(t *testing.T) {
+	requireFUSE(t)
+	writeStarted, otherCallFinished := newEvent(), newEvent()
+	hooks := &interceptor{beforeWrite: func() {
+		writeStarted.signal()
+		otherCallFinished.wait(t, "reply to another thread")
+	}}
+	path := startInterceptor(t, openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})), hooks) + "/file"
+	descriptor := openFile(t, path, unix.O_WRONLY|unix.O_CREAT)
+	hooks.isActive.Store(true)
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		for range 1000 {
+			assert.NoError(t, unix.Fsync(descriptor))
+		}
+		_, err := unix.Write(descriptor, []byte("data"))
+		assert.NoError(t, err)
+	})
+	writeStarted.wait(t, "write request")
+	require.Zero(t, getStatus(t, path).Size)
+	otherCallFinished.signal()
+	writer.Wait()
 }

@@ -15,7 +15,13 @@ import (
 
 func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return s.serveNode(header, func(ctx context.Context, parent *node) error {
-		attributes, err := s.lookUpAttributes(ctx, getCredentials(header), parent, name)
+		// The kernel asks again before it reports the times or the link count of a directory.
+		var previous *fs.Attributes
+		bound := s.nodes.findBinding(nodeName{parent.id, name})
+		if bound != nil {
+			previous = bound.directoryAttributes.Load()
+		}
+		attributes, err := s.fileSystem.RepeatLookup(ctx, getCredentials(header), parent.inode, name, previous)
 		if err != nil {
 			return err
 		}
@@ -23,7 +29,10 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 		var appenderThreadID uint32
 		switch attributes.Mode & unix.S_IFMT {
 		case unix.S_IFREG:
-			if flags, isOpening := s.inspector.GetOpenFlags(header.Pid); isOpening && flags&unix.O_APPEND != 0 {
+			// An unbound name gets a new node regardless, so a scan inspects nobody. Among
+			// appenders a name is often unbound, because the kernel forgets replaced nodes.
+			if (bound != nil || parent.hasAppenders.Load()) && s.isOpeningForAppend(header.Pid) {
+				parent.hasAppenders.Store(true)
 				appenderThreadID = header.Pid
 			}
 		case unix.S_IFIFO:
@@ -36,15 +45,9 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 	})
 }
 
-// lookUpAttributes returns the attributes for the reply to a lookup. The kernel
-// asks again before it reports the times or the link count of a directory.
-func (s *server) lookUpAttributes(ctx context.Context, credentials fs.Credentials, parent *node, name string) (*fs.Attributes, error) {
-	if bound := s.nodes.findBinding(nodeName{parent.id, name}); bound != nil {
-		if previous := bound.directoryAttributes.Load(); previous != nil {
-			return s.fileSystem.RepeatLookup(ctx, credentials, parent.inode, name, previous)
-		}
-	}
-	return s.fileSystem.Lookup(ctx, credentials, parent.inode, name)
+func (s *server) isOpeningForAppend(threadID uint32) bool {
+	flags, isOpening := s.inspector.GetOpenFlags(threadID)
+	return isOpening && flags&unix.O_APPEND != 0
 }
 
 // checkFIFOAccess checks the permissions of a FIFO if its lookup is part of an

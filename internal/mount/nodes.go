@@ -32,6 +32,8 @@ type node struct {
 
 	// appenderCount is the number of open handles with O_APPEND.
 	appenderCount atomic.Int32
+	// hasAppenders reports that a file in this directory has been looked up for O_APPEND.
+	hasAppenders atomic.Bool
 	// directoryAttributes holds the attributes of the last reply. It is nil unless the node is a directory.
 	directoryAttributes atomic.Pointer[fs.Attributes]
 	sizeState

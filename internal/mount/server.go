@@ -95,8 +95,8 @@ func (s *server) serveNode(header *fuse.InHeader, handler func(context.Context, 
 	if target == nil {
 		return fuse.Status(syscall.ESTALE)
 	}
-	ctx, cancel := s.newRequestContext(0)
-	defer cancel()
+	ctx := &requestContext{parent: s.ctx, timeout: requestTimeout}
+	defer ctx.close()
 	return s.getStatus(header, handler(ctx, target))
 }
 
@@ -106,8 +106,8 @@ func (s *server) serveFile(header *fuse.InHeader, handleID uint64, handler func(
 	if handle == nil {
 		return fuse.EBADF
 	}
-	ctx, cancel := s.newRequestContext(0)
-	defer cancel()
+	ctx := &requestContext{parent: s.ctx, timeout: requestTimeout}
+	defer ctx.close()
 	return s.getStatus(header, handler(ctx, handle))
 }
 

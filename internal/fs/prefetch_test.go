@@ -1,0 +1,87 @@
+package fs_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+func getFileName(index int) string { return fmt.Sprintf("file-%04d", index) }
+
+// createFiles returns a new directory with fileCount empty files, and their inodes.
+func createFiles(t *testing.T, client *testClient, fileCount int) (directory *fs.Attributes, inodes []uint64) {
+	directory, err := client.MakeDirectory(t.Context(), superuser, fs.RootInode, "directory", 0o755)
+	require.NoError(t, err)
+	for index := range fileCount {
+		attributes, err := client.MakeNode(t.Context(), superuser, directory.Inode, getFileName(index), 0o644, 0)
+		require.NoError(t, err)
+		inodes = append(inodes, attributes.Inode)
+	}
+	return directory, inodes
+}
+
+func TestPrefetchSavesRequestsAndServesNothingStale(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		const fileCount = 200
+		writer, reader := cluster.openClient(), cluster.openClient()
+		directory, inodes := createFiles(t, writer, fileCount)
+		requestCount := cluster.countRequests(reader)
+		for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(fileCount) {
+			attributes, err := reader.Lookup(t.Context(), superuser, directory.Inode, getFileName(index))
+			require.NoError(t, err)
+			require.Equal(t, inodes[index], attributes.Inode)
+		}
+		require.Less(t, requestCount.Load(), int64(fileCount/8))
+
+		_, err := writer.SetAttributes(t.Context(), superuser, inodes[7], fs.AttributeChanges{Size: new(int64(5))})
+		require.NoError(t, err)
+		attributes, err := reader.Lookup(t.Context(), superuser, directory.Inode, getFileName(7))
+		require.NoError(t, err)
+		require.EqualValues(t, 5, attributes.Size)
+
+		require.NoError(t, writer.Unlink(t.Context(), superuser, directory.Inode, getFileName(8)))
+		_, err = reader.Lookup(t.Context(), superuser, directory.Inode, getFileName(8))
+		require.ErrorIs(t, err, syscall.ENOENT)
+
+		_, err = writer.SetAttributes(t.Context(), superuser, directory.Inode, fs.AttributeChanges{Mode: new(uint32(0o700))})
+		require.NoError(t, err)
+		for range 2 { // The second lookup has leases.
+			_, err = reader.Lookup(t.Context(), makeUser(1, 1), directory.Inode, getFileName(9))
+			require.ErrorIs(t, err, syscall.EACCES)
+		}
+	})
+}
+
+func TestRepeatedLookupOfBusyDirectoryNeedsNoRequest(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		writer, reader := cluster.openClient(), cluster.openClient()
+		directory, _ := createFiles(t, writer, 0)
+		repeatLookup := func() *fs.Attributes {
+			attributes, err := reader.RepeatLookup(t.Context(), superuser, fs.RootInode, "directory", directory)
+			require.NoError(t, err)
+			return attributes
+		}
+		repeatLookup()
+		requestCount := cluster.countRequests(reader)
+		for index := range 20 {
+			_, err := writer.MakeNode(t.Context(), superuser, directory.Inode, getFileName(index), 0o644, 0)
+			require.NoError(t, err)
+			require.Equal(t, directory, repeatLookup())
+		}
+		require.Less(t, requestCount.Load(), int64(5))
+
+		_, err := writer.SetAttributes(t.Context(), superuser, directory.Inode, fs.AttributeChanges{Mode: new(uint32(0o700))})
+		require.NoError(t, err)
+		require.EqualValues(t, syscall.S_IFDIR|0o700, repeatLookup().Mode)
+
+		_, err = writer.Rename(t.Context(), superuser, fs.RootInode, "directory", fs.RootInode, "moved", 0)
+		require.NoError(t, err)
+		replacement, _ := createFiles(t, writer, 0)
+		require.Equal(t, replacement, repeatLookup())
+	})
+}

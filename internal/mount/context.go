@@ -1,0 +1,44 @@
+package mount
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// requestContext is context.WithTimeout, deferred until its first use. A request
+// that the lease cache answers never uses its context, and a timer would be a
+// fifth of its cost.
+type requestContext struct {
+	parent  context.Context
+	timeout time.Duration
+
+	once sync.Once
+	// timed and cancel are set by once.
+	timed  context.Context
+	cancel context.CancelFunc
+}
+
+func (c *requestContext) getTimed() context.Context {
+	c.once.Do(func() { c.timed, c.cancel = context.WithTimeout(c.parent, c.timeout) })
+	return c.timed
+}
+
+func (c *requestContext) Deadline() (time.Time, bool) { return c.getTimed().Deadline() }
+func (c *requestContext) Done() <-chan struct{}       { return c.getTimed().Done() }
+func (c *requestContext) Err() error                  { return c.getTimed().Err() }
+func (c *requestContext) Value(key any) any           { return c.getTimed().Value(key) }
+
+// close cancels the context.
+func (c *requestContext) close() {
+	c.once.Do(func() { c.timed = canceledContext })
+	if c.cancel != nil {
+		c.cancel()
+	}
+}
+
+var canceledContext = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
