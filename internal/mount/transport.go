@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// messageBufferLength holds the largest request or reply with its headers.
-	messageBufferLength = maxRequestLength + 4096
-	// maxReaderCount and maxSpareCount bound the idle workers, each of which keeps its buffers.
+	// messageBufferLength holds a request and then its reply, of which at most one is large.
+	messageBufferLength = maxRequestLength + 16<<10
+	// maxReaderCount and maxSpareCount bound the idle workers, each of which keeps its buffer.
 	maxReaderCount = 8
 	maxSpareCount  = 16
 	// sequentialRequestCount is the number of consecutive requests that make their thread the sole caller.
@@ -110,21 +110,20 @@ func (t *transport) runWatchdog() {
 
 func (t *transport) runWorker() {
 	// Unlike the Go heap, a mapping costs only the pages that messages have touched.
-	memory, err := unix.Mmap(-1, 0, 2*messageBufferLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	memory, err := unix.Mmap(-1, 0, messageBufferLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		t.end(err)
 		return
 	}
 	defer unix.Munmap(memory) //nolint:errcheck // Only a wrong address fails.
-	request, reply := memory[:messageBufferLength], memory[messageBufferLength:]
 	for {
-		length, err := unix.Read(t.descriptor, request)
+		length, err := unix.Read(t.descriptor, memory)
 		switch {
 		case errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT):
 		case err != nil:
 			t.end(err)
 			return
-		case !t.serveRequest(request[:length], reply):
+		case !t.serveRequest(memory[:length:length], memory[length:]):
 			return
 		}
 	}
