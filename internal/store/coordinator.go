@@ -58,12 +58,21 @@ func (r *rangeServer) runAttempt(ctx context.Context, descriptor *wire.RangeDesc
 		record.Timestamp = result.Outcome.Timestamp
 	}
 	isDecided := err == nil
+	released := make(chan struct{})
 	r.store.startTask(func(ctx context.Context) {
+		defer close(released)
 		if err := r.completeAttempt(ctx, record, isDecided); err != nil {
 			r.store.logger.Debug("resolution is left to the sweep", "anchor_group", record.Group, "error", err)
 		}
 	})
 	if err != nil && ctx.Err() == nil && attemptContext.Err() != nil {
+		// The shared locks of the next attempt would coexist with those of this one.
+		// The older transaction that wounded it would then never find its keys unlocked.
+		select {
+		case <-released:
+		case <-ctx.Done():
+		case <-time.After(attemptWaitTimeout):
+		}
 		return nil, machine.ErrAttemptAborted
 	}
 	return result, err

@@ -102,6 +102,14 @@ func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error 
 	}
 	pushContext, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
+	// A waiter that finished its push first would lose the keys to the next attempt of the transaction that it wounded.
+	go func() {
+		select {
+		case <-lock.Released():
+			cancel()
+		case <-pushContext.Done():
+		}
+	}()
 	if err := w.server.store.pushLock(pushContext, lock, waiterID); pushContext.Err() == nil {
 		return err
 	}
