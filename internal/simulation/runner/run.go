@@ -59,6 +59,7 @@ func (b Binary) RunSeed(ctx context.Context, seed uint64, arguments ...string) R
 
 // RunSeeds runs seedCount seeds from firstSeed, processCount at a time. It passes each
 // result to handleResult, one at a time, and starts no more seeds once that returns false.
+// A seed that the end of ctx interrupts has no result.
 func (b Binary) RunSeeds(ctx context.Context, firstSeed, seedCount uint64, processCount int, handleResult func(Result) bool) {
 	var mutex sync.Mutex
 	isAccepting, stopAccepting := context.WithCancel(ctx)
@@ -70,7 +71,7 @@ func (b Binary) RunSeeds(ctx context.Context, firstSeed, seedCount uint64, proce
 			result := b.RunSeed(ctx, firstSeed+index)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if !handleResult(result) {
+			if ctx.Err() == nil && !handleResult(result) {
 				stopAccepting()
 			}
 			return nil
