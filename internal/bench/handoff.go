@@ -33,6 +33,8 @@ type HandoffConfig struct {
 	WriteSize   int64
 	ReadSize    int64
 	Participant Participant
+	// SyncsWrites opens the files with O_SYNC, without which other filesystems only buffer a write.
+	SyncsWrites bool
 }
 
 func (c *HandoffConfig) validate() error {

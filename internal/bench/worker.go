@@ -88,7 +88,11 @@ func (w *worker) openFile(path string, flag int) (file *os.File, err error) {
 }
 
 func (w *worker) writeFile(ctx context.Context, path string, plan filePlan) error {
-	file, err := w.openFile(path+partialSuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+	flag := os.O_WRONLY | os.O_CREATE | os.O_EXCL
+	if w.run.SyncsWrites {
+		flag |= os.O_SYNC
+	}
+	file, err := w.openFile(path+partialSuffix, flag)
 	if err != nil {
 		return err
 	}
