@@ -45,6 +45,9 @@ type Machine struct {
 	locks         map[uint64][]*Lock
 	commitRecords map[wire.RequestKey]*wire.LockRow
 	watches       watchSet
+	// cache and outcomes only spare engine lookups during Apply.
+	cache    mvcc.Cache
+	outcomes outcomeFilter
 }
 
 // New returns a machine that is usable after Load.
@@ -58,6 +61,8 @@ func (m *Machine) Load(descriptor *wire.RangeDescriptor, encodedState []byte) er
 	if err := m.state.UnmarshalVT(encodedState); err != nil {
 		return fmt.Errorf("decode the state of range %016x: %w", descriptor.RangeId, err)
 	}
+	// GarbageTimestamp bounds the IDs of the stored outcomes, until a collection has passed it with Floor.
+	m.cache, m.outcomes = mvcc.Cache{}, outcomeFilter{baseTimestamp: max(m.state.GarbageTimestamp, m.state.Floor)}
 	for lock := range m.ListLocks() {
 		close(lock.released)
 	}
@@ -86,7 +91,7 @@ func (m *Machine) Apply(batch *pebble.Batch, descriptor *wire.RangeDescriptor, e
 	}
 	m.state.Timestamp = max(m.state.Timestamp+1, command.Timestamp)
 	evaluation := &evaluation{Machine: m, batch: batch, group: command.Group}
-	evaluation.writer = mvcc.NewWriter(batch, m.references, evaluation, m.state.Timestamp)
+	evaluation.writer = mvcc.NewWriter(batch, &m.cache, m.references, evaluation, m.state.Timestamp)
 	result := evaluation.evaluateCommand(command)
 	return result, errors.Join(evaluation.err, evaluation.writer.Err())
 }

@@ -25,13 +25,13 @@ func (m *Machine) readOutcome(source pebble.Reader, group uint64, id *wire.Reque
 	if record := m.commitRecords[id.GetKey()]; record != nil {
 		return &wire.Outcome{Status: wire.Outcome_COMMITTED, Timestamp: record.Timestamp}, nil
 	}
+	if !m.outcomes.mayContain(id) {
+		return m.inferOutcome(id), nil
+	}
 	encoded, closer, err := source.Get(encodeRequestKey(storage.TableRecord, group, id))
-	switch {
-	case errors.Is(err, pebble.ErrNotFound) && id.GetTimestamp() < m.state.Floor:
-		return &wire.Outcome{Status: wire.Outcome_EXPIRED}, nil
-	case errors.Is(err, pebble.ErrNotFound):
-		return &wire.Outcome{Status: wire.Outcome_IN_PROGRESS, Timestamp: id.GetTimestamp()}, nil
-	case err != nil:
+	if errors.Is(err, pebble.ErrNotFound) {
+		return m.inferOutcome(id), nil
+	} else if err != nil {
 		return nil, err
 	}
 	outcome := &wire.Outcome{}
@@ -39,6 +39,14 @@ func (m *Machine) readOutcome(source pebble.Reader, group uint64, id *wire.Reque
 		return nil, fmt.Errorf("decode an outcome of group %#x: %w", group, err)
 	}
 	return outcome, nil
+}
+
+// inferOutcome returns the outcome of an id that has no row.
+func (m *Machine) inferOutcome(id *wire.RequestID) *wire.Outcome {
+	if id.GetTimestamp() < m.state.Floor {
+		return &wire.Outcome{Status: wire.Outcome_EXPIRED}
+	}
+	return &wire.Outcome{Status: wire.Outcome_IN_PROGRESS, Timestamp: id.GetTimestamp()}
 }
 
 // findDecision returns the outcome of id if it can no longer commit, and otherwise nil.
@@ -53,6 +61,7 @@ func (e *evaluation) findDecision(id *wire.RequestID) *wire.Outcome {
 
 func (e *evaluation) storeOutcome(id *wire.RequestID, outcome *wire.Outcome) {
 	e.writer.SetEngineRow(encodeRequestKey(storage.TableRecord, e.group, id), outcome)
+	e.outcomes.addID(id)
 	e.noteGarbage(max(outcome.Timestamp, id.GetTimestamp()))
 }
 

@@ -22,6 +22,7 @@ const testGroup = 7
 
 // testStore applies transactions with consecutive timestamps, always under a hold.
 type testStore struct {
+	cache     Cache
 	t         *testing.T
 	engine    *pebble.DB
 	timestamp int64
@@ -59,7 +60,7 @@ func (s *testStore) mutate(operations ...*wire.Operation) []*wire.Value {
 	}
 	s.timestamp++
 	batch := s.engine.NewIndexedBatch()
-	writer := NewWriter(batch, s, s, s.timestamp)
+	writer := NewWriter(batch, &s.cache, s, s, s.timestamp)
 	values := writer.Mutate(operations)
 	require.NoError(s.t, writer.Err())
 	require.NoError(s.t, batch.Commit(pebble.NoSync))

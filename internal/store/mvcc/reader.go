@@ -42,7 +42,9 @@ type Reader struct {
 	source pebble.Reader
 	// timestamp is 0 for the latest versions.
 	timestamp int64
-	err       error
+	// cache is nil except in a Writer.
+	cache *Cache
+	err   error
 }
 
 // NewReader returns a reader of source at timestamp, which is 0 for the latest versions.
@@ -67,6 +69,18 @@ func (r *Reader) Get(group uint64, key []byte) *wire.Value {
 		}
 		return nil
 	}
+	if r.cache == nil {
+		return r.readLatest(group, key)
+	}
+	value, isCached := r.cache.findValue(group, key)
+	if !isCached {
+		value = r.readLatest(group, key)
+		r.cache.storeValue(group, key, value)
+	}
+	return value
+}
+
+func (r *Reader) readLatest(group uint64, key []byte) *wire.Value {
 	encoded, closer, err := r.source.Get(storage.EncodeKey(storage.TableLatest, group, key))
 	if err != nil {
 		if !errors.Is(err, pebble.ErrNotFound) {

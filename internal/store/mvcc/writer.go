@@ -34,8 +34,8 @@ type Writer struct {
 }
 
 // NewWriter returns a writer at timestamp.
-func NewWriter(batch *pebble.Batch, references ReferenceCounter, observer Observer, timestamp int64) *Writer {
-	return &Writer{Reader: Reader{source: batch}, batch: batch, references: references, observer: observer, Timestamp: timestamp}
+func NewWriter(batch *pebble.Batch, cache *Cache, references ReferenceCounter, observer Observer, timestamp int64) *Writer {
+	return &Writer{Reader: Reader{source: batch, cache: cache}, batch: batch, references: references, observer: observer, Timestamp: timestamp}
 }
 
 // Message is a protobuf message that the engine can store.
@@ -85,6 +85,7 @@ func (w *Writer) writeRow(group uint64, key []byte, previous, value *wire.Value)
 	} else {
 		w.SetEngineRow(engineKey, value)
 	}
+	w.cache.storeValue(group, key, value)
 	if value.GetIsMarked() && !previous.GetIsMarked() {
 		w.recordError(w.batch.Set(storage.EncodeKey(storage.TableMark, group, key), nil, nil))
 	} else if previous.GetIsMarked() && !value.GetIsMarked() {
