@@ -10,6 +10,9 @@
 //	caller -> leader's worker -> followers' workers -> their logWriters -> leader's worker -> caller
 //	                  \-> leader's logWriter -------------------------------/
 //
+// The followers learn of the commit with the next append or tick, unless the entry
+// has payloads or changes the descriptor (commit_index.go).
+//
 // Logs and state share one engine and so one write-ahead log. Only appends, terms
 // and votes are synced. Whatever a crash leaves is a prefix of what was written,
 // so applies, truncations, splits and removals need no sync of their own.

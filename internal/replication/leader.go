@@ -30,6 +30,10 @@ type leaderState struct {
 	isProbed bool
 	// evaluatedIndex is the applied index at the last choice of a truncation.
 	evaluatedIndex uint64
+	// urgentIndex is the last entry whose commit the followers must learn at once.
+	urgentIndex uint64
+	// hasWithheldCommit asks for a heartbeat at the next tick.
+	hasWithheldCommit bool
 
 	// waiting proposals have not been stepped. appended proposals are in log order,
 	// and the last unassignedCount of them get their index from the next Ready.
@@ -55,6 +59,8 @@ type leaderState struct {
 type memberState struct {
 	// supportEpoch is the last epoch in which the member reported a promise for this term.
 	supportEpoch uint64
+	// offeredCommitIndex is the highest commit index of an append to the member, whether sent or withheld.
+	offeredCommitIndex uint64
 	// If isBehind, the member has been at matchIndex since progressTime.
 	isBehind     bool
 	matchIndex   uint64
@@ -166,10 +172,10 @@ func (r *Replica) tickLeader(now time.Duration, isTickDue bool) error {
 	if isLogFinal && !needsHeartbeat {
 		l.nextTickTime = noDeadline
 	}
-	if needsHeartbeat || l.isIdle() || l.isProbed {
+	if needsHeartbeat || l.isIdle() || l.isProbed || l.hasWithheldCommit {
 		r.stepTimerMessage(raftpb.MsgBeat)
 	}
-	l.isProbed = false
+	l.isProbed, l.hasWithheldCommit = false, false
 	return err
 }
 

@@ -194,6 +194,7 @@ func (r *Replica) handleReady(offer *wire.RaftSnapshotOffer) error {
 	ready := r.raft.Ready()
 	if r.leader != nil {
 		r.leader.assignIndexes(ready.Entries)
+		r.leader.observeEntries(ready.Entries)
 		r.leader.confirmReads(ready.ReadStates)
 	}
 	for _, message := range ready.Messages {
@@ -206,6 +207,9 @@ func (r *Replica) handleReady(offer *wire.RaftSnapshotOffer) error {
 		case raftpb.MsgSnap:
 			r.startSnapshot(message.GetTo())
 		default:
+			if r.leader != nil && r.leader.withholdCommitIndex(message) {
+				continue
+			}
 			if !r.host.sendMessage(r.convertToWire(message)) && message.GetType() == raftpb.MsgApp {
 				r.raft.ReportUnreachable(message.GetTo())
 			}
