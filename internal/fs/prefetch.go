@@ -26,6 +26,8 @@ const (
 	// maxMissThreshold, after each window that has saved fewer round trips than it cost.
 	minMissThreshold = 2
 	maxMissThreshold = 4096
+	// namePrefetchTimeout keeps an outage from delaying a call that may not need the names.
+	namePrefetchTimeout = 100 * time.Millisecond
 	// entriesPerRoundTrip is the number of prefetched entries that cost as much as one missed lookup.
 	entriesPerRoundTrip = 8
 )
@@ -154,12 +156,33 @@ func (p *prefetcher) prefetchEntries(directory uint64, firstKey []byte, includes
 	window.length = len(rows)
 	reads := make([]*wire.Read, 0, 3*len(rows))
 	for _, row := range rows {
-		reads = append(reads, kv.ReadKey(directory, row.Key))
-		// A subdirectory is in another range, and its stat key changes often.
-		if entry := decodeEntry("", row.Value); !entry.isDirectory() {
-			reads = append(reads, kv.ReadKey(entry.Inode, schema.AccessKey()), kv.ReadKey(entry.Inode, schema.StatKey()))
-		}
+		reads = appendLookupReads(reads, directory, row.Key, row.Value)
 	}
 	_, _ = p.kv.ReadCached(p.lifetime, reads...)
 	return window
+}
+
+// PrefetchNames caches, in one round trip, what the lookups of names in directory
+// will read. After a failure, the lookups make their own requests.
+func (f *FileSystem) PrefetchNames(ctx context.Context, directory uint64, names []string) {
+	reads := []*wire.Read{kv.ReadKey(directory, schema.AccessKey())}
+	for _, name := range names {
+		if validateName(name) == nil {
+			entry, _ := f.guesses.findValue(makeEntryKey(directory, name))
+			reads = appendLookupReads(reads, directory, schema.EntryKey(name), entry)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, namePrefetchTimeout)
+	defer cancel()
+	_, _ = f.kv.ReadCached(ctx, reads...)
+}
+
+// appendLookupReads appends the reads of an entry and of the file that it was last seen to name.
+func appendLookupReads(reads []*wire.Read, directory uint64, key []byte, value *wire.Value) []*wire.Read {
+	reads = append(reads, kv.ReadKey(directory, key))
+	// A subdirectory is in another range, and its stat key changes often.
+	if entry := decodeEntry("", value); entry.exists() && !entry.isDirectory() {
+		reads = append(reads, kv.ReadKey(entry.Inode, schema.AccessKey()), kv.ReadKey(entry.Inode, schema.StatKey()))
+	}
+	return reads
 }

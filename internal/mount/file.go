@@ -49,6 +49,7 @@ func (s *server) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, ou
 	return s.serveNode(&input.InHeader, func(ctx context.Context, parent *node) error {
 		file, attributes, err := s.fileSystem.Create(ctx, getCredentials(&input.InHeader), parent.inode, name, int(input.Flags), input.Mode)
 		if err == nil {
+			parent.recordChange()
 			s.addCreatedFile(out, nodeName{parent.id, name}, file, attributes, input.Flags)
 		}
 		return err

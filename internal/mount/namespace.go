@@ -35,6 +35,10 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 				parent.hasAppenders.Store(true)
 				appenderThreadID = header.Pid
 			}
+		case unix.S_IFDIR:
+			if bound != nil {
+				s.prefetchChangedNames(ctx, header.Pid, bound, name)
+			}
 		case unix.S_IFIFO:
 			if err := s.checkFIFOAccess(ctx, header, attributes.Inode); err != nil {
 				return err
@@ -189,6 +193,7 @@ func (s *server) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newNam
 		if _, err := s.fileSystem.RenameExpecting(ctx, credentials, oldParent.inode, oldName, newParent.inode, newName, input.Flags, victim); err != nil {
 			return err
 		}
+		newParent.recordChange()
 		s.nodes.rename(nodeName{oldParent.id, oldName}, nodeName{newParent.id, newName}, input.Flags&unix.RENAME_EXCHANGE != 0)
 		return nil
 	})

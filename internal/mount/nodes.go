@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -32,6 +33,8 @@ type node struct {
 
 	// appenderCount is the number of open handles with O_APPEND.
 	appenderCount atomic.Int32
+	// lastChangeTime is the time of this mount's last create or rename in this directory, or nil.
+	lastChangeTime atomic.Pointer[time.Time]
 	// hasAppenders reports that a file in this directory has been looked up for O_APPEND.
 	hasAppenders atomic.Bool
 	// directoryAttributes holds the attributes of the last reply. It is nil unless the node is a directory.

@@ -2,5 +2,8 @@
 
 package caller
 
-// systemCallOpen matches no thread: newer architectures have only openat(2).
-const systemCallOpen = -2
+// These match no thread: newer architectures have only openat(2) and renameat(2).
+const (
+	systemCallOpen   = -2
+	systemCallRename = -3
+)

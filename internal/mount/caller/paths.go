@@ -1,0 +1,47 @@
+package caller
+
+import (
+	"bytes"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// GetChangedPaths returns the paths that a thread may be about to create or rename.
+// Another thread can change them at any time, so they are only hints.
+func (i *Inspector) GetChangedPaths(threadID uint32) []string {
+	call, err := i.readSystemCall(threadID)
+	if err != nil {
+		return nil
+	}
+	arguments := call.arguments
+	switch {
+	case call.number == systemCallOpen && arguments[1]&unix.O_CREAT != 0:
+		return []string{readPath(threadID, arguments[0])}
+	case call.number == unix.SYS_OPENAT && arguments[2]&unix.O_CREAT != 0:
+		return []string{readPath(threadID, arguments[1])}
+	case call.number == systemCallRename:
+		return []string{readPath(threadID, arguments[0]), readPath(threadID, arguments[1])}
+	case call.number == unix.SYS_RENAMEAT || call.number == unix.SYS_RENAMEAT2:
+		return []string{readPath(threadID, arguments[1]), readPath(threadID, arguments[3])}
+	}
+	return nil
+}
+
+// readPath returns the string at address in the memory of a thread, or "" if it is unreadable or very long.
+func readPath(threadID uint32, address uint64) string {
+	var buffer [512]byte
+	for length := 0; length < len(buffer); {
+		// The page after the end of the string need not be mapped.
+		start, pageLength := address+uint64(length), uint64(os.Getpagesize())
+		end := min(len(buffer), length+int(pageLength-start%pageLength))
+		if readMemory(threadID, start, buffer[length:end]) != nil {
+			break
+		}
+		if path, _, isTerminated := bytes.Cut(buffer[:end], []byte{0}); isTerminated {
+			return string(path)
+		}
+		length = end
+	}
+	return ""
+}
