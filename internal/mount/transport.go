@@ -20,7 +20,9 @@ const (
 	maxSpareCount  = 16
 	// sequentialRequestCount is the number of consecutive requests that make their thread the sole caller.
 	sequentialRequestCount = 64
-	// watchdogInterval is half of the longest time for which no worker reads.
+	// pollDuration exceeds the time in which a caller on another processor wakes and makes its next request.
+	pollDuration = 100 * time.Microsecond
+	// watchdogInterval is half of the time after which a blocked worker is replaced as a reader.
 	watchdogInterval = 500 * time.Microsecond
 
 	opcodeForget      = 2
@@ -34,8 +36,10 @@ const (
 // A worker reads a request, serves it and writes the reply. The last reader to
 // get a request normally starts another, because its request may block. While
 // one thread makes all requests, one worker serves them without a second reader,
-// which saves a thread switch per request. The watchdog adds a reader if that
-// worker blocks. See journal/fuse-transport.md.
+// and polls between them, which saves a thread switch and a wakeup per request.
+// The watchdog adds a reader if that worker blocks. See journal/fuse-transport.md.
+//
+// The buffers of a request are reused or unmapped once its handler has returned.
 type transport struct {
 	descriptor int
 	protocol   *fuse.ProtocolServer
@@ -153,7 +157,18 @@ func (t *transport) serveRequest(request, reply []byte) bool {
 		return t.waitForPromotion()
 	}
 	t.readerCount.Add(1)
+	if t.hasSoleCaller() {
+		t.pollForRequest()
+	}
 	return true
+}
+
+// pollForRequest waits for a request without sleeping, for at most pollDuration.
+func (t *transport) pollForRequest() {
+	for startTime := time.Now(); !t.hasQueuedRequest() && time.Since(startTime) < pollDuration; {
+		// The caller may be waiting for this processor.
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	}
 }
 
 // leaveReaders makes sure that some worker will read while this one serves a
