@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -83,5 +84,20 @@ func TestRepeatedLookupOfBusyDirectoryNeedsNoRequest(t *testing.T) {
 		require.NoError(t, err)
 		replacement, _ := createFiles(t, writer, 0)
 		require.Equal(t, replacement, repeatLookup())
+	})
+}
+
+func TestLookupsOfPrefetchedNamesNeedNoRequest(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		directory, inodes := createFiles(t, client, 1)
+		client.PrefetchNames(t.Context(), directory.Inode, []string{getFileName(0), "absent", "", ".."})
+		startTime := time.Now()
+		attributes, err := client.Lookup(t.Context(), superuser, directory.Inode, getFileName(0))
+		require.NoError(t, err)
+		require.Equal(t, inodes[0], attributes.Inode)
+		_, err = client.Lookup(t.Context(), superuser, directory.Inode, "absent")
+		require.ErrorIs(t, err, syscall.ENOENT)
+		require.Zero(t, time.Since(startTime), "only a request takes virtual time")
 	})
 }
