@@ -34,6 +34,6 @@
 // # Lock order
 //
 // allocator.activeLock precedes allocator.mutex, fileCache.mutex and
-// segmentFile.syncLock. The locks that are held during I/O are channels. No
+// the locks of a segmentFile. The locks that are held during I/O are channels. No
 // other lock is taken under a mutex, apart from the engine's own.
 package payload

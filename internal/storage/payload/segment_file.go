@@ -3,6 +3,7 @@ package payload
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -19,6 +20,10 @@ type segmentFile struct {
 	engine *storage.Engine
 	// userCount is guarded by fileCache.mutex.
 	userCount int
+
+	groupMutex sync.Mutex
+	// openGroup is the group that a new write joins, or nil.
+	openGroup *writeGroup
 
 	// syncLock is held during a sync. After a failed sync it is never released.
 	syncLock         chan struct{}
@@ -43,12 +48,48 @@ func (f *segmentFile) enableDirectIO() error {
 	return err
 }
 
+// writeGroup is a set of concurrent writes that share one sync. It accepts
+// writes until the first of them finishes, and the last one syncs.
+type writeGroup struct {
+	// activeCount is guarded by segmentFile.groupMutex.
+	activeCount int
+	synced      chan struct{}
+}
+
 // writeDurably writes data and waits for a sync that starts afterwards.
-// Writers that finish during one sync share the next.
 func (f *segmentFile) writeDurably(data []byte, offset int64) error {
-	if _, err := f.WriteAt(data, offset); err != nil {
-		return err
+	group := f.joinGroup()
+	_, err := f.WriteAt(data, offset)
+	if isLast := f.leaveGroup(group); isLast {
+		f.syncWrites()
+		close(group.synced)
 	}
+	<-group.synced
+	return err
+}
+
+func (f *segmentFile) joinGroup() *writeGroup {
+	f.groupMutex.Lock()
+	defer f.groupMutex.Unlock()
+	if f.openGroup == nil {
+		f.openGroup = &writeGroup{synced: make(chan struct{})}
+	}
+	f.openGroup.activeCount++
+	return f.openGroup
+}
+
+func (f *segmentFile) leaveGroup(group *writeGroup) (isLast bool) {
+	f.groupMutex.Lock()
+	defer f.groupMutex.Unlock()
+	if f.openGroup == group {
+		f.openGroup = nil
+	}
+	group.activeCount--
+	return group.activeCount == 0
+}
+
+// syncWrites waits for a sync that starts after the call. Calls during one sync share the next.
+func (f *segmentFile) syncWrites() {
 	requiredSyncCount := f.startedSyncCount.Load() + 1
 	f.syncLock <- struct{}{}
 	if f.completedSyncCount < requiredSyncCount {
@@ -59,7 +100,6 @@ func (f *segmentFile) writeDurably(data []byte, offset int64) error {
 		f.completedSyncCount++
 	}
 	<-f.syncLock
-	return nil
 }
 
 // preallocate assigns disk blocks to extents. ext4 runs direct writes to

@@ -173,6 +173,32 @@ func TestConcurrentWritersShareSyncs(t *testing.T) {
 	})
 }
 
+func TestSyncWaitsForWritesInProgress(t *testing.T) {
+	runStoreTest(t, func(t *testing.T, f *fixture) {
+		const writerCount = 4
+		var writeCount, syncCount atomic.Int32
+		f.setFileHook(segmentSuffix, errorfs.OpFileWriteAt, func() error {
+			time.Sleep(time.Duration(writeCount.Add(1)) * time.Millisecond)
+			return nil
+		})
+		var writers sync.WaitGroup
+		for seed := range uint64(writerCount) {
+			writers.Go(func() { f.holdPayload(generatePayload(seed, 8192), "a") })
+		}
+		synctest.Wait()
+		f.setFileHook(segmentSuffix, errorfs.OpFileSyncData, func() error {
+			syncCount.Add(1)
+			return nil
+		})
+		writers.Wait()
+		require.EqualValues(t, 1, syncCount.Load())
+		f.crashStore(vfs.CrashCloneCfg{})
+		for seed := range uint64(writerCount) {
+			f.requireContent(generatePayload(seed, 8192))
+		}
+	})
+}
+
 func TestFailedSyncStopsNode(t *testing.T) {
 	runStoreTest(t, func(t *testing.T, f *fixture) {
 		var fatalErr error
