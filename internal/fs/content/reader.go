@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxReadaheadBytes limits how far one Reader or View prefetches.
-	maxReadaheadBytes = 16 << 20
+	maxReadaheadBytes = 32 << 20
 	// readaheadGrowth is the ratio of the readahead to the bytes read sequentially so far.
 	readaheadGrowth = 4
 	// readaheadExtentLimit bounds the cost of readahead in a fragmented file.
