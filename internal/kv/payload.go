@@ -31,7 +31,7 @@ type followerCopy struct {
 }
 
 // CommitPayload applies operation, which must be an idempotent put, with data
-// as its payload. It sends data to the leader, which forwards it, and borrows it.
+// as its payload. It sends data to every replica directly, and borrows it.
 func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, data *buffer.Buffer) error {
 	if operation.GetPut() == nil {
 		return fmt.Errorf("%w: a payload needs a put operation", ErrInvalidRequest)
@@ -44,34 +44,29 @@ func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, d
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 
+	copies := map[uint64]*followerCopy{}
 	response, _, err := c.executeCall(ctx, rangeCall{
 		request:    newTransactionRequest(&wire.Transaction{AnchorGroup: operation.Group, Operations: []*wire.Operation{operation}}),
 		attachment: data,
-	})
-	if err != nil {
-		return err
-	}
-	return getOutcomeError(response.Outcome)
-}
-
-// ForwardPayload starts to send data, which it borrows, to the nodes in
-// addresses. The leader passes the result of its commit to finish, which returns
-// that error or payload.ErrNoSpace.
-func (c *Client) ForwardPayload(addresses map[uint64]string, reference *wire.PayloadReference, data *buffer.Buffer) (finish func(error) error) {
-	var copies []*followerCopy
-	for nodeID, address := range addresses {
-		copies = append(copies, c.startCopy(nodeID, address, reference, data))
-	}
-	return func(err error) error {
-		for _, transfer := range copies {
-			if err != nil {
-				transfer.cancel()
-			} else if copyErr := c.finishCopy(transfer, int64(reference.Length)); errors.Is(copyErr, payload.ErrNoSpace) {
-				err = copyErr
+		beforeAttempt: func(route *wire.Route, leaderNodeID uint64) {
+			for _, replica := range route.Range.Replicas {
+				if address, isKnown := c.getAddress(replica.NodeId); isKnown && replica.NodeId != leaderNodeID && copies[replica.NodeId] == nil {
+					copies[replica.NodeId] = c.startCopy(replica.NodeId, address, reference, data)
+				}
 			}
-		}
-		return err
+		},
+	})
+	if err == nil {
+		err = getOutcomeError(response.Outcome)
 	}
+	for _, transfer := range copies {
+		if err != nil {
+			transfer.cancel()
+		} else if errors.Is(c.finishCopy(transfer, int64(reference.Length)), payload.ErrNoSpace) {
+			err = fmt.Errorf("%w: the disk of node %016x is full", ErrNoSpace, transfer.nodeID)
+		}
+	}
+	return err
 }
 
 func (c *Client) startCopy(nodeID uint64, address string, reference *wire.PayloadReference, data *buffer.Buffer) *followerCopy {

@@ -15,11 +15,7 @@ import (
 
 // commitTransaction decides a transaction whose anchor is in this range.
 // attachment holds the bytes of its payload, if it has one.
-func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.Transaction, attachment *buffer.Buffer) (_ *wire.Outcome, err error) {
-	if attachment != nil && len(transaction.Operations) > 0 && transaction.Operations[0].GetPut().GetPayload() != nil && r.replica.IsLeader() {
-		finish := r.store.router.ForwardPayload(r.listFollowerAddresses(), transaction.Operations[0].GetPut().Payload, attachment)
-		defer func() { err = finish(err) }()
-	}
+func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.Transaction, attachment *buffer.Buffer) (*wire.Outcome, error) {
 	payloads, err := r.stagePayload(ctx, transaction, attachment)
 	if err != nil {
 		return nil, err
@@ -51,16 +47,6 @@ func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.T
 			return nil, err
 		}
 	}
-}
-
-func (r *rangeServer) listFollowerAddresses() map[uint64]string {
-	addresses := map[uint64]string{}
-	for _, replica := range r.replica.GetDescriptor().Replicas {
-		if address, isKnown := r.store.resolveAddress(replica.NodeId); isKnown && replica.NodeId != r.store.nodeID {
-			addresses[replica.NodeId] = address
-		}
-	}
-	return addresses
 }
 
 func newCommitCommand(transaction *wire.Transaction, commit *wire.CommitCommand) *wire.Command {

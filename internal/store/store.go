@@ -35,19 +35,18 @@ type Config struct {
 
 // Store serves the replicas of one node.
 type Store struct {
-	nodeID         uint64
-	host           *replication.Host
-	engine         *storage.Engine
-	payloads       *payload.Store
-	exchange       *payload.Exchange
-	router         *kv.Client
-	logger         *slog.Logger
-	splitBytes     int64
-	resolveAddress func(nodeID uint64) (string, bool)
-	isPeerFull     func(nodeID uint64) bool
-	clock          *nodeClock
-	attempts       attemptSet
-	leases         *readlease.Table
+	nodeID     uint64
+	host       *replication.Host
+	engine     *storage.Engine
+	payloads   *payload.Store
+	exchange   *payload.Exchange
+	router     *kv.Client
+	logger     *slog.Logger
+	splitBytes int64
+	isPeerFull func(nodeID uint64) bool
+	clock      *nodeClock
+	attempts   attemptSet
+	leases     *readlease.Table
 
 	// lifetime ends with Close. Work that uses the engine holds a count in
 	// tasks, which is added to only under tasksMutex while lifetime lasts.
@@ -60,18 +59,17 @@ type Store struct {
 // Open starts the replicas in the engine and registers the store's handlers.
 func Open(config Config) (*Store, error) {
 	s := &Store{
-		nodeID:         config.Replication.NodeID,
-		engine:         config.Replication.Engine,
-		payloads:       config.Replication.Payloads,
-		exchange:       config.Replication.Exchange,
-		resolveAddress: config.Replication.ResolveAddress,
-		router:         config.Router,
-		logger:         cmp.Or(config.Replication.Logger, slog.Default()),
-		splitBytes:     cmp.Or(config.SplitBytes, DefaultSplitBytes),
-		isPeerFull:     config.IsPeerFull,
-		clock:          &nodeClock{source: config.Replication.Clock},
-		leases:         readlease.NewTable(config.Replication.Clock),
-		attempts:       attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},
+		nodeID:     config.Replication.NodeID,
+		engine:     config.Replication.Engine,
+		payloads:   config.Replication.Payloads,
+		exchange:   config.Replication.Exchange,
+		router:     config.Router,
+		logger:     cmp.Or(config.Replication.Logger, slog.Default()),
+		splitBytes: cmp.Or(config.SplitBytes, DefaultSplitBytes),
+		isPeerFull: config.IsPeerFull,
+		clock:      &nodeClock{source: config.Replication.Clock},
+		leases:     readlease.NewTable(config.Replication.Clock),
+		attempts:   attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},
 	}
 	config.Replication.NewStateMachine = func(replica *replication.Replica) replication.StateMachine {
 		return &rangeServer{Machine: machine.New(s.engine, s.payloads), store: s, replica: replica}
