@@ -98,9 +98,13 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 		if call.beforeAttempt != nil {
 			call.beforeAttempt(route, nodeID)
 		}
+		call.request.UnreachableNodeId = 0
+		if address, isKnown := c.getAddress(route.LeaderNodeId); nodeID != route.LeaderNodeId && isKnown && !c.rpc.IsReachable(address) {
+			call.request.UnreachableNodeId = route.LeaderNodeId
+		}
 		response, attachment, err := c.sendAttempt(ctx, nodeID, call.request, call.attachment)
 		if err == nil {
-			if nodeID != route.LeaderNodeId && !call.acceptsFollower {
+			if nodeID != route.LeaderNodeId && !call.acceptsFollower && !response.IsForwarded {
 				// A different leader implies a later term.
 				c.routes.Insert(&wire.Route{Range: route.Range, LeaderNodeId: nodeID, Term: route.Term + min(route.LeaderNodeId, 1)})
 			}
@@ -134,6 +138,21 @@ func (c *Client) chooseNode(route *wire.Route, failedNodeID uint64, ignoresLeade
 		}
 	}
 	return cmp.Or(failedNodeID, nodeID)
+}
+
+// Forward sends another client's request to nodeID once, and returns that node's answer, which may be a refusal.
+func (c *Client) Forward(ctx context.Context, nodeID uint64, request *wire.RangeRequest, attachment *buffer.Buffer) (*wire.RangeResponse, *buffer.Buffer, error) {
+	if _, isKnown := c.getAddress(nodeID); !isKnown {
+		if err := c.refreshRoute(ctx, request.Group); err != nil {
+			return nil, nil, err
+		}
+	}
+	c.ObserveTimestamp(request.ObservedTimestamp)
+	response, responseAttachment, err := c.sendAttempt(ctx, nodeID, request, attachment)
+	if response.GetError() != nil {
+		return response, nil, nil
+	}
+	return response, responseAttachment, err
 }
 
 // sendAttempt calls one node once. If that node refuses the request, it returns the response with the error.

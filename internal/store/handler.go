@@ -39,12 +39,19 @@ func (s *Store) handleRequest(ctx context.Context, request *wire.RangeRequest, a
 		return nil, nil, errClosed
 	}
 	defer s.tasks.Done()
+	if request.UnreachableNodeId != 0 {
+		// Serving a payload ends the borrowing of its attachment.
+		defer attachment.Retain().Release()
+	}
 	response := &wire.RangeResponse{}
 	responseAttachment, err := s.serveRequest(ctx, request, attachment, response)
+	if request.UnreachableNodeId != 0 && errors.Is(err, replication.ErrNotLeader) {
+		response, responseAttachment, err = s.forwardRequest(ctx, request, attachment)
+	}
 	if err != nil {
 		response = &wire.RangeResponse{Error: s.encodeError(request.Group, err)}
 	}
-	response.Timestamp = s.clock.getTimestamp()
+	response.Timestamp = max(response.Timestamp, s.clock.getTimestamp())
 	return response, responseAttachment, nil
 }
 

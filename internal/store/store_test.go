@@ -251,6 +251,29 @@ func TestCallFailsWithoutMajority(t *testing.T) {
 	})
 }
 
+func TestClientCutOffFromLeaderIsServedThroughFollower(t *testing.T) {
+	runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {
+		client := cluster.StartClient()
+		requireCommit(t, client.KV, newAddition(0, 1))
+		cluster.TransferLeadership(wire.FirstDataGroup, cluster.WaitForLeader(getGroup(0)))
+		cluster.Network.Partition([]string{client.Name}, []string{cluster.GetNodeName(cluster.WaitForLeader(getGroup(0)))})
+
+		startTime := time.Now()
+		requireCommit(t, client.KV, newAddition(0, 1))
+		counter, _ := readCached(t, client.KV, 0)
+		require.EqualValues(t, 2, counter)
+		data := buffer.Allocate(len(testKey))
+		copy(data.Bytes(), testKey)
+		put := kv.Put(wire.FirstDataGroup, wire.AppendOffset(nil, int64(len(testKey))), &wire.Value{})
+		require.NoError(t, client.KV.CommitPayload(t.Context(), put, data))
+		stored, err := client.KV.ReadBytes(t.Context(), wire.FirstDataGroup, nil, 0, len(testKey))
+		require.NoError(t, err)
+		require.Equal(t, testKey, stored.Bytes())
+		requireCommit(t, cluster.NewClient(), newAddition(0, 1))
+		require.Less(t, time.Since(startTime), time.Second, "virtual time")
+	})
+}
+
 func TestSettleSparesRequestWithHeartbeats(t *testing.T) {
 	runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {
 		client := cluster.NewClient()

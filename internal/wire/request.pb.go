@@ -150,9 +150,11 @@ type RangeRequest struct {
 	//	*RangeRequest_Prepare
 	//	*RangeRequest_Resolve
 	//	*RangeRequest_Checksum
-	Body          isRangeRequest_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body isRangeRequest_Body `protobuf_oneof:"body"`
+	// unreachable_node_id, if not 0, is a node that the sender cannot reach. Its followers forward the request to it.
+	UnreachableNodeId uint64 `protobuf:"fixed64,13,opt,name=unreachable_node_id,json=unreachableNodeId,proto3" json:"unreachable_node_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RangeRequest) Reset() {
@@ -296,6 +298,13 @@ func (x *RangeRequest) GetChecksum() *ChecksumRequest {
 	return nil
 }
 
+func (x *RangeRequest) GetUnreachableNodeId() uint64 {
+	if x != nil {
+		return x.UnreachableNodeId
+	}
+	return 0
+}
+
 type isRangeRequest_Body interface {
 	isRangeRequest_Body()
 }
@@ -372,7 +381,9 @@ type RangeResponse struct {
 	LastGroup uint64 `protobuf:"fixed64,5,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
 	// checksum is the CRC32C of the attachment that answers a ReadBytesRequest,
 	// or of the rows that a ChecksumRequest selects.
-	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// is_forwarded reports that the node passed the request to its leader.
+	IsForwarded   bool `protobuf:"varint,7,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +458,13 @@ func (x *RangeResponse) GetChecksum() uint32 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *RangeResponse) GetIsForwarded() bool {
+	if x != nil {
+		return x.IsForwarded
+	}
+	return false
 }
 
 // RangeError reports a request that this replica did not complete.
@@ -1611,7 +1629,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\x1a\x1finternal/wire/transaction.proto\"\x8f\x05\n" +
+	"\x1binternal/wire/request.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\x1a\x1finternal/wire/transaction.proto\"\xbf\x05\n" +
 	"\fRangeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
 	"\x12observed_timestamp\x18\x02 \x01(\x03R\x11observedTimestamp\x12<\n" +
@@ -1626,8 +1644,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\aprepare\x18\n" +
 	" \x01(\v2\x1b.nereid.wire.PrepareRequestH\x00R\aprepare\x127\n" +
 	"\aresolve\x18\v \x01(\v2\x1b.nereid.wire.ResolveRequestH\x00R\aresolve\x12:\n" +
-	"\bchecksum\x18\f \x01(\v2\x1c.nereid.wire.ChecksumRequestH\x00R\bchecksumB\x06\n" +
-	"\x04body\"\x83\x02\n" +
+	"\bchecksum\x18\f \x01(\v2\x1c.nereid.wire.ChecksumRequestH\x00R\bchecksum\x12.\n" +
+	"\x13unreachable_node_id\x18\r \x01(\x06R\x11unreachableNodeIdB\x06\n" +
+	"\x04body\"\xa6\x02\n" +
 	"\rRangeResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12-\n" +
 	"\x05error\x18\x02 \x01(\v2\x17.nereid.wire.RangeErrorR\x05error\x12.\n" +
@@ -1635,7 +1654,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\fread_results\x18\x04 \x03(\v2\x17.nereid.wire.ReadResultR\vreadResults\x12\x1d\n" +
 	"\n" +
 	"last_group\x18\x05 \x01(\x06R\tlastGroup\x12\x1a\n" +
-	"\bchecksum\x18\x06 \x01(\aR\bchecksum\"\xf6\x01\n" +
+	"\bchecksum\x18\x06 \x01(\aR\bchecksum\x12!\n" +
+	"\fis_forwarded\x18\a \x01(\bR\visForwarded\"\xf6\x01\n" +
 	"\n" +
 	"RangeError\x120\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1c.nereid.wire.RangeError.CodeR\x04code\x12\x18\n" +

@@ -27,6 +27,7 @@ func (m *RangeRequest) CloneVT() *RangeRequest {
 	r := new(RangeRequest)
 	r.Group = m.Group
 	r.ObservedTimestamp = m.ObservedTimestamp
+	r.UnreachableNodeId = m.UnreachableNodeId
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isRangeRequest_Body }).CloneVT()
 	}
@@ -141,6 +142,7 @@ func (m *RangeResponse) CloneVT() *RangeResponse {
 	r.Outcome = m.Outcome.CloneVT()
 	r.LastGroup = m.LastGroup
 	r.Checksum = m.Checksum
+	r.IsForwarded = m.IsForwarded
 	if rhs := m.ReadResults; rhs != nil {
 		tmpContainer := make([]*ReadResult, len(rhs))
 		for k, v := range rhs {
@@ -616,6 +618,12 @@ func (m *RangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.UnreachableNodeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnreachableNodeId))
+		i--
+		dAtA[i] = 0x69
+	}
 	if m.ObservedTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedTimestamp))
 		i--
@@ -849,6 +857,16 @@ func (m *RangeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsForwarded {
+		i--
+		if m.IsForwarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Checksum != 0 {
 		i -= 4
@@ -1957,6 +1975,9 @@ func (m *RangeRequest) SizeVT() (n int) {
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.UnreachableNodeId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2109,6 +2130,9 @@ func (m *RangeResponse) SizeVT() (n int) {
 	}
 	if m.Checksum != 0 {
 		n += 5
+	}
+	if m.IsForwarded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2982,6 +3006,16 @@ func (m *RangeRequest) UnmarshalVT(dAtA []byte) error {
 				m.Body = &RangeRequest_Checksum{Checksum: v}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableNodeId", wireType)
+			}
+			m.UnreachableNodeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreachableNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3178,6 +3212,26 @@ func (m *RangeResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForwarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForwarded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
