@@ -39,9 +39,13 @@ For the table, three workers repeated `bench handoff --workers 4 --file-size 256
 | Partition from the other nodes only | 1.11 s | not run |
 | Disk at 10 MiB/s and 100 IOPS | 19.9 s | 1.00 s |
 | Disk at 40 MiB/s | not run | **2.07 s** |
-| Partition from the workers only | **11.0 s**, the whole partition | not run; unchanged |
+| Partition from the workers only | **11.0 s**, the whole partition | not run; see below |
 
 A restart that made the cluster rebuild a whole node gave one call of 1.79 s.
+
+### A worker that is cut off from a leader
+
+Such a worker reaches a majority, but waited for the whole partition. It now names the unreachable node in its request, and a follower of that node forwards it. A worker cannot tell this case from a paused leader, so the follower abandons the call when its own leader changes, and a failover takes no longer. In `TestClientCutOffFromLeaderIsServedThroughFollower` five calls take under 1 s of virtual time in all, most of it the detection.
 
 ### The slow disk
 
@@ -114,7 +118,6 @@ Bulk responses are now reserved before they are read: 128 MiB for a node, and 8 
 
 ## Misses
 
-- A worker that cannot reach a leader which its peers still reach waits for the whole partition, or gets EIO after 25 s. Followers do not forward requests.
 - A disk at 40 MiB/s stalled two calls for just over 2 s, and a nearly full disk of 256 MiB stalled one for 7.6 s.
 - A mount with 100 or more concurrent calls can exceed 256 MiB.
 - Responses with inline extents or listings are bounded for each request and each connection, but not across clients.
