@@ -12,6 +12,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/replication/support"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -60,6 +61,33 @@ func TestOutageExpiresNoSession(t *testing.T) {
 			time.Sleep(observationTime)
 			assert.NoError(t, writeAt(t, file, []byte("data"), 0))
 		}
+	})
+}
+
+func TestReadsFailOneLeaseAfterTheMajorityIsLost(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client, ctx := cluster.openClient(), t.Context()
+		inode := client.writeFile("file", []byte("data"))
+		file := client.openFile("file")
+		reads := []func() error{
+			func() error { return getError(file.ReadAt(ctx, make([]byte, 4), 0)) },
+			func() error { return getError(client.GetAttributes(ctx, inode)) },
+			func() error { return getError(client.Lookup(ctx, superuser, fs.RootInode, "file")) },
+			func() error { return getOpenError(client.OpenFile(ctx, superuser, inode, syscall.O_RDONLY)) },
+		}
+		// The leader survives, so it can keep granting leases until its own one expires.
+		leader := cluster.WaitForLeader(inode)
+		for _, read := range reads {
+			require.NoError(t, read())
+		}
+		cluster.CrashNode((leader+1)%3, (leader+2)%3)
+		leaseExpiry := time.Now().Add(support.GrantDuration)
+		runConcurrently(len(reads), func(index int) {
+			for time.Now().Before(leaseExpiry) && reads[index]() == nil {
+				time.Sleep(time.Millisecond)
+			}
+			assertErrno(t, syscall.EIO, reads[index]())
+		})
 	})
 }
 

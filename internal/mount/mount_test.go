@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/mount"
+	"github.com/nereidfs/nereid/internal/replication/support"
 	"github.com/nereidfs/nereid/internal/testcluster"
 )
 
@@ -111,23 +112,35 @@ func TestCallsFailWithoutMajority(t *testing.T) {
 	for index := range nodeCount {
 		cluster.CrashNode(index)
 	}
+	leaseExpiry := time.Now().Add(support.GrantDuration)
 	cluster.RestartNode(0)
 
-	runConcurrently(3, func(index int) {
-		var err error
-		if index == 0 {
-			_, err = unix.Pwrite(descriptor, newData, 0)
-		}
-		// A read can succeed until the lease that covers it has expired.
-		for deadline := time.Now().Add(conditionTimeout); index > 0 && err == nil && time.Now().Before(deadline); {
-			if index == 1 {
-				_, err = unix.Pread(descriptor, make([]byte, 100), 0)
-			} else {
-				err = unix.Stat(path, new(unix.Stat_t))
+	// A read that starts under a lease may succeed, because nothing can commit before the lease expires.
+	readUntilFailure := func(read func() error) error {
+		for {
+			isLeased := time.Now().Before(leaseExpiry)
+			if err := read(); err != nil || !isLeased {
+				return err
 			}
 		}
-		assert.ErrorIs(t, err, unix.EIO, "call %d", index)
-	})
+	}
+	read := func() error {
+		data := make([]byte, 100)
+		_, err := unix.Pread(descriptor, data, 0)
+		if err == nil {
+			assert.Equal(t, oldData[:len(data)], data)
+		}
+		return err
+	}
+	calls := []func() error{
+		func() error {
+			_, err := unix.Pwrite(descriptor, newData, 0)
+			return err
+		},
+		func() error { return readUntilFailure(read) },
+		func() error { return readUntilFailure(func() error { return unix.Stat(path, new(unix.Stat_t)) }) },
+	}
+	runConcurrently(len(calls), func(index int) { assert.ErrorIs(t, calls[index](), unix.EIO, "call %d", index) })
 
 	cluster.RestartNode(1)
 	requireContent(t, path, oldData)

@@ -181,17 +181,17 @@ func TestPlanConvergesAfterAnyChangeOfNodes(t *testing.T) {
 
 func TestPlanConvergesWithOneThousandNodes(t *testing.T) {
 	// The rounds scale with the ranges per node. BenchmarkPlanConvergence has the production count.
-	simulateLargeCluster(t, 4_000, 16_000)
+	simulateLargeCluster(t, 4_000, 16_000, 2)
 }
 
 func BenchmarkPlanConvergence(b *testing.B) {
 	for b.Loop() {
-		simulateLargeCluster(b, 24_464, MaxInitialRangeCount)
+		simulateLargeCluster(b, 24_464, MaxInitialRangeCount, 3)
 	}
 }
 
 // simulateLargeCluster grows a cluster from 950 to 1,000 nodes while it loses five.
-func simulateLargeCluster(tb testing.TB, metadataRangeCount, dataRangeCount int) {
+func simulateLargeCluster(tb testing.TB, metadataRangeCount, dataRangeCount, maxCopysetGrowth int) {
 	s := newSimulation(tb, makeDefaultDomains(955), metadataRangeCount, dataRangeCount)
 	s.fillDataRanges(16 << 30)
 	initialCopysetCount := s.countCopysets()
@@ -215,5 +215,5 @@ func simulateLargeCluster(tb testing.TB, metadataRangeCount, dataRangeCount int)
 	assert.Less(tb, byteDeviation, 0.15)
 	assert.Less(tb, leaderDeviation, 0.15)
 	// Random placement would have one copyset for each range.
-	assert.Less(tb, s.countCopysets(), 10*len(s.Members))
+	assert.Less(tb, s.countCopysets(), maxCopysetGrowth*initialCopysetCount)
 }

@@ -55,8 +55,11 @@ func (c *client) recordWithLimit(name string, limit time.Duration, invoke func()
 	if limit == stallLimit && !run.timeline.isCutOff(call) {
 		run.report.raiseMaximum("longest call during "+run.timeline.getFaultName(call), call.End-call.Start)
 	}
-	// A descriptor on a killed mount stays dead after the mount has been replaced.
-	if isMountDead(call) && c.wasCutOff(call) {
+	if isMountDead(call) {
+		// A descriptor on a killed mount stays dead after the mount has been replaced.
+		if !run.timeline.isMountKilled(c.extendToCreation(call)) {
+			run.addFinding(Availability, fmt.Errorf("%s: %s %v, but the mount was not killed", c.round.directory, name, call))
+		}
 		return call
 	}
 	if err := run.timeline.checkAvailability(call, limit); err != nil {
@@ -65,10 +68,10 @@ func (c *client) recordWithLimit(name string, limit time.Duration, invoke func()
 	return call
 }
 
-// wasCutOff reports whether the client was cut off at any time until the end of call.
-func (c *client) wasCutOff(call history.Call) bool {
+// extendToCreation returns call with an interval that covers the lifetime of the client's descriptors.
+func (c *client) extendToCreation(call history.Call) history.Call {
 	call.Start = c.creationTime
-	return c.round.run.timeline.isCutOff(call)
+	return call
 }
 
 // expectSuccess reports whether call succeeded. A definite error is a violation.

@@ -158,7 +158,8 @@ func (n *nemesis) disruptNodes(d disruption, count int) error {
 func (n *nemesis) disruptMount(d disruption) error {
 	indexes := n.drawMembers(d, 1, mountCount)
 	wait := n.drawWait(min(35*time.Second, n.config.Duration/3))
-	return n.applyFault(faultInterval{name: d.name + " a mount", mountIndex: indexes[0]}, indexes, func() error { return d.disrupt(indexes, wait) })
+	fault := faultInterval{name: d.name + " a mount", mountIndex: indexes[0], killsMount: d.name == "kill"}
+	return n.applyFault(fault, indexes, func() error { return d.disrupt(indexes, wait) })
 }
 
 // wipeNode restarts a node with an empty disk. Every range has all its replicas beforehand, so one loss is tolerable.

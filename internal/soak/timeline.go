@@ -28,6 +28,8 @@ type faultInterval struct {
 	// breaksMajority is true if several nodes are faulty.
 	breaksMajority bool
 	mountIndex     int
+	// killsMount is true if the fault ends the process of mount mountIndex.
+	killsMount bool
 }
 
 // timeline records the faults, which never overlap, in order.
@@ -67,6 +69,13 @@ func (t *timeline) listOverlapping(call history.Call) (faults []faultInterval) {
 func (t *timeline) isCutOff(call history.Call) bool {
 	return slices.ContainsFunc(t.listOverlapping(call), func(fault faultInterval) bool {
 		return fault.breaksMajority || fault.mountIndex != noMount && fault.mountIndex == call.Mount
+	})
+}
+
+// isMountKilled reports whether a fault killed the mount of call during it.
+func (t *timeline) isMountKilled(call history.Call) bool {
+	return slices.ContainsFunc(t.listOverlapping(call), func(fault faultInterval) bool {
+		return fault.killsMount && fault.mountIndex == call.Mount
 	})
 }
 

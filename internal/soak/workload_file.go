@@ -88,7 +88,7 @@ func (f *fileRound) runClient(c *client, descriptor int) {
 		c.pause(f.maxPause)
 		operation := f.runOperation(c, descriptor)
 		f.add(operation)
-		if f.isUnlinked && errors.Is(operation.Err, syscall.ESTALE) && c.wasCutOff(operation.Call) {
+		if f.isUnlinked && errors.Is(operation.Err, syscall.ESTALE) && f.run.timeline.isCutOff(c.extendToCreation(operation.Call)) {
 			return // the mount may have lost its session
 		}
 		if !c.expectSuccess(operation.Name, operation.Call) && !errors.Is(operation.Err, syscall.EIO) {

@@ -73,6 +73,8 @@ type TreeOperation struct {
 	Object        Object
 	LinkCount     int
 	Listing       Listing
+	// mayHaveKernelError is set by CheckTree.
+	mayHaveKernelError bool
 }
 
 func (o TreeOperation) String() string {
@@ -93,21 +95,8 @@ func (o TreeOperation) isRename() bool {
 	return o.Kind == Rename || o.Kind == RenameNoReplace || o.Kind == Exchange
 }
 
-// isOvertakenTwice reports whether o failed with ESTALE, which docs/semantics.md
-// permits, without effect, if other mounts renamed its victim's name twice meanwhile.
-func (o TreeOperation) isOvertakenTwice(operations []TreeOperation) bool {
-	victim := o.Entry
-	if o.Kind == Rename {
-		victim = o.Target
-	}
-	renameCount := 0
-	for _, other := range operations {
-		if other.isRename() && other.Mount != o.Mount && (other.Entry == victim || other.Target == victim) &&
-			other.Start <= o.End && (other.IsIndeterminate() || other.Err == nil && other.End >= o.Start) {
-			renameCount++
-		}
-	}
-	return (o.Kind == Rename || o.Kind == RemoveDirectory) && errors.Is(o.Err, syscall.ESTALE) && renameCount >= 2
+func (o TreeOperation) isReadOnly() bool {
+	return o.Kind == Lookup || o.Kind == CountLinks || o.Kind == List
 }
 
 // CheckTree checks that the calls on a tree are linearizable, errors included.
@@ -115,11 +104,9 @@ func CheckTree(initial Tree, operations []TreeOperation) error {
 	var recorded []porcupine.Operation
 	for _, operation := range operations {
 		returnTime := int64(operation.End)
-		if operation.isOvertakenTwice(operations) {
-			continue
-		}
+		operation.mayHaveKernelError = operation.hasKernelError(operations)
 		if operation.IsIndeterminate() {
-			if operation.Kind == Lookup || operation.Kind == CountLinks || operation.Kind == List {
+			if operation.isReadOnly() {
 				continue
 			}
 			// Ordering the call last is the same as it having no effect.
@@ -136,13 +123,10 @@ func stepTree(tree Tree, operation TreeOperation) []Tree {
 	case operation.IsIndeterminate() && len(errnos) > 0:
 		return []Tree{tree}
 	case operation.Err != nil && !operation.IsIndeterminate():
-		if operation.isRename() {
-			// The kernel can return these from its cache; see docs/semantics.md.
-			errnos = append(errnos, syscall.EINVAL, syscall.ENOTDIR, syscall.EISDIR)
-			// This needs a target that can once have been an ancestor of the source.
-			if target := tree.getSlot(operation.Target); target.IsDirectory && target.ID < DirectoryCount && operation.Entry.Directory != 0 {
-				errnos = append(errnos, syscall.ENOTEMPTY)
-			}
+		// For ENOTEMPTY, the target must be a directory that can once have been an ancestor of the source.
+		target := tree.getSlot(operation.Target)
+		if operation.mayHaveKernelError && (!errors.Is(operation.Err, syscall.ENOTEMPTY) || target.IsDirectory && target.ID < DirectoryCount) {
+			return []Tree{tree}
 		}
 		return allowIf(slices.ContainsFunc(errnos, func(errno error) bool { return errors.Is(operation.Err, errno) }), tree)
 	case len(errnos) > 0:

@@ -7,7 +7,7 @@ import (
 
 func TestCheckTree(t *testing.T) {
 	// The root holds directories 1 and 2, which are empty, and a file.
-	file, otherFile := Object{ID: 9}, Object{ID: 10}
+	file, otherFile, otherDirectory := Object{ID: 9}, Object{ID: 10}, Object{ID: 12, IsDirectory: true}
 	initial := Tree{{GetDirectory(1), GetDirectory(2), file}}
 	atFirstDirectory, atSecondDirectory, atFile, unused := Entry{0, 0}, Entry{0, 1}, Entry{0, 2}, Entry{0, 3}
 	inFirst, inSecond := Entry{1, 0}, Entry{2, 0}
@@ -56,6 +56,13 @@ func TestCheckTree(t *testing.T) {
 		"rmdir is overtaken once":     {[]TreeOperation{use(fail(long, syscall.ESTALE), RemoveDirectory, atFirstDirectory, Object{}), move(first, Exchange, atFirstDirectory, atSecondDirectory)}, false},
 		"rmdir is overtaken twice":    {[]TreeOperation{use(fail(long, syscall.ESTALE), RemoveDirectory, atFirstDirectory, Object{}), move(first, Exchange, atFirstDirectory, atSecondDirectory), move(second, Exchange, atFirstDirectory, atSecondDirectory)}, true},
 		"empty target is not empty":   {[]TreeOperation{move(fail(first, syscall.ENOTEMPTY), Rename, atFirstDirectory, atSecondDirectory)}, false},
+		"ENOTEMPTY without a move":    {[]TreeOperation{use(first, Create, inFirst, otherDirectory), move(fail(second, syscall.ENOTEMPTY), Rename, inFirst, atSecondDirectory)}, false},
+		"ENOTEMPTY after a move":      {[]TreeOperation{use(first, Create, inFirst, otherDirectory), move(first, Rename, atFirstDirectory, unused), move(fail(second, syscall.ENOTEMPTY), Rename, inFirst, atSecondDirectory)}, true},
+		"EINVAL without a move":       {[]TreeOperation{move(fail(first, syscall.EINVAL), Rename, atFirstDirectory, inSecond)}, false},
+		"EINVAL after a move":         {[]TreeOperation{move(first, Rename, atSecondDirectory, unused), move(fail(second, syscall.EINVAL), Rename, atFirstDirectory, inSecond)}, true},
+		"EINVAL within the root":      {[]TreeOperation{move(first, Rename, atSecondDirectory, inFirst), move(fail(second, syscall.EINVAL), Rename, atFile, unused)}, false},
+		"EISDIR after a change":       {[]TreeOperation{use(first, Create, unused, otherFile), move(fail(second, syscall.EISDIR), Rename, atFile, unused)}, false},
+		"EISDIR during a change":      {[]TreeOperation{use(first, Create, unused, otherFile), move(fail(long, syscall.EISDIR), Rename, atFile, unused)}, true},
 		"listing during a rename":     {[]TreeOperation{move(long, Rename, atFile, unused), list(0, syscall.DT_REG)}, true},
 		"listing with both names":     {[]TreeOperation{move(long, Rename, atFile, unused), list(syscall.DT_REG, syscall.DT_REG)}, false},
 		"listing with neither name":   {[]TreeOperation{move(long, Rename, atFile, unused), list(0, 0)}, false},
