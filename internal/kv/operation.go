@@ -56,11 +56,6 @@ func IsUnchanged(value *wire.Value) *wire.Condition {
 	return &wire.Condition{Kind: wire.Condition_TIMESTAMP_EQUALS, Operand: value.Timestamp}
 }
 
-// DataEquals returns the condition that the value holds data.
-func DataEquals(data []byte) *wire.Condition {
-	return &wire.Condition{Kind: wire.Condition_DATA_EQUALS, Data: data}
-}
-
 // FieldEquals returns the condition that a field equals operand.
 func FieldEquals(fieldIndex uint32, operand int64) *wire.Condition {
 	return &wire.Condition{Kind: wire.Condition_FIELD_EQUALS, FieldIndex: fieldIndex, Operand: operand}
@@ -94,11 +89,6 @@ func RaiseField(fieldIndex uint32, operand int64) *wire.FieldChange {
 // SetFieldToTimestamp returns the change that sets a field to the commit timestamp.
 func SetFieldToTimestamp(fieldIndex uint32) *wire.FieldChange {
 	return &wire.FieldChange{Kind: wire.FieldChange_SET_TO_TIMESTAMP, FieldIndex: fieldIndex}
-}
-
-// ClearFieldBits returns the change that clears the bits of mask in a field.
-func ClearFieldBits(fieldIndex uint32, mask int64) *wire.FieldChange {
-	return &wire.FieldChange{Kind: wire.FieldChange_CLEAR_BITS, FieldIndex: fieldIndex, Operand: mask}
 }
 
 // ReadKey returns the read of one key.

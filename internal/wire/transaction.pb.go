@@ -76,7 +76,6 @@ const (
 	Condition_EXISTS           Condition_Kind = 0
 	Condition_IS_ABSENT        Condition_Kind = 1
 	Condition_TIMESTAMP_EQUALS Condition_Kind = 2
-	Condition_DATA_EQUALS      Condition_Kind = 3
 	Condition_FIELD_EQUALS     Condition_Kind = 4
 	Condition_FIELD_AT_LEAST   Condition_Kind = 5
 	Condition_FIELD_AT_MOST    Condition_Kind = 6
@@ -89,7 +88,6 @@ var (
 		0: "EXISTS",
 		1: "IS_ABSENT",
 		2: "TIMESTAMP_EQUALS",
-		3: "DATA_EQUALS",
 		4: "FIELD_EQUALS",
 		5: "FIELD_AT_LEAST",
 		6: "FIELD_AT_MOST",
@@ -99,7 +97,6 @@ var (
 		"EXISTS":           0,
 		"IS_ABSENT":        1,
 		"TIMESTAMP_EQUALS": 2,
-		"DATA_EQUALS":      3,
 		"FIELD_EQUALS":     4,
 		"FIELD_AT_LEAST":   5,
 		"FIELD_AT_MOST":    6,
@@ -141,7 +138,6 @@ const (
 	FieldChange_ADD              FieldChange_Kind = 1
 	FieldChange_MAXIMUM          FieldChange_Kind = 2
 	FieldChange_SET_TO_TIMESTAMP FieldChange_Kind = 3
-	FieldChange_CLEAR_BITS       FieldChange_Kind = 4
 )
 
 // Enum value maps for FieldChange_Kind.
@@ -151,14 +147,12 @@ var (
 		1: "ADD",
 		2: "MAXIMUM",
 		3: "SET_TO_TIMESTAMP",
-		4: "CLEAR_BITS",
 	}
 	FieldChange_Kind_value = map[string]int32{
 		"SET":              0,
 		"ADD":              1,
 		"MAXIMUM":          2,
 		"SET_TO_TIMESTAMP": 3,
-		"CLEAR_BITS":       4,
 	}
 )
 
@@ -730,7 +724,6 @@ type Condition struct {
 	Kind          Condition_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=nereid.wire.Condition_Kind" json:"kind,omitempty"`
 	FieldIndex    uint32                 `protobuf:"varint,2,opt,name=field_index,json=fieldIndex,proto3" json:"field_index,omitempty"`
 	Operand       int64                  `protobuf:"zigzag64,3,opt,name=operand,proto3" json:"operand,omitempty"`
-	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,13 +777,6 @@ func (x *Condition) GetOperand() int64 {
 		return x.Operand
 	}
 	return 0
-}
-
-func (x *Condition) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
 }
 
 type Delete struct {
@@ -1320,38 +1306,34 @@ const file_internal_wire_transaction_proto_rawDesc = "" +
 	"\n" +
 	"CLEAR_MARK\x10\x02B\n" +
 	"\n" +
-	"\bmutation\"\x9e\x02\n" +
+	"\bmutation\"\xff\x01\n" +
 	"\tCondition\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.nereid.wire.Condition.KindR\x04kind\x12\x1f\n" +
 	"\vfield_index\x18\x02 \x01(\rR\n" +
 	"fieldIndex\x12\x18\n" +
-	"\aoperand\x18\x03 \x01(\x12R\aoperand\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x90\x01\n" +
+	"\aoperand\x18\x03 \x01(\x12R\aoperand\"\x85\x01\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06EXISTS\x10\x00\x12\r\n" +
 	"\tIS_ABSENT\x10\x01\x12\x14\n" +
-	"\x10TIMESTAMP_EQUALS\x10\x02\x12\x0f\n" +
-	"\vDATA_EQUALS\x10\x03\x12\x10\n" +
+	"\x10TIMESTAMP_EQUALS\x10\x02\x12\x10\n" +
 	"\fFIELD_EQUALS\x10\x04\x12\x12\n" +
 	"\x0eFIELD_AT_LEAST\x10\x05\x12\x11\n" +
 	"\rFIELD_AT_MOST\x10\x06\x12\r\n" +
-	"\tIS_MARKED\x10\a\"\b\n" +
+	"\tIS_MARKED\x10\a\"\x04\b\x03\x10\x03\"\b\n" +
 	"\x06Delete\"<\n" +
 	"\x06Update\x122\n" +
-	"\achanges\x18\x01 \x03(\v2\x18.nereid.wire.FieldChangeR\achanges\"\xc8\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x18.nereid.wire.FieldChangeR\achanges\"\xb8\x01\n" +
 	"\vFieldChange\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.nereid.wire.FieldChange.KindR\x04kind\x12\x1f\n" +
 	"\vfield_index\x18\x02 \x01(\rR\n" +
 	"fieldIndex\x12\x18\n" +
-	"\aoperand\x18\x03 \x01(\x12R\aoperand\"K\n" +
+	"\aoperand\x18\x03 \x01(\x12R\aoperand\";\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03SET\x10\x00\x12\a\n" +
 	"\x03ADD\x10\x01\x12\v\n" +
 	"\aMAXIMUM\x10\x02\x12\x14\n" +
-	"\x10SET_TO_TIMESTAMP\x10\x03\x12\x0e\n" +
-	"\n" +
-	"CLEAR_BITS\x10\x04\"\x8e\x01\n" +
+	"\x10SET_TO_TIMESTAMP\x10\x03\"\x8e\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x12\n" +

@@ -45,7 +45,7 @@ func getLockMode(operation *wire.Operation) lockMode {
 		}
 	}
 	for _, change := range update.Changes {
-		if change.Kind == wire.FieldChange_SET || change.Kind == wire.FieldChange_CLEAR_BITS {
+		if change.Kind == wire.FieldChange_SET {
 			return modeWrite
 		}
 	}

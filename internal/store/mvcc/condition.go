@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/wire"
@@ -34,8 +33,6 @@ func isSatisfied(condition *wire.Condition, value *wire.Value) bool {
 		return true
 	case wire.Condition_TIMESTAMP_EQUALS:
 		return value.Timestamp == condition.Operand
-	case wire.Condition_DATA_EQUALS:
-		return bytes.Equal(value.Data, condition.Data)
 	case wire.Condition_FIELD_EQUALS:
 		return value.GetField(condition.FieldIndex) == condition.Operand
 	case wire.Condition_FIELD_AT_LEAST:

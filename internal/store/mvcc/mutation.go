@@ -79,8 +79,6 @@ func (w *Writer) changeField(value *wire.Value, change *wire.FieldChange) {
 		*field = max(*field, change.Operand)
 	case wire.FieldChange_SET_TO_TIMESTAMP:
 		*field = w.Timestamp
-	case wire.FieldChange_CLEAR_BITS:
-		*field &^= change.Operand
 	}
 }
 
