@@ -1,6 +1,6 @@
 TOOLS := bin/tools
 
-.PHONY: build test lint generate demo soak simulate replay planted-bugs
+.PHONY: build test lint generate demo bench soak simulate replay planted-bugs
 
 build:
 	CGO_ENABLED=0 go build -o bin/nereid ./cmd/nereid
@@ -40,6 +40,9 @@ planted-bugs:
 
 demo: build
 	scripts/demo.sh
+
+bench: build
+	scripts/bench.sh
 
 $(TOOLS)/golangci-lint: PACKAGE := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 $(TOOLS)/buf: PACKAGE := github.com/bufbuild/buf/cmd/buf@v1.75.0

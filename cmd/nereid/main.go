@@ -49,7 +49,7 @@ func newRootCommand() *cobra.Command {
 		newCopyCommand(),
 		newWriteCommand(),
 		newWaitCommand(),
-		newGroupCommand("bench", "Generate verified load through mounts", newHandoffCommand()),
+		newBenchCommand(),
 		newVersionCommand(),
 	)
 	root.Version = getVersion()

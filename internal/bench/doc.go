@@ -11,9 +11,15 @@
 // for its rewritten span. It is new and incompressible, any span can be
 // regenerated without memory, and a stale or misplaced block cannot match.
 //
+// # Cases
+//
+// Every other benchmark is a Case with two phases: it writes files through some
+// mounts, then verifies them through others. A case of writes times the first
+// phase, and a case of reads the second. RunCase supplies the run directory.
+//
 // # Participants
 //
-// A run has one or more participants: processes, usually on separate machines,
+// A handoff has one or more participants: processes, usually on separate machines,
 // that communicate only through files in the run directory. Participant i
 // verifies the files of participant i-1, in a ring. A single participant
 // verifies its own files through its next mount, and does not wait for them: a

@@ -1,0 +1,44 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/buffer"
+)
+
+const maximumFileSize = 1 << 50
+
+// SequentialRead times one thread that reads and verifies a file from another mount.
+type SequentialRead struct {
+	FileSize int64
+	ReadSize int64
+}
+
+func (c *SequentialRead) validate() error {
+	return errors.Join(validateRange("file size", c.FileSize, maximumFileSize), validateRange("read size", c.ReadSize, maximumCallSize))
+}
+
+func (c *SequentialRead) writeFiles(ctx context.Context, run *caseRun) error {
+	writeBuffer := buffer.Allocate(bulkCallSize)
+	defer writeBuffer.Release()
+	return useFile(run.getPath(0, dataFileName), createFlags, func(file descriptor) error {
+		if err := repeatCount(ctx, int((c.FileSize+bulkCallSize-1)/bulkCallSize), func(index int) error {
+			offset := int64(index) * bulkCallSize
+			data := writeBuffer.Bytes()[:min(bulkCallSize, c.FileSize-offset)]
+			run.content.fill(data, offset)
+			return file.writeBytes(data)
+		}); err != nil {
+			return err
+		}
+		return file.syncFile()
+	})
+}
+
+func (c *SequentialRead) verifyFiles(ctx context.Context, run *caseRun) error {
+	startTime := time.Now()
+	err := verifyFile(ctx, run.getPath(1, dataFileName), span{0, c.FileSize, run.content}, c.ReadSize)
+	run.metrics["mb_per_second"] = float64(c.FileSize) / 1e6 / time.Since(startTime).Seconds()
+	return err
+}
