@@ -62,6 +62,9 @@ func (h *Host) stagePage(ctx context.Context, message *wire.RaftMessage, page *w
 		return err
 	}
 	defer h.unpinPayloads(payloads)
+	if err := h.config.Engine.WaitForFlushes(ctx); err != nil {
+		return err
+	}
 	prefix := encodeRecordKey(recordStagedRow, message.RangeId)
 	return writeBatch(h.config.Engine, pebble.NoSync, func(batch *pebble.Batch) error {
 		for i, key := range page.Keys {
@@ -99,6 +102,8 @@ func (h *Host) drainStagedRows(rangeID uint64, installs bool) error {
 	start := encodeRecordKey(recordStagedRow, rangeID)
 	end := append(slices.Clone(start), 0xff) // Every table byte is lower.
 	for start != nil {
+		// This fails only when the host stops, and the rows must be drained even then.
+		_ = h.config.Engine.WaitForFlushes(h.ctx)
 		err := writeBatch(h.config.Engine, pebble.NoSync, func(batch *pebble.Batch) error {
 			pageStart := start
 			start = nil

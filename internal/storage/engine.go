@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -57,6 +58,8 @@ type Engine struct {
 	options *pebble.Options
 	ballast ballastFS
 	lock    *pebble.Lock
+	// flushEnded is closed and replaced at the end of each flush.
+	flushEnded atomic.Pointer[chan struct{}]
 }
 
 // Open locks config.Directory and opens the engine in it, creating both if necessary.
@@ -76,6 +79,7 @@ func Open(config Config) (*Engine, error) {
 		return nil, err
 	}
 	engine := &Engine{config: config, lock: lock}
+	engine.notifyFlushEnd()
 	memTableBytes := computeMemTableBytes(config)
 	engine.ballast = ballastFS{
 		FS:     config.FS,
@@ -139,6 +143,7 @@ func (e *Engine) buildOptions(memTableBytes int64) *pebble.Options {
 				errorRate.Do(func() { e.config.Logger.Error("engine background error", "error", err.Error()) })
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { e.reportCorruption(info.Path, info.Details) },
+			FlushEnd:       func(pebble.FlushInfo) { e.notifyFlushEnd() },
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				stallRate.Do(func() { e.config.Logger.Warn("engine write stall", "reason", info.Reason) })
 			},
