@@ -17,6 +17,9 @@ leave no trace, except where the journal reports them.
 The outage tests of `internal/fs` were never changed for leases in a commit, but they checked only writes and
 `close`. `TestReadsFailOneLeaseAfterTheMajorityIsLost` adds read, stat, lookup and open, with a leader that survives.
 
+With a client that keeps its leases twice as long, that test and `TestCallsFailWithoutMajority` both fail. The stricter
+outside check gave no finding in a 45 s run, nor in 2,645 tree rounds during which nodes and mounts failed.
+
 The rule for EINVAL and ENOTEMPTY stays weak in a busy round, where some earlier remote rename nearly always exists.
 The kernel's cached ancestry can combine states of different times, so the history cannot reproduce it.
 
