@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -105,7 +104,7 @@ func RunHandoff(ctx context.Context, config HandoffConfig) (Result, error) {
 }
 
 func (r *handoffRun) execute(ctx context.Context) (Result, error) {
-	if err := r.createDirectory(); err != nil {
+	if err := createRunDirectory(r.Mounts, r.directories); err != nil {
 		return Result{}, err
 	}
 	// Buffers are allocated before the barrier, outside the measured interval.
@@ -133,18 +132,6 @@ func (r *handoffRun) execute(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	return mergeResults(results), r.Participant.leaveRun(ctx, r.directories[0])
-}
-
-func (r *handoffRun) createDirectory() error {
-	if err := os.Mkdir(r.directories[0], 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	for index, directory := range r.directories {
-		if _, err := os.Stat(directory); err != nil {
-			return fmt.Errorf("%s and %s must be mounts of the same directory: %w", r.Mounts[0], r.Mounts[index], err)
-		}
-	}
-	return nil
 }
 
 func (r *handoffRun) joinRun(ctx context.Context) (err error) {
