@@ -11,6 +11,8 @@ import (
 const (
 	// minBaseWeight is the least that a replica weighs in addition to its size.
 	minBaseWeight = 1 << 20
+	// minMetadataBaseWeight is higher, because a move suspends the read leases of its range for about a second.
+	minMetadataBaseWeight = 32 << 20
 	// reservedBytes must remain available on a node after it receives a replica.
 	reservedBytes = 16 << 20
 )
@@ -130,7 +132,7 @@ func buildModel(view View) *model {
 	meanDataBytes, meanMetadataBytes := totalBytes[dataSpace]/max(rangeCount[dataSpace], 1), totalBytes[metadataSpace]/max(rangeCount[metadataSpace], 1)
 	m.baseWeight[dataSpace] = max(minBaseWeight, meanDataBytes/8)
 	// While the bytes are mostly data, the size of a metadata range matters less than its requests.
-	m.baseWeight[metadataSpace] = max(minBaseWeight, meanMetadataBytes/8, meanDataBytes)
+	m.baseWeight[metadataSpace] = max(minMetadataBaseWeight, meanMetadataBytes/8, meanDataBytes)
 	m.meanWeight[dataSpace] = m.baseWeight[dataSpace] + meanDataBytes
 	m.meanWeight[metadataSpace] = m.baseWeight[metadataSpace] + meanMetadataBytes
 
