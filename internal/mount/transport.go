@@ -20,6 +20,12 @@ const (
 	maxSpareCount  = 16
 	// sequentialRequestCount is the number of consecutive requests that make their thread the sole caller.
 	sequentialRequestCount = 64
+	// A sole caller is polled for pollCount requests after slowReadCount consecutive
+	// reads that slept for over slowReadDuration. Faster reads mean that both threads
+	// share a processor, or that wakeups are cheap, and polling is then slower.
+	slowReadDuration = 50 * time.Microsecond
+	slowReadCount    = 4
+	pollCount        = 128
 	// pollDuration exceeds the time in which a caller on another processor wakes and makes its next request.
 	pollDuration = 100 * time.Microsecond
 	// watchdogInterval is half of the time after which a blocked worker is replaced as a reader.
@@ -36,7 +42,7 @@ const (
 // A worker reads a request, serves it and writes the reply. The last reader to
 // get a request normally starts another, because its request may block. While
 // one thread makes all requests, one worker serves them without a second reader,
-// and polls between them, which saves a thread switch and a wakeup per request.
+// which saves a thread switch per request, and polls if its wakeups are slow.
 // The watchdog adds a reader if that worker blocks. See journal/fuse-transport.md.
 //
 // The buffers of a request are reused or unmapped once its handler has returned.
@@ -120,8 +126,9 @@ func (t *transport) runWorker() {
 		return
 	}
 	defer unix.Munmap(memory) //nolint:errcheck // Only a wrong address fails.
+	var reader requestReader
 	for {
-		length, err := unix.Read(t.descriptor, memory)
+		length, err := reader.readRequest(t, memory)
 		switch {
 		case errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT):
 		case err != nil:
@@ -157,10 +164,32 @@ func (t *transport) serveRequest(request, reply []byte) bool {
 		return t.waitForPromotion()
 	}
 	t.readerCount.Add(1)
-	if t.hasSoleCaller() {
-		t.pollForRequest()
-	}
 	return true
+}
+
+// requestReader decides whether one worker polls before it reads.
+type requestReader struct {
+	slowReadCount, remainingPollCount int
+}
+
+func (r *requestReader) readRequest(t *transport, buffer []byte) (int, error) {
+	switch {
+	case !t.hasSoleCaller():
+		*r = requestReader{}
+		return unix.Read(t.descriptor, buffer)
+	case r.remainingPollCount > 0:
+		r.remainingPollCount--
+		t.pollForRequest()
+		return unix.Read(t.descriptor, buffer)
+	}
+	startTime := time.Now()
+	length, err := unix.Read(t.descriptor, buffer)
+	if r.slowReadCount++; time.Since(startTime) < slowReadDuration {
+		r.slowReadCount = 0
+	} else if r.slowReadCount == slowReadCount {
+		*r = requestReader{remainingPollCount: pollCount}
+	}
+	return length, err
 }
 
 // pollForRequest waits for a request without sleeping, for at most pollDuration.
