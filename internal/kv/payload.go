@@ -33,20 +33,12 @@ type followerCopy struct {
 // CommitPayload applies operation, which must be an idempotent put, with data
 // as its payload. It sends data to every replica directly, and borrows it.
 func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, data *buffer.Buffer) error {
-	_, err := c.CommitWithPayload(ctx, &wire.Transaction{AnchorGroup: operation.GetGroup(), Operations: []*wire.Operation{operation}}, data)
-	return err
-}
-
-// CommitWithPayload applies a transaction of one group whose first operation puts data.
-func (c *Client) CommitWithPayload(ctx context.Context, transaction *wire.Transaction, data *buffer.Buffer) (*wire.Outcome, error) {
-	defer c.cache.beginWrite(transaction)()
-	operation := transaction.Operations[0]
 	if operation.GetPut() == nil {
-		return nil, fmt.Errorf("%w: a payload needs a put operation", ErrInvalidRequest)
+		return fmt.Errorf("%w: a payload needs a put operation", ErrInvalidRequest)
 	}
 	reference := wire.NewPayloadReference(data.Bytes())
 	if err := reference.Validate(); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	operation.GetPut().Payload = reference
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
@@ -54,7 +46,7 @@ func (c *Client) CommitWithPayload(ctx context.Context, transaction *wire.Transa
 
 	copies := map[uint64]*followerCopy{}
 	response, _, err := c.executeCall(ctx, rangeCall{
-		request:    newTransactionRequest(transaction),
+		request:    newTransactionRequest(&wire.Transaction{AnchorGroup: operation.Group, Operations: []*wire.Operation{operation}}),
 		attachment: data,
 		beforeAttempt: func(route *wire.Route, leaderNodeID uint64) {
 			for _, replica := range route.Range.Replicas {
@@ -74,7 +66,7 @@ func (c *Client) CommitWithPayload(ctx context.Context, transaction *wire.Transa
 			err = fmt.Errorf("%w: the disk of node %016x is full", ErrNoSpace, transfer.nodeID)
 		}
 	}
-	return response.GetOutcome(), err
+	return err
 }
 
 func (c *Client) startCopy(nodeID uint64, address string, reference *wire.PayloadReference, data *buffer.Buffer) *followerCopy {

@@ -63,8 +63,8 @@ func validateTransaction(group uint64, transaction *wire.Transaction) error {
 		err := mvcc.ValidateOperation(operation)
 		switch {
 		case err != nil:
-		case operation.GetPut().GetPayload() != nil && index > 0:
-			err = errors.New("a put with a payload must be the first operation")
+		case operation.GetPut().GetPayload() != nil && len(transaction.Operations) > 1:
+			err = errors.New("a put with a payload must be the only operation")
 		case operation.Group != group && transaction.Id == nil:
 			err = errors.New("a transaction on several groups needs an ID")
 		case operation.Group != group:

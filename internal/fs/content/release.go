@@ -83,7 +83,7 @@ func (s *Store) readBoundaryIntents(ctx context.Context, inode uint64, extents [
 	for _, extent := range extents {
 		for _, sourceOffset := range []int64{extent.SourceOffset, getSourceEndOffset(extent) - 1} {
 			prefix := schema.IntentPrefix(inode, extent.SourceId, sourceOffset)
-			reads = append(reads, kv.ScanKeys(getIntentGroup(inode, extent.SourceId, sourceOffset), wire.AppendOffset(prefix, sourceOffset+1), wire.GetPrefixEnd(prefix), 1))
+			reads = append(reads, kv.ScanKeys(schema.GetDataGroup(inode, sourceOffset), wire.AppendOffset(prefix, sourceOffset+1), wire.GetPrefixEnd(prefix), 1))
 		}
 	}
 	results, err := s.kv.Read(ctx, reads...)

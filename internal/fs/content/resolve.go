@@ -102,5 +102,5 @@ func (s *Store) commitByGroup(ctx context.Context, operations []*wire.Operation)
 // a source extent, which must not cross a chunk boundary.
 func getIntentBounds(inode uint64, part *wire.Extent) (group uint64, key, endKey []byte) {
 	prefix := schema.IntentPrefix(inode, part.SourceId, part.SourceOffset)
-	return getIntentGroup(inode, part.SourceId, part.SourceOffset), wire.AppendOffset(prefix, part.SourceOffset+1), wire.AppendOffset(prefix, getSourceEndOffset(part)+1)
+	return schema.GetDataGroup(inode, part.SourceOffset), wire.AppendOffset(prefix, part.SourceOffset+1), wire.AppendOffset(prefix, getSourceEndOffset(part)+1)
 }

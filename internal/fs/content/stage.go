@@ -155,7 +155,7 @@ func (a *sourceAllocator) allocateAt(offset, length int64) *wire.Extent {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.sourceID == 0 || offset < a.endOffset || a.allocationCount == maxSourceAllocationCount {
-		a.sourceID, a.allocationCount = max(newRandomID()&^localSourceBit, 1), 0
+		a.sourceID, a.allocationCount = newRandomID(), 0
 	}
 	a.allocationCount++
 	a.endOffset = offset + length

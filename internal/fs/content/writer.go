@@ -59,9 +59,6 @@ func (w *Writer) attemptWrite(ctx context.Context, request WriteRequest) (*Resul
 	if request.Length == 0 {
 		return w.store.commitChange(ctx, nil, change{inode: w.inode, callerOperations: request.Operations})
 	}
-	if fitsLocalIntent(request) {
-		return w.writeLocal(ctx, request)
-	}
 	if request.Length <= maxInlineLength {
 		if result, err := w.writeInline(ctx, request); !errors.Is(err, errBacklog) {
 			return result, err
