@@ -116,7 +116,7 @@ func (file *File) Write(ctx context.Context, credentials Credentials, source io.
 // Append is Write at the end of the file, and returns the offset of the first
 // byte. Concurrent appends never conflict.
 func (file *File) Append(ctx context.Context, credentials Credentials, source io.ReaderAt, length int64) (int64, error) {
-	size, err := file.write(ctx, credentials, content.WriteRequest{IsAppend: true, Data: source, Length: length})
+	size, err := file.write(ctx, credentials, content.WriteRequest{IsAppend: true, MayShareCommit: true, Data: source, Length: length})
 	if err != nil {
 		return 0, err
 	}

@@ -165,8 +165,15 @@ func TestConstantlyReplacedFileOpensAsOneWholeVersion(t *testing.T) {
 }
 
 func TestCreatesAndAppendsNeverRetry(t *testing.T) {
+	const callCount = 100
+	// A create of a name that was never looked up is one read and one commit.
+	t.Run("each long append is one commit", func(t *testing.T) { checkCreatesAndAppends(t, callCount, 5000, 3*callCount, 3*callCount) })
+	t.Run("short appends share commits", func(t *testing.T) { checkCreatesAndAppends(t, callCount, 8, 2*callCount+1, 3*callCount-1) })
+}
+
+func checkCreatesAndAppends(t *testing.T, callCount, recordLength int, minRequestCount, maxRequestCount int64) {
+	formatRecord := func(index int) []byte { return fmt.Appendf(nil, "%0*d\n", recordLength-1, index) }
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		const callCount = 100
 		clients, ctx := cluster.openClients(4), t.Context()
 		parent := clients[0].makeDirectory("directory")
 		logs := make([]*fs.File, len(clients))
@@ -178,18 +185,18 @@ func TestCreatesAndAppendsNeverRetry(t *testing.T) {
 		offsets := make([]int64, len(clients)*callCount)
 		runConcurrently(len(offsets), func(index int) {
 			var err error
-			record := fmt.Appendf(nil, "%07d\n", index)
+			record := formatRecord(index)
 			offsets[index], err = logs[index%len(clients)].Append(ctx, superuser, bytes.NewReader(record), int64(len(record)))
 			assert.NoError(t, err)
 			assert.NoError(t, getError(clients[index%len(clients)].MakeNode(ctx, superuser, parent, fmt.Sprint(index), 0o644, 0)))
 		})
-		// An append is one commit. A create of a name that was never looked up is one read and one commit.
-		assert.EqualValues(t, 3*callCount, requestCount.Load())
+		assert.GreaterOrEqual(t, requestCount.Load(), minRequestCount)
+		assert.LessOrEqual(t, requestCount.Load(), maxRequestCount)
 
 		log := readAll(t, logs[0])
-		require.Len(t, log, 8*len(offsets))
+		require.Len(t, log, recordLength*len(offsets))
 		for index, offset := range offsets {
-			assert.Equal(t, fmt.Sprintf("%07d\n", index), string(log[offset:offset+8]))
+			assert.Equal(t, formatRecord(index), log[offset:][:recordLength])
 		}
 		assert.Len(t, clients[0].listNames(parent), len(offsets)+len(clients)+1)
 	})

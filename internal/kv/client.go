@@ -126,6 +126,11 @@ func (c *Client) observeResponse(response *wire.RangeResponse) {
 // maxObservationAge limits how much older than the truth a new request appears.
 const maxObservationAge = 4 * time.Second
 
+// GetTimeout returns the longest duration of one call.
+func (c *Client) GetTimeout() time.Duration {
+	return c.timeout
+}
+
 // NewRequestID returns an ID for one transaction.
 func (c *Client) NewRequestID(ctx context.Context) (*wire.RequestID, error) {
 	if c.observedTimestamp.Load() == 0 || time.Since(c.startTime)-time.Duration(c.observationTime.Load()) > maxObservationAge {

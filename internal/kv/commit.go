@@ -71,7 +71,7 @@ func (c *Client) handleCommitError(ctx context.Context, transaction *wire.Transa
 		}
 		commitError = err
 	}
-	c.settleInBackground(transaction)
+	c.SettleInBackground(transaction)
 	return nil, commitError
 }
 

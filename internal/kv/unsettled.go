@@ -70,7 +70,9 @@ func (s *unsettledSet) waitForGroup(ctx context.Context, group uint64) error {
 	return nil
 }
 
-func (c *Client) settleInBackground(transaction *wire.Transaction) {
+// SettleInBackground aborts transaction unless it is decided.
+// The client's later calls on its groups wait until its outcome is final.
+func (c *Client) SettleInBackground(transaction *wire.Transaction) {
 	markSettled, endWrite := c.unsettled.add(transaction), c.cache.beginWrite(transaction)
 	anchorGroup, id := transaction.AnchorGroup, transaction.Id
 	c.background.Go(func() {

@@ -50,13 +50,9 @@ type change struct {
 // commitInline commits a change whose extents are all inline. It returns
 // errBacklog if the file had no room for them within backlogTimeout.
 func (s *Store) commitInline(ctx context.Context, write change) (*Result, error) {
-	write.mutations = append(slices.Clip(write.mutations),
-		kv.Check(write.inode, schema.StatKey()).WithGuards(kv.FieldAtLeast(wire.ExtentFieldInlineBytes, foldBytes+1)).WithMark(),
-		kv.Check(write.inode, schema.StatKey()).WithGuards(kv.FieldAtLeast(wire.ExtentFieldInlineCount, foldCount+1)).WithMark())
 	deadline := time.Now().Add(backlogTimeout)
 	for {
-		result, err := s.commitChange(ctx, nil, write,
-			kv.FieldAtMost(wire.ExtentFieldInlineBytes, backlogBytes), kv.FieldAtMost(wire.ExtentFieldInlineCount, backlogCount))
+		result, err := s.attemptInline(ctx, nil, write)
 		if !errors.Is(err, errBacklog) {
 			return result, err
 		}
@@ -64,6 +60,15 @@ func (s *Store) commitInline(ctx context.Context, write change) (*Result, error)
 			return nil, err
 		}
 	}
+}
+
+// attemptInline returns errBacklog at once if the file has no room. id may be nil.
+func (s *Store) attemptInline(ctx context.Context, id *wire.RequestID, write change) (*Result, error) {
+	write.mutations = append(slices.Clip(write.mutations),
+		kv.Check(write.inode, schema.StatKey()).WithGuards(kv.FieldAtLeast(wire.ExtentFieldInlineBytes, foldBytes+1)).WithMark(),
+		kv.Check(write.inode, schema.StatKey()).WithGuards(kv.FieldAtLeast(wire.ExtentFieldInlineCount, foldCount+1)).WithMark())
+	return s.commitChange(ctx, id, write,
+		kv.FieldAtMost(wire.ExtentFieldInlineBytes, backlogBytes), kv.FieldAtMost(wire.ExtentFieldInlineCount, backlogCount))
 }
 
 // waitForFold polls with reads, so that waiting writers add no log entries.

@@ -12,7 +12,8 @@
 // larger write stages its intents in parallel, and once all are acknowledged,
 // one log entry at the inode inserts the extent. Intents are invisible until
 // then and block nobody. An append is placed by that entry, so appends never
-// conflict. Truncation clips the map.
+// conflict. The small appends of one client that wait for the same file share an
+// extent and a commit (append.go). Truncation clips the map.
 //
 // A read takes the header and the extents from one snapshot at the inode's
 // leader, and then the source bytes from any replica. A source byte never

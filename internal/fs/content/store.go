@@ -61,6 +61,7 @@ type Store struct {
 	stagingBudget *semaphore.Weighted
 	fetchBudget   *semaphore.Weighted
 	cache         *cache
+	appends       appendTable
 
 	// lifetime ends at Close.
 	lifetime    context.Context
@@ -76,6 +77,7 @@ func New(config Config) *Store {
 		kv:            config.KV,
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		stagingBudget: semaphore.NewWeighted(max(cmp.Or(config.StagingBytes, defaultStagingBytes), pieceSize)),
+		appends:       appendTable{queues: map[appendKey]*appendQueue{}},
 		fetchBudget:   semaphore.NewWeighted(fetchBytes),
 		cache:         newCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
 	}

@@ -23,6 +23,9 @@ type WriteRequest struct {
 	Length int64
 	// Operations commit with the write, and run after it. A *kv.ConditionError indexes them.
 	Operations []*wire.Operation
+	// MayShareCommit lets an append commit together with concurrent ones that have
+	// equal Operations, which then run once for all of them.
+	MayShareCommit bool
 }
 
 // Writer writes through one open handle of a file, so that sequential writes
@@ -72,7 +75,10 @@ func (w *Writer) writeInline(ctx context.Context, request WriteRequest) (*Result
 	if err := readFull(request.Data, extent.Data, 0); err != nil {
 		return nil, err
 	}
-	return w.store.commitInline(ctx, w.buildChange(request, extent))
+	if request.IsAppend && request.MayShareCommit && request.Length <= maxSharedAppendLength {
+		return w.store.appendInline(ctx, w.inode, request, extent)
+	}
+	return w.store.commitInline(ctx, buildChange(w.inode, request, extent))
 }
 
 func (w *Writer) writeStaged(ctx context.Context, request WriteRequest) (*Result, error) {
@@ -89,7 +95,7 @@ func (w *Writer) writeStaged(ctx context.Context, request WriteRequest) (*Result
 	if err := stage.stageExtent(ctx, extent, request.Data); err != nil {
 		return nil, err
 	}
-	return w.store.commitStaged(ctx, stage, w.buildChange(request, extent))
+	return w.store.commitStaged(ctx, stage, buildChange(w.inode, request, extent))
 }
 
 // chooseSourceOffset guesses where an append will land. Any guess is correct,
@@ -109,12 +115,12 @@ func (w *Writer) chooseSourceOffset(ctx context.Context, request WriteRequest) (
 	return min(guess, MaxFileSize-request.Length), nil
 }
 
-func (w *Writer) buildChange(request WriteRequest, extent *wire.Extent) change {
-	write := change{inode: w.inode, callerOperations: request.Operations}
+func buildChange(inode uint64, request WriteRequest, extent *wire.Extent) change {
+	write := change{inode: inode, callerOperations: request.Operations}
 	mode := wire.WriteExtent_AT_OFFSET
 	if request.IsAppend {
 		mode, write.appendLength = wire.WriteExtent_APPEND, request.Length
 	}
-	write.mutations = []*wire.Operation{buildWriteExtent(w.inode, &wire.WriteExtent{Mode: mode, Extent: extent})}
+	write.mutations = []*wire.Operation{buildWriteExtent(inode, &wire.WriteExtent{Mode: mode, Extent: extent})}
 	return write
 }

@@ -69,7 +69,7 @@ func TestConcurrentAppendsAreWholeAndDistinct(t *testing.T) {
 					}
 					record := bytes.Repeat(binary.BigEndian.AppendUint32(nil, uint32(appenderIndex<<16|sequence)), repeatCount)
 					request := makeRequest(record, 0)
-					request.IsAppend = true
+					request.IsAppend, request.MayShareCommit = true, appenderIndex%4 != 0
 					result, err := writer.Write(f.ctx, request)
 					if !assert.NoError(t, err) {
 						return
