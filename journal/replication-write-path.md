@@ -33,6 +33,16 @@ The limit for one proposer is about 0.4 ms, a sync and a round trip. These figur
 | The leader applies before it sends the new commit index | p50 of 608, 519, 585, 765 µs against 630, 521, 556, 773 µs. | no |
 | The write counter in each replica's hard state, not under one key | One key needed a mutex around every log commit, which was 86% of all lock waiting with 96 ranges: 2.3 ms per write in all, against 0.5 ms afterwards. Throughput showed only noise: 17,400, 20,100, 30,500 writes/s before and 16,200, 27,900, 23,200 after. | yes |
 
+## Delaying the commit index
+
+A leader now drops an append that only announces a commit, and the next append or its tick carries the index (4 messages per write, not 6). Entries with payloads or descriptors are announced at once, because followers serve reads of payloads and take part in splits. Through the mount on an idle machine, in adjacent runs:
+
+| | Announced at once | Delayed |
+|---|---|---|
+| 4 KiB write, p50 in ms | 1.48 | 1.30, 1.23 |
+| 128 KiB write, p50 in ms | 3.37 | 3.05, 2.88 |
+| 64 appenders, per second | 17,900 | 19,500, 19,900 |
+
 ## What remains
 
-With one proposer, system calls are 37% of the CPU time and the Go scheduler 18%: a send costs about 25 µs on this machine. With 96 ranges, inserts into the memtable (12%) and sends (11%) lead. Not tried: one frame for the messages of several ranges, and delaying the commit index until the next append.
+With one proposer, system calls are 37% of the CPU time and the Go scheduler 18%: a send costs about 25 µs on this machine. With 96 ranges, inserts into the memtable (12%) and sends (11%) lead. Not tried: one frame for the messages of several ranges. [small-write-latency.md](small-write-latency.md) follows one write step by step.
