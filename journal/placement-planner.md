@@ -52,7 +52,7 @@ Both runs preceded the choice by skew described below.
   Reserving the excess for nodes outside the tolerance gave 120 moves.
 - **One busy metadata range distorted the counts.** In the first real run, inline extents made one range
   large compared with the 1 MiB constant, and replica counts were up to 21% from the mean.
-  The constant for metadata is now at least the mean size of a data range.
+  The constant for metadata is now at least the mean size of a data range, and at least 32 MiB ([metadata-paths.md](metadata-paths.md)).
 - **Moving the largest range first gave equal bytes and unequal counts.** The second real run ended 38% from the mean
   in replica count, and the count of data ranges decides a node's share of new writes. A move now takes the range that
   keeps the mean replica size of both nodes closest to the cluster's. Over 50 simulated clusters with uneven ranges, the

@@ -23,3 +23,21 @@ Decisions, all by reasoning:
   and ordinary writes continue meanwhile. A leader that steps down withholds its own vote until then too;
   otherwise it and one unbound follower could elect a successor inside the lease.
 - **Only mounts use leases.** A command that exits would leave leases that delay the next writer by up to 0.9 s.
+
+## Duration
+
+Six nodes and four mounts on an otherwise idle 32-core machine, three runs each. The leader's grant was capped for the test. The tree has 633 entries, and each reader uses another mount than the writer.
+
+| | No leases | 100 ms | The leader's lease (0.5 to 0.9 s) |
+|---|---|---|---|
+| First `stat` from another mount, thousands/s (nine runs) | 8 to 9 | 39 to 44 | 36 to 42 |
+| `stat` at depth 11, ms | 5.7, 5.1, 5.2 | 0.25, 0.30, 0.28 | 0.21, 0.30, 0.24 |
+| `find -size`, s | 0.72, 0.61, 0.62 | 0.22, 0.17, 0.19 | 0.19, 0.23, 0.18 |
+| `tar -c`, s | 2.1, 1.8, 1.9 | 0.61, 0.54, 0.68 | 0.58, 0.76, 0.56 |
+| `tar -x`, s | 5.3, 4.2, 4.3 | 3.7, 3.4, 3.4 | 3.6, 3.8, 3.4 |
+| `git status`, s | 0.20, 0.18, 0.16 | 0.05, 0.05, 0.05 | 0.05, 0.07, 0.05 |
+| `rm -r`, s | 2.5, 2.2, 2.2 | 1.8, 1.7, 1.7 | 1.7, 2.0, 1.7 |
+
+Leases gain 3 to 20 times on reads. On loopback, 100 ms is as good as the whole lease, and it would shorten a writer's wait for a dead reader from 0.9 s to 0.1 s. The longer lease stays, by reasoning and not by measurement: a client counts its lease from when it sent the read, so a slow link or a loaded node would use up 100 ms, and `rm -r` needs about 0.5 s to get through one prefetched window. A lease beyond the leader's own was not built, because every failover would have to outwait it.
+
+A replica move, split or transfer suspends the leases of its range for up to 0.9 s. That was the largest variation in the `stat` benchmark; see [metadata-paths.md](metadata-paths.md).

@@ -34,7 +34,7 @@ const (
 
 // prefetcher takes read leases on the entries and attributes of files whose
 // neighbors are being looked up. It only fills the cache of the store client, so
-// no result depends on it. See journal/attribute-prefetch.md.
+// no result depends on it. See journal/metadata-paths.md.
 type prefetcher struct {
 	kv       *kv.Client
 	lifetime context.Context
