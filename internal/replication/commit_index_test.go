@@ -17,6 +17,8 @@ func TestSequentialWritesSendOneAppendEach(t *testing.T) {
 		const writeCount = 20
 		c.writeValue(1, "first")
 		c.requireConvergence()
+		// The answer to a heartbeat that overlaps a write causes an empty append, so the range must first become idle.
+		time.Sleep(time.Second)
 		var appendCount atomic.Int32
 		c.dropMessages(func(_, destination string, method rpc.Method) bool {
 			if destination == "node1" && method == methodLogMessage {
