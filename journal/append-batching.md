@@ -22,7 +22,9 @@ Six nodes and four mounts with TLS on one 32-core machine, in alternating runs. 
 | Four commits in flight | 19.2, 19.5 | |
 | Two commits in flight | 19.1, 20.8, 20.6 | |
 | One commit in flight | 19.9, 20.2, 18.5 | 11.3, 10.0, 10.8, 12.6 |
-| **One, and a wait for the last batch's callers** | | 14.1, 14.6, 13.4, 14.9 |
+| **One, and a wait for the last batch's callers** | **23.1, 24.1, 25.3** | 14.1, 14.6, 13.4, 14.9 |
+
+The last row's idle runs were a separate series, which alternated with 13.2, 18.1 and 18.8 without sharing. **The goal is missed by 14%.**
 
 I expected 33,000 from two commits in flight. Without the wait, the callers of one batch return just after the next has left, so every append waits for two commits. And eight concurrent commits already keep the logs syncing 70% of the time, so each waits for the sync in progress and then for its own.
 

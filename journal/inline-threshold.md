@@ -22,6 +22,8 @@ Six nodes and four mounts with TLS on one otherwise idle 32-core machine with on
 | Handoff, 64 workers, MB/s | 63 to 74 | 46 to 57 (on a shared machine) | 71 | 46 | 27 |
 | Its disk writes per file byte | 16 to 17 | 5.7 | 4.4 | 4.2 | 4.4 |
 
+The final code gave 7.0 MB/s for one worker, and 69 MB/s for 64 with files of 12 MiB. Twice the best peer would be 17 and 92 MB/s.
+
 The one run of staged writes with 64 workers on the idle machine did not finish within 100 s. Three runs of a later build finished in 1 to 11 s, and the cause was not found.
 
 ## Decision

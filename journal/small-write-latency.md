@@ -25,6 +25,8 @@ Timestamps from `CLOCK_MONOTONIC` in every process, written to shared memory, ga
 | Leader to mount | 103 | 106 | 84 |
 | **Total** | **1,215** | **1,409** | **2,578** |
 
+The final code, in two runs of 3 s on a new machine, had a p50 / p99 of 1.50 / 3.1 and 1.35 / 2.5 ms at 4 KiB, and 5.1 / 16.7 and 3.5 / 9.7 ms at 128 KiB. MooseFS, which does not sync, had 1.42 / 1.8 and 2.6 / 3.3 ms in an earlier series.
+
 ## Limits
 
 Three concurrent `fio` jobs need 0.30 ms per synced overwrite of 4 KiB, 0.31 to 0.35 ms at 16 KiB, 0.50 ms at 128 KiB and 0.58 ms at 256 KiB. A small message takes 0.10 ms from one process's code to the next, with TLS, a system call on each side and the wakeup of an idle core.
