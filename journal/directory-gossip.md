@@ -63,3 +63,7 @@ a link batches.
 
 The record of a node that is gone for good stays in every cache, at about 100 bytes on the wire.
 Nodes that share a disk each report its free space, so the sum counts it several times.
+
+## A failed candidate hid the leader
+
+Simulation seed 2442 left a range unrepaired for good. A replica became a candidate in term 4 and gossiped a route with that term and no leader. Its disk was wiped before any peer saw the term, so the leader continued in term 3. Routes were ordered by term first, so every directory kept the leaderless route, and placement acts only on a range with a leader. A route that names a leader now outranks every leaderless route of its generation.

@@ -9,7 +9,7 @@ remove_cluster() {
 	rm -rf --one-file-system "$directory"
 }
 
-# start_temporary_cluster NODE_COUNT MOUNT_COUNT starts a cluster with default
+# start_temporary_cluster NODES MOUNTS starts a cluster with default
 # settings in a new $directory, and removes it when the script exits.
 start_temporary_cluster() {
 	directory="$(mktemp -d "${TMPDIR:-/var/tmp}/nereid-$(basename "$0" .sh).XXXXXX")"

@@ -7,8 +7,8 @@
 //
 // # Entries
 //
-// The replicas of a range report its route. Routes are ordered by generation and
-// term (package routing). A node publishes its own record, and records are
+// The replicas of a range report its route. Routes are ordered by generation, leader
+// and term (package routing). A node publishes its own record, and records are
 // ordered by version. Merging keeps the newer entry, so it is idempotent and
 // commutative, and all caches converge.
 //

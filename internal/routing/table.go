@@ -28,8 +28,9 @@ func NewTable() *Table {
 }
 
 // Insert replaces the routes that route overlaps if it is newer than all of them,
-// and reports whether it did. Routes are ordered by generation, then by term,
-// and then by whether they name a leader.
+// and reports whether it did. Routes are ordered by generation, then by whether
+// they name a leader, and then by term. A candidate's term proves nothing: it may
+// fail before any peer hears of it, while the leader of a lower term continues.
 func (t *Table) Insert(route *wire.Route) bool {
 	descriptor := route.GetRange()
 	if descriptor == nil || descriptor.FirstGroup > descriptor.LastGroup {
@@ -60,8 +61,8 @@ func (t *Table) Insert(route *wire.Route) bool {
 func isNewer(route, existing *wire.Route) bool {
 	return cmp.Or(
 		cmp.Compare(route.Range.Generation, existing.Range.Generation),
-		cmp.Compare(route.Term, existing.Term),
 		cmp.Compare(min(route.LeaderNodeId, 1), min(existing.LeaderNodeId, 1)),
+		cmp.Compare(route.Term, existing.Term),
 	) > 0
 }
 

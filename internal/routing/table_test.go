@@ -35,3 +35,13 @@ func TestLeaderHintsAreOrderedByTerm(t *testing.T) {
 	require.False(t, table.Insert(nil))
 	require.EqualValues(t, 7, table.Find(0).LeaderNodeId)
 }
+
+func TestFailedCandidateDoesNotHideLeader(t *testing.T) {
+	leader, candidate := newRoute(0, 9, 1, 3, 7), newRoute(0, 9, 1, 4, 0)
+	for _, routes := range [][]*wire.Route{{leader, candidate}, {candidate, leader}} {
+		table := NewTable()
+		table.Insert(routes[0])
+		table.Insert(routes[1])
+		require.Same(t, leader, table.Find(0))
+	}
+}
