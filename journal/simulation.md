@@ -44,3 +44,10 @@ about ten that overlap: one of the first 40 seeds ran for five minutes.
 
 Each appeared once in the first 1,800 seeds after the changes in `planted-bugs.md`; some 2,100 seeds before those had
 found nothing. After both fixes, 2,966 seeds had no violation.
+
+## Later findings
+
+Runs of 5,000 and 10,000 seeds after the speed work found two more bugs.
+
+- Seed 2442: a failed candidate's route hid the leader from placement (`directory-gossip.md`).
+- Seed 3518: a call that overlapped `kv.Client.Close` added to the wait group that `Close` was waiting on, which panics. Additions are now ordered before the cancellation.

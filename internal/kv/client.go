@@ -54,6 +54,8 @@ type Client struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	background sync.WaitGroup
+	// closeMutex orders each addition to background before the end of lifetime.
+	closeMutex sync.RWMutex
 
 	routes *routing.Table
 	// addresses maps a node ID to its address.
@@ -104,8 +106,22 @@ func New(config Config) *Client {
 
 // Close stops the background work. It does not close Config.RPC.
 func (c *Client) Close() {
+	c.closeMutex.Lock()
 	c.cancel()
+	c.closeMutex.Unlock()
 	c.background.Wait()
+}
+
+// startBackground runs task, which must end with c.lifetime. A call that overlaps
+// Close may still start one, which then ends at once and is not waited for.
+func (c *Client) startBackground(task func()) {
+	c.closeMutex.RLock()
+	defer c.closeMutex.RUnlock()
+	if c.lifetime.Err() != nil {
+		go task()
+		return
+	}
+	c.background.Go(task)
 }
 
 // ObserveTimestamp makes the timestamps of later commits exceed timestamp.

@@ -73,7 +73,7 @@ func (c *Client) startCopy(nodeID uint64, address string, reference *wire.Payloa
 	ctx, cancel := context.WithTimeout(c.lifetime, c.timeout)
 	transfer := &followerCopy{nodeID: nodeID, cancel: cancel, finished: make(chan struct{})}
 	data.Retain()
-	c.background.Go(func() {
+	c.startBackground(func() {
 		defer cancel()
 		defer data.Release()
 		transfer.err = payload.Send(ctx, c.rpc, address, reference, data)
@@ -90,7 +90,7 @@ func (c *Client) finishCopy(transfer *followerCopy, length int64) error {
 	default:
 	}
 	if c.overdueBytes.TryAcquire(length) {
-		c.background.Go(func() {
+		c.startBackground(func() {
 			<-transfer.finished
 			c.overdueBytes.Release(length)
 		})

@@ -23,7 +23,7 @@ func (c *Client) pollRecalls(_ *wire.Route, nodeID uint64) {
 	c.pollers.mutex.Lock()
 	defer c.pollers.mutex.Unlock()
 	if _, isPolled := c.pollers.lastReadTimes[nodeID]; !isPolled {
-		c.background.Go(func() { c.runRecallPoller(nodeID) })
+		c.startBackground(func() { c.runRecallPoller(nodeID) })
 	}
 	c.pollers.lastReadTimes[nodeID] = time.Now()
 }

@@ -28,7 +28,7 @@ type Snapshot struct {
 func (c *Client) Hold(ctx context.Context, firstGroup, lastGroup uint64) (*Snapshot, error) {
 	renewalContext, stopRenewal := context.WithCancel(c.lifetime)
 	snapshot := &Snapshot{client: c, holdID: rand.Uint64(), firstGroup: firstGroup, lastGroup: lastGroup, stopRenewal: stopRenewal}
-	c.background.Go(func() { snapshot.renewUntilReleased(renewalContext) })
+	c.startBackground(func() { snapshot.renewUntilReleased(renewalContext) })
 
 	timestamp, rangeCount, err := snapshot.sendToRanges(ctx, wire.HoldRequest_ACQUIRE)
 	// The renewal raises every range's clock to timestamp, so that no later commit falls below it.

@@ -75,7 +75,7 @@ func (s *unsettledSet) waitForGroup(ctx context.Context, group uint64) error {
 func (c *Client) SettleInBackground(transaction *wire.Transaction) {
 	markSettled, endWrite := c.unsettled.add(transaction), c.cache.beginWrite(transaction)
 	anchorGroup, id := transaction.AnchorGroup, transaction.Id
-	c.background.Go(func() {
+	c.startBackground(func() {
 		for retry := (retryState{}); retry.wait(c.lifetime) == nil; {
 			if _, err := c.Settle(c.lifetime, anchorGroup, id, false); err == nil {
 				endWrite()
