@@ -59,3 +59,19 @@ A 10-minute run before the livelock fix had 34 calls of 2.0 to 3.4 s among 742,0
 With all three fixes, a strict 5-minute run (seed 6) had no finding in 362,660 calls. It ended with 226 MiB on disk, after
 1m31.483s. The check accepts 64 MiB for each node and stops there. Seconds earlier three engines were at 5 MB and three at 62 to 78 MB,
 so it is not shown that every engine reaches 5 MB.
+
+## Long runs
+
+Each ran with `-soak.strict` on its own virtual machine with 8 cores, which it saturated. None had a safety finding, and every fsck was clean. **Four of the five failed**, on calls of over 2 s (`write-stalls.md`).
+
+| Revision | Duration | Seed | Calls | Faults | Splits / moves | Calls over 2 s | Longest of them | Disk MiB, start / end |
+|---|---|---|---|---|---|---|---|---|
+| 0495848 | 1 h | 7 | 4.27 million | 373 | 869 / 14,497 | 107 | 4.5 s | 80 / 522 |
+| 0495848 | 1 h | 8 | 4.00 million | 348 | 815 / 13,067 | 89 | 3.7 s | 80 / 407 |
+| 0495848 | 1 h | 9 | 4.33 million | 361 | 871 / 16,655 | 92 | 3.8 s | 80 / 258 |
+| 404b9b9 | 20 min | 19 | 1.54 million | 144 | 459 / 4,880 | 17 | 2.3 s | 80 / 383 |
+| 404b9b9 | 20 min | 20 | 1.47 million | 143 | 455 / 4,367 | 0 | | 80 / 416 |
+
+In the one-hour runs the sampled node went from 236–249 to 255–266 MiB, and the sampled mount from 244–248 to 251–254 MiB. Those runs predate the stricter rename rules of `test-changes.md`. The disks did not return to their starting size, and the check's allowance for each node's engine accepted that.
+
+On 404b9b9, four separate nodes also lost power, one alone and then all together four times. All 7,033 acknowledged files and 7,033 appends were intact on another mount, no call failed, and fsck was clean.
