@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -44,10 +43,7 @@ verifies the files of the previous one, and all print the combined result.`,
 	addSizeFlag(flags, &handoff.WriteSize, "write-size", 4<<20, "size of each write call")
 	addSizeFlag(flags, &handoff.ReadSize, "read-size", 4<<20, "size of each read call")
 	flags.BoolVar(&handoff.SyncsWrites, "sync", false, "write with O_SYNC, to compare with a filesystem that otherwise buffers writes")
-	flags.IntVar(&handoff.Participant.Count, "participants", 1, "number of processes that take part")
-	flags.IntVar(&handoff.Participant.Index, "participant-index", 0, "index of this process, from 0")
-	flags.StringVar(&handoff.Participant.RunName, "run-name", "", "new `name` that all participants share")
-	addDurationFlag(flags, &handoff.Participant.Timeout, "participant-timeout", 10*time.Minute, "longest wait for another participant")
+	addParticipantFlags(flags, &handoff.Participant)
 	flags.BoolVar(&options.printsJSON, "json", false, "print one JSON object")
 	return command
 }

@@ -2,12 +2,7 @@ package bench
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 )
@@ -37,10 +32,7 @@ type HandoffConfig struct {
 }
 
 func (c *HandoffConfig) validate() error {
-	participant := c.Participant
 	switch {
-	case len(c.Mounts) == 0:
-		return errors.New("at least one mount is required")
 	case c.WorkerCount < 1:
 		return fmt.Errorf("worker count must be at least 1, got %d", c.WorkerCount)
 	case c.FileCount < 1:
@@ -51,35 +43,14 @@ func (c *HandoffConfig) validate() error {
 		return fmt.Errorf("write size must be between 1 byte and 1 GiB, got %d", c.WriteSize)
 	case c.ReadSize < 1 || c.ReadSize > maximumCallSize:
 		return fmt.Errorf("read size must be between 1 byte and 1 GiB, got %d", c.ReadSize)
-	case participant.Count < 1:
-		return fmt.Errorf("participant count must be at least 1, got %d", participant.Count)
-	case participant.Index < 0 || participant.Index >= participant.Count:
-		return fmt.Errorf("participant index must be between 0 and %d, got %d", participant.Count-1, participant.Index)
-	case participant.Count > 1 && participant.RunName == "":
-		return fmt.Errorf("a run name is required with %d participants", participant.Count)
-	case strings.Contains(participant.RunName, "/"):
-		return fmt.Errorf("run name %q must not contain a slash", participant.RunName)
-	case participant.Timeout <= 0:
-		return fmt.Errorf("participant timeout must be positive, got %v", participant.Timeout)
 	}
 	return nil
-}
-
-// announcement is the message with which a participant joins a run.
-type announcement struct {
-	Workload         Workload
-	ParticipantCount int
-	// Seed determines the content of the participant's files.
-	Seed string
 }
 
 // handoffRun is the state that the workers of one participant share.
 type handoffRun struct {
 	HandoffConfig
-	// directories holds the path of the run directory on each mount.
-	directories []string
-	// announcements is indexed by participant.
-	announcements []announcement
+	*sharedRun
 }
 
 // RunHandoff runs the handoff and returns the combined result of all
@@ -89,61 +60,22 @@ func RunHandoff(ctx context.Context, config HandoffConfig) (Result, error) {
 	if err := config.validate(); err != nil {
 		return Result{}, err
 	}
-	if config.Participant.RunName == "" {
-		config.Participant.RunName = rand.Text()
-	}
-	run := &handoffRun{HandoffConfig: config}
-	for _, mount := range config.Mounts {
-		run.directories = append(run.directories, filepath.Join(mount, "handoff-"+config.Participant.RunName))
-	}
-	result, err := run.execute(ctx)
-	if err != nil && config.Participant.Count == 1 {
-		_ = os.RemoveAll(run.directories[0]) // err is the cause to report
-	}
-	return result, err
-}
-
-func (r *handoffRun) execute(ctx context.Context) (Result, error) {
-	if err := createRunDirectory(r.Mounts, r.directories); err != nil {
-		return Result{}, err
-	}
 	// Buffers are allocated before the barrier, outside the measured interval.
-	workers := make([]*worker, r.WorkerCount)
+	run := &handoffRun{HandoffConfig: config}
+	workers := make([]*worker, config.WorkerCount)
 	for index := range workers {
-		workers[index] = newWorker(r, index)
+		workers[index] = newWorker(run, index)
 	}
-	if err := r.joinRun(ctx); err != nil {
-		return Result{}, err
-	}
-
-	startTime := time.Now()
-	results := make([]Result, len(workers))
-	var group sync.WaitGroup
-	for index, worker := range workers {
-		group.Go(func() { results[index] = worker.handOffFiles(ctx, startTime) })
-	}
-	group.Wait()
-	if ctx.Err() != nil {
-		return Result{}, context.Cause(ctx)
-	}
-
-	results, err := exchangeMessages(ctx, r.Participant, r.directories[0], "result", mergeResults(results))
-	if err != nil {
-		return Result{}, err
-	}
-	return mergeResults(results), r.Participant.leaveRun(ctx, r.directories[0])
-}
-
-func (r *handoffRun) joinRun(ctx context.Context) (err error) {
-	own := announcement{Workload: r.Workload, ParticipantCount: r.Participant.Count, Seed: rand.Text()}
-	if r.announcements, err = exchangeMessages(ctx, r.Participant, r.directories[0], "start", own); err != nil {
-		return err
-	}
-	for index, other := range r.announcements {
-		if other.Workload != own.Workload || other.ParticipantCount != own.ParticipantCount {
-			return fmt.Errorf("participant %d has workload %+v and participant count %d, expected %+v and %d",
-				index, other.Workload, other.ParticipantCount, own.Workload, own.ParticipantCount)
+	results, err := runParticipant(ctx, config.Participant, config.Mounts, "handoff", config.Workload, func(shared *sharedRun) (Result, error) {
+		run.sharedRun = shared
+		startTime := time.Now()
+		results := make([]Result, len(workers))
+		var group sync.WaitGroup
+		for index, worker := range workers {
+			group.Go(func() { results[index] = worker.handOffFiles(ctx, startTime) })
 		}
-	}
-	return nil
+		group.Wait()
+		return mergeResults(results), context.Cause(ctx)
+	})
+	return mergeResults(results), err
 }

@@ -104,7 +104,7 @@ func TestVerificationDetectsDamage(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "file")
-			worker := newWorker(&handoffRun{HandoffConfig: config, directories: []string{""}}, 0)
+			worker := newWorker(&handoffRun{HandoffConfig: config}, 0)
 			require.NoError(t, worker.writeFile(t.Context(), path, plan))
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 )
 
@@ -24,6 +25,22 @@ type Participant struct {
 	Count   int
 	// Timeout bounds each wait for another participant.
 	Timeout time.Duration
+}
+
+func (p Participant) validate() error {
+	switch {
+	case p.Count < 1:
+		return fmt.Errorf("participant count must be at least 1, got %d", p.Count)
+	case p.Index < 0 || p.Index >= p.Count:
+		return fmt.Errorf("participant index must be between 0 and %d, got %d", p.Count-1, p.Index)
+	case p.Count > 1 && p.RunName == "":
+		return fmt.Errorf("a run name is required with %d participants", p.Count)
+	case strings.Contains(p.RunName, "/"):
+		return fmt.Errorf("run name %q must not contain a slash", p.RunName)
+	case p.Timeout <= 0:
+		return fmt.Errorf("participant timeout must be positive, got %v", p.Timeout)
+	}
+	return nil
 }
 
 // waitForAnyFile returns the first of paths that exists.

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/buffer"
@@ -22,9 +21,8 @@ const (
 
 // worker hands off files one after another.
 type worker struct {
-	run                           *handoffRun
-	index                         int
-	writeDirectory, readDirectory string
+	run   *handoffRun
+	index int
 	// data is page-aligned, so the kernel splits a call into the fewest requests.
 	data   []byte
 	result Result
@@ -33,13 +31,7 @@ type worker struct {
 func newWorker(run *handoffRun, index int) *worker {
 	data := buffer.Allocate(int(max(run.WriteSize, run.ReadSize))).Bytes()
 	clear(data) // takes the page faults now
-	return &worker{
-		run:            run,
-		index:          index,
-		writeDirectory: run.directories[index%len(run.directories)],
-		readDirectory:  run.directories[(index+1)%len(run.directories)],
-		data:           data,
-	}
+	return &worker{run: run, index: index, data: data}
 }
 
 func (w *worker) handOffFiles(ctx context.Context, startTime time.Time) Result {
@@ -47,7 +39,7 @@ func (w *worker) handOffFiles(ctx context.Context, startTime time.Time) Result {
 	previousIndex := (participant.Index + participant.Count - 1) % participant.Count
 	for fileIndex := 0; fileIndex < w.run.FileCount && ctx.Err() == nil; fileIndex++ {
 		name, plan := w.planFile(participant.Index, fileIndex)
-		path := filepath.Join(w.writeDirectory, name)
+		path := w.run.getPath(w.index, name)
 		if err := w.writeFile(ctx, path, plan); err != nil {
 			w.result.recordFailure(err)
 			if participant.Count == 1 {
@@ -58,7 +50,7 @@ func (w *worker) handOffFiles(ctx context.Context, startTime time.Time) Result {
 		w.result.WriteSeconds = time.Since(startTime).Seconds()
 
 		name, plan = w.planFile(previousIndex, fileIndex)
-		if err := w.receiveFile(ctx, filepath.Join(w.readDirectory, name), plan); err != nil {
+		if err := w.receiveFile(ctx, w.run.getPath(w.index+1, name), plan); err != nil {
 			w.result.recordFailure(err)
 		}
 		w.result.ElapsedSeconds = time.Since(startTime).Seconds()
@@ -68,7 +60,7 @@ func (w *worker) handOffFiles(ctx context.Context, startTime time.Time) Result {
 
 func (w *worker) planFile(participantIndex, fileIndex int) (string, filePlan) {
 	name := fmt.Sprintf("file-%d-%d-%d", participantIndex, w.index, fileIndex)
-	return name, newFilePlan(w.run.announcements[participantIndex].Seed, name, w.run.FileSize)
+	return name, newFilePlan(w.run.seeds[participantIndex], name, w.run.FileSize)
 }
 
 // measureCall runs one system call and records its duration.
