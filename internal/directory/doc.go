@@ -12,6 +12,9 @@
 // ordered by version. Merging keeps the newer entry, so it is idempotent and
 // commutative, and all caches converge.
 //
+// A record also carries the node's mode, which an administrator sets at any node.
+// It has its own version, and every node stores it with the addresses of its peers.
+//
 // # Gossip
 //
 // Each accepted entry gets the next sequence number of the local change log,

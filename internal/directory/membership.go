@@ -99,7 +99,7 @@ func (d *Directory) getLivenessLocked(entry memberEntry) Liveness {
 		return Lost
 	case entry.record.Version > 0 && age < suspicionTimeout:
 		return Live
-	case age < d.config.LossTimeout:
+	case age < d.config.LossTimeout, entry.record.Mode.GetValue() == wire.NodeMode_DRAINED && age < DrainedLossTimeout:
 		return Unreachable
 	default:
 		return Lost
@@ -116,7 +116,11 @@ func (d *Directory) mergeRecordLocked(record *wire.NodeRecord, sourceSessionID u
 	if record.GetNodeId() == 0 {
 		return
 	}
+	d.mergeModeLocked(record.NodeId, record.Mode)
 	cached := d.members[record.NodeId].record
+	if compareModes(record.Mode, cached.GetMode()) < 0 {
+		record, sourceSessionID = replaceMode(record, cached.Mode), 0
+	}
 	isNewer := cached == nil || record.Version > cached.Version
 	addsSuspicion := !isNewer && record.Version == cached.Version && record.IsSuspected && !cached.IsSuspected
 	switch {
@@ -169,13 +173,13 @@ func (d *Directory) suspectNode(record *wire.NodeRecord) {
 	d.mergeRecordLocked(markSuspected(record), 0)
 }
 
-// ListPeers returns the ID, address and failure domain of every known node. A
+// ListPeers returns the ID, address, failure domain and mode of every known node. A
 // directory that starts from them can reach the cluster.
 func (d *Directory) ListPeers() []*wire.NodeRecord {
 	var peers []*wire.NodeRecord
 	for _, member := range d.ListMembers() {
 		record := member.Record
-		peers = append(peers, &wire.NodeRecord{NodeId: record.NodeId, Address: record.Address, FailureDomain: record.FailureDomain})
+		peers = append(peers, &wire.NodeRecord{NodeId: record.NodeId, Address: record.Address, FailureDomain: record.FailureDomain, Mode: record.Mode})
 	}
 	return peers
 }

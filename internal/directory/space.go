@@ -22,8 +22,8 @@ const (
 	availableThresholdDivisor = 1000
 )
 
-// GetSpace returns the sum of the counters of the live nodes. It counts the
-// capacity and the available bytes of a shared filesystem once.
+// GetSpace returns the sum of the counters of the live nodes that are not
+// decommissioned. It counts the capacity and the available bytes of a shared filesystem once.
 func (d *Directory) GetSpace() *wire.SpaceResponse {
 	space := &wire.SpaceResponse{ReplicaCount: ReplicaCount}
 	type fileSystemID struct {
@@ -32,7 +32,7 @@ func (d *Directory) GetSpace() *wire.SpaceResponse {
 	}
 	isCounted := map[fileSystemID]bool{}
 	for _, member := range d.listUnorderedMembers() {
-		if member.Liveness != Live {
+		if member.Liveness != Live || member.GetMode() == wire.NodeMode_DECOMMISSIONED {
 			continue
 		}
 		record := member.Record

@@ -130,6 +130,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 			Logger:           config.Logger,
 			RequiresAllPeers: isCopy && !config.TrustsCopiedDirectory,
 			ResolveAddress:   m.directory.ResolveAddress,
+			IsDrained:        func() bool { return m.directory.GetOwnMode() != wire.NodeMode_SERVING },
 			OnRouteChange:    m.directory.InsertRoute,
 			OnFailure:        i.fail,
 		},

@@ -9,7 +9,7 @@ import (
 
 // planLeaderBalance transfers leadership away from the nodes that lead the most ranges.
 func (m *model) planLeaderBalance(refusesLeadership map[uint64]bool) {
-	nodes := slices.Clone(m.liveNodes)
+	nodes := slices.Clone(m.servingNodes)
 	slices.SortStableFunc(nodes, func(a, b *nodeModel) int { return cmp.Compare(b.countLeaders(), a.countLeaders()) })
 	minGain := len(m.ranges) * tolerancePercent / 100 / max(len(nodes), 1)
 	// Each pass gives a node one transfer, so that a throttled target is shared among the sources.
@@ -35,7 +35,7 @@ func findTransfer(source *nodeModel, minGain int, refusesLeadership map[uint64]b
 				continue
 			}
 			for _, target := range r.voters {
-				if gain := getTransferGain(s, source, target); gain > minGain && target.isLive() && !refusesLeadership[target.id] {
+				if gain := getTransferGain(s, source, target); gain > minGain && target.isServing() && !refusesLeadership[target.id] {
 					minGain, bestRange, bestTarget = gain, r, target
 				}
 			}

@@ -24,7 +24,7 @@ func (n *nodeModel) hasDeficit(s space) bool {
 
 // planReplicaBalance moves followers from nodes above their fair weight to nodes below it.
 func (m *model) planReplicaBalance(s space) {
-	nodes := slices.Clone(m.liveNodes)
+	nodes := slices.Clone(m.servingNodes)
 	slices.SortStableFunc(nodes, func(a, b *nodeModel) int { return cmp.Compare(a.getExcessWeight(s), b.getExcessWeight(s)) })
 	hasThrottledDeficit := false
 	for _, target := range nodes {

@@ -19,9 +19,12 @@
 //
 //  1. removes learners that an interrupted action left behind,
 //  2. replaces voters on lost nodes, and grows the system range to five voters,
-//  3. separates voters that share a failure domain,
-//  4. balances the replicas, and
-//  5. balances the leaders.
+//  3. replaces voters on decommissioned nodes,
+//  4. separates voters that share a failure domain,
+//  5. balances the replicas, and
+//  6. balances the leaders.
+//
+// A drained or decommissioned node receives no replica and no leadership.
 //
 // The metadata space and the data space are balanced separately, because one
 // costs CPU and the other costs disk and network. The weight of a replica is its

@@ -11,6 +11,7 @@ import (
 	"github.com/nereidfs/nereid/internal/buffer"
 	"github.com/nereidfs/nereid/internal/certificate"
 	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/directory"
 	"github.com/nereidfs/nereid/internal/replication"
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/store"
@@ -96,6 +97,13 @@ func (e *executor) executeAction(ctx context.Context, replica *replication.Repli
 		return e.addVoter(ctx, replica, descriptor.Generation, action.TargetNodeId, 0)
 	case wire.PlacementAction_REMOVE_LEARNER:
 		return removeLearner(ctx, replica, action.SourceNodeId)
+	case wire.PlacementAction_REMOVE_VOTER:
+		if len(descriptor.Replicas) <= directory.ReplicaCount {
+			return fmt.Errorf("range has only %d members", len(descriptor.Replicas))
+		}
+		return runStep(ctx, func(ctx context.Context) error {
+			return replica.RemoveReplica(ctx, descriptor.Generation, action.SourceNodeId)
+		})
 	default:
 		return errors.New("unknown kind of action")
 	}

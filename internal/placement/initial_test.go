@@ -19,7 +19,7 @@ func TestInitialRangesCoverAllGroupsWithDistinctVoters(t *testing.T) {
 		s := newSimulation(t, domains, rapid.IntRange(1, 50).Draw(r, "metadataRangeCount"), rapid.IntRange(1, 50).Draw(r, "dataRangeCount"))
 		m := buildModel(s.View)
 		allDomains := map[domain]bool{}
-		for _, node := range m.liveNodes {
+		for _, node := range m.servingNodes {
 			allDomains[node.domain] = true
 		}
 

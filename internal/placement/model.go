@@ -38,6 +38,7 @@ type nodeModel struct {
 	id             uint64
 	domain         domain
 	liveness       directory.Liveness
+	mode           wire.NodeMode_Value
 	availableBytes int64
 	// ranges holds the ranges that had a voter here, or were given one. It may hold ranges that have since left.
 	ranges      [spaceCount][]*rangeModel
@@ -50,6 +51,8 @@ type nodeModel struct {
 }
 
 func (n *nodeModel) isLive() bool { return n.liveness == directory.Live }
+
+func (n *nodeModel) isServing() bool { return n.isLive() && n.mode == wire.NodeMode_SERVING }
 
 func (n *nodeModel) getExcessWeight(s space) int64 { return n.weight[s] - n.fairWeight[s] }
 
@@ -104,9 +107,9 @@ func (r *rangeModel) getCopyset() uint64 {
 
 // model is the state of one call of Plan.
 type model struct {
-	nodes     map[uint64]*nodeModel
-	liveNodes []*nodeModel
-	ranges    []*rangeModel
+	nodes        map[uint64]*nodeModel
+	servingNodes []*nodeModel
+	ranges       []*rangeModel
 	// baseWeight is the weight of an empty range.
 	baseWeight [spaceCount]int64
 	meanWeight [spaceCount]int64
@@ -119,8 +122,8 @@ func buildModel(view View) *model {
 	for _, member := range view.Members {
 		node := m.getNode(member.Record.NodeId)
 		node.domain, node.liveness, node.availableBytes = getDomain(member.Record), member.Liveness, int64(member.Record.AvailableBytes)
-		if node.isLive() {
-			m.liveNodes = append(m.liveNodes, node)
+		if node.mode = member.GetMode(); node.isServing() {
+			m.servingNodes = append(m.servingNodes, node)
 		}
 	}
 
@@ -224,7 +227,8 @@ func (m *model) applyAction(r *rangeModel, action *wire.PlacementAction) {
 		r.removeVoter(m.nodes[action.SourceNodeId])
 		r.addVoter(target)
 		m.copysets[r.getCopyset()] = true
-	case wire.PlacementAction_REMOVE_LEARNER:
+	case wire.PlacementAction_REMOVE_LEARNER, wire.PlacementAction_REMOVE_VOTER:
+		r.removeVoter(m.nodes[action.SourceNodeId])
 		if r.leader != nil {
 			r.leader.transferCount++
 		}
@@ -241,7 +245,7 @@ func (m *model) assignFairWeights(s space) {
 		}
 	}
 	nodesByDomain := map[domain][]*nodeModel{}
-	for _, node := range m.liveNodes {
+	for _, node := range m.servingNodes {
 		nodesByDomain[node.domain] = append(nodesByDomain[node.domain], node)
 		remainingWeight += node.weight[s]
 	}
@@ -254,7 +258,7 @@ func (m *model) assignFairWeights(s space) {
 		domainLimit *= 2
 	}
 
-	remainingNodeCount := int64(len(m.liveNodes))
+	remainingNodeCount := int64(len(m.servingNodes))
 	for _, nodes := range domains {
 		fairWeight := remainingWeight / remainingNodeCount
 		if len(domains) > 1 {

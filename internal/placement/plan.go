@@ -36,6 +36,7 @@ func Plan(view View) []Assignment {
 	m := buildModel(view)
 	m.planLearnerRemovals()
 	m.planRepairs()
+	m.planDecommissions()
 	m.planDomainSeparation()
 	for s := range spaceCount {
 		m.planReplicaBalance(s)
@@ -53,7 +54,7 @@ func (m *model) addAction(r *rangeModel, kind wire.PlacementAction_Kind, sourceN
 
 // canHold reports whether node is eligible for a new voter of r, regardless of failure domains and throttling.
 func (n *nodeModel) canHold(r *rangeModel) bool {
-	return n.isLive() && !r.hasVoter(n) && n.availableBytes >= r.sizeBytes+reservedBytes
+	return n.isServing() && !r.hasVoter(n) && n.availableBytes >= r.sizeBytes+reservedBytes
 }
 
 func (n *nodeModel) canReceiveCopy() bool { return n.incomingCopyCount < maxCopiesPerNode }

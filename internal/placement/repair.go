@@ -21,6 +21,7 @@ func (m *model) planLearnerRemovals() {
 	}
 }
 
+// planRepairs restores the voters of lost nodes first, because those of decommissioned nodes usually still work.
 func (m *model) planRepairs() {
 	for _, r := range m.ranges {
 		if !r.canSendCopy() {
@@ -29,11 +30,8 @@ func (m *model) planRepairs() {
 		lostIndex := slices.IndexFunc(r.voters, func(voter *nodeModel) bool { return voter.liveness == directory.Lost })
 		switch {
 		case lostIndex >= 0:
-			source := r.voters[lostIndex]
-			if target := m.chooseRepairTarget(r, source); target != nil {
-				m.addAction(r, wire.PlacementAction_MOVE_REPLICA, source.id, target.id)
-			}
-		case len(r.voters) < getExpectedVoterCount(r.descriptor, len(m.liveNodes)):
+			m.planReplacement(r, r.voters[lostIndex])
+		case len(r.voters) < getExpectedVoterCount(r.descriptor, len(m.servingNodes)):
 			if target := m.chooseRepairTarget(r, nil); target != nil {
 				m.addAction(r, wire.PlacementAction_ADD_REPLICA, 0, target.id)
 			}
@@ -41,10 +39,33 @@ func (m *model) planRepairs() {
 	}
 }
 
+// planDecommissions moves the voters of decommissioned nodes. Such a node gives up its leadership by itself.
+func (m *model) planDecommissions() {
+	for _, r := range m.ranges {
+		for _, voter := range r.voters {
+			if voter.mode != wire.NodeMode_DECOMMISSIONED || voter == r.leader || !r.canSendCopy() {
+				continue
+			}
+			if len(r.voters) > getExpectedVoterCount(r.descriptor, len(m.servingNodes)) {
+				m.addAction(r, wire.PlacementAction_REMOVE_VOTER, voter.id, 0)
+			} else {
+				m.planReplacement(r, voter)
+			}
+			break
+		}
+	}
+}
+
+func (m *model) planReplacement(r *rangeModel, source *nodeModel) {
+	if target := m.chooseRepairTarget(r, source); target != nil {
+		m.addAction(r, wire.PlacementAction_MOVE_REPLICA, source.id, target.id)
+	}
+}
+
 // planDomainSeparation moves followers out of a domain that has another voter of their range.
 func (m *model) planDomainSeparation() {
 	liveDomains := map[domain]bool{}
-	for _, node := range m.liveNodes {
+	for _, node := range m.servingNodes {
 		liveDomains[node.domain] = true
 	}
 	for _, r := range m.ranges {
@@ -74,14 +95,14 @@ func (r *rangeModel) countDomains() int {
 // may be nil. It returns nil if the suitable nodes are busy: a used domain is
 // chosen only if no node of an unused one can hold the range.
 func (m *model) chooseRepairTarget(r *rangeModel, source *nodeModel) *nodeModel {
-	hasUnusedDomain := slices.ContainsFunc(m.liveNodes, func(node *nodeModel) bool { return node.canHold(r) && !r.usesDomain(node, source) })
+	hasUnusedDomain := slices.ContainsFunc(m.servingNodes, func(node *nodeModel) bool { return node.canHold(r) && !r.usesDomain(node, source) })
 	remainingCopyset := r.getCopyset()
 	if source != nil {
 		remainingCopyset ^= source.id
 	}
 
 	var leastLoaded *nodeModel
-	for _, node := range m.liveNodes {
+	for _, node := range m.servingNodes {
 		if !node.canReceiveCopy() || !node.canHold(r) || hasUnusedDomain && r.usesDomain(node, source) {
 			continue
 		}

@@ -29,6 +29,8 @@ type Config struct {
 	RequiresAllPeers bool
 	// ResolveAddress must not block.
 	ResolveAddress func(nodeID uint64) (string, bool)
+	// IsDrained, if not nil, reports whether the node must give up its leadership. It must not block.
+	IsDrained func() bool
 	// NewStateMachine is called once for each replica, before its first Load.
 	NewStateMachine func(*Replica) StateMachine
 	// OnRouteChange, if not nil, is called when the descriptor, the term or the

@@ -151,9 +151,12 @@ func (h *Host) tickPeers() {
 	}
 	syncLatency := h.syncMonitor.GetLatency(h.readClock())
 	isUnfit := support.IsClockSkewed(clockOffsets) || support.IsDiskSlow(syncLatency, syncLatencies)
-	if h.avoidsLeadership.Swap(isUnfit) != isUnfit && isUnfit {
-		h.logger.Warn("wall clock or sync latency is far from that of the peers; transferring leadership",
-			"peer_clock_offsets", clockOffsets, "sync_latency", syncLatency, "peer_sync_latencies", syncLatencies)
+	avoidsLeadership := isUnfit || h.config.IsDrained != nil && h.config.IsDrained()
+	if wasAvoiding := h.avoidsLeadership.Swap(avoidsLeadership); avoidsLeadership && !wasAvoiding {
+		if isUnfit {
+			h.logger.Warn("wall clock or sync latency is far from that of the peers; transferring leadership",
+				"peer_clock_offsets", clockOffsets, "sync_latency", syncLatency, "peer_sync_latencies", syncLatencies)
+		}
 		for _, replica := range h.ListReplicas() {
 			replica.post(func(inbox *inbox) { inbox.hasPeerChange = true })
 		}

@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type NodeMode_Value int32
+
+const (
+	NodeMode_SERVING NodeMode_Value = 0
+	// A DRAINED node leads no range and receives no new replica. It keeps its replicas.
+	NodeMode_DRAINED NodeMode_Value = 1
+	// The replicas of a DECOMMISSIONED node also move to other nodes.
+	NodeMode_DECOMMISSIONED NodeMode_Value = 2
+)
+
+// Enum value maps for NodeMode_Value.
+var (
+	NodeMode_Value_name = map[int32]string{
+		0: "SERVING",
+		1: "DRAINED",
+		2: "DECOMMISSIONED",
+	}
+	NodeMode_Value_value = map[string]int32{
+		"SERVING":        0,
+		"DRAINED":        1,
+		"DECOMMISSIONED": 2,
+	}
+)
+
+func (x NodeMode_Value) Enum() *NodeMode_Value {
+	p := new(NodeMode_Value)
+	*p = x
+	return p
+}
+
+func (x NodeMode_Value) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (NodeMode_Value) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_gossip_proto_enumTypes[0].Descriptor()
+}
+
+func (NodeMode_Value) Type() protoreflect.EnumType {
+	return &file_internal_wire_gossip_proto_enumTypes[0]
+}
+
+func (x NodeMode_Value) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use NodeMode_Value.Descriptor instead.
+func (NodeMode_Value) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_gossip_proto_rawDescGZIP(), []int{1, 0}
+}
+
 // NodeRecord describes one node. Records of one node are ordered by (version, is_suspected).
 type NodeRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -39,7 +90,9 @@ type NodeRecord struct {
 	AvailableBytes uint64 `protobuf:"varint,8,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	// device is st_dev of the data directory if the node may use that whole
 	// filesystem, and otherwise 0. Nodes with one host and one device share their space.
-	Device        uint64 `protobuf:"varint,9,opt,name=device,proto3" json:"device,omitempty"`
+	Device uint64 `protobuf:"varint,9,opt,name=device,proto3" json:"device,omitempty"`
+	// mode is merged by itself, because an administrator sets it at any node.
+	Mode          *NodeMode `protobuf:"bytes,10,opt,name=mode,proto3" json:"mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +190,66 @@ func (x *NodeRecord) GetDevice() uint64 {
 	return 0
 }
 
+func (x *NodeRecord) GetMode() *NodeMode {
+	if x != nil {
+		return x.Mode
+	}
+	return nil
+}
+
+// NodeMode is what an administrator has decided for a node. Modes are ordered by (version, value).
+type NodeMode struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Value         NodeMode_Value         `protobuf:"varint,1,opt,name=value,proto3,enum=nereid.wire.NodeMode_Value" json:"value,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeMode) Reset() {
+	*x = NodeMode{}
+	mi := &file_internal_wire_gossip_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeMode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeMode) ProtoMessage() {}
+
+func (x *NodeMode) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_gossip_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeMode.ProtoReflect.Descriptor instead.
+func (*NodeMode) Descriptor() ([]byte, []int) {
+	return file_internal_wire_gossip_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NodeMode) GetValue() NodeMode_Value {
+	if x != nil {
+		return x.Value
+	}
+	return NodeMode_SERVING
+}
+
+func (x *NodeMode) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // GossipCursor is a position in the change log of one process.
 type GossipCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -149,7 +262,7 @@ type GossipCursor struct {
 
 func (x *GossipCursor) Reset() {
 	*x = GossipCursor{}
-	mi := &file_internal_wire_gossip_proto_msgTypes[1]
+	mi := &file_internal_wire_gossip_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +274,7 @@ func (x *GossipCursor) String() string {
 func (*GossipCursor) ProtoMessage() {}
 
 func (x *GossipCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_gossip_proto_msgTypes[1]
+	mi := &file_internal_wire_gossip_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +287,7 @@ func (x *GossipCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipCursor.ProtoReflect.Descriptor instead.
 func (*GossipCursor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_gossip_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_gossip_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GossipCursor) GetSessionId() uint64 {
@@ -202,7 +315,7 @@ type GossipChanges struct {
 
 func (x *GossipChanges) Reset() {
 	*x = GossipChanges{}
-	mi := &file_internal_wire_gossip_proto_msgTypes[2]
+	mi := &file_internal_wire_gossip_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +327,7 @@ func (x *GossipChanges) String() string {
 func (*GossipChanges) ProtoMessage() {}
 
 func (x *GossipChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_gossip_proto_msgTypes[2]
+	mi := &file_internal_wire_gossip_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +340,7 @@ func (x *GossipChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipChanges.ProtoReflect.Descriptor instead.
 func (*GossipChanges) Descriptor() ([]byte, []int) {
-	return file_internal_wire_gossip_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_gossip_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GossipChanges) GetNodes() []*NodeRecord {
@@ -261,7 +374,7 @@ type GossipRequest struct {
 
 func (x *GossipRequest) Reset() {
 	*x = GossipRequest{}
-	mi := &file_internal_wire_gossip_proto_msgTypes[3]
+	mi := &file_internal_wire_gossip_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +386,7 @@ func (x *GossipRequest) String() string {
 func (*GossipRequest) ProtoMessage() {}
 
 func (x *GossipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_gossip_proto_msgTypes[3]
+	mi := &file_internal_wire_gossip_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +399,7 @@ func (x *GossipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipRequest.ProtoReflect.Descriptor instead.
 func (*GossipRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_gossip_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_gossip_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GossipRequest) GetClusterId() uint64 {
@@ -336,7 +449,7 @@ type GossipResponse struct {
 
 func (x *GossipResponse) Reset() {
 	*x = GossipResponse{}
-	mi := &file_internal_wire_gossip_proto_msgTypes[4]
+	mi := &file_internal_wire_gossip_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +461,7 @@ func (x *GossipResponse) String() string {
 func (*GossipResponse) ProtoMessage() {}
 
 func (x *GossipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_gossip_proto_msgTypes[4]
+	mi := &file_internal_wire_gossip_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +474,7 @@ func (x *GossipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipResponse.ProtoReflect.Descriptor instead.
 func (*GossipResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_gossip_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_gossip_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GossipResponse) GetChanges() *GossipChanges {
@@ -389,7 +502,7 @@ var File_internal_wire_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_wire_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/gossip.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\"\xaa\x02\n" +
+	"\x1ainternal/wire/gossip.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\"\xd5\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
@@ -401,7 +514,16 @@ const file_internal_wire_gossip_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\a \x01(\x04R\tusedBytes\x12'\n" +
 	"\x0favailable_bytes\x18\b \x01(\x04R\x0eavailableBytes\x12\x16\n" +
-	"\x06device\x18\t \x01(\x04R\x06device\"I\n" +
+	"\x06device\x18\t \x01(\x04R\x06device\x12)\n" +
+	"\x04mode\x18\n" +
+	" \x01(\v2\x15.nereid.wire.NodeModeR\x04mode\"\x8e\x01\n" +
+	"\bNodeMode\x121\n" +
+	"\x05value\x18\x01 \x01(\x0e2\x1b.nereid.wire.NodeMode.ValueR\x05value\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"5\n" +
+	"\x05Value\x12\v\n" +
+	"\aSERVING\x10\x00\x12\v\n" +
+	"\aDRAINED\x10\x01\x12\x12\n" +
+	"\x0eDECOMMISSIONED\x10\x02\"I\n" +
 	"\fGossipCursor\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1a\n" +
@@ -434,27 +556,32 @@ func file_internal_wire_gossip_proto_rawDescGZIP() []byte {
 	return file_internal_wire_gossip_proto_rawDescData
 }
 
-var file_internal_wire_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_gossip_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_wire_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_gossip_proto_goTypes = []any{
-	(*NodeRecord)(nil),     // 0: nereid.wire.NodeRecord
-	(*GossipCursor)(nil),   // 1: nereid.wire.GossipCursor
-	(*GossipChanges)(nil),  // 2: nereid.wire.GossipChanges
-	(*GossipRequest)(nil),  // 3: nereid.wire.GossipRequest
-	(*GossipResponse)(nil), // 4: nereid.wire.GossipResponse
-	(*Route)(nil),          // 5: nereid.wire.Route
+	(NodeMode_Value)(0),    // 0: nereid.wire.NodeMode.Value
+	(*NodeRecord)(nil),     // 1: nereid.wire.NodeRecord
+	(*NodeMode)(nil),       // 2: nereid.wire.NodeMode
+	(*GossipCursor)(nil),   // 3: nereid.wire.GossipCursor
+	(*GossipChanges)(nil),  // 4: nereid.wire.GossipChanges
+	(*GossipRequest)(nil),  // 5: nereid.wire.GossipRequest
+	(*GossipResponse)(nil), // 6: nereid.wire.GossipResponse
+	(*Route)(nil),          // 7: nereid.wire.Route
 }
 var file_internal_wire_gossip_proto_depIdxs = []int32{
-	0, // 0: nereid.wire.GossipChanges.nodes:type_name -> nereid.wire.NodeRecord
-	5, // 1: nereid.wire.GossipChanges.routes:type_name -> nereid.wire.Route
-	2, // 2: nereid.wire.GossipRequest.changes:type_name -> nereid.wire.GossipChanges
-	1, // 3: nereid.wire.GossipRequest.pull_cursor:type_name -> nereid.wire.GossipCursor
-	2, // 4: nereid.wire.GossipResponse.changes:type_name -> nereid.wire.GossipChanges
-	1, // 5: nereid.wire.GossipResponse.cursor:type_name -> nereid.wire.GossipCursor
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 0: nereid.wire.NodeRecord.mode:type_name -> nereid.wire.NodeMode
+	0, // 1: nereid.wire.NodeMode.value:type_name -> nereid.wire.NodeMode.Value
+	1, // 2: nereid.wire.GossipChanges.nodes:type_name -> nereid.wire.NodeRecord
+	7, // 3: nereid.wire.GossipChanges.routes:type_name -> nereid.wire.Route
+	4, // 4: nereid.wire.GossipRequest.changes:type_name -> nereid.wire.GossipChanges
+	3, // 5: nereid.wire.GossipRequest.pull_cursor:type_name -> nereid.wire.GossipCursor
+	4, // 6: nereid.wire.GossipResponse.changes:type_name -> nereid.wire.GossipChanges
+	3, // 7: nereid.wire.GossipResponse.cursor:type_name -> nereid.wire.GossipCursor
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_gossip_proto_init() }
@@ -468,13 +595,14 @@ func file_internal_wire_gossip_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_gossip_proto_rawDesc), len(file_internal_wire_gossip_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   5,
+			NumEnums:      1,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_gossip_proto_goTypes,
 		DependencyIndexes: file_internal_wire_gossip_proto_depIdxs,
+		EnumInfos:         file_internal_wire_gossip_proto_enumTypes,
 		MessageInfos:      file_internal_wire_gossip_proto_msgTypes,
 	}.Build()
 	File_internal_wire_gossip_proto = out.File

@@ -32,6 +32,8 @@ const (
 	PlacementAction_ADD_REPLICA PlacementAction_Kind = 2
 	// REMOVE_LEARNER removes the learner that an interrupted action left on source_node_id.
 	PlacementAction_REMOVE_LEARNER PlacementAction_Kind = 3
+	// REMOVE_VOTER removes the voter on source_node_id from a range that has more than three.
+	PlacementAction_REMOVE_VOTER PlacementAction_Kind = 4
 )
 
 // Enum value maps for PlacementAction_Kind.
@@ -41,12 +43,14 @@ var (
 		1: "MOVE_REPLICA",
 		2: "ADD_REPLICA",
 		3: "REMOVE_LEARNER",
+		4: "REMOVE_VOTER",
 	}
 	PlacementAction_Kind_value = map[string]int32{
 		"TRANSFER_LEADERSHIP": 0,
 		"MOVE_REPLICA":        1,
 		"ADD_REPLICA":         2,
 		"REMOVE_LEARNER":      3,
+		"REMOVE_VOTER":        4,
 	}
 )
 
@@ -233,17 +237,18 @@ var File_internal_wire_placement_proto protoreflect.FileDescriptor
 
 const file_internal_wire_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/placement.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\"\xa0\x02\n" +
+	"\x1dinternal/wire/placement.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\"\xb2\x02\n" +
 	"\x0fPlacementAction\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.nereid.wire.PlacementAction.KindR\x04kind\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12$\n" +
 	"\x0esource_node_id\x18\x03 \x01(\x06R\fsourceNodeId\x12$\n" +
-	"\x0etarget_node_id\x18\x04 \x01(\x06R\ftargetNodeId\"V\n" +
+	"\x0etarget_node_id\x18\x04 \x01(\x06R\ftargetNodeId\"h\n" +
 	"\x04Kind\x12\x17\n" +
 	"\x13TRANSFER_LEADERSHIP\x10\x00\x12\x10\n" +
 	"\fMOVE_REPLICA\x10\x01\x12\x0f\n" +
 	"\vADD_REPLICA\x10\x02\x12\x12\n" +
-	"\x0eREMOVE_LEARNER\x10\x03\"\x13\n" +
+	"\x0eREMOVE_LEARNER\x10\x03\x12\x10\n" +
+	"\fREMOVE_VOTER\x10\x04\"\x13\n" +
 	"\x11RangeSizesRequest\"\xa1\x01\n" +
 	"\x12RangeSizesResponse\x12M\n" +
 	"\n" +
