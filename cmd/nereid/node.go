@@ -14,6 +14,8 @@ import (
 	"github.com/nereidfs/nereid/internal/node"
 )
 
+var errRestartRequested = errors.New("an administrator requested a restart")
+
 type nodeOptions struct {
 	daemon               daemonOptions
 	node                 node.Config
@@ -47,6 +49,7 @@ existing cluster through --join.`,
 	addSizeFlag(flags, &options.node.SplitBytes, "split-size", 0, "size at which a range splits (default: automatic)")
 	options.daemon.addFlags(flags, defaultNodeMemoryTarget)
 	requireFlags(command, "data-directory", "listen-address", "certificate-directory")
+	command.AddCommand(newNodeOperationCommands()...)
 	return command
 }
 
@@ -94,6 +97,9 @@ func runNode(ctx context.Context, options nodeOptions) (err error) {
 
 	ctx, stop := catchInterrupt(ctx)
 	defer stop()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	nodeConfig.OnRestartRequest = func() { cancel(errRestartRequested) }
 	runningNode, err := node.Start(nodeConfig)
 	if err != nil {
 		return err
@@ -103,5 +109,8 @@ func runNode(ctx context.Context, options nodeOptions) (err error) {
 	case <-ctx.Done():
 	case <-runningNode.Done():
 	}
-	return runningNode.Close()
+	if err := runningNode.Close(); err != nil || !errors.Is(context.Cause(ctx), errRestartRequested) {
+		return err
+	}
+	return daemon.restartProcess()
 }

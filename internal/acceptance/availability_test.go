@@ -59,24 +59,7 @@ func TestClusterGrowsAndReplacesLostNodeUnderLoad(t *testing.T) {
 	for fileIndex := range 128 {
 		writeFile(t, c.getMountPath(0, fmt.Sprint("cold-", fileIndex)), content)
 	}
-	var load sync.WaitGroup
-	loadEnd := make(chan struct{})
-	defer load.Wait()
-	defer close(loadEnd)
-	load.Go(func() {
-		for !t.Failed() {
-			select {
-			case <-loadEnd:
-				return
-			default:
-			}
-			expected, err := publishFile(c.getMountPath(0, "hot"), 10_000)
-			assert.NoError(t, err)
-			actual, err := os.ReadFile(c.getMountPath(1, "hot"))
-			assert.NoError(t, err)
-			assert.Equal(t, expected, actual)
-		}
-	})
+	defer c.startHandoffLoad()()
 
 	c.control("add-node")
 	waitUntil(t, "four nodes are balanced", func() bool { return c.isBalanced(4) })

@@ -49,3 +49,8 @@ func replaceMode(record *wire.NodeRecord, mode *wire.NodeMode) *wire.NodeRecord 
 	record.Mode = mode
 	return record
 }
+
+// HasLeft reports whether the node is not expected to return.
+func (m Member) HasLeft() bool {
+	return m.Liveness == Lost || m.Liveness == Unreachable && m.GetMode() == wire.NodeMode_DECOMMISSIONED
+}

@@ -23,6 +23,9 @@ const (
 	listenerDescriptor  = 4
 )
 
+// restartedVariable is set in a member that has replaced its own program.
+const restartedVariable = "NEREID_CLUSTER_RESTARTED"
+
 // A command writes the requested isolation state and sends isolationSignal. The
 // member applies that state and then writes it as the applied state. One signal
 // serves both directions, because a paused process would receive two different
@@ -52,14 +55,14 @@ func (c controlFiles) writeState(suffix string, value bool) error {
 // Child is a member's connection to the commands that control it.
 type Child struct {
 	// Network can be isolated, and listens on the inherited socket.
-	Network   rpc.Network
+	Network rpc.Network
+	// readiness is nil after a restart.
 	readiness *os.File
 }
 
 // AttachChild is called once by a member's process. It follows isolation
 // requests until the process exits.
 func AttachChild(controlPath string, logger *slog.Logger) *Child {
-	unix.CloseOnExec(readinessDescriptor)
 	network := rpc.NewIsolatingNetwork(inheritedNetwork{getSocket: sync.OnceValue(openInheritedSocket)})
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, isolationSignal)
@@ -77,15 +80,30 @@ func AttachChild(controlPath string, logger *slog.Logger) *Child {
 			}
 		}
 	}()
-	return &Child{Network: network, readiness: os.NewFile(readinessDescriptor, "readiness pipe")}
+	child := &Child{Network: network}
+	if os.Getenv(restartedVariable) == "" {
+		unix.CloseOnExec(readinessDescriptor)
+		child.readiness = os.NewFile(readinessDescriptor, "readiness pipe")
+	}
+	return child
 }
 
 // ReportReady tells the starting command that the member is ready. debugAddress
 // is empty if the member has no debug server.
 func (c *Child) ReportReady(debugAddress string) error {
+	if c.readiness == nil {
+		return nil
+	}
 	defer c.readiness.Close()
 	_, err := fmt.Fprintln(c.readiness, debugAddress)
 	return err
+}
+
+// PrepareExec returns the environment with which a node can replace its own
+// program. The new one inherits the socket, and has no command to report to.
+func (c *Child) PrepareExec() ([]string, error) {
+	_, err := unix.FcntlInt(listenerDescriptor, unix.F_SETFD, 0)
+	return append(os.Environ(), restartedVariable+"=1"), err
 }
 
 type inheritedNetwork struct {

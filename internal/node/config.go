@@ -59,6 +59,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// OnFatal is called after a disk error that the node cannot survive. It should exit the process.
 	OnFatal func(error)
+	// OnRestartRequest is called when an administrator restarts the node. It must not block.
+	OnRestartRequest func()
 }
 
 // DefaultRepairDelay exceeds the time that a restart of the process needs. A longer

@@ -11,6 +11,7 @@ import (
 	"github.com/nereidfs/nereid/internal/directory"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/lifecycle"
 	"github.com/nereidfs/nereid/internal/placement"
 	"github.com/nereidfs/nereid/internal/replication"
 	"github.com/nereidfs/nereid/internal/storage"
@@ -146,6 +147,14 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 		m.directory.InsertRoute(replica.GetRoute())
 	}
 	placement.RegisterHandlers(i.server, m.store)
+	lifecycle.RegisterHandlers(i.server, lifecycle.ServiceConfig{
+		NodeID:         i.self.NodeId,
+		Directory:      m.directory,
+		Host:           m.store.GetHost(),
+		Client:         i.client,
+		Logger:         config.Logger,
+		RequestRestart: config.OnRestartRequest,
+	})
 	i.member.Store(m)
 	i.startBackgroundTasks(m, exchange)
 	if isCopy {

@@ -33,7 +33,7 @@ func validateDescriptor(descriptor *wire.RangeDescriptor) error {
 			return fmt.Errorf("range %x lists node %x or replica_id %d twice", descriptor.RangeId, member.NodeId, member.ReplicaId)
 		}
 	}
-	if !hasQuorum(descriptor, func(*wire.ReplicaDescriptor) bool { return true }) {
+	if !HasQuorum(descriptor, func(*wire.ReplicaDescriptor) bool { return true }) {
 		return fmt.Errorf("range %x has no voter", descriptor.RangeId)
 	}
 	return nil
@@ -64,8 +64,8 @@ func isJoint(descriptor *wire.RangeDescriptor) bool {
 	})
 }
 
-// hasQuorum reports whether isIncluded holds for a majority of the old voters and of the new voters.
-func hasQuorum(descriptor *wire.RangeDescriptor, isIncluded func(*wire.ReplicaDescriptor) bool) bool {
+// HasQuorum reports whether isIncluded holds for a majority of the old voters and of the new voters.
+func HasQuorum(descriptor *wire.RangeDescriptor, isIncluded func(*wire.ReplicaDescriptor) bool) bool {
 	var oldMargin, newMargin int
 	for _, member := range descriptor.Replicas {
 		if !isVoter(member) {

@@ -136,7 +136,7 @@ func (r *Replica) maintainElection(now time.Duration, hasPeerChange bool) (time.
 	c.scheduledTime = now + electionTimeout<<min(c.attemptCount, maxBackoffCount) + r.computeCampaignDelay()
 	c.attemptCount++
 	nextTime := c.scheduledTime
-	if isVoter(findMember(descriptor, r.replicaID)) && hasQuorum(descriptor, r.host.isMemberLive) {
+	if isVoter(findMember(descriptor, r.replicaID)) && HasQuorum(descriptor, r.host.isMemberLive) {
 		c.startTime = now
 		r.postponeCampaign()
 		r.stepTimerMessage(raftpb.MsgHup)

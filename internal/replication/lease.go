@@ -18,7 +18,7 @@ type lease struct {
 
 // isValid reports whether a quorum is certainly still bound at now. l may be nil.
 func (l *lease) isValid(now time.Duration) bool {
-	return l != nil && hasQuorum(l.descriptor, func(member *wire.ReplicaDescriptor) bool {
+	return l != nil && HasQuorum(l.descriptor, func(member *wire.ReplicaDescriptor) bool {
 		for _, promise := range l.promises {
 			if promise.peer.nodeID == member.NodeId {
 				return promise.peer.state.Load().Grant.Covers(promise.epoch, now)

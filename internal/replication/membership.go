@@ -128,7 +128,7 @@ func (r *Replica) validateMembers(next *wire.RangeDescriptor) error {
 	if err := validateDescriptor(next); err != nil {
 		return err
 	}
-	if !hasQuorum(next, r.host.isMemberLive) {
+	if !HasQuorum(next, r.host.isMemberLive) {
 		return fmt.Errorf("range %x would have no live quorum with the members %v", r.rangeID, next.Replicas)
 	}
 	return nil

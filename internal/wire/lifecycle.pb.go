@@ -411,6 +411,51 @@ func (x *NodeAssessment) GetServingAvailableBytes() uint64 {
 	return 0
 }
 
+// RestartNodeRequest has an effect only on the start of the node that has start_id, so it can be repeated.
+type RestartNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartId       uint64                 `protobuf:"fixed64,1,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestartNodeRequest) Reset() {
+	*x = RestartNodeRequest{}
+	mi := &file_internal_wire_lifecycle_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartNodeRequest) ProtoMessage() {}
+
+func (x *RestartNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_lifecycle_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartNodeRequest.ProtoReflect.Descriptor instead.
+func (*RestartNodeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_lifecycle_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RestartNodeRequest) GetStartId() uint64 {
+	if x != nil {
+		return x.StartId
+	}
+	return 0
+}
+
 type PeerReport_LedRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -422,7 +467,7 @@ type PeerReport_LedRange struct {
 
 func (x *PeerReport_LedRange) Reset() {
 	*x = PeerReport_LedRange{}
-	mi := &file_internal_wire_lifecycle_proto_msgTypes[6]
+	mi := &file_internal_wire_lifecycle_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +479,7 @@ func (x *PeerReport_LedRange) String() string {
 func (*PeerReport_LedRange) ProtoMessage() {}
 
 func (x *PeerReport_LedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_lifecycle_proto_msgTypes[6]
+	mi := &file_internal_wire_lifecycle_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +545,9 @@ const file_internal_wire_lifecycle_proto_rawDesc = "" +
 	"\x10absent_addresses\x18\t \x03(\tR\x0fabsentAddresses\x12,\n" +
 	"\x12serving_node_count\x18\n" +
 	" \x01(\rR\x10servingNodeCount\x126\n" +
-	"\x17serving_available_bytes\x18\v \x01(\x04R\x15servingAvailableBytesB*Z(github.com/nereidfs/nereid/internal/wireb\x06proto3"
+	"\x17serving_available_bytes\x18\v \x01(\x04R\x15servingAvailableBytes\"/\n" +
+	"\x12RestartNodeRequest\x12\x19\n" +
+	"\bstart_id\x18\x01 \x01(\x06R\astartIdB*Z(github.com/nereidfs/nereid/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_lifecycle_proto_rawDescOnce sync.Once
@@ -514,7 +561,7 @@ func file_internal_wire_lifecycle_proto_rawDescGZIP() []byte {
 	return file_internal_wire_lifecycle_proto_rawDescData
 }
 
-var file_internal_wire_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_wire_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_lifecycle_proto_goTypes = []any{
 	(*SetNodeModeRequest)(nil),  // 0: nereid.wire.SetNodeModeRequest
 	(*ListNodesRequest)(nil),    // 1: nereid.wire.ListNodesRequest
@@ -522,23 +569,24 @@ var file_internal_wire_lifecycle_proto_goTypes = []any{
 	(*NodeRequest)(nil),         // 3: nereid.wire.NodeRequest
 	(*PeerReport)(nil),          // 4: nereid.wire.PeerReport
 	(*NodeAssessment)(nil),      // 5: nereid.wire.NodeAssessment
-	(*PeerReport_LedRange)(nil), // 6: nereid.wire.PeerReport.LedRange
-	(NodeMode_Value)(0),         // 7: nereid.wire.NodeMode.Value
-	(*NodeRecord)(nil),          // 8: nereid.wire.NodeRecord
-	(*RangeDescriptor)(nil),     // 9: nereid.wire.RangeDescriptor
+	(*RestartNodeRequest)(nil),  // 6: nereid.wire.RestartNodeRequest
+	(*PeerReport_LedRange)(nil), // 7: nereid.wire.PeerReport.LedRange
+	(NodeMode_Value)(0),         // 8: nereid.wire.NodeMode.Value
+	(*NodeRecord)(nil),          // 9: nereid.wire.NodeRecord
+	(*RangeDescriptor)(nil),     // 10: nereid.wire.RangeDescriptor
 }
 var file_internal_wire_lifecycle_proto_depIdxs = []int32{
-	7, // 0: nereid.wire.SetNodeModeRequest.mode:type_name -> nereid.wire.NodeMode.Value
-	8, // 1: nereid.wire.ListNodesResponse.nodes:type_name -> nereid.wire.NodeRecord
-	7, // 2: nereid.wire.PeerReport.mode:type_name -> nereid.wire.NodeMode.Value
-	6, // 3: nereid.wire.PeerReport.led_ranges:type_name -> nereid.wire.PeerReport.LedRange
-	8, // 4: nereid.wire.NodeAssessment.node:type_name -> nereid.wire.NodeRecord
-	9, // 5: nereid.wire.PeerReport.LedRange.range:type_name -> nereid.wire.RangeDescriptor
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8,  // 0: nereid.wire.SetNodeModeRequest.mode:type_name -> nereid.wire.NodeMode.Value
+	9,  // 1: nereid.wire.ListNodesResponse.nodes:type_name -> nereid.wire.NodeRecord
+	8,  // 2: nereid.wire.PeerReport.mode:type_name -> nereid.wire.NodeMode.Value
+	7,  // 3: nereid.wire.PeerReport.led_ranges:type_name -> nereid.wire.PeerReport.LedRange
+	9,  // 4: nereid.wire.NodeAssessment.node:type_name -> nereid.wire.NodeRecord
+	10, // 5: nereid.wire.PeerReport.LedRange.range:type_name -> nereid.wire.RangeDescriptor
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_lifecycle_proto_init() }
@@ -554,7 +602,7 @@ func file_internal_wire_lifecycle_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_lifecycle_proto_rawDesc), len(file_internal_wire_lifecycle_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

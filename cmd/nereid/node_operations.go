@@ -1,0 +1,118 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nereidfs/nereid/internal/certificate"
+	"github.com/nereidfs/nereid/internal/connection"
+	"github.com/nereidfs/nereid/internal/lifecycle"
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+const defaultNodeOperationTimeout = 10 * time.Minute
+
+type nodeOperationOptions struct {
+	connection connectionOptions
+	timeout    time.Duration
+	selectsAll bool
+	operate    func(*lifecycle.Operator, context.Context, *wire.NodeRecord) error
+	// result is printed after each node.
+	result string
+}
+
+func newNodeOperationCommands() []*cobra.Command {
+	restartOptions := &nodeOperationOptions{operate: (*lifecycle.Operator).Restart, timeout: defaultNodeOperationTimeout, result: "restarted"}
+	restart := restartOptions.newCommand("restart {NODE... | --all}", "Restart nodes one at a time, with no failed call",
+		"Each node is drained, runs the program that is now installed with its previous\narguments, and is resumed. The first failure ends the command.")
+	restart.Flags().BoolVar(&restartOptions.selectsAll, "all", false, "restart every node that is not decommissioned")
+	restart.Args = func(_ *cobra.Command, names []string) error {
+		if restartOptions.selectsAll == (len(names) > 0) {
+			return errors.New("expected either --all or at least one NODE")
+		}
+		return nil
+	}
+	return []*cobra.Command{
+		(&nodeOperationOptions{operate: (*lifecycle.Operator).Drain, timeout: defaultNodeOperationTimeout, result: "drained; it can be stopped"}).
+			newCommand("drain NODE...", "Prepare nodes for a stop or a reboot",
+				"A drained node leads no range and receives no replica, until it is resumed. The\ncommand refuses if a range would have no majority without the node."),
+		(&nodeOperationOptions{operate: (*lifecycle.Operator).Resume, timeout: defaultNodeOperationTimeout, result: "serving"}).
+			newCommand("resume NODE...", "End a drain, or cancel a decommission",
+				"The command returns when the node answers and has caught up."),
+		(&nodeOperationOptions{operate: (*lifecycle.Operator).Decommission, result: "decommissioned; it holds no replica and can be removed"}).
+			newCommand("decommission NODE...", "Move all replicas off nodes, which may be down",
+				"The cluster continues the work if the command is interrupted. Repeat the command\nto follow the progress, or cancel with 'nereid node resume'."),
+		restart,
+	}
+}
+
+func (o *nodeOperationOptions) newCommand(use, summary, details string) *cobra.Command {
+	command := &cobra.Command{
+		Use:   use,
+		Short: summary,
+		Long:  summary + ".\n\n" + details + "\n\nNODE is an address, a host or an ID from 'nereid status'.",
+		Args:  cobra.MinimumNArgs(1),
+		RunE:  bindRun(func(ctx context.Context, names []string) error { return runNodeOperation(ctx, *o, names) }),
+	}
+	addDurationFlag(command.Flags(), &o.timeout, "timeout", o.timeout, "time limit for each node; 0 waits forever")
+	o.connection.addFlags(command.Flags())
+	return command
+}
+
+func runNodeOperation(ctx context.Context, options nodeOperationOptions, names []string) error {
+	clientConfig, err := options.connection.loadConfig()
+	if err != nil {
+		return err
+	}
+	rpcClient, err := connection.NewRPCClient(clientConfig.CertificateDirectory, certificate.RoleAdmin, rpc.TCPNetwork{}, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	defer rpcClient.Close()
+	ctx, stop := catchInterrupt(ctx)
+	defer stop()
+	operator, err := lifecycle.NewOperator(ctx, rpcClient, clientConfig.Addresses, func(node *wire.NodeRecord, progress string) {
+		fmt.Fprintf(os.Stderr, "%s: %s\n", node.Address, progress)
+	})
+	if err != nil {
+		return err
+	}
+	nodes, err := selectNodes(operator, names)
+	if err != nil {
+		return err
+	}
+	for index, node := range nodes {
+		nodeContext, cancel := limitDuration(ctx, options.timeout)
+		err := options.operate(operator, nodeContext, node)
+		cancel()
+		if err != nil {
+			return fmt.Errorf("%s: %w", node.Address, err)
+		}
+		fmt.Printf("[%d/%d] %s: %s\n", index+1, len(nodes), node.Address, options.result)
+	}
+	return nil
+}
+
+// selectNodes returns the nodes with the given names, or without names all that are not decommissioned.
+func selectNodes(operator *lifecycle.Operator, names []string) (nodes []*wire.NodeRecord, err error) {
+	for _, node := range operator.ListNodes() {
+		if len(names) == 0 && node.Mode.GetValue() != wire.NodeMode_DECOMMISSIONED {
+			nodes = append(nodes, node)
+		}
+	}
+	for _, name := range names {
+		node, err := operator.FindNode(name)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
+}

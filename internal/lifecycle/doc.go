@@ -1,0 +1,19 @@
+// Package lifecycle drains, resumes, restarts and decommissions nodes.
+//
+// An operation sets the node's mode in the directory, and then polls an
+// assessment of the node until replication and placement have done the work. No
+// node runs the operation, so an interrupted one can be repeated from anywhere.
+//
+// # Assessment
+//
+// The directory holds only hints. The assessing node therefore asks the subject
+// and every node that shares a range with it for a report: its own mode, and
+// which members of the ranges that it leads have caught up. A node that does not
+// answer counts as down.
+//
+// # Concurrent drains
+//
+// A drain sets the mode at the subject itself, and then reads the mode of each
+// peer from that peer. Of two concurrent drains that would cost a range its
+// majority, at least one thus sees the other, and undoes itself.
+package lifecycle
