@@ -8,31 +8,38 @@ import (
 	_ "net/http/pprof" // registers its handlers with http.DefaultServeMux
 	"os"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/pflag"
 
 	"github.com/nereidfs/nereid/internal/localcluster"
+	"github.com/nereidfs/nereid/internal/metrics"
 	"github.com/nereidfs/nereid/internal/rpc"
 )
 
 const (
 	mutexProfileFraction = 100
 	blockProfileRate     = 100 * time.Microsecond
+	httpHeaderTimeout    = 10 * time.Second
 )
 
 // daemonOptions are common to the long-running commands, node and mount.
 type daemonOptions struct {
-	logLevel     slog.Level
-	memoryTarget int64
-	debugAddress string
-	controlPath  string
+	logLevel       slog.Level
+	logsJSON       bool
+	metricsAddress string
+	memoryTarget   int64
+	debugAddress   string
+	controlPath    string
 }
 
 func (o *daemonOptions) addFlags(flags *pflag.FlagSet, defaultMemoryTarget int64) {
 	addSizeFlag(flags, &o.memoryTarget, "memory-target", defaultMemoryTarget, "memory above which garbage is collected more often; not a hard limit")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
-	flags.StringVar(&o.debugAddress, "debug-address", "", "`HOST:PORT` on which to serve net/http/pprof, without authentication")
+	flags.BoolVar(&o.logsJSON, "log-json", false, "log one JSON object per line, instead of key=value pairs")
+	flags.StringVar(&o.metricsAddress, "metrics-address", "", "`HOST:PORT` on which to serve Prometheus metrics at /metrics, without authentication")
+	flags.StringVar(&o.debugAddress, "debug-address", "", "`HOST:PORT` on which to serve net/http/pprof and /metrics, without authentication")
 	flags.StringVar(&o.controlPath, localcluster.ControlFlag, "", "set by cluster start")
 	flags.Lookup(localcluster.ControlFlag).Hidden = true
 }
@@ -42,6 +49,8 @@ type daemon struct {
 	logger       *slog.Logger
 	network      rpc.Network
 	debugAddress string
+	// metricsSource is set once the node or mount runs.
+	metricsSource atomic.Pointer[func(metrics.Writer)]
 	// child is nil unless the process belongs to a local cluster.
 	child *localcluster.Child
 }
@@ -49,26 +58,62 @@ type daemon struct {
 func startDaemon(options daemonOptions) (*daemon, error) {
 	configureGC(options.memoryTarget)
 	d := &daemon{
-		logger:  slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: options.logLevel})),
+		logger:  options.newLogger(),
 		network: rpc.TCPNetwork{},
 	}
 	if options.controlPath != "" {
 		d.child = localcluster.AttachChild(options.controlPath, d.logger)
 		d.network = d.child.Network
 	}
+	router := http.NewServeMux()
+	router.Handle("GET /metrics", metrics.NewHandler(d.writeMetrics))
+	if options.metricsAddress != "" {
+		if _, err := d.serveHTTP("metrics", options.metricsAddress, router); err != nil {
+			return nil, fmt.Errorf("--metrics-address: %w", err)
+		}
+	}
 	if options.debugAddress == "" {
 		return d, nil
 	}
-	listener, err := net.Listen("tcp", options.debugAddress)
-	if err != nil {
+	http.Handle("/metrics", router)
+	var err error
+	if d.debugAddress, err = d.serveHTTP("profiles", options.debugAddress, http.DefaultServeMux); err != nil {
 		return nil, fmt.Errorf("--debug-address: %w", err)
 	}
-	d.debugAddress = listener.Addr().String()
 	runtime.SetMutexProfileFraction(mutexProfileFraction)
 	runtime.SetBlockProfileRate(int(blockProfileRate))
-	d.logger.Info("serving profiles", "address", d.debugAddress)
-	go func() { d.logger.Error("debug server stopped", "error", http.Serve(listener, nil)) }()
 	return d, nil
+}
+
+func (o *daemonOptions) newLogger() *slog.Logger {
+	handlerOptions := &slog.HandlerOptions{Level: o.logLevel}
+	if o.logsJSON {
+		return slog.New(slog.NewJSONHandler(os.Stderr, handlerOptions))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, handlerOptions))
+}
+
+// serveHTTP serves until the process exits. It returns address with the assigned port.
+func (d *daemon) serveHTTP(subject, address string, handler http.Handler) (string, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return "", err
+	}
+	d.logger.Info("serving "+subject, "address", listener.Addr().String())
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: httpHeaderTimeout}
+	go func() { d.logger.Error("stopped serving "+subject, "error", server.Serve(listener)) }()
+	return listener.Addr().String(), nil
+}
+
+func (d *daemon) exportMetrics(writeMetrics func(metrics.Writer)) {
+	d.metricsSource.Store(&writeMetrics)
+}
+
+func (d *daemon) writeMetrics(w metrics.Writer) {
+	w.WriteGauge("build_info", "The version of the binary.", 1, "version", getVersion())
+	if writeMetrics := d.metricsSource.Load(); writeMetrics != nil {
+		(*writeMetrics)(w)
+	}
 }
 
 func (d *daemon) reportReady(attributes ...any) {

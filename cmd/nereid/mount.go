@@ -57,6 +57,7 @@ func runMount(ctx context.Context, options mountOptions, mountPoint string) erro
 	if err != nil {
 		return err
 	}
+	daemon.exportMetrics(mounted.WriteMetrics)
 	daemon.reportReady("mount_point", mountPoint)
 
 	unmounted := make(chan struct{})

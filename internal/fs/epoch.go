@@ -25,12 +25,14 @@ const (
 // sessionMonitor advances the epoch, expires silent sessions and removes ended ones.
 type sessionMonitor struct {
 	*transactor
-	logger *slog.Logger
+	logger  *slog.Logger
+	metrics *MaintenanceMetrics
 }
 
 // advanceEpoch costs one read of every heartbeat, whatever the number of nodes that reclaim.
 func (m *sessionMonitor) advanceEpoch(ctx context.Context, rows []*wire.Row) error {
 	if len(rows) == 0 {
+		m.metrics.sessionCount.Store(0)
 		return nil
 	}
 	epoch, err := readEpoch(ctx, m.kv)
@@ -39,7 +41,7 @@ func (m *sessionMonitor) advanceEpoch(ctx context.Context, rows []*wire.Row) err
 	}
 	// A session that the scan misses has started during currentEpoch, and so has passed it.
 	currentEpoch := epoch.GetField(schema.EpochFieldCurrent)
-	safeEpoch := currentEpoch
+	safeEpoch, sessionCount := currentEpoch, 0
 	var mutex sync.Mutex
 	var workers errgroup.Group
 	for index := range schema.SessionGroupCount {
@@ -48,7 +50,7 @@ func (m *sessionMonitor) advanceEpoch(ctx context.Context, rows []*wire.Row) err
 				passedEpoch, err := m.expireSessions(ctx, rows, currentEpoch)
 				mutex.Lock()
 				defer mutex.Unlock()
-				safeEpoch = min(safeEpoch, passedEpoch)
+				safeEpoch, sessionCount = min(safeEpoch, passedEpoch), sessionCount+len(rows)
 				return err
 			})
 		})
@@ -56,6 +58,7 @@ func (m *sessionMonitor) advanceEpoch(ctx context.Context, rows []*wire.Row) err
 	if err := workers.Wait(); err != nil {
 		return err
 	}
+	m.metrics.sessionCount.Store(int64(sessionCount))
 	advance := kv.Update(schema.EpochGroup, schema.EpochKey(),
 		kv.AddToField(schema.EpochFieldCurrent, 1), kv.RaiseField(schema.EpochFieldSafe, safeEpoch))
 	_, err = m.kv.CommitIdempotent(ctx, advance.WithConditions(kv.IsUnchanged(epoch)))
@@ -70,6 +73,7 @@ func (m *sessionMonitor) expireSessions(ctx context.Context, heartbeats []*wire.
 			sessionID := schema.ParseTrailingID(row.Key)
 			err := endSession(ctx, m.kv, sessionID, kv.IsUnchanged(row.Value))
 			if err == nil {
+				m.metrics.expiredSessionCount.Add(1)
 				m.logger.Info("session expired", "session", sessionID)
 				continue
 			}

@@ -9,7 +9,7 @@ import (
 
 // ExpireSessions is the step of maintenance that follows a scan of heartbeats.
 func ExpireSessions(ctx context.Context, client *kv.Client, heartbeats []*wire.Row, currentEpoch int64) error {
-	monitor := &sessionMonitor{transactor: newTransactor(client), logger: getLogger(nil)}
+	monitor := &sessionMonitor{metrics: &MaintenanceMetrics{}, transactor: newTransactor(client), logger: getLogger(nil)}
 	_, err := monitor.expireSessions(ctx, heartbeats, currentEpoch)
 	return err
 }

@@ -2,6 +2,7 @@ package fs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -27,8 +28,9 @@ type MaintenanceConfig struct {
 	KV *kv.Client
 	// ScanMarks visits the marked keys of the ranges that this node leads, in key order, until visit returns false.
 	ScanMarks func(ctx context.Context, visit func(*wire.Row) bool) error
-	// Logger may be nil.
-	Logger *slog.Logger
+	// Metrics and Logger may be nil.
+	Metrics *MaintenanceMetrics
+	Logger  *slog.Logger
 }
 
 // markHandler does one kind of background work. Each has its own scans, so that
@@ -48,7 +50,8 @@ type markHandler struct {
 // that work on one mark do no harm.
 func RunMaintenance(ctx context.Context, config MaintenanceConfig) {
 	config.Logger = getLogger(config.Logger)
-	sessions := &sessionMonitor{transactor: newTransactor(config.KV), logger: config.Logger}
+	config.Metrics = cmp.Or(config.Metrics, &MaintenanceMetrics{})
+	sessions := &sessionMonitor{metrics: config.Metrics, transactor: newTransactor(config.KV), logger: config.Logger}
 	orphans := &reclaimer{kv: config.KV}
 	var workers sync.WaitGroup
 	for _, handler := range []markHandler{
@@ -60,7 +63,7 @@ func RunMaintenance(ctx context.Context, config MaintenanceConfig) {
 	}
 	contentStore := content.New(content.Config{KV: config.KV, Logger: config.Logger})
 	defer contentStore.Close()
-	contentStore.RunMaintenance(ctx, config.ScanMarks)
+	contentStore.RunMaintenance(ctx, config.Metrics.measureBacklog(config.ScanMarks))
 	workers.Wait()
 }
 

@@ -49,6 +49,7 @@ const (
 type transport struct {
 	descriptor int
 	protocol   *fuse.ProtocolServer
+	metrics    *requestMetrics
 	logger     *slog.Logger
 	// cancelRequests makes the requests in progress return. It is called when the connection has ended.
 	cancelRequests func()
@@ -150,7 +151,9 @@ func (t *transport) serveRequest(request, reply []byte) bool {
 	}
 	t.leaveReaders(header.Pid)
 	t.handlerCount.Add(1)
+	startTime := time.Now()
 	length, _ := t.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	t.metrics.recordRequest(startTime, header.Opcode, reply[:length])
 	isOverlapped := t.handlerCount.Add(-1) > 0
 	// With asynchronous I/O and readahead, one thread has several requests outstanding.
 	if (header.Opcode == opcodeRead || header.Opcode == opcodeWrite) && (isOverlapped || t.hasSoleCaller() && t.hasQueuedRequest()) {

@@ -52,6 +52,7 @@ type Host struct {
 	// avoidsLeadership is true while the clock is skewed or the disk is slow.
 	avoidsLeadership atomic.Bool
 	syncMonitor      support.SyncMonitor
+	wonElectionCount atomic.Uint64
 
 	proposalBudget *semaphore.Weighted
 	// inboundBytes is the size of the entries that wait in mailboxes.

@@ -13,6 +13,7 @@ type methodHandler struct {
 	method       Method
 	handleCall   func(ctx context.Context, message, attachment *buffer.Buffer) (Message, *buffer.Buffer, error)
 	handleOneWay func(message *buffer.Buffer) error
+	metrics      methodMetrics
 }
 
 // Handle registers the handler of method. It panics if method.ID is in use.

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/certificate"
 )
@@ -89,7 +90,7 @@ func (c *serverCall) releaseReservations() {
 }
 
 func (c *serverCall) execute() {
-	callID := c.header.callID
+	callID, startTime := c.header.callID, time.Now()
 	response, attachment, err := c.handler.handleCall(c, c.body.message, c.body.attachment)
 	var frame outgoingFrame
 	if err == nil {
@@ -98,6 +99,8 @@ func (c *serverCall) execute() {
 	if err != nil {
 		frame = encodeErrorFrame(kindError, callID, err)
 	}
+	c.handler.metrics.calls.RecordCall(startTime, err != nil)
+	c.recordBytes(frame)
 	frame.onRelease = c.releaseResponse
 	attachment.Release()
 	c.releaseReservations()

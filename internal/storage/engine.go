@@ -58,6 +58,7 @@ type Engine struct {
 	options *pebble.Options
 	ballast ballastFS
 	lock    *pebble.Lock
+	stalls  stallMeter
 	// flushEnded is closed and replaced at the end of each flush.
 	flushEnded atomic.Pointer[chan struct{}]
 }
@@ -144,7 +145,9 @@ func (e *Engine) buildOptions(memTableBytes int64) *pebble.Options {
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { e.reportCorruption(info.Path, info.Details) },
 			FlushEnd:       func(pebble.FlushInfo) { e.notifyFlushEnd() },
+			WriteStallEnd:  e.stalls.endStall,
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+				e.stalls.beginStall()
 				stallRate.Do(func() { e.config.Logger.Warn("engine write stall", "reason", info.Reason) })
 			},
 		},

@@ -3,6 +3,8 @@ package support
 import (
 	"sync"
 	"time"
+
+	"github.com/nereidfs/nereid/internal/metrics"
 )
 
 const (
@@ -27,6 +29,8 @@ func IsDiskSlow(latency time.Duration, peerLatencies []time.Duration) bool {
 
 // SyncMonitor measures syncs that do not overlap. It is safe for concurrent use.
 type SyncMonitor struct {
+	Durations metrics.Histogram
+
 	mutex     sync.Mutex
 	isSyncing bool
 	startTime time.Duration
@@ -50,6 +54,7 @@ func (m *SyncMonitor) BeginSync(now time.Duration) {
 func (m *SyncMonitor) EndSync(now time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.Durations.RecordDuration(now - m.startTime)
 	windowIndex := int64(now / latencyWindow)
 	peak := &m.peaks[windowIndex&1]
 	if peak.windowIndex != windowIndex {

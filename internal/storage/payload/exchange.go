@@ -30,8 +30,8 @@ const (
 type Statistics struct {
 	// PullCount and PulledBytes count the payloads fetched from peers, for repairs too.
 	PullCount, PulledBytes uint64
-	// RepairCount counts the corrupt payloads that were overwritten.
-	RepairCount uint64
+	// CorruptCount counts the reads that found a payload corrupt, and RepairCount the payloads that were overwritten.
+	CorruptCount, RepairCount uint64
 }
 
 // Exchange moves payloads between a Store and the network. It has no goroutine of its own.
@@ -46,7 +46,7 @@ type Exchange struct {
 	// pulls holds a channel for each pull in progress, closed when it ends.
 	pulls map[wire.PayloadID]chan struct{}
 
-	pullCount, pulledBytes, repairCount atomic.Uint64
+	pullCount, pulledBytes, corruptCount, repairCount atomic.Uint64
 }
 
 // NewExchange registers the payload methods on server.
@@ -66,7 +66,7 @@ func NewExchange(store *Store, client *rpc.Client, server *rpc.Server) *Exchange
 
 // GetStatistics returns the counts since NewExchange.
 func (e *Exchange) GetStatistics() Statistics {
-	return Statistics{PullCount: e.pullCount.Load(), PulledBytes: e.pulledBytes.Load(), RepairCount: e.repairCount.Load()}
+	return Statistics{PullCount: e.pullCount.Load(), PulledBytes: e.pulledBytes.Load(), CorruptCount: e.corruptCount.Load(), RepairCount: e.repairCount.Load()}
 }
 
 func (e *Exchange) handleStage(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
@@ -221,6 +221,7 @@ func (e *Exchange) Read(ctx context.Context, reference *wire.PayloadReference, o
 	if !errors.Is(readErr, ErrCorrupt) {
 		return data, readErr
 	}
+	e.corruptCount.Add(1)
 	e.store.config.Logger.Warn("corrupt payload", "error", readErr)
 	pinned, _, err := e.store.pinEntry(reference)
 	if err != nil {

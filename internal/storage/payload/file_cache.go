@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nereidfs/nereid/internal/metrics"
 	"github.com/nereidfs/nereid/internal/storage"
 )
 
@@ -21,6 +22,8 @@ const (
 
 // fileCache names, opens and removes segment files.
 type fileCache struct {
+	syncDurations metrics.Histogram
+
 	engine     *storage.Engine
 	fileSystem vfs.FS
 	directory  string
@@ -101,7 +104,7 @@ func (c *fileCache) openFile(segmentID uint64) (*segmentFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &segmentFile{File: file, engine: c.engine, syncLock: make(chan struct{}, 1)}
+	opened := &segmentFile{File: file, engine: c.engine, syncDurations: &c.syncDurations, syncLock: make(chan struct{}, 1)}
 	if err := opened.enableDirectIO(); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}

@@ -6,10 +6,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/metrics"
 	"github.com/nereidfs/nereid/internal/storage"
 )
 
@@ -17,7 +19,8 @@ import (
 // to a file with a descriptor; an in-memory file needs none of them.
 type segmentFile struct {
 	vfs.File
-	engine *storage.Engine
+	engine        *storage.Engine
+	syncDurations *metrics.Histogram
 	// userCount is guarded by fileCache.mutex.
 	userCount int
 
@@ -94,9 +97,11 @@ func (f *segmentFile) syncWrites() {
 	f.syncLock <- struct{}{}
 	if f.completedSyncCount < requiredSyncCount {
 		f.startedSyncCount.Add(1)
+		startTime := time.Now()
 		if err := f.SyncData(); err != nil {
 			f.engine.Fail(fmt.Errorf("sync payload segment: %w", err))
 		}
+		f.syncDurations.RecordDuration(time.Since(startTime))
 		f.completedSyncCount++
 	}
 	<-f.syncLock

@@ -1,0 +1,62 @@
+package fs
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/metrics"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// backlogKinds classifies marked rows. The first kind that accepts a row counts it.
+var backlogKinds = [...]struct {
+	name       string
+	acceptsRow func(*wire.Row) bool
+}{
+	{"intents", func(row *wire.Row) bool { return schema.IsDataGroup(row.Group) }},
+	{"orphans", isOrphanRow},
+	{"extents", func(row *wire.Row) bool { return schema.IsInode(row.Group) }},
+	{"ended_sessions", isEndedSessionRow},
+}
+
+// MaintenanceMetrics measures the background work of one node.
+type MaintenanceMetrics struct {
+	backlogLengths [len(backlogKinds)]atomic.Int64
+	// sessionCount is 0 unless the node advances the epoch.
+	sessionCount        atomic.Int64
+	expiredSessionCount atomic.Uint64
+}
+
+// measureBacklog wraps the scans of a caller that visits every mark.
+func (m *MaintenanceMetrics) measureBacklog(scanMarks content.ScanMarksFunc) content.ScanMarksFunc {
+	return func(ctx context.Context, visit func(*wire.Row) bool) error {
+		var lengths [len(backlogKinds)]int64
+		err := scanMarks(ctx, func(row *wire.Row) bool {
+			for index, kind := range backlogKinds {
+				if kind.acceptsRow(row) {
+					lengths[index]++
+					break
+				}
+			}
+			return visit(row)
+		})
+		for index, length := range lengths {
+			m.backlogLengths[index].Store(length)
+		}
+		return err
+	}
+}
+
+// GetSessionCount returns the live sessions of the cluster on the node that advances the epoch, and 0 on the others.
+func (m *MaintenanceMetrics) GetSessionCount() int64 { return m.sessionCount.Load() }
+
+// WriteMetrics writes the backlogs and the sessions.
+func (m *MaintenanceMetrics) WriteMetrics(w metrics.Writer) {
+	for index, kind := range backlogKinds {
+		w.WriteGauge("maintenance_backlog", "Keys that await background work in the ranges that the node leads.", float64(m.backlogLengths[index].Load()), "kind", kind.name)
+	}
+	w.WriteGauge("sessions", "Live client sessions. One node reports them all, and the others report 0.", float64(m.GetSessionCount()))
+	w.WriteCounter("sessions_expired_total", "Sessions that the node ended because their client was silent.", float64(m.expiredSessionCount.Load()))
+}
