@@ -70,6 +70,7 @@ linters:
           files:
             - "**/internal/buffer/**"
             - "**/internal/clock/**"
+            - "**/internal/slowlog/**"
             - "**/internal/wire/**"
             - "!$test"
           deny:
@@ -78,6 +79,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
         rpc:
           list-mode: lax
@@ -91,6 +93,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/certificate
             - github.com/nereidfs/nereid/internal/rpc
@@ -105,6 +108,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/certificate
             - github.com/nereidfs/nereid/internal/rpc
@@ -120,6 +124,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/certificate
             - github.com/nereidfs/nereid/internal/replication
@@ -137,6 +142,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/certificate
             - github.com/nereidfs/nereid/internal/kv
@@ -154,6 +160,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/certificate
             - github.com/nereidfs/nereid/internal/kv
@@ -174,6 +181,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/fs
             - github.com/nereidfs/nereid/internal/kv
@@ -188,6 +196,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/fs
             - github.com/nereidfs/nereid/internal/mount
@@ -197,6 +206,7 @@ linters:
             - "**/internal/directory/**"
             - "**/internal/node/**"
             - "**/internal/placement/**"
+            - "**/internal/lifecycle/**"
             - "!$test"
           deny:
             - pkg: github.com/nereidfs/nereid
@@ -204,6 +214,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/certificate
             - github.com/nereidfs/nereid/internal/directory
@@ -211,6 +222,7 @@ linters:
             - github.com/nereidfs/nereid/internal/kv
             - github.com/nereidfs/nereid/internal/node
             - github.com/nereidfs/nereid/internal/placement
+            - github.com/nereidfs/nereid/internal/lifecycle
             - github.com/nereidfs/nereid/internal/replication
             - github.com/nereidfs/nereid/internal/routing
             - github.com/nereidfs/nereid/internal/rpc
@@ -227,6 +239,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/config
             - github.com/nereidfs/nereid/internal/connection

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/buffer"
 	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/slowlog"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -57,6 +58,14 @@ func (r *retryState) record(err error) {
 	}
 }
 
+// describe returns a suffix that names the failed attempts, if there were any.
+func (r *retryState) describe() string {
+	if r.lastError == nil {
+		return ""
+	}
+	return fmt.Sprintf(" in attempt %d, after %v", r.attemptCount, r.lastError)
+}
+
 // rangeCall is one request to the range that contains request.Group.
 type rangeCall struct {
 	request *wire.RangeRequest
@@ -79,8 +88,15 @@ func (c *Client) executeRequest(ctx context.Context, request *wire.RangeRequest)
 
 // executeCall retries call until it has a final answer or ctx ends.
 func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeResponse, *buffer.Buffer, error) {
-	var failedNodeID uint64
-	for retry := (retryState{}); ; {
+	var failedNodeID, nodeID uint64
+	var retry retryState
+	defer func(step slowlog.Step) {
+		if step.IsSlow() {
+			address, _ := c.getAddress(nodeID)
+			step.End(ctx, fmt.Sprintf("%s of group %#x at %s%s", call.request.GetKindName(), call.request.Group, address, retry.describe()))
+		}
+	}(slowlog.BeginStep())
+	for {
 		if err := retry.wait(ctx); err != nil {
 			return nil, nil, fmt.Errorf("group %#x: %w", call.request.Group, err)
 		}
@@ -94,7 +110,7 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 		if call.lastGroup > route.Range.LastGroup {
 			return nil, nil, errRangeSplit
 		}
-		nodeID := c.chooseNode(route, failedNodeID, call.acceptsFollower && retry.attemptCount == 1)
+		nodeID = c.chooseNode(route, failedNodeID, call.acceptsFollower && retry.attemptCount == 1)
 		if call.beforeAttempt != nil {
 			call.beforeAttempt(route, nodeID)
 		}

@@ -4,13 +4,15 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/nereidfs/nereid/internal/slowlog"
 )
 
 // requestContext is context.WithTimeout, deferred until its first use. A request
 // that the lease cache answers never uses its context, and a timer would be a
 // fifth of its cost.
 type requestContext struct {
-	parent  context.Context
+	trace   slowlog.Trace
 	timeout time.Duration
 
 	once sync.Once
@@ -20,7 +22,7 @@ type requestContext struct {
 }
 
 func (c *requestContext) getTimed() context.Context {
-	c.once.Do(func() { c.timed, c.cancel = context.WithTimeout(c.parent, c.timeout) })
+	c.once.Do(func() { c.timed, c.cancel = context.WithTimeout(&c.trace, c.timeout) })
 	return c.timed
 }
 
@@ -29,12 +31,13 @@ func (c *requestContext) Done() <-chan struct{}       { return c.getTimed().Done
 func (c *requestContext) Err() error                  { return c.getTimed().Err() }
 func (c *requestContext) Value(key any) any           { return c.getTimed().Value(key) }
 
-// close cancels the context.
-func (c *requestContext) close() {
+// close cancels the context, and reports whether it was used.
+func (c *requestContext) close() bool {
 	c.once.Do(func() { c.timed = canceledContext })
 	if c.cancel != nil {
 		c.cancel()
 	}
+	return c.cancel != nil
 }
 
 var canceledContext = func() context.Context {

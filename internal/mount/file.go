@@ -151,8 +151,8 @@ func (s *server) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (
 		return 0, fuse.ENOTSUP
 	}
 	length := int64(min(input.Len, caller.MaxCallLength))
-	ctx, cancel := s.newRequestContext(length)
-	defer cancel()
+	ctx := s.beginRequest(length)
+	defer s.endRequest(ctx, &input.InHeader)
 	length, err := destination.file.CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), int64(input.OffOut), length)
 	destination.node.recordGrowth(int64(input.OffOut) + length)
 	return uint32(length), s.getStatus(&input.InHeader, err)

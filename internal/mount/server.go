@@ -14,6 +14,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/mount/caller"
+	"github.com/nereidfs/nereid/internal/slowlog"
 )
 
 const (
@@ -36,6 +37,7 @@ type server struct {
 	connection *connection
 	inspector  *caller.Inspector
 	logger     *slog.Logger
+	slowLog    *slowlog.Log
 	// clampsSize is selfTestResult.clampsSize.
 	clampsSize bool
 
@@ -63,6 +65,7 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, clampsSize boo
 		connection:    connection,
 		inspector:     caller.NewInspector(),
 		logger:        logger,
+		slowLog:       slowlog.New(logger),
 		clampsSize:    clampsSize,
 		nodes:         newNodeTable(fs.RootInode),
 	}
@@ -95,8 +98,8 @@ func (s *server) serveNode(header *fuse.InHeader, handler func(context.Context, 
 	if target == nil {
 		return fuse.Status(syscall.ESTALE)
 	}
-	ctx := &requestContext{parent: s.ctx, timeout: requestTimeout}
-	defer ctx.close()
+	ctx := s.beginRequest(0)
+	defer s.endRequest(ctx, header)
 	return s.getStatus(header, handler(ctx, target))
 }
 
@@ -106,14 +109,23 @@ func (s *server) serveFile(header *fuse.InHeader, handleID uint64, handler func(
 	if handle == nil {
 		return fuse.EBADF
 	}
-	ctx := &requestContext{parent: s.ctx, timeout: requestTimeout}
-	defer ctx.close()
+	ctx := s.beginRequest(0)
+	defer s.endRequest(ctx, header)
 	return s.getStatus(header, handler(ctx, handle))
 }
 
-// newRequestContext returns the context of a request that moves byteCount bytes.
-func (s *server) newRequestContext(byteCount int64) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(s.ctx, requestTimeout+time.Duration(byteCount/minBytesPerSecond)*time.Second)
+// beginRequest returns the context of a request that moves byteCount bytes. endRequest must follow.
+func (s *server) beginRequest(byteCount int64) *requestContext {
+	ctx := &requestContext{timeout: requestTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second}
+	ctx.trace.Begin(s.ctx)
+	return ctx
+}
+
+func (s *server) endRequest(ctx *requestContext, header *fuse.InHeader) {
+	// A request that never used its context waited for no node.
+	if wasUsed := ctx.close(); wasUsed && ctx.trace.IsSlow() {
+		s.slowLog.Write(&ctx.trace, "opcode", header.Opcode, "thread_id", header.Pid)
+	}
 }
 
 // getStatus maps every error of this package to its reply. It logs the cause of

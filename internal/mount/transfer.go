@@ -98,8 +98,8 @@ func (s *server) writeDirectly(input *fuse.WriteIn, handle *fileHandle, data []b
 }
 
 func (s *server) commitCall(header *fuse.InHeader, handle *fileHandle, call *caller.Call, offset int64) error {
-	ctx, cancel := s.newRequestContext(call.Length)
-	defer cancel()
+	ctx := s.beginRequest(call.Length)
+	defer s.endRequest(ctx, header)
 	if call.IsAppend {
 		// offset is the kernel's cached size, which another mount may have outdated.
 		_, err := handle.file.Append(ctx, getCredentials(header), call, call.Length)

@@ -9,6 +9,7 @@ import (
 	"github.com/nereidfs/nereid/internal/buffer"
 	"github.com/nereidfs/nereid/internal/replication"
 	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/slowlog"
 	"github.com/nereidfs/nereid/internal/store/machine"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -62,5 +63,6 @@ func (r *rangeServer) stagePayload(ctx context.Context, transaction *wire.Transa
 	if length := len(attachment.Bytes()); length != int(reference.Length) {
 		return nil, fmt.Errorf("%w: the attachment has %d bytes, expected %d", errInvalidRequest, length, reference.Length)
 	}
+	defer slowlog.BeginStep().End(ctx, "write the payload")
 	return []*wire.PayloadReference{reference}, r.store.payloads.Stage(ctx, reference, attachment)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/nereidfs/nereid/internal/buffer"
 	"github.com/nereidfs/nereid/internal/replication"
 	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/slowlog"
 	"github.com/nereidfs/nereid/internal/storage/payload"
 	"github.com/nereidfs/nereid/internal/store/machine"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -39,6 +40,9 @@ func (s *Store) handleRequest(ctx context.Context, request *wire.RangeRequest, a
 		return nil, nil, errClosed
 	}
 	defer s.tasks.Done()
+	trace := &slowlog.Trace{}
+	trace.Begin(ctx)
+	ctx = trace
 	if request.UnreachableNodeId != 0 {
 		// Serving a payload ends the borrowing of its attachment.
 		defer attachment.Retain().Release()
@@ -47,6 +51,9 @@ func (s *Store) handleRequest(ctx context.Context, request *wire.RangeRequest, a
 	responseAttachment, err := s.serveRequest(ctx, request, attachment, response)
 	if request.UnreachableNodeId != 0 && errors.Is(err, replication.ErrNotLeader) {
 		response, responseAttachment, err = s.forwardRequest(ctx, request, attachment)
+	}
+	if trace.IsSlow() && request.GetWatch() == nil {
+		s.slowLog.Write(trace, "kind", request.GetKindName(), "group", fmt.Sprintf("%#x", request.Group), "error", err)
 	}
 	if err != nil {
 		response = &wire.RangeResponse{Error: s.encodeError(request.Group, err)}

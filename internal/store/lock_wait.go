@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/slowlog"
 	"github.com/nereidfs/nereid/internal/store/machine"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -87,6 +88,7 @@ func (w *lockWaiter) finish() {
 
 // waitForLock returns when lock may be gone, or when it is time to look again.
 func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error {
+	defer slowlog.BeginStep().End(ctx, "wait for a lock")
 	waiterID := w.lockHolderID
 	if waiterID == nil {
 		waiterID = youngestRequestID

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/nereidfs/nereid/internal/replication"
+	"github.com/nereidfs/nereid/internal/slowlog"
 	"github.com/nereidfs/nereid/internal/store/machine"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -27,7 +28,10 @@ func getRangeServer(replica *replication.Replica) *rangeServer {
 func (r *rangeServer) proposeCommand(ctx context.Context, command *wire.Command, payloads ...*wire.PayloadReference) (*machine.Result, error) {
 	if keys, writerID := listWrittenKeys(command); len(keys) > 0 {
 		defer r.store.leases.EndWrite(keys)
-		if err := r.store.leases.BeginWrite(ctx, writerID, keys); err != nil {
+		recall := slowlog.BeginStep()
+		err := r.store.leases.BeginWrite(ctx, writerID, keys)
+		recall.End(ctx, "recall read leases")
+		if err != nil {
 			return nil, err
 		}
 		// An abandoned proposal may still apply, and no lease may be granted until it has.
@@ -38,6 +42,7 @@ func (r *rangeServer) proposeCommand(ctx context.Context, command *wire.Command,
 	if err != nil {
 		return nil, err
 	}
+	defer slowlog.BeginStep().End(ctx, "replicate")
 	applied, err := r.replica.Propose(ctx, encoded, payloads)
 	if err != nil {
 		return nil, err

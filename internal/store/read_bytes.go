@@ -8,6 +8,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/buffer"
 	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/slowlog"
 	"github.com/nereidfs/nereid/internal/storage/payload"
 	"github.com/nereidfs/nereid/internal/store/mvcc"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -44,6 +45,7 @@ func (r *rangeServer) readPayloads(ctx context.Context, group uint64, request *w
 	if parts == nil {
 		return nil, fmt.Errorf("%d bytes at offset %d of prefix %x: %w", request.Length, request.Offset, request.Prefix, errBytesMissing)
 	}
+	defer slowlog.BeginStep().End(ctx, "read payloads")
 	peerAddresses := r.replica.GetPeerAddresses()
 	if len(parts) == 1 {
 		return r.store.exchange.Read(ctx, parts[0].reference, parts[0].offset, parts[0].length, peerAddresses)

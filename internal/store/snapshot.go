@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/nereidfs/nereid/internal/slowlog"
 	"github.com/nereidfs/nereid/internal/store/machine"
 	"github.com/nereidfs/nereid/internal/store/mvcc"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -45,6 +46,7 @@ func (r *rangeServer) readSnapshot(ctx context.Context, request snapshotRequest,
 }
 
 func (r *rangeServer) tryReadSnapshot(ctx context.Context, request snapshotRequest, read func(*mvcc.Reader)) (timestamp int64, conflict *machine.Lock, err error) {
+	defer slowlog.BeginStep().End(ctx, "confirm leadership and read keys")
 	var snapshot *pebble.Snapshot
 	closeSnapshot := func() {
 		if snapshot != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/replication"
 	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/slowlog"
 	"github.com/nereidfs/nereid/internal/storage"
 	"github.com/nereidfs/nereid/internal/storage/payload"
 	"github.com/nereidfs/nereid/internal/store/machine"
@@ -42,6 +43,7 @@ type Store struct {
 	exchange   *payload.Exchange
 	router     *kv.Client
 	logger     *slog.Logger
+	slowLog    *slowlog.Log
 	splitBytes int64
 	isPeerFull func(nodeID uint64) bool
 	clock      *nodeClock
@@ -65,6 +67,7 @@ func Open(config Config) (*Store, error) {
 		exchange:   config.Replication.Exchange,
 		router:     config.Router,
 		logger:     cmp.Or(config.Replication.Logger, slog.Default()),
+		slowLog:    slowlog.New(cmp.Or(config.Replication.Logger, slog.Default())),
 		splitBytes: cmp.Or(config.SplitBytes, DefaultSplitBytes),
 		isPeerFull: config.IsPeerFull,
 		clock:      &nodeClock{source: config.Replication.Clock},
