@@ -24,6 +24,12 @@ type Config struct {
 	CertificateDirectory string
 	// Timeout bounds each request to the cluster, retries included. Zero selects 25 seconds.
 	Timeout time.Duration
+	// UsesLeases caches names and attributes under read leases, as a mount does. No
+	// result is stale either way. Without it, every path reads the root directory at
+	// one node, which limits the calls of all clients together. It is off by default
+	// because a write waits up to 0.9 s for the lease of a process that has exited:
+	// set it in a long-lived process. See journal/metadata-scale.md.
+	UsesLeases bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -44,7 +50,7 @@ type Client struct {
 
 // Connect starts a session. ctx bounds only this call.
 func Connect(ctx context.Context, clientConfig Config) (*Client, error) {
-	return connectClient(ctx, clientConfig, connection.Options{})
+	return connectClient(ctx, clientConfig, connection.Options{UsesLeases: clientConfig.UsesLeases})
 }
 
 func connectClient(ctx context.Context, clientConfig Config, options connection.Options) (*Client, error) {

@@ -25,6 +25,9 @@ func newBenchCommand() *cobra.Command {
 		newFirstStatCommand(),
 		newListingCommand(),
 		newSequentialReadCommand(),
+		newPopulateCommand(),
+		newMetadataMixCommand(),
+		newListAndDFCommand(),
 	)
 }
 
@@ -38,16 +41,18 @@ func newWriteLatencyCommand() *cobra.Command {
 
 func newAppendCommand() *cobra.Command {
 	var benchmark bench.Append
-	command := newCaseCommand("append", "Append durable 200-byte records to one file from all mounts", &benchmark)
-	command.Flags().IntVar(&benchmark.WorkerCount, "workers", 64, "number of concurrent workers")
+	command := newSharedCaseCommand("append", "Append durable 200-byte records to one file from all mounts", &benchmark)
+	command.Flags().IntVar(&benchmark.WorkerCount, "workers", 64, "number of concurrent workers of each participant")
+	command.Flags().IntVar(&benchmark.TailReaderCount, "tail-readers", 0, "number of readers, over all participants, that follow the end of the file")
 	addDurationFlag(command.Flags(), &benchmark.Duration, "duration", defaultCaseDuration, "time to append")
 	return command
 }
 
 func newSmallFilesCommand() *cobra.Command {
 	var benchmark bench.SmallFiles
-	command := newCaseCommand("small-files", "Create, write, sync and rename 4 KiB files from all mounts", &benchmark)
-	command.Flags().IntVar(&benchmark.WorkerCount, "workers", 32, "number of concurrent workers")
+	command := newSharedCaseCommand("small-files", "Create, write, sync and rename small files from all mounts", &benchmark)
+	command.Flags().IntVar(&benchmark.WorkerCount, "workers", 32, "number of concurrent workers of each participant")
+	addSizeFlag(command.Flags(), &benchmark.FileSize, "file-size", 4<<10, "size of each file; 0 only creates and renames")
 	command.Flags().BoolVar(&benchmark.SharesDirectory, "shared-directory", false, "use one directory instead of one for each worker")
 	addDurationFlag(command.Flags(), &benchmark.Duration, "duration", defaultCaseDuration, "time to create files")
 	return command
@@ -77,24 +82,44 @@ func newSequentialReadCommand() *cobra.Command {
 }
 
 type caseOptions struct {
-	keepsFiles bool
-	printsJSON bool
+	participant bench.Participant
+	printsJSON  bool
 }
 
-// newCaseCommand returns a command that runs benchmark, with the flags that all cases share.
+// newCaseCommand returns a command that runs benchmark in one process.
 func newCaseCommand(name, description string, benchmark bench.Case) *cobra.Command {
-	var options caseOptions
+	options := &caseOptions{participant: bench.Participant{Count: 1, Timeout: time.Minute}}
+	command := buildCaseCommand(name+" MOUNT MOUNT...", description, benchmark, options)
+	command.Args = cobra.MinimumNArgs(2)
+	return command
+}
+
+// newSharedCaseCommand returns a command that can run benchmark on several machines.
+func newSharedCaseCommand(name, description string, benchmark bench.Case) *cobra.Command {
+	options := &caseOptions{}
+	command := buildCaseCommand(name+" MOUNT...", description, benchmark, options)
+	command.Args = cobra.MinimumNArgs(1)
+	command.Long += `
+
+To run on several machines, run the command on each of them with the same flags
+and a different --participant-index. All print the combined result. A single
+participant needs two mounts.`
+	addParticipantFlags(command.Flags(), &options.participant)
+	return command
+}
+
+// buildCaseCommand adds the flags that all cases share.
+func buildCaseCommand(usage, description string, benchmark bench.Case, options *caseOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:   name + " MOUNT MOUNT...",
+		Use:   usage,
 		Short: description,
 		Long: description + `.
 
 Every MOUNT must show the same directory. Each result is verified through another
 mount. The exit status is 1 after any failed call or mismatch.`,
-		Args: cobra.MinimumNArgs(2),
-		RunE: bindRun(func(ctx context.Context, mounts []string) error { return runCase(ctx, options, benchmark, mounts) }),
+		RunE: bindRun(func(ctx context.Context, mounts []string) error { return runCase(ctx, *options, benchmark, mounts) }),
 	}
-	command.Flags().BoolVar(&options.keepsFiles, "keep-files", false, "do not remove the files afterwards")
+	command.Flags().BoolVar(&options.participant.KeepsFiles, "keep-files", false, "do not remove the files afterwards")
 	command.Flags().BoolVar(&options.printsJSON, "json", false, "print one JSON object")
 	return command
 }
@@ -102,7 +127,7 @@ mount. The exit status is 1 after any failed call or mismatch.`,
 func runCase(ctx context.Context, options caseOptions, benchmark bench.Case, mounts []string) error {
 	ctx, stop := catchInterrupt(ctx)
 	defer stop()
-	metrics, err := bench.RunCase(ctx, benchmark, mounts, options.keepsFiles)
+	metrics, err := bench.RunCase(ctx, benchmark, mounts, options.participant)
 	if err != nil {
 		return err
 	}

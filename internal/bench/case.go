@@ -2,7 +2,7 @@ package bench
 
 import (
 	"context"
-	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -30,44 +30,49 @@ type Case interface {
 
 // caseRun is the state that both phases of a case share.
 type caseRun struct {
-	// directories holds the path of the run directory on each mount.
+	shared *sharedRun
+	mounts []string
+	// directories holds, for each mount, the path of the directory for the files of the case.
 	directories []string
 	// content is new for each run, so the data of an earlier run cannot match.
 	content keystream
-	// metrics is filled by the phase that the case measures.
+	// metrics is filled by the phase that the case measures, with the figures of all participants.
 	metrics Metrics
 }
 
-// RunCase runs benchmark in a new directory, which it removes unless keepsFiles
-// is set. It ends at the first failed call or mismatch, and returns no metrics then.
-func RunCase(ctx context.Context, benchmark Case, mounts []string, keepsFiles bool) (_ Metrics, err error) {
-	if len(mounts) < 2 {
+// RunCase runs benchmark in a new directory. It ends at the first failed call or
+// mismatch, and returns no metrics then.
+func RunCase(ctx context.Context, benchmark Case, mounts []string, participant Participant) (Metrics, error) {
+	if participant.Count == 1 && len(mounts) < 2 {
 		return nil, fmt.Errorf("mount count must be at least 2, got %d", len(mounts))
 	}
 	if err := benchmark.validate(); err != nil {
 		return nil, err
 	}
-	run := newCaseRun(mounts)
-	if !keepsFiles {
-		defer func() { err = errors.Join(err, os.RemoveAll(run.directories[0])) }()
-	}
-	if err := createRunDirectory(mounts, run.directories); err != nil {
+	workload, err := json.Marshal(benchmark)
+	if err != nil {
 		return nil, err
 	}
-	if err := benchmark.writeFiles(ctx, run); err != nil {
+	results, err := runParticipant(ctx, participant, mounts, "bench", string(workload), func(shared *sharedRun) (Metrics, error) {
+		run := newCaseRun(shared, mounts)
+		if err := createRunDirectory(mounts, run.directories); err != nil {
+			return nil, err
+		}
+		if err := benchmark.writeFiles(ctx, run); err != nil {
+			return nil, err
+		}
+		return run.metrics, benchmark.verifyFiles(ctx, run)
+	})
+	if err != nil {
 		return nil, err
 	}
-	if err := benchmark.verifyFiles(ctx, run); err != nil {
-		return nil, err
-	}
-	return run.metrics, nil
+	return results[participant.Index], nil
 }
 
-func newCaseRun(mounts []string) *caseRun {
-	name := "bench-" + rand.Text()
-	run := &caseRun{content: newKeystream(name), metrics: Metrics{}}
-	for _, mount := range mounts {
-		run.directories = append(run.directories, filepath.Join(mount, name))
+func newCaseRun(shared *sharedRun, mounts []string) *caseRun {
+	run := &caseRun{shared: shared, mounts: mounts, content: newKeystream(shared.seeds[0]), metrics: Metrics{}}
+	for index := range mounts {
+		run.directories = append(run.directories, shared.getPath(index, "files"))
 	}
 	return run
 }
@@ -90,9 +95,10 @@ func (r *caseRun) getPath(mountIndex int, name string) string {
 	return filepath.Join(r.directories[mountIndex%len(r.directories)], name)
 }
 
-// createWorkerDirectories creates the directories 0 to workerCount-1, each through the mount of its worker.
+// createWorkerDirectories creates a directory for each of this participant's workers, through the mount of that worker.
 func (r *caseRun) createWorkerDirectories(workerCount int) error {
-	for workerIndex := range workerCount {
+	for localIndex := range workerCount {
+		workerIndex := r.shared.participant.Index*workerCount + localIndex
 		if err := os.Mkdir(r.getPath(workerIndex, fmt.Sprint(workerIndex)), 0o777); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,8 @@ import (
 
 const testDuration = 10 * time.Millisecond
 
+var singleParticipant = Participant{Count: 1, Timeout: time.Minute}
+
 // testCases holds a small instance of each case, and the name of one of its files.
 var testCases = map[string]struct {
 	newCase  func() Case
@@ -21,19 +24,21 @@ var testCases = map[string]struct {
 	hasData  bool
 }{
 	"write latency":        {func() Case { return &WriteLatency{WriteSize: 5000, Duration: testDuration} }, dataFileName, true},
-	"append":               {func() Case { return &Append{WorkerCount: 5, Duration: testDuration} }, dataFileName, true},
-	"separate directories": {func() Case { return &SmallFiles{WorkerCount: 3, Duration: testDuration} }, "2/0", true},
-	"shared directory":     {func() Case { return &SmallFiles{WorkerCount: 3, Duration: testDuration, SharesDirectory: true} }, "2-0", true},
-	"first stat":           {func() Case { return &FirstStat{WorkerCount: 3, FileCount: 4} }, "2/3", false},
-	"listing":              {func() Case { return &Listing{EntryCount: 29} }, formatEntryName(28), false},
-	"sequential read":      {func() Case { return &SequentialRead{FileSize: bulkCallSize + 7, ReadSize: 70_001} }, dataFileName, true},
+	"append":               {func() Case { return &Append{WorkerCount: 5, TailReaderCount: 2, Duration: testDuration} }, dataFileName, true},
+	"separate directories": {func() Case { return &SmallFiles{WorkerCount: 3, FileSize: 4096, Duration: testDuration} }, "2/0", true},
+	"shared directory": {func() Case {
+		return &SmallFiles{WorkerCount: 3, FileSize: 4096, Duration: testDuration, SharesDirectory: true}
+	}, "2-0", true},
+	"first stat":      {func() Case { return &FirstStat{WorkerCount: 3, FileCount: 4} }, "2/3", false},
+	"listing":         {func() Case { return &Listing{EntryCount: 29} }, formatEntryName(28), false},
+	"sequential read": {func() Case { return &SequentialRead{FileSize: bulkCallSize + 7, ReadSize: 70_001} }, dataFileName, true},
 }
 
 func TestCasesReportMetricsAndRemoveTheirFiles(t *testing.T) {
 	for name, test := range testCases {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
-			metrics, err := RunCase(t.Context(), test.newCase(), []string{directory, directory, directory}, false)
+			metrics, err := RunCase(t.Context(), test.newCase(), []string{directory, directory, directory}, singleParticipant)
 			require.NoError(t, err)
 			require.NotEmpty(t, metrics)
 			for key, value := range metrics {
@@ -44,10 +49,15 @@ func TestCasesReportMetricsAndRemoveTheirFiles(t *testing.T) {
 	}
 }
 
+// newTestRun returns the run of a single participant, whose run directories are mounts.
+func newTestRun(mounts []string) *caseRun {
+	return newCaseRun(&sharedRun{participant: singleParticipant, directories: mounts, seeds: []string{"seed"}}, mounts)
+}
+
 // startCase runs the write phase of benchmark on two mounts of a local directory.
 func startCase(t *testing.T, benchmark Case) *caseRun {
 	mounts := slices.Repeat([]string{t.TempDir()}, 2)
-	run := newCaseRun(mounts)
+	run := newTestRun(mounts)
 	require.NoError(t, createRunDirectory(mounts, run.directories))
 	require.NoError(t, benchmark.writeFiles(t.Context(), run))
 	return run
@@ -93,7 +103,7 @@ func TestCasesVerifyThroughAnotherMount(t *testing.T) {
 	for name, test := range testCases {
 		t.Run(name, func(t *testing.T) {
 			benchmark := test.newCase()
-			run := newCaseRun([]string{t.TempDir(), t.TempDir()})
+			run := newTestRun([]string{t.TempDir(), t.TempDir()})
 			for _, directory := range run.directories {
 				require.NoError(t, os.Mkdir(directory, 0o777))
 			}
@@ -109,13 +119,14 @@ func TestCasesVerifyThroughAnotherMount(t *testing.T) {
 }
 
 func TestAppendRequiresEachRecordOnceAndInOrder(t *testing.T) {
-	benchmark, content := &Append{WorkerCount: 2, recordCounts: []int{2, 1}}, newKeystream("label")
-	verifySequence := func(records ...[2]int) error {
-		data := make([]byte, len(records)*recordSize)
-		for index, record := range records {
-			benchmark.fillRecord(data[index*recordSize:][:recordSize], content, record[0], record[1])
+	records := recordSet{content: newKeystream("label"), workerCount: 2}
+	verifySequence := func(sequence ...[2]int) error {
+		data := make([]byte, len(sequence)*recordSize)
+		for index, record := range sequence {
+			records.fillRecord(data[index*recordSize:][:recordSize], record[0], record[1])
 		}
-		return benchmark.verifyRecords(data, content)
+		verifier := records.newVerifier()
+		return errors.Join(verifier.verifyRecords(data), verifier.verifyCounts([]int{2, 1}))
 	}
 	first, second, other := [2]int{0, 0}, [2]int{0, 1}, [2]int{1, 0}
 	assert.NoError(t, verifySequence(first, other, second))
@@ -129,12 +140,12 @@ func TestAppendRequiresEachRecordOnceAndInOrder(t *testing.T) {
 func TestRunCaseRejectsInvalidInput(t *testing.T) {
 	directory := t.TempDir()
 	for _, benchmark := range []Case{&WriteLatency{}, &Append{}, &SmallFiles{}, &FirstStat{}, &Listing{}, &SequentialRead{}} {
-		_, err := RunCase(t.Context(), benchmark, []string{directory, directory}, false)
+		_, err := RunCase(t.Context(), benchmark, []string{directory, directory}, singleParticipant)
 		assert.ErrorContains(t, err, "must be between 1 and")
 	}
-	_, err := RunCase(t.Context(), &Listing{EntryCount: 1}, []string{directory}, false)
+	_, err := RunCase(t.Context(), &Listing{EntryCount: 1}, []string{directory}, singleParticipant)
 	assert.ErrorContains(t, err, "mount count must be at least 2")
-	_, err = RunCase(t.Context(), &Listing{EntryCount: 1}, []string{directory, t.TempDir()}, false)
+	_, err = RunCase(t.Context(), &Listing{EntryCount: 1}, []string{directory, t.TempDir()}, singleParticipant)
 	assert.ErrorContains(t, err, "must be mounts of the same directory")
 	assertDirectoryEmpty(t, directory)
 }
@@ -143,16 +154,16 @@ func TestCanceledCaseRemovesItsFiles(t *testing.T) {
 	directory := t.TempDir()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := RunCase(ctx, &SmallFiles{WorkerCount: 2, Duration: time.Hour}, []string{directory, directory}, false)
+	_, err := RunCase(ctx, &SmallFiles{WorkerCount: 2, Duration: time.Hour}, []string{directory, directory}, singleParticipant)
 	assert.ErrorIs(t, err, context.Canceled)
 	assertDirectoryEmpty(t, directory)
 }
 
 func TestRunCaseKeepsFilesOnRequest(t *testing.T) {
 	directory := t.TempDir()
-	_, err := RunCase(t.Context(), &Listing{EntryCount: 5}, []string{directory, directory}, true)
+	_, err := RunCase(t.Context(), &Listing{EntryCount: 5}, []string{directory, directory}, Participant{Count: 1, Timeout: time.Minute, KeepsFiles: true})
 	require.NoError(t, err)
-	paths, err := filepath.Glob(filepath.Join(directory, "bench-*", "*"))
+	paths, err := filepath.Glob(filepath.Join(directory, "bench-*", "files", "*"))
 	require.NoError(t, err)
 	assert.Len(t, paths, 5)
 }

@@ -25,6 +25,8 @@ type Participant struct {
 	Count   int
 	// Timeout bounds each wait for another participant.
 	Timeout time.Duration
+	// KeepsFiles leaves the run directory in place at the end.
+	KeepsFiles bool
 }
 
 func (p Participant) validate() error {
@@ -108,6 +110,9 @@ func exchangeMessages[T any](ctx context.Context, p Participant, directory, phas
 // directory after all others have left.
 func (p Participant) leaveRun(ctx context.Context, directory string) error {
 	const phase = "exit"
+	if p.KeepsFiles {
+		return nil
+	}
 	if p.Index != 0 {
 		return p.publishMessage(directory, phase, struct{}{})
 	}

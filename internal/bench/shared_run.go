@@ -47,7 +47,7 @@ func runParticipant[Workload comparable, Outcome any](
 		run.directories = append(run.directories, filepath.Join(mount, benchmarkName+"-"+participant.RunName))
 	}
 	defer func() {
-		if err != nil && participant.Count == 1 {
+		if err != nil && participant.Count == 1 && !participant.KeepsFiles {
 			_ = os.RemoveAll(run.directories[0]) // err is the cause to report
 		}
 	}()
