@@ -104,6 +104,7 @@ func runNode(ctx context.Context, options nodeOptions) (err error) {
 	if err != nil {
 		return err
 	}
+	daemon.exportMetrics(runningNode.WriteMetrics)
 	daemon.reportReady("address", runningNode.GetAddress(), "data_directory", nodeConfig.DataDirectory)
 	select {
 	case <-ctx.Done():

@@ -31,6 +31,9 @@ type member struct {
 	directory *directory.Directory
 	router    *kv.Client
 	store     *store.Store
+	exchange  *payload.Exchange
+
+	maintenanceMetrics fs.MaintenanceMetrics
 }
 
 func (m *member) close() {
@@ -117,14 +120,14 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 		Logger: config.Logger,
 	})
 	m.router = kv.New(kv.Config{RPC: i.client, SeedAddresses: []string{i.self.Address}, Logger: config.Logger})
-	exchange := payload.NewExchange(i.payloads, i.client, i.server)
+	m.exchange = payload.NewExchange(i.payloads, i.client, i.server)
 	isCopy := i.identity.DirectoryFingerprint != i.fingerprint
 	m.store, err = store.Open(store.Config{
 		Replication: replication.Config{
 			NodeID:           i.self.NodeId,
 			Engine:           i.engine,
 			Payloads:         i.payloads,
-			Exchange:         exchange,
+			Exchange:         m.exchange,
 			Client:           i.client,
 			Server:           i.server,
 			Clock:            config.Clock,
@@ -156,7 +159,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 		RequestRestart: config.OnRestartRequest,
 	})
 	i.member.Store(m)
-	i.startBackgroundTasks(m, exchange)
+	i.startBackgroundTasks(m)
 	if isCopy {
 		i.tasks.Go(func() { i.acceptCopy(m.store.GetHost()) })
 	}
@@ -164,7 +167,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 	return nil
 }
 
-func (i *instance) startBackgroundTasks(m *member, exchange *payload.Exchange) {
+func (i *instance) startBackgroundTasks(m *member) {
 	i.tasks.Go(func() { m.directory.Run(i.lifetime) })
 	i.tasks.Go(func() { i.deleteStaleStores(m.directory) })
 	i.tasks.Go(func() { m.removeExcludedReplicas(i.lifetime) })
@@ -173,9 +176,9 @@ func (i *instance) startBackgroundTasks(m *member, exchange *payload.Exchange) {
 		i.tasks.Go(func() { placement.RunCoordinator(i.lifetime, config) })
 	}
 	if !i.config.DisablesMaintenance {
-		config := fs.MaintenanceConfig{KV: m.router, ScanMarks: m.store.ScanMarks, Logger: i.config.Logger}
+		config := fs.MaintenanceConfig{KV: m.router, ScanMarks: m.store.ScanMarks, Metrics: &m.maintenanceMetrics, Logger: i.config.Logger}
 		i.tasks.Go(func() { fs.RunMaintenance(i.lifetime, config) })
-		i.tasks.Go(func() { exchange.RunScrub(i.lifetime, i.config.ScrubInterval, m.listHolderPeers) })
+		i.tasks.Go(func() { m.exchange.RunScrub(i.lifetime, i.config.ScrubInterval, m.listHolderPeers) })
 	}
 }
 

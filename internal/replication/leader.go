@@ -82,6 +82,7 @@ func (l *leaderState) getMember(replicaID uint64) *memberState {
 }
 
 func (r *Replica) beginLeadership() {
+	r.host.wonElectionCount.Add(1)
 	r.leader = &leaderState{term: r.raftStatus.GetTerm(), members: map[uint64]*memberState{}, nextTickTime: r.host.readClock() + leaderTickInterval}
 	r.follower = followerState{lastLeaderID: r.replicaID, campaign: campaignState{isPreferred: true}}
 	r.clearGate()

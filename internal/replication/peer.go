@@ -133,29 +133,23 @@ func (h *Host) runHeartbeats() {
 }
 
 func (h *Host) tickPeers() {
-	peers := h.listPeers()
-	var clockOffsets, syncLatencies []time.Duration
-	for _, p := range peers {
+	for _, p := range h.listPeers() {
 		now := h.readClock()
 		p.mutex.Lock()
 		p.link.Tick(now)
-		if p.link.GetState().IsLive() {
-			clockOffsets = append(clockOffsets, p.clockOffset)
-			syncLatencies = append(syncLatencies, p.syncLatency)
-		}
 		if (len(p.replicas) > 0 || now < p.requestExpiry) && now >= p.nextHeartbeatTime {
 			h.sendHeartbeat(p, now)
 		}
 		p.publishState(false)
 		p.mutex.Unlock()
 	}
-	syncLatency := h.syncMonitor.GetLatency(h.readClock())
-	isUnfit := support.IsClockSkewed(clockOffsets) || support.IsDiskSlow(syncLatency, syncLatencies)
+	fitness := h.GetFitness()
+	isUnfit := fitness.IsClockSkewed || fitness.IsDiskSlow
 	avoidsLeadership := isUnfit || h.config.IsDrained != nil && h.config.IsDrained()
 	if wasAvoiding := h.avoidsLeadership.Swap(avoidsLeadership); avoidsLeadership && !wasAvoiding {
 		if isUnfit {
 			h.logger.Warn("wall clock or sync latency is far from that of the peers; transferring leadership",
-				"peer_clock_offsets", clockOffsets, "sync_latency", syncLatency, "peer_sync_latencies", syncLatencies)
+				"clock_offset", fitness.ClockOffset, "sync_latency", fitness.SyncLatency)
 		}
 		for _, replica := range h.ListReplicas() {
 			replica.post(func(inbox *inbox) { inbox.hasPeerChange = true })
