@@ -1,9 +1,13 @@
 TOOLS := bin/tools
 
-.PHONY: build test lint generate demo bench soak simulate replay planted-bugs
+.PHONY: build package test lint generate demo bench soak simulate replay planted-bugs
 
 build:
 	CGO_ENABLED=0 go build -o bin/nereid ./cmd/nereid
+
+package: build
+	rm -f dist/*.deb
+	packaging/build.sh bin/nereid dist
 
 test:
 	scripts/install-packages.sh

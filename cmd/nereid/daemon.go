@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	systemd "github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/pflag"
 
 	"github.com/nereidfs/nereid/internal/localcluster"
@@ -118,6 +119,9 @@ func (d *daemon) writeMetrics(w metrics.Writer) {
 
 func (d *daemon) reportReady(attributes ...any) {
 	d.logger.Info("ready", append(attributes, "version", getVersion())...)
+	if _, err := systemd.SdNotify(false, systemd.SdNotifyReady); err != nil {
+		d.logger.Warn("notifying the service manager failed", "error", err)
+	}
 	if d.child == nil {
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -25,7 +26,11 @@ const (
 type runError struct{ error }
 
 func main() {
-	command, err := newRootCommand().ExecuteC()
+	root := newRootCommand()
+	if filepath.Base(os.Args[0]) == mountHelperName {
+		root = newMountHelperCommand()
+	}
+	command, err := root.ExecuteC()
 	if err == nil {
 		return
 	}

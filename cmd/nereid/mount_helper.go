@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/coreos/go-systemd/v22/unit"
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// mountHelperName is the program that mount(8) runs for the type nereid. It is a link to this one.
+	mountHelperName   = "mount.nereid"
+	mountLogDirectory = "/var/log/nereid"
+)
+
+// genericMountFlags maps the options of mount(8) to their flags. A mount is always nosuid and nodev, and keeps no access times.
+var genericMountFlags = map[string]uintptr{
+	"ro": unix.MS_RDONLY, "noexec": unix.MS_NOEXEC,
+	"rw": 0, "exec": 0, "nosuid": 0, "nodev": 0, "sync": 0, "async": 0, "dirsync": 0, "noatime": 0, "nodiratime": 0, "relatime": 0,
+	"defaults": 0, "auto": 0, "noauto": 0, "nofail": 0, "_netdev": 0,
+}
+
+type mountHelperOptions struct {
+	mountOptions []string
+	isFake       bool
+}
+
+// mountPlan is the meaning of the arguments of mount(8).
+type mountPlan struct {
+	// arguments are the flags of `nereid mount`.
+	arguments   []string
+	kernelFlags uintptr
+	logPath     string
+}
+
+func newMountHelperCommand() *cobra.Command {
+	var options mountHelperOptions
+	command := &cobra.Command{
+		Use:   mountHelperName + " SOURCE MOUNT_POINT [-o OPTIONS]",
+		Short: "Mount Nereid in the background, for mount(8) and fstab",
+		Long: `Mount Nereid in the background, for mount(8) and fstab.
+
+SOURCE is "nereid" for the default configuration, or the path of a client.toml.
+OPTIONS are ro, noexec, log-file=PATH and the flags of 'nereid mount' without
+their dashes. The log is in ` + mountLogDirectory + ` by default.`,
+		Args:          cobra.ExactArgs(2),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+		RunE: bindRun(func(_ context.Context, arguments []string) error {
+			return runMountHelper(options, arguments[0], arguments[1])
+		}),
+	}
+	flags := command.Flags()
+	flags.StringSliceVarP(&options.mountOptions, "options", "o", nil, "comma-separated `OPTIONS`")
+	flags.BoolVarP(&options.isFake, "fake", "f", false, "check the options, and do not mount")
+	flags.BoolP("no-mtab", "n", false, "ignored")
+	flags.BoolP("sloppy", "s", false, "ignored")
+	flags.BoolP("verbose", "v", false, "ignored")
+	return command
+}
+
+func planMount(source, mountPoint string, mountOptions []string) (mountPlan, error) {
+	plan := mountPlan{logPath: filepath.Join(mountLogDirectory, "mount-"+unit.UnitNamePathEscape(mountPoint)+".log")}
+	if source != "nereid" && source != "none" {
+		configPath, err := filepath.Abs(source)
+		if err != nil {
+			return plan, err
+		}
+		plan.arguments = []string{"--config=" + configPath}
+	}
+	mountFlags := newMountCommand().Flags()
+	for _, option := range mountOptions {
+		name, value, _ := strings.Cut(option, "=")
+		name = strings.ReplaceAll(name, "_", "-")
+		kernelFlag, isGeneric := genericMountFlags[option]
+		switch {
+		case isGeneric || strings.HasPrefix(name, "x-"):
+			plan.kernelFlags |= kernelFlag
+		case name == "log-file":
+			plan.logPath = value
+		case mountFlags.Lookup(name) != nil:
+			plan.arguments = append(plan.arguments, "--"+name+option[len(name):])
+		default:
+			return plan, fmt.Errorf("unknown mount option %q; '%s --help' lists the options", option, mountHelperName)
+		}
+	}
+	return plan, mountFlags.Parse(plan.arguments)
+}
+
+func runMountHelper(options mountHelperOptions, source, mountPoint string) error {
+	mountPoint, err := filepath.Abs(mountPoint)
+	if err != nil {
+		return err
+	}
+	plan, err := planMount(source, mountPoint, options.mountOptions)
+	if err != nil || options.isFake {
+		return err
+	}
+	process, err := startInBackground(append([]string{"mount", mountPoint}, plan.arguments...), plan.logPath)
+	if err != nil || plan.kernelFlags == 0 {
+		return err
+	}
+	if err := unix.Mount("", mountPoint, "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_NOSUID|unix.MS_NODEV|plan.kernelFlags, ""); err != nil {
+		return errors.Join(fmt.Errorf("apply ro or noexec to %q: %w", mountPoint, err), process.Signal(unix.SIGTERM))
+	}
+	return nil
+}
