@@ -3,7 +3,7 @@ TOOLS := bin/tools
 .PHONY: build package test lint generate demo bench soak simulate replay planted-bugs
 
 build:
-	CGO_ENABLED=0 go build -o bin/nereid ./cmd/nereid
+	CGO_ENABLED=0 go build -buildvcs=auto -o bin/nereid ./cmd/nereid
 
 package: build
 	rm -f dist/*.deb
