@@ -44,6 +44,15 @@ func (c *cluster) assertRecoveryFromFullDisks(fileSize int) {
 		require.NoError(t, os.RemoveAll(directory))
 	}
 	content := generateBytes(16 * mebibyte)
+	// The failed attempts must not take the space that the deletion frees.
+	waitUntil(t, "a repeated write succeeds", func() bool {
+		err := os.WriteFile(c.getMountPath(0, "file"), content, 0o644)
+		if err != nil {
+			require.ErrorIs(t, err, syscall.ENOSPC)
+		}
+		return err == nil
+	})
+	require.NoError(t, os.Remove(c.getMountPath(0, "file")))
 	waitUntil(t, "every node has space", func() bool {
 		return !slices.ContainsFunc(c.getStatus().Nodes, func(node nodeStatus) bool { return node.AvailableBytes < 2*int64(len(content)) })
 	})

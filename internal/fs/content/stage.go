@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -16,6 +17,9 @@ import (
 
 // maxPiecesInFlight limits one staging, so that it leaves part of the store's budget to others.
 const maxPiecesInFlight = 24
+
+// discardTimeout limits each of the two steps after ErrNoSpace: finishing the pieces in flight, and deleting the intents.
+const discardTimeout = 500 * time.Millisecond
 
 // staging sends the intents of one commit. One goroutine at a time may use it.
 type staging struct {
@@ -26,6 +30,11 @@ type staging struct {
 	// ctx ends with the first failure as its cause, and then the staging can only abort.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// pieceContext ends with ctx, or discardTimeout later if the cause is ErrNoSpace.
+	pieceContext context.Context
+	cancelPieces context.CancelFunc
+	// sourceExtents holds the source intervals that were sent.
+	sourceExtents []*wire.Extent
 	// slots holds one element for each piece in flight.
 	slots  chan struct{}
 	pieces sync.WaitGroup
@@ -39,15 +48,45 @@ func (s *Store) beginStaging(ctx context.Context, inode uint64) (*staging, error
 	}
 	stage := &staging{store: s, inode: inode, id: id, encodedID: encodeMessage(id), slots: make(chan struct{}, maxPiecesInFlight)}
 	stage.ctx, stage.cancel = context.WithCancelCause(s.lifetime)
+	stage.pieceContext, stage.cancelPieces = context.WithCancel(s.lifetime)
+	context.AfterFunc(stage.ctx, stage.endPieces)
 	s.startBackground(stage.sendHeartbeats)
 	return stage, nil
 }
 
 // end stops the heartbeats and the pieces in flight. Maintenance deletes the
 // intents unless the request committed.
+//
+// That takes up to 20 s, in which a caller that retries after ErrNoSpace would keep
+// the disks full. A staging that failed never sends its commit, so it deletes them itself.
 func (s *staging) end() {
 	s.cancel(ErrTransactionEnded)
 	s.pieces.Wait()
+	s.cancelPieces()
+	if errors.Is(context.Cause(s.ctx), kv.ErrNoSpace) {
+		ctx, cancel := context.WithTimeout(s.store.lifetime, discardTimeout)
+		defer cancel()
+		_ = s.store.deleteIntents(ctx, s.inode, s.sourceExtents) // Maintenance deletes what remains.
+	}
+}
+
+// endPieces follows the end of s.ctx. A canceled piece could still commit, after end has deleted the others.
+func (s *staging) endPieces() {
+	if errors.Is(context.Cause(s.ctx), kv.ErrNoSpace) {
+		clock.Sleep(s.pieceContext, discardTimeout)
+	}
+	s.cancelPieces()
+}
+
+// recordExtent joins extent to the last of sourceExtents if it continues that source.
+func (s *staging) recordExtent(extent *wire.Extent) {
+	if count := len(s.sourceExtents); count > 0 {
+		if last := s.sourceExtents[count-1]; last.SourceId == extent.SourceId && getSourceEndOffset(last) == extent.SourceOffset {
+			last.Length += extent.Length
+			return
+		}
+	}
+	s.sourceExtents = append(s.sourceExtents, extent.CloneVT())
 }
 
 func (s *staging) sendHeartbeats() {
@@ -71,6 +110,7 @@ func (s *staging) sendHeartbeats() {
 // returns before they are durable.
 func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.ReaderAt) error {
 	defer context.AfterFunc(ctx, func() { s.cancel(context.Cause(ctx)) })()
+	s.recordExtent(extent)
 	for position := int64(0); position < extent.Length; {
 		sourceOffset := extent.SourceOffset + position
 		length := min(extent.Length-position, getNextBoundary(sourceOffset, pieceSize)-sourceOffset)
@@ -85,7 +125,7 @@ func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.
 		}
 		s.pieces.Go(func() {
 			defer s.releasePiece(piece)
-			if err := s.store.kv.CommitPayload(s.ctx, s.buildIntent(extent.SourceId, sourceOffset, length), piece); err != nil {
+			if err := s.store.kv.CommitPayload(s.pieceContext, s.buildIntent(extent.SourceId, sourceOffset, length), piece); err != nil {
 				s.cancel(fmt.Errorf("stage %d bytes at source offset %d of inode %#x: %w", length, sourceOffset, s.inode, err))
 			}
 		})

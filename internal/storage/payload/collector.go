@@ -46,9 +46,10 @@ func (c *collector) collectPayloads(ctx context.Context) error {
 	oldest := &c.recentSequenceNumbers[c.passCount%recentPassCount]
 	first := *oldest + 1
 	*oldest = last
-	if c.passCount++; c.passCount%fullScanPassCount == 0 {
+	isUnderPressure := s.isUnderPressure()
+	if c.passCount++; c.passCount%fullScanPassCount == 0 || isUnderPressure {
 		first = 1
-		s.evictExpiredEntries()
+		s.evictExpiredEntries(isUnderPressure)
 	}
 	for first <= last && ctx.Err() == nil {
 		candidates, err := s.readCandidates(first, last)
@@ -63,10 +64,13 @@ func (c *collector) collectPayloads(ctx context.Context) error {
 	return nil
 }
 
-func (s *Store) evictExpiredEntries() {
+func (s *Store) evictExpiredEntries(isUnderPressure bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, staged := range s.entries {
+		if isUnderPressure && time.Until(staged.stagingDeadline) <= StagingTimeout-pressuredStagingTimeout {
+			staged.stagingDeadline = time.Time{}
+		}
 		s.evictEntry(staged)
 	}
 }

@@ -24,6 +24,10 @@ const (
 	DefaultSegmentBytes = 256 << 20
 	// StagingTimeout is how long Stage keeps a payload that gets no reference.
 	StagingTimeout = time.Minute
+	// pressuredStagingTimeout replaces it for pressureDuration after a refusal for lack of space, because
+	// such payloads are then mostly copies of writes that another replica refused. Any other is pulled again.
+	pressuredStagingTimeout = 500 * time.Millisecond
+	pressureDuration        = 5 * time.Second
 	// releaseInterval is the period of releasing segments and of measuring the engine.
 	releaseInterval = time.Second
 )
@@ -61,6 +65,8 @@ type Store struct {
 	readBudget *semaphore.Weighted
 
 	engineBytes atomic.Int64
+	// refusalTime is that of the last ErrNoSpace, or nil.
+	refusalTime atomic.Pointer[time.Time]
 	// lastSequenceNumber is that of the newest candidate record.
 	lastSequenceNumber atomic.Uint64
 

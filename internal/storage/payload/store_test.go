@@ -58,6 +58,20 @@ func TestStagedPayloadExpires(t *testing.T) {
 	})
 }
 
+func TestRefusalForLackOfSpaceFreesStagedPayloads(t *testing.T) {
+	runStoreTest(t, func(t *testing.T, f *fixture) {
+		staged, held, refused := generatePayload(1, 5000), generatePayload(2, 5000), generatePayload(3, 5000)
+		f.stagePayload(staged)
+		f.holdPayload(held, "a")
+		advanceTime(StagingTimeout / 2)
+		f.disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 50 << 30})
+		require.ErrorIs(t, f.Stage(t.Context(), refused.PayloadReference, refused.data), ErrNoSpace)
+		advanceTime(collectionInterval)
+		f.requireAbsent(staged)
+		f.requireContent(held)
+	})
+}
+
 func TestRestartFreesStagedPayload(t *testing.T) {
 	runStoreTest(t, func(t *testing.T, f *fixture) {
 		payload := generatePayload(1, 5000)

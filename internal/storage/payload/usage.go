@@ -82,9 +82,15 @@ func (s *Store) checkSpace(length int64, level admission) error {
 		reserveBytes /= 2
 	}
 	if measured.freeBytes-reserveBytes < length {
+		s.refusalTime.Store(new(time.Now()))
 		return fmt.Errorf("%w: %d bytes requested, %d free, %d reserved", ErrNoSpace, length, max(0, measured.freeBytes), reserveBytes)
 	}
 	return nil
+}
+
+func (s *Store) isUnderPressure() bool {
+	refusalTime := s.refusalTime.Load()
+	return refusalTime != nil && time.Since(*refusalTime) < pressureDuration
 }
 
 // hasSpareDisk reports whether blocks may stay assigned to free extents without
