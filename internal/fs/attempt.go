@@ -43,6 +43,8 @@ type attempt struct {
 	snapshots map[snapshotID]struct{}
 	checks    []*wire.Operation
 	mutations []*wire.Operation
+	// leasedMutations holds the mutations whose keys the caller's next lookup will read.
+	leasedMutations []*wire.Operation
 }
 
 // snapshotID identifies values that were read at one instant. The zero value stands for guesses.
@@ -102,7 +104,7 @@ func waitBeforeAttempt(ctx context.Context, attemptIndex int) error {
 
 func (a *attempt) commitMutations(anchorGroup uint64) (*wire.Outcome, error) {
 	transaction := &wire.Transaction{AnchorGroup: anchorGroup, Operations: append(a.checks, a.mutations...)}
-	outcome, err := a.kv.Commit(a.ctx, transaction)
+	outcome, err := a.kv.Commit(a.ctx, transaction, a.leasedMutations...)
 	if err != nil {
 		return nil, err
 	}
@@ -213,6 +215,12 @@ func (a *attempt) getAccess(inode uint64) (accessRecord, error) {
 
 func (a *attempt) addMutations(operations ...*wire.Operation) {
 	a.mutations = append(a.mutations, operations...)
+}
+
+// addLeasedMutations is addMutations for keys on which the commit should return read leases.
+func (a *attempt) addLeasedMutations(operations ...*wire.Operation) {
+	a.addMutations(operations...)
+	a.leasedMutations = append(a.leasedMutations, operations...)
 }
 
 func (a *attempt) putAccess(access accessRecord) {

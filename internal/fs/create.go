@@ -119,7 +119,7 @@ func (a *attempt) addInode(credentials Credentials, directory, template accessRe
 			access.mode &^= syscall.S_ISGID
 		}
 	}
-	a.addMutations(buildInode(access, linkCount)...)
+	a.addLeasedMutations(buildInode(access, linkCount)...)
 	return access, nil
 }
 

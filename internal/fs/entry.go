@@ -131,7 +131,7 @@ func (a *attempt) setEntry(entry locatedEntry, target Entry) {
 	if target.exists() {
 		entryDelta++
 		fields := []int64{schema.EntryFieldInode: int64(target.Inode), schema.EntryFieldType: int64(target.Type)}
-		a.addMutations(kv.Put(directory, key, &wire.Value{Fields: fields}))
+		a.addLeasedMutations(kv.Put(directory, key, &wire.Value{Fields: fields}))
 	} else {
 		a.addMutations(kv.Delete(directory, key))
 	}

@@ -102,7 +102,7 @@ func (c *testCluster) countRequests(client *testClient) *atomic.Int64 {
 	client.StopHeartbeats()
 	var count atomic.Int64
 	c.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(source, _ string, method rpc.Method) bool {
-		if source == client.process.Name && method != kv.MethodLocate {
+		if source == client.process.Name && method != kv.MethodLocate && method != kv.MethodPollRecalls {
 			count.Add(1)
 		}
 		return false

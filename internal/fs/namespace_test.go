@@ -215,8 +215,8 @@ func TestCallsInOneDirectoryTakeOneRequest(t *testing.T) {
 		assertRequestCount(0, "close", file.Close(ctx))
 		assertRequestCount(1, "chmod", getError(client.SetAttributes(ctx, superuser, file.GetInode(), fs.AttributeChanges{Mode: new(uint32(0o600))})))
 		assertRequestCount(1, "rename", getError(client.Rename(ctx, superuser, parent, "old", parent, "new", 0)))
-		assertRequestCount(1, "lookup", getError(client.Lookup(ctx, superuser, parent, "new")))
-		assertRequestCount(0, "open under the lease of the lookup", getOpenError(client.OpenFile(ctx, superuser, file.GetInode(), syscall.O_RDONLY)))
+		assertRequestCount(0, "lookup under the leases of the commits", getError(client.Lookup(ctx, superuser, parent, "new")))
+		assertRequestCount(0, "open", getOpenError(client.OpenFile(ctx, superuser, file.GetInode(), syscall.O_RDONLY)))
 		assertRequestCount(1, "unlink", client.Unlink(ctx, superuser, parent, "new"))
 	})
 }

@@ -162,6 +162,11 @@ func (p *prefetcher) prefetchEntries(directory uint64, firstKey []byte, includes
 	return window
 }
 
+// HasNameFilter reports whether a lookup of a new name in directory needs no round trip.
+func (f *FileSystem) HasNameFilter(directory uint64) bool {
+	return f.kv.HasKeyFilter(directory, schema.EntryKey("."))
+}
+
 // PrefetchNames caches, in one round trip, what the lookups of names in directory
 // will read. After a failure, the lookups make their own requests.
 func (f *FileSystem) PrefetchNames(ctx context.Context, directory uint64, names []string) {

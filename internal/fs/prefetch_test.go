@@ -3,6 +3,7 @@ package fs_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -99,5 +100,38 @@ func TestLookupsOfPrefetchedNamesNeedNoRequest(t *testing.T) {
 		_, err = client.Lookup(t.Context(), superuser, directory.Inode, "absent")
 		require.ErrorIs(t, err, syscall.ENOENT)
 		require.Zero(t, time.Since(startTime), "only a request takes virtual time")
+	})
+}
+
+func TestLookupsAroundOwnChangesNeedNoRequest(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		directory, _ := createFiles(t, client, 0)
+		for index := range 10 {
+			lookUp := func(name string) (*fs.Attributes, error) {
+				startTime := time.Now()
+				attributes, err := client.Lookup(t.Context(), superuser, directory.Inode, name)
+				require.True(t, index == 0 || time.Since(startTime) == 0, "the lookup of %q made a request", name)
+				return attributes, err
+			}
+			name := getFileName(index)
+			_, err := lookUp(name + ".partial")
+			require.ErrorIs(t, err, syscall.ENOENT)
+			file, _, err := client.Create(t.Context(), superuser, directory.Inode, name+".partial", syscall.O_WRONLY, 0o644)
+			require.NoError(t, err)
+			require.NoError(t, file.Write(t.Context(), superuser, strings.NewReader("data"), 0, 4))
+			require.NoError(t, file.Close(t.Context()))
+			attributes, err := lookUp(name + ".partial")
+			require.NoError(t, err)
+			require.EqualValues(t, 4, attributes.Size)
+			_, err = lookUp(name)
+			require.ErrorIs(t, err, syscall.ENOENT)
+			_, err = client.Rename(t.Context(), superuser, directory.Inode, name+".partial", directory.Inode, name, 0)
+			require.NoError(t, err)
+			_, err = lookUp(name)
+			require.NoError(t, err)
+			_, err = lookUp(name + ".partial")
+			require.ErrorIs(t, err, syscall.ENOENT)
+		}
 	})
 }

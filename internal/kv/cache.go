@@ -42,10 +42,12 @@ type leaseCache struct {
 	purgeTime time.Time
 	// writeCounts holds the keys of this client's unfinished writes, which nodes do not recall from it.
 	writeCounts map[cacheKey]int
+	// filters is keyed by prefix.
+	filters map[cacheKey]*keyFilter
 }
 
 func newLeaseCache() *leaseCache {
-	return &leaseCache{entries: map[cacheKey]*cacheEntry{}, writeCounts: map[cacheKey]int{}}
+	return &leaseCache{entries: map[cacheKey]*cacheEntry{}, writeCounts: map[cacheKey]int{}, filters: map[cacheKey]*keyFilter{}}
 }
 
 // findResults answers the reads at indexes, which are sorted by group, and returns the indexes that
@@ -64,6 +66,8 @@ func (c *leaseCache) findResults(reads []*wire.Read, indexes []int, results []*w
 				entries[index].readTime = now
 				if now.Before(entries[index].expiry) {
 					results[index] = selectResult(entries[index].result, reads[index])
+				} else if filter := c.findExcludingFilter(reads[index].Group, reads[index].Key, now); filter != nil && reads[index].Selection == nil {
+					results[index] = &wire.ReadResult{Timestamp: filter.timestamp}
 				}
 			}
 			isComplete = isComplete && results[index] != nil
@@ -81,28 +85,32 @@ func (c *leaseCache) findValues(group uint64, values []*wire.Value, keys [][]byt
 	defer c.mutex.Unlock()
 	now := time.Now()
 	for index, key := range keys {
-		entry := c.entries[cacheKey{group, string(key)}]
-		if entry == nil || !now.Before(entry.expiry) {
+		if entry := c.entries[cacheKey{group, string(key)}]; entry != nil && now.Before(entry.expiry) {
+			values[index] = entry.result.Value
+		} else if values[index] = nil; c.findExcludingFilter(group, key, now) == nil {
 			return false
 		}
-		values[index] = entry.result.Value
 	}
 	return true
 }
 
 // getEntry returns nil if the result of read cannot be cached now.
 func (c *leaseCache) getEntry(read *wire.Read) *cacheEntry {
-	if read.GetScan() != nil {
+	if read.GetScan() != nil || c.writeCounts[cacheKey{read.Group, string(read.Key)}] > 0 {
 		return nil
 	}
 	if entry := c.entries[cacheKey{read.Group, string(read.Key)}]; entry != nil {
 		return entry
 	}
-	key := cacheKey{read.Group, string(read.Key)}
-	if c.writeCounts[key] > 0 || c.sizeBytes >= maxCacheBytes {
+	return c.addEntry(cacheKey{read.Group, string(read.Key)})
+}
+
+// addEntry returns nil if the cache is full. key must have no entry.
+func (c *leaseCache) addEntry(key cacheKey) *cacheEntry {
+	if c.sizeBytes >= maxCacheBytes {
 		return nil
 	}
-	entry := &cacheEntry{sizeBytes: cacheEntryBytes + len(read.Key)}
+	entry := &cacheEntry{sizeBytes: cacheEntryBytes + len(key.key)}
 	c.entries[key], c.sizeBytes = entry, c.sizeBytes+entry.sizeBytes
 	return entry
 }
@@ -144,7 +152,11 @@ func (c *leaseCache) fillEntry(entry *cacheEntry, read *wire.Read, result *wire.
 	sizeBytes := cacheEntryBytes + len(read.Key) + leased.SizeVT()
 	c.sizeBytes += sizeBytes - entry.sizeBytes
 	entry.result, entry.sizeBytes = leased, sizeBytes
-	entry.expiry = sendTime.Add(time.Duration(float64(result.LeaseNanoseconds) * leaseSafetyFactor))
+	entry.expiry = getExpiry(result, sendTime)
+}
+
+func getExpiry(result *wire.ReadResult, sendTime time.Time) time.Time {
+	return sendTime.Add(time.Duration(float64(result.LeaseNanoseconds) * leaseSafetyFactor))
 }
 
 func (c *leaseCache) deleteEntry(key cacheKey) {
@@ -164,6 +176,7 @@ func (c *leaseCache) purgeExpired(now time.Time) {
 			c.deleteEntry(key)
 		}
 	}
+	c.purgeFilters(now)
 }
 
 func (c *leaseCache) recallKeys(keys []*wire.Read) {
@@ -171,34 +184,6 @@ func (c *leaseCache) recallKeys(keys []*wire.Read) {
 	defer c.mutex.Unlock()
 	for _, key := range keys {
 		c.deleteEntry(cacheKey{key.Group, string(key.Key)})
-	}
-}
-
-// beginWrite stops the caching of the keys that transaction may change, until
-// endWrite is called. By then the transaction must be unable to commit any more.
-func (c *leaseCache) beginWrite(transaction *wire.Transaction) (endWrite func()) {
-	if c == nil {
-		return func() {}
-	}
-	var keys []cacheKey
-	for _, operation := range transaction.Operations {
-		if operation.IsMutation() {
-			keys = append(keys, cacheKey{operation.Group, string(operation.Key)})
-		}
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, key := range keys {
-		c.writeCounts[key]++
-		c.deleteEntry(key)
-	}
-	return func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		for _, key := range keys {
-			if c.writeCounts[key]--; c.writeCounts[key] == 0 {
-				delete(c.writeCounts, key)
-			}
-		}
+		c.deleteFilter(cacheKey{key.Group, string(key.Key)})
 	}
 }

@@ -32,3 +32,20 @@ func TestLeaseCountsFromRequestAndEndsWithRecall(t *testing.T) {
 		})
 	}
 }
+
+func TestRenewalDoesNotReviveExpiredFilter(t *testing.T) {
+	const leaseDuration = 500 * time.Millisecond
+	for delay, isRenewed := range map[time.Duration]bool{leaseDuration / 2: true, leaseDuration: false} {
+		synctest.Test(t, func(t *testing.T) {
+			cache, read := newLeaseCache(), ReadKey(1, []byte("key"))
+			cache.recordAbsence(read)
+			scan, filter := cache.beginFilterScan([]*wire.Read{read})
+			result := &wire.ReadResult{LeaseNanoseconds: int64(leaseDuration)}
+			cache.fillFilter(filter, scan, result, time.Now())
+			time.Sleep(delay)
+			cache.renewFilter(filter, result, time.Now())
+			time.Sleep(leaseDuration * 3 / 4)
+			require.Equal(t, isRenewed, cache.findValues(1, make([]*wire.Value, 1), [][]byte{read.Key}))
+		})
+	}
+}

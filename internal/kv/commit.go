@@ -16,7 +16,10 @@ const HeartbeatInterval = 2 * time.Second
 //
 // If transaction.Id is nil, Commit uses a new ID. An ID may be passed to only one
 // call. After any error but ErrUnavailable, the transaction has had no effect.
-func (c *Client) Commit(ctx context.Context, transaction *wire.Transaction) (*wire.Outcome, error) {
+//
+// The response renews the client's read leases on the keys that it changed, and brings leases on
+// the keys of leasedOperations, which are mutations of transaction. A node may omit any of them.
+func (c *Client) Commit(ctx context.Context, transaction *wire.Transaction, leasedOperations ...*wire.Operation) (*wire.Outcome, error) {
 	if size := transaction.SizeVT(); size > wire.MaxTransactionSize {
 		return nil, fmt.Errorf("%w: the transaction has %d bytes, and the limit is %d", ErrInvalidRequest, size, wire.MaxTransactionSize)
 	}
@@ -28,7 +31,7 @@ func (c *Client) Commit(ctx context.Context, transaction *wire.Transaction) (*wi
 		}
 	}
 	if transaction.Id != nil {
-		return c.commitRequest(ctx, transaction)
+		return c.commitRequest(ctx, transaction, leasedOperations)
 	}
 	for {
 		id, err := c.NewRequestID(ctx)
@@ -36,19 +39,25 @@ func (c *Client) Commit(ctx context.Context, transaction *wire.Transaction) (*wi
 			return nil, err
 		}
 		identified := &wire.Transaction{Id: id, AnchorGroup: transaction.AnchorGroup, Operations: transaction.Operations}
-		if outcome, err := c.commitRequest(ctx, identified); !errors.Is(err, ErrAborted) {
+		if outcome, err := c.commitRequest(ctx, identified, leasedOperations); !errors.Is(err, ErrAborted) {
 			return outcome, err
 		}
 	}
 }
 
-func (c *Client) commitRequest(ctx context.Context, transaction *wire.Transaction) (*wire.Outcome, error) {
-	defer c.cache.beginWrite(transaction)()
+func (c *Client) commitRequest(ctx context.Context, transaction *wire.Transaction, leasedOperations []*wire.Operation) (*wire.Outcome, error) {
+	write := c.cache.beginWrite(transaction, leasedOperations)
+	defer write.end()
+	call := rangeCall{request: newTransactionRequest(transaction)}
+	if len(write.leasedReads) > 0 {
+		call.request.LeasedReads, call.beforeAttempt = write.leasedReads, c.pollRecalls
+	}
 	startTime := time.Now()
-	response, _, err := c.executeCall(ctx, rangeCall{request: newTransactionRequest(transaction)})
+	response, _, err := c.executeCall(ctx, call)
 	if err != nil {
 		return c.handleCommitError(ctx, transaction, err)
 	}
+	write.storeResults(response.ReadResults, startTime)
 	// Had any attempt of this call committed, the anchor would still have its outcome.
 	if response.Outcome.GetStatus() == wire.Outcome_EXPIRED && time.Since(startTime) < wire.OutcomeRetention*3/4 {
 		return nil, ErrAborted

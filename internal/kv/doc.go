@@ -16,5 +16,7 @@
 //
 // ReadCached answers from a cache while a read lease lasts. A leader recalls the
 // lease before another client's write applies (see package store/readlease), and
-// the client stops caching a key for the duration of its own write.
+// the client stops caching a key for the duration of its own write. The response
+// to that write leases the new values (cache_write.go). A lease on a prefix proves
+// keys absent that the client has never read (filter.go).
 package kv

@@ -52,6 +52,17 @@ func (c *Client) GetLeased(group uint64, values []*wire.Value, keys ...[]byte) b
 	return c.cache != nil && !c.unsettled.hasGroup(group) && c.cache.findValues(group, values, keys)
 }
 
+// HasKeyFilter reports whether the client can prove most absent keys of group absent that have the prefix of key.
+func (c *Client) HasKeyFilter(group uint64, key []byte) bool {
+	if c.cache == nil {
+		return false
+	}
+	c.cache.mutex.Lock()
+	defer c.cache.mutex.Unlock()
+	filter := c.cache.findFilter(group, key)
+	return filter != nil && time.Now().Before(filter.expiry)
+}
+
 // readBatch is the state of one call. Its methods take indexes into reads, sorted by group.
 type readBatch struct {
 	client    *Client
@@ -121,8 +132,13 @@ func (b *readBatch) readRange(ctx context.Context, indexes []int) error {
 		request:   &wire.RangeRequest{Group: request.Reads[0].Group, Body: &wire.RangeRequest_Read{Read: request}},
 		lastGroup: request.Reads[len(indexes)-1].Group,
 	}
+	var filter *keyFilter
 	if b.cacheEntries != nil {
 		request.LeaseClientId, call.beforeAttempt = b.client.senderID, b.client.pollRecalls
+		var scan *wire.Read
+		if scan, filter = b.client.cache.beginFilterScan(request.Reads); scan != nil {
+			request.Reads = append(request.Reads, scan)
+		}
 	}
 	sendTime := time.Now()
 	response, _, err := b.client.executeCall(ctx, call)
@@ -131,13 +147,19 @@ func (b *readBatch) readRange(ctx context.Context, indexes []int) error {
 		return b.readRanges(ctx, indexes)
 	case err != nil:
 		return err
-	case len(response.ReadResults) != len(indexes):
-		return fmt.Errorf("%w: the response has %d results, expected %d", ErrUnavailable, len(response.ReadResults), len(indexes))
+	case len(response.ReadResults) != len(request.Reads):
+		return fmt.Errorf("%w: the response has %d results, expected %d", ErrUnavailable, len(response.ReadResults), len(request.Reads))
+	}
+	if filter != nil {
+		b.client.cache.fillFilter(filter, request.Reads[len(indexes)], response.ReadResults[len(indexes)], sendTime)
 	}
 	for position, index := range indexes {
 		result := response.ReadResults[position]
 		if result.LeaseNanoseconds > 0 && b.cacheEntries[index] != nil {
 			b.client.cache.fillEntry(b.cacheEntries[index], b.reads[index], result, sendTime)
+			if result.Value == nil {
+				b.client.cache.recordAbsence(b.reads[index])
+			}
 		}
 		if result.Window != nil {
 			result = selectResult(result, b.reads[index])

@@ -73,12 +73,12 @@ func (s *unsettledSet) waitForGroup(ctx context.Context, group uint64) error {
 // SettleInBackground aborts transaction unless it is decided.
 // The client's later calls on its groups wait until its outcome is final.
 func (c *Client) SettleInBackground(transaction *wire.Transaction) {
-	markSettled, endWrite := c.unsettled.add(transaction), c.cache.beginWrite(transaction)
+	markSettled, write := c.unsettled.add(transaction), c.cache.beginWrite(transaction, nil)
 	anchorGroup, id := transaction.AnchorGroup, transaction.Id
 	c.startBackground(func() {
 		for retry := (retryState{}); retry.wait(c.lifetime) == nil; {
 			if _, err := c.Settle(c.lifetime, anchorGroup, id, false); err == nil {
-				endWrite()
+				write.end()
 				markSettled()
 				return
 			}

@@ -21,6 +21,9 @@ func (s *server) prefetchChangedNames(ctx context.Context, threadID uint32, dire
 	if changeTime := directory.lastChangeTime.Load(); changeTime == nil || time.Since(*changeTime) > busyDirectoryDuration {
 		return
 	}
+	if s.fileSystem.HasNameFilter(directory.inode) {
+		return
+	}
 	var names []string
 	for _, changedPath := range s.inspector.GetChangedPaths(threadID) {
 		if parentPath, changedName := path.Split(changedPath); path.Base(parentPath) == name {

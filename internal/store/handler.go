@@ -81,6 +81,9 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, at
 	switch body := request.Body.(type) {
 	case *wire.RangeRequest_Transaction:
 		response.Outcome, err = r.commitTransaction(ctx, body.Transaction, attachment)
+		if response.Outcome.GetStatus() == wire.Outcome_COMMITTED {
+			response.ReadResults = r.leaseAfterCommit(ctx, body.Transaction.Id, request.LeasedReads)
+		}
 	case *wire.RangeRequest_Read:
 		response.ReadResults, err = r.readKeys(ctx, body.Read)
 	case *wire.RangeRequest_ReadBytes:

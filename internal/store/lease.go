@@ -46,7 +46,44 @@ func (r *rangeServer) grantLeases(request *wire.ReadRequest) []time.Duration {
 	return durations
 }
 
+// leaseAfterCommit answers the reads that accompany the committed request id, which spares
+// its sender a round trip. The result of a read has no lease if the read would have to wait.
+func (r *rangeServer) leaseAfterCommit(ctx context.Context, id *wire.RequestID, reads []*wire.Read) []*wire.ReadResult {
+	if len(reads) == 0 {
+		return nil
+	}
+	descriptor, results := r.replica.GetDescriptor(), make([]*wire.ReadResult, len(reads))
+	request := &wire.ReadRequest{LeaseClientId: id.GetSenderId()}
+	var indexes []int
+	for index, read := range reads {
+		if results[index] = (&wire.ReadResult{}); descriptor.ContainsGroup(read.Group) {
+			request.Reads, indexes = append(request.Reads, read), append(indexes, index)
+		}
+	}
+	durations, spans := r.grantLeases(request), getReadSpans(request.Reads)
+	if !slices.ContainsFunc(durations, func(duration time.Duration) bool { return duration > 0 }) {
+		return nil
+	}
+	timestamp, conflict, err := r.tryReadSnapshot(ctx, snapshotRequest{spans: spans}, func(reader *mvcc.Reader) {
+		var builder resultBuilder
+		for position, index := range indexes {
+			if durations[position] > 0 {
+				results[index] = builder.buildResult(reader, reads[index], spans[position], durations[position])
+			}
+		}
+	})
+	if conflict != nil || err != nil {
+		return nil
+	}
+	r.store.clock.observeTimestamp(timestamp)
+	for _, result := range results {
+		result.Timestamp = timestamp
+	}
+	return results
+}
+
 // listWrittenKeys returns the leasable keys that command may change or lock, and the client that sent them.
+// It includes the prefix of each key, which stands for the leases of a wire.KeyHashScan.
 // A resolution needs none: its keys have been locked, and so unreadable, since their prepare.
 func listWrittenKeys(command *wire.Command) (keys []readlease.Key, writerID uint64) {
 	operations, id := command.GetCommit().GetOperations(), command.GetCommit().GetRequestId()
@@ -55,7 +92,11 @@ func listWrittenKeys(command *wire.Command) (keys []readlease.Key, writerID uint
 	}
 	for _, operation := range operations {
 		if operation.IsMutation() && isLeasable(operation.Group) {
-			keys = append(keys, readlease.Key{Group: operation.Group, Key: string(operation.Key)})
+			key := string(operation.Key)
+			keys = append(keys, readlease.Key{Group: operation.Group, Key: key})
+			if len(key) > wire.HashedPrefixLength {
+				keys = append(keys, readlease.Key{Group: operation.Group, Key: key[:wire.HashedPrefixLength]})
+			}
 		}
 	}
 	return slices.Compact(keys), id.GetSenderId()

@@ -27,6 +27,8 @@ func newKeySpan(group uint64, key []byte) mvcc.Span {
 // getReadSpan returns the keys whose locks a read waits for.
 func getReadSpan(read *wire.Read) mvcc.Span {
 	switch scan := read.GetScan(); {
+	case read.GetKeyHashScan() != nil:
+		return mvcc.NewSpan(read.Group, read.Key, wire.GetPrefixEnd(read.Key))
 	case scan == nil:
 		return newKeySpan(read.Group, read.Key)
 	case scan.SpansGroups:
@@ -36,13 +38,24 @@ func getReadSpan(read *wire.Read) mvcc.Span {
 	}
 }
 
-func (r *rangeServer) readKeys(ctx context.Context, request *wire.ReadRequest) ([]*wire.ReadResult, error) {
-	spans := make([]mvcc.Span, len(request.Reads))
-	for index, read := range request.Reads {
+func getReadSpans(reads []*wire.Read) []mvcc.Span {
+	spans := make([]mvcc.Span, len(reads))
+	for index, read := range reads {
 		spans[index] = getReadSpan(read)
 	}
+	return spans
+}
+
+func (r *rangeServer) readKeys(ctx context.Context, request *wire.ReadRequest) ([]*wire.ReadResult, error) {
+	spans := getReadSpans(request.Reads)
 	results := make([]*wire.ReadResult, len(request.Reads))
 	leaseDurations := r.grantLeases(request)
+	for index, read := range request.Reads {
+		// The other reads must not wait for a lock on a key that only this optional scan selects.
+		if read.GetKeyHashScan() != nil && (leaseDurations[index] == 0 || r.isLocked(spans[index])) {
+			leaseDurations[index], spans[index] = 0, newKeySpan(read.Group, read.Key)
+		}
+	}
 	var builder resultBuilder
 	timestamp, err := r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: request.Timestamp}, func(reader *mvcc.Reader) {
 		for index := 0; index < len(spans) && builder.byteCount <= maxResponseBytes; index++ {
@@ -61,6 +74,14 @@ func (r *rangeServer) readKeys(ctx context.Context, request *wire.ReadRequest) (
 	return results, nil
 }
 
+func (r *rangeServer) isLocked(span mvcc.Span) (isLocked bool) {
+	err := r.replica.View(func(*wire.RangeDescriptor) error {
+		isLocked = r.FindReadConflict(span, math.MaxInt64) != nil
+		return nil
+	})
+	return isLocked || err != nil
+}
+
 // resultBuilder counts the bytes of one response.
 type resultBuilder struct {
 	byteCount int
@@ -68,6 +89,19 @@ type resultBuilder struct {
 
 func (b *resultBuilder) buildResult(reader *mvcc.Reader, read *wire.Read, span mvcc.Span, leaseDuration time.Duration) *wire.ReadResult {
 	result := &wire.ReadResult{LeaseNanoseconds: int64(leaseDuration)}
+	if scan := read.GetKeyHashScan(); scan != nil {
+		if leaseDuration > 0 && scan.KeyLimit > 0 {
+			for key := range reader.ScanKeys(span) {
+				if result.IsTruncated = b.isFull(len(result.KeyHashes), scan.KeyLimit); result.IsTruncated {
+					result.KeyHashes = nil
+					break
+				}
+				result.KeyHashes = append(result.KeyHashes, wire.ComputeChecksum(key))
+			}
+			b.byteCount += result.SizeVT()
+		}
+		return result
+	}
 	if scan := read.GetScan(); scan != nil {
 		result.LastGroup = span.LastGroup
 		for row := range reader.Scan(span) {

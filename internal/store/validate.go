@@ -18,7 +18,10 @@ func validateRequest(request *wire.RangeRequest) error {
 	}
 	switch body := request.Body.(type) {
 	case *wire.RangeRequest_Transaction:
-		return validateTransaction(request.Group, body.Transaction)
+		if len(request.LeasedReads) > wire.MaxLeasedReadCount {
+			return fmt.Errorf("the transaction has %d leased reads, and the limit is %d", len(request.LeasedReads), wire.MaxLeasedReadCount)
+		}
+		return errors.Join(validateTransaction(request.Group, body.Transaction), validateReads(&wire.ReadRequest{Reads: request.LeasedReads}))
 	case *wire.RangeRequest_Read:
 		return validateReads(body.Read)
 	case *wire.RangeRequest_ReadBytes:
@@ -109,6 +112,9 @@ func validateReads(request *wire.ReadRequest) error {
 	for index, read := range request.Reads {
 		if offset := read.GetExtentScan().GetOffset(); offset < 0 {
 			return fmt.Errorf("read %d: offset %d is negative", index, offset)
+		}
+		if read.GetKeyHashScan() != nil && len(read.Key) != wire.HashedPrefixLength {
+			return fmt.Errorf("read %d: the prefix of a key hash scan has %d bytes, expected %d", index, len(read.Key), wire.HashedPrefixLength)
 		}
 	}
 	return nil

@@ -128,7 +128,7 @@ func (x HoldRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldRequest_Action.Descriptor instead.
 func (HoldRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // RangeRequest is addressed to the range that contains group. Without a body,
@@ -153,8 +153,11 @@ type RangeRequest struct {
 	Body isRangeRequest_Body `protobuf_oneof:"body"`
 	// unreachable_node_id, if not 0, is a node that the sender cannot reach. Its followers forward the request to it.
 	UnreachableNodeId uint64 `protobuf:"fixed64,13,opt,name=unreachable_node_id,json=unreachableNodeId,proto3" json:"unreachable_node_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// leased_reads run after a transaction has committed. They are optional for the node,
+	// which answers only those that it can lease without waiting.
+	LeasedReads   []*Read `protobuf:"bytes,20,rep,name=leased_reads,json=leasedReads,proto3" json:"leased_reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeRequest) Reset() {
@@ -305,6 +308,13 @@ func (x *RangeRequest) GetUnreachableNodeId() uint64 {
 	return 0
 }
 
+func (x *RangeRequest) GetLeasedReads() []*Read {
+	if x != nil {
+		return x.LeasedReads
+	}
+	return nil
+}
+
 type isRangeRequest_Body interface {
 	isRangeRequest_Body()
 }
@@ -375,7 +385,7 @@ type RangeResponse struct {
 	Timestamp int64       `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Error     *RangeError `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Outcome   *Outcome    `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	// read_results answers ReadRequest.reads, in order.
+	// read_results answers ReadRequest.reads or RangeRequest.leased_reads, in order.
 	ReadResults []*ReadResult `protobuf:"bytes,4,rep,name=read_results,json=readResults,proto3" json:"read_results,omitempty"`
 	// last_group is the upper bound of the range that answered a HoldRequest or a ChecksumRequest.
 	LastGroup uint64 `protobuf:"fixed64,5,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
@@ -601,6 +611,7 @@ type Read struct {
 	//
 	//	*Read_Scan
 	//	*Read_ExtentScan
+	//	*Read_KeyHashScan
 	Selection     isRead_Selection `protobuf_oneof:"selection"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -675,6 +686,15 @@ func (x *Read) GetExtentScan() *ExtentScan {
 	return nil
 }
 
+func (x *Read) GetKeyHashScan() *KeyHashScan {
+	if x != nil {
+		if x, ok := x.Selection.(*Read_KeyHashScan); ok {
+			return x.KeyHashScan
+		}
+	}
+	return nil
+}
+
 type isRead_Selection interface {
 	isRead_Selection()
 }
@@ -687,9 +707,62 @@ type Read_ExtentScan struct {
 	ExtentScan *ExtentScan `protobuf:"bytes,4,opt,name=extent_scan,json=extentScan,proto3,oneof"`
 }
 
+type Read_KeyHashScan struct {
+	KeyHashScan *KeyHashScan `protobuf:"bytes,5,opt,name=key_hash_scan,json=keyHashScan,proto3,oneof"`
+}
+
 func (*Read_Scan) isRead_Selection() {}
 
 func (*Read_ExtentScan) isRead_Selection() {}
+
+func (*Read_KeyHashScan) isRead_Selection() {}
+
+// KeyHashScan asks for a lease on all keys that extend Read.key, which has one
+// byte. If the lease is granted, it selects the CRC32C of each of those keys.
+type KeyHashScan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// key_limit of 0 selects nothing, and only renews the lease.
+	KeyLimit      uint32 `protobuf:"varint,1,opt,name=key_limit,json=keyLimit,proto3" json:"key_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyHashScan) Reset() {
+	*x = KeyHashScan{}
+	mi := &file_internal_wire_request_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyHashScan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyHashScan) ProtoMessage() {}
+
+func (x *KeyHashScan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_request_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyHashScan.ProtoReflect.Descriptor instead.
+func (*KeyHashScan) Descriptor() ([]byte, []int) {
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *KeyHashScan) GetKeyLimit() uint32 {
+	if x != nil {
+		return x.KeyLimit
+	}
+	return 0
+}
 
 // Scan selects keys in order, beginning at Read.key.
 type Scan struct {
@@ -706,7 +779,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +791,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[5]
+	mi := &file_internal_wire_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +804,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Scan) GetEndKey() []byte {
@@ -771,7 +844,7 @@ type ExtentScan struct {
 
 func (x *ExtentScan) Reset() {
 	*x = ExtentScan{}
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +856,7 @@ func (x *ExtentScan) String() string {
 func (*ExtentScan) ProtoMessage() {}
 
 func (x *ExtentScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[6]
+	mi := &file_internal_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +869,7 @@ func (x *ExtentScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentScan.ProtoReflect.Descriptor instead.
 func (*ExtentScan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExtentScan) GetOffset() int64 {
@@ -845,7 +918,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +930,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[7]
+	mi := &file_internal_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +943,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Row) GetGroup() uint64 {
@@ -910,13 +983,14 @@ type ReadResult struct {
 	LeaseNanoseconds int64 `protobuf:"varint,7,opt,name=lease_nanoseconds,json=leaseNanoseconds,proto3" json:"lease_nanoseconds,omitempty"`
 	// window may replace extents in the result of a leased ExtentScan, whose span it includes.
 	Window        *ExtentWindow `protobuf:"bytes,8,opt,name=window,proto3" json:"window,omitempty"`
+	KeyHashes     []uint32      `protobuf:"fixed32,9,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1002,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[8]
+	mi := &file_internal_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1015,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadResult) GetValue() *Value {
@@ -1000,6 +1074,13 @@ func (x *ReadResult) GetWindow() *ExtentWindow {
 	return nil
 }
 
+func (x *ReadResult) GetKeyHashes() []uint32 {
+	if x != nil {
+		return x.KeyHashes
+	}
+	return nil
+}
+
 // ExtentWindow holds all extents in [offset, end_offset), with their data.
 type ExtentWindow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1012,7 +1093,7 @@ type ExtentWindow struct {
 
 func (x *ExtentWindow) Reset() {
 	*x = ExtentWindow{}
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1105,7 @@ func (x *ExtentWindow) String() string {
 func (*ExtentWindow) ProtoMessage() {}
 
 func (x *ExtentWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[9]
+	mi := &file_internal_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1118,7 @@ func (x *ExtentWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentWindow.ProtoReflect.Descriptor instead.
 func (*ExtentWindow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExtentWindow) GetOffset() int64 {
@@ -1073,7 +1154,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1166,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[10]
+	mi := &file_internal_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1179,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecallRequest) GetClientId() uint64 {
@@ -1125,7 +1206,7 @@ type RecallResponse struct {
 
 func (x *RecallResponse) Reset() {
 	*x = RecallResponse{}
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1218,7 @@ func (x *RecallResponse) String() string {
 func (*RecallResponse) ProtoMessage() {}
 
 func (x *RecallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[11]
+	mi := &file_internal_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1231,7 @@ func (x *RecallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
 func (*RecallResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecallResponse) GetBatchId() uint64 {
@@ -1181,7 +1262,7 @@ type ReadBytesRequest struct {
 
 func (x *ReadBytesRequest) Reset() {
 	*x = ReadBytesRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1274,7 @@ func (x *ReadBytesRequest) String() string {
 func (*ReadBytesRequest) ProtoMessage() {}
 
 func (x *ReadBytesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[12]
+	mi := &file_internal_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1287,7 @@ func (x *ReadBytesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBytesRequest.ProtoReflect.Descriptor instead.
 func (*ReadBytesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadBytesRequest) GetPrefix() []byte {
@@ -1242,7 +1323,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1335,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[13]
+	mi := &file_internal_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1348,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchRequest) GetKey() []byte {
@@ -1299,7 +1380,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[14]
+	mi := &file_internal_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1392,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[14]
+	mi := &file_internal_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1405,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SettleRequest) GetId() *RequestID {
@@ -1358,7 +1439,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[15]
+	mi := &file_internal_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1451,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[15]
+	mi := &file_internal_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1464,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeartbeatRequest) GetId() *RequestID {
@@ -1406,7 +1487,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[16]
+	mi := &file_internal_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1499,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[16]
+	mi := &file_internal_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1512,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HoldRequest) GetAction() HoldRequest_Action {
@@ -1469,7 +1550,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[17]
+	mi := &file_internal_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1562,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[17]
+	mi := &file_internal_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1575,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PrepareRequest) GetAttemptId() *RequestID {
@@ -1537,7 +1618,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[18]
+	mi := &file_internal_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1630,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[18]
+	mi := &file_internal_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1643,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResolveRequest) GetAttemptId() *RequestID {
@@ -1590,7 +1671,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_wire_request_proto_msgTypes[19]
+	mi := &file_internal_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1683,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_request_proto_msgTypes[19]
+	mi := &file_internal_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1696,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChecksumRequest) GetTimestamp() int64 {
@@ -1629,7 +1710,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\x1a\x1finternal/wire/transaction.proto\"\xbf\x05\n" +
+	"\x1binternal/wire/request.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\x1a\x1finternal/wire/transaction.proto\"\xf5\x05\n" +
 	"\fRangeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
 	"\x12observed_timestamp\x18\x02 \x01(\x03R\x11observedTimestamp\x12<\n" +
@@ -1645,7 +1726,8 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	" \x01(\v2\x1b.nereid.wire.PrepareRequestH\x00R\aprepare\x127\n" +
 	"\aresolve\x18\v \x01(\v2\x1b.nereid.wire.ResolveRequestH\x00R\aresolve\x12:\n" +
 	"\bchecksum\x18\f \x01(\v2\x1c.nereid.wire.ChecksumRequestH\x00R\bchecksum\x12.\n" +
-	"\x13unreachable_node_id\x18\r \x01(\x06R\x11unreachableNodeIdB\x06\n" +
+	"\x13unreachable_node_id\x18\r \x01(\x06R\x11unreachableNodeId\x124\n" +
+	"\fleased_reads\x18\x14 \x03(\v2\x11.nereid.wire.ReadR\vleasedReadsB\x06\n" +
 	"\x04body\"\xa6\x02\n" +
 	"\rRangeResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12-\n" +
@@ -1671,14 +1753,17 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\vReadRequest\x12'\n" +
 	"\x05reads\x18\x01 \x03(\v2\x11.nereid.wire.ReadR\x05reads\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12&\n" +
-	"\x0flease_client_id\x18\x03 \x01(\x06R\rleaseClientId\"\xa0\x01\n" +
+	"\x0flease_client_id\x18\x03 \x01(\x06R\rleaseClientId\"\xe0\x01\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12'\n" +
 	"\x04scan\x18\x03 \x01(\v2\x11.nereid.wire.ScanH\x00R\x04scan\x12:\n" +
 	"\vextent_scan\x18\x04 \x01(\v2\x17.nereid.wire.ExtentScanH\x00R\n" +
-	"extentScanB\v\n" +
-	"\tselection\"_\n" +
+	"extentScan\x12>\n" +
+	"\rkey_hash_scan\x18\x05 \x01(\v2\x18.nereid.wire.KeyHashScanH\x00R\vkeyHashScanB\v\n" +
+	"\tselection\"*\n" +
+	"\vKeyHashScan\x12\x1b\n" +
+	"\tkey_limit\x18\x01 \x01(\rR\bkeyLimit\"_\n" +
 	"\x04Scan\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\fR\x06endKey\x12\x1b\n" +
 	"\trow_limit\x18\x02 \x01(\rR\browLimit\x12!\n" +
@@ -1696,7 +1781,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\x03Row\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12(\n" +
-	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\xcb\x02\n" +
+	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\xea\x02\n" +
 	"\n" +
 	"ReadResult\x12(\n" +
 	"\x05value\x18\x01 \x01(\v2\x12.nereid.wire.ValueR\x05value\x12$\n" +
@@ -1707,7 +1792,9 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"last_group\x18\x06 \x01(\x06R\tlastGroup\x12+\n" +
 	"\x11lease_nanoseconds\x18\a \x01(\x03R\x10leaseNanoseconds\x121\n" +
-	"\x06window\x18\b \x01(\v2\x19.nereid.wire.ExtentWindowR\x06window\"t\n" +
+	"\x06window\x18\b \x01(\v2\x19.nereid.wire.ExtentWindowR\x06window\x12\x1d\n" +
+	"\n" +
+	"key_hashes\x18\t \x03(\aR\tkeyHashes\"t\n" +
 	"\fExtentWindow\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x1d\n" +
 	"\n" +
@@ -1770,7 +1857,7 @@ func file_internal_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_wire_request_proto_goTypes = []any{
 	(RangeError_Code)(0),     // 0: nereid.wire.RangeError.Code
 	(HoldRequest_Action)(0),  // 1: nereid.wire.HoldRequest.Action
@@ -1779,68 +1866,71 @@ var file_internal_wire_request_proto_goTypes = []any{
 	(*RangeError)(nil),       // 4: nereid.wire.RangeError
 	(*ReadRequest)(nil),      // 5: nereid.wire.ReadRequest
 	(*Read)(nil),             // 6: nereid.wire.Read
-	(*Scan)(nil),             // 7: nereid.wire.Scan
-	(*ExtentScan)(nil),       // 8: nereid.wire.ExtentScan
-	(*Row)(nil),              // 9: nereid.wire.Row
-	(*ReadResult)(nil),       // 10: nereid.wire.ReadResult
-	(*ExtentWindow)(nil),     // 11: nereid.wire.ExtentWindow
-	(*RecallRequest)(nil),    // 12: nereid.wire.RecallRequest
-	(*RecallResponse)(nil),   // 13: nereid.wire.RecallResponse
-	(*ReadBytesRequest)(nil), // 14: nereid.wire.ReadBytesRequest
-	(*WatchRequest)(nil),     // 15: nereid.wire.WatchRequest
-	(*SettleRequest)(nil),    // 16: nereid.wire.SettleRequest
-	(*HeartbeatRequest)(nil), // 17: nereid.wire.HeartbeatRequest
-	(*HoldRequest)(nil),      // 18: nereid.wire.HoldRequest
-	(*PrepareRequest)(nil),   // 19: nereid.wire.PrepareRequest
-	(*ResolveRequest)(nil),   // 20: nereid.wire.ResolveRequest
-	(*ChecksumRequest)(nil),  // 21: nereid.wire.ChecksumRequest
-	(*Transaction)(nil),      // 22: nereid.wire.Transaction
-	(*Outcome)(nil),          // 23: nereid.wire.Outcome
-	(*Route)(nil),            // 24: nereid.wire.Route
-	(*Value)(nil),            // 25: nereid.wire.Value
-	(*Extent)(nil),           // 26: nereid.wire.Extent
-	(*RequestID)(nil),        // 27: nereid.wire.RequestID
-	(*Operation)(nil),        // 28: nereid.wire.Operation
+	(*KeyHashScan)(nil),      // 7: nereid.wire.KeyHashScan
+	(*Scan)(nil),             // 8: nereid.wire.Scan
+	(*ExtentScan)(nil),       // 9: nereid.wire.ExtentScan
+	(*Row)(nil),              // 10: nereid.wire.Row
+	(*ReadResult)(nil),       // 11: nereid.wire.ReadResult
+	(*ExtentWindow)(nil),     // 12: nereid.wire.ExtentWindow
+	(*RecallRequest)(nil),    // 13: nereid.wire.RecallRequest
+	(*RecallResponse)(nil),   // 14: nereid.wire.RecallResponse
+	(*ReadBytesRequest)(nil), // 15: nereid.wire.ReadBytesRequest
+	(*WatchRequest)(nil),     // 16: nereid.wire.WatchRequest
+	(*SettleRequest)(nil),    // 17: nereid.wire.SettleRequest
+	(*HeartbeatRequest)(nil), // 18: nereid.wire.HeartbeatRequest
+	(*HoldRequest)(nil),      // 19: nereid.wire.HoldRequest
+	(*PrepareRequest)(nil),   // 20: nereid.wire.PrepareRequest
+	(*ResolveRequest)(nil),   // 21: nereid.wire.ResolveRequest
+	(*ChecksumRequest)(nil),  // 22: nereid.wire.ChecksumRequest
+	(*Transaction)(nil),      // 23: nereid.wire.Transaction
+	(*Outcome)(nil),          // 24: nereid.wire.Outcome
+	(*Route)(nil),            // 25: nereid.wire.Route
+	(*Value)(nil),            // 26: nereid.wire.Value
+	(*Extent)(nil),           // 27: nereid.wire.Extent
+	(*RequestID)(nil),        // 28: nereid.wire.RequestID
+	(*Operation)(nil),        // 29: nereid.wire.Operation
 }
 var file_internal_wire_request_proto_depIdxs = []int32{
-	22, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
+	23, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
 	5,  // 1: nereid.wire.RangeRequest.read:type_name -> nereid.wire.ReadRequest
-	14, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
-	15, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
-	16, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
-	17, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
-	18, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
-	19, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
-	20, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
-	21, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
-	4,  // 10: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
-	23, // 11: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
-	10, // 12: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
-	0,  // 13: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
-	24, // 14: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
-	6,  // 15: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
-	7,  // 16: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
-	8,  // 17: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
-	25, // 18: nereid.wire.Row.value:type_name -> nereid.wire.Value
-	25, // 19: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
-	9,  // 20: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
-	26, // 21: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
-	11, // 22: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
-	26, // 23: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
-	6,  // 24: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
-	27, // 25: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
-	27, // 26: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
-	27, // 27: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
-	1,  // 28: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
-	27, // 29: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
-	27, // 30: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
-	28, // 31: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
-	27, // 32: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	15, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
+	16, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
+	17, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
+	18, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
+	19, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
+	20, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
+	21, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
+	22, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
+	6,  // 10: nereid.wire.RangeRequest.leased_reads:type_name -> nereid.wire.Read
+	4,  // 11: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
+	24, // 12: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
+	11, // 13: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
+	0,  // 14: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
+	25, // 15: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
+	6,  // 16: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
+	8,  // 17: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
+	9,  // 18: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
+	7,  // 19: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
+	26, // 20: nereid.wire.Row.value:type_name -> nereid.wire.Value
+	26, // 21: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
+	10, // 22: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
+	27, // 23: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
+	12, // 24: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
+	27, // 25: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
+	6,  // 26: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
+	28, // 27: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
+	28, // 28: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
+	28, // 29: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
+	1,  // 30: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
+	28, // 31: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
+	28, // 32: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
+	29, // 33: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
+	28, // 34: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_request_proto_init() }
@@ -1865,6 +1955,7 @@ func file_internal_wire_request_proto_init() {
 	file_internal_wire_request_proto_msgTypes[4].OneofWrappers = []any{
 		(*Read_Scan)(nil),
 		(*Read_ExtentScan)(nil),
+		(*Read_KeyHashScan)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1872,7 +1963,7 @@ func file_internal_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_request_proto_rawDesc), len(file_internal_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -146,6 +146,17 @@ func (r *Reader) scanLatest(span Span) iter.Seq[*wire.Row] {
 	}
 }
 
+// ScanKeys yields the latest keys of span, whatever the reader's timestamp. Each is valid only until the next.
+func (r *Reader) ScanKeys(span Span) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for engineKey := range r.ScanEngine(getEngineSpan(storage.TableLatest, span)) {
+			if _, key := storage.DecodeKey(engineKey); !yield(key) {
+				return
+			}
+		}
+	}
+}
+
 // scanSuperseded yields, for each key, the first version that was superseded after the reader's timestamp.
 func (r *Reader) scanSuperseded(span Span) iter.Seq[*wire.Row] {
 	return func(yield func(*wire.Row) bool) {
