@@ -3,8 +3,10 @@ package rpc
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"syscall"
+	"unsafe"
 )
 
 // Network creates byte streams. Closing a connection must interrupt its pending reads and writes.
@@ -75,11 +77,45 @@ func newTCPConnection(connection net.Conn, err error) (net.Conn, error) {
 	return &tcpConnection{Conn: connection, raw: raw}, nil
 }
 
+// Read and TryWrite bypass the scheduler's bookkeeping, because a system call on a non-blocking
+// socket never sleeps. In an idle process, that bookkeeping wakes the runtime's monitor thread.
+func (c *tcpConnection) Read(destination []byte) (int, error) {
+	if len(destination) == 0 {
+		return 0, nil
+	}
+	var receivedBytes int
+	var errno syscall.Errno
+	err := c.raw.Read(func(descriptor uintptr) bool {
+		receivedBytes, errno = transferBytes(syscall.SYS_READ, descriptor, destination)
+		return errno != syscall.EAGAIN
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case errno != 0:
+		return 0, errno
+	case receivedBytes == 0:
+		return 0, io.EOF
+	}
+	return receivedBytes, nil
+}
+
 func (c *tcpConnection) TryWrite(data []byte) int {
 	writtenBytes := 0
 	_ = c.raw.Write(func(descriptor uintptr) bool {
-		writtenBytes, _ = syscall.Write(int(descriptor), data)
+		writtenBytes, _ = transferBytes(syscall.SYS_WRITE, descriptor, data)
 		return true
 	})
-	return max(writtenBytes, 0)
+	return writtenBytes
+}
+
+func transferBytes(systemCall, descriptor uintptr, data []byte) (int, syscall.Errno) {
+	for {
+		length, _, errno := syscall.RawSyscall(systemCall, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+		if errno == 0 {
+			return int(length), 0
+		} else if errno != syscall.EINTR {
+			return 0, errno
+		}
+	}
 }
