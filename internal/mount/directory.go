@@ -43,7 +43,7 @@ func (s *server) ReleaseDir(input *fuse.ReleaseIn) {
 	}
 }
 
-// FsyncDir has nothing to do, because every change is durable when it returns.
+// FsyncDir is like Fsync.
 func (s *server) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status {
-	return fuse.OK
+	return fuse.ENOSYS
 }

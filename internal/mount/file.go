@@ -111,10 +111,10 @@ func (s *server) closeFile(ctx context.Context, handle *fileHandle) error {
 	return handle.file.Close(ctx)
 }
 
-func (s *server) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
-	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
-		return handle.file.Sync(ctx)
-	})
+// Fsync has nothing to do, because every change is durable when it returns. After ENOSYS the
+// kernel sends no further FSYNC. It still writes back mapped pages, and reports success.
+func (s *server) Fsync(<-chan struct{}, *fuse.FsyncIn) fuse.Status {
+	return fuse.ENOSYS
 }
 
 func (s *server) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
