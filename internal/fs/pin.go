@@ -2,6 +2,7 @@ package fs
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -72,6 +73,9 @@ func (f *FileSystem) settleInode(ctx context.Context, open *openInode) error {
 
 // pinInode returns the session that has pinned open. It needs the inode's semaphore.
 func (f *FileSystem) pinInode(ctx context.Context, open *openInode) (uint64, error) {
+	// Most pinned inodes have no orphan record. Testing for that takes a shared lock, while
+	// the notice takes an exclusive one, for which the pins of a popular file would queue.
+	orphanOperation := kv.Check(open.inode, schema.OrphanKey(), kv.IsAbsent())
 	for {
 		sessionID := f.session.id.Load()
 		if !f.openTable.beginPin(open, sessionID) {
@@ -84,17 +88,20 @@ func (f *FileSystem) pinInode(ctx context.Context, open *openInode) (uint64, err
 			kv.Check(group, schema.HeartbeatKey(sessionID), kv.Exists()),
 			kv.Put(group, schema.PinIndexKey(sessionID, open.inode), &wire.Value{}),
 			kv.Put(open.inode, schema.PinKey(sessionID), &wire.Value{}),
-			buildPinChangeNotice(open.inode),
+			orphanOperation,
 		}})
 		if err == nil {
 			f.guesses.recordValue(makeStoreKey(open.inode, schema.PinKey(sessionID)), &wire.Value{Timestamp: outcome.Timestamp})
 			f.openTable.finishPin(open)
 			return sessionID, nil
 		}
-		if !isConditionError(err) {
+		failure, isFailure := errors.AsType[*kv.ConditionError](err)
+		if !isFailure {
 			return 0, err
 		}
-		if err := f.renewSession(ctx, sessionID); err != nil {
+		if failure.OperationIndex > 0 {
+			orphanOperation = buildPinChangeNotice(open.inode)
+		} else if err := f.renewSession(ctx, sessionID); err != nil {
 			return 0, err
 		}
 	}
@@ -109,7 +116,16 @@ func buildPinChangeNotice(inode uint64) *wire.Operation {
 // releasePin removes a pin together with the session's locks on inode, and then the pin's index key.
 func (t *transactor) releasePin(ctx context.Context, sessionID, inode uint64) error {
 	_, err := t.runTransaction(ctx, inode, func(a *attempt) error {
-		a.addMutations(kv.Delete(inode, schema.PinKey(sessionID)), buildPinChangeNotice(inode))
+		orphanKey := makeStoreKey(inode, schema.OrphanKey())
+		if err := a.loadValues(orphanKey, makeStoreKey(inode, schema.LockTableKey())); err != nil {
+			return err
+		}
+		// As in pinInode, the notice would wait for the pins that other sessions are adding.
+		if a.addMutations(kv.Delete(inode, schema.PinKey(sessionID))); a.values[orphanKey].value != nil {
+			a.addMutations(buildPinChangeNotice(inode))
+		} else if _, err := a.getValue(orphanKey); err != nil {
+			return err
+		}
 		_, _, err := a.updateLockTable(inode, func(table locktable.Table) (locktable.Table, error) {
 			return table.RemoveOwners(func(owner locktable.Owner) bool { return owner.SessionID == sessionID }), nil
 		})
