@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/wire"
@@ -12,14 +13,33 @@ const (
 	tolerancePercent = 5
 	// newCopysetCost weighs a new copyset against an imbalance in the replica counts.
 	newCopysetCost = 4
+	// Writes reach the data ranges at random, in units of up to stripeBytes.
+	// A node's bytes deviate by noiseSigmaCount standard deviations only rarely.
+	stripeBytes     = 16 << 20
+	noiseSigmaCount = 4
+	// maxNoiseCountDeviation is the deviation from a node's fair replica count beyond which its imbalance is not random.
+	maxNoiseCountDeviation = 0.1
 )
 
-func (n *nodeModel) getTolerance(s space) int64 {
+func (n *nodeModel) getMinTolerance(s space) int64 {
 	return n.fairWeight[s] / 100 * tolerancePercent
 }
 
+// assignTolerances lets random imbalance stand while sizes change. A move would
+// compete with the writes, and the next writes or deletions would undo its gain.
+func (m *model) assignTolerances(s space, areSizesChanging bool) {
+	for _, node := range m.servingNodes {
+		fairWeight := float64(node.fairWeight[s])
+		node.tolerance[s] = node.getMinTolerance(s)
+		fairCount := fairWeight / float64(m.meanWeight[s])
+		if s == dataSpace && areSizesChanging && math.Abs(float64(node.voterCount[s])-fairCount) <= fairCount*maxNoiseCountDeviation {
+			node.tolerance[s] = max(node.tolerance[s], int64(noiseSigmaCount*math.Sqrt(fairWeight*stripeBytes)))
+		}
+	}
+}
+
 func (n *nodeModel) hasDeficit(s space) bool {
-	return -n.getExcessWeight(s) > n.getTolerance(s)
+	return -n.getExcessWeight(s) > n.tolerance[s]
 }
 
 // planReplicaBalance moves followers from nodes above their fair weight to nodes below it.
@@ -124,7 +144,7 @@ func (c *moveChoice) considerMove(r *rangeModel, source *nodeModel) {
 func isWorthMoving(s space, weight int64, source, target *nodeModel) bool {
 	sourceExcess, targetExcess := source.getExcessWeight(s), target.getExcessWeight(s)
 	return sourceExcess > 0 && targetExcess < 0 &&
-		(sourceExcess > source.getTolerance(s) || target.hasDeficit(s)) &&
+		(sourceExcess > source.tolerance[s] || target.hasDeficit(s)) &&
 		weight+weight/4 <= sourceExcess-targetExcess
 }
 

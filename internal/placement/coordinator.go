@@ -39,6 +39,7 @@ type CoordinatorConfig struct {
 type coordinator struct {
 	CoordinatorConfig
 	sizeBytes      map[uint64]int64
+	sizeChanges    changeDetector
 	runningActions map[uint64]*wire.PlacementAction
 	retryTimes     map[uint64]time.Time
 	interval       time.Duration
@@ -111,6 +112,7 @@ func (c *coordinator) runRound(ctx context.Context) {
 		Members:           c.Directory.ListMembers(),
 		Routes:            c.Directory.ListRoutes(),
 		SizeBytes:         c.sizeBytes,
+		AreSizesChanging:  c.sizeChanges.observeSizes(c.sizeBytes, time.Now()),
 		RunningActions:    c.runningActions,
 		IsDeferred:        map[uint64]bool{},
 		RefusesLeadership: map[uint64]bool{},

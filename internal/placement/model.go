@@ -44,6 +44,7 @@ type nodeModel struct {
 	ranges      [spaceCount][]*rangeModel
 	weight      [spaceCount]int64
 	fairWeight  [spaceCount]int64
+	tolerance   [spaceCount]int64
 	voterCount  [spaceCount]int
 	leaderCount [spaceCount]int
 	// These count the running and planned actions that involve the node.
@@ -148,6 +149,7 @@ func buildModel(view View) *model {
 	}
 	for s := range spaceCount {
 		m.assignFairWeights(s)
+		m.assignTolerances(s, view.AreSizesChanging)
 	}
 	return m
 }

@@ -106,7 +106,7 @@ func (m *model) chooseRepairTarget(r *rangeModel, source *nodeModel) *nodeModel 
 		if !node.canReceiveCopy() || !node.canHold(r) || hasUnusedDomain && r.usesDomain(node, source) {
 			continue
 		}
-		if m.copysets[remainingCopyset^node.id] && node.getExcessWeight(r.space)+r.weight <= node.getTolerance(r.space) {
+		if m.copysets[remainingCopyset^node.id] && node.getExcessWeight(r.space)+r.weight <= node.getMinTolerance(r.space) {
 			return node
 		}
 		if leastLoaded == nil || node.getExcessWeight(r.space) < leastLoaded.getExcessWeight(r.space) {
