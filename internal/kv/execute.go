@@ -131,7 +131,20 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 		}
 		retry.record(err)
 		failedNodeID = nodeID
+		switch correction := response.GetError().GetRoute(); {
+		case response.GetError().GetCode() != wire.RangeError_MISROUTED:
+		case correction == nil:
+			// The replica has moved, and the next one to answer would not say so.
+			c.refreshRouteInBackground(call.request.Group)
+		case correction.LeaderNodeId == nodeID && correction.Range.GetGeneration() > route.Range.Generation:
+			failedNodeID = 0
+		}
 	}
+}
+
+// refreshRouteInBackground is for a route that is usable but out of date.
+func (c *Client) refreshRouteInBackground(group uint64) {
+	c.startBackground(func() { _ = c.refreshRoute(c.lifetime, group) })
 }
 
 // chooseNode prefers the leader, and avoids unreachable nodes and the node of the last failed attempt.

@@ -45,12 +45,17 @@ func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, d
 	defer cancel()
 
 	copies := map[uint64]*followerCopy{}
+	transaction := &wire.Transaction{AnchorGroup: operation.Group, Operations: []*wire.Operation{operation}}
 	response, _, err := c.executeCall(ctx, rangeCall{
-		request:    newTransactionRequest(&wire.Transaction{AnchorGroup: operation.Group, Operations: []*wire.Operation{operation}}),
+		request:    newTransactionRequest(transaction),
 		attachment: data,
 		beforeAttempt: func(route *wire.Route, leaderNodeID uint64) {
+			transaction.PayloadNodeIds = transaction.PayloadNodeIds[:0]
 			for _, replica := range route.Range.Replicas {
-				if address, isKnown := c.getAddress(replica.NodeId); isKnown && replica.NodeId != leaderNodeID && copies[replica.NodeId] == nil {
+				transaction.PayloadNodeIds = append(transaction.PayloadNodeIds, replica.NodeId)
+				if address, isKnown := c.getAddress(replica.NodeId); !isKnown {
+					c.refreshRouteInBackground(operation.Group)
+				} else if replica.NodeId != leaderNodeID && copies[replica.NodeId] == nil {
 					copies[replica.NodeId] = c.startCopy(replica.NodeId, address, reference, data)
 				}
 			}

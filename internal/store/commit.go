@@ -63,6 +63,13 @@ func (r *rangeServer) stagePayload(ctx context.Context, transaction *wire.Transa
 	if length := len(attachment.Bytes()); length != int(reference.Length) {
 		return nil, fmt.Errorf("%w: the attachment has %d bytes, expected %d", errInvalidRequest, length, reference.Length)
 	}
+	// Only this refusal tells a writer that a follower has moved. The new one
+	// would otherwise wait for each of its payloads, and then pull it.
+	for _, replica := range r.replica.GetDescriptor().Replicas {
+		if len(transaction.PayloadNodeIds) > 0 && !slices.Contains(transaction.PayloadNodeIds, replica.NodeId) && r.replica.IsLeader() {
+			return nil, fmt.Errorf("the payload is not sent to the replica on node %016x: %w", replica.NodeId, machine.ErrOutOfBounds)
+		}
+	}
 	defer slowlog.BeginStep().End(ctx, "write the payload")
 	return []*wire.PayloadReference{reference}, r.store.payloads.Stage(ctx, reference, attachment)
 }
