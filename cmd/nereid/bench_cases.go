@@ -19,6 +19,10 @@ const defaultCaseDuration = 3 * time.Second
 func newBenchCommand() *cobra.Command {
 	return newGroupCommand("bench", "Generate verified load through mounts",
 		newHandoffCommand(),
+		newMixedCommand(),
+		newAtomicWritesCommand(),
+		newDeadClientsCommand(),
+		newReferenceReadCommand(),
 		newWriteLatencyCommand(),
 		newAppendCommand(),
 		newSmallFilesCommand(),

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"time"
-
-	"github.com/nereidfs/nereid/internal/buffer"
 )
 
 const maximumFileSize = 1 << 50
@@ -21,19 +19,7 @@ func (c *SequentialRead) validate() error {
 }
 
 func (c *SequentialRead) writeFiles(ctx context.Context, run *caseRun) error {
-	writeBuffer := buffer.Allocate(bulkCallSize)
-	defer writeBuffer.Release()
-	return useFile(run.getPath(0, dataFileName), createFlags, func(file descriptor) error {
-		if err := repeatCount(ctx, int((c.FileSize+bulkCallSize-1)/bulkCallSize), func(index int) error {
-			offset := int64(index) * bulkCallSize
-			data := writeBuffer.Bytes()[:min(bulkCallSize, c.FileSize-offset)]
-			run.content.fill(data, offset)
-			return file.writeBytes(data)
-		}); err != nil {
-			return err
-		}
-		return file.syncFile()
-	})
+	return writeSpanFile(ctx, run.getPath(0, dataFileName), span{0, c.FileSize, run.content})
 }
 
 func (c *SequentialRead) verifyFiles(ctx context.Context, run *caseRun) error {

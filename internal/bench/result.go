@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// maximumFailureMessageCount bounds Result.Failures.
+// maximumFailureMessageCount bounds Failures.Messages.
 const maximumFailureMessageCount = 10
 
 // errMismatch marks an incorrect answer, as opposed to a failed system call.
@@ -24,33 +24,41 @@ type Result struct {
 	WriteSeconds   float64 `json:"write_seconds"`
 	// LongestStallSeconds is the duration of the slowest system call.
 	LongestStallSeconds float64 `json:"longest_stall_seconds"`
-	// ErrorCount counts failed system calls. Each one abandons its file.
+	Failures
+}
+
+// Failures counts what went wrong in a run.
+type Failures struct {
+	// ErrorCount counts failed calls. Each one abandons its file.
 	ErrorCount int `json:"error_count"`
-	// MismatchCount counts files that were invisible or had an incorrect size or content.
+	// MismatchCount counts incorrect results, such as a file that was invisible or had an incorrect size or content.
 	MismatchCount int `json:"mismatch_count"`
-	// Failures describes the first errors and mismatches.
-	Failures []string `json:"failures,omitempty"`
+	// Messages describes the first errors and mismatches.
+	Messages []string `json:"failures,omitempty"`
 }
 
 // CheckSuccess returns an error if the run had an error or a mismatch.
-func (r *Result) CheckSuccess() error {
-	if len(r.Failures) == 0 {
+func (f Failures) CheckSuccess() error {
+	if len(f.Messages) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d mismatches and %d errors; the first: %s", r.MismatchCount, r.ErrorCount, r.Failures[0])
+	return fmt.Errorf("%d mismatches and %d errors; the first: %s", f.MismatchCount, f.ErrorCount, f.Messages[0])
 }
 
-func (r *Result) recordFailure(err error) {
+// recordFailure counts err, and reports whether it is not nil.
+func (f *Failures) recordFailure(err error) bool {
 	if errors.Is(err, errMismatch) {
-		r.MismatchCount++
-	} else {
-		r.ErrorCount++
+		f.mergeFailures(Failures{MismatchCount: 1, Messages: []string{err.Error()}})
+	} else if err != nil {
+		f.mergeFailures(Failures{ErrorCount: 1, Messages: []string{err.Error()}})
 	}
-	r.appendFailures(err.Error())
+	return err != nil
 }
 
-func (r *Result) appendFailures(messages ...string) {
-	r.Failures = append(r.Failures, messages[:min(len(messages), maximumFailureMessageCount-len(r.Failures))]...)
+func (f *Failures) mergeFailures(other Failures) {
+	f.ErrorCount += other.ErrorCount
+	f.MismatchCount += other.MismatchCount
+	f.Messages = append(f.Messages, other.Messages[:min(len(other.Messages), maximumFailureMessageCount-len(f.Messages))]...)
 }
 
 // mergeResults combines the results of workers or participants that started together.
@@ -62,9 +70,7 @@ func mergeResults(results []Result) Result {
 		total.ElapsedSeconds = max(total.ElapsedSeconds, result.ElapsedSeconds)
 		total.WriteSeconds = max(total.WriteSeconds, result.WriteSeconds)
 		total.LongestStallSeconds = max(total.LongestStallSeconds, result.LongestStallSeconds)
-		total.ErrorCount += result.ErrorCount
-		total.MismatchCount += result.MismatchCount
-		total.appendFailures(result.Failures...)
+		total.mergeFailures(result.Failures)
 	}
 	if total.VerifiedBytes > 0 {
 		total.VerifiedGBPerSecond = float64(total.VerifiedBytes) / 1e9 / total.ElapsedSeconds

@@ -90,3 +90,8 @@ func (r *sharedRun) waitForParticipants(ctx context.Context, phase string) error
 	_, err := exchangeMessages(ctx, r.participant, r.directories[0], phase, struct{}{})
 	return err
 }
+
+// getPreviousIndex returns the participant whose files this one verifies.
+func (r *sharedRun) getPreviousIndex() int {
+	return (r.participant.Index + r.participant.Count - 1) % r.participant.Count
+}

@@ -36,7 +36,6 @@ func newWorker(run *handoffRun, index int) *worker {
 
 func (w *worker) handOffFiles(ctx context.Context, startTime time.Time) Result {
 	participant := w.run.Participant
-	previousIndex := (participant.Index + participant.Count - 1) % participant.Count
 	for fileIndex := 0; fileIndex < w.run.FileCount && ctx.Err() == nil; fileIndex++ {
 		name, plan := w.planFile(participant.Index, fileIndex)
 		path := w.run.getPath(w.index, name)
@@ -49,7 +48,7 @@ func (w *worker) handOffFiles(ctx context.Context, startTime time.Time) Result {
 		}
 		w.result.WriteSeconds = time.Since(startTime).Seconds()
 
-		name, plan = w.planFile(previousIndex, fileIndex)
+		name, plan = w.planFile(w.run.getPreviousIndex(), fileIndex)
 		if err := w.receiveFile(ctx, w.run.getPath(w.index+1, name), plan); err != nil {
 			w.result.recordFailure(err)
 		}

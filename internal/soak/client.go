@@ -49,6 +49,9 @@ func (c *client) recordWithLimit(name string, limit time.Duration, invoke func()
 	call.End = run.getTime()
 
 	run.report.addCount("calls", 1)
+	if run.observeCall != nil && limit == stallLimit {
+		run.observeCall(name, call)
+	}
 	if call.IsIndeterminate() {
 		run.report.addCount("calls with an indeterminate outcome", 1)
 	}
@@ -139,6 +142,15 @@ func (c *client) runCommand(input []byte, arguments ...string) (output []byte, c
 		return nil
 	})
 	return output, call
+}
+
+// list records listDirectory as one call.
+func (c *client) list(descriptor int) (types map[string]uint8, isListed bool) {
+	isListed = c.try("getdents", func() (err error) {
+		types, err = listDirectory(descriptor)
+		return err
+	})
+	return types, isListed
 }
 
 // listDirectory reads the open directory to its end, in several calls if it is large.

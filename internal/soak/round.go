@@ -92,6 +92,7 @@ func (r *round) newClient(mountIndex int) *client {
 // would block the round at its start; the rounds under way cover that mount.
 func (r *round) newClients(count int) []*client {
 	var mountIndexes []int
+	mountCount := len(r.run.cluster.rootDescriptors)
 	now := r.run.getTime()
 	faults := r.run.timeline.listOverlapping(history.Call{Start: now, End: now})
 	for index := range mountCount {
@@ -99,7 +100,7 @@ func (r *round) newClients(count int) []*client {
 			mountIndexes = append(mountIndexes, index)
 		}
 	}
-	firstPosition := int(r.seed%mountCount) + int(r.lastClientIndex.Load())
+	firstPosition := int(r.seed%uint64(mountCount)) + int(r.lastClientIndex.Load())
 	clients := make([]*client, count)
 	for index := range clients {
 		clients[index] = r.newClient(mountIndexes[(firstPosition+index)%len(mountIndexes)])
@@ -126,6 +127,18 @@ func (r *round) retry(attempt func(*client) bool) {
 	}
 }
 
+// changeOnce repeats a change until it is known to have taken effect. After an
+// indeterminate attempt, repeatedErrno shows that it has.
+func (r *round) changeOnce(name string, repeatedErrno error, change func(*client) error) {
+	isRepeated := false
+	r.retry(func(c *client) bool {
+		call := c.record(name, func() error { return change(c) })
+		isDone := isRepeated && errors.Is(call.Err, repeatedErrno) || c.expectSuccess(name, call)
+		isRepeated = true
+		return isDone
+	})
+}
+
 // execute runs the workload and verifies it. It returns the rest of the round,
 // which may wait for minutes, verifies again, and removes the directory.
 func (r *round) execute(workload workload) (finish func()) {
@@ -134,11 +147,16 @@ func (r *round) execute(workload workload) (finish func()) {
 	if owner.try("mkdir", func() error { return unix.Mkdir(owner.getPath(""), 0o755) }) {
 		result = workload.execute(r)
 	}
+	return r.verifyOutcome(workload.name, result)
+}
+
+// verifyOutcome is the part of execute that follows the workload.
+func (r *round) verifyOutcome(workloadName string, result outcome) (finish func()) {
 	if result.verify == nil {
 		return r.remove
 	}
 	r.retry(result.verify)
-	r.run.report.addCount("rounds: "+workload.name, 1)
+	r.run.report.addCount("rounds: "+workloadName, 1)
 	weight := int64(max(result.sizeBytes, mebibyte))
 	if result.sizeBytes == 0 || !r.run.retainedBytes.TryAcquire(weight) {
 		r.remove()
@@ -146,7 +164,7 @@ func (r *round) execute(workload workload) (finish func()) {
 	}
 	return func() {
 		defer r.run.retainedBytes.Release(weight)
-		sleep(r.run.retention, drawLogUniform(owner.random, minRetention, maxRetention))
+		sleep(r.run.retention, drawLogUniform(r.newClients(1)[0].random, minRetention, maxRetention))
 		r.retry(result.verify)
 		r.run.report.addCount("rounds verified again later", 1)
 		r.remove()

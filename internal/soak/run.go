@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/soak/history"
 )
 
 // Config describes a run.
@@ -44,6 +46,8 @@ type run struct {
 	abort                     context.CancelCauseFunc
 
 	retainedBytes *semaphore.Weighted
+	// observeCall, if set, receives each call that is not expected to wait.
+	observeCall func(name string, call history.Call)
 }
 
 // Run starts a cluster, checks it under load and faults, and stops it. An error
@@ -103,7 +107,7 @@ func (r *run) runPhases() error {
 	n := &nemesis{run: r, random: rand.New(rand.NewPCG(r.config.Seed, 0)), nodeCount: initialNodeCount, voters: map[string][]string{}}
 	var active, unfinished sync.WaitGroup
 	for _, workload := range workloads {
-		active.Go(func() { r.startRounds(workload, &active, &unfinished) })
+		active.Go(func() { r.startRounds("", workload, &active, &unfinished) })
 	}
 	active.Go(r.monitorResources)
 	if err := n.injectFaults(); err != nil {

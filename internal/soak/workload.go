@@ -3,6 +3,7 @@ package soak
 import (
 	"fmt"
 	"hash/fnv"
+	"path"
 	"sync"
 	"time"
 
@@ -24,7 +25,7 @@ var workloads = []workload{
 	{"large-file", 3 * time.Second, 3, fileWorkload{maxBlockLength: 2 * mebibyte, maxPause: 500 * time.Millisecond}.execute},
 	{"unlinked-file", 4 * time.Second, 6, fileWorkload{maxBlockLength: 256 * kibibyte, maxPause: 2 * time.Second, isUnlinked: true}.execute},
 	{"tree", 400 * time.Millisecond, 6, executeTree},
-	{"log", 1500 * time.Millisecond, 4, executeLog},
+	{"log", 1500 * time.Millisecond, 4, localLog.execute},
 	{"lock", 1500 * time.Millisecond, 4, executeLock},
 	{"listing", time.Second, 1, executeListing},
 	{"small-handoff", 100 * time.Millisecond, 8, handoffWorkload{minLength: 64, maxLength: 256 * kibibyte}.execute},
@@ -32,7 +33,7 @@ var workloads = []workload{
 }
 
 // startRounds starts rounds until the load ends. active counts each until its first verification.
-func (r *run) startRounds(workload workload, active, unfinished *sync.WaitGroup) {
+func (r *run) startRounds(parentDirectory string, workload workload, active, unfinished *sync.WaitGroup) {
 	slots := make(chan struct{}, workload.maxRoundCount)
 	for index := 0; sleep(r.load, workload.interval); index++ {
 		select {
@@ -42,7 +43,7 @@ func (r *run) startRounds(workload workload, active, unfinished *sync.WaitGroup)
 		}
 		active.Add(1)
 		unfinished.Go(func() {
-			finish := r.newRound(fmt.Sprintf("%s-%d", workload.name, index)).execute(workload)
+			finish := r.newRound(path.Join(parentDirectory, fmt.Sprintf("%s-%d", workload.name, index))).execute(workload)
 			<-slots
 			active.Done()
 			finish()

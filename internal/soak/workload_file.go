@@ -100,12 +100,13 @@ func (f *fileRound) runClient(c *client, descriptor int) {
 func (f *fileRound) runOperation(c *client, descriptor int) history.FileOperation {
 	first, end := drawBlocks(c)
 	clusterPath := "/" + f.directory + "/" + fileName
+	usesCommands := !f.isUnlinked && f.run.cluster.binaryPath != ""
 	switch choice := c.random.IntN(400); {
-	case choice == 0 && !f.isUnlinked:
+	case choice == 0 && usesCommands:
 		edit := f.drawEdit(c, history.Write)
 		_, call := c.runCommand(f.generateBlocks(edit), "write", clusterPath, "--offset", strconv.Itoa(f.offsets[edit.First]))
 		return history.FileOperation{Call: call, Name: "nereid write", Edits: []history.Edit{edit}}
-	case choice == 1 && !f.isUnlinked:
+	case choice == 1 && usesCommands:
 		data, call := c.runCommand(nil, "cp", "nereid:"+clusterPath, "/dev/stdout")
 		return f.decodeRead(history.FileOperation{Call: call, Name: "nereid cp", EndBlock: history.BlockCount}, data)
 	case choice < 110:

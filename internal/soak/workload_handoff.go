@@ -16,8 +16,11 @@ const (
 	partialName = "partial"
 	resultName  = "result"
 	pollPause   = 40 * time.Millisecond
-	// maxHandoffWrites bounds the calls for one file, and so the duration of a round.
+	// maxHandoffWrites bounds the calls for a file of up to 1 GiB, and so the duration of a round.
 	maxHandoffWrites = 256
+	maxCallLength    = 4 * mebibyte
+	// contentBlockLength is the unit in which any part of a file can be generated.
+	contentBlockLength = 16 * kibibyte
 )
 
 // handoffWorkload writes a file, rewrites its middle, truncates it and renames
@@ -61,14 +64,14 @@ func (h *handoffRound) getMiddle() (start, end int) { return h.length / 3, h.len
 
 func (h *handoffRound) getFinalLength() int { return h.length - h.length/16 }
 
-// generateContent returns the file after its first pass, or with isRewritten after its second.
-func (h *handoffRound) generateContent(isRewritten bool) []byte {
-	content := make([]byte, h.length)
-	h.pattern.FillBlock(content, 1, 0)
-	if start, end := h.getMiddle(); isRewritten {
-		h.pattern.FillBlock(content[start:end], 2, 0)
+// fillPass sets data to the bytes at offset of the first or the second pass over the file.
+func (h *handoffRound) fillPass(data []byte, offset int, pass uint32) {
+	block := make([]byte, contentBlockLength)
+	for len(data) > 0 {
+		h.pattern.FillBlock(block, pass, offset/contentBlockLength)
+		count := copy(data, block[offset%contentBlockLength:])
+		data, offset = data[count:], offset+count
 	}
-	return content
 }
 
 func (h *handoffRound) writePartial(c *client) bool {
@@ -77,33 +80,41 @@ func (h *handoffRound) writePartial(c *client) bool {
 		return false
 	}
 	defer c.close(descriptor)
-	writeLength := max([]int{16 * kibibyte, 4 * mebibyte}[c.random.IntN(2)], h.length/maxHandoffWrites)
-	writeInterval := func(content []byte, start, end int) bool {
+	writeLength := min(maxCallLength, max([]int{16 * kibibyte, maxCallLength}[c.random.IntN(2)], h.length/maxHandoffWrites))
+	buffer := make([]byte, min(writeLength, h.length))
+	writeInterval := func(pass uint32, start, end int) bool {
 		for offset := start; offset < end; offset += writeLength {
-			if !c.try("pwrite", func() error { return c.write(descriptor, content[offset:min(end, offset+writeLength)], offset) }) {
+			data := buffer[:min(writeLength, end-offset)]
+			h.fillPass(data, offset, pass)
+			if !c.try("pwrite", func() error { return c.write(descriptor, data, offset) }) {
 				return false
 			}
 		}
 		return true
 	}
 	start, end := h.getMiddle()
-	return writeInterval(h.generateContent(false), 0, h.length) && writeInterval(h.generateContent(true), start, end) &&
+	return writeInterval(1, 0, h.length) && writeInterval(2, start, end) &&
 		c.try("ftruncate", func() error { return unix.Ftruncate(descriptor, int64(h.getFinalLength())) })
+}
+
+// checkNames reports whether the old name is absent, which it must be once the rename has returned.
+func (h *handoffRound) checkNames(c *client) (isPartialAbsent, isChecked bool) {
+	wasRenamed := h.isRenamed.Load()
+	partial := c.record("access", func() error { return unix.Access(c.getPath(partialName), unix.F_OK) })
+	isPartialAbsent = errors.Is(partial.Err, unix.ENOENT)
+	if !isPartialAbsent && !c.expectSuccess("access", partial) {
+		return false, false
+	}
+	if !isPartialAbsent && wasRenamed {
+		h.addViolation(fmt.Errorf("access %v found the old name after the rename", partial))
+	}
+	return isPartialAbsent, true
 }
 
 // verify checks that the file has exactly one of its two names, and under the final name its final content.
 func (h *handoffRound) verify(c *client) bool {
-	wasRenamed := h.isRenamed.Load()
-	partial := c.record("access", func() error { return unix.Access(c.getPath(partialName), unix.F_OK) })
-	isPartialAbsent := errors.Is(partial.Err, unix.ENOENT)
-	if !isPartialAbsent && !c.expectSuccess("access", partial) {
-		return false
-	}
-	if !isPartialAbsent {
-		if wasRenamed {
-			h.addViolation(fmt.Errorf("access %v found the old name after the rename", partial))
-		}
-		return true
+	if isPartialAbsent, isChecked := h.checkNames(c); !isPartialAbsent {
+		return isChecked
 	}
 	h.isRenamed.Store(true)
 	descriptor, isOpen := c.open(resultName, unix.O_RDONLY)
@@ -111,16 +122,29 @@ func (h *handoffRound) verify(c *client) bool {
 		return false
 	}
 	defer c.close(descriptor)
-	expected := h.generateContent(true)[:h.getFinalLength()]
-	readLength := []int{256 * kibibyte, 4 * mebibyte}[c.random.IntN(2)]
-	for offset := 0; offset <= len(expected); offset += readLength {
-		data, isPrefix, call := c.read(descriptor, offset, min(readLength, len(expected)+1-offset))
-		if !c.expectSuccess("pread", call) || isPrefix {
+	readLength := []int{256 * kibibyte, maxCallLength}[c.random.IntN(2)]
+	for offset := 0; offset <= h.getFinalLength(); offset += readLength {
+		if !h.verifyInterval(c, descriptor, offset, min(readLength, h.getFinalLength()+1-offset)) {
 			return false
 		}
-		if err := history.CompareBytes(expected[offset:min(len(expected), offset+readLength)], data); err != nil {
-			h.addViolation(fmt.Errorf("read %v at offset %d of %d: %w", call, offset, len(expected), err))
-		}
+	}
+	return true
+}
+
+// verifyInterval checks one read of the final file. It returns false if a fault prevented that.
+func (h *handoffRound) verifyInterval(c *client, descriptor, offset, length int) bool {
+	data, isPrefix, call := c.read(descriptor, offset, length)
+	if !c.expectSuccess("pread", call) || isPrefix {
+		return false
+	}
+	expected := make([]byte, min(length, h.getFinalLength()-offset))
+	h.fillPass(expected, offset, 1)
+	middleStart, middleEnd := h.getMiddle()
+	if start, end := max(middleStart, offset), min(middleEnd, offset+len(expected)); start < end {
+		h.fillPass(expected[start-offset:end-offset], start, 2)
+	}
+	if err := history.CompareBytes(expected, data); err != nil {
+		h.addViolation(fmt.Errorf("read %v at offset %d of %d: %w", call, offset, h.getFinalLength(), err))
 	}
 	return true
 }

@@ -1,7 +1,6 @@
 package soak
 
 import (
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"strconv"
@@ -38,9 +37,7 @@ func executeListing(r *round) outcome {
 	l := &listingRound{round: r}
 	runConcurrently(windowCreatorCount, func(index int) {
 		for number := index; number < windowLength; number += windowCreatorCount {
-			l.changeOnce("mknod", unix.EEXIST, func(c *client) error {
-				return unix.Mknod(c.getPath(getWindowName(number)), unix.S_IFREG|0o644, 0)
-			})
+			l.createEmptyFile(getWindowName(number))
 		}
 	})
 	end := time.Now().Add(windowLifetime)
@@ -59,18 +56,6 @@ func executeListing(r *round) outcome {
 	return outcome{verify: l.verify, sizeBytes: 1}
 }
 
-// changeOnce repeats a change until it is known to have taken effect. After an
-// indeterminate attempt, repeatedErrno shows that it has.
-func (l *listingRound) changeOnce(name string, repeatedErrno error, change func(*client) error) {
-	isRepeated := false
-	l.retry(func(c *client) bool {
-		call := c.record(name, func() error { return change(c) })
-		isDone := isRepeated && errors.Is(call.Err, repeatedErrno) || c.expectSuccess(name, call)
-		isRepeated = true
-		return isDone
-	})
-}
-
 func (l *listingRound) renameNext() {
 	number := int(l.startedCount.Add(1)) - 1
 	l.changeOnce("rename", unix.ENOENT, func(c *client) error {
@@ -86,11 +71,8 @@ func (l *listingRound) verify(c *client) bool {
 	}
 	defer c.close(descriptor)
 	acknowledgedCount := int(l.acknowledgedCount.Load())
-	var types map[string]uint8
-	if !c.try("getdents", func() (err error) {
-		types, err = listDirectory(descriptor)
-		return err
-	}) {
+	types, isListed := c.list(descriptor)
+	if !isListed {
 		return false
 	}
 	var numbers []int

@@ -15,14 +15,23 @@ const (
 	appenderCount      = 6
 	logReaderCount     = 2
 	appendsPerClient   = 30
-	logPause           = 150 * time.Millisecond
 	maxRecordLength    = 2 * mebibyte
 	maxLogReadsPerTail = 200
 )
 
-// logRound appends records to one file from every mount, while readers follow its end.
+// logWorkload appends records to one file from every mount, while readers follow its end.
+type logWorkload struct {
+	maxPause        time.Duration
+	hasLargeRecords bool
+	// readSlackLength is how far a read extends beyond the appends that its round knows of.
+	readSlackLength int
+}
+
+var localLog = logWorkload{maxPause: 150 * time.Millisecond, hasLargeRecords: true, readSlackLength: 64 * kibibyte}
+
 type logRound struct {
 	*round
+	logWorkload
 	appends recorder[history.Append]
 	reads   recorder[history.LogRead]
 	// maxLength is the total length of the appends that have started.
@@ -36,15 +45,27 @@ type logTail struct {
 	writeIDs []uint32
 }
 
-func executeLog(r *round) outcome {
-	l := &logRound{round: r}
+func (w logWorkload) execute(r *round) outcome {
+	l := &logRound{round: r, logWorkload: w}
 	clients := r.newClients(appenderCount + logReaderCount)
-	descriptor, isOpen := clients[0].open(fileName, unix.O_RDONLY|unix.O_CREAT)
-	if !isOpen {
+	if !createLog(clients[0]) {
 		return outcome{}
 	}
-	clients[0].close(descriptor)
-	l.activeAppenders.Store(appenderCount)
+	l.runClients(clients, appenderCount)
+	return outcome{verify: l.verify, sizeBytes: int(l.maxLength.Load())}
+}
+
+func createLog(c *client) bool {
+	descriptor, isOpen := c.open(fileName, unix.O_RDONLY|unix.O_CREAT)
+	if isOpen {
+		c.close(descriptor)
+	}
+	return isOpen
+}
+
+// runClients makes the first appenderCount clients append, and the others read.
+func (l *logRound) runClients(clients []*client, appenderCount int) {
+	l.activeAppenders.Store(int64(appenderCount))
 	runConcurrently(len(clients), func(index int) {
 		if index < appenderCount {
 			l.appendRecords(clients[index])
@@ -52,7 +73,6 @@ func executeLog(r *round) outcome {
 			l.followLog(clients[index])
 		}
 	})
-	return outcome{verify: l.verify, sizeBytes: int(l.maxLength.Load())}
 }
 
 func (l *logRound) appendRecords(c *client) {
@@ -63,9 +83,9 @@ func (l *logRound) appendRecords(c *client) {
 	}
 	defer c.close(descriptor)
 	for range appendsPerClient {
-		c.pause(logPause)
+		c.pause(l.maxPause)
 		record := make([]byte, drawLogUniform(c.random, 2*history.HeaderLength, 4*kibibyte))
-		if c.random.IntN(25) == 0 {
+		if c.random.IntN(25) == 0 && l.hasLargeRecords {
 			record = make([]byte, drawLogUniform(c.random, 64*kibibyte, maxRecordLength))
 		}
 		writeID := l.lastWriteID.Add(1)
@@ -87,14 +107,14 @@ func (l *logRound) followLog(c *client) {
 	defer c.close(descriptor)
 	var tail logTail
 	for readCount := 0; readCount < maxLogReadsPerTail && l.activeAppenders.Load() > 0; readCount++ {
-		c.pause(logPause)
+		c.pause(l.maxPause)
 		l.readToEnd(c, descriptor, &tail)
 	}
 }
 
 // readToEnd advances tail with one read, and reports whether that reached the end of the log.
 func (l *logRound) readToEnd(c *client, descriptor int, tail *logTail) bool {
-	length := max(0, int(l.maxLength.Load())-tail.offset) + 64*kibibyte
+	length := max(0, int(l.maxLength.Load())-tail.offset) + l.readSlackLength
 	data, isPrefix, call := c.read(descriptor, tail.offset, length)
 	if !c.expectSuccess("pread", call) {
 		return false

@@ -31,6 +31,10 @@ func CheckLog(appends []Append, reads []LogRead) error {
 	if err != nil {
 		return err
 	}
+	positions := make(map[uint32]int, len(log))
+	for position, writeID := range log {
+		positions[writeID] = position
+	}
 	for _, read := range reads {
 		if !slices.Equal(read.WriteIDs, log[:len(read.WriteIDs)]) {
 			return fmt.Errorf("read %v returned %v, which is not a prefix of %v", read.Call, read.WriteIDs, log)
@@ -46,7 +50,10 @@ func CheckLog(appends []Append, reads []LogRead) error {
 			}
 		}
 		for _, record := range appends {
-			if record.Err == nil && record.End < read.Start && !slices.Contains(read.WriteIDs, record.WriteID) {
+			if record.Err != nil || record.End >= read.Start {
+				continue
+			}
+			if position, isPresent := positions[record.WriteID]; !isPresent || position >= len(read.WriteIDs) {
 				return fmt.Errorf("read %v lacks record %d of the acknowledged append %v", read.Call, record.WriteID, record.Call)
 			}
 		}
@@ -56,22 +63,36 @@ func CheckLog(appends []Append, reads []LogRead) error {
 
 // orderAppends returns the append of each record of log, and checks their order.
 func orderAppends(appends []Append, log []uint32) ([]Append, error) {
+	appendsByID := make(map[uint32]Append, len(appends))
+	for _, record := range appends {
+		appendsByID[record.WriteID] = record
+	}
 	var ordered []Append
+	// latest is the append so far that started last.
+	var latest Append
+	previousByClient := map[int]Append{}
+	isOrdered := map[uint32]bool{}
 	for _, writeID := range log {
-		index := slices.IndexFunc(appends, func(record Append) bool { return record.WriteID == writeID })
-		if index < 0 {
+		record, wasAppended := appendsByID[writeID]
+		if !wasAppended {
 			return nil, fmt.Errorf("record %d was never appended", writeID)
 		}
-		record := appends[index]
-		for _, previous := range ordered {
-			if previous.WriteID == writeID {
-				return nil, fmt.Errorf("record %d of append %v occurs twice in %v", writeID, record.Call, log)
-			}
-			if record.End < previous.Start && (record.Err == nil || record.Client == previous.Client) {
-				return nil, fmt.Errorf("record %d of append %v follows record %d of the later append %v", writeID, record.Call, previous.WriteID, previous.Call)
-			}
+		if isOrdered[writeID] {
+			return nil, fmt.Errorf("record %d of append %v occurs twice in %v", writeID, record.Call, log)
 		}
-		ordered = append(ordered, record)
+		// The calls of one client do not overlap, so their starts order them even if their intervals were widened.
+		previous, hasPrevious := previousByClient[record.Client]
+		isMisordered := hasPrevious && record.Start < previous.Start
+		if len(ordered) > 0 && record.Err == nil && record.End < latest.Start {
+			previous, isMisordered = latest, true
+		}
+		if isMisordered {
+			return nil, fmt.Errorf("record %d of append %v follows record %d of the later append %v", writeID, record.Call, previous.WriteID, previous.Call)
+		}
+		if len(ordered) == 0 || record.Start > latest.Start {
+			latest = record
+		}
+		ordered, previousByClient[record.Client], isOrdered[writeID] = append(ordered, record), record, true
 	}
 	return ordered, nil
 }
