@@ -17,7 +17,7 @@ const (
 	// further attempt, at most maxBackoffCount times.
 	electionTimeout = 400 * time.Millisecond
 	maxBackoffCount = 4
-	// yieldDelay is how long a replica leaves an election to others, in a new range or with a skewed clock.
+	// yieldDelay is how long a replica leaves an election to others, in a new range.
 	yieldDelay = time.Second
 	// transferContext marks the vote requests of a transfer of leadership in the Raft library.
 	transferContext = "CampaignTransfer"
@@ -87,20 +87,28 @@ func (r *Replica) postponeCampaign() {
 	r.follower.campaign.earliestTime = r.host.readClock() + electionTimeout
 }
 
-// computeCampaignDelay orders the live voters as the descriptor does, without the last leader.
-func (r *Replica) computeCampaignDelay() time.Duration {
-	var delay time.Duration
-	if r.host.avoidsLeadership.Load() {
-		delay += yieldDelay
+// computeCampaignDelay orders the live voters as the descriptor does, without the
+// last leader. Those that avoid leadership follow the others, but wait for no
+// voter that is absent, because they may be the only candidates.
+func (r *Replica) computeCampaignDelay() (delay time.Duration) {
+	avoidsLeadership := r.host.avoidsLeadership.Load()
+	if r.follower.campaign.isPreferred && !avoidsLeadership {
+		return 0
 	}
-	if r.follower.campaign.isPreferred {
-		return delay
-	}
+	isListedEarlier := true
 	for _, member := range r.GetDescriptor().Replicas {
 		if member.ReplicaId == r.replicaID {
-			break
+			isListedEarlier = false
+			continue
 		}
-		if isVoter(member) && member.ReplicaId != r.follower.lastLeaderID && r.host.isMemberLive(member) {
+		if !isVoter(member) || !r.host.isMemberLive(member) {
+			continue
+		}
+		precedes := isListedEarlier && member.ReplicaId != r.follower.lastLeaderID
+		if r.host.getPeer(member.NodeId).avoidsLeadership.Load() != avoidsLeadership {
+			precedes = avoidsLeadership
+		}
+		if precedes {
 			delay += campaignStagger
 		}
 	}

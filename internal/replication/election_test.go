@@ -48,12 +48,28 @@ func TestFailoverTakesOneElection(t *testing.T) {
 					injectFault(c)
 					duration := measureFailover(t, c)
 					t.Logf("failover took %v", duration)
-					assert.LessOrEqual(t, duration, 1300*time.Millisecond)
+					assert.LessOrEqual(t, duration, 900*time.Millisecond)
 					c.requireValue(0, "before")
 				})
 			})
 		}
 	}
+}
+
+func TestFailoverIsPromptIfEverySurvivorAvoidsLeadership(t *testing.T) {
+	runCluster(t, clusterOptions{rangeCount: failoverRangeCount}, func(t *testing.T, c *testCluster) {
+		for index := 1; index <= 2; index++ {
+			c.getProcess(index).isDrained.Store(true)
+			time.Sleep(3 * time.Second)
+		}
+		require.Same(t, c.findReplica(0, 0), c.waitForLeader(0))
+		c.isolateNode(0)
+		start := time.Now()
+		for i := range uint64(failoverRangeCount) {
+			c.waitForLeader(i*groupsPerRange, 0)
+		}
+		assert.LessOrEqual(t, time.Since(start), 900*time.Millisecond)
+	})
 }
 
 const failoverRangeCount = 30

@@ -42,9 +42,10 @@ func (c *testClock) ReadMonotonic() time.Duration {
 // testProcess is one incarnation of a node.
 type testProcess struct {
 	*Host
-	endpoint *memnet.Endpoint
-	clock    *testClock
-	failure  atomic.Pointer[error]
+	endpoint  *memnet.Endpoint
+	clock     *testClock
+	failure   atomic.Pointer[error]
+	isDrained atomic.Bool
 }
 
 // testNode has the node ID index+1.
@@ -186,6 +187,7 @@ func (c *testCluster) startNode(index int, descriptors ...*wire.RangeDescriptor)
 		Clock:            process.clock,
 		Logger:           logger,
 		RequiresAllPeers: node.requiresAllPeers,
+		IsDrained:        process.isDrained.Load,
 		ResolveAddress:   func(nodeID uint64) (string, bool) { return fmt.Sprint("node", nodeID-1), nodeID != 0 },
 		OnRouteChange:    func(route *wire.Route) { logger.Debug("route changed", "route", route) },
 		OnFailure: func(err error) {

@@ -133,6 +133,7 @@ func (h *Host) runHeartbeats() {
 }
 
 func (h *Host) tickPeers() {
+	h.syncMonitor.Tick()
 	for _, p := range h.listPeers() {
 		now := h.readClock()
 		p.mutex.Lock()
@@ -212,7 +213,10 @@ func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 	now := h.readClock()
 	isFirstContact := !p.hasConfirmedDisk.Swap(true)
 	needsReply := p.link.ReceiveHeartbeat(heartbeat, now)
-	p.clockOffset = time.Duration(heartbeat.WallTime - h.config.Clock.ReadWall())
+	// An expired grant echoes an old heartbeat, so this one may have waited through a pause.
+	if now < p.link.GetState().Grant.Expiry {
+		p.clockOffset = time.Duration(heartbeat.WallTime - h.config.Clock.ReadWall())
+	}
 	p.syncLatency = time.Duration(heartbeat.SyncLatency)
 	hasAvoidanceChanged := p.avoidsLeadership.Swap(heartbeat.AvoidsLeadership) != heartbeat.AvoidsLeadership
 	if heartbeat.RequestsHeartbeats {

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// Duration is the length of the support that one heartbeat earns.
-	Duration = time.Second
+	// Duration is the length of the support that one heartbeat earns, and so of a failover.
+	// It tolerates as long a silence as package rpc does. See journal/write-stalls.md.
+	Duration = 700 * time.Millisecond
 	// GrantDuration is the part of Duration that the supported node relies on.
 	// Leases are safe while no clock runs over 11% faster than another.
 	GrantDuration = Duration * 9 / 10
@@ -17,9 +18,9 @@ const (
 	// HeartbeatInterval is the period of heartbeats. An echo is up to one
 	// interval old when it is sent and is used for one more, so a grant has a
 	// margin of GrantDuration - 2*HeartbeatInterval.
-	HeartbeatInterval = 4 * TickInterval
+	HeartbeatInterval = 2 * TickInterval
 	// overdueTickCount ticks without a heartbeat make it overdue.
-	overdueTickCount = 6
+	overdueTickCount = 4
 )
 
 // Grant is the peer's promise that Epoch lasts at least until Expiry on this

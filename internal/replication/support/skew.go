@@ -4,7 +4,7 @@ import "time"
 
 // MaxClockOffset is the largest tolerated difference of wall clocks. It exceeds
 // Duration, because the delay of a heartbeat is part of the measured offset.
-const MaxClockOffset = 2 * Duration
+const MaxClockOffset = 2 * time.Second
 
 // IsClockSkewed reports whether the median wall clock of a node and its peers is
 // more than MaxClockOffset from the node's own.

@@ -34,6 +34,8 @@ type SyncMonitor struct {
 	mutex     sync.Mutex
 	isSyncing bool
 	startTime time.Duration
+	// tickCount is the number of ticks since startTime.
+	tickCount int
 	// peaks holds the longest sync of the last two windows, by the parity of their index.
 	peaks [2]latencyPeak
 }
@@ -47,7 +49,19 @@ type latencyPeak struct {
 func (m *SyncMonitor) BeginSync(now time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.isSyncing, m.startTime = true, now
+	m.isSyncing, m.startTime, m.tickCount = true, now, 0
+}
+
+// Tick is called in each TickInterval in which the process runs.
+func (m *SyncMonitor) Tick() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.tickCount++
+}
+
+// measureAge discounts time in which the process did not run, so that a pause is not a slow disk. It requires m.mutex.
+func (m *SyncMonitor) measureAge(now time.Duration) time.Duration {
+	return min(now-m.startTime, time.Duration(m.tickCount+1)*TickInterval)
 }
 
 // EndSync records the end of the sync that BeginSync started.
@@ -60,7 +74,7 @@ func (m *SyncMonitor) EndSync(now time.Duration) {
 	if peak.windowIndex != windowIndex {
 		*peak = latencyPeak{windowIndex: windowIndex}
 	}
-	m.isSyncing, peak.latency = false, max(peak.latency, now-m.startTime)
+	m.isSyncing, peak.latency = false, max(peak.latency, m.measureAge(now))
 }
 
 // GetCurrentLatency returns the age of the sync in progress, or 0.
@@ -70,7 +84,7 @@ func (m *SyncMonitor) GetCurrentLatency(now time.Duration) time.Duration {
 	if !m.isSyncing {
 		return 0
 	}
-	return now - m.startTime
+	return m.measureAge(now)
 }
 
 // GetLatency returns the longest recent sync, including the one in progress.
