@@ -43,7 +43,7 @@ func runMount(ctx context.Context, options mountOptions, mountPoint string) erro
 	}
 	ctx, stop := catchInterrupt(ctx)
 	defer stop()
-	session, err := connection.Open(ctx, clientConfig, connection.Options{Network: daemon.network, Logger: daemon.logger, UsesLeases: true})
+	session, err := connection.Open(ctx, clientConfig, connection.Options{Network: daemon.network, Logger: daemon.logger, UsesLeases: true, Name: mountPoint})
 	if err != nil {
 		return err
 	}

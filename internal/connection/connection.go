@@ -3,10 +3,13 @@
 package connection
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/nereidfs/nereid/internal/certificate"
@@ -41,6 +44,8 @@ type Options struct {
 	UsesLeases bool
 	// OmitsSession connects to the store only, so that an idle connection sends no heartbeats.
 	OmitsSession bool
+	// Name follows the host name in the lists of clients. It defaults to the program and its process ID.
+	Name string
 }
 
 // Open connects to the cluster that client describes.
@@ -52,6 +57,8 @@ func Open(ctx context.Context, client config.Client, options Options) (*Connecti
 	if err != nil {
 		return nil, err
 	}
+	hostName, _ := os.Hostname()
+	rpcClient.SetName(hostName + ":" + cmp.Or(options.Name, fmt.Sprintf("%s[%d]", filepath.Base(os.Args[0]), os.Getpid())))
 	kvClient := kv.New(kv.Config{RPC: rpcClient, SeedAddresses: client.Addresses, Timeout: client.Timeout, UsesLeases: options.UsesLeases, Logger: options.Logger})
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

@@ -27,6 +27,7 @@ func (n *Node) WriteMetrics(w metrics.Writer) {
 	i.server.WriteMetrics(w)
 	i.engine.WriteMetrics(w)
 	m.exchange.WriteMetrics(w)
+	m.store.WriteMetrics(w)
 	m.store.GetHost().WriteMetrics(w)
 	m.maintenanceMetrics.WriteMetrics(w)
 	m.writeReplicaMetrics(w)

@@ -21,10 +21,14 @@ var (
 	methodGetClusterStatus = rpc.Method{ID: 66, Name: "get cluster status", Class: rpc.ClassRequest}
 )
 
+var errNotMember = errors.New("node does not belong to a cluster yet: initialize the cluster, or give the node a join address")
+
 func (i *instance) registerHandlers() {
 	rpc.Handle(i.server, methodDescribeNode, i.handleDescribeNode)
 	rpc.Handle(i.server, methodInstallCluster, i.handleInstallCluster)
 	rpc.Handle(i.server, methodGetClusterStatus, i.handleGetClusterStatus)
+	rpc.Handle(i.server, methodGetCondition, i.handleGetCondition)
+	rpc.Handle(i.server, methodMeasureActivity, i.handleMeasureActivity)
 }
 
 func (i *instance) handleDescribeNode(context.Context, *wire.DescribeNodeRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
@@ -39,12 +43,15 @@ func (i *instance) handleInstallCluster(_ context.Context, request *wire.Install
 	return nil, nil, i.installMembership(request.Membership)
 }
 
-func (i *instance) handleGetClusterStatus(context.Context, *wire.ClusterStatusRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+func (i *instance) handleGetClusterStatus(_ context.Context, request *wire.ClusterStatusRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	m := i.member.Load()
 	if m == nil {
-		return nil, nil, errors.New("node does not belong to a cluster yet: initialize the cluster, or give the node a join address")
+		return nil, nil, errNotMember
 	}
-	response := &wire.ClusterStatusResponse{ClusterId: m.manifest.ClusterId, Routes: m.directory.ListRoutes(), Space: m.directory.GetSpace()}
+	response := &wire.ClusterStatusResponse{ClusterId: m.manifest.ClusterId, Space: m.directory.GetSpace()}
+	if !request.OmitsRoutes {
+		response.Routes = m.directory.ListRoutes()
+	}
 	for _, member := range m.directory.ListMembers() {
 		response.Members = append(response.Members, &wire.ClusterStatusResponse_Member{Record: member.Record, Liveness: uint32(member.Liveness)})
 	}

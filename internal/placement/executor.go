@@ -60,7 +60,7 @@ func RegisterHandlers(server *rpc.Server, localStore *store.Store) {
 	e := &executor{store: localStore}
 	rpc.Handle(server, methodExecuteAction, e.handleAction)
 	rpc.Handle(server, methodGetRangeSizes, func(context.Context, *wire.RangeSizesRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-		return &wire.RangeSizesResponse{SizeBytes: listLeaderSizes(localStore)}, nil, nil
+		return &wire.RangeSizesResponse{SizeBytes: ListLeaderSizes(localStore)}, nil, nil
 	})
 }
 
@@ -149,7 +149,7 @@ func (e *executor) addVoter(ctx context.Context, replica *replication.Replica, g
 	if err := runStep(ctx, func(ctx context.Context) error { return replica.AddLearner(ctx, generation, targetNodeID) }); err != nil {
 		return err
 	}
-	sizeBytes := listLeaderSizes(e.store)[replica.GetDescriptor().RangeId]
+	sizeBytes := ListLeaderSizes(e.store)[replica.GetDescriptor().RangeId]
 	if err := waitForCatchUp(ctx, replica, targetNodeID, getCatchUpTimeout(sizeBytes)); err != nil {
 		return err
 	}

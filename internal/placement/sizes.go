@@ -46,7 +46,8 @@ func FetchRangeSizes(ctx context.Context, client *rpc.Client, members []director
 	return sizeBytes
 }
 
-func listLeaderSizes(localStore *store.Store) map[uint64]int64 {
+// ListLeaderSizes returns the sizes of the ranges that the node leads, by range ID.
+func ListLeaderSizes(localStore *store.Store) map[uint64]int64 {
 	sizeBytes := map[uint64]int64{}
 	for _, status := range localStore.ListRanges() {
 		if status.Replica.IsLeader() {

@@ -27,6 +27,7 @@ type Client struct {
 	tlsConfig     *tls.Config
 	logger        *slog.Logger
 	faultInjector FaultInjector // nil outside simulations
+	name          string        // empty unless SetName was called
 
 	lastCallID atomic.Uint64
 	goroutines sync.WaitGroup

@@ -23,6 +23,9 @@ const (
 	kindOverloaded // no handler ran
 	kindPong
 	kindAbort // the message is the reason why the server closes the connection
+
+	// kindClientName is the first frame of a named client. The message is its name.
+	kindClientName
 )
 
 // headerBytes is the length of an encoded frameHeader: its fields in order, little-endian.
@@ -59,6 +62,8 @@ func decodeHeader(source *[headerBytes]byte) (frameHeader, error) {
 		messageLimit, attachmentLimit = MaxMessageBytes, MaxAttachmentBytes
 	case kindOneWay, kindError, kindAbort:
 		messageLimit = MaxMessageBytes
+	case kindClientName:
+		messageLimit = maxClientNameBytes
 	case kindCancel, kindPing, kindOverloaded, kindPong:
 	default:
 		return header, fmt.Errorf("%w: unknown kind %d", errMalformedFrame, header.kind)
@@ -105,8 +110,11 @@ func encodeFrame(header frameHeader, message Message, attachment *buffer.Buffer)
 
 // encodeErrorFrame returns a frame whose message is the text of cause.
 func encodeErrorFrame(kind frameKind, callID uint64, cause error) outgoingFrame {
+	return encodeTextFrame(kind, callID, cause.Error())
+}
+
+func encodeTextFrame(kind frameKind, callID uint64, text string) outgoingFrame {
 	const maxTextBytes = 16 << 10
-	text := cause.Error()
 	frame := allocateFrame(frameHeader{kind: kind, callID: callID, messageBytes: uint32(min(len(text), maxTextBytes))})
 	copy(frame.encoded.Bytes()[headerBytes:], text)
 	return frame

@@ -14,8 +14,14 @@ type methodMetrics struct {
 
 // recordBytes counts the request of c and its response.
 func (c *serverCall) recordBytes(response outgoingFrame) {
-	c.handler.metrics.receivedBytes.Add(uint64(headerBytes + c.header.messageBytes + c.header.attachmentBytes))
-	c.handler.metrics.sentBytes.Add(uint64(len(response.encoded.Bytes()) + len(response.attachment.Bytes())))
+	receivedBytes := uint64(headerBytes + c.header.messageBytes + c.header.attachmentBytes)
+	sentBytes := uint64(len(response.encoded.Bytes()) + len(response.attachment.Bytes()))
+	c.handler.metrics.receivedBytes.Add(receivedBytes)
+	c.handler.metrics.sentBytes.Add(sentBytes)
+	traffic := &c.connection.traffic
+	traffic.callCount.Add(1)
+	traffic.receivedBytes.Add(receivedBytes)
+	traffic.sentBytes.Add(sentBytes)
 }
 
 // WriteMetrics writes the metrics of the calls that the server has answered.
@@ -30,8 +36,5 @@ func (s *Server) WriteMetrics(w metrics.Writer) {
 		w.WriteCounter("rpc_received_bytes_total", "Bytes of RPC requests.", float64(measured.receivedBytes.Load()), "operation", name)
 		w.WriteCounter("rpc_sent_bytes_total", "Bytes of RPC responses.", float64(measured.sentBytes.Load()), "operation", name)
 	}
-	s.mutex.Lock()
-	connectionCount := len(s.connections)
-	s.mutex.Unlock()
-	w.WriteGauge("rpc_connections", "Open connections from clients and nodes.", float64(connectionCount))
+	w.WriteGauge("rpc_connections", "Open connections from clients and nodes.", float64(len(s.listConnections())))
 }

@@ -69,6 +69,9 @@ func (p *peer) useLaneLocked(lane int) *clientConnection {
 	if connection == nil {
 		connection = &clientConnection{peer: p, lane: lane, writer: newFrameWriter(), calls: map[uint64]outstandingCall{}}
 		connection.ctx, connection.cancel = context.WithCancel(context.Background())
+		if name := p.client.name; name != "" {
+			connection.writer.enqueue(encodeTextFrame(kindClientName, 0, name))
+		}
 		p.lanes[lane] = connection
 		p.client.goroutines.Go(connection.run)
 	}

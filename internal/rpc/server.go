@@ -130,12 +130,15 @@ func (s *Server) serveConnection(networkConnection net.Conn) {
 	s.mutex.Unlock()
 }
 
+func (s *Server) listConnections() []*serverConnection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.connections))
+}
+
 func (s *Server) monitorConnections() {
 	for sleep(s.ctx, serverTickInterval) == nil {
-		s.mutex.Lock()
-		connections := slices.Collect(maps.Keys(s.connections))
-		s.mutex.Unlock()
-		for _, connection := range connections {
+		for _, connection := range s.listConnections() {
 			connection.checkLiveness()
 		}
 	}

@@ -30,6 +30,7 @@ type serverConnection struct {
 	hasLoggedDiscard bool
 
 	serverLiveness
+	traffic trafficMeter
 
 	mutex sync.Mutex
 	calls map[uint64]context.CancelFunc
@@ -103,6 +104,8 @@ func (c *serverConnection) receiveFrame() error {
 		return c.receiveRequest(header)
 	case kindOneWay:
 		return c.receiveOneWay(header)
+	case kindClientName:
+		return c.receiveClientName(header)
 	case kindCancel:
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -50,6 +50,8 @@ type Store struct {
 	attempts   attemptSet
 	leases     *readlease.Table
 
+	requestMetrics RequestMetrics
+
 	// lifetime ends with Close. Work that uses the engine holds a count in
 	// tasks, which is added to only under tasksMutex while lifetime lasts.
 	lifetime   context.Context
@@ -82,9 +84,9 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
-	rpc.Handle(config.Replication.Server, kv.MethodExecute, s.handleRequest)
-	rpc.Handle(config.Replication.Server, kv.MethodExecuteBulk, s.handleRequest)
-	rpc.Handle(config.Replication.Server, kv.MethodWatch, s.handleRequest)
+	rpc.Handle(config.Replication.Server, kv.MethodExecute, s.handleMeasuredRequest)
+	rpc.Handle(config.Replication.Server, kv.MethodExecuteBulk, s.handleMeasuredRequest)
+	rpc.Handle(config.Replication.Server, kv.MethodWatch, s.handleMeasuredRequest)
 	rpc.Handle(config.Replication.Server, kv.MethodPollRecalls, s.handleRecallPoll)
 	s.startTask(s.runSweeps)
 	return s, nil

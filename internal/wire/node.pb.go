@@ -344,6 +344,7 @@ func (x *InstallClusterRequest) GetMembership() *ClusterMembership {
 
 type ClusterStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	OmitsRoutes   bool                   `protobuf:"varint,1,opt,name=omits_routes,json=omitsRoutes,proto3" json:"omits_routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +377,13 @@ func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*ClusterStatusRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_node_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ClusterStatusRequest) GetOmitsRoutes() bool {
+	if x != nil {
+		return x.OmitsRoutes
+	}
+	return false
 }
 
 // ClusterStatusResponse is the content of one node's directory.
@@ -527,8 +535,9 @@ const file_internal_wire_node_proto_rawDesc = "" +
 	"\x15InstallClusterRequest\x12>\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x1e.nereid.wire.ClusterMembershipR\n" +
-	"membership\"\x16\n" +
-	"\x14ClusterStatusRequest\"\xb0\x02\n" +
+	"membership\"9\n" +
+	"\x14ClusterStatusRequest\x12!\n" +
+	"\fomits_routes\x18\x01 \x01(\bR\vomitsRoutes\"\xb0\x02\n" +
 	"\x15ClusterStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12C\n" +

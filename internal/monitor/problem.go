@@ -1,0 +1,247 @@
+package monitor
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/nereidfs/nereid/internal/directory"
+	"github.com/nereidfs/nereid/internal/node"
+)
+
+const (
+	// A node is nearly full when less than 1/nearlyFullDivisor of its capacity is available.
+	nearlyFullDivisor = 10
+	// maxNamedNodeCount bounds the addresses in Problem.Summary.
+	maxNamedNodeCount = 4
+)
+
+// Severity says how a problem affects the Health.
+type Severity string
+
+// The values of Severity.
+const (
+	// SeverityCritical makes a cluster unavailable.
+	SeverityCritical Severity = "critical"
+	// SeverityError makes it degraded.
+	SeverityError Severity = "error"
+	// SeverityWarning leaves it healthy.
+	SeverityWarning Severity = "warning"
+)
+
+var severityOrder = []Severity{SeverityCritical, SeverityError, SeverityWarning}
+
+func (s Severity) getHealth() Health {
+	return []Health{Unavailable, Degraded, Healthy}[slices.Index(severityOrder, s)]
+}
+
+// Problem is one finding, on any number of nodes.
+type Problem struct {
+	// Kind is stable, for scripts. Summary and Action are for people.
+	Kind     string   `json:"kind"`
+	Severity Severity `json:"severity"`
+	Summary  string   `json:"summary"`
+	Action   string   `json:"action"`
+	// Addresses names every affected node.
+	Addresses []string `json:"addresses"`
+}
+
+// nodeCheck finds one kind of problem. Its action may contain the placeholder ADDRESS.
+type nodeCheck struct {
+	kind                string
+	severity            Severity
+	description, action string
+	isAffected          func(node.MemberStatus) bool
+}
+
+var nodeChecks = []nodeCheck{
+	{
+		"node_down", SeverityError, "down",
+		"Start the node process, or check the machine and its network. After --repair-delay its replicas are rebuilt on other nodes.",
+		func(m node.MemberStatus) bool { return !m.IsLive() && m.Mode == "serving" },
+	},
+	{
+		"node_silent", SeverityError, "live but not answering this machine",
+		"Repeat the command, because a failure takes a few seconds to spread. If this persists, check the network from here to the node.",
+		func(m node.MemberStatus) bool { return m.IsLive() && !m.HasAnswered },
+	},
+	{
+		"node_full", SeverityError, "full",
+		"Writes to its ranges fail with ENOSPC. Delete files, free space on its disk, or add a node.",
+		func(m node.MemberStatus) bool { return m.IsLive() && m.CapacityBytes > 0 && m.AvailableBytes == 0 },
+	},
+	{
+		"disk_slow", SeverityError, "with a slow disk",
+		"Its syncs are far slower than those of its peers, so it leads no range. Check the disk, or run 'nereid node decommission ADDRESS'.",
+		func(m node.MemberStatus) bool { return m.IsDiskSlow },
+	},
+	{
+		"clock_skewed", SeverityError, "with a skewed clock",
+		"It leads no range until its clock agrees with those of its peers. Synchronize the clock with NTP.",
+		func(m node.MemberStatus) bool { return m.IsClockSkewed },
+	},
+	{
+		"node_nearly_full", SeverityWarning, "with under 10% of the space available",
+		"Delete files, free space on its disk, or add a node.",
+		func(m node.MemberStatus) bool {
+			return m.IsLive() && m.AvailableBytes > 0 && m.AvailableBytes < m.CapacityBytes/nearlyFullDivisor
+		},
+	},
+	{
+		"checksum_failures", SeverityWarning, "with checksum failures since the last start",
+		"Corrupt bytes are replaced from other replicas. Check the disk, and run 'nereid fsck' to verify every file.",
+		func(m node.MemberStatus) bool { return m.ChecksumFailureCount > 0 },
+	},
+	{
+		"node_drained", SeverityWarning, "drained",
+		"After the maintenance, start the node if it is down and run 'nereid node resume ADDRESS'.",
+		func(m node.MemberStatus) bool { return m.Mode == "drained" },
+	},
+	{
+		"node_decommissioning", SeverityWarning, "being decommissioned",
+		"Keep it running until its replicas have moved. 'nereid node decommission ADDRESS' shows the progress.",
+		func(m node.MemberStatus) bool { return m.Mode == "decommissioned" && m.ReplicaCount > 0 },
+	},
+	{
+		"node_decommissioned", SeverityWarning, "decommissioned and empty",
+		"Stop the node process. It then leaves this list.",
+		func(m node.MemberStatus) bool { return m.Mode == "decommissioned" && m.ReplicaCount == 0 },
+	},
+}
+
+var lostNodeCheck = nodeCheck{
+	kind: "node_lost", severity: SeverityWarning, description: "lost, with every replica rebuilt elsewhere",
+	action: "Start it again to restore the capacity, or remove it with 'nereid node decommission ADDRESS'.",
+}
+
+func (c nodeCheck) buildProblems(addresses []string) []Problem {
+	if len(addresses) == 0 {
+		return nil
+	}
+	action := c.action
+	if len(addresses) == 1 {
+		action = strings.ReplaceAll(action, "ADDRESS", addresses[0])
+	}
+	summary := fmt.Sprintf("%s %s: %s", FormatCount(len(addresses), "node"), c.description, formatAddresses(addresses))
+	return []Problem{{c.kind, c.severity, summary, action, addresses}}
+}
+
+func findProblems(status *Status) []Problem {
+	problems := findUnavailableRanges(status)
+	for _, check := range nodeChecks {
+		problems = append(problems, check.buildProblems(listAddresses(status, check.isAffected))...)
+	}
+	problems = append(problems, findUnderReplicatedRanges(status)...)
+	problems = append(problems, findSharedDomains(status)...)
+	problems = append(problems, lostNodeCheck.buildProblems(status.LostAddresses)...)
+	slices.SortStableFunc(problems, func(a, b Problem) int {
+		return slices.Index(severityOrder, a.Severity) - slices.Index(severityOrder, b.Severity)
+	})
+	return problems
+}
+
+func findUnavailableRanges(status *Status) []Problem {
+	if status.UnavailableRangeCount == 0 {
+		return []Problem{}
+	}
+	members, isNeeded := status.indexNodes(), map[node.ID]bool{}
+	for _, r := range status.Ranges {
+		if r.Leader == 0 && 2*countLiveVoters(r, members) <= len(r.Voters) {
+			for _, voter := range r.Voters {
+				isNeeded[voter] = !members[voter].IsLive()
+			}
+		}
+	}
+	addresses := listAddresses(status, func(m node.MemberStatus) bool { return isNeeded[m.ID] })
+	action := "An election takes a few seconds. If this persists, check the network between the nodes, and their logs."
+	if len(addresses) > 0 {
+		action = fmt.Sprintf("Start or reconnect %s. Keep their data directories: a range without a majority cannot be rebuilt.", formatAddresses(addresses))
+	}
+	summary := FormatCount(status.UnavailableRangeCount, "range") + " without a leader or a majority: calls that need them fail with EIO"
+	return []Problem{{"ranges_unavailable", SeverityCritical, summary, action, addresses}}
+}
+
+func findUnderReplicatedRanges(status *Status) []Problem {
+	members, rangeCount, blockedCount := status.indexNodes(), 0, 0
+	canReceive := func(m node.MemberStatus) bool { return m.IsLive() && m.Mode == "serving" && m.AvailableBytes > 0 }
+	receiverCount := len(listAddresses(status, canReceive))
+	for _, r := range status.Ranges {
+		if !r.IsUnderReplicated || r.Leader == 0 {
+			continue
+		}
+		rangeCount++
+		if countVoters(r, members, canReceive) == receiverCount {
+			blockedCount++
+		}
+	}
+	if rangeCount == 0 {
+		return nil
+	}
+	action := "Start the nodes that are down, or wait for the repair, which begins after --repair-delay."
+	isLost := func(m node.MemberStatus) bool { return m.Liveness == directory.Lost.String() }
+	if blockedCount > 0 {
+		action = fmt.Sprintf("No node can take a new replica of %s. Start the nodes that are down, or add a node.", FormatCount(blockedCount, "range"))
+	} else if slices.ContainsFunc(status.Nodes, isLost) {
+		action = "The repair is in progress and needs no action. Stop no other node until it has ended."
+	}
+	summary := fmt.Sprintf("%s under-replicated (%s)", FormatCount(rangeCount, "range"), humanize.IBytes(uint64(status.Repair.UnderReplicatedBytes)))
+	return []Problem{{"ranges_under_replicated", SeverityError, summary, action, []string{}}}
+}
+
+// findSharedDomains reports the ranges that the failure of one named domain would stop.
+func findSharedDomains(status *Status) []Problem {
+	members, rangeCount := status.indexNodes(), 0
+	for _, r := range status.Ranges {
+		if slices.ContainsFunc(r.Voters, func(voter node.ID) bool {
+			domain := members[voter].FailureDomain
+			return domain != "" && 2*countVoters(r, members, func(m node.MemberStatus) bool { return m.FailureDomain == domain }) > len(r.Voters)
+		}) {
+			rangeCount++
+		}
+	}
+	if rangeCount == 0 {
+		return nil
+	}
+	return []Problem{{
+		"failure_domain_shared", SeverityWarning, FormatCount(rangeCount, "range") + " with a majority in one failure domain",
+		"Run nodes with free space in at least three values of --failure-domain. The replicas then move apart by themselves.", []string{},
+	}}
+}
+
+func countVoters(r node.RangeStatus, members map[node.ID]node.MemberStatus, isCounted func(node.MemberStatus) bool) (count int) {
+	for _, voter := range r.Voters {
+		if isCounted(members[voter]) {
+			count++
+		}
+	}
+	return count
+}
+
+func countLiveVoters(r node.RangeStatus, members map[node.ID]node.MemberStatus) int {
+	return countVoters(r, members, node.MemberStatus.IsLive)
+}
+
+func listAddresses(status *Status, isListed func(node.MemberStatus) bool) []string {
+	addresses := []string{}
+	for _, member := range status.Nodes {
+		if isListed(member) {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	return addresses
+}
+
+func formatAddresses(addresses []string) string {
+	if len(addresses) <= maxNamedNodeCount {
+		return strings.Join(addresses, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(addresses[:maxNamedNodeCount], ", "), len(addresses)-maxNamedNodeCount)
+}
+
+// FormatCount returns a text such as "1 node" or "1,000 nodes".
+func FormatCount(count int, noun string) string {
+	return humanize.Comma(int64(count)) + " " + english.PluralWord(count, noun, "")
+}

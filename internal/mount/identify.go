@@ -1,0 +1,32 @@
+package mount
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+// FileID identifies a file. BirthTime tells apart the files of two clusters that have the same inode number.
+type FileID struct {
+	Inode     uint64
+	BirthTime time.Time
+}
+
+// IdentifyFile returns the file at the local path, or false if that is not in a Nereid mount. It follows symbolic links.
+func IdentifyFile(path string) (_ FileID, isInMount bool, _ error) {
+	var stat unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
+		return FileID{}, false, fmt.Errorf("stat %q: %w", path, err)
+	}
+	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
+		return mount.FSType != "fuse."+filesystemSubtype || mount.Major != int(stat.Dev_major) || mount.Minor != int(stat.Dev_minor), false
+	})
+	fileID := FileID{Inode: stat.Ino}
+	// Kernels before 6.6 pass no birth time through FUSE.
+	if stat.Mask&unix.STATX_BTIME != 0 {
+		fileID.BirthTime = time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec))
+	}
+	return fileID, len(mounts) > 0, err
+}

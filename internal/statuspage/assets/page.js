@@ -1,0 +1,207 @@
+// Polls the server's state and renders it.
+
+import { createBadge, createElement, createLegendEntry, createMeter, createTable } from "./elements.js";
+import { formatByteRate, formatBytes, formatCount, formatQuantity, formatSeconds, formatTime } from "./format.js";
+import { createLinearScale, createLogarithmicScale, drawPlot } from "./plot.js";
+
+const pollMilliseconds = 2000;
+const fetchTimeoutMilliseconds = 5000;
+// With more nodes, a column of the balance chart has no room for its address.
+const maxLabeledColumnCount = 7;
+
+const healthStyles = {
+  healthy: ["green", "Healthy", "Every replica is on a live node."],
+  degraded: ["amber", "Degraded", "Every range has a leader and a majority."],
+  unavailable: ["red", "Unavailable", "Some calls fail."],
+};
+const severityTones = { critical: "red", error: "amber", warning: "gray" };
+const problemBadges = {
+  node_silent: ["amber", "no answer"],
+  node_full: ["red", "full"],
+  disk_slow: ["amber", "slow disk"],
+  clock_skewed: ["amber", "skewed clock"],
+  node_nearly_full: ["amber", "nearly full"],
+  checksum_failures: ["amber", "checksum failures"],
+};
+const plots = {
+  throughput: {
+    series: [["Read", "blue", "read_bytes_per_second"], ["Write", "purple", "written_bytes_per_second"]],
+    createScale: (values) => createLinearScale(values, 2),
+    formatValue: formatByteRate,
+  },
+  requests: {
+    series: [["Total", "blue", "requests_per_second"], ["Errors", "red", "errors_per_second"]],
+    createScale: (values) => createLinearScale(values, 10),
+    formatValue: (rate) => `${formatCount(rate)}/s`,
+  },
+  latency: {
+    series: [["Median", "blue", "p50_seconds"], ["99th percentile", "purple", "p99_seconds"]],
+    createScale: createLogarithmicScale,
+    formatValue: formatSeconds,
+  },
+};
+
+const main = document.querySelector("main");
+const isLive = (node) => node.liveness === "live";
+
+function setContent(elementID, ...children) {
+  const element = document.getElementById(elementID);
+  const scrollTop = element.scrollTop;
+  element.replaceChildren(...children);
+  element.scrollTop = scrollTop;
+}
+
+// The banner changes only with its content, so that a selection of a command in it survives the polls.
+let bannerKey = "";
+
+function renderBanner(tone, title, detail, problems = []) {
+  const key = JSON.stringify([title, detail, problems]);
+  if (key === bannerKey) return;
+  bannerKey = key;
+  document.title = `${title} · Nereid`;
+  document.getElementById("banner").className = `card ${tone}`;
+  setContent("health", title);
+  setContent("health-detail", detail);
+  setContent("problems", ...problems.map((problem) => createElement("li", "",
+    createBadge(severityTones[problem.severity], problem.severity),
+    createElement("div", "", createElement("strong", "", problem.summary), createElement("div", "", problem.action)))));
+}
+
+function createSpaceMeter({ capacity_bytes: capacityBytes, available_bytes: availableBytes }) {
+  const fraction = capacityBytes > 0 ? 1 - availableBytes / capacityBytes : 0;
+  return createMeter(fraction === 1 ? "red" : fraction > 0.9 ? "amber" : "blue", fraction);
+}
+
+function renderTiles({ status, range_count: rangeCount }) {
+  const createTile = (title, tone, figure, ...details) => createElement("section", "card",
+    createElement("div", "muted", title), createElement("div", `figure ${tone}`, figure), createElement("div", "muted", ...details));
+  const downCount = status.nodes.filter((node) => !isLive(node)).length;
+  const domainCount = new Set(status.nodes.map((node) => node.failure_domain).filter(Boolean)).size;
+  const [rangeTone, rangeDetail] =
+    status.unavailable_range_count > 0 ? ["red", `${formatCount(status.unavailable_range_count)} unavailable`]
+    : status.under_replicated_range_count > 0 ? ["amber", `${formatCount(status.under_replicated_range_count)} under-replicated`]
+    : ["", "all fully replicated"];
+  setContent("tiles",
+    createTile("Live nodes", downCount > 0 ? "amber" : "", `${formatCount(status.nodes.length - downCount)} of ${formatCount(status.nodes.length)}`,
+      downCount > 0 ? `${formatCount(downCount)} down` : domainCount > 0 ? `in ${formatQuantity(domainCount, "failure domain")}` : "no named failure domains"),
+    createTile("Ranges", rangeTone, formatCount(rangeCount), rangeDetail),
+    createTile("Used space", "", formatBytes(status.used_bytes), "counting every replica"),
+    createTile("Available space", "", formatBytes(status.available_bytes), `of ${formatBytes(status.capacity_bytes)}`, createSpaceMeter(status)),
+    createTile("Clients", "", formatCount(status.session_count), "with a live session"));
+}
+
+function renderBalance(nodes) {
+  const counts = nodes.filter(isLive).map((node) => node.replica_count);
+  const maximum = Math.max(1, ...nodes.map((node) => node.replica_count));
+  const hasLabels = nodes.length <= maxLabeledColumnCount;
+  const createColumn = (node) => {
+    const leaders = createElement("div", "");
+    leaders.style.height = `${(100 * node.leader_count) / Math.max(1, node.replica_count)}%`;
+    const column = createElement("div", `column ${isLive(node) ? "pale-blue" : "red"}`, leaders);
+    column.style.height = `${((hasLabels ? 75 : 100) * node.replica_count) / maximum}%`;
+    const slot = hasLabels
+      ? createElement("div", "", formatCount(node.replica_count), column, createElement("div", "column-label", node.address))
+      : createElement("div", "", column);
+    slot.title = `${node.address}: ${formatQuantity(node.replica_count, "replica")}, ${formatQuantity(node.leader_count, "leader")}`;
+    return slot;
+  };
+  const [fewest, most] = [Math.min(...counts), Math.max(...counts)].map(formatCount);
+  setContent("balance",
+    createElement("div", "legend",
+      createLegendEntry("blue", "Leaders"), createLegendEntry("pale-blue", "Followers"), createLegendEntry("red", "On a node that is down"),
+      createElement("span", "muted", `${fewest === most ? most : `${fewest} to ${most}`} replicas per live node`)),
+    createElement("div", "columns", ...nodes.map(createColumn)));
+}
+
+function renderRepairs({ repair, under_replicated_range_count: rangeCount }) {
+  const backlog = rangeCount > 0
+    ? `${formatQuantity(rangeCount, "range")} under-replicated (${formatBytes(repair.under_replicated_bytes)}).`
+    : "No range needs a repair.";
+  const table = createTable([
+    ["Kind", "", (copy) => (copy.is_repair ? createBadge("amber", "repair") : createBadge("blue", "move"))],
+    ["From", "name", (copy) => copy.source_address],
+    ["To", "name", (copy) => copy.target_address],
+    ["Size", "number", (copy) => formatBytes(copy.size_bytes)],
+  ], repair.copies, "No replica is being copied.");
+  const progress = repair.copy_count > 0 ? ` ${formatQuantity(repair.copy_count, "replica")} being copied.` : "";
+  setContent("repairs", createElement("p", "", backlog + progress), createElement("div", "scrolling", table));
+}
+
+function renderNodes(status, activity) {
+  const ratesByID = new Map(activity?.nodes.map((rates) => [rates.id, rates]));
+  const badgeProblems = status.problems.filter((problem) => problem.kind in problemBadges);
+  const rows = status.nodes.map((node) => {
+    const badges = badgeProblems.filter((problem) => problem.addresses.includes(node.address)).map((problem) => problemBadges[problem.kind]);
+    if (node.mode !== "serving") badges.unshift(["purple", node.mode]);
+    if (!isLive(node)) badges.unshift(["red", node.liveness]);
+    return { ...node, badges, rates: ratesByID.get(node.id), rank: isLive(node) ? Math.min(badges.length, 1) : 2 };
+  });
+  const formatRate = (key, formatValue) => (row) => (row.rates ? formatValue(row.rates[key]) : "–");
+  const domainColumns = rows.some((row) => row.failure_domain) ? [["Failure domain", "name", (row) => row.failure_domain]] : [];
+  setContent("nodes", createTable([
+    ["Address", "name", (row) => row.address],
+    ["State", "", (row) => (row.badges.length > 0 ? row.badges : [["green", "live"]]).map((badge) => createBadge(...badge))],
+    ...domainColumns,
+    ["Replicas", "number", (row) => formatCount(row.replica_count)],
+    ["Leaders", "number", (row) => formatCount(row.leader_count)],
+    ["Used", "number", (row) => formatBytes(row.used_bytes)],
+    ["Available", "number", (row) => [formatBytes(row.available_bytes), createSpaceMeter(row)]],
+    ["Requests/s", "number", formatRate("requests_per_second", formatCount)],
+    ["Read", "number", formatRate("read_bytes_per_second", formatByteRate)],
+    ["Write", "number", formatRate("written_bytes_per_second", formatByteRate)],
+    ["p99", "number", formatRate("p99_seconds", formatSeconds)],
+    ["Slowest sync", "number", (row) => formatSeconds(row.sync_latency_seconds)],
+  ], rows.sort((a, b) => b.rank - a.rank), "The cluster has no node."));
+}
+
+function renderBusiest(activity) {
+  const emptyText = activity ? "No requests." : "No measurement.";
+  setContent("clients", createTable([
+    ["Client", "name", (client) => client.name],
+    ["Host", "name", (client) => client.host],
+    ["Requests/s", "number", (client) => formatCount(client.requests_per_second)],
+    ["Upload", "number", (client) => formatByteRate(client.uploaded_bytes_per_second)],
+    ["Download", "number", (client) => formatByteRate(client.downloaded_bytes_per_second)],
+  ], activity?.clients ?? [], emptyText));
+  setContent("ranges", createTable([
+    ["Range", "", (range) => range.id],
+    ["Space", "", (range) => range.space],
+    ["Leader", "name", (range) => range.leader_address],
+    ["Requests/s", "number", (range) => formatCount(range.requests_per_second)],
+  ], activity?.ranges ?? [], emptyText));
+}
+
+function renderState(state) {
+  const { status, activity } = state;
+  if (state.status_error) {
+    renderBanner("red", "No node answers", state.status_error);
+  } else if (status) {
+    renderBanner(...healthStyles[status.health], status.problems);
+  }
+  if (!status) return;
+  main.hidden = false;
+  main.className = state.status_error ? "stale" : "";
+  setContent("cluster", `cluster ${status.cluster_id}`);
+  setContent("updated", `Updated ${formatTime(state.status_time)}`);
+  renderTiles(state);
+  for (const [elementID, plot] of Object.entries(plots)) drawPlot(document.getElementById(elementID), state.history, plot);
+  renderBalance(status.nodes);
+  renderRepairs(status);
+  renderNodes(status, activity);
+  renderBusiest(activity);
+}
+
+async function pollState() {
+  setTimeout(pollState, pollMilliseconds);
+  let state;
+  try {
+    state = await (await fetch("state", { signal: AbortSignal.timeout(fetchTimeoutMilliseconds) })).json();
+  } catch {
+    renderBanner("gray", "Disconnected", "The process that serves this page does not answer. The figures below are old.");
+    main.className = "stale";
+    return;
+  }
+  renderState(state);
+}
+
+pollState();
