@@ -18,7 +18,7 @@ type MixedWorkload struct {
 	// FileRate is the number of files that each participant hands off per second.
 	FileRate    float64
 	MaxFileSize int64
-	// RoundRate scales the rates at which each participant starts the rounds of Run.
+	// RoundRate scales the rates of each participant's reference reads, and of the workloads of Run.
 	RoundRate float64
 	// ClockTolerance bounds the difference between the wall clocks of any two participants.
 	ClockTolerance time.Duration
@@ -56,6 +56,7 @@ func RunMixed(ctx context.Context, config MixedConfig) (Summary, error) {
 		config:        Config{Seed: config.Seed, Logger: config.Logger},
 		cluster:       &cluster{},
 		report:        newReport(config.FindingsDirectory),
+		rateFactor:    config.RoundRate,
 		retainedBytes: semaphore.NewWeighted(maxRetainedBytes),
 		// The clock of the histories is monotonic, and begins at about StartTime.
 		startTime: time.Now().Add(-time.Since(config.StartTime)),
@@ -85,7 +86,6 @@ func (m *mixedRun) runWorkloads() {
 
 	m.newRound(getParticipantDirectory(m.ParticipantIndex)).createDirectory()
 	for _, workload := range workloads {
-		workload.interval = time.Duration(float64(workload.interval) / m.RoundRate)
 		m.active.Go(func() { m.startRounds(getParticipantDirectory(m.ParticipantIndex), workload, &m.active, &m.unfinished) })
 	}
 	for _, task := range []func(){m.sendHandoffs, m.receiveHandoffs, m.readReferences, m.startSharedLogs} {

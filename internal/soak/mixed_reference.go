@@ -34,7 +34,7 @@ func (m *mixedRun) readReferences() {
 	}
 	readers := references[0].newClients(len(m.Directories))
 	runConcurrently(len(readers), func(index int) {
-		for reader := readers[index]; m.load.Err() == nil; reader.pause(referencePause) {
+		for reader := readers[index]; m.load.Err() == nil; reader.pause(m.scaleInterval(referencePause)) {
 			h := references[drawSkewed(reader.random, referenceCount)]
 			c := h.newClient(reader.mountIndex)
 			if descriptor, isOpen := c.open(resultName, unix.O_RDONLY); isOpen {

@@ -46,6 +46,8 @@ type run struct {
 	abort                     context.CancelCauseFunc
 
 	retainedBytes *semaphore.Weighted
+	// rateFactor scales the rates of the workloads.
+	rateFactor float64
 	// observeCall, if set, receives each call that is not expected to wait.
 	observeCall func(name string, call history.Call)
 }
@@ -61,6 +63,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		config:        config,
 		cluster:       &cluster{binaryPath: config.BinaryPath, directory: filepath.Join(config.Directory, "cluster")},
 		report:        newReport(config.Directory),
+		rateFactor:    1,
 		retainedBytes: semaphore.NewWeighted(maxRetainedBytes),
 	}
 	r.lifetime, r.abort = context.WithCancelCause(ctx)
@@ -170,6 +173,10 @@ func (r *run) checkFilesystem() {
 
 // getTime reads the clock of all histories.
 func (r *run) getTime() time.Duration { return time.Since(r.startTime) }
+
+func (r *run) scaleInterval(interval time.Duration) time.Duration {
+	return time.Duration(float64(interval) / r.rateFactor)
+}
 
 // addFinding ignores the failures that follow from aborting the run.
 func (r *run) addFinding(category Category, err error) {

@@ -35,7 +35,7 @@ var workloads = []workload{
 // startRounds starts rounds until the load ends. active counts each until its first verification.
 func (r *run) startRounds(parentDirectory string, workload workload, active, unfinished *sync.WaitGroup) {
 	slots := make(chan struct{}, workload.maxRoundCount)
-	for index := 0; sleep(r.load, workload.interval); index++ {
+	for index := 0; sleep(r.load, r.scaleInterval(workload.interval)); index++ {
 		select {
 		case slots <- struct{}{}:
 		case <-r.load.Done():

@@ -45,10 +45,10 @@ func executeListing(r *round) outcome {
 	runConcurrently(len(clients), func(index int) {
 		for time.Now().Before(end) && r.run.load.Err() == nil {
 			if index == 0 {
-				clients[index].pause(renamePause)
+				clients[index].pause(r.run.scaleInterval(renamePause))
 				l.renameNext()
 			} else {
-				clients[index].pause(listingPause)
+				clients[index].pause(r.run.scaleInterval(listingPause))
 				r.retry(l.verify)
 			}
 		}
