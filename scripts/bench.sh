@@ -34,7 +34,26 @@ run_handoff() {
 		awk -F '[":, ]+' '/verified_gb_per_second|longest_stall_seconds/ { printf "%s%s=%.3g", separator, $2, $3; separator = " " }')"
 }
 
+# time_copy SOURCE DESTINATION SIZE_MIB prints the rate of nereid cp in MB/s.
+time_copy() {
+	start_nanoseconds="$(date +%s%N)"
+	"$nereid" cp --quiet "$1" "$2"
+	echo "$(($3 * 1048576 * 1000 / ($(date +%s%N) - start_nanoseconds)))"
+}
+
+# run_copy SIZE_MIB
+run_copy() {
+	head -c "$1M" /dev/urandom >"$directory/source"
+	sync "$directory/source"
+	in_rate="$(time_copy "$directory/source" nereid:/copy "$1")"
+	out_rate="$(time_copy nereid:/copy "$directory/copy" "$1")"
+	cmp "$directory/source" "$directory/copy"
+	rm "$directory/source" "$directory/copy" "$directory/mnt/0/copy"
+	print_result "nereid cp, $1 MiB" "in_mb_per_second=$in_rate out_mb_per_second=$out_rate"
+}
+
 start_temporary_cluster 6 4
+export NEREID_CONFIG="$directory/client.toml"
 run_case "Durable write, 4KiB" write-latency --write-size 4KiB --duration "$duration"
 run_case "Durable write, 128KiB" write-latency --write-size 128KiB --duration "$duration"
 run_case "64 appenders to one file" append --workers 64 --duration "$duration"
@@ -43,9 +62,15 @@ run_case "Small files, one directory" small-files --shared-directory --duration 
 run_case "First stat from another mount" stat --files "$((100 / divisor))"
 run_case "ls -l, $((10000 / divisor)) entries" list --entries "$((10000 / divisor))"
 run_case "Sequential read, 32KiB" read --read-size 32KiB --file-size "$((512 / divisor))MiB"
+run_case "Zipf reads, 16KiB" skewed-read --file-size "$((512 / divisor))MiB" --duration "$duration"
+run_case "Mixed write sizes, 1 writer" mixed-writes --file-size "$((256 / divisor))MiB"
+run_case "Mixed write sizes, 16 writers" mixed-writes --workers 16 --shuffle --file-size "$((512 / divisor))MiB"
+run_case "64KiB writes, 6 tailing readers" tail --duration "$duration"
+run_case "Go client, one file" client-stream --file-size "$((1024 / divisor))MiB"
+run_copy "$((1024 / divisor))"
 # The handoffs are last, because the reclamation of their files would disturb the other cases.
 run_handoff 1 4MiB 512
 run_handoff 64 16KiB 8
 run_handoff 1 16KiB 128
 run_handoff 8 4MiB 512
-"$nereid" fsck --config "$directory/client.toml"
+"$nereid" fsck

@@ -101,17 +101,25 @@ func (c Clients) useAccessors(ctx context.Context, run *caseRun, use func([]acce
 		}
 	}
 	for range c.ClientCount {
-		connected, err := c.Connect(ctx)
+		connected, err := c.connectClient(ctx, run)
 		if err != nil {
 			return err
 		}
 		defer connected.Close()
-		if _, err := connected.Stat(ctx, run.getRelativePath("")); err != nil {
-			return fmt.Errorf("%s must be the root of the cluster that the clients use: %w", run.mounts[0], err)
-		}
 		accessors = append(accessors, clientAccessor{connected})
 	}
 	return use(accessors)
+}
+
+func (c Clients) connectClient(ctx context.Context, run *caseRun) (*client.Client, error) {
+	connected, err := c.Connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := connected.Stat(ctx, run.getRelativePath("")); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s must be the root of the cluster that the clients use: %w", run.mounts[0], err), connected.Close())
+	}
+	return connected, nil
 }
 
 // getRelativePath is getPath for an accessor.

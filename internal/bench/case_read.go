@@ -25,6 +25,6 @@ func (c *SequentialRead) writeFiles(ctx context.Context, run *caseRun) error {
 func (c *SequentialRead) verifyFiles(ctx context.Context, run *caseRun) error {
 	startTime := time.Now()
 	err := verifyFile(ctx, run.getPath(1, dataFileName), span{0, c.FileSize, run.content}, c.ReadSize)
-	run.metrics["mb_per_second"] = float64(c.FileSize) / 1e6 / time.Since(startTime).Seconds()
+	run.metrics["mb_per_second"] = getMBPerSecond(c.FileSize, time.Since(startTime))
 	return err
 }

@@ -32,6 +32,13 @@ var testCases = map[string]struct {
 	"first stat":      {func() Case { return &FirstStat{WorkerCount: 3, FileCount: 4} }, "2/3", false},
 	"listing":         {func() Case { return &Listing{EntryCount: 29} }, formatEntryName(28), false},
 	"sequential read": {func() Case { return &SequentialRead{FileSize: bulkCallSize + 7, ReadSize: 70_001} }, dataFileName, true},
+	"skewed read": {func() Case {
+		return &SkewedRead{WorkerCount: 3, FileSize: 100_000, ReadSize: 7001, Duration: testDuration}
+	}, dataFileName, true},
+	"mixed writes": {func() Case {
+		return &MixedWrites{WorkerCount: 3, FileSize: 300_000, MinWriteSize: 100, MaxWriteSize: 70_000, IsShuffled: true}
+	}, dataFileName, true},
+	"tail": {func() Case { return &Tail{ReaderCount: 2, WriteSize: 5000, Duration: testDuration} }, dataFileName, true},
 }
 
 func TestCasesReportMetricsAndRemoveTheirFiles(t *testing.T) {
@@ -110,6 +117,10 @@ func TestCasesVerifyThroughAnotherMount(t *testing.T) {
 			err := benchmark.writeFiles(t.Context(), run)
 			if _, isAppend := benchmark.(*Append); isAppend {
 				assert.ErrorIs(t, err, os.ErrNotExist)
+				return
+			}
+			if _, isTail := benchmark.(*Tail); isTail {
+				assert.ErrorIs(t, err, errMismatch)
 				return
 			}
 			require.NoError(t, err)

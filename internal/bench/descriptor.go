@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/clock"
 )
 
 const createFlags = unix.O_WRONLY | unix.O_CREAT | unix.O_EXCL
@@ -81,28 +82,36 @@ func classifyAbsence(err error) error {
 	return err
 }
 
+// unknownSize is the final size of a file that still grows.
+const unknownSize = -1
+
 // verifyFile reads path to its end in calls of readSize, and expects the bytes of expected.
 func verifyFile(ctx context.Context, path string, expected span, readSize int64) error {
+	return followFile(ctx, path, expected, readSize, func() int64 { return expected.end - expected.start })
+}
+
+// followFile is verifyFile for a prefix of expected. It polls at the end of the file while getFinalSize returns unknownSize.
+func followFile(ctx context.Context, path string, expected span, readSize int64, getFinalSize func() int64) error {
 	readBuffer := buffer.Allocate(int(readSize))
 	defer readBuffer.Release()
-	data, expectedSize := readBuffer.Bytes(), expected.end-expected.start
+	data := readBuffer.Bytes()
 	return classifyAbsence(useFile(path, unix.O_RDONLY, func(file descriptor) error {
 		for offset := int64(0); ctx.Err() == nil; {
+			finalSize := getFinalSize()
 			length, err := file.readBytes(data)
-			switch {
+			if err == nil {
+				err = expected.verifyBytes(path, data[:length], offset)
+			}
+			switch offset += int64(length); {
 			case err != nil:
 				return err
-			case length == 0 && offset == expectedSize:
+			case length < len(data) && finalSize == unknownSize:
+				clock.Sleep(ctx, tailPollInterval)
+			case length == 0 && offset == finalSize:
 				return nil
 			case length == 0:
-				return fmt.Errorf("%w: %s has size %d, expected %d", errMismatch, path, offset, expectedSize)
-			case offset+int64(length) > expectedSize:
-				return fmt.Errorf("%w: %s exceeds the expected size %d", errMismatch, path, expectedSize)
+				return fmt.Errorf("%w: %s has size %d, expected %d", errMismatch, path, offset, finalSize)
 			}
-			if index := expected.content.findDifference(data[:length], expected.start+offset); index >= 0 {
-				return fmt.Errorf("%w: %s has an incorrect byte at offset %d", errMismatch, path, offset+int64(index))
-			}
-			offset += int64(length)
 		}
 		return context.Cause(ctx)
 	}))

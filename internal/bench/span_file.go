@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/nereidfs/nereid/internal/buffer"
 )
@@ -16,6 +17,17 @@ func (s span) generate(ctx context.Context, write func(data []byte) error) error
 		s.content.fill(data, offset)
 		return write(data)
 	})
+}
+
+// verifyBytes compares data, which it overwrites, with the bytes at offset of a file that holds s.
+func (s span) verifyBytes(path string, data []byte, offset int64) error {
+	if offset+int64(len(data)) > s.end-s.start {
+		return fmt.Errorf("%w: %s exceeds the expected size %d", errMismatch, path, s.end-s.start)
+	}
+	if index := s.content.findDifference(data, s.start+offset); index >= 0 {
+		return fmt.Errorf("%w: %s has an incorrect byte at offset %d", errMismatch, path, offset+int64(index))
+	}
+	return nil
 }
 
 // writeSpanFile creates a durable file with the bytes of content.
