@@ -22,8 +22,11 @@ const (
 	exitUsage   = 2
 )
 
-// runError marks an error of a run function. Any other error comes from parsing the command line.
-type runError struct{ error }
+// exitError marks an error of a run function. Any other error comes from parsing the command line.
+type exitError struct {
+	error
+	status int
+}
 
 func main() {
 	root := newRootCommand()
@@ -35,8 +38,8 @@ func main() {
 		return
 	}
 	fmt.Fprintf(os.Stderr, "%s: %v\n", command.CommandPath(), err)
-	if errors.As(err, new(runError)) {
-		os.Exit(exitFailure)
+	if failure, isRunError := errors.AsType[exitError](err); isRunError {
+		os.Exit(failure.status)
 	}
 	fmt.Fprintf(os.Stderr, "Usage: %s\nRun '%s --help' for details.\n", command.UseLine(), command.CommandPath())
 	os.Exit(exitUsage)
@@ -50,6 +53,9 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newMountCommand(),
 		newStatusCommand(),
+		newStatusPageCommand(),
+		newTopCommand(),
+		newInfoCommand(),
 		newFsckCommand(),
 		newCopyCommand(),
 		newWriteCommand(),
@@ -87,10 +93,11 @@ func newGroupCommand(name, description string, subcommands ...*cobra.Command) *c
 // bindRun adapts a run function to cobra.
 func bindRun(run func(ctx context.Context, arguments []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
-		if err := run(command.Context(), arguments); err != nil {
-			return runError{err}
+		err := run(command.Context(), arguments)
+		if err == nil || errors.As(err, new(exitError)) {
+			return err
 		}
-		return nil
+		return exitError{err, exitFailure}
 	}
 }
 

@@ -3,37 +3,49 @@ package main
 import (
 	"context"
 	"fmt"
-	"log/slog"
+	"io"
 	"os"
-	"text/tabwriter"
+	"slices"
+	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/internal/certificate"
-	"github.com/nereidfs/nereid/internal/connection"
+	"github.com/nereidfs/nereid/internal/monitor"
 	"github.com/nereidfs/nereid/internal/node"
-	"github.com/nereidfs/nereid/internal/rpc"
 )
 
+// maxDefaultNodeRows keeps the problems of a large cluster from scrolling out of view.
+const maxDefaultNodeRows = 64
+
+// healthExitStatuses is used with --check.
+var healthExitStatuses = map[monitor.Health]int{monitor.Degraded: 3, monitor.Unavailable: 4}
+
 type statusOptions struct {
-	connection  connectionOptions
-	printsJSON  bool
-	listsRanges bool
-	timeout     time.Duration
+	connection    connectionOptions
+	printsJSON    bool
+	checksHealth  bool
+	listsAllNodes bool
+	listsRanges   bool
+	timeout       time.Duration
 }
 
 func newStatusCommand() *cobra.Command {
 	var options statusOptions
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show nodes, ranges, leaders and space",
-		Args:  cobra.NoArgs,
-		RunE:  bindRun(func(ctx context.Context, _ []string) error { return runStatus(ctx, options) }),
+		Short: "Show the health of the cluster, and what to do about each problem",
+		Long: `Show the health of the cluster, what to do about each problem, and the nodes.
+
+The exit status is 0 if a node answered, and 1 if none did. With --check it is
+also 3 for a degraded cluster, and 4 for an unavailable one.`,
+		Args: cobra.NoArgs,
+		RunE: bindRun(func(ctx context.Context, _ []string) error { return runStatus(ctx, options) }),
 	}
 	flags := command.Flags()
-	flags.BoolVar(&options.printsJSON, "json", false, "print one JSON object, which includes every range")
+	flags.BoolVar(&options.printsJSON, "json", false, "print one JSON object, which includes every node and range")
+	flags.BoolVar(&options.checksHealth, "check", false, "exit with status 3 if the cluster is degraded, and 4 if it is unavailable")
+	flags.BoolVar(&options.listsAllNodes, "nodes", false, fmt.Sprintf("list every node, also if there are more than %d", maxDefaultNodeRows))
 	flags.BoolVar(&options.listsRanges, "ranges", false, "also list every range")
 	addDurationFlag(flags, &options.timeout, "timeout", 10*time.Second, "time to wait for an answer; 0 waits forever")
 	options.connection.addFlags(flags)
@@ -41,61 +53,93 @@ func newStatusCommand() *cobra.Command {
 }
 
 func runStatus(ctx context.Context, options statusOptions) error {
-	clientConfig, err := options.connection.loadConfig()
-	if err != nil {
-		return err
-	}
-	rpcClient, err := connection.NewRPCClient(clientConfig.CertificateDirectory, certificate.RoleWorker, rpc.TCPNetwork{}, slog.New(slog.DiscardHandler))
+	rpcClient, addresses, err := options.connection.connectObserver()
 	if err != nil {
 		return err
 	}
 	defer rpcClient.Close()
 	ctx, cancel := limitDuration(ctx, options.timeout)
 	defer cancel()
-	status, err := node.GetStatus(ctx, rpcClient, clientConfig.Addresses)
+	status, err := monitor.GetStatus(ctx, rpcClient, addresses)
 	if err != nil {
 		return err
 	}
 	if options.printsJSON {
-		return printJSON(status)
+		err = printJSON(status)
+	} else {
+		err = printStatus(status, options)
 	}
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	if err == nil && options.checksHealth && status.Health != monitor.Healthy {
+		return exitError{fmt.Errorf("the cluster is %s", status.Health), healthExitStatuses[status.Health]}
+	}
+	return err
+}
+
+func printStatus(status *monitor.Status, options statusOptions) error {
+	table := newTable(os.Stdout)
 	printSummary(table, status)
-	printNodes(table, status)
+	for _, problem := range status.Problems {
+		fmt.Fprintf(table, "\n%s: %s\n  %s\n", strings.ToUpper(string(problem.Severity)), problem.Summary, problem.Action)
+	}
+	printNodes(table, status, options.listsAllNodes)
 	if options.listsRanges {
 		printRanges(table, status)
 	}
 	return table.Flush()
 }
 
-func describeHealth(status *node.Status) string {
-	switch {
-	case status.UnavailableRangeCount > 0:
-		return "unavailable: some ranges lack a leader or a majority; restart or reconnect the nodes that are not live"
-	case status.UnderReplicatedRangeCount > 0:
-		return "degraded: all data is available; restart the nodes that are not live, or wait for the repair"
-	}
-	return "healthy"
-}
-
-func printSummary(table *tabwriter.Writer, status *node.Status) {
+func printSummary(table io.Writer, status *monitor.Status) {
+	liveNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(member node.MemberStatus) bool { return !member.IsLive() })
+	fmt.Fprintf(table, "Health:\t%s\n", status.Health)
 	fmt.Fprintf(table, "Cluster:\t%s\n", status.ClusterID)
-	fmt.Fprintf(table, "Health:\t%s\n", describeHealth(status))
-	fmt.Fprintf(table, "Ranges:\t%d (%d unavailable, %d under-replicated)\n",
-		len(status.Ranges), status.UnavailableRangeCount, status.UnderReplicatedRangeCount)
+	fmt.Fprintf(table, "Nodes:\t%d of %d live\n", len(liveNodes), len(status.Nodes))
+	fmt.Fprintf(table, "Ranges:\t%d (%d unavailable, %d under-replicated, %d being copied)\n",
+		len(status.Ranges), status.UnavailableRangeCount, status.UnderReplicatedRangeCount, status.Repair.CopyCount)
 	fmt.Fprintf(table, "Space:\t%s used, %s available, %s capacity (all replicas)\n",
-		humanize.IBytes(status.UsedBytes), humanize.IBytes(status.AvailableBytes), humanize.IBytes(status.CapacityBytes))
-}
-
-func printNodes(table *tabwriter.Writer, status *node.Status) {
-	fmt.Fprint(table, "\nNODE\tADDRESS\tSTATE\tREPLICAS\tLEADERS\tUSED\tAVAILABLE\tFAILURE DOMAIN\n")
-	for _, member := range status.Nodes {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n", member.ID, member.Address, member.Liveness,
-			member.ReplicaCount, member.LeaderCount, humanize.IBytes(member.UsedBytes), humanize.IBytes(member.AvailableBytes), member.FailureDomain)
+		formatBytes(status.UsedBytes), formatBytes(status.AvailableBytes), formatBytes(status.CapacityBytes))
+	if status.SessionCount != nil {
+		fmt.Fprintf(table, "Clients:\t%d\n", *status.SessionCount)
 	}
 }
 
-func printRanges(table *tabwriter.Writer, status *node.Status) {
+// selectNodeRows returns the nodes that have a problem, unless all nodes fit.
+func selectNodeRows(status *monitor.Status) []node.MemberStatus {
+	if len(status.Nodes) <= maxDefaultNodeRows {
+		return status.Nodes
+	}
+	hasProblem := map[string]bool{}
+	for _, problem := range status.Problems {
+		for _, address := range problem.Addresses {
+			hasProblem[address] = true
+		}
+	}
+	rows := slices.DeleteFunc(slices.Clone(status.Nodes), func(member node.MemberStatus) bool { return !hasProblem[member.Address] })
+	return rows[:min(len(rows), maxDefaultNodeRows)]
+}
+
+func printNodes(table io.Writer, status *monitor.Status, listsAllNodes bool) {
+	rows := status.Nodes
+	if !listsAllNodes {
+		rows = selectNodeRows(status)
+	}
+	if len(rows) > 0 {
+		fmt.Fprint(table, "\nNODE\tADDRESS\tSTATE\tMODE\tREPLICAS\tLEADERS\tUSED\tAVAILABLE\tSYNC\tCLOCK\tFAILURE DOMAIN\n")
+	}
+	for _, member := range rows {
+		clockOffset := "-"
+		if member.HasAnswered {
+			clockOffset = fmt.Sprintf("%+.3f s", member.ClockOffsetSeconds)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", member.ID, member.Address, member.Liveness, member.Mode,
+			member.ReplicaCount, member.LeaderCount, formatBytes(member.UsedBytes), formatBytes(member.AvailableBytes),
+			formatSeconds(member.SyncLatencySeconds), clockOffset, member.FailureDomain)
+	}
+	if omittedCount := len(status.Nodes) - len(rows); omittedCount > 0 {
+		fmt.Fprintf(table, "\n%s not shown; --nodes lists all.\n", monitor.FormatCount(omittedCount, "node"))
+	}
+}
+
+func printRanges(table io.Writer, status *monitor.Status) {
 	fmt.Fprint(table, "\nRANGE\tSPACE\tFIRST GROUP\tSIZE\tLEADER\tVOTERS\tLEARNERS\n")
 	for _, rangeStatus := range status.Ranges {
 		leader := "none"
@@ -103,6 +147,6 @@ func printRanges(table *tabwriter.Writer, status *node.Status) {
 			leader = rangeStatus.Leader.String()
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%v\t%v\n", rangeStatus.ID, rangeStatus.Space, rangeStatus.FirstGroup,
-			humanize.IBytes(uint64(rangeStatus.SizeBytes)), leader, rangeStatus.Voters, rangeStatus.Learners)
+			formatBytes(rangeStatus.SizeBytes), leader, rangeStatus.Voters, rangeStatus.Learners)
 	}
 }

@@ -2,6 +2,7 @@ package fs
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"syscall"
 )
@@ -14,6 +15,20 @@ type Credentials struct {
 	// ListGroups returns the supplementary groups, and may be nil. It is called
 	// only when they decide a check, because they can be costly to obtain.
 	ListGroups func() []uint32
+}
+
+// GetProcessCredentials returns the effective IDs and the groups of this process.
+func GetProcessCredentials() (Credentials, error) {
+	groups, err := os.Getgroups()
+	groupIDs := make([]uint32, len(groups))
+	for index, group := range groups {
+		groupIDs[index] = uint32(group)
+	}
+	return Credentials{
+		UserID:     uint32(os.Geteuid()),
+		GroupID:    uint32(os.Getegid()),
+		ListGroups: func() []uint32 { return groupIDs },
+	}, err
 }
 
 // The bits of a permission mask, as in access(2).

@@ -41,8 +41,8 @@ type Status struct {
 	UnavailableRangeCount int `json:"unavailable_range_count"`
 	// UnderReplicatedRangeCount counts the ranges with a voter that is not live.
 	UnderReplicatedRangeCount int `json:"under_replicated_range_count"`
-	// SessionCount is the number of connected clients. It is 0 while the system range is unavailable.
-	SessionCount int64 `json:"session_count"`
+	// SessionCount is the number of connected clients. It is nil while the system range is unavailable.
+	SessionCount *int64 `json:"session_count"`
 }
 
 // MemberStatus describes one node.
@@ -146,10 +146,10 @@ func buildStatus(response *wire.ClusterStatusResponse, conditions map[uint64]*wi
 		AvailableBytes:        response.Space.GetAvailableBytes(),
 		UnavailableRangeCount: countGaps(response.Routes),
 	}
-	sizeBytes := map[uint64]int64{}
+	sizeBytes, sessionCount := map[uint64]int64{}, int64(0)
 	for _, condition := range conditions {
 		maps.Copy(sizeBytes, condition.GetRangeSizeBytes())
-		status.SessionCount = max(status.SessionCount, condition.GetSessionCount())
+		sessionCount = max(sessionCount, condition.GetSessionCount())
 	}
 	members, isLive := map[ID]*MemberStatus{}, map[uint64]bool{}
 	for _, member := range response.Members {
@@ -176,6 +176,9 @@ func buildStatus(response *wire.ClusterStatusResponse, conditions map[uint64]*wi
 			status.UnderReplicatedRangeCount++
 		}
 		status.Ranges = append(status.Ranges, rangeStatus)
+	}
+	if len(status.Ranges) > 0 && status.Ranges[0].Leader != 0 {
+		status.SessionCount = &sessionCount
 	}
 	status.addMembers(response.Members, members)
 	return status

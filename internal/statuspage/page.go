@@ -112,8 +112,8 @@ func (p *Page) updateActivity(ctx context.Context) (hasSucceeded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.state.Activity = activity; err == nil {
-		history := p.state.History
-		p.state.History = append(history[max(0, len(history)+1-maxSampleCount):], sample{activity.Time, activity.Rates})
+		p.state.History = append(p.state.History, sample{activity.Time, activity.Rates})
+		p.state.History = p.state.History[max(0, len(p.state.History)-maxSampleCount):]
 	}
 	return err == nil
 }

@@ -67,8 +67,9 @@ function renderBanner(tone, title, detail, problems = []) {
     createElement("div", "", createElement("strong", "", problem.summary), createElement("div", "", problem.action)))));
 }
 
-function createSpaceMeter({ capacity_bytes: capacityBytes, available_bytes: availableBytes }) {
-  const fraction = capacityBytes > 0 ? 1 - availableBytes / capacityBytes : 0;
+// Like df, the meter omits the reserve and the space of other programs.
+function createSpaceMeter({ used_bytes: usedBytes, available_bytes: availableBytes }) {
+  const fraction = usedBytes / Math.max(1, usedBytes + availableBytes);
   return createMeter(fraction === 1 ? "red" : fraction > 0.9 ? "amber" : "blue", fraction);
 }
 
@@ -85,9 +86,11 @@ function renderTiles({ status, range_count: rangeCount }) {
     createTile("Live nodes", downCount > 0 ? "amber" : "", `${formatCount(status.nodes.length - downCount)} of ${formatCount(status.nodes.length)}`,
       downCount > 0 ? `${formatCount(downCount)} down` : domainCount > 0 ? `in ${formatQuantity(domainCount, "failure domain")}` : "no named failure domains"),
     createTile("Ranges", rangeTone, formatCount(rangeCount), rangeDetail),
-    createTile("Used space", "", formatBytes(status.used_bytes), "counting every replica"),
-    createTile("Available space", "", formatBytes(status.available_bytes), `of ${formatBytes(status.capacity_bytes)}`, createSpaceMeter(status)),
-    createTile("Clients", "", formatCount(status.session_count), "with a live session"));
+    createTile("Used space", "", formatBytes(status.used_bytes), "all replicas on live nodes", createSpaceMeter(status)),
+    createTile("Available space", "", formatBytes(status.available_bytes), `of ${formatBytes(status.capacity_bytes)} capacity`),
+    status.session_count === null
+      ? createTile("Clients", "", "–", "unknown at present")
+      : createTile("Clients", "", formatCount(status.session_count), "with a live session"));
 }
 
 function renderBalance(nodes) {
@@ -113,18 +116,18 @@ function renderBalance(nodes) {
     createElement("div", "columns", ...nodes.map(createColumn)));
 }
 
-function renderRepairs({ repair, under_replicated_range_count: rangeCount }) {
-  const backlog = rangeCount > 0
-    ? `${formatQuantity(rangeCount, "range")} under-replicated (${formatBytes(repair.under_replicated_bytes)}).`
-    : "No range needs a repair.";
-  const table = createTable([
+function renderRepairs({ repair, under_replicated_range_count: rangeCount, unavailable_range_count: unavailableCount }) {
+  const size = repair.under_replicated_bytes > 0 ? ` (${formatBytes(repair.under_replicated_bytes)})` : "";
+  setContent("repair-summary",
+    rangeCount > 0 ? `${formatQuantity(rangeCount, "range")} under-replicated${size}.` : "No range needs a repair.",
+    unavailableCount > 0 ? " A range without a majority cannot be repaired." : "",
+    repair.copy_count > 0 ? ` ${formatQuantity(repair.copy_count, "replica")} being copied.` : "");
+  setContent("copies", createTable([
     ["Kind", "", (copy) => (copy.is_repair ? createBadge("amber", "repair") : createBadge("blue", "move"))],
     ["From", "name", (copy) => copy.source_address],
     ["To", "name", (copy) => copy.target_address],
     ["Size", "number", (copy) => formatBytes(copy.size_bytes)],
-  ], repair.copies, "No replica is being copied.");
-  const progress = repair.copy_count > 0 ? ` ${formatQuantity(repair.copy_count, "replica")} being copied.` : "";
-  setContent("repairs", createElement("p", "", backlog + progress), createElement("div", "scrolling", table));
+  ], repair.copies, "No replica is being copied."));
 }
 
 function renderNodes(status, activity) {
@@ -138,14 +141,15 @@ function renderNodes(status, activity) {
   });
   const formatRate = (key, formatValue) => (row) => (row.rates ? formatValue(row.rates[key]) : "–");
   const domainColumns = rows.some((row) => row.failure_domain) ? [["Failure domain", "name", (row) => row.failure_domain]] : [];
+  setContent("node-count", `${formatCount(rows.length)} in all, those with a problem first`);
   setContent("nodes", createTable([
     ["Address", "name", (row) => row.address],
     ["State", "", (row) => (row.badges.length > 0 ? row.badges : [["green", "live"]]).map((badge) => createBadge(...badge))],
     ...domainColumns,
     ["Replicas", "number", (row) => formatCount(row.replica_count)],
     ["Leaders", "number", (row) => formatCount(row.leader_count)],
-    ["Used", "number", (row) => formatBytes(row.used_bytes)],
-    ["Available", "number", (row) => [formatBytes(row.available_bytes), createSpaceMeter(row)]],
+    ["Used", "number", (row) => [formatBytes(row.used_bytes), createSpaceMeter(row)]],
+    ["Available", "number", (row) => formatBytes(row.available_bytes)],
     ["Requests/s", "number", formatRate("requests_per_second", formatCount)],
     ["Read", "number", formatRate("read_bytes_per_second", formatByteRate)],
     ["Write", "number", formatRate("written_bytes_per_second", formatByteRate)],
