@@ -10,6 +10,9 @@ import (
 	"github.com/nereidfs/nereid/internal/kv"
 )
 
+// maxRangeConcurrency bounds the pages in memory, of up to 16 MiB each.
+const maxRangeConcurrency = 64
+
 // Config selects the cluster and the depth of a check.
 type Config struct {
 	KV *kv.Client
@@ -21,10 +24,15 @@ type checker struct {
 	config   Config
 	snapshot *kv.Snapshot
 	content  *content.Store
-	// inodes holds the complete inodes, sorted by number.
-	inodes []inodeRecord
+	// rangeConcurrency is the number of ranges that are read at once.
+	rangeConcurrency int
 
-	// reportMutex guards the fields of report that the readers of file bytes change.
+	// inodeMutex guards inodeBlocks while it is filled, and then the counts in its records.
+	inodeMutex sync.Mutex
+	// inodeBlocks holds the complete inodes, sorted by number, in one block per range. No block is empty.
+	inodeBlocks [][]inodeRecord
+
+	// reportMutex guards report.
 	reportMutex sync.Mutex
 	report      Report
 }
@@ -40,6 +48,9 @@ func Check(ctx context.Context, config Config) (*Report, error) {
 	defer c.content.Close()
 	c.report.Timestamp = snapshot.Timestamp
 
+	if c.rangeConcurrency, err = chooseRangeConcurrency(ctx, config.KV); err != nil {
+		return nil, fmt.Errorf("list ranges: %w", err)
+	}
 	if err := c.compareReplicas(ctx); err != nil {
 		return nil, fmt.Errorf("compare replicas: %w", err)
 	}
@@ -54,8 +65,18 @@ func Check(ctx context.Context, config Config) (*Report, error) {
 	return &c.report, nil
 }
 
+// chooseRangeConcurrency keeps about one scan on each node, so that the check disturbs a small cluster no more than a large one.
+func chooseRangeConcurrency(ctx context.Context, client *kv.Client) (int, error) {
+	routes, err := client.ListRoutes(ctx)
+	leaderIDs := map[uint64]bool{}
+	for _, route := range routes {
+		leaderIDs[route.LeaderNodeId] = true
+	}
+	return max(1, min(len(leaderIDs), maxRangeConcurrency)), err
+}
+
 func (c *checker) compareReplicas(ctx context.Context) error {
-	differences, err := c.snapshot.CompareReplicas(ctx)
+	differences, err := c.snapshot.CompareReplicas(ctx, c.rangeConcurrency)
 	for _, difference := range differences {
 		replica := fmt.Sprintf("the replica of range %016x on node %016x", difference.RangeID, difference.NodeID)
 		if difference.Err != nil {

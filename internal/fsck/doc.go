@@ -13,5 +13,5 @@
 // bytes of the intervals that the snapshot lists. Bytes that were overwritten in
 // the meantime are no longer live, and their absence is no damage.
 //
-// The check keeps about 40 bytes of memory for each inode.
+// Steps 1 to 3 read several ranges at once. The check keeps 40 bytes of memory for each inode.
 package fsck

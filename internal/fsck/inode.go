@@ -2,8 +2,10 @@ package fsck
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"syscall"
 
@@ -16,7 +18,7 @@ import (
 
 const (
 	scanPageSize = 4096
-	// maxParallelChecks limits the files, and separately the intervals, that are read at once.
+	// maxParallelChecks limits the files of one range that are read at once.
 	maxParallelChecks = 16
 )
 
@@ -58,26 +60,62 @@ func (g *groupSummary) addRow(row *wire.Row) {
 	}
 }
 
-// checkInodes fills c.inodes, and makes the checks that need only one inode.
+// checkInodes fills c.inodeBlocks, and makes the checks that need only one inode.
 func (c *checker) checkInodes(ctx context.Context) error {
 	var intervals errgroup.Group
-	intervals.SetLimit(maxParallelChecks)
-	files, filesContext := errgroup.WithContext(ctx)
-	files.SetLimit(maxParallelChecks)
-	scanErr := c.scanGroups(filesContext, func(group groupSummary) {
-		c.checkGroup(group)
-		if group.stat != nil {
-			files.Go(func() error { return c.checkExtents(ctx, group, &intervals) })
-		}
+	intervals.SetLimit(max(maxParallelChecks, c.rangeConcurrency))
+	err := c.config.KV.VisitRanges(ctx, schema.RootInode, wire.FirstDataGroup-1, c.rangeConcurrency, func(scanContext context.Context, firstGroup, lastGroup uint64) error {
+		files, scanContext := errgroup.WithContext(scanContext)
+		files.SetLimit(maxParallelChecks)
+		var records []inodeRecord
+		scanErr := c.scanGroups(scanContext, firstGroup, lastGroup, func(group groupSummary) {
+			if record, isComplete := c.checkGroup(group); isComplete {
+				records = append(records, record)
+			}
+			if group.stat != nil {
+				// The intervals outlast scanContext.
+				files.Go(func() error { return c.checkExtents(ctx, group, &intervals) })
+			}
+		})
+		c.addInodeBlock(records)
+		return errors.Join(files.Wait(), scanErr)
 	})
-	filesErr := files.Wait()
-	return errors.Join(filesErr, scanErr, intervals.Wait())
+	slices.SortFunc(c.inodeBlocks, func(a, b []inodeRecord) int { return cmp.Compare(a[0].number, b[0].number) })
+	err = errors.Join(err, intervals.Wait())
+	for record := range c.listInodes() {
+		if c.report.InodeCount++; record.isDirectory() {
+			c.report.DirectoryCount++
+		}
+	}
+	return err
 }
 
-// scanGroups visits the inode groups that have rows, in order.
-func (c *checker) scanGroups(ctx context.Context, visit func(groupSummary)) error {
-	current := groupSummary{inode: schema.RootInode}
-	for group, key := schema.RootInode, []byte(nil); schema.IsInode(group); {
+func (c *checker) addInodeBlock(records []inodeRecord) {
+	if len(records) > 0 {
+		// The copy has no spare capacity.
+		block := slices.Clone(records)
+		c.inodeMutex.Lock()
+		defer c.inodeMutex.Unlock()
+		c.inodeBlocks = append(c.inodeBlocks, block)
+	}
+}
+
+func (c *checker) listInodes() iter.Seq[*inodeRecord] {
+	return func(yield func(*inodeRecord) bool) {
+		for _, block := range c.inodeBlocks {
+			for index := range block {
+				if !yield(&block[index]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// scanGroups visits firstGroup and the groups up to lastGroup that have rows, in order.
+func (c *checker) scanGroups(ctx context.Context, firstGroup, lastGroup uint64, visit func(groupSummary)) error {
+	current := groupSummary{inode: firstGroup}
+	for group, key := firstGroup, []byte(nil); firstGroup <= group && group <= lastGroup; {
 		read := kv.ScanKeys(group, key, nil, scanPageSize)
 		read.GetScan().SpansGroups = true
 		results, err := c.snapshot.Read(ctx, read)
@@ -86,7 +124,7 @@ func (c *checker) scanGroups(ctx context.Context, visit func(groupSummary)) erro
 		}
 		page := results[0]
 		for _, row := range page.Rows {
-			if !schema.IsInode(row.Group) {
+			if row.Group > lastGroup {
 				break
 			}
 			if row.Group != current.inode {
@@ -95,7 +133,7 @@ func (c *checker) scanGroups(ctx context.Context, visit func(groupSummary)) erro
 			}
 			current.addRow(row)
 		}
-		// After the last range, the group wraps to 0, which is no inode.
+		// After the last range, the group wraps to 0.
 		group, key = page.LastGroup+1, nil
 		if page.IsTruncated {
 			lastRow := page.Rows[len(page.Rows)-1]
@@ -106,7 +144,7 @@ func (c *checker) scanGroups(ctx context.Context, visit func(groupSummary)) erro
 	return nil
 }
 
-func (c *checker) checkGroup(group groupSummary) {
+func (c *checker) checkGroup(group groupSummary) (record inodeRecord, isComplete bool) {
 	linkCount := group.stat.GetField(schema.StatFieldLinkCount)
 	switch {
 	case group.access == nil && group.stat == nil:
@@ -114,28 +152,24 @@ func (c *checker) checkGroup(group groupSummary) {
 		if group.inode == schema.RootInode || group.entryCount+group.extentCount > 0 {
 			c.reportProblem(KindIncompleteInode, group.inode, "has %d entries and %d extents, but no access key and no stat key", group.entryCount, group.extentCount)
 		}
-		return
+		return record, false
 	case group.access == nil:
 		if isBeingReclaimed := linkCount < 0 && group.hasOrphanRecord; !isBeingReclaimed {
 			c.reportProblem(KindIncompleteInode, group.inode, "has no access key")
 		}
-		return
+		return record, false
 	case group.stat == nil:
 		c.reportProblem(KindIncompleteInode, group.inode, "has no stat key")
-		return
+		return record, false
 	}
-	record := inodeRecord{
+	record = inodeRecord{
 		number:          group.inode,
 		parent:          uint64(group.access.GetField(schema.AccessFieldParent)),
 		linkCount:       int32(linkCount),
 		fileType:        uint16(group.access.GetField(schema.AccessFieldType)),
 		hasOrphanRecord: group.hasOrphanRecord,
 	}
-	c.inodes = append(c.inodes, record)
-	c.report.InodeCount++
-	if record.isDirectory() {
-		c.report.DirectoryCount++
-	} else if group.entryCount > 0 || group.inode == schema.RootInode {
+	if !record.isDirectory() && (group.entryCount > 0 || group.inode == schema.RootInode) {
 		c.reportProblem(KindWrongType, group.inode, "has type %#o and %d entries, expected a directory", record.fileType, group.entryCount)
 	}
 	if record.fileType != syscall.S_IFREG && group.extentCount > 0 {
@@ -144,4 +178,5 @@ func (c *checker) checkGroup(group groupSummary) {
 	if storedCount := group.stat.GetField(schema.StatFieldEntryCount); storedCount != group.entryCount {
 		c.reportProblem(KindWrongEntryCount, group.inode, "the entry count is %d, but it has %d entries", storedCount, group.entryCount)
 	}
+	return record, true
 }

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
@@ -11,7 +14,7 @@ import (
 )
 
 // directoryBatchSize is the number of directories whose entries one call reads.
-const directoryBatchSize = 256
+const directoryBatchSize = 64
 
 // reachability is the state of a directory in checkReachability.
 type reachability uint8
@@ -24,31 +27,45 @@ const (
 )
 
 func (c *checker) findInode(number uint64) *inodeRecord {
-	index, isFound := slices.BinarySearchFunc(c.inodes, number, func(record inodeRecord, number uint64) int { return cmp.Compare(record.number, number) })
-	if !isFound {
+	blockIndex, _ := slices.BinarySearchFunc(c.inodeBlocks, number, func(block []inodeRecord, number uint64) int {
+		return cmp.Compare(block[len(block)-1].number, number)
+	})
+	if blockIndex == len(c.inodeBlocks) {
 		return nil
 	}
-	return &c.inodes[index]
+	block := c.inodeBlocks[blockIndex]
+	index := sort.Search(len(block), func(index int) bool { return block[index].number >= number })
+	if block[index].number != number {
+		return nil
+	}
+	return &block[index]
 }
 
 // checkDirectories checks every entry, and counts the names of each inode.
 func (c *checker) checkDirectories(ctx context.Context) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(c.rangeConcurrency)
+	for _, block := range c.inodeBlocks {
+		workers.Go(func() error { return c.checkBlockDirectories(ctx, block) })
+	}
+	return workers.Wait()
+}
+
+func (c *checker) checkBlockDirectories(ctx context.Context, block []inodeRecord) error {
 	endKey := wire.GetPrefixEnd(schema.EntryPrefix())
 	var scans []*wire.Read
-	for index := range c.inodes {
-		if c.inodes[index].isDirectory() {
-			scans = append(scans, kv.ScanKeys(c.inodes[index].number, schema.EntryPrefix(), endKey, scanPageSize))
+	for index := range block {
+		if block[index].isDirectory() {
+			scans = append(scans, kv.ScanKeys(block[index].number, schema.EntryPrefix(), endKey, scanPageSize))
 		}
-		for len(scans) == directoryBatchSize || len(scans) > 0 && index == len(c.inodes)-1 {
+		for len(scans) == directoryBatchSize || len(scans) > 0 && index == len(block)-1 {
 			pages, err := c.snapshot.Read(ctx, scans...)
 			if err != nil {
 				return err
 			}
 			scans = nil
 			for _, page := range pages {
-				for _, row := range page.Rows {
-					c.checkEntry(row)
-				}
+				c.checkEntries(page.Rows)
 				if page.IsTruncated {
 					lastRow := page.Rows[len(page.Rows)-1]
 					scans = append(scans, kv.ScanKeys(lastRow.Group, slices.Concat(lastRow.Key, []byte{0}), endKey, scanPageSize))
@@ -59,7 +76,20 @@ func (c *checker) checkDirectories(ctx context.Context) error {
 	return nil
 }
 
-func (c *checker) checkEntry(row *wire.Row) {
+// checkEntries takes rows of one directory.
+func (c *checker) checkEntries(rows []*wire.Row) {
+	if len(rows) == 0 {
+		return
+	}
+	c.inodeMutex.Lock()
+	defer c.inodeMutex.Unlock()
+	directory := c.findInode(rows[0].Group)
+	for _, row := range rows {
+		c.checkEntry(directory, row)
+	}
+}
+
+func (c *checker) checkEntry(directory *inodeRecord, row *wire.Row) {
 	name, number := schema.ParseName(row.Key), uint64(row.Value.GetField(schema.EntryFieldInode))
 	target := c.findInode(number)
 	if target == nil {
@@ -71,7 +101,7 @@ func (c *checker) checkEntry(row *wire.Row) {
 		c.reportProblem(KindWrongType, row.Group, "entry %q has type %#o, but inode %#x has type %#o", name, entryType, number, target.fileType)
 	}
 	if target.isDirectory() {
-		c.findInode(row.Group).subdirectoryCount++
+		directory.subdirectoryCount++
 		if target.parent != row.Group {
 			c.reportProblem(KindWrongParent, number, "its parent is %#x, but it is entry %q of directory %#x", target.parent, name, row.Group)
 		}
@@ -79,14 +109,13 @@ func (c *checker) checkEntry(row *wire.Row) {
 	if target.referrer == 0 || target.parent == row.Group {
 		target.referrer = row.Group
 	}
-	if directory := c.findInode(row.Group); directory.parent == 0 {
+	if directory.parent == 0 {
 		c.reportProblem(KindUnreachableInode, number, "it is entry %q of the removed directory %#x", name, row.Group)
 	}
 }
 
 func (c *checker) checkLinkCounts() {
-	for index := range c.inodes {
-		record := &c.inodes[index]
+	for record := range c.listInodes() {
 		nameCount := record.nameCount
 		if record.number == schema.RootInode {
 			nameCount++
@@ -116,12 +145,11 @@ func (c *checker) checkReachability() {
 	if root := c.findInode(schema.RootInode); root != nil {
 		root.reachability = reachable
 	}
-	for index := range c.inodes {
-		if !c.inodes[index].isDirectory() {
+	for current := range c.listInodes() {
+		if !current.isDirectory() {
 			continue
 		}
 		var path []*inodeRecord
-		current := &c.inodes[index]
 		for ; current != nil && current.reachability == notVisited; current = c.findInode(current.referrer) {
 			current.reachability = onCurrentPath
 			path = append(path, current)

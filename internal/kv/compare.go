@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -18,11 +19,23 @@ type ReplicaDifference struct {
 	Err error
 }
 
-// CompareReplicas compares the rows of every voter of every range in the snapshot.
-func (s *Snapshot) CompareReplicas(ctx context.Context) ([]ReplicaDifference, error) {
+// CompareReplicas compares the rows of every voter of every range in the snapshot, for up to concurrency ranges at once.
+func (s *Snapshot) CompareReplicas(ctx context.Context, concurrency int) (differences []ReplicaDifference, err error) {
+	var mutex sync.Mutex
+	var unreachableNodes sync.Map
+	err = s.client.VisitRanges(ctx, s.firstGroup, s.lastGroup, concurrency, func(ctx context.Context, firstGroup, lastGroup uint64) error {
+		found, err := s.compareRanges(ctx, firstGroup, lastGroup, &unreachableNodes)
+		mutex.Lock()
+		defer mutex.Unlock()
+		differences = append(differences, found...)
+		return err
+	})
+	return differences, err
+}
+
+func (s *Snapshot) compareRanges(ctx context.Context, firstGroup, lastGroup uint64, unreachableNodes *sync.Map) ([]ReplicaDifference, error) {
 	var differences []ReplicaDifference
-	unreachableNodes := map[uint64]bool{}
-	for group := s.firstGroup; ; {
+	for group := firstGroup; ; {
 		body := &wire.RangeRequest_Checksum{Checksum: &wire.ChecksumRequest{Timestamp: s.Timestamp}}
 		request := &wire.RangeRequest{Group: group, Body: body}
 		expected, _, err := s.client.executeCall(ctx, rangeCall{request: request, acceptsFollower: true})
@@ -36,7 +49,7 @@ func (s *Snapshot) CompareReplicas(ctx context.Context) ([]ReplicaDifference, er
 			return nil, err
 		}
 		differences = append(differences, rangeDifferences...)
-		if expected.LastGroup >= s.lastGroup {
+		if expected.LastGroup >= lastGroup {
 			return differences, nil
 		}
 		group = expected.LastGroup + 1
@@ -49,7 +62,7 @@ const replicaAttemptLimit = 60
 // compareRange adds the nodes that stay unreachable to unreachableNodes, and does not retry for
 // those that are already in it. A dead node would otherwise delay every range.
 func (s *Snapshot) compareRange(
-	ctx context.Context, request *wire.RangeRequest, expected *wire.RangeResponse, unreachableNodes map[uint64]bool,
+	ctx context.Context, request *wire.RangeRequest, expected *wire.RangeResponse, unreachableNodes *sync.Map,
 ) ([]ReplicaDifference, error) {
 	var differences []ReplicaDifference
 	checkedNodes := map[uint64]bool{}
@@ -82,10 +95,13 @@ func (s *Snapshot) compareRange(
 				differences = append(differences, difference)
 			}
 		}
-		hasNewFailure := slices.ContainsFunc(failures, func(failure ReplicaDifference) bool { return !unreachableNodes[failure.NodeID] })
+		hasNewFailure := slices.ContainsFunc(failures, func(failure ReplicaDifference) bool {
+			isUnreachable, _ := unreachableNodes.Load(failure.NodeID)
+			return isUnreachable != true
+		})
 		if !hasNewFailure || retry.attemptCount == replicaAttemptLimit {
 			for _, failure := range failures {
-				unreachableNodes[failure.NodeID] = errors.Is(failure.Err, rpc.ErrNotSent)
+				unreachableNodes.Store(failure.NodeID, errors.Is(failure.Err, rpc.ErrNotSent))
 			}
 			return append(differences, failures...), nil
 		}

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -42,6 +45,32 @@ func (c *Client) ListRoutes(ctx context.Context) ([]*wire.Route, error) {
 		}
 		firstGroup = lastGroup + 1
 	}
+}
+
+// VisitRanges divides the groups [firstGroup, lastGroup] at the range boundaries that the client
+// knows, and calls visit for up to concurrency intervals at once. An interval holds several
+// ranges if its route is stale. The first error cancels the other calls.
+func (c *Client) VisitRanges(
+	ctx context.Context, firstGroup, lastGroup uint64, concurrency int, visit func(ctx context.Context, firstGroup, lastGroup uint64) error,
+) error {
+	if firstGroup == lastGroup {
+		return visit(ctx, firstGroup, lastGroup)
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(concurrency)
+	for nextGroup, isLast := firstGroup, false; !isLast; {
+		routeContext, cancel := context.WithTimeout(ctx, c.timeout)
+		route, err := c.findRoute(routeContext, nextGroup)
+		if cancel(); err != nil || ctx.Err() != nil {
+			err = cmp.Or(err, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err()))
+			workers.Go(func() error { return err })
+			break
+		}
+		first, last := nextGroup, min(route.Range.LastGroup, lastGroup)
+		workers.Go(func() error { return visit(ctx, first, last) })
+		nextGroup, isLast = last+1, last == lastGroup
+	}
+	return workers.Wait()
 }
 
 // refreshRoute asks one node for the routes from group on. Concurrent calls for a group share the request.

@@ -4,13 +4,18 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
-// holdRenewalInterval is a fraction of the time after which a leader releases a silent hold.
-const holdRenewalInterval = 10 * time.Second
+const (
+	// holdRenewalInterval is a fraction of the time after which a leader releases a silent hold.
+	holdRenewalInterval = 10 * time.Second
+	// maxParallelHolds renews 90,000 ranges within that interval, at 10 ms for each.
+	maxParallelHolds = 128
+)
 
 // Snapshot reads an interval of groups at one timestamp. It keeps the keys'
 // superseded versions, but not the payloads of deleted keys.
@@ -43,20 +48,26 @@ func (c *Client) Hold(ctx context.Context, firstGroup, lastGroup uint64) (*Snaps
 	return snapshot, nil
 }
 
-// sendToRanges applies action to each range in turn, and returns their highest timestamp.
+// sendToRanges applies action to each range, and returns their highest timestamp.
 func (s *Snapshot) sendToRanges(ctx context.Context, action wire.HoldRequest_Action) (timestamp int64, rangeCount int, err error) {
 	body := &wire.RangeRequest_Hold{Hold: &wire.HoldRequest{Action: action, HoldId: s.holdID, LastGroup: s.lastGroup}}
-	for group := s.firstGroup; ; {
-		response, err := s.client.executeRequest(ctx, &wire.RangeRequest{Group: group, Body: body})
-		if err != nil {
-			return 0, 0, err
+	var mutex sync.Mutex
+	err = s.client.VisitRanges(ctx, s.firstGroup, s.lastGroup, maxParallelHolds, func(ctx context.Context, group, lastGroup uint64) error {
+		for {
+			response, err := s.client.executeRequest(ctx, &wire.RangeRequest{Group: group, Body: body})
+			if err != nil {
+				return err
+			}
+			mutex.Lock()
+			timestamp, rangeCount = max(timestamp, response.Outcome.GetTimestamp()), rangeCount+1
+			mutex.Unlock()
+			if response.LastGroup >= lastGroup {
+				return nil
+			}
+			group = response.LastGroup + 1
 		}
-		timestamp, rangeCount = max(timestamp, response.Outcome.GetTimestamp()), rangeCount+1
-		if response.LastGroup >= s.lastGroup {
-			return timestamp, rangeCount, nil
-		}
-		group = response.LastGroup + 1
-	}
+	})
+	return timestamp, rangeCount, err
 }
 
 func (s *Snapshot) renewUntilReleased(ctx context.Context) {
