@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/testcluster"
+	"github.com/nereidfs/nereid/internal/wire"
 )
 
 // Each transaction writes at its anchor, and holds a shared lock on the key that the other writes.
@@ -34,4 +36,41 @@ func TestWoundedTransactionDoesNotStarveOlderOne(t *testing.T) {
 			requireCommit(t, clients[0], kv.Delete(getGroup(0), testKey), kv.Delete(getGroup(1), testKey))
 		}
 	})
+}
+
+// A round trip exceeds maxPrepareDelay here, as it does on a saturated machine.
+func TestStreamOfSharedLocksStarvesNoWriter(t *testing.T) {
+	writes := map[string][]*wire.Operation{
+		"one range":  {kv.Delete(getGroup(1), testKey)},
+		"two ranges": {newAddition(0, 1), kv.Delete(getGroup(1), testKey)},
+	}
+	for name, operations := range writes {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, testcluster.Config{}, 2, func(t *testing.T, cluster *testcluster.Cluster) {
+				const latency = 20 * time.Millisecond
+				cluster.Network.SetLatency(latency/2, latency)
+				var workers sync.WaitGroup
+				var isFinished atomic.Bool
+				defer workers.Wait()
+				defer isFinished.Store(true)
+				for range 8 {
+					client := cluster.NewClient()
+					workers.Go(func() {
+						for !isFinished.Load() {
+							_, err := commit(t.Context(), client, newAddition(0, 1), kv.Check(getGroup(1), testKey, kv.IsAbsent()))
+							assert.NoError(t, err)
+						}
+					})
+				}
+				writer := cluster.NewClient()
+				for range 20 {
+					time.Sleep(10 * latency)
+					start := time.Now()
+					requireCommit(t, writer, operations...)
+					t.Log(time.Since(start))
+					require.Less(t, time.Since(start), 50*latency, "virtual time")
+				}
+			})
+		})
+	}
 }

@@ -14,6 +14,7 @@
 // log. A waiter asks the lock's anchor for the outcome. The anchor's leader aborts
 // the attempt through its log if it is not running it, or if the waiter is an
 // older request, which prevents deadlock. The waiter then resolves the lock itself.
+// Meanwhile younger transactions take no lock in its group, so no waiter starves.
 //
 // Timeouts affect only progress: aborting a live attempt is always safe.
 //

@@ -1,10 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/slowlog"
@@ -17,84 +17,33 @@ const (
 	pushDelay = 10 * time.Millisecond
 	// pushTimeout makes a waiter that cannot reach the anchor check that its own replica still leads.
 	pushTimeout = 2 * attemptWaitTimeout
-	// maxPrepareDelay bounds how long a prepare yields to waiters, which may in turn wait for its transaction.
-	maxPrepareDelay = 20 * time.Millisecond
 )
 
 // youngestRequestID stands for a waiter that holds no lock, and so need not abort anyone.
 var youngestRequestID = &wire.RequestID{Timestamp: math.MaxInt64}
-
-// waiterSet counts the waiters that hold no lock, by group. New prepares yield to
-// them, or a stream of overlapping shared locks would starve them.
-type waiterSet struct {
-	mutex  sync.Mutex
-	groups map[uint64]*groupWaiters
-}
-
-type groupWaiters struct {
-	count int
-	// finished is closed when count returns to 0.
-	finished chan struct{}
-}
-
-func (s *waiterSet) addWaiter(group uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.groups == nil {
-		s.groups = map[uint64]*groupWaiters{}
-	}
-	if s.groups[group] == nil {
-		s.groups[group] = &groupWaiters{finished: make(chan struct{})}
-	}
-	s.groups[group].count++
-}
-
-func (s *waiterSet) removeWaiter(group uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	waiters := s.groups[group]
-	if waiters.count--; waiters.count == 0 {
-		close(waiters.finished)
-		delete(s.groups, group)
-	}
-}
-
-func (s *waiterSet) yieldToWaiters(group uint64) {
-	s.mutex.Lock()
-	waiters := s.groups[group]
-	s.mutex.Unlock()
-	if waiters != nil {
-		select {
-		case <-waiters.finished:
-		case <-time.After(maxPrepareDelay):
-		}
-	}
-}
 
 // lockWaiter is one request that waits for locks. It calls finish when it has its result.
 type lockWaiter struct {
 	server *rangeServer
 	// lockHolderID is the waiter's request if it holds locks, and otherwise nil.
 	lockHolderID *wire.RequestID
-	// groups has an element for each addWaiter call.
-	groups []uint64
+	// queued is nil until the first wait.
+	queued *queuedWaiter
 }
 
 func (w *lockWaiter) finish() {
-	for _, group := range w.groups {
-		w.server.waiters.removeWaiter(group)
+	if w.queued != nil {
+		w.server.waiters.removeWaiter(w.queued)
 	}
 }
 
 // waitForLock returns when lock may be gone, or when it is time to look again.
 func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error {
 	defer slowlog.BeginStep().End(ctx, "wait for a lock")
-	waiterID := w.lockHolderID
-	if waiterID == nil {
-		waiterID = youngestRequestID
-		w.server.waiters.addWaiter(lock.Group)
-		w.groups = append(w.groups, lock.Group)
-	}
+	queued := w.server.waiters.addWaiter(lock.Group, cmp.Or(w.lockHolderID, lock.Prepare.RequestId), w.lockHolderID != nil)
+	w.finish()
+	w.queued = queued
+	waiterID := cmp.Or(w.lockHolderID, youngestRequestID)
 	select {
 	case <-lock.Released():
 		return nil
@@ -152,7 +101,6 @@ func (s *Store) resolveGroup(ctx context.Context, group uint64, attemptID *wire.
 }
 
 func (r *rangeServer) prepareGroup(ctx context.Context, group uint64, prepare *wire.PrepareRequest) (*wire.Outcome, error) {
-	r.waiters.yieldToWaiters(group)
 	result, err := r.proposeUntilUnlocked(ctx, &wire.Command{Group: group, Body: &wire.Command_Prepare{Prepare: prepare}}, prepare.RequestId)
 	if err != nil {
 		return nil, err

@@ -69,6 +69,11 @@ func (r *rangeServer) proposeUntilUnlocked(
 	waiter := lockWaiter{server: r, lockHolderID: lockHolderID}
 	defer waiter.finish()
 	for {
+		if command.GetPrepare() != nil {
+			if err := r.waiters.yieldToWaiters(ctx, command.Group, lockHolderID); err != nil {
+				return nil, err
+			}
+		}
 		result, err := r.proposeCommand(ctx, command, payloads...)
 		if err != nil || result.Conflict == nil {
 			return result, err
