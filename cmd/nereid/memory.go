@@ -13,7 +13,7 @@ import (
 // in 1 GiB and a mount in 256 MiB. See journal/garbage-collection.md.
 const (
 	defaultNodeMemoryTarget  = 896 << 20
-	defaultMountMemoryTarget = 224 << 20
+	defaultMountMemoryTarget = 192 << 20
 
 	// gcPercent trades memory below the target for fewer cycles, each of which also evicts pooled buffers.
 	gcPercent = 200

@@ -54,6 +54,7 @@ type server struct {
 	// ownThreads maps the ID of each thread in callOwnMount to its *fs.Attributes.
 	ownThreads sync.Map
 
+	heldWriteBytes          atomic.Int64
 	uninspectedRequestCount atomic.Uint64
 	failedOwnCallCount      atomic.Uint64
 }

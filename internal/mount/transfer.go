@@ -10,6 +10,14 @@ import (
 	"github.com/nereidfs/nereid/internal/mount/caller"
 )
 
+const (
+	// While the WRITE requests in progress hold maxHeldWriteBytes, a further one frees its
+	// data and copies it again from its blocked caller once it is admitted. Making it wait in
+	// the kernel instead would also delay every other request, without a timeout.
+	maxHeldWriteBytes = 12 << 20
+	minDroppedLength  = 16 << 10
+)
+
 func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
 	var length int
 	status := s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) (err error) {
@@ -84,9 +92,17 @@ func (s *server) writeDirectly(input *fuse.WriteIn, handle *fileHandle, data []b
 		return err
 	}
 	if split == nil {
+		length := int64(len(data))
+		request.DropsData = length >= minDroppedLength && s.heldWriteBytes.Load()+length > maxHeldWriteBytes
 		call, err := s.findCall(request)
 		if err != nil {
 			return err
+		}
+		if call.UsesRequestData() {
+			s.heldWriteBytes.Add(length)
+			defer s.heldWriteBytes.Add(-length)
+		} else {
+			discardPages(data)
 		}
 		if err := s.commitCall(&input.InHeader, handle, &call, request.Offset); err != nil {
 			return err

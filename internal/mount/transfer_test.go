@@ -9,6 +9,8 @@ import (
 	"os/signal"
 	"runtime"
 	"slices"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -135,6 +137,32 @@ func TestSplitTransferKeepsEveryByte(t *testing.T) {
 			length, err := form.read(openFile(t, readerPath, unix.O_RDONLY), data)
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(expected, data[:length]), name)
+		}
+	})
+}
+
+// Most of these writes exceed maxHeldWriteBytes, and are read again from their callers.
+func TestManyConcurrentWritesKeepEveryByte(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		const writerCount = 64
+		lengths := []int{100_000, mebibyte - 5000, mebibyte - 4096, mebibyte + 5000}
+		source := generateBytes(2 * mebibyte)
+		getData := func(index int) []byte { return source[index:][:lengths[index%len(lengths)]] }
+		var writers sync.WaitGroup
+		start := make(chan struct{})
+		for index := range writerCount {
+			path, _ := mounts.getPaths(strconv.Itoa(index))
+			descriptor := openFile(t, path, unix.O_WRONLY|unix.O_CREAT)
+			writers.Go(func() {
+				<-start
+				writeAt(t, descriptor, getData(index), 0)
+			})
+		}
+		close(start)
+		writers.Wait()
+		for index := range writerCount {
+			_, path := mounts.getPaths(strconv.Itoa(index))
+			requireContent(t, path, getData(index))
 		}
 	})
 }

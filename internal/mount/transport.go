@@ -45,6 +45,9 @@ const (
 // which saves a thread switch per request, and polls if its wakeups are slow.
 // The watchdog adds a reader if that worker blocks. See journal/fuse-transport.md.
 //
+// The number of workers follows the number of blocked callers, so a request that
+// waits delays no other. Their memory is bounded instead: see messageBuffer and maxHeldWriteBytes.
+//
 // The buffers of a request are reused or unmapped once its handler has returned.
 type transport struct {
 	descriptor int
@@ -60,6 +63,8 @@ type transport struct {
 	// handlerCount is the number of requests in progress.
 	handlerCount atomic.Int32
 	spareCount   atomic.Int32
+	// residentBytes is the memory that the buffers keep between requests.
+	residentBytes atomic.Int64
 	// promotions turns a spare worker into a reader.
 	promotions chan struct{}
 
@@ -126,7 +131,8 @@ func (t *transport) runWorker() {
 		t.end(err)
 		return
 	}
-	defer unix.Munmap(memory) //nolint:errcheck // Only a wrong address fails.
+	buffer := &messageBuffer{memory: memory, totalResidentBytes: &t.residentBytes}
+	defer buffer.close()
 	var reader requestReader
 	for {
 		length, err := reader.readRequest(t, memory)
@@ -135,14 +141,15 @@ func (t *transport) runWorker() {
 		case err != nil:
 			t.end(err)
 			return
-		case !t.serveRequest(memory[:length:length], memory[length:]):
+		case !t.serveRequest(buffer, length):
 			return
 		}
 	}
 }
 
 // serveRequest is called by a reader, and reports whether the worker is a reader again.
-func (t *transport) serveRequest(request, reply []byte) bool {
+func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool {
+	request, reply := buffer.memory[:requestLength:requestLength], buffer.memory[requestLength:]
 	header := *(*fuse.InHeader)(unsafe.Pointer(&request[0]))
 	if header.Opcode == opcodeForget || header.Opcode == opcodeBatchForget {
 		// These never block, and have no reply.
@@ -163,6 +170,7 @@ func (t *transport) serveRequest(request, reply []byte) bool {
 		// A write fails only if the request or the connection no longer exists.
 		_, _ = unix.Write(t.descriptor, reply[:length])
 	}
+	buffer.recordUse(requestLength + length)
 	if readerCount := t.readerCount.Load(); readerCount >= maxReaderCount || readerCount > 0 && t.hasSoleCaller() {
 		return t.waitForPromotion()
 	}

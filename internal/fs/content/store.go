@@ -25,6 +25,8 @@ const (
 
 	defaultStagingBytes = 48 << 20
 	defaultCacheBytes   = 48 << 20
+	// inlineBytes limits the bytes in flight for inline writes.
+	inlineBytes = 8 << 20
 	// fetchBytes limits the bytes in flight for reads that miss the cache.
 	fetchBytes = 32 << 20
 )
@@ -59,6 +61,7 @@ type Store struct {
 	kv            *kv.Client
 	logger        *slog.Logger
 	stagingBudget *semaphore.Weighted
+	inlineBudget  *semaphore.Weighted
 	fetchBudget   *semaphore.Weighted
 	cache         *cache
 	appends       appendTable
@@ -78,6 +81,7 @@ func New(config Config) *Store {
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		stagingBudget: semaphore.NewWeighted(max(cmp.Or(config.StagingBytes, defaultStagingBytes), pieceSize)),
 		appends:       appendTable{queues: map[appendKey]*appendQueue{}},
+		inlineBudget:  semaphore.NewWeighted(inlineBytes),
 		fetchBudget:   semaphore.NewWeighted(fetchBytes),
 		cache:         newCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
 	}

@@ -71,6 +71,10 @@ func (w *Writer) attemptWrite(ctx context.Context, request WriteRequest) (*Resul
 }
 
 func (w *Writer) writeInline(ctx context.Context, request WriteRequest) (*Result, error) {
+	if err := w.store.inlineBudget.Acquire(ctx, request.Length); err != nil {
+		return nil, err
+	}
+	defer w.store.inlineBudget.Release(request.Length)
 	extent := &wire.Extent{Offset: request.Offset, Length: request.Length, Data: make([]byte, request.Length)}
 	if err := readFull(request.Data, extent.Data, 0); err != nil {
 		return nil, err

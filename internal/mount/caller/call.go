@@ -34,6 +34,8 @@ type Request struct {
 	Data []byte
 	// IsAppend reports that the file of a write has the O_APPEND flag.
 	IsAppend bool
+	// DropsData asks for a Call that reads Data again from the caller, if that is possible.
+	DropsData bool
 }
 
 // Call is a whole read or write system call.
@@ -49,9 +51,12 @@ type Call struct {
 	// completed before this one. It is set only if Length exceeds the first request.
 	completedCallCount int64
 	segments           []unix.RemoteIovec
-	// firstData is the payload of the first request, a prefix of the segments.
+	// firstData is the payload of the first request, a prefix of the segments, or nil if it was dropped.
 	firstData []byte
 }
+
+// UsesRequestData reports whether ReadAt needs Request.Data.
+func (c *Call) UsesRequestData() bool { return c.firstData != nil }
 
 // transfer holds the decoded arguments of a read or write system call.
 type transfer struct {
@@ -106,6 +111,9 @@ func (i *Inspector) inspectCall(request Request, call Call) (Call, error) {
 		(request.IsAppend || arguments.flags&unix.RWF_APPEND != 0)
 	if length == call.Length && isAppend == call.IsAppend {
 		// Whether or not this system call issued the request, the request stands alone.
+		if request.DropsData && verifySource(request, arguments, isAppend) == nil {
+			call.segments, call.firstData = arguments.segments, nil
+		}
 		return call, nil
 	}
 	if err := verifySource(request, arguments, isAppend); err != nil {
@@ -119,6 +127,9 @@ func (i *Inspector) inspectCall(request Request, call Call) (Call, error) {
 		length = max(min(length, sizeLimit-request.Offset), call.Length)
 	}
 	call.Length, call.IsAppend, call.segments = length, isAppend, arguments.segments
+	if request.DropsData {
+		call.firstData = nil
+	}
 	call.completedCallCount, err = i.readCompletedCallCount(&call)
 	return call, err
 }
