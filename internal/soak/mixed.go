@@ -57,6 +57,7 @@ func RunMixed(ctx context.Context, config MixedConfig) (Summary, error) {
 		cluster:       &cluster{},
 		report:        newReport(config.FindingsDirectory),
 		rateFactor:    config.RoundRate,
+		finalSpread:   min(time.Minute, config.Duration/5),
 		retainedBytes: semaphore.NewWeighted(maxRetainedBytes),
 		// The clock of the histories is monotonic, and begins at about StartTime.
 		startTime: time.Now().Add(-time.Since(config.StartTime)),

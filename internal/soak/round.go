@@ -164,7 +164,10 @@ func (r *round) verifyOutcome(workloadName string, result outcome) (finish func(
 	}
 	return func() {
 		defer r.run.retainedBytes.Release(weight)
-		sleep(r.run.retention, drawLogUniform(r.newClients(1)[0].random, minRetention, maxRetention))
+		random := r.newClients(1)[0].random
+		if !sleep(r.run.retention, drawLogUniform(random, minRetention, maxRetention)) {
+			sleep(r.run.lifetime, time.Duration(random.Float64()*float64(r.run.finalSpread)))
+		}
 		r.retry(result.verify)
 		r.run.report.addCount("rounds verified again later", 1)
 		r.remove()

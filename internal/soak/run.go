@@ -48,6 +48,8 @@ type run struct {
 	retainedBytes *semaphore.Weighted
 	// rateFactor scales the rates of the workloads.
 	rateFactor float64
+	// finalSpread is the time over which the rounds that are retained at the end are verified.
+	finalSpread time.Duration
 	// observeCall, if set, receives each call that is not expected to wait.
 	observeCall func(name string, call history.Call)
 }

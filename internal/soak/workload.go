@@ -24,6 +24,7 @@ var workloads = []workload{
 	{"medium-file", 900 * time.Millisecond, 4, fileWorkload{maxBlockLength: 160 * kibibyte, maxPause: 200 * time.Millisecond}.execute},
 	{"large-file", 3 * time.Second, 3, fileWorkload{maxBlockLength: 2 * mebibyte, maxPause: 500 * time.Millisecond}.execute},
 	{"unlinked-file", 4 * time.Second, 6, fileWorkload{maxBlockLength: 256 * kibibyte, maxPause: 2 * time.Second, isUnlinked: true}.execute},
+	{"watched-file", 1500 * time.Millisecond, 4, fileWorkload{maxBlockLength: 2 * kibibyte, maxPause: 600 * time.Millisecond, hasOneWriter: true}.execute},
 	{"tree", 400 * time.Millisecond, 6, executeTree},
 	{"log", 1500 * time.Millisecond, 4, localLog.execute},
 	{"lock", 1500 * time.Millisecond, 4, executeLock},

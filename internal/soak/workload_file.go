@@ -29,6 +29,8 @@ type fileWorkload struct {
 	maxPause       time.Duration
 	// isUnlinked removes the name of the file once every client has opened it.
 	isUnlinked bool
+	// hasOneWriter makes the other clients only read. They then keep read leases, which a contended file does not grant.
+	hasOneWriter bool
 }
 
 type fileRound struct {
@@ -58,7 +60,7 @@ func (w fileWorkload) execute(r *round) outcome {
 	if w.isUnlinked && !clients[0].try("unlink", func() error { return unix.Unlink(clients[0].getPath(fileName)) }) {
 		return outcome{}
 	}
-	runConcurrently(len(clients), func(index int) { f.runClient(clients[index], descriptors[index]) })
+	runConcurrently(len(clients), func(index int) { f.runClient(clients[index], descriptors[index], w.hasOneWriter && index > 0) })
 	if w.isUnlinked {
 		return outcome{verify: func(*client) bool {
 			r.addViolation(history.CheckFile(f.operations))
@@ -83,10 +85,10 @@ func (f *fileRound) verify(c *client) bool {
 	return true
 }
 
-func (f *fileRound) runClient(c *client, descriptor int) {
+func (f *fileRound) runClient(c *client, descriptor int, isReadOnly bool) {
 	for range fileCallsPerClient {
 		c.pause(f.maxPause)
-		operation := f.runOperation(c, descriptor)
+		operation := f.runOperation(c, descriptor, isReadOnly)
 		f.add(operation)
 		if f.isUnlinked && errors.Is(operation.Err, syscall.ESTALE) && f.run.timeline.isCutOff(c.extendToCreation(operation.Call)) {
 			return // the mount may have lost its session
@@ -97,11 +99,16 @@ func (f *fileRound) runClient(c *client, descriptor int) {
 	}
 }
 
-func (f *fileRound) runOperation(c *client, descriptor int) history.FileOperation {
+func (f *fileRound) runOperation(c *client, descriptor int, isReadOnly bool) history.FileOperation {
 	first, end := drawBlocks(c)
 	clusterPath := "/" + f.directory + "/" + fileName
 	usesCommands := !f.isUnlinked && f.run.cluster.binaryPath != ""
-	switch choice := c.random.IntN(400); {
+	const firstReadChoice, choiceCount = 165, 400
+	choice := c.random.IntN(choiceCount)
+	if isReadOnly {
+		choice = firstReadChoice + c.random.IntN(choiceCount-firstReadChoice)
+	}
+	switch {
 	case choice == 0 && usesCommands:
 		edit := f.drawEdit(c, history.Write)
 		_, call := c.runCommand(f.generateBlocks(edit), "write", clusterPath, "--offset", strconv.Itoa(f.offsets[edit.First]))
@@ -115,7 +122,7 @@ func (f *fileRound) runOperation(c *client, descriptor int) history.FileOperatio
 		return f.change(c, descriptor, history.Truncate)
 	case choice < 145:
 		return f.change(c, descriptor, history.Punch)
-	case choice < 165:
+	case choice < firstReadChoice:
 		return f.runTransaction(c, descriptor)
 	case choice < 240:
 		return f.getSize(c, descriptor)
