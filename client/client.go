@@ -20,8 +20,8 @@ import (
 type Config struct {
 	// Addresses names some nodes as HOST:PORT. One reachable node is enough.
 	Addresses []string
-	// CertificateDirectory holds ca.crt, worker.crt and worker.key.
-	CertificateDirectory string
+	// CredentialPath is the file that 'nereid join' wrote. The client renews the certificate in it.
+	CredentialPath string
 	// Timeout bounds each request to the cluster, retries included. Zero selects 25 seconds.
 	Timeout time.Duration
 	// UsesLeases caches names and attributes under read leases, as a mount does. No
@@ -35,10 +35,10 @@ type Config struct {
 }
 
 // LoadConfig reads a client.toml file. If path is empty, it reads the file that
-// the environment variable NEREID_CONFIG names.
+// the environment variable NEREID_CONFIG names, or else /etc/nereid/client.toml.
 func LoadConfig(path string) (Config, error) {
 	loaded, err := config.Load(path)
-	return Config{Addresses: loaded.Addresses, CertificateDirectory: loaded.CertificateDirectory, Timeout: loaded.Timeout}, err
+	return Config{Addresses: loaded.Addresses, CredentialPath: loaded.CredentialPath, Timeout: loaded.Timeout}, err
 }
 
 // Client is a session with a cluster. It is safe for concurrent use, and a process needs only one.
@@ -60,9 +60,9 @@ func connectClient(ctx context.Context, clientConfig Config, options connection.
 	}
 	options.Network, options.Logger = rpc.TCPNetwork{}, cmp.Or(clientConfig.Logger, slog.New(slog.DiscardHandler))
 	opened, err := connection.Open(ctx, config.Client{
-		Addresses:            clientConfig.Addresses,
-		CertificateDirectory: clientConfig.CertificateDirectory,
-		Timeout:              clientConfig.Timeout,
+		Addresses:      clientConfig.Addresses,
+		CredentialPath: clientConfig.CredentialPath,
+		Timeout:        clientConfig.Timeout,
 	}, options)
 	if err != nil {
 		return nil, err

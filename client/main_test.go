@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"log"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -16,7 +15,6 @@ import (
 	"github.com/nereidfs/nereid/client"
 	"github.com/nereidfs/nereid/internal/certificate"
 	"github.com/nereidfs/nereid/internal/config"
-	"github.com/nereidfs/nereid/internal/connection"
 	"github.com/nereidfs/nereid/internal/node"
 	"github.com/nereidfs/nereid/internal/rpc"
 )
@@ -25,14 +23,15 @@ import (
 func TestMain(m *testing.M) {
 	directory, err := os.MkdirTemp("", "nereid-client")
 	exitOnError(err)
-	exitOnError(certificate.GenerateCluster(directory))
+	authority, err := certificate.GenerateAuthority()
+	exitOnError(err)
 	var nodes []*node.Node
 	var addresses []string
 	for index := range 3 {
-		nodes = append(nodes, startNode(directory, index))
+		nodes = append(nodes, startNode(authority, filepath.Join(directory, strconv.Itoa(index))))
 		addresses = append(addresses, nodes[index].GetAddress())
 	}
-	initializeCluster(directory, addresses)
+	initializeCluster(authority, directory, addresses)
 
 	exitStatus := m.Run()
 	for _, runningNode := range nodes {
@@ -48,30 +47,29 @@ func exitOnError(err error) {
 	}
 }
 
-func startNode(directory string, index int) *node.Node {
-	serverTLS, err := certificate.LoadServerTLS(directory)
-	exitOnError(err)
-	clientTLS, err := certificate.LoadClientTLS(directory, certificate.RoleNode)
-	exitOnError(err)
-	runningNode, err := node.Start(node.Config{
-		DataDirectory: filepath.Join(directory, strconv.Itoa(index)),
-		ListenAddress: "127.0.0.1:0",
-		ServerTLS:     serverTLS,
-		ClientTLS:     clientTLS,
+func issueCredential(authority certificate.Authority, role certificate.Role) *certificate.Credential {
+	credential, err := authority.IssueCredential(certificate.Identity{
+		ID: certificate.ID(time.Now().UnixNano()), Role: role, IssueTime: time.Now(), ExpiryTime: time.Now().AddDate(0, 0, 1),
 	})
+	exitOnError(err)
+	return credential
+}
+
+func startNode(authority certificate.Authority, dataDirectory string) *node.Node {
+	runningNode, err := node.Start(node.Config{DataDirectory: dataDirectory, ListenAddress: "127.0.0.1:0", Credential: issueCredential(authority, certificate.RoleNode)})
 	exitOnError(err)
 	return runningNode
 }
 
-func initializeCluster(directory string, addresses []string) {
-	rpcClient, err := connection.NewRPCClient(directory, certificate.RoleAdmin, rpc.TCPNetwork{}, slog.New(slog.DiscardHandler))
-	exitOnError(err)
+func initializeCluster(authority certificate.Authority, directory string, addresses []string) {
+	rpcClient := rpc.NewClient(rpc.ClientConfig{Network: rpc.TCPNetwork{}, TLS: issueCredential(authority, certificate.RoleAdmin).NewClientTLS(nil)})
 	defer rpcClient.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	defer cancel()
 	exitOnError(node.Initialize(ctx, rpcClient, addresses))
+	exitOnError(issueCredential(authority, certificate.RoleWorker).Save(filepath.Join(directory, config.CredentialFileName)))
 	configPath := filepath.Join(directory, "client.toml")
-	exitOnError(config.WriteTOML(configPath, config.Client{Addresses: addresses, CertificateDirectory: "."}))
+	exitOnError(config.WriteTOML(configPath, config.Client{Addresses: addresses}))
 	exitOnError(os.Setenv(config.PathVariable, configPath))
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/nereidfs/nereid/client"
 	"github.com/nereidfs/nereid/internal/config"
+	"github.com/nereidfs/nereid/internal/connection"
 )
 
 // byteSize is a flag value such as 4096, 16KiB or 1.5GB.
@@ -76,37 +77,44 @@ func limitDuration(ctx context.Context, timeout time.Duration) (context.Context,
 
 // connectionOptions locate a cluster. Each flag overrides the configuration file.
 type connectionOptions struct {
-	configPath           string
-	addresses            []string
-	certificateDirectory string
+	configPath     string
+	addresses      []string
+	credentialPath string
 }
 
 func (o *connectionOptions) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&o.configPath, "config", "", "`path` of client.toml (default $"+config.PathVariable+")")
+	flags.StringVar(&o.configPath, "config", "", "`path` of client.toml (default $"+config.PathVariable+", or else in "+config.DefaultDirectory+")")
 	flags.StringSliceVar(&o.addresses, "addresses", nil, "comma-separated `HOST:PORT` of some nodes, instead of those in client.toml")
-	flags.StringVar(&o.certificateDirectory, "certificate-directory", "", "`directory` of the certificates, instead of that in client.toml")
+	flags.StringVar(&o.credentialPath, "credential", "", "`path` of the credential, instead of that in client.toml")
 }
 
 func (o *connectionOptions) loadConfig() (loaded config.Client, err error) {
-	if o.configPath != "" || o.addresses == nil || o.certificateDirectory == "" {
-		if loaded, err = config.Load(o.configPath); errors.Is(err, config.ErrNoPath) {
-			return loaded, fmt.Errorf("%w; pass --config, or both --addresses and --certificate-directory", err)
-		} else if err != nil {
+	if o.configPath != "" || o.addresses == nil || o.credentialPath == "" {
+		if loaded, err = config.Load(o.configPath); err != nil {
 			return loaded, err
 		}
 	}
 	if o.addresses != nil {
 		loaded.Addresses = o.addresses
 	}
-	if o.certificateDirectory != "" {
-		loaded.CertificateDirectory = o.certificateDirectory
+	if o.credentialPath != "" {
+		loaded.CredentialPath = o.credentialPath
 	}
 	return loaded, loaded.Validate()
 }
 
+// dialCluster returns a client for the calls of a command that needs no session.
+func (o *connectionOptions) dialCluster(ctx context.Context) (*connection.Client, error) {
+	clientConfig, err := o.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	return connection.Dial(ctx, clientConfig, connection.Options{})
+}
+
 func (o *connectionOptions) loadClientConfig() (client.Config, error) {
 	loaded, err := o.loadConfig()
-	return client.Config{Addresses: loaded.Addresses, CertificateDirectory: loaded.CertificateDirectory, Timeout: loaded.Timeout}, err
+	return client.Config{Addresses: loaded.Addresses, CredentialPath: loaded.CredentialPath, Timeout: loaded.Timeout}, err
 }
 
 func (o *connectionOptions) connectClient(ctx context.Context) (*client.Client, error) {

@@ -91,12 +91,12 @@ func describeFile(ctx context.Context, options infoOptions, path string) (*fileI
 	if err != nil {
 		return nil, err
 	}
-	rpcClient, addresses, err := options.connection.connectObserver()
+	client, err := options.connection.dialCluster(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer rpcClient.Close()
-	status, err := monitor.GetStatus(ctx, rpcClient, addresses)
+	defer client.Close()
+	status, err := monitor.GetStatus(ctx, client.RPC, client.Addresses)
 	if err != nil {
 		return nil, err
 	}

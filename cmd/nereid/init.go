@@ -3,83 +3,66 @@ package main
 import (
 	"context"
 	"fmt"
-	"log/slog"
-	"path/filepath"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
-	"github.com/nereidfs/nereid/internal/certificate"
+	"github.com/nereidfs/nereid/internal/access"
+	"github.com/nereidfs/nereid/internal/bootstrap"
 	"github.com/nereidfs/nereid/internal/config"
-	"github.com/nereidfs/nereid/internal/connection"
-	"github.com/nereidfs/nereid/internal/node"
-	"github.com/nereidfs/nereid/internal/rpc"
 )
 
+const startNodeAdvice = "Start the node with 'systemctl enable --now nereid-node', or run 'nereid node'."
+
 type initOptions struct {
-	client     config.Client
-	outputPath string
-	timeout    time.Duration
+	machine       bootstrap.Machine
+	nodeCount     int
+	tokenLifetime time.Duration
 }
 
 func newInitCommand() *cobra.Command {
 	var options initOptions
 	command := &cobra.Command{
-		Use:   "init --addresses HOST:PORT,... --certificate-directory DIRECTORY",
-		Short: "Create a cluster on waiting nodes and write client.toml",
-		Long: `Create a cluster on nodes that run with empty data directories, wait until it
-is usable, and write the client configuration. Repeating the command is safe.`,
-		Args: cobra.NoArgs,
-		RunE: bindRun(func(ctx context.Context, _ []string) error { return runInit(ctx, options) }),
+		Use:   "init --listen-address HOST:PORT",
+		Short: "Make this machine the first node of a new cluster, and print a token for the others",
+		Long: `Create the certificate authority of a new cluster, write this machine's credential
+and configuration, and print a token with which the other nodes join.
+
+The cluster forms by itself once --nodes nodes have joined and run 'nereid node'.`,
+		Example: "  nereid init --listen-address 10.0.0.1:7400 > node.token",
+		Args:    cobra.NoArgs,
+		RunE:    bindRun(func(context.Context, []string) error { return runInit(options) }),
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&options.client.Addresses, "addresses", nil, "comma-separated `HOST:PORT` of all initial nodes")
-	flags.StringVar(&options.client.CertificateDirectory, "certificate-directory", "", "`directory` with ca.crt, admin.crt and admin.key")
-	flags.StringVar(&options.outputPath, "output", "client.toml", "`path` of the client configuration to write")
-	addDurationFlag(flags, &options.timeout, "timeout", 2*time.Minute, "time to wait for the nodes; 0 waits forever")
-	requireFlags(command, "addresses", "certificate-directory")
+	addMachineFlags(flags, &options.machine)
+	flags.IntVar(&options.nodeCount, "nodes", 3, "number of nodes, this one included, over which the cluster first spreads its ranges")
+	addDurationFlag(flags, &options.tokenLifetime, "token-lifetime", access.DefaultTokenLifetime, "time after which the token expires")
+	requireFlags(command, "listen-address")
 	return command
 }
 
-func runInit(ctx context.Context, options initOptions) error {
-	if err := options.client.Validate(); err != nil {
-		return err
-	}
-	rpcClient, err := connection.NewRPCClient(options.client.CertificateDirectory, certificate.RoleAdmin, rpc.TCPNetwork{}, slog.New(slog.DiscardHandler))
-	if err != nil {
-		return err
-	}
-	defer rpcClient.Close()
-	ctx, cancel := limitDuration(ctx, options.timeout)
-	defer cancel()
-	if err := node.Initialize(ctx, rpcClient, options.client.Addresses); err != nil {
-		return err
-	}
-
-	if options.client.CertificateDirectory, err = convertToConfigPath(options.client.CertificateDirectory, options.outputPath); err != nil {
-		return err
-	}
-	if err := config.WriteTOML(options.outputPath, options.client); err != nil {
-		return fmt.Errorf("the cluster is initialized, but --output cannot be written: %w", err)
-	}
-	fmt.Printf("The cluster is usable; its client configuration is %s\n", options.outputPath)
-	return nil
+// addMachineFlags adds the flags that init and join share.
+func addMachineFlags(flags *pflag.FlagSet, machine *bootstrap.Machine) {
+	hostname, _ := os.Hostname() // an empty name is reported later
+	flags.StringVar(&machine.ConfigDirectory, "config-directory", config.DefaultDirectory, "`directory` to which the credential and the configuration are written")
+	flags.StringVar(&machine.Name, "name", hostname, "`name` of this machine in 'nereid credential list'")
+	addNodeLocationFlags(flags, &machine.DataDirectory, &machine.ListenAddress, &machine.AdvertiseAddress, &machine.FailureDomain)
 }
 
-// convertToConfigPath makes path relative to the file at configPath if it is
-// beside or below that file, so that both can be copied to another machine.
-// Otherwise it makes path absolute.
-func convertToConfigPath(path, configPath string) (string, error) {
-	path, err := filepath.Abs(path)
+func runInit(options initOptions) error {
+	token, err := bootstrap.Initialize(options.machine, options.nodeCount, options.tokenLifetime)
 	if err != nil {
-		return "", err
+		return err
 	}
-	configDirectory, err := filepath.Abs(filepath.Dir(configPath))
-	if err != nil {
-		return "", err
+	if err := printToken(token.Encode()); err != nil {
+		return err
 	}
-	if relativePath, err := filepath.Rel(configDirectory, path); err == nil && filepath.IsLocal(relativePath) {
-		return relativePath, nil
-	}
-	return path, nil
+	fmt.Fprintf(os.Stderr, `Wrote the credential and the configuration to %s.
+%s
+Then, within %v, set up at least %d more nodes with the token, which is secret:
+  nereid join --listen-address HOST:PORT < TOKEN_FILE
+`, options.machine.ConfigDirectory, startNodeAdvice, options.tokenLifetime, options.nodeCount-1)
+	return nil
 }

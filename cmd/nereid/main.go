@@ -48,8 +48,10 @@ func main() {
 func newRootCommand() *cobra.Command {
 	root := newGroupCommand("nereid", "A distributed filesystem in which every call is a transaction",
 		newClusterCommand(),
-		newCertificatesCommand(),
 		newInitCommand(),
+		newJoinCommand(),
+		newTokenCommand(),
+		newCredentialCommand(),
 		newNodeCommand(),
 		newMountCommand(),
 		newStatusCommand(),

@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/nereidfs/nereid/internal/access"
 	"github.com/nereidfs/nereid/internal/certificate"
 	"github.com/nereidfs/nereid/internal/config"
 	"github.com/nereidfs/nereid/internal/node"
@@ -17,40 +20,51 @@ import (
 var errRestartRequested = errors.New("an administrator requested a restart")
 
 type nodeOptions struct {
-	daemon               daemonOptions
-	node                 node.Config
-	certificateDirectory string
+	daemon         daemonOptions
+	node           node.Config
+	configPath     string
+	credentialPath string
 }
 
 func newNodeCommand() *cobra.Command {
 	var options nodeOptions
 	command := &cobra.Command{
-		Use:   "node --data-directory DIRECTORY --listen-address HOST:PORT --certificate-directory DIRECTORY",
+		Use:   "node",
 		Short: "Run one storage node",
-		Long: `Run one storage node in the foreground.
-
-A node with an empty data directory waits for 'nereid init', or joins an
-existing cluster through --join.`,
+		Long: `Run one storage node in the foreground, as 'nereid init' or 'nereid join' has
+configured it. Each flag is also a key of node.toml, with underscores, and
+overrides that key. A node with an empty data directory joins as a new member.`,
 		Args: cobra.NoArgs,
-		RunE: bindRun(func(ctx context.Context, _ []string) error { return runNode(ctx, options) }),
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.node.DataDirectory, "data-directory", "", "`directory` that holds all state of the node")
-	flags.StringVar(&options.node.ListenAddress, "listen-address", "", "`HOST:PORT` on which to listen")
-	flags.StringVar(&options.certificateDirectory, "certificate-directory", "", "`directory` with ca.crt, node.crt and node.key")
-	flags.StringVar(&options.node.AdvertiseAddress, "advertise-address", "", "`HOST:PORT` that peers and clients dial (default --listen-address)")
+	command.RunE = bindRun(func(ctx context.Context, _ []string) error {
+		if err := config.ApplyToFlags(options.configPath, flags, "data_directory", "credential"); err != nil {
+			return err
+		}
+		return runNode(ctx, options)
+	})
+	flags.StringVar(&options.configPath, "config", filepath.Join(config.DefaultDirectory, config.NodeFileName), "`path` of node.toml")
+	flags.StringVar(&options.credentialPath, "credential", "", "`path` of the credential (default "+config.CredentialFileName+" beside --config)")
+	addNodeLocationFlags(flags, &options.node.DataDirectory, &options.node.ListenAddress, &options.node.AdvertiseAddress, &options.node.FailureDomain)
 	flags.StringSliceVar(&options.node.JoinAddresses, "join", nil, "comma-separated `HOST:PORT` of members of an existing cluster")
-	flags.StringVar(&options.node.FailureDomain, "failure-domain", "", "`name` shared by nodes that fail together, such as a rack")
 	flags.BoolVar(&options.node.TrustsCopiedDirectory, "trust-copied-directory", false, "serve from a copied data directory without waiting for every peer; an outdated copy can then lose writes")
 	addDurationFlag(flags, &options.node.RepairDelay, "repair-delay", node.DefaultRepairDelay, "time after which the replicas of an unreachable node are rebuilt elsewhere")
 	addDurationFlag(flags, &options.node.ScrubInterval, "scrub-interval", node.DefaultScrubInterval, "time between two verifications of all checksums on the disk")
+	addDurationFlag(flags, &options.node.CertificateLifetime, "certificate-lifetime", access.DefaultCertificateLifetime, "validity of the certificates that this node issues; each is renewed after a third of it")
 	addSizeFlag(flags, &options.node.CapacityBytes, "capacity", 0, "disk space that the node may use (default: the whole filesystem)")
 	addSizeFlag(flags, &options.node.CacheBytes, "cache-size", 0, "memory for cached keys (default: automatic)")
 	addSizeFlag(flags, &options.node.SplitBytes, "split-size", 0, "size at which a range splits (default: automatic)")
 	options.daemon.addFlags(flags, defaultNodeMemoryTarget)
-	requireFlags(command, "data-directory", "listen-address", "certificate-directory")
 	command.AddCommand(newNodeOperationCommands()...)
 	return command
+}
+
+// addNodeLocationFlags adds the settings that init and join write to node.toml.
+func addNodeLocationFlags(flags *pflag.FlagSet, dataDirectory, listenAddress, advertiseAddress, failureDomain *string) {
+	flags.StringVar(dataDirectory, "data-directory", config.DefaultDataDirectory, "`directory` that holds the data of the node")
+	flags.StringVar(listenAddress, "listen-address", "", "`HOST:PORT` on which the node listens")
+	flags.StringVar(advertiseAddress, "advertise-address", "", "`HOST:PORT` that peers and clients dial (default --listen-address)")
+	flags.StringVar(failureDomain, "failure-domain", "", "`name` shared by nodes that fail together, such as a rack")
 }
 
 func (o *nodeOptions) validate() error {
@@ -60,18 +74,10 @@ func (o *nodeOptions) validate() error {
 	if err := config.ValidateAddresses(o.node.JoinAddresses...); err != nil {
 		return fmt.Errorf("--join: %w", err)
 	}
-	host, _, err := net.SplitHostPort(o.node.ListenAddress)
-	if err != nil {
-		return fmt.Errorf("--listen-address: %w", err)
+	if o.node.CertificateLifetime < access.MinCertificateLifetime {
+		return fmt.Errorf("--certificate-lifetime must be at least %v, got %v", access.MinCertificateLifetime, o.node.CertificateLifetime)
 	}
-	if o.node.AdvertiseAddress == "" {
-		if host == "" || net.ParseIP(host).IsUnspecified() {
-			return fmt.Errorf("--advertise-address is required, because peers cannot dial --listen-address %s", o.node.ListenAddress)
-		}
-	} else if err := config.ValidateAddresses(o.node.AdvertiseAddress); err != nil {
-		return fmt.Errorf("--advertise-address: %w", err)
-	}
-	return nil
+	return config.ValidateNodeAddresses(o.node.ListenAddress, o.node.AdvertiseAddress)
 }
 
 func runNode(ctx context.Context, options nodeOptions) (err error) {
@@ -79,11 +85,12 @@ func runNode(ctx context.Context, options nodeOptions) (err error) {
 		return err
 	}
 	nodeConfig := options.node
-	if nodeConfig.ServerTLS, err = certificate.LoadServerTLS(options.certificateDirectory); err != nil {
+	credentialPath := cmp.Or(options.credentialPath, filepath.Join(filepath.Dir(options.configPath), config.CredentialFileName))
+	if nodeConfig.Credential, err = certificate.LoadCredential(credentialPath); err != nil {
 		return err
 	}
-	if nodeConfig.ClientTLS, err = certificate.LoadClientTLS(options.certificateDirectory, certificate.RoleNode); err != nil {
-		return err
+	if identity := nodeConfig.Credential.GetIdentity(); identity.Role != certificate.RoleNode {
+		return fmt.Errorf("a node cannot run with %v in %s: join with a token of the node role", identity, credentialPath)
 	}
 	daemon, err := startDaemon(options.daemon)
 	if err != nil {
@@ -100,6 +107,11 @@ func runNode(ctx context.Context, options nodeOptions) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	nodeConfig.OnRestartRequest = func() { cancel(errRestartRequested) }
+	renewer := access.Renewer{Credential: nodeConfig.Credential, Path: credentialPath, Lifetime: nodeConfig.CertificateLifetime, Logger: daemon.logger}
+	if err := renewer.RenewIfDue(ctx); err != nil {
+		return err
+	}
+	go renewer.Run(ctx)
 	runningNode, err := node.Start(nodeConfig)
 	if err != nil {
 		return err

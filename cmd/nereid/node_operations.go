@@ -4,16 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/internal/certificate"
-	"github.com/nereidfs/nereid/internal/connection"
 	"github.com/nereidfs/nereid/internal/lifecycle"
-	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -67,18 +63,14 @@ func (o *nodeOperationOptions) newCommand(use, summary, details string) *cobra.C
 }
 
 func runNodeOperation(ctx context.Context, options nodeOperationOptions, names []string) error {
-	clientConfig, err := options.connection.loadConfig()
+	client, err := options.connection.dialCluster(ctx)
 	if err != nil {
 		return err
 	}
-	rpcClient, err := connection.NewRPCClient(clientConfig.CertificateDirectory, certificate.RoleAdmin, rpc.TCPNetwork{}, slog.New(slog.DiscardHandler))
-	if err != nil {
-		return err
-	}
-	defer rpcClient.Close()
+	defer client.Close()
 	ctx, stop := catchInterrupt(ctx)
 	defer stop()
-	operator, err := lifecycle.NewOperator(ctx, rpcClient, clientConfig.Addresses, func(node *wire.NodeRecord, progress string) {
+	operator, err := lifecycle.NewOperator(ctx, client.RPC, client.Addresses, func(node *wire.NodeRecord, progress string) {
 		fmt.Fprintf(os.Stderr, "%s: %s\n", node.Address, progress)
 	})
 	if err != nil {

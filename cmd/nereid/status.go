@@ -53,14 +53,14 @@ also 3 for a degraded cluster, and 4 for an unavailable one.`,
 }
 
 func runStatus(ctx context.Context, options statusOptions) error {
-	rpcClient, addresses, err := options.connection.connectObserver()
+	ctx, cancel := limitDuration(ctx, options.timeout)
+	defer cancel()
+	client, err := options.connection.dialCluster(ctx)
 	if err != nil {
 		return err
 	}
-	defer rpcClient.Close()
-	ctx, cancel := limitDuration(ctx, options.timeout)
-	defer cancel()
-	status, err := monitor.GetStatus(ctx, rpcClient, addresses)
+	defer client.Close()
+	status, err := monitor.GetStatus(ctx, client.RPC, client.Addresses)
 	if err != nil {
 		return err
 	}

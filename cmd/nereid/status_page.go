@@ -36,11 +36,11 @@ has no authentication: whoever reaches --listen-address can read it.`,
 }
 
 func runStatusPage(ctx context.Context, options statusPageOptions) error {
-	rpcClient, addresses, err := options.connection.connectObserver()
+	client, err := options.connection.dialCluster(ctx)
 	if err != nil {
 		return err
 	}
-	defer rpcClient.Close()
+	defer client.Close()
 	// net.Listen takes an empty address as all interfaces.
 	if options.listenAddress == "" {
 		return errors.New("--listen-address must not be empty")
@@ -51,7 +51,7 @@ func runStatusPage(ctx context.Context, options statusPageOptions) error {
 	}
 	ctx, stop := catchInterrupt(ctx)
 	defer stop()
-	page := statuspage.New(rpcClient, addresses)
+	page := statuspage.New(client.RPC, client.Addresses)
 	go page.Run(ctx)
 	server := &http.Server{Handler: page.NewHandler(options.hostNames), ReadHeaderTimeout: httpHeaderTimeout}
 	context.AfterFunc(ctx, func() { _ = server.Close() })

@@ -61,15 +61,15 @@ func runTop(ctx context.Context, options topOptions) error {
 	if options.interval < minTopInterval || options.interval > node.MaxActivityDuration {
 		return fmt.Errorf("--interval is %v, expected %v to %v", options.interval, minTopInterval, node.MaxActivityDuration)
 	}
-	rpcClient, addresses, err := options.connection.connectObserver()
+	client, err := options.connection.dialCluster(ctx)
 	if err != nil {
 		return err
 	}
-	defer rpcClient.Close()
+	defer client.Close()
 	ctx, stop := catchInterrupt(ctx)
 	defer stop()
 	for index := uint(0); options.sampleCount == 0 || index < options.sampleCount; index++ {
-		activity, err := monitor.MeasureActivity(ctx, rpcClient, addresses, options.interval, int(options.rowLimit))
+		activity, err := monitor.MeasureActivity(ctx, client.RPC, client.Addresses, options.interval, int(options.rowLimit))
 		switch {
 		case ctx.Err() != nil:
 			return nil

@@ -35,9 +35,9 @@ func TestTwoClustersStartAtOnceInRelativeDirectories(t *testing.T) {
 	}
 	assert.NotEqual(t, clusters[0].getStatus().ClusterID, clusters[1].getStatus().ClusterID)
 
-	foreignCertificates := clusters[1].getPath("certificates")
+	foreignCredential := clusters[1].getPath("credential.pem")
 	for _, command := range [][]string{{"status"}, {"write", "/file"}} {
-		assertFailure(t, clusters[0].newClientCommand(nil, append(command, "--certificate-directory", foreignCertificates)...), "certificate")
+		assertFailure(t, clusters[0].newClientCommand(nil, append(command, "--credential", foreignCredential)...), "wrong cluster")
 	}
 }
 

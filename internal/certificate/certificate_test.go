@@ -1,160 +1,144 @@
-package certificate
+package certificate_test
 
 import (
-	"crypto/ecdsa"
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"net"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/certificate"
+	"github.com/nereidfs/nereid/internal/certificate/certificatetest"
 )
 
-func generateDirectory(t *testing.T) string {
-	directory := filepath.Join(t.TempDir(), "certificates")
-	require.NoError(t, GenerateCluster(directory))
-	return directory
-}
+var allRoles = []certificate.Role{certificate.RoleReadOnly, certificate.RoleWorker, certificate.RoleAdmin, certificate.RoleNode}
 
-func loadConfigs(t *testing.T, directory string, role Role) (clientConfig, serverConfig *tls.Config) {
-	clientConfig, err := LoadClientTLS(directory, role)
-	require.NoError(t, err)
-	serverConfig, err = LoadServerTLS(directory)
-	require.NoError(t, err)
-	return clientConfig, serverConfig
-}
-
-// performHandshake connects the two configurations over loopback.
-func performHandshake(t *testing.T, clientConfig, serverConfig *tls.Config) (state tls.ConnectionState, clientErr, serverErr error) {
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", serverConfig)
+// performHandshake returns the client as the server has verified it, or the error of the side that refuses first.
+func performHandshake(t *testing.T, server *certificate.Credential, clientConfig *tls.Config) (certificate.Peer, error) {
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", server.NewServerTLS())
 	require.NoError(t, err)
 	defer listener.Close()
-	clientConnection, err := net.Dial("tcp", listener.Addr().String())
-	require.NoError(t, err)
-	defer clientConnection.Close()
-	clientErrors := make(chan error)
-	go func() { clientErrors <- tls.Client(clientConnection, clientConfig).Handshake() }()
-	serverConnection, err := listener.Accept()
-	require.NoError(t, err)
-	defer serverConnection.Close()
-	server := serverConnection.(*tls.Conn)
-	serverErr = server.Handshake()
-	return server.ConnectionState(), <-clientErrors, serverErr
+	states := make(chan tls.ConnectionState, 1)
+	go func() {
+		connection, err := listener.Accept()
+		if assert.NoError(t, err) {
+			defer connection.Close()
+			_ = connection.(*tls.Conn).Handshake() // the client reports a failure
+			states <- connection.(*tls.Conn).ConnectionState()
+		}
+	}()
+	connection, err := tls.DialWithDialer(&net.Dialer{}, "tcp", listener.Addr().String(), clientConfig)
+	state := <-states
+	if err != nil {
+		return certificate.Peer{}, err
+	}
+	defer connection.Close()
+	return server.VerifyClient(state)
 }
 
-// replacePair overwrites the pair name with one that the directory's CA issues from template.
-func replacePair(t *testing.T, directory, name string, template *x509.Certificate) tls.Certificate {
-	authority, err := tls.LoadX509KeyPair(getCertificatePath(directory, authorityName), getKeyPath(directory, authorityName))
+func issueAtOffset(t *testing.T, authority certificate.Authority, role certificate.Role, offset time.Duration) *certificate.Credential {
+	issueTime := time.Now().Add(offset)
+	credential, err := authority.IssueCredential(certificate.Identity{ID: 1, Name: "test", Role: role, IssueTime: issueTime, ExpiryTime: issueTime.Add(time.Hour)})
 	require.NoError(t, err)
-	pair, err := issueKeyPair(template, &keyPair{certificate: authority.Leaf, key: authority.PrivateKey.(*ecdsa.PrivateKey)})
-	require.NoError(t, err)
-	require.NoError(t, pair.write(directory, name))
-	return tls.Certificate{Certificate: [][]byte{pair.certificate.Raw}, PrivateKey: pair.key}
+	return credential
 }
 
-func TestEveryRoleConnects(t *testing.T) {
-	directory := generateDirectory(t)
-	require.NoError(t, os.Remove(getKeyPath(directory, authorityName)))
-	for _, expectedRole := range allRoles {
-		clientConfig, serverConfig := loadConfigs(t, directory, expectedRole)
-		state, clientErr, serverErr := performHandshake(t, clientConfig, serverConfig)
-		require.NoError(t, clientErr)
-		require.NoError(t, serverErr)
-		require.EqualValues(t, tls.VersionTLS13, state.Version)
-		role, err := GetRole(state.PeerCertificates[0])
+func TestEveryRoleConnectsWithItsSavedCredential(t *testing.T) {
+	authority := certificatetest.GenerateAuthority(t)
+	server := certificatetest.IssueCredential(t, authority, certificate.RoleNode)
+	for _, role := range allRoles {
+		issued, path := certificatetest.IssueCredential(t, authority, role), filepath.Join(t.TempDir(), "credential.pem")
+		require.NoError(t, issued.Save(path))
+		loaded, err := certificate.LoadCredential(path)
 		require.NoError(t, err)
-		require.Equal(t, expectedRole, role)
+		assert.Equal(t, role == certificate.RoleNode, loaded.GetAuthority().Key != nil, "only a node holds the CA key")
+		peer, err := performHandshake(t, server, loaded.NewClientTLS(nil))
+		require.NoError(t, err)
+		assert.Equal(t, certificate.Peer{Identity: issued.GetIdentity()}, peer)
 	}
 }
 
 func TestInvalidPeersAreRejected(t *testing.T) {
-	t.Run("client of another cluster", func(t *testing.T) {
-		clientConfig, serverConfig := loadConfigs(t, generateDirectory(t), RoleNode)
-		foreignConfig, _ := loadConfigs(t, generateDirectory(t), RoleNode)
-		clientConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return &foreignConfig.Certificates[0], nil
-		}
-		_, _, serverErr := performHandshake(t, clientConfig, serverConfig)
-		require.ErrorContains(t, serverErr, "unknown authority")
-	})
-	t.Run("client with an unknown role", func(t *testing.T) {
-		directory := generateDirectory(t)
-		clientConfig, serverConfig := loadConfigs(t, directory, RoleWorker)
-		clientConfig.Certificates[0] = replacePair(t, directory, "guest", buildTemplate("guest"))
-		_, _, serverErr := performHandshake(t, clientConfig, serverConfig)
-		require.ErrorContains(t, serverErr, `unknown certificate role "guest"`)
-	})
-	t.Run("server without the node role", func(t *testing.T) {
-		directory := generateDirectory(t)
-		clientConfig, serverConfig := loadConfigs(t, directory, RoleWorker)
-		serverConfig.Certificates = clientConfig.Certificates
-		_, clientErr, _ := performHandshake(t, clientConfig, serverConfig)
-		require.ErrorContains(t, clientErr, "failed to verify certificate")
-
-		template := buildTemplate(RoleNode)
-		template.Subject.OrganizationalUnit = []string{string(RoleAdmin)}
-		serverConfig.Certificates = []tls.Certificate{replacePair(t, directory, "other", template)}
-		_, clientErr, _ = performHandshake(t, clientConfig, serverConfig)
-		require.ErrorContains(t, clientErr, `certificate has role "admin": expected "node"`)
-	})
-	t.Run("TLS 1.2", func(t *testing.T) {
-		clientConfig, serverConfig := loadConfigs(t, generateDirectory(t), RoleWorker)
-		clientConfig.MinVersion, clientConfig.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
-		_, _, serverErr := performHandshake(t, clientConfig, serverConfig)
-		require.ErrorContains(t, serverErr, "unsupported versions")
-	})
-}
-
-func TestKeyFilesArePrivate(t *testing.T) {
-	paths, err := filepath.Glob(filepath.Join(generateDirectory(t), "*.key"))
-	require.NoError(t, err)
-	require.Len(t, paths, 1+len(allRoles))
-	for _, path := range paths {
-		info, err := os.Stat(path)
-		require.NoError(t, err)
-		require.EqualValues(t, 0o600, info.Mode(), path)
+	authority, foreignAuthority := certificatetest.GenerateAuthority(t), certificatetest.GenerateAuthority(t)
+	node, worker := issueAtOffset(t, authority, certificate.RoleNode, 0), issueAtOffset(t, authority, certificate.RoleWorker, 0)
+	foreignNode := issueAtOffset(t, foreignAuthority, certificate.RoleNode, 0)
+	unverifying := foreignNode.NewClientTLS(nil)
+	unverifying.VerifyConnection = nil
+	anonymous := worker.NewClientTLS(nil)
+	anonymous.GetClientCertificate = nil
+	for _, testCase := range []struct {
+		server       *certificate.Credential
+		client       *tls.Config
+		expectedText string
+	}{
+		{foreignNode, worker.NewClientTLS(nil), "wrong cluster: the node has CA"},
+		{foreignNode, certificate.NewJoinTLS(authority.GetFingerprint()), "wrong cluster: the node has CA"},
+		{node, unverifying, `certificate "test" was not issued by CA`},
+		{node, anonymous, "presented no certificate"},
+		{worker, worker.NewClientTLS(nil), "expected the node role"},
+		{worker, certificate.NewJoinTLS(authority.GetFingerprint()), "expected the node role"},
+		{node, issueAtOffset(t, authority, certificate.RoleWorker, -2*time.Hour).NewClientTLS(nil), "and the clock of the node shows"},
+		{node, issueAtOffset(t, authority, certificate.RoleWorker, 48*time.Hour).NewClientTLS(nil), "clock skew"},
+		{issueAtOffset(t, authority, certificate.RoleNode, -2*time.Hour), worker.NewClientTLS(nil), "and the clock of this machine shows"},
+		{issueAtOffset(t, authority, certificate.RoleNode, 48*time.Hour), worker.NewClientTLS(nil), "clock skew"},
+	} {
+		_, err := performHandshake(t, testCase.server, testCase.client)
+		assert.ErrorContains(t, err, testCase.expectedText)
 	}
 }
 
-func TestGenerateClusterIsIdempotentAndResumable(t *testing.T) {
-	directory := generateDirectory(t)
-	clientConfig, _ := loadConfigs(t, directory, RoleWorker)
-	require.NoError(t, GenerateCluster(directory))
-	_, serverConfig := loadConfigs(t, directory, RoleWorker)
-	_, clientErr, serverErr := performHandshake(t, clientConfig, serverConfig)
-	require.NoError(t, clientErr)
-	require.NoError(t, serverErr)
+func TestServerCannotBorrowThePinnedAuthority(t *testing.T) {
+	authority := certificatetest.GenerateAuthority(t)
+	foreignPair, err := issueAtOffset(t, certificatetest.GenerateAuthority(t), certificate.RoleNode, 0).NewServerTLS().GetCertificate(nil)
+	require.NoError(t, err)
+	state := tls.ConnectionState{PeerCertificates: []*x509.Certificate{foreignPair.Leaf, authority.Certificate}}
+	assert.ErrorContains(t, certificate.NewJoinTLS(authority.GetFingerprint()).VerifyConnection(state), "was not issued by")
+}
 
-	// An interrupted call leaves every file but the CA certificate.
-	require.NoError(t, os.Remove(getCertificatePath(directory, authorityName)))
-	require.NoError(t, GenerateCluster(directory))
-	loadConfigs(t, directory, RoleWorker)
+func TestCredentialFileIsPrivate(t *testing.T) {
+	credential := certificatetest.IssueCredential(t, certificatetest.GenerateAuthority(t), certificate.RoleWorker)
+	path := filepath.Join(t.TempDir(), "credential.pem")
+	assertModeAfterSave := func(expected os.FileMode) {
+		require.NoError(t, credential.Save(path))
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		assert.Equal(t, expected, info.Mode())
+	}
+	assertModeAfterSave(0o600)
+	require.NoError(t, os.Chmod(path, 0o644))
+	_, err := certificate.LoadCredential(path)
+	assert.ErrorContains(t, err, "chmod o-rwx")
+	assertModeAfterSave(0o640)
 }
 
 func TestLoadErrorsNameTheirCause(t *testing.T) {
-	_, err := LoadServerTLS(t.TempDir())
-	require.ErrorContains(t, err, "ca.crt: no such file")
+	path := filepath.Join(t.TempDir(), "credential.pem")
+	_, err := certificate.LoadCredential(path)
+	assert.ErrorContains(t, err, "'nereid init' or 'nereid join' creates it")
 
-	directory := generateDirectory(t)
-	_, err = LoadClientTLS(directory, "guest")
-	require.ErrorContains(t, err, `unknown certificate role "guest"`)
-
-	replacePair(t, directory, string(RoleAdmin), buildTemplate(RoleWorker))
-	_, err = LoadClientTLS(directory, RoleAdmin)
-	require.ErrorContains(t, err, `admin.crt: certificate has role "worker": expected "admin"`)
-
-	require.NoError(t, os.Rename(getKeyPath(directory, string(RoleAdmin)), getKeyPath(directory, string(RoleWorker))))
-	_, err = LoadClientTLS(directory, RoleWorker)
-	require.ErrorContains(t, err, "worker.key: tls: private key does not match public key")
-
-	authorityPath := getCertificatePath(directory, authorityName)
-	require.NoError(t, os.Rename(getCertificatePath(generateDirectory(t), authorityName), authorityPath))
-	_, err = LoadServerTLS(directory)
-	require.ErrorContains(t, err, "ca.crt: x509: certificate signed by unknown authority")
-
-	require.NoError(t, os.WriteFile(authorityPath, []byte("text"), 0o600))
-	_, err = LoadServerTLS(directory)
-	require.ErrorContains(t, err, "ca.crt has no PEM certificate")
+	listBlocks := func() [][]byte {
+		require.NoError(t, certificatetest.IssueCredential(t, certificatetest.GenerateAuthority(t), certificate.RoleNode).Save(path))
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return bytes.Split(content, []byte("-----BEGIN"))[1:]
+	}
+	own, foreign := listBlocks(), listBlocks()
+	for expectedText, blocks := range map[string][][]byte{
+		"expected 2 certificates and a key":        own[:2],
+		"the CA key is absent":                     own[:3],
+		"the private key does not match":           {own[0], foreign[1], own[2], own[3]},
+		"was not issued by":                        {own[0], own[1], foreign[2], foreign[3]},
+		"absent or does not match the CA certific": {own[0], own[1], own[2], foreign[3]},
+	} {
+		require.NoError(t, os.WriteFile(path, bytes.Join(append([][]byte{nil}, blocks...), []byte("-----BEGIN")), 0o600))
+		_, err := certificate.LoadCredential(path)
+		assert.ErrorContains(t, err, expectedText)
+		assert.ErrorContains(t, err, path)
+	}
 }

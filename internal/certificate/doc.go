@@ -1,16 +1,18 @@
-// Package certificate creates and loads the credentials of one cluster.
+// Package certificate issues, stores and verifies the credentials of one cluster.
 //
 // A cluster has its own certificate authority (CA). A peer is identified by a
-// certificate that this CA signed and by the Role in that certificate, not by
+// certificate that this CA signed and by the Identity in that certificate, not by
 // a host name, so a node can change its address without a new certificate.
-// Every connection uses TLS 1.3 and authenticates both sides. Only RoleNode
-// may act as a server.
+// Every connection uses TLS 1.3. Only RoleNode may act as a server.
 //
-// The files of a certificate directory are:
+// A Credential is one PEM file, so that a renewal replaces it atomically:
 //
-//	ca.crt             the CA certificate; every process needs it
-//	ca.key             the CA key; needed only to issue certificates
-//	ROLE.crt, ROLE.key one pair for each of node, admin and worker
+//	CERTIFICATE   the machine's certificate
+//	PRIVATE KEY   its key, which never leaves the machine
+//	CERTIFICATE   the CA certificate
+//	PRIVATE KEY   the CA key; only in the credential of a node
 //
-// A process needs only ca.crt and the pair of its own role.
+// A client that has no valid certificate opens an enrollment connection, which
+// it marks by its TLS server name. Such a connection has no role, and serves only
+// to join or to renew. Package access decides who may, and what is revoked.
 package certificate

@@ -1,13 +1,11 @@
 package certificate
 
 import (
-	"crypto/x509"
 	"fmt"
 	"slices"
 )
 
-// Role is the kind of process that holds a certificate. It is stored as the
-// organizational unit of the subject.
+// Role is the kind of process that holds a certificate.
 type Role string
 
 const (
@@ -17,30 +15,23 @@ const (
 	RoleAdmin Role = "admin"
 	// RoleWorker is a mount or another filesystem client.
 	RoleWorker Role = "worker"
+	// RoleReadOnly is a worker that cannot change files.
+	RoleReadOnly Role = "read-only"
 )
 
 // allRoles is in ascending order of privilege.
-var allRoles = []Role{RoleWorker, RoleAdmin, RoleNode}
+var allRoles = []Role{RoleReadOnly, RoleWorker, RoleAdmin, RoleNode}
 
-func (r Role) validate() error {
+// Validate returns an error unless r is one of the four roles.
+func (r Role) Validate() error {
 	if !slices.Contains(allRoles, r) {
-		return fmt.Errorf("unknown certificate role %q: expected one of %q", r, allRoles)
+		return fmt.Errorf("unknown role %q: expected one of %q", r, allRoles)
 	}
 	return nil
 }
 
-// GetRole returns the role of a certificate. It does not verify the signature.
-func GetRole(certificate *x509.Certificate) (Role, error) {
-	units := certificate.Subject.OrganizationalUnit
-	if len(units) != 1 {
-		return "", fmt.Errorf("certificate %q has %d organizational units: expected 1, the role", certificate.Subject, len(units))
-	}
-	role := Role(units[0])
-	return role, role.validate()
-}
-
-// Includes reports whether r has every privilege of other. A node has those of
-// an admin, and an admin those of a worker. Every role includes the empty role.
+// Includes reports whether r has every privilege of other. Each role has those of
+// the roles below it. Every role includes the empty role.
 func (r Role) Includes(other Role) bool {
 	return slices.Index(allRoles, r) >= slices.Index(allRoles, other)
 }

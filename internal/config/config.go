@@ -1,62 +1,65 @@
-// Package config reads and writes client.toml, which tells a client where a
-// cluster is and which certificates to present:
+// Package config reads and writes the files of a configuration directory.
+// client.toml tells a client where a cluster is and which credential to present:
 //
 //	addresses = ["10.0.0.1:7400", "10.0.0.2:7400"]
-//	certificate_directory = "certificates"
+//	credential = "credential.pem"
 //	timeout = "25s"
+//
+// node.toml holds the flags of a node.
 package config
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
 	"strconv"
 	"time"
-
-	"github.com/BurntSushi/toml"
-	"github.com/google/renameio/v2"
 )
 
-// PathVariable is the environment variable that holds the path of the configuration file.
+// PathVariable is the environment variable that holds the path of the client configuration.
 const PathVariable = "NEREID_CONFIG"
+
+// The default paths of a machine.
+const (
+	DefaultDirectory     = "/etc/nereid"
+	DefaultDataDirectory = "/var/lib/nereid"
+	ClientFileName       = "client.toml"
+	NodeFileName         = "node.toml"
+	CredentialFileName   = "credential.pem"
+)
 
 // minimumTimeout rejects an integer, which TOML decodes as nanoseconds.
 const minimumTimeout = 100 * time.Millisecond
 
-// Client is the content of a configuration file.
+// Client is the content of a client configuration.
 type Client struct {
 	// Addresses names some nodes of the cluster, from which a client learns the others.
 	Addresses []string `toml:"addresses"`
-	// CertificateDirectory is relative to the file in TOML, and absolute after Load.
-	CertificateDirectory string `toml:"certificate_directory"`
+	// CredentialPath is relative to the file in TOML, and absolute after Load. The default is CredentialFileName.
+	CredentialPath string `toml:"credential,omitempty"`
 	// Timeout bounds each request to the store. Zero selects the default.
 	Timeout time.Duration `toml:"timeout,omitzero"`
 }
 
-// ErrNoPath reports that neither the caller nor the environment names a file.
-var ErrNoPath = errors.New("no configuration file is given, and " + PathVariable + " is not set")
-
-// Load reads and validates the configuration file at path. An empty path selects
-// the value of PathVariable.
+// Load reads and validates the client configuration at path. An empty path selects
+// the value of PathVariable, or else the file in DefaultDirectory.
 func Load(path string) (Client, error) {
-	if path = cmp.Or(path, os.Getenv(PathVariable)); path == "" {
-		return Client{}, ErrNoPath
-	}
-	var client Client
-	if err := ReadTOML(path, &client); err != nil {
+	path = cmp.Or(path, os.Getenv(PathVariable), filepath.Join(DefaultDirectory, ClientFileName))
+	client := Client{CredentialPath: CredentialFileName}
+	err := ReadTOML(path, &client)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Client{}, fmt.Errorf("%w; run 'nereid join' on this machine, or name another file with --config or %s", err, PathVariable)
+	} else if err != nil {
 		return Client{}, err
 	}
 	if err := client.Validate(); err != nil {
 		return Client{}, fmt.Errorf("%s: %w", path, err)
 	}
-	if filepath.IsAbs(client.CertificateDirectory) {
-		return client, nil
-	}
-	var err error
-	client.CertificateDirectory, err = filepath.Abs(filepath.Join(filepath.Dir(path), client.CertificateDirectory))
+	client.CredentialPath, err = filepath.Abs(resolvePath(path, client.CredentialPath))
 	return client, err
 }
 
@@ -65,8 +68,8 @@ func (c Client) Validate() error {
 	if len(c.Addresses) == 0 {
 		return errors.New("addresses must name at least one node")
 	}
-	if c.CertificateDirectory == "" {
-		return errors.New("certificate_directory is required")
+	if c.CredentialPath == "" {
+		return errors.New("credential must not be empty")
 	}
 	if c.Timeout != 0 && c.Timeout < minimumTimeout {
 		return fmt.Errorf(`timeout must be at least %v, written like "25s", got %v`, minimumTimeout, c.Timeout)
@@ -83,37 +86,4 @@ func ValidateAddresses(addresses ...string) error {
 		}
 	}
 	return nil
-}
-
-// ReadTOML decodes the file at path into value. An unknown key is an error.
-func ReadTOML(path string, value any) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return fmt.Errorf("read configuration: %w", err)
-	}
-	metadata, err := toml.Decode(string(content), value)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	if unknownKeys := metadata.Undecoded(); len(unknownKeys) > 0 {
-		return fmt.Errorf("%s: unknown key %q", path, unknownKeys[0].String())
-	}
-	return nil
-}
-
-// WriteTOML atomically and durably replaces the file at path with the encoding of value.
-func WriteTOML(path string, value any) error {
-	content, err := toml.Marshal(value)
-	if err != nil {
-		return err
-	}
-	if err := renameio.WriteFile(path, content, 0o644, renameio.WithTempDir(filepath.Dir(path))); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
 }

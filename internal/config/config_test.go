@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const validContent = "addresses = [\"127.0.0.1:7400\", \"[::1]:7401\"]\ncertificate_directory = \"certificates\"\n"
+const validContent = "addresses = [\"127.0.0.1:7400\", \"[::1]:7401\"]\ncredential = \"worker.pem\"\n"
 
 func writeConfigFile(t *testing.T, content string) string {
 	path := filepath.Join(t.TempDir(), "client.toml")
@@ -19,7 +19,7 @@ func writeConfigFile(t *testing.T, content string) string {
 	return path
 }
 
-func TestLoadResolvesDirectoryRelativeToFile(t *testing.T) {
+func TestLoadResolvesCredentialRelativeToFile(t *testing.T) {
 	for name, content := range map[string]string{
 		"plain":           validContent,
 		"CRLF":            strings.ReplaceAll(validContent, "\n", "\r\n"),
@@ -30,8 +30,8 @@ func TestLoadResolvesDirectoryRelativeToFile(t *testing.T) {
 			client, err := Load(path)
 			require.NoError(t, err)
 			assert.Equal(t, Client{
-				Addresses:            []string{"127.0.0.1:7400", "[::1]:7401"},
-				CertificateDirectory: filepath.Join(filepath.Dir(path), "certificates"),
+				Addresses:      []string{"127.0.0.1:7400", "[::1]:7401"},
+				CredentialPath: filepath.Join(filepath.Dir(path), "worker.pem"),
 			}, client)
 		})
 	}
@@ -39,12 +39,12 @@ func TestLoadResolvesDirectoryRelativeToFile(t *testing.T) {
 
 func TestLoadNamesInvalidSetting(t *testing.T) {
 	for content, expectedMessage := range map[string]string{
-		"":                                  "addresses must name",
-		"addresses = [\"127.0.0.1:1\"]":     "certificate_directory is required",
-		"addresses = 7":                     `line 1 (last key "addresses")`,
-		validContent + "palette = 1":        `unknown key "palette"`,
-		validContent + "timeout = 30":       "timeout must be at least",
-		validContent + "timeout = \"soon\"": `"soon"`,
+		"": "addresses must name",
+		"addresses = [\"127.0.0.1:1\"]\ncredential = \"\"": "credential must not be empty",
+		"addresses = 7":                                     `line 1 (last key "addresses")`,
+		validContent + "palette = 1":                        `unknown key "palette"`,
+		validContent + "timeout = 30":                       "timeout must be at least",
+		validContent + "timeout = \"soon\"":                 `"soon"`,
 		strings.Replace(validContent, ":7400", "", 1):       `address "127.0.0.1" must have the form HOST:PORT`,
 		strings.Replace(validContent, ":7400", ":74000", 1): `address "127.0.0.1:74000"`,
 	} {
@@ -58,7 +58,7 @@ func TestLoadNamesInvalidSetting(t *testing.T) {
 func TestWrittenFileLoadsUnchanged(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "client.toml")
 	for _, timeout := range []time.Duration{0, 3 * time.Second} {
-		expected := Client{Addresses: []string{"127.0.0.1:7400"}, CertificateDirectory: "/a b", Timeout: timeout}
+		expected := Client{Addresses: []string{"127.0.0.1:7400"}, CredentialPath: "/a b", Timeout: timeout}
 		require.NoError(t, WriteTOML(path, expected))
 		actual, err := Load(path)
 		require.NoError(t, err)

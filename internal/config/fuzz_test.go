@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzLoad(f *testing.F) {
-	f.Add("addresses = [\"127.0.0.1:7400\", \"[::1]:1\"]\ncertificate_directory = \"certificates\"\ntimeout = \"25s\"\n")
+	f.Add("addresses = [\"127.0.0.1:7400\", \"[::1]:1\"]\ncredential = \"worker.pem\"\ntimeout = \"25s\"\n")
 	f.Add("addresses = 1\n[table]\nkey = true")
 	f.Fuzz(func(t *testing.T, content string) {
 		path := filepath.Join(t.TempDir(), "client.toml")
@@ -20,6 +20,6 @@ func FuzzLoad(f *testing.F) {
 			return
 		}
 		require.NoError(t, client.Validate())
-		require.True(t, filepath.IsAbs(client.CertificateDirectory))
+		require.True(t, filepath.IsAbs(client.CredentialPath))
 	})
 }

@@ -5,7 +5,6 @@ package connection
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -19,21 +18,12 @@ import (
 	"github.com/nereidfs/nereid/internal/rpc"
 )
 
-// NewRPCClient returns a client that presents the certificate of role.
-func NewRPCClient(certificateDirectory string, role certificate.Role, network rpc.Network, logger *slog.Logger) (*rpc.Client, error) {
-	tlsConfig, err := certificate.LoadClientTLS(certificateDirectory, role)
-	if err != nil {
-		return nil, err
-	}
-	return rpc.NewClient(rpc.ClientConfig{Network: network, TLS: tlsConfig, Logger: logger}), nil
-}
-
-// Connection is a session with a cluster, in the worker role.
+// Connection is a session with a cluster.
 type Connection struct {
 	KV *kv.Client
 	// FileSystem is nil with Options.OmitsSession.
 	FileSystem *fs.FileSystem
-	rpc        *rpc.Client
+	client     *Client
 }
 
 // Options configures a Connection.
@@ -50,47 +40,27 @@ type Options struct {
 
 // Open connects to the cluster that client describes.
 func Open(ctx context.Context, client config.Client, options Options) (*Connection, error) {
-	if err := client.Validate(); err != nil {
-		return nil, err
-	}
-	rpcClient, err := NewRPCClient(client.CertificateDirectory, certificate.RoleWorker, options.Network, options.Logger)
+	hostName, _ := os.Hostname()
+	options.Name = hostName + ":" + cmp.Or(options.Name, fmt.Sprintf("%s[%d]", filepath.Base(os.Args[0]), os.Getpid()))
+	dialed, err := Dial(ctx, client, options)
 	if err != nil {
 		return nil, err
 	}
-	hostName, _ := os.Hostname()
-	rpcClient.SetName(hostName + ":" + cmp.Or(options.Name, fmt.Sprintf("%s[%d]", filepath.Base(os.Args[0]), os.Getpid())))
-	kvClient := kv.New(kv.Config{RPC: rpcClient, SeedAddresses: client.Addresses, Timeout: client.Timeout, UsesLeases: options.UsesLeases, Logger: options.Logger})
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go detectRejection(ctx, rpcClient, client.Addresses, cancel)
+	kvConfig := kv.Config{RPC: dialed.RPC, SeedAddresses: client.Addresses, Timeout: client.Timeout, UsesLeases: options.UsesLeases, Logger: options.Logger}
+	if identity := dialed.Credential.GetIdentity(); identity.Role == certificate.RoleReadOnly {
+		kvConfig.OwnerID = uint64(identity.ID)
+	}
+	kvClient := kv.New(kvConfig)
 	var fileSystem *fs.FileSystem
-	if options.OmitsSession {
-		err = fs.CheckFormat(ctx, kvClient)
-	} else {
+	if err = fs.WaitUntilFormatted(ctx, kvClient); err == nil && !options.OmitsSession {
 		fileSystem, err = fs.Open(ctx, fs.Config{KV: kvClient, Logger: options.Logger})
 	}
 	if err != nil {
-		if cause := context.Cause(ctx); errors.Is(cause, rpc.ErrHandshake) {
-			err = cause
-		}
 		kvClient.Close()
-		rpcClient.Close()
+		dialed.Close()
 		return nil, fmt.Errorf("connect to the cluster at %s: %w", strings.Join(client.Addresses, ", "), err)
 	}
-	return &Connection{KV: kvClient, FileSystem: fileSystem, rpc: rpcClient}, nil
-}
-
-// detectRejection calls onRejection if every address rejects the handshake. The
-// store client would retry until its timeout, because to it one rejection may
-// only mean that an address has passed to another cluster.
-func detectRejection(ctx context.Context, client *rpc.Client, addresses []string, onRejection func(error)) {
-	var err error
-	for _, address := range addresses {
-		if _, err = client.Call(ctx, address, kv.MethodGetSpace, nil, nil, nil); !errors.Is(err, rpc.ErrHandshake) {
-			return
-		}
-	}
-	onRejection(err)
+	return &Connection{KV: kvClient, FileSystem: fileSystem, client: dialed}, nil
 }
 
 // Close ends the session, which releases its open files and locks.
@@ -99,5 +69,5 @@ func (c *Connection) Close() {
 		c.FileSystem.Close()
 	}
 	c.KV.Close()
-	c.rpc.Close()
+	c.client.Close()
 }

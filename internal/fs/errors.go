@@ -25,6 +25,8 @@ func GetErrno(err error) syscall.Errno {
 		return 0
 	case errors.Is(err, kv.ErrNoSpace):
 		return syscall.ENOSPC
+	case errors.Is(err, kv.ErrReadOnly):
+		return syscall.EROFS
 	// These may wrap the errno of a socket, which says nothing about the file.
 	case errors.Is(err, kv.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
 		return syscall.EIO

@@ -52,6 +52,9 @@ func (file *File) finishOpen(ctx context.Context, credentials Credentials, acces
 	if err := checkOpen(credentials, access, file.flags); err != nil {
 		return nil, err
 	}
+	if file.fileSystem.IsReadOnly() && file.flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY {
+		return nil, newInodeError(access.inode, syscall.EROFS)
+	}
 	file.isDirectory = access.isDirectory()
 	if file.flags&syscall.O_TRUNC == 0 {
 		return attributes, nil

@@ -25,6 +25,8 @@ const (
 	maxPinWait = pinDelay + 500*time.Millisecond
 )
 
+var errNotFormatted = errors.New("the cluster has no filesystem yet: the log of its first node tells what that node waits for")
+
 // session is this client's registration in the store.
 type session struct {
 	// id changes when the session has expired and a new one has started.
@@ -52,7 +54,7 @@ func registerSession(ctx context.Context, client *kv.Client) (uint64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("start a session: %w", err)
 	}
-	sessionID, currentEpoch := max(rand.Uint64(), 1), epoch.GetField(schema.EpochFieldCurrent)
+	sessionID, currentEpoch := client.NewID(), epoch.GetField(schema.EpochFieldCurrent)
 	register := buildHeartbeat(sessionID, currentEpoch, currentEpoch)
 	// The request ID keeps a late duplicate from reviving the session.
 	if _, err := client.Commit(ctx, &wire.Transaction{AnchorGroup: register.Group, Operations: []*wire.Operation{register}}); err != nil {
@@ -64,7 +66,7 @@ func registerSession(ctx context.Context, client *kv.Client) (uint64, error) {
 func readEpoch(ctx context.Context, client *kv.Client) (*wire.Value, error) {
 	epoch, err := client.Get(ctx, schema.EpochGroup, schema.EpochKey())
 	if err == nil && epoch == nil {
-		err = errors.New("the cluster has no filesystem, because its initialization has not finished")
+		err = errNotFormatted
 	}
 	return epoch, err
 }

@@ -4,16 +4,25 @@ import (
 	"context"
 	"errors"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/kv"
 )
 
-// CheckFormat returns an error unless the store answers and holds a filesystem.
-func CheckFormat(ctx context.Context, client *kv.Client) error {
-	_, err := readEpoch(ctx, client)
-	return err
+// formatPollInterval suits the moment between the first elections of a new cluster and Format.
+const formatPollInterval = 20 * time.Millisecond
+
+// WaitUntilFormatted returns an error unless the store holds a filesystem within the client's timeout.
+func WaitUntilFormatted(ctx context.Context, client *kv.Client) error {
+	for deadline := time.Now().Add(client.GetTimeout()); ; {
+		_, err := readEpoch(ctx, client)
+		if !errors.Is(err, errNotFormatted) || time.Now().After(deadline) || !clock.Sleep(ctx, formatPollInterval) {
+			return err
+		}
+	}
 }
 
 // WaitForPath returns once path resolves. It sends no request while the entries on

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,7 +39,9 @@ type Config struct {
 	// UsesLeases makes ReadCached keep results under read leases. It suits a long-lived client, because
 	// when the client ends, a write to a key that it has just read waits for the lease to expire.
 	UsesLeases bool
-	Logger     *slog.Logger
+	// OwnerID, if not 0, is the credential of a read-only client. The nodes then accept only IDs from NewID.
+	OwnerID uint64
+	Logger  *slog.Logger
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -62,6 +63,7 @@ type Client struct {
 	addresses   sync.Map
 	locateCalls singleflight.Group
 
+	ownerID uint64
 	// senderID is never 0.
 	senderID uint64
 	sequence atomic.Uint64
@@ -93,7 +95,8 @@ func New(config Config) *Client {
 		lifetime:      lifetime,
 		cancel:        cancel,
 		routes:        routing.NewTable(),
-		senderID:      rand.Uint64() | 1,
+		ownerID:       config.OwnerID,
+		senderID:      generateID(config.OwnerID),
 		startTime:     time.Now(),
 		overdueBytes:  semaphore.NewWeighted(maxOverdueBytes),
 		pollers:       recallPollers{lastReadTimes: map[uint64]time.Time{}},

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -16,6 +17,8 @@ var (
 	ErrNoSpace = errors.New("store has no free space")
 	// ErrInvalidRequest reports a request that is malformed or exceeds a limit.
 	ErrInvalidRequest = errors.New("invalid request")
+	// ErrReadOnly reports a request that the client's credential does not permit.
+	ErrReadOnly = rpc.ErrAccessDenied
 	// ErrSnapshotExpired reports a read at a timestamp that no hold covers.
 	ErrSnapshotExpired = errors.New("snapshot has expired")
 	// ErrBytesMissing reports that the leader has no payload for part of a ReadBytes call.

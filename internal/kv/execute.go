@@ -33,6 +33,12 @@ type retryState struct {
 
 // wait delays the next attempt. Once ctx ends, it returns ErrUnavailable with the last cause.
 func (r *retryState) wait(ctx context.Context) error {
+	switch { // Every node would repeat these answers.
+	case errors.Is(r.lastError, ErrReadOnly):
+		return r.lastError
+	case errors.Is(r.lastError, rpc.ErrRevoked):
+		return fmt.Errorf("%w: %w", ErrUnavailable, r.lastError)
+	}
 	r.attemptCount++
 	if r.attemptCount > immediateAttemptCount {
 		delay := min(maxRetryDelay, time.Millisecond<<min(r.attemptCount-immediateAttemptCount, 10))

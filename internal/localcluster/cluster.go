@@ -15,9 +15,8 @@ import (
 )
 
 const (
-	stateFileName        = "cluster.toml"
-	certificateDirectory = "certificates"
-	pollInterval         = 5 * time.Millisecond
+	stateFileName = "cluster.toml"
+	pollInterval  = 5 * time.Millisecond
 )
 
 // state is the content of cluster.toml.
@@ -72,7 +71,7 @@ func (c *Cluster) GetNodeCount() int { return len(c.state.NodeAddresses) }
 func (c *Cluster) GetMountCount() int { return c.state.MountCount }
 
 // GetConfigPath returns the path of the client configuration.
-func (c *Cluster) GetConfigPath() string { return c.getPath("client.toml") }
+func (c *Cluster) GetConfigPath() string { return c.getPath(config.ClientFileName) }
 
 // GetMountDirectory returns the parent of the mount points.
 func (c *Cluster) GetMountDirectory() string { return c.getPath("mnt") }

@@ -5,7 +5,8 @@
 //
 //	cluster.toml      the node addresses, the mount count and the extra flags
 //	client.toml       the client configuration
-//	certificates/     see package certificate
+//	credential.pem    its credential, in the admin role
+//	config/NAME       the configuration directory of a member; see package bootstrap
 //	node/INDEX        the data directory of a node
 //	mnt/INDEX         a mount point
 //	pid/NAME          the process ID of a member; NAME is node-INDEX or mount-INDEX

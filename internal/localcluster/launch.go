@@ -17,6 +17,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/config"
 )
 
 const (
@@ -54,14 +56,17 @@ func (m Member) getArguments() []string {
 		arguments = append(arguments, "--debug-address", "127.0.0.1:0")
 	}
 	if m.kind == KindMount {
-		return append(append(arguments, "--config", m.cluster.GetConfigPath()), state.MountFlags...)
+		return append(append(arguments, "--config", m.cluster.GetConfigPath(), "--credential", m.getMachine().GetCredentialPath()), state.MountFlags...)
+	}
+	// The addresses supersede those in node.toml, because a restart can change them.
+	joinAddresses := m.cluster.listAddresses()
+	if !state.IsInitialized {
+		joinAddresses = joinAddresses[:1]
 	}
 	arguments = append(arguments,
+		"--config", filepath.Join(m.getMachine().ConfigDirectory, config.NodeFileName),
 		"--listen-address", state.NodeAddresses[m.index],
-		"--certificate-directory", m.cluster.getPath(certificateDirectory))
-	if state.IsInitialized {
-		arguments = append(arguments, "--join", strings.Join(m.cluster.listAddresses(), ","))
-	}
+		"--join", strings.Join(joinAddresses, ","))
 	return append(arguments, state.NodeFlags...)
 }
 

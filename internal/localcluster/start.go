@@ -4,18 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"os"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nereidfs/nereid/internal/bootstrap"
 	"github.com/nereidfs/nereid/internal/certificate"
 	"github.com/nereidfs/nereid/internal/config"
-	"github.com/nereidfs/nereid/internal/connection"
 	"github.com/nereidfs/nereid/internal/node"
-	"github.com/nereidfs/nereid/internal/rpc"
 )
 
 // The default and permitted sizes of a cluster.
@@ -95,9 +93,6 @@ func Start(ctx context.Context, directory string, startConfig StartConfig) (*Clu
 		if err := stopMembers(previousMounts[min(len(previousMounts), c.GetMountCount()):]); err != nil {
 			return err
 		}
-		if err := certificate.GenerateCluster(c.getPath(certificateDirectory)); err != nil {
-			return err
-		}
 		if err := c.startMembers(ctx, c.listMembers(KindNode, KindMount), true); err != nil {
 			c.state.NodeFlags, c.state.MountFlags = previous.NodeFlags, previous.MountFlags
 			return errors.Join(err, c.saveState())
@@ -162,6 +157,9 @@ func (c *Cluster) startMembers(ctx context.Context, members []Member, waitsForCl
 			return fmt.Errorf("wait for the nodes, whose logs are in %s: %w", c.getPath("log"), err)
 		}
 	}
+	if err := c.joinMachines(ctx, certificate.RoleWorker, listMachines(mounts)...); err != nil {
+		return err
+	}
 	return launchMembers(ctx, mounts, nil, abort)
 }
 
@@ -179,10 +177,22 @@ func (c *Cluster) launchNodes(ctx context.Context, nodes []Member, onExit func(e
 		listeners[member.index] = listener
 		c.state.NodeAddresses[member.index] = listener.Addr().String()
 	}
-	if err := errors.Join(c.saveState(), c.saveClientConfig()); err != nil {
+	if err := errors.Join(c.saveState(), c.saveClientConfig(), c.initializeFirstNode()); err != nil {
 		return err
 	}
-	return launchMembers(ctx, nodes, listeners, onExit)
+	// A new node can join only through one that runs.
+	nodesByCredential := map[bool][]Member{}
+	for _, member := range nodes {
+		isJoined := hasCredential(member.getMachine())
+		nodesByCredential[isJoined] = append(nodesByCredential[isJoined], member)
+	}
+	if err := launchMembers(ctx, nodesByCredential[true], listeners, onExit); err != nil {
+		return err
+	}
+	if err := c.joinMachines(ctx, certificate.RoleNode, listMachines(nodesByCredential[false])...); err != nil {
+		return err
+	}
+	return launchMembers(ctx, nodesByCredential[false], listeners, onExit)
 }
 
 func launchMembers(ctx context.Context, members []Member, listeners map[int]*net.TCPListener, onExit func(error)) error {
@@ -207,25 +217,24 @@ func (c *Cluster) listAddresses() []string {
 func (c *Cluster) saveClientConfig() error {
 	existing, _ := config.Load(c.GetConfigPath()) // an absent or invalid file is replaced
 	return config.WriteTOML(c.GetConfigPath(), config.Client{
-		Addresses:            c.listAddresses(),
-		CertificateDirectory: certificateDirectory,
-		Timeout:              existing.Timeout,
+		Addresses: c.listAddresses(),
+		Timeout:   existing.Timeout,
 	})
 }
 
-// waitForCluster initializes a new cluster, and waits until every range is available.
+// waitForCluster waits until every range is available, and gives the cluster directory the credential of an administrator.
 func (c *Cluster) waitForCluster(ctx context.Context) error {
-	client, err := connection.NewRPCClient(c.getPath(certificateDirectory), certificate.RoleAdmin, rpc.TCPNetwork{}, slog.New(slog.DiscardHandler))
+	client, err := c.dialNodes(ctx)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	if c.state.IsInitialized {
-		return node.WaitUntilUsable(ctx, client, c.state.NodeAddresses)
+	if err := node.WaitUntilUsable(ctx, client.RPC, c.state.NodeAddresses); err != nil {
+		return err
 	}
-	if err := node.Initialize(ctx, client, c.state.NodeAddresses); err != nil {
+	if err := c.joinMachines(ctx, certificate.RoleAdmin, bootstrap.Machine{ConfigDirectory: c.directory, Name: "admin"}); err != nil {
 		return err
 	}
 	c.state.IsInitialized = true
-	return c.saveState()
+	return errors.Join(c.saveState(), c.saveClientConfig())
 }

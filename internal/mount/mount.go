@@ -54,7 +54,7 @@ func Start(ctx context.Context, config Config) (*Mount, error) {
 	if err := errors.Join(caller.CheckPrivileges(canMountDirectly()), result.inspectionError); err != nil {
 		if !config.AllowSplitCalls {
 			return nil, fmt.Errorf("cannot inspect callers, so a large read or write would not be atomic "+
-				"(--allow-split-calls mounts regardless): %w", err)
+				"(run as root or grant the capability; --allow-split-calls mounts regardless): %w", err)
 		}
 		logger.Warn("cannot inspect callers: a read or write is atomic only in pieces of up to 1 MiB", "error", err)
 	}
@@ -62,7 +62,7 @@ func Start(ctx context.Context, config Config) (*Mount, error) {
 		logger.Warn("this kernel ignores corrections of its cached file sizes: a size can be stale while calls on one file race")
 	}
 
-	connection, err := openConnection(mountPoint, filesystemSubtype)
+	connection, err := openConnection(mountPoint, filesystemSubtype, config.FileSystem.IsReadOnly())
 	if err != nil {
 		return nil, err
 	}

@@ -60,7 +60,7 @@ func prepareMountPoint(path string, logger *slog.Logger) (string, error) {
 	}
 	logger.Warn("removing a stale mount", "mount_point", mountPoint)
 	if err := Detach(mountPoint); err != nil {
-		return "", fmt.Errorf("mount point %q holds a stale mount: %w", path, err)
+		return "", fmt.Errorf("mount point %q holds a stale mount, which 'umount --lazy' as root removes: %w", path, err)
 	}
 	return mountPoint, nil
 }
@@ -79,20 +79,24 @@ func isStale(mountPoint string) bool {
 }
 
 // attach mounts a new FUSE connection on mountPoint and returns its descriptor.
-func attach(mountPoint, subtype string) (int, error) {
+func attach(mountPoint, subtype string, isReadOnly bool) (int, error) {
 	if _, err := os.Stat(fuseDevicePath); err != nil {
 		return 0, fmt.Errorf("FUSE is unavailable (load the fuse module, or pass %s to the container): %w", fuseDevicePath, err)
 	}
 	if !canMountDirectly() {
-		return attachWithHelper(mountPoint, subtype)
+		return attachWithHelper(mountPoint, subtype, isReadOnly)
 	}
 	descriptor, err := unix.Open(fuseDevicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return 0, fmt.Errorf("open %s: %w", fuseDevicePath, err)
+		return 0, fmt.Errorf("open %s (a container needs --device %[1]s): %w", fuseDevicePath, err)
 	}
 	options := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,max_read=%d,allow_other",
 		descriptor, unix.S_IFDIR, os.Geteuid(), os.Getegid(), maxRequestLength)
-	if err := unix.Mount(subtype, mountPoint, "fuse."+subtype, unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+	flags := uintptr(unix.MS_NOSUID | unix.MS_NODEV)
+	if isReadOnly {
+		flags |= unix.MS_RDONLY
+	}
+	if err := unix.Mount(subtype, mountPoint, "fuse."+subtype, flags, options); err != nil {
 		_ = unix.Close(descriptor)
 		return 0, fmt.Errorf("mount on %q: %w", mountPoint, err)
 	}
@@ -101,7 +105,7 @@ func attach(mountPoint, subtype string) (int, error) {
 
 // attachWithHelper has mountHelper mount the connection and pass its descriptor
 // over a socket. go-fuse can do the same, but does not reveal the descriptor.
-func attachWithHelper(mountPoint, subtype string) (int, error) {
+func attachWithHelper(mountPoint, subtype string, isReadOnly bool) (int, error) {
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return 0, fmt.Errorf("create a socket for %s: %w", mountHelper, err)
@@ -109,13 +113,16 @@ func attachWithHelper(mountPoint, subtype string) (int, error) {
 	defer unix.Close(sockets[0])
 	helperSocket := os.NewFile(uintptr(sockets[1]), mountHelper)
 	options := fmt.Sprintf("fsname=%s,subtype=%s,max_read=%d", subtype, subtype, maxRequestLength)
+	if isReadOnly {
+		options += ",ro"
+	}
 	command := exec.Command(mountHelper, "-o", options, "--", mountPoint)
 	command.Env = []string{"_FUSE_COMMFD=3"}
 	command.ExtraFiles = []*os.File{helperSocket}
 	output, err := command.CombinedOutput()
 	_ = helperSocket.Close()
 	if err != nil {
-		return 0, fmt.Errorf("mounting needs CAP_SYS_ADMIN or a working %s: %w %s", mountHelper, err, output)
+		return 0, fmt.Errorf("mounting needs CAP_SYS_ADMIN or a working %s (run as root, or install the fuse3 package): %w %s", mountHelper, err, output)
 	}
 	control := make([]byte, unix.CmsgSpace(4))
 	_, controlLength, _, _, err := unix.Recvmsg(sockets[0], make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC)

@@ -30,7 +30,7 @@ func BenchmarkEmptyRequest(b *testing.B) {
 	if _, err := os.Stat(fuseDevicePath); err != nil || !canMountDirectly() {
 		b.Skip("needs CAP_SYS_ADMIN and /dev/fuse")
 	}
-	connection, err := openConnection(b.TempDir(), filesystemSubtype)
+	connection, err := openConnection(b.TempDir(), filesystemSubtype, false)
 	require.NoError(b, err)
 	var serving sync.WaitGroup
 	serving.Go(func() {

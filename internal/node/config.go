@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nereidfs/nereid/internal/access"
+	"github.com/nereidfs/nereid/internal/certificate"
 	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/rpc"
 )
@@ -32,9 +33,10 @@ type Config struct {
 	// It is for a copy that was taken from a stopped node while a peer is lost (journal/node-identity.md).
 	TrustsCopiedDirectory bool
 
-	// ServerTLS and ClientTLS are nil only on an in-memory network.
-	ServerTLS *tls.Config
-	ClientTLS *tls.Config
+	// Credential is nil only on an in-memory network, where the node has no TLS and no access service.
+	Credential *certificate.Credential
+	// CertificateLifetime applies to the certificates that the node issues. Zero selects access.DefaultCertificateLifetime.
+	CertificateLifetime time.Duration
 
 	// CacheBytes, CapacityBytes, SegmentBytes and SplitBytes are passed to the
 	// engine, the payload store and the store. Zero selects their defaults.
@@ -74,6 +76,7 @@ const DefaultScrubInterval = 24 * time.Hour
 func (config Config) applyDefaults() Config {
 	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, DefaultScrubInterval)
+	config.CertificateLifetime = cmp.Or(config.CertificateLifetime, access.DefaultCertificateLifetime)
 	config.Network = cmp.Or[rpc.Network](config.Network, rpc.TCPNetwork{})
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Clock = cmp.Or(config.Clock, clock.NewSystem())

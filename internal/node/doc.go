@@ -2,8 +2,8 @@
 //
 // # Life cycle
 //
-// A node with an empty disk draws a random node ID and waits. It never creates a
-// cluster by itself, because a node that has lost its disk looks the same. It
+// A node with an empty disk draws a random node ID and waits. It creates a cluster
+// only after RequestFormation, because a node that has lost its disk looks the same. It
 // becomes a member when it receives a wire.ClusterMembership, from Initialize or
 // from one of its Config.JoinAddresses. Either way it stores the cluster's
 // manifest and creates those initial replicas that the manifest assigns to its
@@ -27,6 +27,8 @@
 //	store/membership  the node ID, the manifest and the peers, readable without the engine
 //	store/payload     the payload store
 //	stale-NODE_ID     a former store
+//	access            the registry of package access
+//	formation         present on the first node until the cluster has formed
 //
 // # Locks
 //

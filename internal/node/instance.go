@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/nereidfs/nereid/internal/access"
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/storage"
 	"github.com/nereidfs/nereid/internal/storage/payload"
@@ -37,6 +38,8 @@ type instance struct {
 	payloads    *payload.Store
 	client      *rpc.Client
 	server      *rpc.Server
+	// access is nil without Config.Credential.
+	access *access.Service
 
 	// lifetime ends with the first call of fail, which gives its cause, or with close.
 	lifetime context.Context
@@ -91,11 +94,9 @@ func (i *instance) open() (err error) {
 	if err != nil {
 		return err
 	}
-	i.server, err = rpc.NewServer(rpc.ServerConfig{Network: config.Network, Address: config.ListenAddress, TLS: config.ServerTLS, Logger: config.Logger})
-	if err != nil {
+	if err := i.openEndpoints(); err != nil {
 		return err
 	}
-	i.client = rpc.NewClient(rpc.ClientConfig{Network: config.Network, TLS: config.ClientTLS, Logger: config.Logger})
 	i.self = &wire.NodeRecord{
 		NodeId:        i.identity.NodeId,
 		Address:       cmp.Or(config.AdvertiseAddress, i.server.Address()),
@@ -119,6 +120,7 @@ func (i *instance) open() (err error) {
 		i.tasks.Go(i.joinCluster)
 	}
 	i.registerHandlers()
+	i.startAccess()
 	i.server.Start()
 	return nil
 }

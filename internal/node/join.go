@@ -3,18 +3,25 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/access"
 	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/rpc"
 )
 
 const joinInterval = 500 * time.Millisecond
 
-// joinCluster asks the join addresses for a membership until the node has one.
+// joinCluster asks for a membership until the node has one. Besides the join addresses it
+// asks nodes from the registry, which the peers restore on a node that has lost its disk.
 func (i *instance) joinCluster() {
-	for isFirstRound := true; len(i.config.JoinAddresses) > 0; isFirstRound = false {
-		for _, address := range i.config.JoinAddresses {
+	for isFirstRound := true; i.member.Load() == nil && (len(i.config.JoinAddresses) > 0 || i.access != nil); isFirstRound = false {
+		addresses := i.config.JoinAddresses
+		if i.access != nil {
+			addresses = slices.Concat(addresses, i.access.SamplePeers(1))
+		}
+		for _, address := range addresses {
 			if i.member.Load() != nil {
 				return
 			}
@@ -22,7 +29,7 @@ func (i *instance) joinCluster() {
 			if err == nil && description.Membership != nil {
 				err = i.installMembership(description.Membership)
 			}
-			if errors.Is(err, rpc.ErrHandshake) {
+			if errors.Is(err, rpc.ErrHandshake) && slices.Contains(i.config.JoinAddresses, address) && !errors.Is(err, access.ErrServerRevoked) {
 				i.fail(fmt.Errorf("join the cluster: %w", err))
 				return
 			}

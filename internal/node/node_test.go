@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/certificate"
+	"github.com/nereidfs/nereid/internal/certificate/certificatetest"
 	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/node"
 	"github.com/nereidfs/nereid/internal/rpc"
@@ -69,23 +70,16 @@ func TestStartRefusesBadConfig(t *testing.T) {
 }
 
 func TestClusterOnSocketsRefusesAPortOrDirectoryInUse(t *testing.T) {
-	certificateDirectory := t.TempDir()
-	require.NoError(t, certificate.GenerateCluster(certificateDirectory))
+	authority := certificatetest.GenerateAuthority(t)
 	connect := func(role certificate.Role) *rpc.Client {
-		clientTLS, err := certificate.LoadClientTLS(certificateDirectory, role)
-		require.NoError(t, err)
-		client := rpc.NewClient(rpc.ClientConfig{Network: rpc.TCPNetwork{}, TLS: clientTLS})
+		client := rpc.NewClient(rpc.ClientConfig{Network: rpc.TCPNetwork{}, TLS: certificatetest.IssueCredential(t, authority, role).NewClientTLS(nil)})
 		t.Cleanup(client.Close)
 		return client
 	}
-	serverTLS, err := certificate.LoadServerTLS(certificateDirectory)
-	require.NoError(t, err)
-	nodeTLS, err := certificate.LoadClientTLS(certificateDirectory, certificate.RoleNode)
-	require.NoError(t, err)
-	config := node.Config{ListenAddress: "127.0.0.1:0", ServerTLS: serverTLS, ClientTLS: nodeTLS, CacheBytes: storage.MinCacheBytes, Logger: slog.New(slog.DiscardHandler)}
+	config := node.Config{ListenAddress: "127.0.0.1:0", CacheBytes: storage.MinCacheBytes, Logger: slog.New(slog.DiscardHandler)}
 	var addresses []string
 	for range 3 {
-		config.DataDirectory = t.TempDir()
+		config.DataDirectory, config.Credential = t.TempDir(), certificatetest.IssueCredential(t, authority, certificate.RoleNode)
 		started, err := node.Start(config)
 		require.NoError(t, err)
 		t.Cleanup(func() { assert.NoError(t, started.Close()) })
@@ -101,7 +95,7 @@ func TestClusterOnSocketsRefusesAPortOrDirectoryInUse(t *testing.T) {
 	defer client.Close()
 	putValue(t, client, "kept")
 
-	_, err = node.Start(config)
+	_, err := node.Start(config)
 	require.ErrorIs(t, err, storage.ErrDirectoryInUse)
 	config.DataDirectory, config.ListenAddress = t.TempDir(), addresses[0]
 	_, err = node.Start(config)

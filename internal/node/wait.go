@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/rpc"
@@ -29,6 +30,9 @@ func WaitUntilUsable(ctx context.Context, client *rpc.Client, addresses []string
 	}
 	router := kv.New(kv.Config{RPC: client, SeedAddresses: addresses})
 	defer router.Close()
+	if err := fs.WaitUntilFormatted(ctx, router); err != nil {
+		return err
+	}
 	return checkRanges(ctx, router)
 }
 
@@ -60,7 +64,7 @@ func checkRanges(ctx context.Context, router *kv.Client) error {
 		return fmt.Errorf("read from each range: %w", err)
 	}
 	if results[0].Value == nil {
-		return errors.New("the root directory does not exist: initialization was interrupted, so initialize the cluster again")
+		return errors.New("the root directory does not exist: run 'nereid fsck'")
 	}
 	return nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/certificate"
+	"github.com/nereidfs/nereid/internal/certificate/certificatetest"
 	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/storage"
@@ -28,6 +29,7 @@ import (
 type benchmarkCluster struct {
 	b          *testing.B
 	directory  string
+	credential *certificate.Credential
 	rangeCount int
 	hosts      [3]*Host
 	addresses  sync.Map
@@ -35,7 +37,7 @@ type benchmarkCluster struct {
 
 func startBenchmarkCluster(b *testing.B, rangeCount int) *benchmarkCluster {
 	c := &benchmarkCluster{b: b, directory: b.TempDir(), rangeCount: rangeCount}
-	require.NoError(b, certificate.GenerateCluster(c.directory))
+	c.credential = certificatetest.IssueCredential(b, certificatetest.GenerateAuthority(b), certificate.RoleNode)
 	for index := range c.hosts {
 		c.startNode(index)
 		b.Cleanup(func() { c.stopNode(index) })
@@ -45,15 +47,11 @@ func startBenchmarkCluster(b *testing.B, rangeCount int) *benchmarkCluster {
 }
 
 func (c *benchmarkCluster) startNode(index int) {
-	serverTLS, err := certificate.LoadServerTLS(c.directory)
-	require.NoError(c.b, err)
-	clientTLS, err := certificate.LoadClientTLS(c.directory, certificate.RoleNode)
-	require.NoError(c.b, err)
-	server, err := rpc.NewServer(rpc.ServerConfig{Network: rpc.TCPNetwork{}, Address: "127.0.0.1:0", TLS: serverTLS})
+	server, err := rpc.NewServer(rpc.ServerConfig{Network: rpc.TCPNetwork{}, Address: "127.0.0.1:0", Credential: c.credential})
 	require.NoError(c.b, err)
 	c.hosts[index] = startProcess(c.b, storage.Config{FS: vfs.Default, Directory: filepath.Join(c.directory, fmt.Sprint(index))}, Config{
 		NodeID: getNodeID(index),
-		Client: rpc.NewClient(rpc.ClientConfig{Network: rpc.TCPNetwork{}, TLS: clientTLS}),
+		Client: rpc.NewClient(rpc.ClientConfig{Network: rpc.TCPNetwork{}, TLS: c.credential.NewClientTLS(nil)}),
 		Server: server,
 		Clock:  clock.NewSystem(),
 		Logger: slog.New(slog.DiscardHandler),

@@ -45,7 +45,7 @@ func BenchmarkCall(b *testing.B) {
 
 func measureCalls(b *testing.B, callerCount, attachmentBytes int) {
 	credentials := generateCredentials(b)
-	server := startServer(b, rpc.TCPNetwork{}, "127.0.0.1:0", credentials.loadServerTLS(b))
+	server := startServer(b, rpc.TCPNetwork{}, "127.0.0.1:0", credentials.issueNodeCredential(b))
 	client := startClient(b, rpc.TCPNetwork{}, credentials.loadClientTLS(b, certificate.RoleWorker))
 	method := methodCustom
 	if attachmentBytes > 0 {

@@ -45,7 +45,7 @@ func drawLength(random *rand.Rand) int {
 
 func TestConcurrentCallsOverTCP(t *testing.T) {
 	credentials := generateCredentials(t)
-	server := startServer(t, rpc.TCPNetwork{}, "127.0.0.1:0", credentials.loadServerTLS(t))
+	server := startServer(t, rpc.TCPNetwork{}, "127.0.0.1:0", credentials.issueNodeCredential(t))
 	client := startClient(t, rpc.TCPNetwork{}, credentials.loadClientTLS(t, certificate.RoleWorker))
 	var callers errgroup.Group
 	for callerIndex := range uint64(16) {

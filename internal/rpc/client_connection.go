@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"syscall"
 )
 
 // callResult is what a connection delivers to a waiting call.
@@ -43,8 +45,7 @@ func (c *clientConnection) run() {
 	client := c.peer.client
 	connection, err := client.network.Dial(c.ctx, c.peer.address)
 	if err != nil {
-		// Only the text is kept, for the reason given at wrapTransportError.
-		c.fail(errors.New(err.Error()))
+		c.fail(classifyDialError(err))
 		return
 	}
 	defer connection.Close()
@@ -70,6 +71,14 @@ func (c *clientConnection) run() {
 		err = c.receiveFrame(&reader)
 	}
 	c.fail(err)
+}
+
+// classifyDialError keeps only the text of err, for the reason given at wrapTransportError.
+func classifyDialError(err error) error {
+	if dnsError, isDNS := errors.AsType[*net.DNSError](err); isDNS && dnsError.IsNotFound || errors.Is(err, syscall.ECONNREFUSED) {
+		return fmt.Errorf("%w: %s", ErrNoListener, err.Error())
+	}
+	return errors.New(err.Error())
 }
 
 func (c *clientConnection) receiveFrame(reader *frameReader) error {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"errors"
 	"fmt"
+	"strings"
 )
 
 var (
@@ -21,6 +22,13 @@ var (
 	// ErrHandshake is a cause of ErrNotSent that a retry does not remove: one side
 	// rejected the other's certificate, protocol or wire version.
 	ErrHandshake = errors.New("handshake rejected")
+	// ErrRevoked is a cause of ErrHandshake that every node will repeat: the client's credential is revoked.
+	ErrRevoked = errors.New("credential is revoked")
+	// ErrNoListener is a cause of ErrNotSent: the host refused the connection, or its name does not exist.
+	ErrNoListener = errors.New("no node listens at this address")
+
+	// ErrAccessDenied matches the RemoteError of a request that the caller's role does not permit.
+	ErrAccessDenied = errors.New("access denied")
 
 	errMalformedFrame = errors.New("malformed frame")
 )
@@ -35,6 +43,11 @@ type RemoteError struct {
 // Error implements error.
 func (e *RemoteError) Error() string {
 	return fmt.Sprintf("%s at %s: %s", e.Method.Name, e.Address, e.Text)
+}
+
+// Is reports whether the server's error began with ErrAccessDenied.
+func (e *RemoteError) Is(target error) bool {
+	return target == ErrAccessDenied && strings.HasPrefix(e.Text, ErrAccessDenied.Error())
 }
 
 // wrapCallError adds the method, the address and the outcome, which is ErrNotSent or ErrUnreachable, to cause.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/buffer"
 	"github.com/nereidfs/nereid/internal/certificate"
+	"github.com/nereidfs/nereid/internal/certificate/certificatetest"
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -55,25 +56,19 @@ func allocateRandomBuffer(length int) *buffer.Buffer {
 	return result
 }
 
-// credentials is a certificate directory.
-type credentials string
+// credentials issues the credentials of one cluster.
+type credentials struct{ authority certificate.Authority }
 
 func generateCredentials(tb testing.TB) credentials {
-	directory := tb.TempDir()
-	require.NoError(tb, certificate.GenerateCluster(directory))
-	return credentials(directory)
+	return credentials{certificatetest.GenerateAuthority(tb)}
 }
 
-func (c credentials) loadServerTLS(tb testing.TB) *tls.Config {
-	config, err := certificate.LoadServerTLS(string(c))
-	require.NoError(tb, err)
-	return config
+func (c credentials) issueNodeCredential(tb testing.TB) *certificate.Credential {
+	return certificatetest.IssueCredential(tb, c.authority, certificate.RoleNode)
 }
 
 func (c credentials) loadClientTLS(tb testing.TB, role certificate.Role) *tls.Config {
-	config, err := certificate.LoadClientTLS(string(c), role)
-	require.NoError(tb, err)
-	return config
+	return certificatetest.IssueCredential(tb, c.authority, role).NewClientTLS(nil)
 }
 
 // testServer serves the test methods and records what their handlers observe.
@@ -124,8 +119,8 @@ func (s *testServer) handleWait(ctx context.Context, _ *rawMessage, _ *buffer.Bu
 	}
 }
 
-func startServer(tb testing.TB, network rpc.Network, address string, config *tls.Config) *testServer {
-	rpcServer, err := rpc.NewServer(rpc.ServerConfig{Network: network, Address: address, TLS: config})
+func startServer(tb testing.TB, network rpc.Network, address string, credential *certificate.Credential) *testServer {
+	rpcServer, err := rpc.NewServer(rpc.ServerConfig{Network: network, Address: address, Credential: credential})
 	require.NoError(tb, err)
 	tb.Cleanup(rpcServer.Close)
 	server := &testServer{Server: rpcServer, release: make(chan struct{})}
@@ -168,7 +163,7 @@ func runWithFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 
 func (f *fixture) startServer() {
 	f.serverEndpoint = f.network.NewEndpoint("server")
-	f.server = startServer(f.t, f.serverEndpoint, serverAddress, f.credentials.loadServerTLS(f.t))
+	f.server = startServer(f.t, f.serverEndpoint, serverAddress, f.credentials.issueNodeCredential(f.t))
 }
 
 func (f *fixture) startClient(network rpc.Network) *rpc.Client {

@@ -30,6 +30,9 @@ func Handle[T any, P messagePointer[T]](server *Server, method Method, handler f
 		method: method,
 		handleCall: func(ctx context.Context, message, attachment *buffer.Buffer) (Message, *buffer.Buffer, error) {
 			request, err := decodeMessage[T, P](message)
+			if caller, isKnown := GetPeerIdentity(ctx); err == nil && isKnown && server.authorizeCall != nil {
+				err = server.authorizeCall(caller, P(request))
+			}
 			if err != nil {
 				return nil, nil, err
 			}
@@ -71,19 +74,16 @@ func (s *Server) registerHandler(handler *methodHandler) {
 	}
 }
 
-// findHandler returns the handler of a request or one-way frame from a client with role.
-func (s *Server) findHandler(header frameHeader, role certificate.Role) (*methodHandler, error) {
+// findHandler returns the handler of a request or one-way frame from peer.
+func (s *Server) findHandler(header frameHeader, peer *certificate.Peer) (*methodHandler, error) {
 	handler := s.handlers[header.methodID].Load()
 	switch {
 	case handler == nil:
-		return nil, fmt.Errorf("unknown method ID %d", header.methodID)
+		return nil, fmt.Errorf("unknown method ID %d: the node still waits for its cluster to form (see its log), or runs another version", header.methodID)
 	case header.kind == kindRequest && handler.handleCall == nil:
 		return nil, fmt.Errorf("%v accepts only one-way messages", handler.method)
 	case header.kind == kindOneWay && handler.handleOneWay == nil:
 		return nil, fmt.Errorf("%v accepts no one-way messages", handler.method)
-	case s.tlsConfig != nil && !role.Includes(handler.method.MinimumRole):
-		return nil, fmt.Errorf("permission denied: %v requires the %s role, but the certificate has the %s role",
-			handler.method, handler.method.MinimumRole, role)
 	}
-	return handler, nil
+	return handler, checkPermission(peer, handler.method)
 }

@@ -8,16 +8,18 @@ import (
 	"fmt"
 	"io"
 	"time"
-
-	"github.com/nereidfs/nereid/internal/certificate"
 )
 
 // After the TLS handshake each side sends a preface, the client first: the magic
 // string, then its wire version as a little-endian uint16. The preface has this
-// format in every version.
+// format in every version. A server that refuses the client sends another magic
+// string instead, then the length of a text as a little-endian uint16, then that text.
 const (
-	prefaceMagic = "NEREID"
-	wireVersion  = 1
+	prefaceMagic    = "NEREID"
+	refusalMagic    = "REFUSE"
+	revocationMagic = "REVOKE"
+	maxRefusalBytes = 1024
+	wireVersion     = 1
 )
 
 func encodePreface(version uint16) []byte {
@@ -29,13 +31,38 @@ func readPreface(stream io.Reader) error {
 	if _, err := io.ReadFull(stream, preface[:]); err != nil {
 		return err
 	}
-	if magic := string(preface[:len(prefaceMagic)]); magic != prefaceMagic {
+	switch magic, number := string(preface[:len(prefaceMagic)]), binary.LittleEndian.Uint16(preface[len(prefaceMagic):]); {
+	case magic == refusalMagic || magic == revocationMagic:
+		text := make([]byte, min(number, maxRefusalBytes))
+		if _, err := io.ReadFull(stream, text); err != nil {
+			return err
+		}
+		return &refusalError{text: string(text), isRevocation: magic == revocationMagic}
+	case magic != prefaceMagic:
 		return fmt.Errorf("peer sent the preface %q: expected %q", magic, prefaceMagic)
-	}
-	if version := binary.LittleEndian.Uint16(preface[len(prefaceMagic):]); version != wireVersion {
-		return fmt.Errorf("peer uses wire version %d, but this process supports only version %d: upgrade the older one", version, wireVersion)
+	case number != wireVersion:
+		return fmt.Errorf("peer uses wire version %d, but this process supports only version %d: upgrade the older one", number, wireVersion)
 	}
 	return nil
+}
+
+// refusalError is the cause for which a server refused this client.
+type refusalError struct {
+	text         string
+	isRevocation bool
+}
+
+func (e *refusalError) Error() string { return e.text }
+
+func (e *refusalError) Is(target error) bool { return e.isRevocation && target == ErrRevoked }
+
+func encodeRefusal(cause error) []byte {
+	magic, text := refusalMagic, cause.Error()
+	if errors.Is(cause, ErrRevoked) {
+		magic = revocationMagic
+	}
+	text = text[:min(len(text), maxRefusalBytes)]
+	return append(binary.LittleEndian.AppendUint16([]byte(magic), uint16(len(text))), text...)
 }
 
 // prepareTLSConfig returns a copy of config that uses full-size records from the first byte. It accepts nil.
@@ -71,36 +98,37 @@ func performClientHandshake(socket *socket, config *tls.Config) (io.ReadWriter, 
 	return stream, time.Since(start), nil
 }
 
-// performServerHandshake returns the plaintext stream and the client's role, which is empty without TLS.
-func performServerHandshake(socket *socket, config *tls.Config) (stream io.ReadWriter, role certificate.Role, err error) {
-	stream = socket
+// performServerHandshake returns the plaintext stream, unless admitClient refuses the client.
+func performServerHandshake(socket *socket, config *tls.Config, admitClient func(tls.ConnectionState) error) (io.ReadWriter, error) {
+	var stream io.ReadWriter = socket
+	var refusal error
 	if config != nil {
 		secure := tls.Server(socket, config)
 		if err := secure.Handshake(); err != nil {
-			return nil, "", classifyHandshakeError(err)
+			return nil, classifyHandshakeError(err)
 		}
-		certificates := secure.ConnectionState().PeerCertificates
-		if len(certificates) == 0 {
-			return nil, "", fmt.Errorf("%w: client sent no certificate", ErrHandshake)
-		}
-		if role, err = certificate.GetRole(certificates[0]); err != nil {
-			return nil, "", classifyHandshakeError(err)
-		}
-		stream = secure
+		stream, refusal = secure, admitClient(secure.ConnectionState())
 	}
 	readErr := readPreface(stream)
 	// A client of another version also gets the preface, so that its error can name both versions.
-	_, writeErr := stream.Write(encodePreface(wireVersion))
-	if err := cmp.Or(readErr, writeErr); err != nil {
-		return nil, "", classifyHandshakeError(err)
+	answer := encodePreface(wireVersion)
+	if refusal != nil {
+		answer = encodeRefusal(refusal)
+	}
+	_, writeErr := stream.Write(answer)
+	if err := cmp.Or(refusal, readErr, writeErr); err != nil {
+		return nil, classifyHandshakeError(err)
 	}
 	socket.buffersWrites = true
-	return stream, role, nil
+	return stream, nil
 }
 
 func classifyHandshakeError(err error) error {
 	if errors.Is(err, errTransport) {
 		return fmt.Errorf("handshake: %w", err)
+	}
+	if errors.As(err, new(tls.RecordHeaderError)) {
+		return fmt.Errorf("%w: wrong address: the peer does not use the Nereid protocol, so check the host and the port: %w", ErrHandshake, err)
 	}
 	return fmt.Errorf("%w: %w", ErrHandshake, err)
 }

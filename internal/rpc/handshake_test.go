@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"testing"
@@ -20,19 +21,43 @@ const currentPreface = "NEREID\x01\x00"
 
 func TestCertificateRejectionNamesItsCause(t *testing.T) {
 	credentials, foreign := generateCredentials(t), generateCredentials(t)
-	server := startServer(t, rpc.TCPNetwork{}, "127.0.0.1:0", credentials.loadServerTLS(t))
+	server := startServer(t, rpc.TCPNetwork{}, "127.0.0.1:0", credentials.issueNodeCredential(t))
 	foreignTLS := foreign.loadClientTLS(t, certificate.RoleWorker)
 
 	err := verifyEcho(t.Context(), startClient(t, rpc.TCPNetwork{}, foreignTLS), server.Address(), methodEcho, 1, 1)
 	requireOutcome(t, err, rpc.ErrNotSent)
 	require.ErrorIs(t, err, rpc.ErrHandshake)
-	require.ErrorContains(t, err, "certificate signed by unknown authority")
+	require.ErrorContains(t, err, "wrong cluster: the node has CA")
 
-	foreignTLS.RootCAs = credentials.loadClientTLS(t, certificate.RoleWorker).RootCAs
+	foreignTLS.VerifyConnection = nil
 	err = verifyEcho(t.Context(), startClient(t, rpc.TCPNetwork{}, foreignTLS), server.Address(), methodEcho, 1, 1)
 	requireOutcome(t, err, rpc.ErrNotSent)
 	require.ErrorIs(t, err, rpc.ErrHandshake)
-	require.ErrorContains(t, err, "certificate required")
+	require.ErrorContains(t, err, `wrong cluster: certificate "test" was not issued by CA`)
+
+	foreignTLS.GetClientCertificate = nil
+	err = verifyEcho(t.Context(), startClient(t, rpc.TCPNetwork{}, foreignTLS), server.Address(), methodEcho, 1, 1)
+	requireOutcome(t, err, rpc.ErrNotSent)
+	require.ErrorIs(t, err, rpc.ErrHandshake)
+	require.ErrorContains(t, err, "the client presented no certificate")
+}
+
+func TestEnrollmentConnectionHasNoRole(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		enrollMethod := rpc.Method{ID: 10, Name: "Enroll", IsEnrollment: true}
+		rpc.Handle(f.server.Server, enrollMethod, f.server.handleEcho)
+		for _, config := range []*tls.Config{
+			certificate.NewJoinTLS(f.credentials.authority.GetFingerprint()),
+			f.credentials.issueNodeCredential(t).NewRenewalTLS(),
+		} {
+			f.client = startClient(t, f.network.NewEndpoint("client"), config)
+			require.NoError(t, f.call(enrollMethod))
+			require.True(t, f.notify(1))
+			require.ErrorIs(t, f.call(methodEcho), rpc.ErrAccessDenied)
+			require.Empty(t, f.server.getObservations().notifications)
+			require.ErrorContains(t, <-f.startCall(t.Context(), enrollMethod, &wire.Value{Data: make([]byte, 5000)}, nil), "up to 4096 bytes")
+		}
+	})
 }
 
 func TestAddressInUse(t *testing.T) {
@@ -45,9 +70,9 @@ func TestRoles(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		adminMethod := rpc.Method{ID: 10, Name: "GetRole", MinimumRole: certificate.RoleAdmin}
 		rpc.Handle(f.server.Server, adminMethod, func(ctx context.Context, _ *wire.Value, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-			role, exists := rpc.GetPeerRole(ctx)
+			identity, exists := rpc.GetPeerIdentity(ctx)
 			assert.True(t, exists)
-			return &wire.Value{Data: []byte(role)}, nil, nil
+			return &wire.Value{Data: []byte(identity.Role)}, nil, nil
 		})
 		nodeMethod := rpc.Method{ID: 11, Name: "Announce", MinimumRole: certificate.RoleNode}
 		var senders []string

@@ -126,7 +126,7 @@ func TestSilentPeerFailsCallsAndRecovers(t *testing.T) {
 func TestUnansweredHandshakeFailsCalls(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		// The listener of a server that is not started behaves like that of a paused process.
-		server, err := rpc.NewServer(rpc.ServerConfig{Network: f.serverEndpoint, Address: "server:2", TLS: f.credentials.loadServerTLS(t)})
+		server, err := rpc.NewServer(rpc.ServerConfig{Network: f.serverEndpoint, Address: "server:2", Credential: f.credentials.issueNodeCredential(t)})
 		require.NoError(t, err)
 		defer server.Close()
 		start := time.Now()
@@ -292,8 +292,8 @@ func TestIsolatingNetwork(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.server.Close()
 		network := rpc.NewIsolatingNetwork(f.serverEndpoint)
-		f.server = startServer(t, network, serverAddress, f.credentials.loadServerTLS(t))
-		other := startServer(t, f.network.NewEndpoint("other"), "other:1", f.credentials.loadServerTLS(t))
+		f.server = startServer(t, network, serverAddress, f.credentials.issueNodeCredential(t))
+		other := startServer(t, f.network.NewEndpoint("other"), "other:1", f.credentials.issueNodeCredential(t))
 		isolatedClient := f.startClient(network)
 		callOther := func() error { return verifyEcho(t.Context(), isolatedClient, other.Address(), methodEcho, 1, 1) }
 		require.NoError(t, f.call(methodEcho))

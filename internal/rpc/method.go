@@ -42,6 +42,8 @@ type Method struct {
 	// MinimumRole is the least privileged role that the server accepts for this
 	// method. The zero value accepts every role, as does a server without TLS.
 	MinimumRole certificate.Role
+	// IsEnrollment also accepts a client whose certificate is absent or expired, so the handler must authenticate it.
+	IsEnrollment bool
 	// IsLongPoll marks a call that waits for an event, possibly for hours. While a
 	// connection has only such calls, it is pinged once per longPollPingInterval.
 	IsLongPoll bool

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/nereidfs/nereid/internal/certificate"
 )
 
 const (
@@ -29,8 +31,13 @@ const (
 type ServerConfig struct {
 	Network Network
 	Address string
-	// TLS is nil only for an in-memory network.
-	TLS *tls.Config
+	// Credential is nil only for an in-memory network, which has no TLS.
+	Credential *certificate.Credential
+	// AdmitPeer is optional, and may refuse a client whose certificate is valid. The client
+	// receives the text of the error, and whether it wraps ErrRevoked.
+	AdmitPeer func(certificate.Peer) error
+	// AuthorizeCall is optional, and may refuse a call of a client with a certificate before its handler runs.
+	AuthorizeCall func(caller certificate.Identity, request Message) error
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -38,6 +45,9 @@ type ServerConfig struct {
 // Server dispatches requests to the handlers that Handle and HandleOneWay registered.
 type Server struct {
 	listener      net.Listener
+	credential    *certificate.Credential
+	admitPeer     func(certificate.Peer) error
+	authorizeCall func(certificate.Identity, Message) error
 	tlsConfig     *tls.Config
 	logger        *slog.Logger
 	handlers      [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
@@ -66,12 +76,20 @@ func NewServer(config ServerConfig) (*Server, error) {
 	}
 	server := &Server{
 		listener:      listener,
-		tlsConfig:     prepareTLSConfig(config.TLS),
+		credential:    config.Credential,
+		admitPeer:     config.AdmitPeer,
+		authorizeCall: config.AuthorizeCall,
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		budgets:       newClassBudgets(),
 		responseBytes: semaphore.NewWeighted(serverResponseBytes),
 		idleWorkers:   make(chan *serverCall),
 		connections:   map[*serverConnection]struct{}{},
+	}
+	if config.Credential != nil {
+		server.tlsConfig = prepareTLSConfig(config.Credential.NewServerTLS())
+	}
+	if config.AdmitPeer == nil {
+		server.admitPeer = func(certificate.Peer) error { return nil }
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	return server, nil
@@ -130,18 +148,18 @@ func (s *Server) serveConnection(networkConnection net.Conn) {
 	s.mutex.Unlock()
 }
 
-func (s *Server) listConnections() []*serverConnection {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Collect(maps.Keys(s.connections))
-}
-
 func (s *Server) monitorConnections() {
 	for sleep(s.ctx, serverTickInterval) == nil {
 		for _, connection := range s.listConnections() {
 			connection.checkLiveness()
 		}
 	}
+}
+
+func (s *Server) listConnections() []*serverConnection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.connections))
 }
 
 // startCall runs call on an idle worker, or on a new one. It never waits.

@@ -32,14 +32,15 @@ func (c *serverCall) Value(key any) any {
 	return c.Context.Value(key)
 }
 
-// GetPeerRole returns the role in the caller's certificate, given the ctx of a
-// handler. It returns false if the server has no TLS.
-func GetPeerRole(ctx context.Context) (certificate.Role, bool) {
-	call, isHandler := ctx.Value(serverCallKey{}).(*serverCall)
-	if !isHandler {
-		return "", false
+// GetPeerIdentity returns the identity in the caller's certificate, given the ctx
+// of a handler. It returns false if the caller has no certificate or the server has no TLS.
+func GetPeerIdentity(ctx context.Context) (certificate.Identity, bool) {
+	if call, isHandler := ctx.Value(serverCallKey{}).(*serverCall); isHandler {
+		if peer := call.connection.peer.Load(); peer != nil {
+			return peer.Identity, peer.Role != ""
+		}
 	}
-	return call.connection.role, call.connection.role != ""
+	return certificate.Identity{}, false
 }
 
 // ReleaseAttachment ends the borrowing of the request's attachment before the

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -22,8 +23,8 @@ type serverConnection struct {
 	// responseBytes is acquired before that of the server.
 	responseBytes *semaphore.Weighted
 
-	// role is constant after the handshake.
-	role certificate.Role
+	// peer is set once, in the handshake. It stays nil without TLS.
+	peer atomic.Pointer[certificate.Peer]
 
 	// These fields belong to the reading goroutine.
 	reader           frameReader
@@ -68,11 +69,10 @@ func (c *serverConnection) run() {
 }
 
 func (c *serverConnection) serveFrames() error {
-	stream, role, err := performServerHandshake(&c.socket, c.server.tlsConfig)
+	stream, err := performServerHandshake(&c.socket, c.server.tlsConfig, c.admitClient)
 	if err != nil {
 		return err
 	}
-	c.role = role
 	c.reader = frameReader{stream: stream, socket: &c.socket}
 	c.server.goroutines.Go(func() { c.cancel(c.writer.run(c.ctx)) })
 	c.writer.attach(stream, &c.socket)
@@ -95,6 +95,9 @@ func (c *serverConnection) receiveFrame() error {
 	}
 	header, err := c.reader.readHeader()
 	if err != nil {
+		return err
+	}
+	if err := c.checkFrameSize(header); err != nil {
 		return err
 	}
 	c.isReadingBody.Store(true)
@@ -122,7 +125,7 @@ func (c *serverConnection) receiveFrame() error {
 }
 
 func (c *serverConnection) receiveOneWay(header frameHeader) error {
-	handler, err := c.server.findHandler(header, c.role)
+	handler, err := c.server.findHandler(header, c.peer.Load())
 	if err != nil {
 		c.logDiscard(err)
 		return c.reader.discardBody(header)
@@ -146,7 +149,7 @@ func (c *serverConnection) logDiscard(cause error) {
 }
 
 func (c *serverConnection) receiveRequest(header frameHeader) error {
-	handler, err := c.server.findHandler(header, c.role)
+	handler, err := c.server.findHandler(header, c.peer.Load())
 	if err != nil {
 		c.sendFrame(encodeErrorFrame(kindError, header.callID, err))
 		return c.reader.discardBody(header)

@@ -48,7 +48,7 @@ func (l *viewLease) release() {
 // renewLease ignores errors: a missing lease can only make the view's read
 // fail, and a leftover one expires.
 func (s *Store) renewLease(ctx context.Context, inode uint64, timestamp int64, released <-chan struct{}) {
-	key := schema.ViewLeaseKey(newRandomID())
+	key := schema.ViewLeaseKey(s.kv.NewID())
 	for {
 		_, _ = s.kv.CommitIdempotent(ctx, kv.Put(inode, key, &wire.Value{Fields: []int64{schema.ViewLeaseFieldTimestamp: timestamp}}).WithMark())
 		select {

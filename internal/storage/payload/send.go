@@ -14,9 +14,9 @@ import (
 
 // The request of each method is a wire.PayloadReference.
 var (
-	methodStage    = rpc.Method{ID: 32, Name: "StagePayload", Class: rpc.ClassBulk}
+	methodStage    = rpc.Method{ID: 32, Name: "StagePayload", Class: rpc.ClassBulk, MinimumRole: certificate.RoleWorker}
 	methodFetch    = rpc.Method{ID: 33, Name: "FetchPayload", Class: rpc.ClassBulk, MinimumRole: certificate.RoleNode}
-	methodAnnounce = rpc.Method{ID: 34, Name: "AnnouncePayload", Class: rpc.ClassRequest}
+	methodAnnounce = rpc.Method{ID: 34, Name: "AnnouncePayload", Class: rpc.ClassRequest, MinimumRole: certificate.RoleWorker}
 )
 
 const (

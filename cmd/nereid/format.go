@@ -3,26 +3,11 @@ package main
 import (
 	"fmt"
 	"io"
-	"log/slog"
 	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
-
-	"github.com/nereidfs/nereid/internal/certificate"
-	"github.com/nereidfs/nereid/internal/connection"
-	"github.com/nereidfs/nereid/internal/rpc"
 )
-
-// connectObserver returns a client for the calls of package monitor, and the configured addresses.
-func (o *connectionOptions) connectObserver() (*rpc.Client, []string, error) {
-	clientConfig, err := o.loadConfig()
-	if err != nil {
-		return nil, nil, err
-	}
-	rpcClient, err := connection.NewRPCClient(clientConfig.CertificateDirectory, certificate.RoleWorker, rpc.TCPNetwork{}, slog.New(slog.DiscardHandler))
-	return rpcClient, clientConfig.Addresses, err
-}
 
 func newTable(output io.Writer) *tabwriter.Writer {
 	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)

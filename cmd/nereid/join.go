@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/nereidfs/nereid/internal/access"
+	"github.com/nereidfs/nereid/internal/bootstrap"
+	"github.com/nereidfs/nereid/internal/certificate"
+	"github.com/nereidfs/nereid/internal/config"
+)
+
+type joinOptions struct {
+	machine   bootstrap.Machine
+	tokenPath string
+	addresses []string
+	timeout   time.Duration
+}
+
+func newJoinCommand() *cobra.Command {
+	var options joinOptions
+	command := &cobra.Command{
+		Use:   "join [--listen-address HOST:PORT] < TOKEN_FILE",
+		Short: "Join a cluster with a token, as a node, a worker or an administrator",
+		Long: `Generate a private key, obtain a certificate for it with a token, and write this
+machine's credential and configuration. The token decides the role. A node also
+needs --listen-address. Repeating the command keeps a credential that is still valid.`,
+		Args: func(_ *cobra.Command, arguments []string) error {
+			if len(arguments) > 0 { // cobra.NoArgs would print the argument
+				return fmt.Errorf("expected no arguments, got %d: pass the token on standard input, because every user can see a command line", len(arguments))
+			}
+			return nil
+		},
+		RunE: bindRun(func(ctx context.Context, _ []string) error { return runJoin(ctx, options) }),
+	}
+	flags := command.Flags()
+	addMachineFlags(flags, &options.machine)
+	flags.StringVar(&options.tokenPath, "token-file", "", "`path` of the token (default standard input)")
+	flags.StringSliceVar(&options.addresses, "addresses", nil, "comma-separated `HOST:PORT` of some nodes, instead of those in the token")
+	addDurationFlag(flags, &options.timeout, "timeout", 30*time.Second, "time to wait for an answer; 0 waits forever")
+	return command
+}
+
+func runJoin(ctx context.Context, options joinOptions) error {
+	text, err := readTokenText(options.tokenPath)
+	if err != nil {
+		return fmt.Errorf("read the token: %w", err)
+	}
+	token, err := access.ParseToken(text)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := limitDuration(ctx, options.timeout)
+	defer cancel()
+	identity, err := bootstrap.Join(ctx, options.machine, token, options.addresses)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Joined with %v. The configuration is in %s.\n", identity, options.machine.ConfigDirectory)
+	switch identity.Role {
+	case certificate.RoleNode:
+		fmt.Println(startNodeAdvice)
+	case certificate.RoleWorker, certificate.RoleReadOnly:
+		fmt.Println("Mount the filesystem with 'nereid mount MOUNT_POINT'.")
+	}
+	return nil
+}
+
+func readTokenText(path string) (string, error) {
+	if path != "" {
+		file, err := os.Open(path)
+		if err != nil {
+			return "", err
+		}
+		defer file.Close()
+		return config.ReadText(file)
+	}
+	if !term.IsTerminal(int(os.Stdin.Fd())) {
+		return config.ReadText(os.Stdin)
+	}
+	fmt.Fprint(os.Stderr, "Token: ")
+	defer fmt.Fprintln(os.Stderr)
+	text, err := term.ReadPassword(int(os.Stdin.Fd()))
+	return string(text), err
+}

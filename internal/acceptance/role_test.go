@@ -1,0 +1,213 @@
+package acceptance
+
+import (
+	"bytes"
+	"crypto/x509"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/client"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+// newStoreClient returns a client of the store that applies none of the checks of the filesystem.
+func (d *deployment) newStoreClient(machine string) (*kv.Client, *rpc.Client) {
+	credential := d.loadCredential(machine)
+	rpcClient := d.newRPCClient(credential.NewClientTLS(nil))
+	store := kv.New(kv.Config{RPC: rpcClient, SeedAddresses: d.addresses, OwnerID: uint64(credential.GetIdentity().ID)})
+	d.t.Cleanup(store.Close)
+	return store, rpcClient
+}
+
+func scanGroup(t *testing.T, store *kv.Client, group uint64, prefix []byte) []*wire.Row {
+	results, err := store.Read(t.Context(), kv.ScanKeys(group, prefix, []byte{prefix[0] + 1}, 0))
+	require.NoError(t, err)
+	return results[0].Rows
+}
+
+func TestReadOnlyWorkerReadsAndKeepsOpenFiles(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, "")
+	d.joinMachine("writer", "worker")
+	d.joinMachine("reader", "read-only")
+	writerMount, _ := d.startMount("writer")
+	readerMount, reader := d.startMount("reader")
+	content := generateBytes(5 * mebibyte)
+	require.NoError(t, os.MkdirAll(filepath.Join(writerMount, "a", "b"), 0o755))
+	writeFile(t, filepath.Join(writerMount, "a", "b", "file"), content)
+	path := filepath.Join(readerMount, "a", "b", "file")
+	assertContent(t, content, path)
+	for _, err := range []error{os.WriteFile(path, nil, 0o644), os.Mkdir(path+"2", 0o755), os.Remove(path), os.Chmod(path, 0), os.Rename(path, path+"2")} {
+		assert.ErrorIs(t, err, syscall.EROFS)
+	}
+	d.run("reader", "fsck")
+	d.run("reader", "status")
+
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	info, err := file.Stat()
+	require.NoError(t, err)
+	store, _ := d.newStoreClient("writer")
+	inode, readerID := info.Sys().(*syscall.Stat_t).Ino, uint64(d.loadCredential("reader").GetIdentity().ID)
+	isPinned := func() bool {
+		for _, row := range scanGroup(t, store, inode, schema.PinPrefix()) {
+			if kv.IsOwnedID(readerID, schema.ParseTrailingID(row.Key)) {
+				return true
+			}
+		}
+		return false
+	}
+	require.NoError(t, os.Remove(filepath.Join(writerMount, "a", "b", "file")))
+	waitUntil(t, "the reader has pinned the file", isPinned)
+	actual, err := io.ReadAll(file)
+	require.NoError(t, err)
+	assert.True(t, bytes.Equal(content, actual))
+	require.NoError(t, file.Close())
+	waitUntil(t, "the reader has released the file", func() bool { return !isPinned() })
+	reader.stop(t)
+	assert.NotContains(t, reader.log.String(), "access denied")
+}
+
+func TestReadOnlyWorkerCannotWriteThroughGoClient(t *testing.T) {
+	t.Parallel()
+	d, ctx := deployCluster(t, ""), t.Context()
+	d.joinMachine("reader", "read-only")
+	requireSuccess(t, d.newCommand("node0", "write /file", "content"))
+	clientConfig, err := client.LoadConfig(d.getPath("reader", "client.toml"))
+	require.NoError(t, err)
+	reader, err := client.Connect(ctx, clientConfig)
+	require.NoError(t, err)
+	defer reader.Close()
+	_, openErr := reader.OpenFile(ctx, "/file", os.O_RDWR, 0)
+	_, createErr := reader.OpenFile(ctx, "/new", os.O_RDWR|os.O_CREATE, 0o644)
+	_, beginErr := reader.BeginWrite(ctx, "/file", 0o644)
+	for index, err := range []error{
+		openErr, createErr, beginErr,
+		reader.WriteFile(ctx, "/file", generateBytes(5*mebibyte), 0o644),
+		reader.Mkdir(ctx, "/directory", 0o755),
+		reader.Remove(ctx, "/file"),
+		reader.Rename(ctx, "/file", "/new"),
+		reader.Link(ctx, "/file", "/new"),
+		reader.Symlink(ctx, "file", "/new"),
+		reader.Chmod(ctx, "/file", 0),
+		reader.Truncate(ctx, "/file", 0),
+	} {
+		assert.ErrorIs(t, err, syscall.EROFS, "call %d", index)
+	}
+	d.assertFailure("reader", "write /file", "read-only file system")
+	content, err := reader.ReadFile(ctx, "/file")
+	require.NoError(t, err)
+	assert.Equal(t, "content", string(content))
+}
+
+func TestNodesEnforceRolesOnRawRequests(t *testing.T) {
+	t.Parallel()
+	d, ctx := deployCluster(t, ""), t.Context()
+	d.joinMachine("reader", "read-only")
+	d.joinMachine("worker", "worker")
+	readerStore, reader := d.newStoreClient("reader")
+	workerStore, worker := d.newStoreClient("worker")
+	routes, err := workerStore.ListRoutes(ctx)
+	require.NoError(t, err)
+
+	// Each request goes to every node, and names each node as unreachable, which makes a follower forward it.
+	assertDenied := func(caller *rpc.Client, request *wire.RangeRequest) {
+		t.Helper()
+		for _, address := range d.addresses {
+			for _, replica := range routes[0].Range.Replicas {
+				request.UnreachableNodeId = replica.NodeId
+				for _, method := range []rpc.Method{kv.MethodExecute, kv.MethodExecuteBulk, kv.MethodWatch} {
+					_, err := caller.Call(ctx, address, method, request, nil, nil)
+					assert.ErrorIs(t, err, rpc.ErrAccessDenied, "%v", request)
+				}
+			}
+		}
+	}
+	const root = schema.RootInode
+	ownSession, otherSession := readerStore.NewID(), workerStore.NewID()
+	ownGroup, otherGroup := schema.GetSessionGroup(ownSession), schema.GetSessionGroup(otherSession)
+	for _, operation := range []*wire.Operation{
+		kv.Put(root, schema.EntryKey("name"), &wire.Value{}),
+		kv.Put(root, append(schema.EntryPrefix(), schema.PinKey(ownSession)...), &wire.Value{}),
+		kv.Delete(root, schema.AccessKey()),
+		kv.Check(root, schema.StatKey()).WithMark(),
+		kv.Put(root, schema.LockTableKey(), &wire.Value{}),
+		kv.Update(root, schema.OrphanKey(), kv.SetField(schema.OrphanFieldIsPassed, 1)).WithGuards(kv.Exists()).WithMark(),
+		kv.Update(schema.EpochGroup, schema.EpochKey(), kv.AddToField(schema.EpochFieldSafe, 100)),
+		kv.Delete(otherGroup, schema.HeartbeatKey(otherSession)),
+		kv.Put(otherGroup, schema.EndedSessionKey(otherSession), &wire.Value{}).WithMark(),
+		kv.Delete(otherGroup, schema.PinIndexKey(otherSession, ownSession)),
+		kv.Delete(root, schema.PinKey(otherSession)),
+		kv.Delete(root, schema.ViewLeaseKey(otherSession)),
+		kv.Put(root, schema.PinKey(ownSession), &wire.Value{Data: []byte("data")}),
+		kv.ClearMarks(root, schema.PinKey(ownSession), []byte{0xff}, math.MaxInt64),
+		kv.Put(wire.FirstDataGroup, schema.PinKey(ownSession), &wire.Value{}),
+	} {
+		permitted := kv.Put(ownGroup, schema.HeartbeatKey(ownSession), &wire.Value{})
+		transaction := &wire.Transaction{AnchorGroup: ownGroup, Operations: []*wire.Operation{permitted, operation}}
+		assertDenied(reader, &wire.RangeRequest{Group: ownGroup, Body: &wire.RangeRequest_Transaction{Transaction: transaction}})
+	}
+	otherID, err := workerStore.NewRequestID(ctx)
+	require.NoError(t, err)
+	assertDenied(reader, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Settle{Settle: &wire.SettleRequest{Id: otherID}}})
+	assertDenied(reader, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Transaction{Transaction: &wire.Transaction{Id: otherID, AnchorGroup: root}}})
+	assertDenied(reader, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Read{Read: &wire.ReadRequest{LeaseClientId: otherID.SenderId}}})
+	_, err = reader.Call(ctx, d.addresses[0], kv.MethodPollRecalls, &wire.RecallRequest{ClientId: otherID.SenderId}, nil, nil)
+	assert.ErrorIs(t, err, rpc.ErrAccessDenied)
+	_, err = reader.Call(ctx, d.addresses[0], kv.MethodExecute, &wire.RangeRequest{ObservedTimestamp: time.Now().Add(day).UnixNano()}, nil, nil)
+	assert.ErrorContains(t, err, "clock skew")
+	for _, caller := range []*rpc.Client{reader, worker} {
+		assertDenied(caller, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Prepare{Prepare: &wire.PrepareRequest{AttemptId: otherID, RequestId: otherID}}})
+		assertDenied(caller, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Resolve{Resolve: &wire.ResolveRequest{AttemptId: otherID}}})
+	}
+
+	// The IDs are those of replication, fetching a payload, gossip, placement, installing a cluster, and the registry.
+	for _, id := range []uint8{19, 20, 33, 48, 56, 65, 83, 84, 85, 86} {
+		_, err := worker.Call(ctx, d.addresses[0], rpc.Method{ID: id}, nil, nil, nil)
+		assert.ErrorIs(t, err, rpc.ErrAccessDenied, "method %d", id)
+	}
+	_, err = reader.Call(ctx, d.addresses[0], rpc.Method{ID: 32, Name: "stage a payload"}, nil, nil, nil)
+	assert.ErrorIs(t, err, rpc.ErrAccessDenied)
+}
+
+func TestWorkerCannotActAsAdministratorOrNode(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, "")
+	d.joinMachine("worker", "worker")
+	d.joinMachine("admin", "admin")
+	for _, commandLine := range []string{
+		"token create --role node", "token list", "credential list", "credential revoke " + d.getCredentialID("admin"), "node drain " + d.addresses[1],
+	} {
+		d.assertFailure("worker", commandLine, "requires the admin role, but the certificate has the worker role")
+	}
+	for _, machine := range []string{"worker", "admin"} {
+		d.assertFailure("", "node --config node0/node.toml --credential "+machine+"/credential.pem", "a node cannot run with "+machine)
+	}
+
+	// The whole keyspace is readable to a worker, so it must hold no key and no record.
+	store, _ := d.newStoreClient("worker")
+	authorityKey, err := x509.MarshalPKCS8PrivateKey(d.loadCredential("node0").GetAuthority().Key)
+	require.NoError(t, err)
+	routes, err := store.ListRoutes(t.Context())
+	require.NoError(t, err)
+	for _, route := range routes {
+		scan := &wire.Read{Group: route.Range.FirstGroup, Selection: &wire.Read_Scan{Scan: &wire.Scan{SpansGroups: true}}}
+		results, err := store.Read(t.Context(), scan)
+		require.NoError(t, err)
+		for _, row := range results[0].Rows {
+			assert.Contains(t, []uint64{schema.EpochGroup, schema.RootInode}, row.Group)
+			assert.False(t, bytes.Contains(row.Value.Data, authorityKey))
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package certificate
+
+import (
+	"crypto"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+)
+
+const (
+	certificateBlockType = "CERTIFICATE"
+	keyBlockType         = "PRIVATE KEY"
+	otherUsersMask       = 0o007
+)
+
+// LoadCredential reads the file at path, which must not be accessible to all users.
+func LoadCredential(path string) (*Credential, error) {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrPermission) {
+		return nil, fmt.Errorf("load the credential: %w; run the command as the owner of the file", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("load the credential: %w; 'nereid init' or 'nereid join' creates it", err)
+	}
+	if info, err := os.Stat(path); err == nil && info.Mode()&otherUsersMask != 0 {
+		return nil, fmt.Errorf("credential %s holds a private key, and its mode %#o opens it to all users: run 'chmod o-rwx' on it", path, info.Mode().Perm())
+	}
+	credential, err := decodeCredential(content)
+	if err != nil {
+		return nil, fmt.Errorf("credential %s is damaged: %w; remove it and run 'nereid join'", path, err)
+	}
+	return credential, nil
+}
+
+func decodeCredential(content []byte) (*Credential, error) {
+	var certificates []*x509.Certificate
+	var keys []crypto.Signer
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == certificateBlockType {
+			certificate, err := x509.ParseCertificate(block.Bytes)
+			if err != nil {
+				return nil, err
+			}
+			certificates = append(certificates, certificate)
+			continue
+		}
+		key, err := DecodeKey(block.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, key)
+	}
+	if len(certificates) != 2 || len(keys) == 0 {
+		return nil, fmt.Errorf("it has %d PEM certificates and %d keys, expected 2 certificates and a key", len(certificates), len(keys))
+	}
+	authority := Authority{Certificate: certificates[1]}
+	if len(keys) > 1 {
+		authority.Key = keys[1]
+	}
+	return NewCredential(authority, certificates[0], keys[0])
+}
+
+// DecodeKey parses a private key in PKCS #8 form.
+func DecodeKey(encoded []byte) (crypto.Signer, error) {
+	key, err := x509.ParsePKCS8PrivateKey(encoded)
+	if signer, isSigner := key.(crypto.Signer); isSigner || err != nil {
+		return signer, err
+	}
+	return nil, fmt.Errorf("a key of type %T cannot sign", key)
+}
+
+func encodeKeyPair(certificate *x509.Certificate, key crypto.PrivateKey) ([]byte, error) {
+	content := pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate.Raw})
+	if key == nil {
+		return content, nil
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	return append(content, pem.EncodeToMemory(&pem.Block{Type: keyBlockType, Bytes: encodedKey})...), err
+}
+
+// Save replaces the file at path atomically. A new file has mode 0600. An existing
+// one keeps its owner, group and mode, with which an administrator may have shared it.
+func (c *Credential) Save(path string) error {
+	if err := c.replaceFile(path); err != nil {
+		return fmt.Errorf("save the credential to %s: %w", path, err)
+	}
+	return nil
+}
+
+func (c *Credential) replaceFile(path string) error {
+	pair := c.current.Load()
+	ownBlocks, ownErr := encodeKeyPair(pair.Leaf, pair.PrivateKey)
+	authorityBlocks, authorityErr := encodeKeyPair(c.authority.Certificate, c.authority.Key)
+	if err := errors.Join(ownErr, authorityErr); err != nil {
+		return err
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // it only removes the temporary file after another error
+	if info, err := os.Stat(path); err == nil {
+		status := info.Sys().(*syscall.Stat_t)
+		if err := errors.Join(file.Chown(int(status.Uid), int(status.Gid)), file.Chmod(info.Mode()&^otherUsersMask)); err != nil {
+			return err
+		}
+	}
+	if _, err := file.Write(append(ownBlocks, authorityBlocks...)); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
+}

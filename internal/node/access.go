@@ -1,0 +1,47 @@
+package node
+
+import (
+	"github.com/nereidfs/nereid/internal/access"
+	"github.com/nereidfs/nereid/internal/rpc"
+)
+
+// openEndpoints creates the server and the client. With a credential, both use TLS and enforce revocations.
+func (i *instance) openEndpoints() (err error) {
+	config := i.config
+	serverConfig := rpc.ServerConfig{Network: config.Network, Address: config.ListenAddress, Credential: config.Credential, Logger: config.Logger}
+	clientConfig := rpc.ClientConfig{Network: config.Network, Logger: config.Logger}
+	if config.Credential != nil {
+		i.access, err = access.OpenService(access.ServiceConfig{
+			Credential:          config.Credential,
+			DataDirectory:       config.DataDirectory,
+			SeedAddresses:       config.JoinAddresses,
+			CertificateLifetime: config.CertificateLifetime,
+			Logger:              config.Logger,
+			OnRevoked:           i.fail,
+		})
+		if err != nil {
+			return err
+		}
+		serverConfig.AdmitPeer, serverConfig.AuthorizeCall = i.access.AdmitPeer, access.AuthorizeCall
+		clientConfig.TLS = config.Credential.NewClientTLS(i.access.AdmitNode)
+	}
+	if i.server, err = rpc.NewServer(serverConfig); err != nil {
+		return err
+	}
+	i.client = rpc.NewClient(clientConfig)
+	return nil
+}
+
+// startAccess starts the access service and, on the first node of a new cluster, the formation.
+func (i *instance) startAccess() {
+	if i.access == nil {
+		return
+	}
+	i.access.Attach(i.server, i.client, i.self.Address)
+	i.tasks.Go(func() { i.access.Run(i.lifetime) })
+	i.tasks.Go(func() {
+		if err := i.formCluster(); err != nil {
+			i.fail(err)
+		}
+	})
+}

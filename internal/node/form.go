@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/config"
+	"github.com/nereidfs/nereid/internal/directory"
+)
+
+const (
+	// formationFileName holds the number of nodes for which the first node waits. It is
+	// in the data directory, so that a node that has lost its disk never forms a second cluster.
+	formationFileName = "formation"
+	// formationTimeout ends an attempt during which a node has stopped.
+	formationTimeout = 2 * time.Minute
+)
+
+// RequestFormation makes the node of dataDirectory form a cluster once at least nodeCount nodes have joined.
+func RequestFormation(dataDirectory string, nodeCount int) error {
+	if nodeCount < directory.ReplicaCount {
+		return fmt.Errorf("a cluster needs at least %d nodes, got %d", directory.ReplicaCount, nodeCount)
+	}
+	if _, err := os.Stat(filepath.Join(dataDirectory, storeDirectoryName)); err == nil {
+		return fmt.Errorf("data directory %s holds the store of an earlier node: use an empty directory", dataDirectory)
+	}
+	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+		return err
+	}
+	return config.ReplaceFile(filepath.Join(dataDirectory, formationFileName), []byte(strconv.Itoa(nodeCount)), 0o600)
+}
+
+// formCluster carries out a RequestFormation. It takes every node that has joined,
+// so that a repetition includes any member that an interrupted attempt has left.
+func (i *instance) formCluster() error {
+	path := filepath.Join(i.config.DataDirectory, formationFileName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	nodeCount, parseErr := strconv.Atoi(string(content))
+	if err := errors.Join(err, parseErr); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	for lastCause := ""; ; {
+		err := i.attemptFormation(nodeCount)
+		if err == nil {
+			i.config.Logger.Info("formed the cluster")
+			return os.Remove(path)
+		}
+		if err.Error() != lastCause && i.lifetime.Err() == nil {
+			lastCause = err.Error()
+			i.config.Logger.Info("waiting to form the cluster", "cause", lastCause)
+		}
+		if !clock.Sleep(i.lifetime, retryInterval) {
+			return nil
+		}
+	}
+}
+
+func (i *instance) attemptFormation(nodeCount int) error {
+	addresses := i.access.ListNodeAddresses()
+	if len(addresses) < nodeCount {
+		return fmt.Errorf("%d of %d nodes have joined: run 'nereid join' and 'nereid node' on the others", len(addresses), nodeCount)
+	}
+	ctx, cancel := context.WithTimeout(i.lifetime, formationTimeout)
+	defer cancel()
+	errs := make([]error, len(addresses))
+	var calls errgroup.Group
+	calls.SetLimit(nodeConcurrency)
+	for index, address := range addresses {
+		calls.Go(func() error {
+			_, errs[index] = describeNode(ctx, i.client, address)
+			return errs[index]
+		})
+	}
+	if calls.Wait() != nil {
+		first := errs[slices.IndexFunc(errs, func(err error) bool { return err != nil })]
+		return fmt.Errorf("%w; start that node, or revoke its credential", first)
+	}
+	return Initialize(ctx, i.client, addresses)
+}
