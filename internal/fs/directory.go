@@ -135,6 +135,9 @@ func (d *Directory) readPage(ctx context.Context, read readFunction, pageIndex i
 		d.file.fileSystem.guesses.recordValue(makeStoreKey(inode, row.Key), row.Value)
 	}
 	d.page, d.pageIndex = page, pageIndex
+	if pageIndex == 0 && len(rows) <= prefetchLength {
+		d.file.fileSystem.prefetcher.recordListing(inode, page[2:])
+	}
 	if results[1].IsTruncated && pageIndex == len(d.pageStarts)-1 {
 		d.pageStarts = append(d.pageStarts, pageStart{offset: start.offset + int64(len(page)), key: getKeyAfter(rows)})
 	}

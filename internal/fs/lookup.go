@@ -18,6 +18,9 @@ func (f *FileSystem) Lookup(ctx context.Context, credentials Credentials, parent
 // every entry, so no lease on them lasts.
 func (f *FileSystem) RepeatLookup(ctx context.Context, credentials Credentials, parent uint64, name string, previous *Attributes) (*Attributes, error) {
 	attributes := f.lookUpLeased(credentials, parent, name, previous)
+	if attributes == nil && f.prefetcher.prefetchListed(ctx, parent, name) {
+		attributes = f.lookUpLeased(credentials, parent, name, previous)
+	}
 	isHit := attributes != nil
 	if !isHit {
 		walk := pathWalk{transactor: f.transactor, credentials: credentials, inode: parent, names: []string{name}}

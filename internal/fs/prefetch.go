@@ -2,6 +2,7 @@ package fs
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	prefetchLength = 256
 	// maxPrefetchedDirectoryCount bounds the directories whose lookups are tracked.
 	maxPrefetchedDirectoryCount = 1024
+	// maxListingCount bounds the listings that wait for a lookup, and maxListingAge their wait.
+	maxListingCount = 64
+	maxListingAge   = time.Second
 	// maxConcurrentPrefetchCount bounds the prefetches in progress. A further one is skipped.
 	maxConcurrentPrefetchCount = 16
 	// maxMissInterval is the longest time between two misses that count together.
@@ -44,6 +48,7 @@ type prefetcher struct {
 	// mutex guards the other fields, and every lookupPattern.
 	mutex        sync.Mutex
 	patterns     *simplelru.LRU[uint64, *lookupPattern]
+	listings     *simplelru.LRU[uint64, listing]
 	runningCount int
 }
 
@@ -57,6 +62,12 @@ type lookupPattern struct {
 	hitCount int
 }
 
+// listing is all entries of a small directory, which this client listed at time.
+type listing struct {
+	entries []Entry
+	time    time.Time
+}
+
 // prefetchWindow is a sequence of entries that has been prefetched.
 type prefetchWindow struct {
 	length int
@@ -68,8 +79,9 @@ type prefetchWindow struct {
 
 func newPrefetcher(client *kv.Client) *prefetcher {
 	patterns, _ := simplelru.NewLRU[uint64, *lookupPattern](maxPrefetchedDirectoryCount, nil) // Only a non-positive capacity fails.
+	listings, _ := simplelru.NewLRU[uint64, listing](maxListingCount, nil)
 	lifetime, cancel := context.WithCancel(context.Background())
-	return &prefetcher{kv: client, lifetime: lifetime, cancel: cancel, patterns: patterns}
+	return &prefetcher{kv: client, lifetime: lifetime, cancel: cancel, patterns: patterns, listings: listings}
 }
 
 func (p *prefetcher) close() {
@@ -78,6 +90,43 @@ func (p *prefetcher) close() {
 	p.cancel()
 	p.mutex.Unlock()
 	p.workers.Wait()
+}
+
+// recordListing keeps entries, which must not change, for prefetchListed.
+func (p *prefetcher) recordListing(directory uint64, entries []Entry) {
+	if p.kv.UsesLeases() && len(entries) > 1 {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.listings.Add(directory, listing{entries, time.Now()})
+	}
+}
+
+// prefetchListed runs before a lookup that missed. If directory has just been listed, it caches
+// all its files in one round trip, and returns true. find, tar, cp -r and rm -r look each of them up.
+func (p *prefetcher) prefetchListed(ctx context.Context, directory uint64, name string) bool {
+	p.mutex.Lock()
+	listed, _ := p.listings.Peek(directory)
+	isListedFile := slices.ContainsFunc(listed.entries, func(entry Entry) bool { return entry.Name == name && !entry.isDirectory() })
+	if isListedFile {
+		p.listings.Remove(directory)
+	}
+	p.mutex.Unlock()
+	if !isListedFile || time.Since(listed.time) > maxListingAge {
+		return false
+	}
+	reads := []*wire.Read{kv.ReadKey(directory, schema.AccessKey())}
+	for _, entry := range listed.entries {
+		reads = appendLookupReads(reads, directory, entry)
+	}
+	p.readForCall(ctx, reads)
+	return true
+}
+
+// readForCall caches reads while a call waits. After a failure, the call makes its own requests.
+func (p *prefetcher) readForCall(ctx context.Context, reads []*wire.Read) {
+	ctx, cancel := context.WithTimeout(ctx, namePrefetchTimeout)
+	defer cancel()
+	_, _ = p.kv.ReadCached(ctx, reads...)
 }
 
 // recordLookup notes that a file was found under name, in the cache if isHit is set.
@@ -156,7 +205,7 @@ func (p *prefetcher) prefetchEntries(directory uint64, firstKey []byte, includes
 	window.length = len(rows)
 	reads := make([]*wire.Read, 0, 3*len(rows))
 	for _, row := range rows {
-		reads = appendLookupReads(reads, directory, row.Key, row.Value)
+		reads = appendLookupReads(reads, directory, decodeEntry(schema.ParseName(row.Key), row.Value))
 	}
 	_, _ = p.kv.ReadCached(p.lifetime, reads...)
 	return window
@@ -174,19 +223,17 @@ func (f *FileSystem) PrefetchNames(ctx context.Context, directory uint64, names 
 	for _, name := range names {
 		if validateName(name) == nil {
 			entry, _ := f.guesses.findValue(makeEntryKey(directory, name))
-			reads = appendLookupReads(reads, directory, schema.EntryKey(name), entry)
+			reads = appendLookupReads(reads, directory, decodeEntry(name, entry))
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, namePrefetchTimeout)
-	defer cancel()
-	_, _ = f.kv.ReadCached(ctx, reads...)
+	f.prefetcher.readForCall(ctx, reads)
 }
 
 // appendLookupReads appends the reads of an entry and of the file that it was last seen to name.
-func appendLookupReads(reads []*wire.Read, directory uint64, key []byte, value *wire.Value) []*wire.Read {
-	reads = append(reads, kv.ReadKey(directory, key))
+func appendLookupReads(reads []*wire.Read, directory uint64, entry Entry) []*wire.Read {
+	reads = append(reads, kv.ReadKey(directory, schema.EntryKey(entry.Name)))
 	// A subdirectory is in another range, and its stat key changes often.
-	if entry := decodeEntry("", value); entry.exists() && !entry.isDirectory() {
+	if entry.exists() && !entry.isDirectory() {
 		reads = append(reads, kv.ReadKey(entry.Inode, schema.AccessKey()), kv.ReadKey(entry.Inode, schema.StatKey()))
 	}
 	return reads

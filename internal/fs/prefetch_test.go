@@ -135,3 +135,30 @@ func TestLookupsAroundOwnChangesNeedNoRequest(t *testing.T) {
 		}
 	})
 }
+
+func TestLookupsAfterListingTakeOneRequest(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		writer, reader := cluster.openClient(), cluster.openClient()
+		directory, inodes := createFiles(t, writer, 10)
+		handle, err := reader.OpenDirectory(t.Context(), superuser, directory.Inode)
+		require.NoError(t, err)
+		defer handle.Close()
+		_, err = handle.ReadEntries(t.Context(), 0)
+		require.NoError(t, err)
+		requestCount := cluster.countRequests(reader)
+		for index, inode := range inodes {
+			attributes, err := reader.Lookup(t.Context(), superuser, directory.Inode, getFileName(index))
+			require.NoError(t, err)
+			require.Equal(t, inode, attributes.Inode)
+			names, err := reader.ListXattrs(t.Context(), superuser, inode)
+			require.NoError(t, err)
+			require.Empty(t, names)
+		}
+		require.EqualValues(t, 1, requestCount.Load())
+
+		require.NoError(t, writer.SetXattr(t.Context(), superuser, inodes[0], "security.capability", []byte("value"), 0))
+		value, err := reader.GetXattr(t.Context(), superuser, inodes[0], "security.capability")
+		require.NoError(t, err)
+		require.Equal(t, "value", string(value))
+	})
+}

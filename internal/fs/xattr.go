@@ -69,10 +69,20 @@ func newXattrError(inode uint64, name string, errno syscall.Errno) error {
 	return fmt.Errorf("attribute %q of inode %#x: %w", name, inode, errno)
 }
 
+// hasNoXattrs reports whether a read lease shows that inode is alive and has no extended attribute.
+func (f *FileSystem) hasNoXattrs(inode uint64) bool {
+	var stat [1]*wire.Value
+	return f.kv.GetLeased(inode, stat[:], schema.StatKey()) && stat[0] != nil && stat[0].GetField(schema.StatFieldXattrCount) == 0
+}
+
 // GetXattr returns the value of an extended attribute, or ENODATA.
 func (f *FileSystem) GetXattr(ctx context.Context, credentials Credentials, inode uint64, name string) ([]byte, error) {
 	if err := validateXattrName(name); err != nil {
 		return nil, err
+	}
+	if f.hasNoXattrs(inode) && !strings.HasPrefix(name, userXattrPrefix) {
+		// The kernel asks for security.capability before each chown and truncate. No permission applies to it.
+		return nil, newXattrError(inode, name, syscall.ENODATA)
 	}
 	access, results, err := f.readWithAccess(ctx, inode, kv.ReadKey(inode, schema.XattrKey(name)))
 	if err != nil {
@@ -89,6 +99,9 @@ func (f *FileSystem) GetXattr(ctx context.Context, credentials Credentials, inod
 
 // ListXattrs returns the names of the extended attributes that the caller may see, in byte order.
 func (f *FileSystem) ListXattrs(ctx context.Context, credentials Credentials, inode uint64) ([]string, error) {
+	if f.hasNoXattrs(inode) {
+		return nil, nil
+	}
 	var names []string
 	err := scanPrefix(ctx, f.kv, inode, schema.XattrPrefix(), func(rows []*wire.Row) error {
 		for _, row := range rows {
