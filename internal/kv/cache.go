@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -28,9 +29,9 @@ type cacheKey struct {
 type cacheEntry struct {
 	// result holds the value and, for a header, a window of its extents. It is valid until expiry.
 	result *wire.ReadResult
-	expiry time.Time
+	expiry clock.Instant
 	// readTime is the start of the last read. A recent one may be about to fill the entry.
-	readTime  time.Time
+	readTime  clock.Instant
 	sizeBytes int
 }
 
@@ -39,7 +40,7 @@ type leaseCache struct {
 	mutex     sync.Mutex
 	entries   map[cacheKey]*cacheEntry
 	sizeBytes int
-	purgeTime time.Time
+	purgeTime clock.Instant
 	// writeCounts holds the keys of this client's unfinished writes, which nodes do not recall from it.
 	writeCounts map[cacheKey]int
 	// filters is keyed by prefix.
@@ -56,7 +57,7 @@ func newLeaseCache() *leaseCache {
 func (c *leaseCache) findResults(reads []*wire.Read, indexes []int, results []*wire.ReadResult, entries []*cacheEntry) (missingIndexes []int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := time.Now()
+	now := clock.Now()
 	c.purgeExpired(now)
 	for len(indexes) > 0 {
 		count, isComplete := 0, true
@@ -83,7 +84,7 @@ func (c *leaseCache) findResults(reads []*wire.Read, indexes []int, results []*w
 func (c *leaseCache) findValues(group uint64, values []*wire.Value, keys [][]byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := time.Now()
+	now := clock.Now()
 	for index, key := range keys {
 		if entry := c.entries[cacheKey{group, string(key)}]; entry != nil && now.Before(entry.expiry) {
 			values[index] = entry.result.Value
@@ -138,7 +139,7 @@ func selectResult(leased *wire.ReadResult, read *wire.Read) *wire.ReadResult {
 }
 
 // fillEntry stores the result of a read that was sent after sendTime.
-func (c *leaseCache) fillEntry(entry *cacheEntry, read *wire.Read, result *wire.ReadResult, sendTime time.Time) {
+func (c *leaseCache) fillEntry(entry *cacheEntry, read *wire.Read, result *wire.ReadResult, sendTime clock.Instant) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.entries[cacheKey{read.Group, string(read.Key)}] != entry || c.sizeBytes >= maxCacheBytes {
@@ -155,7 +156,7 @@ func (c *leaseCache) fillEntry(entry *cacheEntry, read *wire.Read, result *wire.
 	entry.expiry = getExpiry(result, sendTime)
 }
 
-func getExpiry(result *wire.ReadResult, sendTime time.Time) time.Time {
+func getExpiry(result *wire.ReadResult, sendTime clock.Instant) clock.Instant {
 	return sendTime.Add(time.Duration(float64(result.LeaseNanoseconds) * leaseSafetyFactor))
 }
 
@@ -166,7 +167,7 @@ func (c *leaseCache) deleteEntry(key cacheKey) {
 	}
 }
 
-func (c *leaseCache) purgeExpired(now time.Time) {
+func (c *leaseCache) purgeExpired(now clock.Instant) {
 	if now.Sub(c.purgeTime) < purgeInterval {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func TestLeaseCountsFromRequestAndEndsWithRecall(t *testing.T) {
 			cache, reads, entries := newLeaseCache(), []*wire.Read{ReadKey(1, []byte("key"))}, make([]*cacheEntry, 1)
 			isCached := func() bool { return len(cache.findResults(reads, []int{0}, make([]*wire.ReadResult, 1), entries)) == 0 }
 			require.False(t, isCached())
-			entry, sendTime := entries[0], time.Now()
+			entry, sendTime := entries[0], clock.Now()
 			test.beforeResponse(cache, reads)
 			require.False(t, isCached())
 			cache.fillEntry(entry, reads[0], &wire.ReadResult{LeaseNanoseconds: int64(leaseDuration)}, sendTime)
@@ -41,9 +42,9 @@ func TestRenewalDoesNotReviveExpiredFilter(t *testing.T) {
 			cache.recordAbsence(read)
 			scan, filter := cache.beginFilterScan([]*wire.Read{read})
 			result := &wire.ReadResult{LeaseNanoseconds: int64(leaseDuration)}
-			cache.fillFilter(filter, scan, result, time.Now())
+			cache.fillFilter(filter, scan, result, clock.Now())
 			time.Sleep(delay)
-			cache.renewFilter(filter, result, time.Now())
+			cache.renewFilter(filter, result, clock.Now())
 			time.Sleep(leaseDuration * 3 / 4)
 			require.Equal(t, isRenewed, cache.findValues(1, make([]*wire.Value, 1), [][]byte{read.Key}))
 		})

@@ -2,8 +2,8 @@ package kv
 
 import (
 	"slices"
-	"time"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -32,7 +32,7 @@ func (c *leaseCache) beginWrite(transaction *wire.Transaction, leasedOperations 
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := time.Now()
+	now := clock.Now()
 	for _, operation := range transaction.Operations {
 		if !operation.IsMutation() {
 			continue
@@ -66,7 +66,7 @@ func (w *cachedWrite) addLeasedRead(read *wire.Read, target leaseTarget) {
 }
 
 // storeResults keeps the results of leasedReads, which were sent after sendTime.
-func (w *cachedWrite) storeResults(results []*wire.ReadResult, sendTime time.Time) {
+func (w *cachedWrite) storeResults(results []*wire.ReadResult, sendTime clock.Instant) {
 	for index, result := range results[:min(len(results), len(w.targets))] {
 		switch target := w.targets[index]; {
 		case result.LeaseNanoseconds <= 0:

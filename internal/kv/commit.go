@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -52,14 +53,14 @@ func (c *Client) commitRequest(ctx context.Context, transaction *wire.Transactio
 	if len(write.leasedReads) > 0 {
 		call.request.LeasedReads, call.beforeAttempt = write.leasedReads, c.pollRecalls
 	}
-	startTime := time.Now()
+	startTime := clock.Now()
 	response, _, err := c.executeCall(ctx, call)
 	if err != nil {
 		return c.handleCommitError(ctx, transaction, err)
 	}
 	write.storeResults(response.ReadResults, startTime)
 	// Had any attempt of this call committed, the anchor would still have its outcome.
-	if response.Outcome.GetStatus() == wire.Outcome_EXPIRED && time.Since(startTime) < wire.OutcomeRetention*3/4 {
+	if response.Outcome.GetStatus() == wire.Outcome_EXPIRED && clock.Now().Sub(startTime) < wire.OutcomeRetention*3/4 {
 		return nil, ErrAborted
 	}
 	return response.Outcome, getOutcomeError(response.Outcome)

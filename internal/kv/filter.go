@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -31,11 +32,11 @@ type keyFilter struct {
 	// hashes is nil before the scan is sent. From then on it gets each key that this client writes.
 	// Until expiry it has the hash of every existing key.
 	hashes map[uint32]struct{}
-	expiry time.Time
+	expiry clock.Instant
 	// timestamp is that of the scan's snapshot.
 	timestamp int64
 	// requestTime is when the filter was created, or its scan or last renewal was sent.
-	requestTime time.Time
+	requestTime clock.Instant
 }
 
 func getPrefix(group uint64, key []byte) (prefix cacheKey, hasPrefix bool) {
@@ -60,7 +61,7 @@ func (c *leaseCache) findFilter(group uint64, key []byte) *keyFilter {
 }
 
 // findExcludingFilter returns the filter that proves key absent, or nil.
-func (c *leaseCache) findExcludingFilter(group uint64, key []byte, now time.Time) *keyFilter {
+func (c *leaseCache) findExcludingFilter(group uint64, key []byte, now clock.Instant) *keyFilter {
 	filter := c.findFilter(group, key)
 	if filter == nil || !now.Before(filter.expiry) {
 		return nil
@@ -78,7 +79,7 @@ func (c *leaseCache) recordAbsence(read *wire.Read) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if hasPrefix && c.filters[prefix] == nil && c.sizeBytes < maxCacheBytes {
-		c.filters[prefix], c.sizeBytes = &keyFilter{requestTime: time.Now()}, c.sizeBytes+cacheEntryBytes
+		c.filters[prefix], c.sizeBytes = &keyFilter{requestTime: clock.Now()}, c.sizeBytes+cacheEntryBytes
 	}
 }
 
@@ -92,7 +93,7 @@ func (c *leaseCache) beginFilterScan(reads []*wire.Read) (*wire.Read, *keyFilter
 			continue
 		}
 		scan := scanKeyHashes(read.Group, read.Key, maxScannedKeyCount)
-		filter.hashes, filter.requestTime = map[uint32]struct{}{}, time.Now()
+		filter.hashes, filter.requestTime = map[uint32]struct{}{}, clock.Now()
 		// An unfinished write can apply after the scan.
 		for key := range c.writeCounts {
 			if key.group == scan.Group && strings.HasPrefix(key.key, string(scan.Key)) {
@@ -105,7 +106,7 @@ func (c *leaseCache) beginFilterScan(reads []*wire.Read) (*wire.Read, *keyFilter
 }
 
 // fillFilter stores the result of scan, which was sent after sendTime.
-func (c *leaseCache) fillFilter(filter *keyFilter, scan *wire.Read, result *wire.ReadResult, sendTime time.Time) {
+func (c *leaseCache) fillFilter(filter *keyFilter, scan *wire.Read, result *wire.ReadResult, sendTime clock.Instant) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.filters[cacheKey{scan.Group, string(scan.Key)}] != filter || result.LeaseNanoseconds <= 0 || result.IsTruncated {
@@ -139,7 +140,7 @@ func (c *leaseCache) addToFilter(group uint64, key []byte) *keyFilter {
 }
 
 // needsRenewal is false for a nil filter. If it is true, the caller sends the renewal.
-func (f *keyFilter) needsRenewal(now time.Time) bool {
+func (f *keyFilter) needsRenewal(now clock.Instant) bool {
 	if f == nil || !now.Before(f.expiry) || now.Sub(f.requestTime) < filterRenewalInterval {
 		return false
 	}
@@ -148,10 +149,10 @@ func (f *keyFilter) needsRenewal(now time.Time) bool {
 }
 
 // renewFilter extends only a lease that has not expired, because another client may have written in a gap.
-func (c *leaseCache) renewFilter(filter *keyFilter, result *wire.ReadResult, sendTime time.Time) {
+func (c *leaseCache) renewFilter(filter *keyFilter, result *wire.ReadResult, sendTime clock.Instant) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if time.Now().Before(filter.expiry) {
+	if clock.Now().Before(filter.expiry) {
 		filter.expiry = getExpiry(result, sendTime)
 	}
 }
@@ -164,7 +165,7 @@ func (c *leaseCache) deleteFilter(prefix cacheKey) {
 }
 
 // purgeFilters deletes the expired filters. One that was never filled stays for filterRetryInterval.
-func (c *leaseCache) purgeFilters(now time.Time) {
+func (c *leaseCache) purgeFilters(now clock.Instant) {
 	for prefix, filter := range c.filters {
 		if !now.Before(filter.expiry) && (!filter.expiry.IsZero() || now.Sub(filter.requestTime) > filterRetryInterval) {
 			c.deleteFilter(prefix)

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -60,7 +60,7 @@ func (c *Client) HasKeyFilter(group uint64, key []byte) bool {
 	c.cache.mutex.Lock()
 	defer c.cache.mutex.Unlock()
 	filter := c.cache.findFilter(group, key)
-	return filter != nil && time.Now().Before(filter.expiry)
+	return filter != nil && clock.Now().Before(filter.expiry)
 }
 
 // readBatch is the state of one call. Its methods take indexes into reads, sorted by group.
@@ -140,7 +140,7 @@ func (b *readBatch) readRange(ctx context.Context, indexes []int) error {
 			request.Reads = append(request.Reads, scan)
 		}
 	}
-	sendTime := time.Now()
+	sendTime := clock.Now()
 	response, _, err := b.client.executeCall(ctx, call)
 	switch {
 	case errors.Is(err, errRangeSplit):
