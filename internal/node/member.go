@@ -33,6 +33,7 @@ type member struct {
 	store     *store.Store
 	exchange  *payload.Exchange
 
+	placementMetrics   *placement.Metrics
 	maintenanceMetrics fs.MaintenanceMetrics
 }
 
@@ -149,7 +150,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 	for _, replica := range m.store.GetHost().ListReplicas() {
 		m.directory.InsertRoute(replica.GetRoute())
 	}
-	placement.RegisterHandlers(i.server, m.store)
+	m.placementMetrics = placement.RegisterHandlers(i.server, m.store)
 	lifecycle.RegisterHandlers(i.server, lifecycle.ServiceConfig{
 		NodeID:         i.self.NodeId,
 		Directory:      m.directory,

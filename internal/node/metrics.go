@@ -29,6 +29,7 @@ func (n *Node) WriteMetrics(w metrics.Writer) {
 	m.exchange.WriteMetrics(w)
 	m.store.WriteMetrics(w)
 	m.store.GetHost().WriteMetrics(w)
+	m.placementMetrics.WriteMetrics(w)
 	m.maintenanceMetrics.WriteMetrics(w)
 	m.writeReplicaMetrics(w)
 }

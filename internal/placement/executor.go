@@ -49,19 +49,21 @@ func SendAction(ctx context.Context, client *rpc.Client, address string, action 
 
 // executor changes the ranges that this node leads.
 type executor struct {
-	store *store.Store
+	store   *store.Store
+	metrics Metrics
 	// busyRangeIDs holds the ranges with a running action. It keeps a second
 	// coordinator from removing the learner of a move that is making progress.
 	busyRangeIDs sync.Map
 }
 
 // RegisterHandlers makes the node execute actions and report range sizes.
-func RegisterHandlers(server *rpc.Server, localStore *store.Store) {
-	e := &executor{store: localStore}
+func RegisterHandlers(server *rpc.Server, localStore *store.Store) *Metrics {
+	e := &executor{store: localStore, metrics: Metrics{counts: map[actionOutcome]float64{}}}
 	rpc.Handle(server, methodExecuteAction, e.handleAction)
 	rpc.Handle(server, methodGetRangeSizes, func(context.Context, *wire.RangeSizesRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 		return &wire.RangeSizesResponse{SizeBytes: ListLeaderSizes(localStore)}, nil, nil
 	})
+	return &e.metrics
 }
 
 func (e *executor) handleAction(ctx context.Context, action *wire.PlacementAction, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
@@ -74,7 +76,9 @@ func (e *executor) handleAction(ctx context.Context, action *wire.PlacementActio
 		return nil, nil, fmt.Errorf("range %016x has another running action", rangeID)
 	}
 	defer e.busyRangeIDs.Delete(rangeID)
-	if err := e.executeAction(ctx, replica, action); err != nil {
+	err := e.executeAction(ctx, replica, action)
+	e.metrics.recordAction(action.Kind, err)
+	if err != nil {
 		return nil, nil, fmt.Errorf("%v on range %016x: %w", action.Kind, rangeID, err)
 	}
 	return replica.GetRoute(), nil, nil
