@@ -3,7 +3,7 @@
 set -eu
 
 packages=
-for program in bcftools bwa fio git make python3 rsync samtools snakemake spin sqlite3; do
+for program in bcftools bwa chromium fio git make python3 rsync samtools snakemake spin sqlite3; do
 	command -v $program >/dev/null || packages="$packages $program"
 done
 # Spin compiles its verifiers, and the acceptance tests compile programs on a mount.
@@ -15,8 +15,15 @@ else
 	sudo=sudo
 	command -v fusermount3 >/dev/null || packages="$packages fuse3"
 fi
-[ -n "$packages" ] || exit 0
+[ -z "$packages" ] && command -v promtool >/dev/null && exit 0
 
 $sudo apt-get update -qq
+# Installing the package prometheus would start a server, so only promtool is taken from it.
+if ! command -v promtool >/dev/null; then
+	directory=$(mktemp -d)
+	trap 'rm -rf "$directory"' EXIT
+	(cd "$directory" && apt-get download -qq prometheus && dpkg-deb --extract prometheus_*.deb files)
+	$sudo install "$directory/files/usr/bin/promtool" /usr/local/bin/
+fi
 # shellcheck disable=SC2086 # packages is a list of words
 $sudo env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends $packages
