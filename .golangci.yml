@@ -203,6 +203,7 @@ linters:
         node:
           list-mode: lax
           files:
+            - "**/internal/access/**"
             - "**/internal/directory/**"
             - "**/internal/node/**"
             - "**/internal/placement/**"
@@ -217,6 +218,8 @@ linters:
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/certificate
+            - github.com/nereidfs/nereid/internal/access
+            - github.com/nereidfs/nereid/internal/config
             - github.com/nereidfs/nereid/internal/directory
             - github.com/nereidfs/nereid/internal/fs
             - github.com/nereidfs/nereid/internal/kv

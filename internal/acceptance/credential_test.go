@@ -81,10 +81,13 @@ func TestRevocationEndsConnectionsAndSurvivesRestarts(t *testing.T) {
 	d := deployCluster(t, "")
 	d.joinMachine("worker", "worker")
 	d.joinMachine("admin", "admin")
-	mountPoint, _ := d.startMount("worker")
+	mountPoint, mount := d.startMount("worker")
 	writeFile(t, filepath.Join(mountPoint, "before"), []byte("content"))
+	file, err := os.OpenFile(filepath.Join(mountPoint, "before"), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
 	established := d.newRPCClient(d.loadCredential("worker").NewClientTLS(nil))
-	_, err := established.Call(t.Context(), d.addresses[1], kv.MethodLocate, nil, nil, nil)
+	_, err = established.Call(t.Context(), d.addresses[1], kv.MethodLocate, nil, nil, nil)
 	require.NoError(t, err)
 
 	// The revocation covers a certificate that was renewed before it.
@@ -96,7 +99,17 @@ func TestRevocationEndsConnectionsAndSurvivesRestarts(t *testing.T) {
 	_, err = established.Call(t.Context(), d.addresses[1], kv.MethodLocate, nil, nil, nil)
 	assert.Error(t, err)
 	assert.ErrorIs(t, os.WriteFile(filepath.Join(mountPoint, "after"), nil, 0o644), syscall.EIO)
+	// The descriptor's writes must not wait for the outcome of the first, which the mount can never learn.
+	for range 2 {
+		_, err = file.WriteAt([]byte("changed"), 0)
+		assert.ErrorIs(t, err, syscall.EIO)
+	}
+	assert.Equal(t, "content", d.run("admin", "cp nereid:/before /dev/stdout"))
 	d.assertFailure("admin", "cp nereid:/after /dev/stdout", "no such file")
+
+	mount.stop(t)
+	assert.Contains(t, mount.log.String(), "run 'nereid join' with a new token")
+	assert.NotContains(t, mount.log.String(), "deadline exceeded")
 
 	// The node that missed the revocation refuses its first client.
 	assertRefused := func(nodeIndex int) {

@@ -146,7 +146,9 @@ func (d *deployment) startNode(index int) {
 // startMount returns the mount point of machine.
 func (d *deployment) startMount(machine string) (string, *daemon) {
 	mountPoint := d.getPath(machine, "mnt")
-	require.NoError(d.t, os.MkdirAll(mountPoint, 0o755))
+	if err := os.Mkdir(mountPoint, 0o755); !os.IsExist(err) {
+		require.NoError(d.t, err)
+	}
 	return mountPoint, startDaemon(d.t, d.directory, "mount", mountPoint, "--config", d.getPath(machine, "client.toml"))
 }
 

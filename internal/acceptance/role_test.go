@@ -158,6 +158,9 @@ func TestNodesEnforceRolesOnRawRequests(t *testing.T) {
 		transaction := &wire.Transaction{AnchorGroup: ownGroup, Operations: []*wire.Operation{permitted, operation}}
 		assertDenied(reader, &wire.RangeRequest{Group: ownGroup, Body: &wire.RangeRequest_Transaction{Transaction: transaction}})
 	}
+	lease := schema.ViewLeaseKey(readerStore.NewID())
+	_, err = readerStore.CommitIdempotent(ctx, kv.Put(root, lease, &wire.Value{Fields: []int64{1}}).WithMark(), kv.Delete(root, lease))
+	assert.NoError(t, err, "the lease of a long read")
 	otherID, err := workerStore.NewRequestID(ctx)
 	require.NoError(t, err)
 	assertDenied(reader, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Settle{Settle: &wire.SettleRequest{Id: otherID}}})

@@ -1,6 +1,8 @@
 package acceptance
 
 import (
+	"context"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -16,6 +18,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/certificate"
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/wire"
 )
 
 // accessEntry is an element of `token list --json` or `credential list --json`, or the output of `token create --json`.
@@ -140,6 +147,26 @@ func startServer(t *testing.T, listener net.Listener, serve func(net.Conn)) stri
 	return listener.Addr().String()
 }
 
+// startFutureNode returns the address of a node whose certificates come from a clock that is two days ahead.
+func (d *deployment) startFutureNode() string {
+	authority := d.loadCredential("node0").GetAuthority()
+	identity := certificate.Identity{ID: 1, Role: certificate.RoleNode, IssueTime: time.Now().Add(2 * day), ExpiryTime: time.Now().Add(90 * day)}
+	credential, err := authority.IssueCredential(identity)
+	require.NoError(d.t, err)
+	server, err := rpc.NewServer(rpc.ServerConfig{Network: rpc.TCPNetwork{}, Address: "127.0.0.1:0", Credential: credential})
+	require.NoError(d.t, err)
+	d.t.Cleanup(server.Close)
+	identity.Role = certificate.RoleWorker
+	rpc.Handle(server, rpc.Method{ID: 81, IsEnrollment: true}, func(_ context.Context, request *wire.JoinRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+		publicKey, err := x509.ParsePKIXPublicKey(request.PublicKey)
+		assert.NoError(d.t, err)
+		signed, err := authority.SignCertificate(identity, publicKey)
+		return &wire.EnrollmentResponse{Certificate: signed.Raw, AuthorityCertificate: authority.Certificate.Raw}, nil, err
+	})
+	server.Start()
+	return server.Address()
+}
+
 func TestConnectionErrorsNameTheirCause(t *testing.T) {
 	t.Parallel()
 	d, foreign := deployCluster(t, ""), &deployment{t: t, directory: t.TempDir()}
@@ -152,6 +179,7 @@ func TestConnectionErrorsNameTheirCause(t *testing.T) {
 	newerNode := startServer(t, newNodeListener(t, listener, d.getPath("node0", "credential.pem")), func(connection net.Conn) {
 		_, _ = io.WriteString(connection, "NEREID\x02\x00")
 	})
+	futureNode := d.startFutureNode()
 	token := d.createToken("--role worker").Token
 	var checks sync.WaitGroup
 	for address, expectedMessage := range map[string]string{
@@ -159,6 +187,7 @@ func TestConnectionErrorsNameTheirCause(t *testing.T) {
 		webServer.Listener.Addr().String():       "wrong address",
 		secureWebServer.Listener.Addr().String(): "wrong address",
 		foreign.addresses[0]:                     "wrong cluster",
+		futureNode:                               "clock skew",
 		newerNode:                                "peer uses wire version 2, but this process supports only version 1",
 	} {
 		for _, commandLine := range []string{"join --config-directory worker --timeout 0", "token list --timeout 0", "wait /", "mount ."} {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/certificate"
@@ -21,7 +22,7 @@ const (
 	renewalTimeout   = 10 * time.Second
 )
 
-// Renewer keeps a credential valid, in memory and in its file.
+// Renewer keeps a credential valid, in memory and in its file. Its calls must not overlap.
 type Renewer struct {
 	Credential *certificate.Credential
 	Path       string
@@ -31,10 +32,13 @@ type Renewer struct {
 	// Lifetime applies to a node's credential. Zero keeps the lifetime of its certificate.
 	Lifetime time.Duration
 	Logger   *slog.Logger
+
+	// learnedAddresses come from the last renewal, so that a long-running client outlasts the configured nodes.
+	learnedAddresses []string
 }
 
 // Run renews the certificate whenever that is due, until ctx ends.
-func (r Renewer) Run(ctx context.Context) {
+func (r *Renewer) Run(ctx context.Context) {
 	for clock.Sleep(ctx, min(getLifetime(r.Credential.GetIdentity())/10, maxCheckInterval)) {
 		if err := r.RenewIfDue(ctx); err != nil && ctx.Err() == nil {
 			r.Logger.Error("the certificate is not valid", "error", err)
@@ -47,7 +51,7 @@ func getLifetime(identity certificate.Identity) time.Duration {
 }
 
 // RenewIfDue returns an error only if the renewal has failed and the certificate is not valid.
-func (r Renewer) RenewIfDue(ctx context.Context) error {
+func (r *Renewer) RenewIfDue(ctx context.Context) error {
 	identity := r.Credential.GetIdentity()
 	lifetime := cmp.Or(r.Lifetime.Truncate(time.Second), getLifetime(identity))
 	if !identity.IsRenewalDue() && lifetime == getLifetime(identity) {
@@ -71,20 +75,23 @@ func (r Renewer) RenewIfDue(ctx context.Context) error {
 	return nil
 }
 
-func (r Renewer) obtainCredential(ctx context.Context, lifetime time.Duration) (*certificate.Credential, error) {
+func (r *Renewer) obtainCredential(ctx context.Context, lifetime time.Duration) (*certificate.Credential, error) {
 	if authority := r.Credential.GetAuthority(); authority.Key != nil {
 		return authority.IssueCredential(setLifetime(r.Credential.GetIdentity(), lifetime))
 	}
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
-	renewed, _, err := enroll(ctx, r.Network, r.Credential.NewRenewalTLS(), r.Addresses, methodRenew, func(publicKey []byte) rpc.Message {
+	renewed, addresses, err := enroll(ctx, r.Network, r.Credential.NewRenewalTLS(), slices.Concat(r.learnedAddresses, r.Addresses), methodRenew, func(publicKey []byte) rpc.Message {
 		return &wire.RenewRequest{PublicKey: publicKey}
 	})
+	if err == nil {
+		r.learnedAddresses = addresses
+	}
 	return renewed, err
 }
 
 // saveCredential does not undo a removal of the file, or a later join.
-func (r Renewer) saveCredential() error {
+func (r *Renewer) saveCredential() error {
 	saved, err := certificate.LoadCredential(r.Path)
 	if err != nil {
 		return err

@@ -14,8 +14,10 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/access"
@@ -98,7 +100,18 @@ func (m Machine) buildApplicant(role certificate.Role) (access.Applicant, error)
 		return applicant, errors.New("a node needs --listen-address, such as 10.0.0.2:7400; for a worker, use a token from 'nereid token create --role worker'")
 	}
 	applicant.Address = cmp.Or(m.AdvertiseAddress, m.ListenAddress)
-	return applicant, cmp.Or(config.ValidateNodeAddresses(m.ListenAddress, m.AdvertiseAddress), config.ValidateAddresses(applicant.Address))
+	return applicant, cmp.Or(config.ValidateNodeAddresses(m.ListenAddress, m.AdvertiseAddress), config.ValidateAddresses(applicant.Address), checkListenAddress(m.ListenAddress))
+}
+
+// checkListenAddress finds a wrong address before it is in a token or the registry. The node may already run on it.
+func checkListenAddress(address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err == nil {
+		return listener.Close()
+	} else if errors.Is(err, syscall.EADDRINUSE) {
+		return nil
+	}
+	return fmt.Errorf("--listen-address must be an address of this machine: %w", err)
 }
 
 // findUsableCredential returns nil if the machine has no credential, or one that is revoked or cannot be renewed.

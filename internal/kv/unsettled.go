@@ -2,10 +2,12 @@ package kv
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -80,6 +82,9 @@ func (c *Client) SettleInBackground(transaction *wire.Transaction) {
 			if _, err := c.Settle(c.lifetime, anchorGroup, id, false); err == nil {
 				write.end()
 				markSettled()
+				return
+			} else if errors.Is(err, rpc.ErrRevoked) {
+				markSettled() // The waiting calls can only fail, as can every later one. The keys stay uncached.
 				return
 			}
 		}

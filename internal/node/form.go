@@ -35,7 +35,7 @@ func RequestFormation(dataDirectory string, nodeCount int) error {
 		return fmt.Errorf("data directory %s holds the store of an earlier node: use an empty directory", dataDirectory)
 	}
 	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
-		return err
+		return fmt.Errorf("%w; run the command as root, or pass --data-directory", err)
 	}
 	return config.ReplaceFile(filepath.Join(dataDirectory, formationFileName), []byte(strconv.Itoa(nodeCount)), 0o600)
 }
@@ -52,7 +52,7 @@ func (i *instance) formCluster() error {
 	if err := errors.Join(err, parseErr); err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
-	for lastCause := ""; ; {
+	for lastCause, startTime := "", time.Now(); ; {
 		err := i.attemptFormation(nodeCount)
 		if err == nil {
 			i.config.Logger.Info("formed the cluster")
@@ -62,7 +62,7 @@ func (i *instance) formCluster() error {
 			lastCause = err.Error()
 			i.config.Logger.Info("waiting to form the cluster", "cause", lastCause)
 		}
-		if !clock.Sleep(i.lifetime, retryInterval) {
+		if !clock.Sleep(i.lifetime, min(retryInterval+time.Since(startTime)/20, joinInterval)) {
 			return nil
 		}
 	}

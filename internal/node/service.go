@@ -21,7 +21,7 @@ var (
 	methodGetClusterStatus = rpc.Method{ID: 66, Name: "get cluster status", Class: rpc.ClassRequest}
 )
 
-var errNotMember = errors.New("node does not belong to a cluster yet: initialize the cluster, or give the node a join address")
+var errNotMember = errors.New("node does not belong to a cluster yet: a new cluster forms when enough nodes have joined and run; the log of its first node tells what is missing")
 
 func (i *instance) registerHandlers() {
 	rpc.Handle(i.server, methodDescribeNode, i.handleDescribeNode)

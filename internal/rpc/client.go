@@ -29,6 +29,9 @@ type Client struct {
 	faultInjector FaultInjector // nil outside simulations
 	name          string        // empty unless SetName was called
 
+	// revocation is set once a server has answered with ErrRevoked. Every later call fails with it.
+	revocation atomic.Pointer[error]
+
 	lastCallID atomic.Uint64
 	goroutines sync.WaitGroup
 
@@ -185,6 +188,9 @@ func (c *Client) IsReachable(address string) bool {
 
 // lockReachablePeer returns the peer of address with its mutex locked, or the cause of its failure.
 func (c *Client) lockReachablePeer(address string) (*peer, error) {
+	if cause := c.revocation.Load(); cause != nil {
+		return nil, *cause
+	}
 	for {
 		peer, err := c.getOrCreatePeer(address)
 		if err != nil {

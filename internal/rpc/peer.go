@@ -100,6 +100,9 @@ func (p *peer) markUnreachableLocked(cause error) {
 	if errors.Is(cause, ErrHandshake) {
 		p.probeDelayTicks = rejectedProbeDelayTicks
 	}
+	if errors.Is(cause, ErrRevoked) {
+		p.client.revocation.Store(&cause)
+	}
 	p.closeConnectionsLocked(cause)
 }
 
