@@ -177,7 +177,7 @@ func TestScrubRepairsPayloadsOfRunningNode(t *testing.T) {
 }
 
 func TestNodeWithCorruptEngineRejoins(t *testing.T) {
-	for name, pattern := range map[string]string{"tables": "engine/*.sst", "logs": "engine/*.log", "manifest": "engine/MANIFEST-*"} {
+	for name, pattern := range map[string]string{"tables": "engine/*.sst", "logs": "engine/*.wal", "manifest": "engine/MANIFEST-*"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t)

@@ -15,7 +15,7 @@ import (
 	"github.com/nereidfs/nereid/internal/testcluster"
 )
 
-// corruptFiles inverts 16 bytes at a third of the non-zero length of each file of node 0 whose name contains pattern.
+// corruptFiles inverts 16 bytes, from the first non-zero byte after a third of the non-zero length, of each file of node 0 whose name contains pattern.
 func corruptFiles(t *testing.T, cluster *testcluster.Cluster, directory, pattern string) {
 	disk := cluster.GetDisk(0)
 	directory = disk.FS.PathJoin(disk.Directory, directory)
@@ -31,6 +31,7 @@ func corruptFiles(t *testing.T, cluster *testcluster.Cluster, directory, pattern
 		content, err := io.ReadAll(file)
 		require.NoError(t, err)
 		offset := len(strings.TrimRight(string(content), "\x00")) / 3
+		offset = len(content) - len(strings.TrimLeft(string(content[offset:]), "\x00"))
 		damage := content[offset:min(offset+16, len(content))]
 		for index := range damage {
 			damage[index] ^= 0xff
@@ -70,7 +71,7 @@ func checkReplacement(t *testing.T, cluster *testcluster.Cluster, oldNodeID uint
 }
 
 func TestNodeThatStartsOnCorruptEngineRejoins(t *testing.T) {
-	for _, pattern := range []string{".sst", ".log", "MANIFEST-"} {
+	for _, pattern := range []string{".sst", ".wal", "MANIFEST-"} {
 		t.Run(pattern, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster, oldNodeID := startWithEngineFiles(t)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nereidfs/nereid/internal/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/storage"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -55,6 +56,7 @@ func (r *Replica) writeCommands(entries []*raftpb.Entry) (results []any, change 
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
 	results = make([]any, 0, len(entries))
+	var sources []storage.Source
 	for _, entry := range entries {
 		header, command, err := raftlog.DecodeEntry(entry)
 		if err != nil {
@@ -66,8 +68,12 @@ func (r *Replica) writeCommands(entries []*raftpb.Entry) (results []any, change 
 		}
 		var result any
 		if command != nil {
+			batchStart := batch.Len()
 			if result, err = r.stateMachine.Apply(batch, r.GetDescriptor(), command); err != nil {
 				return nil, nil, fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+			}
+			if attachment := r.log.GetAttachment(entry.GetIndex()); attachment.Position != 0 {
+				sources = append(sources, storage.Source{Attachment: attachment, Data: entry.Data, BatchStart: batchStart, BatchEnd: batch.Len()})
 			}
 		}
 		results = append(results, result)
@@ -79,7 +85,7 @@ func (r *Replica) writeCommands(entries []*raftpb.Entry) (results []any, change 
 	if err := writeAppliedState(batch, r.rangeID, r.appliedIndex, r.encodedState); err != nil {
 		return nil, nil, err
 	}
-	return results, change, batch.Commit(pebble.NoSync)
+	return results, change, r.host.config.Engine.ApplyDerived(batch, sources)
 }
 
 // applyChange applies a split or a membership change if it is based on the current generation.
@@ -90,7 +96,7 @@ func (r *Replica) applyChange(entry *raftpb.Entry, change *wire.RaftEntryHeader)
 	case change.Range.Generation != r.GetDescriptor().Generation+1:
 		outcome = ErrDescriptorChanged
 		r.appliedIndex = entry.GetIndex()
-		err = writeBatch(r.host.config.Engine, pebble.NoSync, func(batch *pebble.Batch) error {
+		err = r.host.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
 			return writeAppliedState(batch, r.rangeID, r.appliedIndex, r.encodedState)
 		})
 	case change.RightRange != nil:

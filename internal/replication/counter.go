@@ -82,7 +82,7 @@ func beginIncarnation(engine *storage.Engine, records map[uint64]*storedReplica)
 		last.Value = max(last.Value, stored.hardState.WriteCounter, stored.tombstone.WriteCounter)
 	}
 	history := &writeHistory{previous: previous, first: &wire.WriteCounter{Incarnation: generateID(), Value: last.Value + 1}}
-	return history, writeBatch(engine, pebble.Sync, func(batch *pebble.Batch) error {
+	return history, engine.WriteBatch(pebble.Sync, func(batch *pebble.Batch) error {
 		for _, counter := range []*wire.WriteCounter{last, history.first} {
 			if counter.Incarnation == 0 {
 				continue
@@ -131,7 +131,7 @@ func (h *Host) loadPeerCounters() error {
 func (h *Host) runCounterWriter() {
 	for isLast := false; !isLast; {
 		isLast = !clock.Sleep(h.ctx, counterWriteInterval)
-		if err := writeBatch(h.config.Engine, pebble.Sync, h.writePeerCounters); err != nil {
+		if err := h.config.Engine.WriteBatch(pebble.Sync, h.writePeerCounters); err != nil {
 			h.stop(fmt.Errorf("store the write counters of peers: %w", err))
 		}
 	}

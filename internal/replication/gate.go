@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/storage"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -57,12 +58,15 @@ func (h *Host) unpinPayloads(references []*wire.PayloadReference) {
 	}
 }
 
-// gatedAppend is a MsgApp that Raft sees only once its payloads are pinned. The
+// gatedAppend is a MsgApp that Raft sees only once the engine has admitted its
+// entries and its payloads are pinned. The
 // gate is in front of Raft, not between Raft and the disk, so an append whose
 // payloads are nowhere is simply dropped, and votes and heartbeats never wait.
 type gatedAppend struct {
-	message  *wire.RaftMessage
-	payloads []*wire.PayloadReference
+	message    *wire.RaftMessage
+	payloads   []*wire.PayloadReference
+	entryBytes int
+	isAdmitted bool
 	// acquired is nil before the acquisition starts, and closed when it has ended with err.
 	acquired chan struct{}
 	err      error
@@ -86,13 +90,35 @@ func (r *Replica) receiveAppend(message *wire.RaftMessage) {
 			return
 		}
 	}
+	if r.host.gatedBytes.Load() > maxGatedBytes && measureEntries(message) > 0 && (len(r.gate) > 0 || getPriority(message) == storage.Background) {
+		return // The leader repeats it.
+	}
 	parts, err := divideAppend(message)
 	if err != nil {
 		r.host.logger.Warn("dropped an invalid append", "range_id", r.rangeID, "from_node_id", message.FromNodeId, "error", err)
 		return
 	}
+	for _, part := range parts {
+		part.entryBytes = measureEntries(part.message)
+		r.host.gatedBytes.Add(int64(part.entryBytes))
+	}
 	r.gate = append(r.gate, parts...)
 	r.advanceGate()
+}
+
+func measureEntries(message *wire.RaftMessage) (byteCount int) {
+	for _, entry := range message.Entries {
+		byteCount += len(entry.Data)
+	}
+	return byteCount
+}
+
+// getPriority is storage.Background for an append whose entries have been committed without this replica.
+func getPriority(message *wire.RaftMessage) storage.Priority {
+	if message.Index+uint64(len(message.Entries)) <= message.Commit {
+		return storage.Background
+	}
+	return storage.Foreground
 }
 
 // divideAppend returns consecutive appends that have about maxGatedPayloadBytes each.
@@ -138,6 +164,7 @@ func (r *Replica) advanceGate() {
 			break
 		}
 		r.gate[0], r.gate = nil, r.gate[1:]
+		r.host.gatedBytes.Add(-int64(gated.entryBytes))
 		if isObsolete || gated.err == nil {
 			r.step(convertFromWire(gated.message))
 		} else {
@@ -157,8 +184,9 @@ func (r *Replica) pollAcquisition(gated *gatedAppend) bool {
 	if gated.acquired != nil {
 		return isClosed(gated.acquired)
 	}
-	h := r.host
-	if len(gated.payloads) == 0 {
+	h, priority := r.host, getPriority(gated.message)
+	gated.isAdmitted = gated.isAdmitted || h.config.Engine.TryAdmit(priority, gated.entryBytes)
+	if gated.isAdmitted && len(gated.payloads) == 0 {
 		return true
 	}
 	var pinned, missing []*wire.PayloadReference
@@ -170,7 +198,7 @@ func (r *Replica) pollAcquisition(gated *gatedAppend) bool {
 		}
 	}
 	gated.payloads = nil
-	if len(missing) == 0 {
+	if gated.isAdmitted && len(missing) == 0 {
 		gated.release = func() { h.unpinPayloads(pinned) }
 		return true
 	}
@@ -183,7 +211,13 @@ func (r *Replica) pollAcquisition(gated *gatedAppend) bool {
 	ctx, cancel := context.WithCancel(h.ctx)
 	gated.acquired, gated.release = make(chan struct{}), cancel
 	h.startTask(func() {
-		if gated.err = h.acquirePayloads(ctx, missing, peerAddresses, acquire); gated.err == nil {
+		if !gated.isAdmitted {
+			gated.err = h.config.Engine.Admit(ctx, priority, gated.entryBytes)
+		}
+		if gated.err == nil {
+			gated.err = h.acquirePayloads(ctx, missing, peerAddresses, acquire)
+		}
+		if gated.err == nil {
 			pinned = append(pinned, missing...)
 		}
 		close(gated.acquired)
@@ -196,6 +230,7 @@ func (r *Replica) pollAcquisition(gated *gatedAppend) bool {
 
 func (r *Replica) clearGate() {
 	for _, gated := range r.gate {
+		r.host.gatedBytes.Add(-int64(gated.entryBytes))
 		if gated.release != nil {
 			gated.release()
 		}

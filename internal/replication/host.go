@@ -20,6 +20,7 @@ const (
 	maxEntryCacheBytes = 64 << 20
 	maxProposalBytes   = 64 << 20
 	maxInboundBytes    = 64 << 20
+	maxGatedBytes      = 32 << 20
 )
 
 // Host runs all replicas of one node.
@@ -57,6 +58,8 @@ type Host struct {
 	proposalBudget *semaphore.Weighted
 	// inboundBytes is the size of the entries that wait in mailboxes.
 	inboundBytes atomic.Int64
+	// gatedBytes is the size of the entries that wait in gates.
+	gatedBytes atomic.Int64
 }
 
 // Open loads the replicas in config.Engine and starts to serve them. It does not
@@ -101,6 +104,7 @@ func Open(config Config) (*Host, error) {
 	rpc.Handle(config.Server, methodFetchSnapshotPage, h.handleSnapshotPage)
 	h.startTask(h.runHeartbeats)
 	h.startTask(h.runCounterWriter)
+	h.startTask(h.runRetention)
 	h.startTask(h.runReplicas)
 	return h, nil
 }

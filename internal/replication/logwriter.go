@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nereidfs/nereid/internal/storage/wal"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -21,16 +21,16 @@ const (
 // logWrite is a write of one replica, and the responses that wait for it.
 type logWrite struct {
 	replica *Replica
-	// batch is nil if the responses wait only for earlier writes.
-	batch           *pebble.Batch
+	// logEnd follows the write. It is 0 if the responses wait only for earlier writes.
+	logEnd          wal.Position
 	counterValue    uint64
 	localResponses  []*raftpb.Message
 	remoteResponses []*wire.RaftMessage
 }
 
 // logWriter is the group commit of a node. A worker commits its batch without
-// waiting for the sync, the engine covers all waiting batches with one sync, and
-// one goroutine releases the responses of each replica in order.
+// waiting for the sync, and one goroutine covers all waiting batches with one
+// sync and releases the responses of each replica in order.
 //
 // A batch is in the engine's log before the worker continues, so everything that
 // the replica writes later (applies, truncations, splits) is ordered after it.
@@ -55,21 +55,10 @@ func startLogWriter(host *Host) *logWriter {
 	return w
 }
 
-// submit takes ownership of write.batch, which is visible on return. It blocks while the queue is full.
-func (w *logWriter) submit(write logWrite) error {
-	if write.batch != nil {
-		if err := w.host.config.Engine.ApplyNoSyncWait(write.batch, pebble.Sync); err != nil {
-			return err
-		}
-	}
-	w.queue <- write
-	return nil
-}
-
 func (w *logWriter) run() {
 	defer close(w.stopped)
 	for write := range w.queue {
-		if write.batch != nil {
+		if write.logEnd != 0 {
 			w.waitForSync(write)
 		}
 		if w.host.ctx.Err() != nil {
@@ -86,9 +75,8 @@ func (w *logWriter) run() {
 }
 
 func (w *logWriter) waitForSync(write logWrite) {
-	defer write.batch.Close()
 	w.host.syncMonitor.BeginSync(w.host.readClock())
-	err := write.batch.SyncWait()
+	err := w.host.config.Engine.SyncTo(write.logEnd)
 	w.host.syncMonitor.EndSync(w.host.readClock())
 	if err != nil {
 		w.host.stop(fmt.Errorf("sync the log: %w", err))
@@ -99,7 +87,7 @@ func (w *logWriter) waitForSync(write logWrite) {
 	}
 }
 
-// close waits for the submitted writes. No submit may be concurrent or follow.
+// close waits for the queued writes. No write may be queued concurrently or later.
 func (w *logWriter) close() {
 	close(w.queue)
 	<-w.stopped

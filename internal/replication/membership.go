@@ -164,7 +164,7 @@ func (r *Replica) applyMembershipChange(index uint64, next *wire.RangeDescriptor
 		return r.destroy()
 	}
 	current := r.GetDescriptor()
-	err := writeBatch(r.host.config.Engine, pebble.NoSync, func(batch *pebble.Batch) error {
+	err := r.host.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
 		return writeRangeState(batch, next, index, r.encodedState)
 	})
 	if err != nil {

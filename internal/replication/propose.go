@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nereidfs/nereid/internal/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/storage"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -59,6 +60,9 @@ func (r *Replica) propose(p *proposal) (any, error) {
 	h := r.host
 	if !r.IsLeader() {
 		return nil, ErrNotLeader
+	}
+	if err := h.config.Engine.Admit(p.ctx, storage.Foreground, len(p.entry.Data)); err != nil {
+		return nil, err
 	}
 	if len(p.pinnedPayloads) > 0 {
 		if err := h.acquirePayloads(p.ctx, p.pinnedPayloads, r.GetPeerAddresses(), h.config.Exchange.Acquire); err != nil {

@@ -46,16 +46,6 @@ func encodeRecordKey(kind recordKind, rangeID uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, recordKeyLength), byte(storage.TableReplica), byte(kind)), rangeID)
 }
 
-// writeBatch commits what write adds to a new batch.
-func writeBatch(engine *storage.Engine, options *pebble.WriteOptions, write func(*pebble.Batch) error) error {
-	batch := engine.NewBatch()
-	defer batch.Close()
-	if err := write(batch); err != nil {
-		return err
-	}
-	return batch.Commit(options)
-}
-
 func writeAppliedState(batch *pebble.Batch, rangeID, index uint64, state []byte) error {
 	return raftlog.WriteMessage(batch, encodeRecordKey(recordApplied, rangeID), &wire.RaftAppliedState{Index: index, State: state})
 }
@@ -83,7 +73,7 @@ func Bootstrap(engine *storage.Engine, nodeID uint64, descriptors []*wire.RangeD
 	if isDone, err := hasKey(engine, []byte(bootstrapKey)); isDone || err != nil {
 		return err
 	}
-	return writeBatch(engine, pebble.Sync, func(batch *pebble.Batch) error {
+	return engine.WriteBatch(pebble.Sync, func(batch *pebble.Batch) error {
 		for _, descriptor := range descriptors {
 			if err := validateDescriptor(descriptor); err != nil {
 				return err

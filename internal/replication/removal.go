@@ -40,7 +40,7 @@ func (r *Replica) destroy() error {
 	tombstone := &wire.RaftTombstone{NextReplicaId: r.replicaID + 1, WriteCounter: r.host.logWriter.counterValue.Load()}
 	r.shutDown()
 	descriptor := r.GetDescriptor()
-	err := writeBatch(r.host.config.Engine, pebble.NoSync, func(batch *pebble.Batch) error {
+	err := r.host.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
 		return errors.Join(
 			r.host.deleteRows(batch, descriptor),
 			r.log.Destroy(batch),

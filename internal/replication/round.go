@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -247,14 +248,15 @@ func (r *Replica) writeLog(message *raftpb.Message, offer *wire.RaftSnapshotOffe
 	switch {
 	case len(message.Entries) > 0 || r.needsSync:
 		r.needsSync = false
-		write.batch, write.counterValue = r.host.config.Engine.NewBatch(), r.host.logWriter.counterValue.Add(1)
+		write.counterValue = r.host.logWriter.counterValue.Add(1)
 		r.hardState.WriteCounter = write.counterValue
-		if err := r.log.Append(write.batch, message.Entries); err != nil {
+		err := r.host.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+			return errors.Join(r.log.Append(batch, message.Entries), r.writeHardState(batch))
+		})
+		if err != nil {
 			return err
 		}
-		if err := r.writeHardState(write.batch); err != nil {
-			return err
-		}
+		write.logEnd = r.host.config.Engine.GetLogEnd()
 	case len(write.localResponses) == 0 && len(write.remoteResponses) == 0:
 		return nil
 	case r.pendingWriteCount == 0:
@@ -267,7 +269,8 @@ func (r *Replica) writeLog(message *raftpb.Message, offer *wire.RaftSnapshotOffe
 		return nil
 	}
 	r.pendingWriteCount++
-	return r.host.logWriter.submit(write)
+	r.host.logWriter.queue <- write
+	return nil
 }
 
 func (r *Replica) writeHardState(batch *pebble.Batch) error {
@@ -278,7 +281,7 @@ func (r *Replica) writeHardState(batch *pebble.Batch) error {
 func (r *Replica) truncateLog(index uint64) error {
 	var err error
 	if index > r.log.GetTruncatedIndex() {
-		err = writeBatch(r.host.config.Engine, pebble.NoSync, func(batch *pebble.Batch) error { return r.log.Truncate(batch, index) })
+		err = r.host.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error { return r.log.Truncate(batch, index) })
 	}
 	r.log.EvictEntries(r.appliedIndex)
 	return err

@@ -129,10 +129,7 @@ func (r *Replica) scheduleRound() {
 
 // postMessage drops message if a limit is reached. The leader repeats what is lost.
 func (r *Replica) postMessage(message *wire.RaftMessage) {
-	var byteCount int64
-	for _, entry := range message.Entries {
-		byteCount += int64(len(entry.Data))
-	}
+	byteCount := int64(measureEntries(message))
 	r.post(func(inbox *inbox) {
 		if len(inbox.messages) < maxInboxMessageCount && (byteCount == 0 || r.host.inboundBytes.Load() < maxInboundBytes) {
 			r.host.inboundBytes.Add(byteCount)

@@ -125,7 +125,7 @@ func (r *Replica) installSnapshot(offer *wire.RaftSnapshotOffer) error {
 	h, message := r.host, offer.Message
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
-	err := writeBatch(h.config.Engine, pebble.NoSync, func(batch *pebble.Batch) error {
+	err := h.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
 		return errors.Join(
 			h.deleteRows(batch, r.GetDescriptor()),
 			r.log.Reset(batch, message.Index, message.LogTerm),

@@ -62,11 +62,11 @@ func (h *Host) stagePage(ctx context.Context, message *wire.RaftMessage, page *w
 		return err
 	}
 	defer h.unpinPayloads(payloads)
-	if err := h.config.Engine.WaitForFlushes(ctx); err != nil {
+	if err := h.config.Engine.Admit(ctx, storage.Background, page.SizeVT()); err != nil {
 		return err
 	}
 	prefix := encodeRecordKey(recordStagedRow, message.RangeId)
-	return writeBatch(h.config.Engine, pebble.NoSync, func(batch *pebble.Batch) error {
+	return h.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
 		for i, key := range page.Keys {
 			if err := h.writeRow(batch, slices.Concat(prefix, key), page.Values[i], references[i]); err != nil {
 				return err
@@ -102,9 +102,8 @@ func (h *Host) drainStagedRows(rangeID uint64, installs bool) error {
 	start := encodeRecordKey(recordStagedRow, rangeID)
 	end := append(slices.Clone(start), 0xff) // Every table byte is lower.
 	for start != nil {
-		// This fails only when the host stops, and the rows must be drained even then.
-		_ = h.config.Engine.WaitForFlushes(h.ctx)
-		err := writeBatch(h.config.Engine, pebble.NoSync, func(batch *pebble.Batch) error {
+		var byteCount int
+		err := h.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
 			pageStart := start
 			start = nil
 			err := raftlog.ScanRows(h.config.Engine, pageStart, end, func(stagedKey, value []byte) (bool, error) {
@@ -114,7 +113,7 @@ func (h *Host) drainStagedRows(rangeID uint64, installs bool) error {
 				}
 				return true, h.drainStagedRow(batch, stagedKey, value, installs)
 			})
-			if start == nil && installs {
+			if byteCount = batch.Len(); start == nil && installs {
 				err = errors.Join(err, batch.Delete(encodeRecordKey(recordInstalling, rangeID), nil))
 			}
 			return err
@@ -122,6 +121,8 @@ func (h *Host) drainStagedRows(rangeID uint64, installs bool) error {
 		if err != nil {
 			return err
 		}
+		// This fails only when the host stops, and the rows must be drained even then.
+		_ = h.config.Engine.Admit(h.ctx, storage.Burst, byteCount)
 	}
 	return nil
 }

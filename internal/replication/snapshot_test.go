@@ -131,7 +131,7 @@ func TestRestartCompletesInstallation(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		reference, replica := stageRowsWithoutInstalling(t, c)
 		status := c.waitForLeader(0).GetStatus()
-		require.NoError(t, writeBatch(replica.host.config.Engine, pebble.Sync, func(batch *pebble.Batch) error {
+		require.NoError(t, replica.host.config.Engine.WriteBatch(pebble.Sync, func(batch *pebble.Batch) error {
 			return errors.Join(
 				replica.host.deleteRows(batch, status.Route.Range),
 				batch.Set(encodeRecordKey(recordInstalling, replica.rangeID), nil, nil))

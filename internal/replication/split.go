@@ -41,7 +41,7 @@ func (r *Replica) applySplit(index uint64, left, right *wire.RangeDescriptor) er
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
 	state := r.stateMachine.EncodeSplitState()
-	err := writeBatch(r.host.config.Engine, pebble.NoSync, func(batch *pebble.Batch) error {
+	err := r.host.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
 		if err := writeRangeState(batch, left, index, state); err != nil {
 			return err
 		}

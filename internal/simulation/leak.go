@@ -68,7 +68,7 @@ func findLeakedRow(engine *storage.Engine) (err error) {
 
 func isPermanentRow(engineKey []byte) bool {
 	switch storage.Table(engineKey[0]) {
-	case storage.TableNode, storage.TableReplica, storage.TableLog:
+	case storage.TableEngine, storage.TableNode, storage.TableReplica, storage.TableLog:
 		return true
 	case storage.TablePayload:
 		return engineKey[1] == payloadSegmentKind

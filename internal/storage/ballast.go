@@ -20,7 +20,7 @@ const (
 
 // ballastFS keeps the engine running when another program fills its disk.
 //
-// Pebble stops after a failed write to a log or the manifest. Such a write
+// The engine stops after a failed write to the log or the manifest. Such a write
 // instead deletes a file of zeros, whose space lets the node apply
 // deletions, and then waits until there is space. Tables get neither, because
 // Pebble repeats a failed flush or compaction by itself.
@@ -64,14 +64,18 @@ func (b ballastFS) retryWithoutSpace(operation func() error) error {
 }
 
 func (b ballastFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == "pebble-compaction" || category == "pebble-memtable-flush" {
+	if category == "pebble-compaction" || category == flushCategory {
 		return b.FS.Create(name, category)
 	}
 	return b.openFile(func() (vfs.File, error) { return b.FS.Create(name, category) })
 }
 
-func (b ballastFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return b.openFile(func() (vfs.File, error) { return b.FS.ReuseForWrite(oldName, newName, category) })
+func (b ballastFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return b.openFile(func() (vfs.File, error) { return b.FS.OpenReadWrite(name, category, options...) })
+}
+
+func (b ballastFS) Rename(oldName, newName string) error {
+	return b.retryWithoutSpace(func() error { return b.FS.Rename(oldName, newName) })
 }
 
 func (b ballastFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {

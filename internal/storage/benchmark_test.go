@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/storage/wal"
 )
 
 func openDiskEngine(b *testing.B) *Engine {
@@ -40,17 +42,25 @@ func BenchmarkInlineWrites(b *testing.B) {
 			for index := 0; b.Loop(); {
 				start := time.Now()
 				logBatch, stateBatch := engine.NewBatch(), engine.NewBatch()
+				var sources []Source
 				for range test.entriesPerSync {
 					value := content[index*test.valueBytes%len(content):][:test.valueBytes]
-					for table, batch := range map[Table]*pebble.Batch{TableLog: logBatch, TableLatest: stateBatch} {
-						require.NoError(b, batch.Set(encodeKey(table, index), value, nil))
-						if index >= retainedCount {
-							require.NoError(b, stateBatch.Delete(encodeKey(table, index-retainedCount), nil))
-						}
+					entry, source := value, Source{Data: value, BatchStart: stateBatch.Len()}
+					require.NoError(b, stateBatch.Set(encodeKey(TableLatest, index), value, nil))
+					if len(value) >= MinAttachmentBytes {
+						attachment, err := engine.Attach(value)
+						require.NoError(b, err)
+						entry, source.Attachment, source.BatchEnd = attachment.Encode(), attachment, stateBatch.Len()
+						sources = append(sources, source)
+					}
+					require.NoError(b, logBatch.Set(encodeKey(TableLog, index), entry, nil))
+					if old := index - retainedCount; old >= 0 {
+						require.NoError(b, errors.Join(stateBatch.Delete(encodeKey(TableLog, old), nil), stateBatch.Delete(encodeKey(TableLatest, old), nil)))
 					}
 					index++
 				}
-				require.NoError(b, errors.Join(logBatch.Commit(pebble.Sync), stateBatch.Commit(pebble.NoSync), logBatch.Close(), stateBatch.Close()))
+				require.NoError(b, errors.Join(engine.Apply(logBatch, pebble.Sync), engine.ApplyDerived(stateBatch, sources), logBatch.Close(), stateBatch.Close()))
+				engine.ReleaseAttachments(wal.GetSegmentStart(engine.GetLogEnd().GetSegmentNumber()))
 				latencies = append(latencies, time.Since(start))
 			}
 			slices.Sort(latencies)
@@ -58,7 +68,7 @@ func BenchmarkInlineWrites(b *testing.B) {
 			b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-µs")
 			b.ReportMetric(float64(latencies[len(latencies)-1].Microseconds()), "max-µs")
 			total := engine.Metrics().Total()
-			writtenBytes := total.TableBytesFlushed + total.TableBytesCompacted + total.BlobBytesFlushed + total.BlobBytesCompacted
+			writtenBytes := engine.Metrics().WAL.BytesIn + total.TableBytesFlushed + total.TableBytesCompacted + total.BlobBytesFlushed + total.BlobBytesCompacted
 			b.ReportMetric(float64(writtenBytes)/float64(b.N*test.valueBytes*test.entriesPerSync), "write-amplification")
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/nereidfs/nereid/internal/storage/wal"
 )
 
 const (
@@ -59,8 +62,18 @@ type Engine struct {
 	ballast ballastFS
 	lock    *pebble.Lock
 	stalls  stallMeter
-	// flushEnded is closed and replaced at the end of each flush.
-	flushEnded atomic.Pointer[chan struct{}]
+
+	log *wal.Log
+	// lanes holds the lanes that no commit is using.
+	lanes       chan *lane
+	loggedBytes atomic.Uint64
+	// firstAttachment is a wal.Position at or before every attachment in use, or noAttachment.
+	firstAttachment atomic.Uint64
+	admission       *admission
+
+	syncSignal, checkpointSignal, backlogSignal signal
+	closing                                     chan struct{}
+	workers                                     sync.WaitGroup
 }
 
 // Open locks config.Directory and opens the engine in it, creating both if necessary.
@@ -79,9 +92,17 @@ func Open(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	engine := &Engine{config: config, lock: lock}
-	engine.notifyFlushEnd()
 	memTableBytes := computeMemTableBytes(config)
+	engine := &Engine{
+		config:           config,
+		lock:             lock,
+		lanes:            make(chan *lane, laneCount),
+		admission:        newAdmission(memTableBytes),
+		syncSignal:       newSignal(),
+		checkpointSignal: newSignal(),
+		backlogSignal:    newSignal(),
+		closing:          make(chan struct{}),
+	}
 	engine.ballast = ballastFS{
 		FS:     config.FS,
 		path:   config.FS.PathJoin(config.Directory, ballastFileName),
@@ -92,10 +113,7 @@ func Open(config Config) (*Engine, error) {
 	if err := errors.Join(checkFormatVersion(config.FS, config.Directory), engine.RestoreBallast()); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	if err = checkManifest(config.FS, config.Directory); err == nil {
-		engine.DB, err = pebble.Open(config.Directory, engine.options)
-	}
-	if err != nil {
+	if err := engine.recoverState(); err != nil {
 		if isDamage(err) {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
@@ -104,9 +122,54 @@ func Open(config Config) (*Engine, error) {
 	return engine, nil
 }
 
+func (e *Engine) recoverState() (err error) {
+	if err := checkManifest(e.config.FS, e.config.Directory); err != nil {
+		return err
+	}
+	e.log, err = wal.Open(wal.Config{
+		FS:            e.ballast,
+		Directory:     e.config.Directory,
+		SegmentBytes:  int(e.options.MemTableSize / segmentsPerMemTable),
+		MaxSpareCount: maxReleasableSegmentCount,
+		OnSegmentFull: func() {
+			e.syncSignal.notify()
+			e.checkpointSignal.notify()
+			e.backlogSignal.notify()
+		},
+	})
+	if err != nil {
+		return err
+	}
+	if e.DB, err = pebble.Open(e.config.Directory, e.options); err != nil {
+		return err
+	}
+	flushed, err := e.readFlushedCheckpoint()
+	if err == nil {
+		err = e.replayLog(flushed)
+	}
+	for index := range byte(laneCount) {
+		e.lanes <- &lane{index: index}
+	}
+	checkpoints := &checkpointer{engine: e}
+	if err == nil {
+		err = checkpoints.writeCheckpoint()
+	}
+	if err == nil && e.GetLogEnd() != flushed.replayStart {
+		_, err = e.AsyncFlush() // The next start need not repeat the replay.
+	}
+	if err != nil {
+		return errors.Join(err, e.DB.Close(), e.log.Close())
+	}
+	e.startWorker("sync the log", e.syncSignal, e.Sync)
+	e.startWorker("release log segments", e.checkpointSignal, checkpoints.releaseSegments)
+	e.startWorker("measure the memtables", e.backlogSignal, e.measureBacklog)
+	e.checkpointSignal.notify()
+	return nil
+}
+
 // isDamage reports whether err is caused by the content or the absence of a file, and not by the environment.
 func isDamage(err error) bool {
-	return pebble.IsCorruptionError(err) || record.IsInvalidRecord(err) || errors.Is(err, fs.ErrNotExist)
+	return pebble.IsCorruptionError(err) || record.IsInvalidRecord(err) || errors.Is(err, wal.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
 }
 
 func (e *Engine) reportCorruption(path string, cause error) {
@@ -120,8 +183,8 @@ func (e *Engine) reportCorruption(path string, cause error) {
 // computeMemTableBytes also determines the sizes of the logs, the tables and the base level.
 //
 // Most log entries and inline extents are deleted within seconds. Large memtables
-// let them reach few sstables, or none. On a small disk, however, the recycled
-// logs and one compaction must fit in the reserve, which is an eighth of it.
+// let them reach few sstables, or none. On a small disk, however, the
+// log and one compaction must fit in the reserve, which is an eighth of it.
 func computeMemTableBytes(config Config) int64 {
 	capacityBytes := cmp.Or(config.CapacityBytes, math.MaxInt64)
 	if disk, err := config.FS.GetDiskUsage(config.Directory); err == nil {
@@ -135,7 +198,7 @@ func (e *Engine) buildOptions(memTableBytes int64) *pebble.Options {
 	// Pebble repeats a failed flush without a delay.
 	errorRate, stallRate := &rate.Sometimes{Interval: logInterval}, &rate.Sometimes{Interval: logInterval}
 	options := &pebble.Options{
-		FS:     paddingFS{FS: e.ballast, zeros: make([]byte, memTableBytes/128)},
+		FS:     flushOrderFS{FS: e.ballast, engine: e},
 		Lock:   e.lock,
 		Merger: counterMerger,
 		Logger: pebbleLogger{e},
@@ -144,8 +207,13 @@ func (e *Engine) buildOptions(memTableBytes int64) *pebble.Options {
 				errorRate.Do(func() { e.config.Logger.Error("engine background error", "error", err.Error()) })
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { e.reportCorruption(info.Path, info.Details) },
-			FlushEnd:       func(pebble.FlushInfo) { e.notifyFlushEnd() },
-			WriteStallEnd:  e.stalls.endStall,
+			FlushEnd: func(info pebble.FlushInfo) {
+				e.admission.observeFlush(info)
+				e.backlogSignal.notify()
+				e.checkpointSignal.notify()
+			},
+			FlushBegin:    func(pebble.FlushInfo) { e.backlogSignal.notify() },
+			WriteStallEnd: e.stalls.endStall,
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				e.stalls.beginStall()
 				stallRate.Do(func() { e.config.Logger.Warn("engine write stall", "reason", info.Reason) })
@@ -154,7 +222,8 @@ func (e *Engine) buildOptions(memTableBytes int64) *pebble.Options {
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   config.CacheBytes,
 		MemTableSize:                uint64(memTableBytes),
-		MemTableStopWritesThreshold: 4,
+		MemTableStopWritesThreshold: maxMemTableCount,
+		DisableWAL:                  true,
 		L0CompactionThreshold:       4,
 		// A stall blocks the Raft logs of every range, which costs more than
 		// read amplification does.
@@ -174,11 +243,6 @@ func (e *Engine) buildOptions(memTableBytes int64) *pebble.Options {
 	return options
 }
 
-// Sync makes every batch that was committed before the call durable.
-func (e *Engine) Sync() error {
-	return e.LogData(nil, pebble.Sync)
-}
-
 // Fail stops the node after an error that leaves the disk's state unknown, such
 // as a failed sync: the kernel may have discarded the dirty pages, so a retry
 // could succeed without the data. It does not return.
@@ -192,7 +256,16 @@ func (e *Engine) Fail(err error) {
 
 // Close closes the engine and unlocks its directory.
 func (e *Engine) Close() error {
-	return errors.Join(e.DB.Close(), e.lock.Close())
+	close(e.closing)
+	e.workers.Wait()
+	return errors.Join(e.DB.Close(), e.log.Close(), e.lock.Close())
+}
+
+// Metrics returns Pebble's metrics, with the input and the size of the write-ahead log.
+func (e *Engine) Metrics() *pebble.Metrics {
+	measured := e.DB.Metrics()
+	measured.WAL.BytesIn, measured.WAL.PhysicalSize = e.loggedBytes.Load(), e.log.GetDiskBytes()
+	return measured
 }
 
 // pebbleLogger adapts the engine's logger to pebble.Logger.

@@ -53,7 +53,7 @@ func TestCrashKeepsPrefixOfBatches(t *testing.T) {
 						batch := engine.NewBatch()
 						require.NoError(t, batch.Set(EncodeKey(TableLatest, uint64(batchCount), nil), make([]byte, random.IntN(4096)), nil))
 						require.NoError(t, AddToCounter(batch, counterKey, 1))
-						require.NoError(t, batch.Commit(pebble.NoSync))
+						require.NoError(t, engine.Apply(batch, pebble.NoSync))
 						require.NoError(t, batch.Close())
 						if batchCount++; random.IntN(100) == 0 {
 							require.NoError(t, engine.Sync())
@@ -123,6 +123,8 @@ func TestFailedSyncStopsNode(t *testing.T) {
 		runtime.Goexit()
 	}
 	engine := openEngine(t, config)
+	require.NoError(t, engine.Set([]byte("key"), nil, pebble.Sync))
+	require.NoError(t, engine.Set([]byte("key"), nil, pebble.NoSync))
 	isFailing.Store(true)
 	hasReturned, done := false, make(chan struct{})
 	go func() {

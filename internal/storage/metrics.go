@@ -25,6 +25,7 @@ func (m *stallMeter) endStall() {
 func (e *Engine) WriteMetrics(w metrics.Writer) {
 	measured := e.Metrics()
 	w.WriteHistogram("engine_stall_duration_seconds", "Periods in which the engine accepted no write.", &e.stalls.durations)
+	w.WriteHistogram("engine_admission_wait_seconds", "Time for which large writes waited for flushes.", &e.admission.waitTimes)
 	w.WriteGauge("engine_disk_bytes", "Size of the files of the engine.", float64(measured.DiskSpaceUsage()))
 	w.WriteGauge("engine_memtable_bytes", "Size of the memtables.", float64(measured.MemTable.Size))
 	w.WriteGauge("engine_compaction_debt_bytes", "Estimated bytes that await compaction.", float64(measured.Compact.EstimatedDebt))

@@ -498,8 +498,10 @@ type RaftEntry struct {
 	Term               uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	IsMembershipChange bool                   `protobuf:"varint,2,opt,name=is_membership_change,json=isMembershipChange,proto3" json:"is_membership_change,omitempty"`
 	Data               []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// is_attached is set only in a stored entry, whose data then is an encoded storage.Attachment.
+	IsAttached    bool `protobuf:"varint,4,opt,name=is_attached,json=isAttached,proto3" json:"is_attached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftEntry) Reset() {
@@ -551,6 +553,13 @@ func (x *RaftEntry) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *RaftEntry) GetIsAttached() bool {
+	if x != nil {
+		return x.IsAttached
+	}
+	return false
 }
 
 // RaftEntryHeader is the part of an entry that the replication layer interprets.
@@ -1089,11 +1098,13 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x04RAFT\x10\x00\x12\x0f\n" +
 	"\vRESIGNATION\x10\x01\x12\t\n" +
 	"\x05PROBE\x10\x02\x12\v\n" +
-	"\aREMOVAL\x10\x03\"e\n" +
+	"\aREMOVAL\x10\x03\"\x86\x01\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x120\n" +
 	"\x14is_membership_change\x18\x02 \x01(\bR\x12isMembershipChange\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xbf\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1f\n" +
+	"\vis_attached\x18\x04 \x01(\bR\n" +
+	"isAttached\"\xbf\x01\n" +
 	"\x0fRaftEntryHeader\x129\n" +
 	"\bpayloads\x18\x01 \x03(\v2\x1d.nereid.wire.PayloadReferenceR\bpayloads\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12=\n" +

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nereidfs/nereid/internal/storage"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -21,6 +22,8 @@ type summary struct {
 	// totalBytes and totalPayloadBytes are running sums that include this entry.
 	totalBytes        uint64
 	totalPayloadBytes uint64
+	// attachment is zero unless the entry's data is in the engine's write-ahead log.
+	attachment storage.Attachment
 	// cached is nil if the entry must be read from the engine.
 	cached *raftpb.Entry
 }
@@ -116,7 +119,8 @@ func (l *Log) readEntry(index uint64) (*raftpb.Entry, error) {
 		return nil, err
 	}
 	defer closer.Close()
-	return decodeRow(index, value)
+	entry, _, err := l.store.decodeRow(index, value)
+	return entry, err
 }
 
 // Append replaces the suffix that begins at the first of entries. The caller
@@ -133,7 +137,14 @@ func (l *Log) Append(batch *pebble.Batch, entries []*raftpb.Entry) error {
 		if err != nil {
 			return err
 		}
-		if err := WriteMessage(batch, encodeKey(l.rangeID, entry.GetIndex()), ConvertToWire(entry)); err != nil {
+		row := ConvertToWire(entry)
+		if len(entry.Data) >= storage.MinAttachmentBytes {
+			if summary.attachment, err = l.store.engine.Attach(entry.Data); err != nil {
+				return err
+			}
+			row.Data, row.IsAttached = summary.attachment.Encode(), true
+		}
+		if err := WriteMessage(batch, encodeKey(l.rangeID, entry.GetIndex()), row); err != nil {
 			return err
 		}
 		for _, reference := range summary.payloads {

@@ -56,7 +56,7 @@ func TestLogMatchesMemoryStorage(t *testing.T) {
 			batch := engine.NewBatch()
 			defer batch.Close()
 			require.NoError(t, write(batch))
-			require.NoError(t, batch.Commit(pebble.NoSync))
+			require.NoError(t, engine.Apply(batch, pebble.NoSync))
 		}
 		resetLog := func(*rapid.T) {
 			index := log.GetLastIndex() + 1

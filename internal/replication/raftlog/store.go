@@ -63,11 +63,14 @@ func (l *Log) loadRow(index uint64, value []byte) error {
 	if index != l.GetLastIndex()+1 {
 		return fmt.Errorf("log of range %x has index %d after index %d", l.rangeID, index, l.GetLastIndex())
 	}
-	entry, err := decodeRow(index, value)
+	entry, attachment, err := l.store.decodeRow(index, value)
 	if err != nil {
 		return err
 	}
-	_, err = l.addSummary(entry)
+	summary, err := l.addSummary(entry)
+	if err == nil {
+		summary.attachment = attachment
+	}
 	return err
 }
 
@@ -90,10 +93,16 @@ func encodeHolder(rangeID, index, term uint64) []byte {
 	return binary.BigEndian.AppendUint64(encodeKey(rangeID, index), term)
 }
 
-func decodeRow(index uint64, value []byte) (*raftpb.Entry, error) {
-	entry := &wire.RaftEntry{}
-	if err := entry.UnmarshalVT(value); err != nil {
-		return nil, fmt.Errorf("decode log entry at index %d: %w", index, err)
+// decodeRow reads the attachment of the row, if it has one.
+func (s *Store) decodeRow(index uint64, value []byte) (entry *raftpb.Entry, attachment storage.Attachment, err error) {
+	row := &wire.RaftEntry{}
+	if err = row.UnmarshalVT(value); err == nil && row.IsAttached {
+		if attachment, err = storage.DecodeAttachment(row.Data); err == nil {
+			row.Data, err = s.engine.ReadAttachment(attachment)
+		}
 	}
-	return ConvertFromWire(entry, index), nil
+	if err != nil {
+		return nil, attachment, fmt.Errorf("decode log entry at index %d: %w", index, err)
+	}
+	return ConvertFromWire(row, index), attachment, nil
 }

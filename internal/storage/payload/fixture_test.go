@@ -131,14 +131,14 @@ func (f *fixture) holdPayload(payload testPayload, holder string) {
 	defer f.Unpin(payload.PayloadReference)
 	batch := f.engine.NewBatch()
 	require.NoError(f.t, f.AddReference(batch, payload.PayloadReference, []byte(holder)))
-	require.NoError(f.t, batch.Commit(pebble.Sync))
+	require.NoError(f.t, f.engine.Apply(batch, pebble.Sync))
 }
 
 // removeHolder does not sync.
 func (f *fixture) removeHolder(payload testPayload, holder string) {
 	batch := f.engine.NewBatch()
 	require.NoError(f.t, f.RemoveReference(batch, payload.PayloadReference, []byte(holder)))
-	require.NoError(f.t, batch.Commit(pebble.NoSync))
+	require.NoError(f.t, f.engine.Apply(batch, pebble.NoSync))
 }
 
 func (f *fixture) requireContent(payload testPayload) {

@@ -71,7 +71,7 @@ func (w *modelWorker) commitRandomBatch(choosePayload func() int) {
 	w.sleepRandomly()
 	options := &pebble.WriteOptions{Sync: w.random.IntN(8) == 0}
 	require.NoError(t, batch.Set(w.getCountKey(), binary.BigEndian.AppendUint64(nil, uint64(len(w.history))), nil))
-	require.NoError(t, batch.Commit(options))
+	require.NoError(t, f.engine.Apply(batch, options))
 	if options.Sync {
 		w.syncedCount.Store(int64(len(w.history)))
 	}

@@ -137,7 +137,7 @@ func TestExtentStaysReservedDuringSyncOfRemoval(t *testing.T) {
 		advanceTime(collectionInterval)
 
 		resume := make(chan struct{})
-		f.setFileHook(".log", errorfs.OpFileSyncData, func() error { <-resume; return nil })
+		f.setFileHook(".wal", errorfs.OpFileSyncData, func() error { <-resume; return nil })
 		f.removeHolder(removed, "a")
 		advanceTime(collectionInterval)
 		f.stagePayload(added)
@@ -159,7 +159,7 @@ func TestDelayedBatchIsCollected(t *testing.T) {
 		require.NoError(t, f.RemoveReference(batch, payload.PayloadReference, []byte("a")))
 		advanceTime(2 * StagingTimeout)
 		f.requireContent(payload)
-		require.NoError(t, batch.Commit(pebble.NoSync))
+		require.NoError(t, f.engine.Apply(batch, pebble.NoSync))
 		f.requireEmpty()
 	})
 }

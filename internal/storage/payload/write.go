@@ -87,7 +87,7 @@ func (s *Store) writePayload(ctx context.Context, reference *wire.PayloadReferen
 func (s *Store) commitBatch(batch *pebble.Batch, buildErr error) {
 	err := buildErr
 	if err == nil {
-		err = errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+		err = errors.Join(s.engine.Apply(batch, pebble.NoSync), batch.Close())
 	}
 	if err != nil {
 		s.engine.Fail(fmt.Errorf("update payload index: %w", err))

@@ -52,7 +52,7 @@ func (r *testRange) apply(command *wire.Command) *Result {
 	batch := r.engine.NewIndexedBatch()
 	result, err := r.Apply(batch, r.descriptor, encoded)
 	require.NoError(r.t, err)
-	require.NoError(r.t, batch.Commit(pebble.NoSync))
+	require.NoError(r.t, r.engine.Apply(batch, pebble.NoSync))
 	require.NoError(r.t, r.Load(r.descriptor, r.EncodeState()))
 	return result.(*Result)
 }

@@ -63,7 +63,7 @@ func (s *testStore) mutate(operations ...*wire.Operation) []*wire.Value {
 	writer := NewWriter(batch, &s.cache, s, s, s.timestamp)
 	values := writer.Mutate(operations)
 	require.NoError(s.t, writer.Err())
-	require.NoError(s.t, batch.Commit(pebble.NoSync))
+	require.NoError(s.t, s.engine.Apply(batch, pebble.NoSync))
 	return values
 }
 

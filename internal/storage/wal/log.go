@@ -1,0 +1,195 @@
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// maxSealedFrameCount bounds the memory of a log whose disk is stalled to about that many segments.
+	maxSealedFrameCount = 8
+	// MaxRecordBytes keeps every offset within 32 bits.
+	MaxRecordBytes = 1 << 30
+)
+
+// Config configures a Log.
+type Config struct {
+	FS vfs.FS
+	// Directory must exist. Files that are not segments are ignored.
+	Directory string
+	// SegmentBytes is the size of a new segment, and at least 64 KiB. A large record extends it.
+	SegmentBytes int
+	// MaxSpareCount is the number of released segments that are kept for reuse.
+	MaxSpareCount int
+	// OnSegmentFull is called when the records continue in the next segment. It must not block.
+	OnSegmentFull func()
+}
+
+// Log is safe for concurrent use once Recover has returned.
+type Log struct {
+	config   Config
+	segments *segmentSet
+	// end is the position after the last record, and changes under mutex.
+	// Every record before durableEnd is durable.
+	end        atomic.Uint64
+	durableEnd atomic.Uint64
+
+	// mutex is never held during I/O.
+	mutex sync.Mutex
+	// sealed holds the frames that await their write, in order. open follows them and receives records.
+	sealed []frame
+	open   frame
+	// spareContent is the buffer of a frame that has been written.
+	spareContent []byte
+
+	// writeLock is held during a write and its sync, and guards the remaining fields.
+	writeLock chan struct{}
+	active    openSegment
+	// err is the first failure. The kernel may have discarded the dirty pages, so a retry could succeed without the data.
+	err error
+}
+
+// Open lists the segments in config.Directory. Recover must precede Append.
+func Open(config Config) (*Log, error) {
+	segments, err := listSegments(config)
+	if err != nil {
+		return nil, err
+	}
+	return &Log{config: config, segments: segments, writeLock: make(chan struct{}, 1)}, nil
+}
+
+// GetEnd returns the position after the last record.
+func (l *Log) GetEnd() Position {
+	return Position(l.end.Load())
+}
+
+// Append adds the concatenation of parts as one record, and returns the position of its first byte.
+// It waits for the disk only if maxSealedFrameCount frames do.
+func (l *Log) Append(parts ...[]byte) (Position, error) {
+	var length int
+	for _, part := range parts {
+		length += len(part)
+	}
+	if length > MaxRecordBytes {
+		return 0, fmt.Errorf("log record of %d bytes exceeds the limit of %d", length, MaxRecordBytes)
+	}
+	l.mutex.Lock()
+	for len(l.sealed) >= maxSealedFrameCount {
+		oldestEnd := l.sealed[0].getEnd()
+		l.mutex.Unlock()
+		if err := l.SyncTo(oldestEnd); err != nil {
+			return 0, err
+		}
+		l.mutex.Lock()
+	}
+	defer l.mutex.Unlock()
+	l.open.content = binary.LittleEndian.AppendUint32(l.open.content, uint32(length))
+	position := l.open.getEnd()
+	for _, part := range parts {
+		l.open.content = append(l.open.content, part...)
+	}
+	l.end.Store(uint64(l.open.getEnd()))
+	if l.isSegmentFull(l.open.getEnd()) {
+		l.sealFrame()
+	}
+	return position, nil
+}
+
+// isSegmentFull leaves room for the last record, which then rarely extends the file.
+func (l *Log) isSegmentFull(end Position) bool {
+	return end.getOffset() >= int64(l.config.SegmentBytes-l.config.SegmentBytes/16)
+}
+
+// sealFrame requires mutex.
+func (l *Log) sealFrame() {
+	l.sealed = append(l.sealed, l.open)
+	next := l.open.position + Position(alignToBlock(len(l.open.content)))
+	if l.isSegmentFull(next) {
+		next = GetSegmentStart(next.GetSegmentNumber() + 1)
+		l.config.OnSegmentFull()
+	}
+	l.beginFrame(next)
+}
+
+func (l *Log) beginFrame(position Position) {
+	l.open = frame{position: position, previousEnd: l.GetEnd(), content: append(l.spareContent[:0], make([]byte, frameHeaderBytes)...)}
+	l.spareContent = nil
+}
+
+// SyncTo makes the records before end durable. end is at most GetEnd(). After
+// one failure, every call that needs a write fails.
+func (l *Log) SyncTo(end Position) error {
+	if l.durableEnd.Load() >= uint64(end) {
+		return nil
+	}
+	l.writeLock <- struct{}{}
+	defer func() { <-l.writeLock }()
+	for l.err == nil && l.durableEnd.Load() < uint64(end) {
+		l.err = l.writeNextFrame()
+	}
+	return l.err
+}
+
+func (l *Log) writeNextFrame() (err error) {
+	l.mutex.Lock()
+	if len(l.sealed) == 0 {
+		l.sealFrame()
+	}
+	next := l.sealed[0]
+	l.mutex.Unlock()
+
+	if next.position.getOffset() == 0 {
+		if err := l.active.close(); err != nil {
+			return err
+		}
+		if l.active, err = l.segments.takePrepared(); err != nil {
+			return err
+		}
+	}
+	blocks := next.encode(l.active.salt)
+	if _, err = l.active.file.WriteAt(blocks, next.position.getOffset()); err == nil {
+		err = l.active.file.SyncData()
+	}
+	if err != nil {
+		return fmt.Errorf("write log segment %s: %w", l.segments.getPath(l.active.segment), err)
+	}
+	l.durableEnd.Store(uint64(next.getEnd()))
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sealed[copy(l.sealed, l.sealed[1:])] = frame{}
+	l.sealed = l.sealed[:len(l.sealed)-1]
+	if cap(blocks) <= 2*l.config.SegmentBytes {
+		l.spareContent = blocks
+	}
+	return nil
+}
+
+// ReadAt fills content from position, which is within one record that has not
+// been released. The caller verifies content.
+func (l *Log) ReadAt(content []byte, position Position) error {
+	if err := l.SyncTo(min(position+Position(len(content)), l.GetEnd())); err != nil {
+		return err
+	}
+	return l.segments.readAt(content, position)
+}
+
+// Release lets the log reuse or delete the segments that end before position.
+func (l *Log) Release(position Position) error {
+	return l.segments.release(min(position, Position(l.durableEnd.Load())).GetSegmentNumber())
+}
+
+// GetDiskBytes returns the approximate size of the files.
+func (l *Log) GetDiskBytes() uint64 {
+	return uint64(l.segments.countFiles() * l.config.SegmentBytes)
+}
+
+// Close syncs the records and closes the files. No other call may be concurrent or follow.
+func (l *Log) Close() error {
+	return errors.Join(l.SyncTo(l.GetEnd()), l.active.close(), l.segments.stopPreparing())
+}

@@ -1,0 +1,209 @@
+package wal
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	segmentNameFormat = "%08x-%08x.wal"
+	// zeroFillBytes is the size of each write that fills a new segment.
+	zeroFillBytes = 256 << 10
+)
+
+type segment struct {
+	number uint64
+	salt   uint32
+}
+
+type openSegment struct {
+	segment
+	// file is nil in the zero value.
+	file vfs.File
+}
+
+func (s *openSegment) close() error {
+	file := s.file
+	if s.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+// segmentSet owns the files of a log.
+type segmentSet struct {
+	config Config
+
+	mutex sync.Mutex
+	// live is in order of number, and ends with the prepared segment.
+	live   []segment
+	spares []segment
+
+	// prepared receives the result of the one preparation in progress. It is nil
+	// if there is none, and belongs to the holder of Log.writeLock.
+	prepared chan preparation
+}
+
+type preparation struct {
+	openSegment
+	err error
+}
+
+func listSegments(config Config) (*segmentSet, error) {
+	names, err := config.FS.List(config.Directory)
+	if err != nil {
+		return nil, fmt.Errorf("list log segments: %w", err)
+	}
+	s := &segmentSet{config: config}
+	slices.Sort(names)
+	for _, name := range names {
+		var listed segment
+		if _, err := fmt.Sscanf(name, segmentNameFormat, &listed.number, &listed.salt); err == nil && name == listed.getName() {
+			s.live = append(s.live, listed)
+		}
+	}
+	return s, nil
+}
+
+func (s segment) getName() string {
+	return fmt.Sprintf(segmentNameFormat, s.number, s.salt)
+}
+
+func (s *segmentSet) getPath(target segment) string {
+	return s.config.FS.PathJoin(s.config.Directory, target.getName())
+}
+
+func (s *segmentSet) startPreparing(number uint64) {
+	prepared := make(chan preparation, 1)
+	s.prepared = prepared
+	go func() {
+		opened, err := s.prepareSegment(number)
+		if err != nil {
+			err = errors.Join(fmt.Errorf("prepare log segment %s: %w", s.getPath(opened.segment), err), opened.close())
+		}
+		prepared <- preparation{opened, err}
+	}()
+}
+
+// takePrepared returns the next segment, and starts to prepare the one after it.
+func (s *segmentSet) takePrepared() (openSegment, error) {
+	result := <-s.prepared
+	if s.prepared = nil; result.err == nil {
+		s.startPreparing(result.number + 1)
+	}
+	return result.openSegment, result.err
+}
+
+func (s *segmentSet) stopPreparing() error {
+	if s.prepared == nil {
+		return nil
+	}
+	result := <-s.prepared
+	s.prepared = nil
+	return errors.Join(result.err, result.close())
+}
+
+// prepareSegment returns once the name and the blocks of the file are durable.
+func (s *segmentSet) prepareSegment(number uint64) (opened openSegment, err error) {
+	var salt [4]byte
+	rand.Read(salt[:])
+	opened.segment = segment{number: number, salt: binary.LittleEndian.Uint32(salt[:])}
+	fileSystem, path := s.config.FS, s.getPath(opened.segment)
+
+	s.mutex.Lock()
+	s.live = append(s.live, opened.segment)
+	var sparePath string
+	if count := len(s.spares); count > 0 {
+		sparePath, s.spares = s.getPath(s.spares[count-1]), s.spares[:count-1]
+	}
+	s.mutex.Unlock()
+
+	if sparePath != "" {
+		err = fileSystem.Rename(sparePath, path)
+	}
+	if err == nil {
+		opened.file, err = fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	}
+	if err == nil {
+		err = fillWithZeros(opened.file, int64(s.config.SegmentBytes))
+	}
+	if err != nil {
+		return opened, err
+	}
+	directory, err := fileSystem.OpenDir(s.config.Directory)
+	if err != nil {
+		return opened, err
+	}
+	return opened, errors.Join(directory.Sync(), directory.Close())
+}
+
+// fillWithZeros durably extends file to at least length bytes.
+func fillWithZeros(file vfs.File, length int64) error {
+	info, err := file.Stat()
+	if err != nil || info.Size() >= length {
+		return err
+	}
+	zeros := make([]byte, min(zeroFillBytes, length))
+	for offset := info.Size(); offset < length; offset += zeroFillBytes {
+		if _, err := file.WriteAt(zeros[:min(zeroFillBytes, length-offset)], offset); err != nil {
+			return err
+		}
+	}
+	return file.SyncData()
+}
+
+// release retires the segments before firstNumber.
+func (s *segmentSet) release(firstNumber uint64) (err error) {
+	var excess []segment
+	s.mutex.Lock()
+	for ; len(s.live) > 0 && s.live[0].number < firstNumber; s.live = s.live[1:] {
+		if len(s.spares) < s.config.MaxSpareCount {
+			s.spares = append(s.spares, s.live[0])
+		} else {
+			excess = append(excess, s.live[0])
+		}
+	}
+	s.mutex.Unlock()
+	for _, target := range excess {
+		err = errors.Join(err, s.config.FS.Remove(s.getPath(target)))
+	}
+	return err
+}
+
+func (s *segmentSet) countFiles() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.live) + len(s.spares)
+}
+
+func (s *segmentSet) readAt(content []byte, position Position) error {
+	s.mutex.Lock()
+	index, isFound := slices.BinarySearchFunc(s.live, position.GetSegmentNumber(), func(candidate segment, number uint64) int {
+		return cmp.Compare(candidate.number, number)
+	})
+	if !isFound {
+		s.mutex.Unlock()
+		return newCorruptionError(position, "is in a missing segment")
+	}
+	path := s.getPath(s.live[index])
+	s.mutex.Unlock()
+
+	file, err := s.config.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	if length, readErr := file.ReadAt(content, position.getOffset()); length < len(content) {
+		if err = readErr; errors.Is(err, io.EOF) {
+			err = newCorruptionError(position, "exceeds its segment")
+		}
+	}
+	return errors.Join(err, file.Close())
+}
