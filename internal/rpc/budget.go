@@ -17,7 +17,8 @@ const (
 // These limits apply to the responses that ReserveResponse has admitted, until they
 // are written. A client that stops reading holds only the share of its connections.
 const (
-	serverResponseBytes     = 128 << 20
+	bulkResponseBytes       = 128 << 20
+	otherResponseBytes      = 64 << 20
 	connectionResponseBytes = 8 << 20
 )
 
@@ -31,13 +32,14 @@ type classBudget struct {
 	callCount       atomic.Int64
 	messageBytes    atomic.Int64
 	attachmentBytes *semaphore.Weighted
+	responseBytes   *semaphore.Weighted
 }
 
 func newClassBudgets() [classCount]*classBudget {
 	return [classCount]*classBudget{
-		ClassControl: {attachmentBytes: semaphore.NewWeighted(otherAttachmentBytes)},
-		ClassRequest: {attachmentBytes: semaphore.NewWeighted(otherAttachmentBytes)},
-		ClassBulk:    {attachmentBytes: semaphore.NewWeighted(bulkAttachmentBytes)},
+		ClassControl: {attachmentBytes: semaphore.NewWeighted(otherAttachmentBytes), responseBytes: semaphore.NewWeighted(otherResponseBytes)},
+		ClassRequest: {attachmentBytes: semaphore.NewWeighted(otherAttachmentBytes), responseBytes: semaphore.NewWeighted(otherResponseBytes)},
+		ClassBulk:    {attachmentBytes: semaphore.NewWeighted(bulkAttachmentBytes), responseBytes: semaphore.NewWeighted(bulkResponseBytes)},
 	}
 }
 

@@ -204,3 +204,33 @@ func TestResponseBudgetIsSharedByClients(t *testing.T) {
 		}
 	})
 }
+
+func TestGrowingResponsesWaitWithoutHoldingMemory(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const stepBytes, callCount = 1 << 20, 8
+		method := rpc.Method{ID: methodCustom.ID, Name: "list", Class: rpc.ClassRequest}
+		var admittedCount, refusedCount atomic.Int64
+		rpc.Handle(f.server.Server, method, func(ctx context.Context, _ *wire.Value, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+			if !rpc.GrowResponse(ctx, stepBytes) || !rpc.GrowResponse(ctx, 3*stepBytes) {
+				refusedCount.Add(1)
+				if err := rpc.ReserveResponse(ctx, 3*stepBytes); err != nil {
+					return nil, nil, err
+				}
+			}
+			admittedCount.Add(1)
+			<-f.server.release
+			return nil, nil, nil
+		})
+		var results []<-chan error
+		for range callCount {
+			results = append(results, f.startCall(t.Context(), method, nil, nil))
+			advanceTime(time.Second)
+		}
+		require.EqualValues(t, 2, admittedCount.Load())
+		require.EqualValues(t, callCount-2, refusedCount.Load())
+		close(f.server.release)
+		for _, result := range results {
+			require.NoError(t, <-result)
+		}
+	})
+}

@@ -2,7 +2,7 @@ package rpc
 
 const (
 	BulkAttachmentBytes = bulkAttachmentBytes
-	ServerResponseBytes = serverResponseBytes
+	ServerResponseBytes = bulkResponseBytes
 	MaxQueueBytes       = maxQueueBytes
 )
 
@@ -21,5 +21,5 @@ func (s *Server) AreBudgetsUnused() bool {
 			return false
 		}
 	}
-	return s.responseBytes.TryAcquire(serverResponseBytes)
+	return s.budgets[ClassBulk].responseBytes.TryAcquire(bulkResponseBytes) && s.budgets[ClassRequest].responseBytes.TryAcquire(otherResponseBytes)
 }

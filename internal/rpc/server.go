@@ -15,8 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nereidfs/nereid/internal/certificate"
 )
 
@@ -52,7 +50,6 @@ type Server struct {
 	logger        *slog.Logger
 	handlers      [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
 	budgets       [classCount]*classBudget
-	responseBytes *semaphore.Weighted
 
 	ctx        context.Context // ends in Close
 	cancel     context.CancelFunc
@@ -81,7 +78,6 @@ func NewServer(config ServerConfig) (*Server, error) {
 		authorizeCall: config.AuthorizeCall,
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		budgets:       newClassBudgets(),
-		responseBytes: semaphore.NewWeighted(serverResponseBytes),
 		idleWorkers:   make(chan *serverCall),
 		connections:   map[*serverConnection]struct{}{},
 	}

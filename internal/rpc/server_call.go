@@ -18,8 +18,8 @@ type serverCall struct {
 	body       frameBody
 
 	isAttachmentReleased atomic.Bool
-	// releaseResponse is nil unless the handler has called ReserveResponse.
-	releaseResponse func()
+	// responseBytes is the length that the handler has reserved for its response.
+	responseBytes int64
 }
 
 type serverCallKey struct{}
@@ -53,31 +53,6 @@ func ReleaseAttachment(ctx context.Context) {
 	}
 }
 
-// ReserveResponse waits until the server has memory for a response of length
-// bytes, and holds it until the response is written. A handler calls it at most
-// once, before it allocates a large response. It does nothing if ctx is not
-// derived from that of a handler.
-func ReserveResponse(ctx context.Context, length int) error {
-	call, isHandler := ctx.Value(serverCallKey{}).(*serverCall)
-	if !isHandler {
-		return nil
-	}
-	connection, serverBytes := call.connection, int64(min(length, MaxAttachmentBytes))
-	connectionBytes := min(serverBytes, connectionResponseBytes)
-	if err := connection.responseBytes.Acquire(ctx, connectionBytes); err != nil {
-		return err
-	}
-	if err := connection.server.responseBytes.Acquire(ctx, serverBytes); err != nil {
-		connection.responseBytes.Release(connectionBytes)
-		return err
-	}
-	call.releaseResponse = func() {
-		connection.server.responseBytes.Release(serverBytes)
-		connection.responseBytes.Release(connectionBytes)
-	}
-	return nil
-}
-
 func (c *serverCall) releaseAttachment() {
 	if c.header.attachmentBytes > 0 && !c.isAttachmentReleased.Swap(true) {
 		c.body.attachment.Release()
@@ -102,7 +77,9 @@ func (c *serverCall) execute() {
 	}
 	c.handler.metrics.calls.RecordCall(startTime, err != nil)
 	c.recordBytes(frame)
-	frame.onRelease = c.releaseResponse
+	if c.responseBytes > 0 {
+		frame.onRelease = c.releaseResponse
+	}
 	attachment.Release()
 	c.releaseReservations()
 	c.connection.unregisterCall(callID)

@@ -65,7 +65,7 @@ func (r *rangeServer) leaseAfterCommit(ctx context.Context, id *wire.RequestID, 
 		return nil
 	}
 	timestamp, conflict, err := r.tryReadSnapshot(ctx, snapshotRequest{spans: spans}, func(reader *mvcc.Reader) {
-		var builder resultBuilder
+		builder := resultBuilder{reservedBytes: math.MaxInt} // A commit never waits for memory.
 		for position, index := range indexes {
 			if durations[position] > 0 {
 				results[index] = builder.buildResult(reader, reads[index], spans[position], durations[position])

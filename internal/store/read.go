@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/slowlog"
 	"github.com/nereidfs/nereid/internal/store/mvcc"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -18,6 +20,8 @@ const (
 	// Selections are truncated once a response has truncationBytes. It fails beyond maxResponseBytes.
 	truncationBytes  = 16 << 20
 	maxResponseBytes = 48 << 20
+	// A response above unreservedResponseBytes shares the server's budget with those of all clients.
+	unreservedResponseBytes = 16 << 10
 )
 
 func newKeySpan(group uint64, key []byte) mvcc.Span {
@@ -56,22 +60,33 @@ func (r *rangeServer) readKeys(ctx context.Context, request *wire.ReadRequest) (
 			leaseDurations[index], spans[index] = 0, newKeySpan(read.Group, read.Key)
 		}
 	}
-	var builder resultBuilder
-	timestamp, err := r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: request.Timestamp}, func(reader *mvcc.Reader) {
-		for index := 0; index < len(spans) && builder.byteCount <= maxResponseBytes; index++ {
-			results[index] = builder.buildResult(reader, request.Reads[index], spans[index], leaseDurations[index])
+	for reservedBytes := unreservedResponseBytes; ; {
+		builder := resultBuilder{ctx: ctx, reservedBytes: reservedBytes}
+		timestamp, err := r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: request.Timestamp}, func(reader *mvcc.Reader) {
+			for index := 0; index < len(spans) && builder.byteCount <= maxResponseBytes && builder.reserveMemory(); index++ {
+				results[index] = builder.buildResult(reader, request.Reads[index], spans[index], leaseDurations[index])
+			}
+		})
+		if err != nil {
+			return nil, err
 		}
-	})
-	if err != nil {
-		return nil, err
+		if builder.byteCount > maxResponseBytes {
+			return nil, fmt.Errorf("%w: the results of %d reads exceed %d bytes", errInvalidRequest, len(spans), maxResponseBytes)
+		}
+		if builder.reserveMemory() {
+			for _, result := range results {
+				result.Timestamp = timestamp
+			}
+			return results, nil
+		}
+		clear(results)
+		reservedBytes = 2 * builder.byteCount
+		wait := slowlog.BeginStep()
+		if err := rpc.ReserveResponse(ctx, reservedBytes); err != nil {
+			return nil, err
+		}
+		wait.End(ctx, "wait for response memory")
 	}
-	if builder.byteCount > maxResponseBytes {
-		return nil, fmt.Errorf("%w: the results of %d reads exceed %d bytes", errInvalidRequest, len(spans), maxResponseBytes)
-	}
-	for _, result := range results {
-		result.Timestamp = timestamp
-	}
-	return results, nil
 }
 
 func (r *rangeServer) isLocked(span mvcc.Span) (isLocked bool) {
@@ -84,7 +99,19 @@ func (r *rangeServer) isLocked(span mvcc.Span) (isLocked bool) {
 
 // resultBuilder counts the bytes of one response.
 type resultBuilder struct {
-	byteCount int
+	ctx                      context.Context
+	byteCount, reservedBytes int
+	// isRefused means that the results are incomplete for lack of memory, and must be built again.
+	isRefused bool
+}
+
+// reserveMemory reports whether the server has memory for the results so far.
+func (b *resultBuilder) reserveMemory() bool {
+	if !b.isRefused && b.byteCount > b.reservedBytes {
+		b.reservedBytes = 2 * b.byteCount
+		b.isRefused = !rpc.GrowResponse(b.ctx, b.reservedBytes)
+	}
+	return !b.isRefused
 }
 
 func (b *resultBuilder) buildResult(reader *mvcc.Reader, read *wire.Read, span mvcc.Span, leaseDuration time.Duration) *wire.ReadResult {
@@ -135,7 +162,7 @@ func (b *resultBuilder) buildResult(reader *mvcc.Reader, read *wire.Read, span m
 	return result
 }
 
-// isFull is false for an empty selection, so that every read makes progress.
+// isFull is false for an empty selection that has memory, so that every read makes progress.
 func (b *resultBuilder) isFull(count int, limit uint32) bool {
-	return count >= min(int(cmp.Or(limit, maxSelectionCount)), maxSelectionCount) || count > 0 && b.byteCount >= truncationBytes
+	return count >= min(int(cmp.Or(limit, maxSelectionCount)), maxSelectionCount) || count > 0 && b.byteCount >= truncationBytes || !b.reserveMemory()
 }
