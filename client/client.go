@@ -54,7 +54,7 @@ func Connect(ctx context.Context, clientConfig Config) (*Client, error) {
 }
 
 func connectClient(ctx context.Context, clientConfig Config, options connection.Options) (*Client, error) {
-	credentials, err := getProcessCredentials()
+	credentials, err := fs.GetProcessCredentials()
 	if err != nil {
 		return nil, err
 	}
@@ -68,19 +68,6 @@ func connectClient(ctx context.Context, clientConfig Config, options connection.
 		return nil, err
 	}
 	return &Client{connection: opened, fileSystem: opened.FileSystem, credentials: credentials}, nil
-}
-
-func getProcessCredentials() (fs.Credentials, error) {
-	groups, err := os.Getgroups()
-	groupIDs := make([]uint32, len(groups))
-	for index, group := range groups {
-		groupIDs[index] = uint32(group)
-	}
-	return fs.Credentials{
-		UserID:     uint32(os.Geteuid()),
-		GroupID:    uint32(os.Getegid()),
-		ListGroups: func() []uint32 { return groupIDs },
-	}, err
 }
 
 // Close ends the session. Its open files become unusable, and its uncommitted transactions abort.

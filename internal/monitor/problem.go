@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -15,8 +16,8 @@ import (
 const (
 	// A node is nearly full when less than 1/nearlyFullDivisor of its capacity is available.
 	nearlyFullDivisor = 10
-	// maxNamedNodeCount bounds the addresses in Problem.Summary.
-	maxNamedNodeCount = 4
+	// maxSummaryNameCount bounds the addresses or domains in the text of a Problem.
+	maxSummaryNameCount = 4
 )
 
 // Severity says how a problem affects the Health.
@@ -125,12 +126,12 @@ func (c nodeCheck) buildProblems(addresses []string) []Problem {
 	if len(addresses) == 1 {
 		action = strings.ReplaceAll(action, "ADDRESS", addresses[0])
 	}
-	summary := fmt.Sprintf("%s %s: %s", FormatCount(len(addresses), "node"), c.description, formatAddresses(addresses))
+	summary := fmt.Sprintf("%s %s: %s", FormatCount(len(addresses), "node"), c.description, formatNames(addresses))
 	return []Problem{{c.kind, c.severity, summary, action, addresses}}
 }
 
 func findProblems(status *Status) []Problem {
-	problems := findUnavailableRanges(status)
+	problems := append(findUnavailableRanges(status), findFailedDomains(status)...)
 	for _, check := range nodeChecks {
 		problems = append(problems, check.buildProblems(listAddresses(status, check.isAffected))...)
 	}
@@ -158,7 +159,7 @@ func findUnavailableRanges(status *Status) []Problem {
 	addresses := listAddresses(status, func(m node.MemberStatus) bool { return isNeeded[m.ID] })
 	action := "An election takes a few seconds. If this persists, check the network between the nodes, and their logs."
 	if len(addresses) > 0 {
-		action = fmt.Sprintf("Start or reconnect %s. Keep their data directories: a range without a majority cannot be rebuilt.", formatAddresses(addresses))
+		action = fmt.Sprintf("Start or reconnect %s. Keep their data directories: a range without a majority cannot be rebuilt.", formatNames(addresses))
 	}
 	summary := FormatCount(status.UnavailableRangeCount, "range") + " without a leader or a majority: calls that need them fail with EIO"
 	return []Problem{{"ranges_unavailable", SeverityCritical, summary, action, addresses}}
@@ -189,6 +190,28 @@ func findUnderReplicatedRanges(status *Status) []Problem {
 	}
 	summary := fmt.Sprintf("%s under-replicated (%s)", FormatCount(rangeCount, "range"), humanize.IBytes(uint64(status.Repair.UnderReplicatedBytes)))
 	return []Problem{{"ranges_under_replicated", SeverityError, summary, action, []string{}}}
+}
+
+// findFailedDomains reports the named domains of several nodes in which no node is live, because that points to one cause.
+func findFailedDomains(status *Status) []Problem {
+	downCounts, hasLiveNode := map[string]int{}, map[string]bool{}
+	for _, member := range status.Nodes {
+		if member.IsLive() {
+			hasLiveNode[member.FailureDomain] = true
+		} else if member.Mode == "serving" {
+			downCounts[member.FailureDomain]++
+		}
+	}
+	maps.DeleteFunc(downCounts, func(domain string, downCount int) bool { return domain == "" || downCount < 2 || hasLiveNode[domain] })
+	if len(downCounts) == 0 {
+		return nil
+	}
+	return []Problem{{
+		"failure_domain_down", SeverityError,
+		fmt.Sprintf("%s with no live node: %s", FormatCount(len(downCounts), "failure domain"), formatNames(slices.Sorted(maps.Keys(downCounts)))),
+		"Check what its nodes share, such as power or a switch.",
+		listAddresses(status, func(m node.MemberStatus) bool { return downCounts[m.FailureDomain] > 0 }),
+	}}
 }
 
 // findSharedDomains reports the ranges that the failure of one named domain would stop.
@@ -234,11 +257,11 @@ func listAddresses(status *Status, isListed func(node.MemberStatus) bool) []stri
 	return addresses
 }
 
-func formatAddresses(addresses []string) string {
-	if len(addresses) <= maxNamedNodeCount {
-		return strings.Join(addresses, ", ")
+func formatNames(names []string) string {
+	if len(names) <= maxSummaryNameCount {
+		return strings.Join(names, ", ")
 	}
-	return fmt.Sprintf("%s and %d more", strings.Join(addresses[:maxNamedNodeCount], ", "), len(addresses)-maxNamedNodeCount)
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxSummaryNameCount], ", "), len(names)-maxSummaryNameCount)
 }
 
 // FormatCount returns a text such as "1 node" or "1,000 nodes".

@@ -96,6 +96,14 @@ func TestDiagnosisNamesProblemsAndActions(t *testing.T) {
 		"decommissioned": {
 			4, func(s *node.Status) { s.Nodes[0].Mode, s.Nodes[0].ReplicaCount = "decommissioned", 0 }, Healthy, []string{"node_decommissioned"}, "Stop the node",
 		},
+		"domain down": {
+			4, func(s *node.Status) {
+				s.Nodes[0].FailureDomain, s.Nodes[1].FailureDomain = "rack\n", "rack\n"
+				stopNodes(s, 2)
+			},
+			Unavailable, []string{"ranges_unavailable", "failure_domain_down", "node_down", "ranges_under_replicated", "failure_domain_shared"},
+			`1 failure domain with no live node: "rack\n"`,
+		},
 		"shared domain": {
 			4, func(s *node.Status) { s.Nodes[0].FailureDomain, s.Nodes[1].FailureDomain = "rack", "rack" },
 			Healthy, []string{"failure_domain_shared"}, "6 ranges with a majority in one failure domain",

@@ -25,11 +25,8 @@ export function createLegendEntry(tone, ...children) {
 export function createTable(columns, rows, emptyText) {
   if (rows.length === 0) return createElement("p", "muted", emptyText);
   const headings = columns.map(([heading, className]) => createElement("th", className, heading));
-  const createRow = (row) => createElement("tr", "", ...columns.map(([, className, getContent]) => {
-    const cell = createElement("td", className, ...[getContent(row)].flat());
-    if (className === "name") cell.title = cell.textContent;
-    return cell;
-  }));
+  const createRow = (row) => createElement("tr", "",
+    ...columns.map(([, className, getContent]) => createElement("td", className, ...[getContent(row)].flat())));
   return createElement("table", "",
     createElement("thead", "", createElement("tr", "", ...headings)),
     createElement("tbody", "", ...rows.map(createRow)));
