@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +37,7 @@ type testNode struct {
 	address    string
 	usedBytes  atomic.Uint64
 	savedPeers atomic.Pointer[[]*wire.NodeRecord]
+	endpoint   *memnet.Endpoint
 	stop       func()
 }
 
@@ -46,8 +46,6 @@ type testNetwork struct {
 	t      *testing.T
 	random *rand.Rand
 	nodes  []*testNode
-	// transferredBytes counts the bytes of all connections, in both directions.
-	transferredBytes atomic.Int64
 }
 
 // startNetwork starts nodes that know only the address of the first, and waits until all know each other.
@@ -66,7 +64,7 @@ func (n *testNetwork) startNode(node *testNode, seedAddresses ...string) {
 	logger, endpoint := slog.New(slog.DiscardHandler), n.NewEndpoint(node.address)
 	server, err := rpc.NewServer(rpc.ServerConfig{Network: endpoint, Address: node.address, Logger: logger})
 	require.NoError(n.t, err)
-	client := rpc.NewClient(rpc.ClientConfig{Network: countingNetwork{endpoint, &n.transferredBytes}, Logger: logger})
+	client := rpc.NewClient(rpc.ClientConfig{Network: endpoint, Logger: logger})
 	config := Config{
 		ClusterID:     node.clusterID,
 		Self:          &wire.NodeRecord{NodeId: node.id, Address: node.address},
@@ -82,6 +80,7 @@ func (n *testNetwork) startNode(node *testNode, seedAddresses ...string) {
 		config.Peers = *peers
 	}
 	started := New(config)
+	node.endpoint = endpoint
 	server.Start()
 	ctx, cancel := context.WithCancel(context.Background())
 	var task sync.WaitGroup
@@ -93,35 +92,6 @@ func (n *testNetwork) startNode(node *testNode, seedAddresses ...string) {
 		client.Close()
 	})
 	n.t.Cleanup(node.stop)
-}
-
-type countingNetwork struct {
-	rpc.Network
-	byteCount *atomic.Int64
-}
-
-func (n countingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := n.Network.Dial(ctx, address)
-	if err != nil {
-		return nil, err
-	}
-	return countingConnection{connection, n.byteCount}, nil
-}
-
-type countingConnection struct {
-	net.Conn
-	byteCount *atomic.Int64
-}
-
-func (c countingConnection) Read(data []byte) (int, error) {
-	byteCount, err := c.Conn.Read(data)
-	c.byteCount.Add(int64(byteCount))
-	return byteCount, err
-}
-
-func (c countingConnection) Write(data []byte) (int, error) {
-	c.byteCount.Add(int64(len(data)))
-	return c.Conn.Write(data)
 }
 
 // waitForAll returns the virtual time until condition has held for each of nodes.
@@ -320,10 +290,16 @@ func TestCostAtScale(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodeCount := *scaleNodeCount
 		n := startNetwork(t, nodeCount)
+		countSentBytes := func() (sentBytes int64) {
+			for _, node := range n.nodes {
+				sentBytes += node.endpoint.GetSentBytes()
+			}
+			return sentBytes
+		}
 		measureBytesPerNode := func(action func()) int64 {
-			n.transferredBytes.Store(0)
+			startBytes := countSentBytes()
 			action()
-			return n.transferredBytes.Load() / int64(nodeCount)
+			return (countSentBytes() - startBytes) / int64(nodeCount)
 		}
 		var routes []*wire.Route
 		fillBytes := measureBytesPerNode(func() {

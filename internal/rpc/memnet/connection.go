@@ -120,6 +120,7 @@ func (c *connection) writeLocked(data []byte) (int, error) {
 		content := buffer.Allocate(acceptedBytes)
 		copy(content.Bytes(), data)
 		c.transmitLocked(content)
+		c.endpoint.sentBytes += int64(acceptedBytes)
 	}
 	return acceptedBytes, nil
 }

@@ -14,11 +14,19 @@ type Endpoint struct {
 	network   *Network
 	name      string
 	isCrashed bool
+	sentBytes int64
 }
 
 // NewEndpoint returns a view of the Network. A restarted process uses a new Endpoint with its previous name.
 func (n *Network) NewEndpoint(name string) *Endpoint {
 	return &Endpoint{network: n, name: name}
+}
+
+// GetSentBytes returns the bytes that e has written to all of its connections.
+func (e *Endpoint) GetSentBytes() int64 {
+	e.network.mutex.Lock()
+	defer e.network.mutex.Unlock()
+	return e.sentBytes
 }
 
 // Crash closes the listeners and connections of e, and fails its later
