@@ -13,7 +13,7 @@ import (
 
 var (
 	testTree = Tree{Name: "tree", FileCount: 2 * filesPerDirectory}
-	testPace = Pace{WorkerCount: 3, Duration: 3 * testDuration}
+	testPace = Pace{WorkerCount: 3, Duration: 10 * testDuration}
 )
 
 // runSharedCase runs three participants in directory.
@@ -45,7 +45,7 @@ func TestParticipantsOfACaseReportOneResult(t *testing.T) {
 		"shared directory":     func() Case { return &SmallFiles{WorkerCount: 2, SharesDirectory: true, Duration: testDuration} },
 		"metadata":             func() Case { return &MetadataMix{Tree: testTree, Pace: testPace, DirectoryCount: 5} },
 		"list and df": func() Case {
-			return &ListAndDF{Tree: testTree, Pace: Pace{WorkerCount: 2, Duration: testDuration, Rate: 5000}}
+			return &ListAndDF{Tree: testTree, Pace: Pace{WorkerCount: 2, Duration: 10 * testDuration, Rate: 5000}}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -109,16 +109,23 @@ func (p Pace) repeatCalls(ctx context.Context, participantCount int, makeCall fu
 	if p.Rate > 0 {
 		interval = time.Duration(p.WorkerCount*participantCount) * time.Second / time.Duration(p.Rate)
 	}
-	startTime := time.Now().Add(rand.N(interval + 1))
-	return repeatUntilDeadline(ctx, time.Now().Add(p.Duration), func(int) error {
+	deadline, callCount := time.Now().Add(p.Duration), 0
+	for startTime := time.Now().Add(rand.N(interval + 1)); startTime.Before(deadline) && time.Now().Before(deadline); callCount++ {
 		if p.Rate == 0 {
 			startTime = time.Now()
-		} else if !clock.Sleep(ctx, time.Until(startTime)) {
-			return context.Cause(ctx)
+		} else {
+			clock.Sleep(ctx, time.Until(startTime))
+		}
+		if ctx.Err() != nil {
+			return callCount, context.Cause(ctx)
 		}
 		latencies, err := makeCall()
+		if err != nil {
+			return callCount, err
+		}
 		latencies.recordTimeSince(startTime)
 		startTime = startTime.Add(interval)
-		return err
-	})
+	}
+	clock.Sleep(ctx, time.Until(deadline))
+	return callCount, nil
 }

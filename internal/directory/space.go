@@ -20,6 +20,12 @@ const (
 	// Other programs on the disk change the available bytes too. Such a change is
 	// published only when it exceeds the available bytes divided by availableThresholdDivisor.
 	availableThresholdDivisor = 1000
+	// Every node receives each report, so the interval between two grows by usageInterval for
+	// each nodesPerUsageInterval nodes. A node then receives the same number in any large cluster.
+	nodesPerUsageInterval = 64
+	// A change of more than the available bytes divided by urgentThresholdDivisor
+	// is published at once, so that peers learn in time that a disk is full.
+	urgentThresholdDivisor = 16
 )
 
 // GetSpace returns the sum of the counters of the live nodes that are not
@@ -63,8 +69,10 @@ func (d *Directory) publishUsage(usage payload.Usage) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	self := d.members[d.nodeID].record
-	if getDistance(self.UsedBytes, usage.UsedBytes) >= usageThresholdBytes ||
-		getDistance(self.AvailableBytes, usage.AvailableBytes) > usage.AvailableBytes/availableThresholdDivisor {
+	availableChange := getDistance(self.AvailableBytes, usage.AvailableBytes)
+	hasChanged := getDistance(self.UsedBytes, usage.UsedBytes) >= usageThresholdBytes || availableChange > usage.AvailableBytes/availableThresholdDivisor
+	isDue := time.Since(d.members[d.nodeID].changeTime) > usageInterval*time.Duration(len(d.members)/nodesPerUsageInterval)
+	if hasChanged && isDue || availableChange > usage.AvailableBytes/urgentThresholdDivisor {
 		self = self.CloneVT()
 		self.Version++
 		setUsage(self, usage)

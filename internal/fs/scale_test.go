@@ -1,7 +1,13 @@
 package fs_test
 
 import (
+	"flag"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -9,6 +15,9 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/rpc/memnet"
+	"github.com/nereidfs/nereid/internal/testcluster"
 )
 
 func (c *testCluster) countPins(inode uint64) (count int) {
@@ -36,5 +45,38 @@ func TestPinsOfOneFileDoNotWaitForEachOther(t *testing.T) {
 		}
 		time.Sleep(2700 * time.Millisecond)
 		assert.Zero(t, c.countPins(inode))
+	})
+}
+
+var scaleSessionCount = flag.Int("scale-session-count", 600, "the number of sessions in TestIdleSessionsSpreadOverNodes")
+
+func TestIdleSessionsSpreadOverNodes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{NodeCount: *scaleSessionCount / 50, RunsMaintenance: true, RunsPlacement: true})
+		c := &testCluster{Cluster: cluster, t: t, kv: cluster.NewClient()}
+		c.openClients(*scaleSessionCount)
+		var mutex sync.Mutex
+		requestCounts := map[string]int{}
+		c.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(source, destination string, _ rpc.Method) bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if strings.HasPrefix(source, "client") {
+				requestCounts[destination]++
+			}
+			return false
+		}})
+		// The epoch is a single key, so its leader receives one of the two requests of each heartbeat.
+		const window = 4 * time.Second
+		c.WaitUntil("no node receives more than 60% of the requests", func() bool {
+			time.Sleep(window)
+			mutex.Lock()
+			defer mutex.Unlock()
+			defer clear(requestCounts)
+			counts := slices.Sorted(maps.Values(requestCounts))
+			t.Logf("requests in %v, by node: %v", window, counts)
+			return slices.Max(counts) <= *scaleSessionCount*int(window.Seconds())*6/10
+		})
+		assert.Equal(t, *scaleSessionCount, c.countSessionKeys(), "no session has expired")
 	})
 }

@@ -62,6 +62,7 @@ type Client struct {
 	// addresses maps a node ID to its address.
 	addresses   sync.Map
 	locateCalls singleflight.Group
+	contact     atomic.Pointer[contact]
 
 	ownerID uint64
 	// senderID is never 0.

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,8 +17,19 @@ import (
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
-// locateRouteLimit is the number of routes that one request fetches.
-const locateRouteLimit = 256
+const (
+	// locateRouteLimit is the number of routes that one request fetches.
+	locateRouteLimit = 256
+	// contactLifetime is how long one node answers the requests that any node could.
+	contactLifetime = time.Minute
+)
+
+// contact is the node that callAnyNode tries first. With a random node for each
+// call, a client of a large cluster would make a handshake for most of them.
+type contact struct {
+	address string
+	expiry  time.Time
+}
 
 // GetSpace returns the space counters of the cluster.
 func (c *Client) GetSpace(ctx context.Context) (*wire.SpaceResponse, error) {
@@ -79,7 +91,7 @@ func (c *Client) refreshRoute(ctx context.Context, group uint64) error {
 		ctx, cancel := context.WithTimeout(c.lifetime, c.timeout)
 		defer cancel()
 		response := &wire.LocateResponse{}
-		err := c.callRandomNode(ctx, MethodLocate, &wire.LocateRequest{FirstGroup: group, RouteLimit: locateRouteLimit}, response)
+		err := c.callNode(ctx, c.drawAddress(), MethodLocate, &wire.LocateRequest{FirstGroup: group, RouteLimit: locateRouteLimit}, response)
 		if err == nil {
 			c.cacheLocations(response)
 		}
@@ -131,7 +143,12 @@ func (c *Client) callAnyNode(ctx context.Context, method rpc.Method, request, re
 		if err := retry.wait(ctx); err != nil {
 			return err
 		}
-		err := c.callRandomNode(ctx, method, request, response)
+		chosen := c.contact.Load()
+		if chosen == nil || retry.attemptCount > 1 || time.Now().After(chosen.expiry) {
+			chosen = &contact{c.drawAddress(), time.Now().Add(contactLifetime)}
+			c.contact.Store(chosen)
+		}
+		err := c.callNode(ctx, chosen.address, method, request, response)
 		if err == nil {
 			return nil
 		}
@@ -139,19 +156,25 @@ func (c *Client) callAnyNode(ctx context.Context, method rpc.Method, request, re
 	}
 }
 
-// callRandomNode calls one node, which is a reachable one if there is any.
-func (c *Client) callRandomNode(ctx context.Context, method rpc.Method, request, response rpc.Message) error {
+// drawAddress returns a random node, which is a reachable one if there is any. It is empty if none is configured.
+func (c *Client) drawAddress() string {
 	addresses := slices.Clone(c.seedAddresses)
 	c.addresses.Range(func(_, address any) bool {
 		addresses = append(addresses, address.(string))
 		return true
 	})
 	if len(addresses) == 0 {
-		return errors.New("no node address is configured")
+		return ""
 	}
 	slices.Sort(addresses)
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	address := addresses[max(0, slices.IndexFunc(addresses, c.rpc.IsReachable))]
+	return addresses[max(0, slices.IndexFunc(addresses, c.rpc.IsReachable))]
+}
+
+func (c *Client) callNode(ctx context.Context, address string, method rpc.Method, request, response rpc.Message) error {
+	if address == "" {
+		return errors.New("no node address is configured")
+	}
 	if _, err := c.rpc.Call(ctx, address, method, request, response, nil); err != nil {
 		return fmt.Errorf("node %s: %w", address, err)
 	}

@@ -27,7 +27,8 @@
 // A drained or decommissioned node receives no replica and no leadership.
 //
 // The metadata space and the data space are balanced separately, because one
-// costs CPU and the other costs disk and network. The weight of a replica is its
+// costs CPU and the other costs disk and network. So is the system space,
+// whose few ranges serve every session. The weight of a replica is its
 // size plus a constant, so empty ranges are balanced by count and full ones by bytes.
 // Of the moves that improve the weights, it takes the one that best evens out the counts.
 //

@@ -17,20 +17,26 @@ const (
 	reservedBytes = 16 << 20
 )
 
-// space is a set of ranges that is balanced by itself. System ranges count as metadata.
+// space is a set of ranges that is balanced by itself. The few system ranges would
+// otherwise stay on the nodes where they split, with the heartbeats of all sessions.
 type space int
 
 const (
 	metadataSpace space = iota
 	dataSpace
+	systemSpace
 	spaceCount
 )
 
 func getSpace(descriptor *wire.RangeDescriptor) space {
-	if descriptor.FirstGroup >= wire.FirstDataGroup {
+	switch {
+	case descriptor.FirstGroup >= wire.FirstDataGroup:
 		return dataSpace
+	case descriptor.FirstGroup >= wire.FirstMetadataGroup:
+		return metadataSpace
+	default:
+		return systemSpace
 	}
-	return metadataSpace
 }
 
 // nodeModel is a node as it will be once the running and planned actions are complete.
@@ -58,7 +64,7 @@ func (n *nodeModel) isServing() bool { return n.isLive() && n.mode == wire.NodeM
 func (n *nodeModel) getExcessWeight(s space) int64 { return n.weight[s] - n.fairWeight[s] }
 
 func (n *nodeModel) countLeaders() int {
-	return n.leaderCount[metadataSpace] + n.leaderCount[dataSpace]
+	return n.leaderCount[metadataSpace] + n.leaderCount[dataSpace] + n.leaderCount[systemSpace]
 }
 
 // rangeModel is a range as it will be once its action, if it has one, is complete.
@@ -137,6 +143,7 @@ func buildModel(view View) *model {
 	m.baseWeight[dataSpace] = max(minBaseWeight, meanDataBytes/8)
 	// While the bytes are mostly data, the size of a metadata range matters less than its requests.
 	m.baseWeight[metadataSpace] = max(minMetadataBaseWeight, meanMetadataBytes/8, meanDataBytes)
+	m.baseWeight[systemSpace], m.meanWeight[systemSpace] = minMetadataBaseWeight, minMetadataBaseWeight
 	m.meanWeight[dataSpace] = m.baseWeight[dataSpace] + meanDataBytes
 	m.meanWeight[metadataSpace] = m.baseWeight[metadataSpace] + meanMetadataBytes
 

@@ -265,7 +265,7 @@ func TestClusterConvergesAtScale(t *testing.T) {
 				c.usedBytes.Add(10e6)
 				time.Sleep(100 * time.Millisecond)
 			}
-		}), 200e3)
+		}), 60e3)
 
 		// The coordinator is the node whose failure delays repair the most.
 		coordinatorID := c.nodes[0].directory.ListMembers()[0].Record.NodeId

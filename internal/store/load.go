@@ -12,6 +12,8 @@ const (
 	// A range splits when it receives more than loadSplitRate requests per second for loadWindow.
 	loadSplitRate = 4000
 	loadWindow    = 5 * time.Second
+	// systemSplitRate is lower, because idle sessions cause that load, and five nodes bear it.
+	systemSplitRate = 400
 	// One request in loadSamplePeriod is sampled, so the samples span at least a second at loadSplitRate.
 	loadSamplePeriod = 127
 	loadSampleCount  = 32
@@ -41,7 +43,8 @@ func (m *loadMeter) findSplitGroup(descriptor *wire.RangeDescriptor, now time.Du
 	}
 	rate := float64(requestCount-m.windowStartCount) / duration.Seconds()
 	m.windowStartTime, m.windowStartCount = now, requestCount
-	if rate < loadSplitRate {
+	isSystem := descriptor.FirstGroup < wire.FirstMetadataGroup
+	if rate < systemSplitRate || !isSystem && rate < loadSplitRate {
 		return 0, false
 	}
 	groups := make([]uint64, loadSampleCount)
@@ -50,9 +53,10 @@ func (m *loadMeter) findSplitGroup(descriptor *wire.RangeDescriptor, now time.Du
 	}
 	slices.Sort(groups)
 	low, high := groups[loadSampleCount/4], groups[loadSampleCount*3/4]
-	if low == high || !descriptor.ContainsGroup(low) || !descriptor.ContainsGroup(high) {
+	// A sample is 0 until it is first written.
+	if groups[0] == 0 || low == high || !descriptor.ContainsGroup(low) || !descriptor.ContainsGroup(high) {
 		return 0, false
 	}
 	boundary := getAlignedBoundary(low, high)
-	return boundary, isLocalityBoundary(boundary)
+	return boundary, isSystem || isLocalityBoundary(boundary)
 }

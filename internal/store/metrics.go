@@ -40,6 +40,7 @@ type RequestMetrics struct {
 	ReadBytes, WrittenBytes atomic.Uint64
 	// misroutedCount counts the requests that the client repeats at another node. They are not in Operations.
 	misroutedCount atomic.Uint64
+	readKeyCount   atomic.Uint64
 }
 
 // GetRequestMetrics returns the live counters of the store.
@@ -106,6 +107,7 @@ func (s *Store) WriteMetrics(w metrics.Writer) {
 		w.WriteOperation("store_request", "store requests", kind.String(), &m.Operations[kind])
 	}
 	w.WriteCounter("store_misrouted_requests_total", "Requests that were redirected or forwarded to another node.", float64(m.misroutedCount.Load()))
+	w.WriteCounter("store_read_keys_total", "Keys that the node has looked up or scanned to answer reads.", float64(m.readKeyCount.Load()))
 	w.WriteCounter("store_read_bytes_total", "File bytes that the node has returned.", float64(m.ReadBytes.Load()))
 	w.WriteCounter("store_written_bytes_total", "File bytes that the node has accepted as a leader.", float64(m.WrittenBytes.Load()))
 }

@@ -71,6 +71,7 @@ func (r *rangeServer) tryReadSnapshot(ctx context.Context, request snapshotReque
 	}
 	reader := mvcc.NewReader(snapshot, request.timestamp)
 	read(reader)
+	r.store.requestMetrics.readKeyCount.Add(uint64(reader.GetKeyCount()))
 	return timestamp, nil, reader.Err()
 }
 

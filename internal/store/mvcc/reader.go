@@ -45,6 +45,8 @@ type Reader struct {
 	// cache is nil except in a Writer.
 	cache *Cache
 	err   error
+	// keyCount counts the lookups in the engine, and the rows at which a scan has stopped.
+	keyCount int
 }
 
 // NewReader returns a reader of source at timestamp, which is 0 for the latest versions.
@@ -54,6 +56,9 @@ func NewReader(source pebble.Reader, timestamp int64) *Reader {
 
 // Err returns the first error of the engine.
 func (r *Reader) Err() error { return r.err }
+
+// GetKeyCount returns the number of keys that the reader has read from the engine.
+func (r *Reader) GetKeyCount() int { return r.keyCount }
 
 func (r *Reader) recordError(err error) {
 	if r.err == nil {
@@ -81,6 +86,7 @@ func (r *Reader) Get(group uint64, key []byte) *wire.Value {
 }
 
 func (r *Reader) readLatest(group uint64, key []byte) *wire.Value {
+	r.keyCount++
 	encoded, closer, err := r.source.Get(storage.EncodeKey(storage.TableLatest, group, key))
 	if err != nil {
 		if !errors.Is(err, pebble.ErrNotFound) {
@@ -166,6 +172,7 @@ func (r *Reader) scanSuperseded(span Span) iter.Seq[*wire.Row] {
 		}
 		r.useIterator(encodeHistoryKey(span.FirstGroup, span.FirstKey, 0), end, func(iterator *pebble.Iterator) {
 			for isValid := iterator.First(); isValid; {
+				r.keyCount++
 				group, key, supersededTimestamp := DecodeHistoryKey(iterator.Key())
 				if supersededTimestamp <= r.timestamp {
 					isValid = iterator.SeekGE(encodeHistoryKey(group, key, r.timestamp+1))
@@ -183,6 +190,7 @@ func (r *Reader) ScanEngine(start, end []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(engineKey, encoded []byte) bool) {
 		r.useIterator(start, end, func(iterator *pebble.Iterator) {
 			for isValid := iterator.First(); isValid && r.err == nil; {
+				r.keyCount++
 				isValid = yield(iterator.Key(), iterator.Value()) && iterator.Next()
 			}
 		})
