@@ -24,4 +24,7 @@
 // verifies the files of participant i-1, in a ring. A single participant
 // verifies its own files through its next mount, and does not wait for them: a
 // file that is not visible as soon as its rename returns is a mismatch.
+//
+// RunMixed, RunAtomicWrites, RunDeadClients and RunReferenceRead use the same ring
+// (runParticipant). The second and third also start nereid processes, to kill them.
 package bench

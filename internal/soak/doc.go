@@ -66,6 +66,12 @@
 //	Memory is flat                             checkMemory, in runs of 10 minutes or more
 //	Deleted space is reclaimed                 checkSpace
 //
+// # Across machines
+//
+// RunMixed, which `nereid bench mixed` calls, runs the same rounds on the mounts
+// of one machine, without a nemesis. It adds handoffs, reference reads and a log
+// that involve other machines; docs/load-checks.md says how those are ordered.
+//
 // # Not covered
 //
 // SIGKILL keeps the page cache, so a missing sync goes unnoticed; that needs a
