@@ -22,7 +22,7 @@ Only the last option was built.
 | Ingest sstables | Writes each row once. But the payload references need batches before and after the ingestion, so a recovery marker is needed anyway. |
 | Stage rows in the engine, commit a marker, move them | Chosen. It writes each row twice; payloads are written once. |
 
-The receiver pulls pages during the sender's call, so a failure on either side ends the transfer without a session timeout. The sender pins the snapshot's payloads, because later entries may delete them. A failed transfer is not resumed: its staged rows are discarded, and payloads that only they referenced are pulled again.
+The receiver pulls pages during the sender's call, so a failure on either side ends the transfer without a session timeout. The sender pins the snapshot's payloads, because later entries may delete them. A failed transfer discards its staged rows, because the next snapshot has another index. Its payloads, which are nearly all the bytes of a data range, stay for the staging timeout of a minute, so the next transfer does not pull them again. A restart of the receiver loses them.
 
 ## Uninitialized replicas
 

@@ -15,14 +15,29 @@ import (
 
 // stageSnapshot copies the rows of offer under recordStagedRow, a page at a time.
 // A staged row of storage.TableReference is a holder of its payload.
-func (h *Host) stageSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer) error {
+//
+// A failed transfer leaves its payloads staged, so the next one, from any leader, repeats only the rows.
+func (h *Host) stageSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer) (err error) {
+	var payloads []*wire.PayloadReference
+	defer func() {
+		if err != nil {
+			for _, reference := range payloads {
+				h.config.Payloads.Restage(reference)
+			}
+		}
+	}()
 	request := &wire.RaftSnapshotPageRequest{SnapshotId: offer.SnapshotId}
 	for {
 		page := &wire.RaftSnapshotPage{}
 		if err := h.callNode(ctx, offer.Message.FromNodeId, methodFetchSnapshotPage, request, page); err != nil {
 			return err
 		}
-		if err := h.stagePage(ctx, offer.Message, page); err != nil || len(page.NextKey) == 0 {
+		references, err := decodePage(page, offer.Message.Range)
+		if err != nil {
+			return err
+		}
+		payloads = append(payloads, listPayloads(references)...)
+		if err := h.stagePage(ctx, offer.Message, page, references); err != nil || len(page.NextKey) == 0 {
 			return err
 		}
 		request = &wire.RaftSnapshotPageRequest{SnapshotId: offer.SnapshotId, StartKey: page.NextKey}
@@ -49,15 +64,16 @@ func decodePage(page *wire.RaftSnapshotPage, descriptor *wire.RangeDescriptor) (
 	return references, nil
 }
 
-func (h *Host) stagePage(ctx context.Context, message *wire.RaftMessage, page *wire.RaftSnapshotPage) error {
-	references, err := decodePage(page, message.Range)
-	if err != nil {
-		return err
-	}
+func listPayloads(references []*wire.PayloadReference) []*wire.PayloadReference {
+	return slices.DeleteFunc(slices.Clone(references), func(reference *wire.PayloadReference) bool { return reference == nil })
+}
+
+// stagePage takes the references that decodePage returned for page.
+func (h *Host) stagePage(ctx context.Context, message *wire.RaftMessage, page *wire.RaftSnapshotPage, references []*wire.PayloadReference) error {
 	if err := h.snapshots.receiveRate.WaitN(ctx, page.SizeVT()); err != nil {
 		return err
 	}
-	payloads := slices.DeleteFunc(slices.Clone(references), func(reference *wire.PayloadReference) bool { return reference == nil })
+	payloads := listPayloads(references)
 	if err := h.acquirePayloads(ctx, payloads, h.listAddresses(message.Range, message.FromNodeId), h.pullSnapshotPayload); err != nil {
 		return err
 	}

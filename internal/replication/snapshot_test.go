@@ -93,6 +93,30 @@ func TestSlowSnapshotIsFollowedByLog(t *testing.T) {
 	})
 }
 
+func TestInterruptedSnapshotPullsNoPayloadTwice(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		const payloadCount = 40
+		c.crashNode(2)
+		for group := range uint64(payloadCount) {
+			c.writePayload(100 + group)
+		}
+		c.writePages()
+		c.startNode(2)
+		receiver := c.getProcess(2)
+		getPullCount := func() uint64 { return receiver.config.Exchange.GetStatistics().PullCount }
+		limiter := receiver.snapshots.receiveRate
+		limiter.SetLimit(snapshotPageBytes / 10)
+		limiter.ReserveN(time.Now(), limiter.Burst())
+		c.waitUntil("some payloads are pulled", func() bool { return getPullCount() > payloadCount/4 })
+		c.isolateNode(2)
+		require.Less(t, getPullCount(), uint64(payloadCount))
+		time.Sleep(30 * time.Second)
+		c.healNetwork()
+		c.requireConvergence()
+		assert.Equal(t, uint64(payloadCount), getPullCount())
+	})
+}
+
 // stageRowsWithoutInstalling leaves node 2 as if it had crashed after it staged a snapshot of one register and one payload.
 func stageRowsWithoutInstalling(t *testing.T, c *testCluster) (*wire.PayloadReference, *Replica) {
 	c.writeValue(1, "old")
@@ -109,7 +133,9 @@ func stageRowsWithoutInstalling(t *testing.T, c *testCluster) (*wire.PayloadRefe
 	require.NoError(t, err)
 	c.network.Heal()
 	c.dropMessages(func(_, _ string, method rpc.Method) bool { return method == methodLogMessage })
-	require.NoError(t, replica.host.stagePage(t.Context(), source.offer.Message, page))
+	references, err := decodePage(page, source.offer.Message.Range)
+	require.NoError(t, err)
+	require.NoError(t, replica.host.stagePage(t.Context(), source.offer.Message, page, references))
 	return reference, replica
 }
 

@@ -134,6 +134,17 @@ func (s *Store) Pin(reference *wire.PayloadReference) bool {
 	return location != nil
 }
 
+// Restage gives the payload a new staging timeout, if it is present.
+func (s *Store) Restage(reference *wire.PayloadReference) {
+	if !s.Pin(reference) {
+		return
+	}
+	defer s.Unpin(reference)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.entries[reference.GetID()].stagingDeadline = time.Now().Add(StagingTimeout)
+}
+
 // Unpin ends one successful Pin, Exchange.Acquire or Exchange.Pull.
 func (s *Store) Unpin(reference *wire.PayloadReference) {
 	s.mutex.Lock()
