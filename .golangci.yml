@@ -70,6 +70,7 @@ linters:
           files:
             - "**/internal/buffer/**"
             - "**/internal/clock/**"
+            - "**/internal/metrics/**"
             - "**/internal/slowlog/**"
             - "**/internal/wire/**"
             - "!$test"
@@ -79,6 +80,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
         rpc:
@@ -93,6 +95,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/certificate
@@ -108,6 +111,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/certificate
@@ -124,6 +128,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/certificate
@@ -142,6 +147,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/certificate
@@ -160,6 +166,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/certificate
@@ -181,6 +188,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/fs
@@ -196,6 +204,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/fs
@@ -205,8 +214,10 @@ linters:
           files:
             - "**/internal/access/**"
             - "**/internal/directory/**"
+            - "**/internal/monitor/**"
             - "**/internal/node/**"
             - "**/internal/placement/**"
+            - "**/internal/statuspage/**"
             - "**/internal/lifecycle/**"
             - "!$test"
           deny:
@@ -215,6 +226,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/certificate
@@ -223,6 +235,7 @@ linters:
             - github.com/nereidfs/nereid/internal/directory
             - github.com/nereidfs/nereid/internal/fs
             - github.com/nereidfs/nereid/internal/kv
+            - github.com/nereidfs/nereid/internal/monitor
             - github.com/nereidfs/nereid/internal/node
             - github.com/nereidfs/nereid/internal/placement
             - github.com/nereidfs/nereid/internal/lifecycle
@@ -242,6 +255,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
             - github.com/nereidfs/nereid/internal/config

@@ -124,8 +124,8 @@ function renderRepairs({ repair, under_replicated_range_count: rangeCount, unava
     repair.copy_count > 0 ? ` ${formatQuantity(repair.copy_count, "replica")} being copied.` : "");
   setContent("copies", createTable([
     ["Kind", "", (copy) => (copy.is_repair ? createBadge("amber", "repair") : createBadge("blue", "move"))],
-    ["From", "name", (copy) => copy.source_address],
-    ["To", "name", (copy) => copy.target_address],
+    ["From", "", (copy) => copy.source_address],
+    ["To", "", (copy) => copy.target_address],
     ["Size", "number", (copy) => formatBytes(copy.size_bytes)],
   ], repair.copies, "No replica is being copied."));
 }
@@ -143,7 +143,7 @@ function renderNodes(status, activity) {
   const domainColumns = rows.some((row) => row.failure_domain) ? [["Failure domain", "name", (row) => row.failure_domain]] : [];
   setContent("node-count", `${formatCount(rows.length)} in all, those with a problem first`);
   setContent("nodes", createTable([
-    ["Address", "name", (row) => row.address],
+    ["Address", "", (row) => row.address],
     ["State", "", (row) => (row.badges.length > 0 ? row.badges : [["green", "live"]]).map((badge) => createBadge(...badge))],
     ...domainColumns,
     ["Replicas", "number", (row) => formatCount(row.replica_count)],
@@ -162,7 +162,7 @@ function renderBusiest(activity) {
   const emptyText = activity ? "No requests." : "No measurement.";
   setContent("clients", createTable([
     ["Client", "name", (client) => client.name],
-    ["Host", "name", (client) => client.host],
+    ["Host", "", (client) => client.host],
     ["Requests/s", "number", (client) => formatCount(client.requests_per_second)],
     ["Upload", "number", (client) => formatByteRate(client.uploaded_bytes_per_second)],
     ["Download", "number", (client) => formatByteRate(client.downloaded_bytes_per_second)],
@@ -170,7 +170,7 @@ function renderBusiest(activity) {
   setContent("ranges", createTable([
     ["Range", "", (range) => range.id],
     ["Space", "", (range) => range.space],
-    ["Leader", "name", (range) => range.leader_address],
+    ["Leader", "", (range) => range.leader_address],
     ["Requests/s", "number", (range) => formatCount(range.requests_per_second)],
   ], activity?.ranges ?? [], emptyText));
 }
