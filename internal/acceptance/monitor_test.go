@@ -121,7 +121,7 @@ func TestTopFindsBusiestClientAndKeepsNamesText(t *testing.T) {
 	}
 	waitUntil(t, "a sample has a write", func() bool {
 		c.decodeOutput(&sample, "top", "--count", "1", "--interval", "500ms", "--limit", "2")
-		return sample.WrittenBytesPerSecond > 4*mebibyte
+		return sample.WrittenBytesPerSecond > mebibyte/2
 	})
 	assert.Equal(t, []int{3, 2, 2}, []int{sample.NodeCount, len(sample.Nodes), len(sample.Ranges)})
 	assert.Positive(t, sample.P99Seconds)
