@@ -1,11 +1,8 @@
 package main
 
 import (
-	"context"
-
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/client"
 	"github.com/nereidfs/nereid/internal/bench"
 )
 
@@ -41,7 +38,7 @@ func newTailCommand() *cobra.Command {
 
 func newClientStreamCommand() *cobra.Command {
 	var options connectionOptions
-	benchmark := bench.ClientStream{Connect: func(ctx context.Context) (*client.Client, error) { return options.connectClient(ctx) }}
+	benchmark := bench.ClientStream{Connect: options.connectClient}
 	command := newCaseCommand("client-stream", "Write a large file with one Go client and read it with another", &benchmark)
 	options.addFlags(command.Flags())
 	addSizeFlag(command.Flags(), &benchmark.FileSize, "file-size", 1<<30, "size of the file")

@@ -2,41 +2,13 @@ package placement
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
-const (
-	// tolerancePercent is the deviation from a node's fair share that causes no action.
-	tolerancePercent = 5
-	// newCopysetCost weighs a new copyset against an imbalance in the replica counts.
-	newCopysetCost = 4
-	// Writes reach the data ranges at random, in units of up to stripeBytes.
-	// A node's bytes deviate by noiseSigmaCount standard deviations only rarely.
-	stripeBytes     = 16 << 20
-	noiseSigmaCount = 4
-	// maxNoiseCountDeviation is the deviation from a node's fair replica count beyond which its imbalance is not random.
-	maxNoiseCountDeviation = 0.1
-)
-
-func (n *nodeModel) getMinTolerance(s space) int64 {
-	return n.fairWeight[s] / 100 * tolerancePercent
-}
-
-// assignTolerances lets random imbalance stand while sizes change. A move would
-// compete with the writes, and the next writes or deletions would undo its gain.
-func (m *model) assignTolerances(s space, areSizesChanging bool) {
-	for _, node := range m.servingNodes {
-		fairWeight := float64(node.fairWeight[s])
-		node.tolerance[s] = node.getMinTolerance(s)
-		fairCount := fairWeight / float64(m.meanWeight[s])
-		if s == dataSpace && areSizesChanging && math.Abs(float64(node.voterCount[s])-fairCount) <= fairCount*maxNoiseCountDeviation {
-			node.tolerance[s] = max(node.tolerance[s], int64(noiseSigmaCount*math.Sqrt(fairWeight*stripeBytes)))
-		}
-	}
-}
+// newCopysetCost weighs a new copyset against an imbalance in the replica counts.
+const newCopysetCost = 4
 
 func (n *nodeModel) hasDeficit(s space) bool {
 	return -n.getExcessWeight(s) > n.tolerance[s]

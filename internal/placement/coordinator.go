@@ -39,11 +39,11 @@ type CoordinatorConfig struct {
 type coordinator struct {
 	CoordinatorConfig
 	sizeBytes      map[uint64]int64
-	sizeChanges    changeDetector
 	runningActions map[uint64]*wire.PlacementAction
 	retryTimes     map[uint64]time.Time
 	interval       time.Duration
 	nextPollTime   time.Time
+	growthEndTime  time.Time
 	results        chan actionResult
 	tasks          sync.WaitGroup
 
@@ -112,11 +112,14 @@ func (c *coordinator) runRound(ctx context.Context) {
 		Members:           c.Directory.ListMembers(),
 		Routes:            c.Directory.ListRoutes(),
 		SizeBytes:         c.sizeBytes,
-		AreSizesChanging:  c.sizeChanges.observeSizes(c.sizeBytes, time.Now()),
 		RunningActions:    c.runningActions,
 		IsDeferred:        map[uint64]bool{},
 		RefusesLeadership: map[uint64]bool{},
 	}
+	if hasUnderfilledNode(view.Members, view.Routes) {
+		c.growthEndTime = time.Now().Add(growthDuration)
+	}
+	view.ToleratesNoise = time.Now().After(c.growthEndTime)
 	maps.DeleteFunc(c.transferBackoffs, func(_ uint64, b backoff) bool { return time.Since(b.endTime) > maxTransferBackoff })
 	for nodeID, b := range c.transferBackoffs {
 		view.RefusesLeadership[nodeID] = time.Now().Before(b.endTime)

@@ -35,8 +35,8 @@
 // Each balancing action lowers a sum of squares over the nodes, and running
 // actions count as complete. Balancing therefore ends and never reverses itself
 // while the sizes and the nodes stay the same. A tolerance keeps small changes
-// in size from causing moves. While much of the data is being written or deleted,
-// it also covers the imbalance that hashing causes by chance.
+// in size from causing moves. Unless a node was recently added, it also covers
+// the imbalance that hashing causes by chance.
 //
 // A copyset is a set of nodes that hold a range together. Two simultaneous
 // failures stop a range only if they share a copyset, so the initial layout uses

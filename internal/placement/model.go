@@ -156,7 +156,7 @@ func buildModel(view View) *model {
 	}
 	for s := range spaceCount {
 		m.assignFairWeights(s)
-		m.assignTolerances(s, view.AreSizesChanging)
+		m.assignTolerances(s, view.ToleratesNoise)
 	}
 	return m
 }

@@ -17,8 +17,8 @@ type View struct {
 	Members   []directory.Member
 	Routes    []*wire.Route
 	SizeBytes map[uint64]int64
-	// AreSizesChanging reports that much of the data was recently written or deleted.
-	AreSizesChanging bool
+	// ToleratesNoise accepts the imbalance of the data that hashing causes by chance.
+	ToleratesNoise bool
 	// RunningActions count as complete, and against the limits of their nodes.
 	RunningActions map[uint64]*wire.PlacementAction
 	// IsDeferred names ranges that get no action.
