@@ -106,32 +106,42 @@ func (s *staging) sendHeartbeats() {
 }
 
 // stageExtent stages the source interval of extent. It reads the bytes from
-// data at [0, extent.Length), in order and in the calling goroutine, and
-// returns before they are durable.
+// data at [0, extent.Length), with parallel calls, and returns once it has read
+// them all, which is before they are durable.
 func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.ReaderAt) error {
 	defer context.AfterFunc(ctx, func() { s.cancel(context.Cause(ctx)) })()
 	s.recordExtent(extent)
+	var reads sync.WaitGroup
 	for position := int64(0); position < extent.Length; {
 		sourceOffset := extent.SourceOffset + position
 		length := min(extent.Length-position, getNextBoundary(sourceOffset, pieceSize)-sourceOffset)
 		if !s.reservePiece(length) {
 			break
 		}
-		piece := buffer.Allocate(int(length))
-		if err := readFull(data, piece.Bytes(), position); err != nil {
-			s.cancel(err)
-			s.releasePiece(piece)
-			break
-		}
+		piece, piecePosition := buffer.Allocate(int(length)), position
+		reads.Add(1)
 		s.pieces.Go(func() {
 			defer s.releasePiece(piece)
-			if err := s.store.kv.CommitPayload(s.pieceContext, s.buildIntent(extent.SourceId, sourceOffset, length), piece); err != nil {
-				s.cancel(fmt.Errorf("stage %d bytes at source offset %d of inode %#x: %w", length, sourceOffset, s.inode, err))
+			err := readFull(data, piece.Bytes(), piecePosition)
+			if err != nil {
+				s.cancel(err)
+			}
+			reads.Done()
+			if err == nil {
+				s.commitPiece(extent.SourceId, sourceOffset, piece)
 			}
 		})
 		position += length
 	}
+	reads.Wait()
 	return context.Cause(s.ctx)
+}
+
+func (s *staging) commitPiece(sourceID uint64, sourceOffset int64, piece *buffer.Buffer) {
+	length := int64(len(piece.Bytes()))
+	if err := s.store.kv.CommitPayload(s.pieceContext, s.buildIntent(sourceID, sourceOffset, length), piece); err != nil {
+		s.cancel(fmt.Errorf("stage %d bytes at source offset %d of inode %#x: %w", length, sourceOffset, s.inode, err))
+	}
 }
 
 // reservePiece waits for a slot and for memory. It reports false if the staging has failed.

@@ -18,7 +18,7 @@ type WriteRequest struct {
 	// Offset is ignored if IsAppend is set.
 	Offset   int64
 	IsAppend bool
-	// Data is read at [0, Length), by the goroutine that calls Write, and possibly more than once.
+	// Data is read at [0, Length), by parallel calls, and possibly more than once.
 	Data   io.ReaderAt
 	Length int64
 	// Operations commit with the write, and run after it. A *kv.ConditionError indexes them.

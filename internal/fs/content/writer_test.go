@@ -169,10 +169,10 @@ func TestWriteIsStagedAgainAfterItsRequestIsAborted(t *testing.T) {
 		attemptCount := 0
 		request := makeRequest(expected, 0)
 		request.Data = hookedReader{expected, func(position int64) error {
-			if position == 0 {
-				attemptCount++
+			if position != 2*mebibyte {
+				return nil
 			}
-			if position == 2*mebibyte && attemptCount == 1 {
+			if attemptCount++; attemptCount == 1 {
 				f.cluster.WaitUntil("two pieces are staged", func() bool { return len(f.listIntents()) == 2 })
 				time.Sleep(time.Second)
 				f.cluster.Network.Isolate(client.Name)
