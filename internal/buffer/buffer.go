@@ -42,6 +42,11 @@ func Allocate(length int) *Buffer {
 	return buffer
 }
 
+// GetCapacity returns the capacity of a buffer of length bytes.
+func GetCapacity(length int) int {
+	return Alignment << getPoolIndex(length)
+}
+
 func getPoolIndex(length int) int {
 	return bits.Len(uint(max(length, 1)-1) / Alignment)
 }

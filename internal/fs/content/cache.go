@@ -11,10 +11,14 @@ import (
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
-// abandonedEntryAge is the idle time after which an entry that was never read to its end may be evicted.
-const abandonedEntryAge = 2 * time.Second
+const (
+	// abandonedEntryAge is the idle time after which an entry that was never read to its end may be evicted.
+	abandonedEntryAge = 2 * time.Second
+	// entryOverheadBytes includes the alignment of a buffer on the heap.
+	entryOverheadBytes = buffer.Alignment + 512
+)
 
-// cache holds prefetched source bytes. They are immutable, so it is never invalidated.
+// cache holds source bytes that were prefetched or read by small calls. They are immutable, so it is never invalidated.
 //
 // A prefetch may evict consumed entries, but not those that another reader is
 // about to read. When the cache is too small for its readers, their readahead
@@ -58,9 +62,9 @@ func makeCacheKey(inode uint64, piece *wire.Extent) cacheKey {
 	return cacheKey{inode: inode, sourceID: piece.SourceId, pieceIndex: piece.SourceOffset / pieceSize}
 }
 
-// getChargedBytes is an upper bound of the capacity of the buffer that holds extent.
+// getChargedBytes is the capacity of the buffer that holds extent, and an allowance for its entry.
 func getChargedBytes(extent *wire.Extent) int64 {
-	return min(max(2*extent.Length, buffer.Alignment), pieceSize)
+	return min(int64(buffer.GetCapacity(int(extent.Length)))+entryOverheadBytes, pieceSize)
 }
 
 // reserveEntry adds an entry for the part of piece after its cached prefix,
@@ -77,16 +81,36 @@ func (c *cache) reserveEntry(inode uint64, piece *wire.Extent) (entry *cacheEntr
 		}
 		piece = piece.Slice(piece.Offset+cachedLength, piece.GetEndOffset())
 	}
+	entry = c.addEntry(key, piece, &c.unconsumed)
+	return entry, entry != nil
+}
+
+// addConsumedEntry retains data, which a reader has fetched for itself, if there is room.
+func (c *cache) addConsumedEntry(inode uint64, piece *wire.Extent, data *buffer.Buffer) {
+	key := makeCacheKey(inode, piece)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.findEntry(key, piece.SourceOffset) != nil {
+		return
+	}
+	if entry := c.addEntry(key, piece, &c.consumed); entry != nil {
+		entry.data = data.Retain()
+		close(entry.completed)
+	}
+}
+
+// addEntry returns nil if there is no room.
+func (c *cache) addEntry(key cacheKey, piece *wire.Extent, queue *list.List) *cacheEntry {
 	for c.usedBytes+getChargedBytes(piece) > c.capacityBytes {
 		if !c.evictEntry() {
-			return nil, false
+			return nil
 		}
 	}
-	entry = &cacheEntry{key: key, extent: piece, completed: make(chan struct{})}
+	entry := &cacheEntry{key: key, extent: piece, completed: make(chan struct{})}
 	c.entries[key] = append(c.entries[key], entry)
 	c.usedBytes += getChargedBytes(piece)
-	c.moveEntry(entry, &c.unconsumed)
-	return entry, true
+	c.moveEntry(entry, queue)
+	return entry
 }
 
 // completeEntry takes the reference to data, which is nil if the fetch failed.

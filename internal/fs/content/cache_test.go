@@ -59,3 +59,18 @@ func TestCacheCopiesAcrossEntriesUpToFailedFetch(t *testing.T) {
 		require.Zero(t, c.copyPrefix(t.Context(), 2, makePiece(1, 7), destination))
 	})
 }
+
+func TestCacheKeepsTheMostRecentlyReadSmallEntries(t *testing.T) {
+	const length = 4096
+	c := newCache(2 * getChargedBytes(makePiece(0, length)))
+	data := buffer.Allocate(length)
+	defer data.Release()
+	isCached := func(index int64) bool {
+		return c.copyPrefix(t.Context(), 1, makePiece(index*length, length), make([]byte, length)) == length
+	}
+	c.addConsumedEntry(1, makePiece(0, length), data)
+	c.addConsumedEntry(1, makePiece(length, length), data)
+	require.True(t, isCached(0))
+	c.addConsumedEntry(1, makePiece(2*length, length), data)
+	require.Equal(t, []bool{true, false, true}, []bool{isCached(0), isCached(1), isCached(2)})
+}

@@ -11,8 +11,12 @@ import (
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
-// maxFetchesInFlight limits the parallel requests of one read.
-const maxFetchesInFlight = 16
+const (
+	// maxFetchesInFlight limits the parallel requests of one read.
+	maxFetchesInFlight = 16
+	// The bytes of a read of up to maxCachedReadLength stay in the cache, for skewed random reads.
+	maxCachedReadLength = 256 << 10
+)
 
 // readExtents fills destination with the bytes from offset on, as given by the
 // sorted extents of inode. Bytes outside every extent are zeros. It returns
@@ -61,6 +65,9 @@ func (s *Store) readPiece(ctx context.Context, inode uint64, piece *wire.Extent,
 		return err
 	}
 	copy(destination[cachedLength:], data.Bytes())
+	if missing.Length <= maxCachedReadLength {
+		s.cache.addConsumedEntry(inode, missing, data)
+	}
 	data.Release()
 	return nil
 }
