@@ -155,7 +155,7 @@ func (c *coordinator) runAction(ctx context.Context, assignment Assignment, time
 func (c *coordinator) recordResult(result actionResult) {
 	action := result.action
 	delete(c.runningActions, action.Range.RangeId)
-	logger := c.Logger.With("kind", action.Kind, "range", fmt.Sprintf("%016x", action.Range.RangeId),
+	logger := c.Logger.With("kind", action.Kind.String(), "range", fmt.Sprintf("%016x", action.Range.RangeId),
 		"source", fmt.Sprintf("%016x", action.SourceNodeId), "target", fmt.Sprintf("%016x", action.TargetNodeId))
 	if action.Kind == wire.PlacementAction_TRANSFER_LEADERSHIP {
 		c.updateTransferBackoff(action.TargetNodeId, result.err)
