@@ -80,7 +80,11 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, at
 	var err error
 	switch body := request.Body.(type) {
 	case *wire.RangeRequest_Transaction:
-		response.Outcome, err = r.commitTransaction(ctx, body.Transaction, attachment)
+		if body.Transaction.MayShareCommand {
+			response.Outcome, err = r.commitSharedAppend(ctx, body.Transaction)
+		} else {
+			response.Outcome, err = r.commitTransaction(ctx, body.Transaction, attachment)
+		}
 		if response.Outcome.GetStatus() == wire.Outcome_COMMITTED {
 			response.ReadResults = r.leaseAfterCommit(ctx, body.Transaction.Id, request.LeasedReads)
 		}

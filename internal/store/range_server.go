@@ -16,6 +16,7 @@ type rangeServer struct {
 	replica *replication.Replica
 
 	waiters     waiterSet
+	appends     appendTable
 	load        loadMeter
 	maintenance maintenanceState
 }

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/nereidfs/nereid/internal/store/mvcc"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -77,10 +79,33 @@ func validateTransaction(group uint64, transaction *wire.Transaction) error {
 			return fmt.Errorf("operation %d: %w", index, err)
 		}
 	}
+	if transaction.MayShareCommand {
+		return errors.Join(validateSharedAppend(transaction), validateID(transaction.Id))
+	}
 	if transaction.Id == nil {
 		return nil
 	}
 	return validateID(transaction.Id)
+}
+
+// validateSharedAppend takes a transaction whose operations are valid.
+func validateSharedAppend(transaction *wire.Transaction) error {
+	operations := transaction.Operations
+	returnIndex := slices.IndexFunc(operations, (*wire.Operation).GetReturnsValue)
+	if returnIndex < 1 || slices.ContainsFunc(operations, func(operation *wire.Operation) bool { return operation.Group != transaction.AnchorGroup }) {
+		return errors.New("a shared append must use one group, and return a value after its first operation")
+	}
+	first, length := operations[0], len(getAppendedData(transaction))
+	if first.GetWriteExtent().GetMode() != wire.WriteExtent_APPEND || length == 0 || length > wire.MaxSharedAppendLength ||
+		len(first.Conditions)+len(first.Guards) > 0 || first.MarkChange != wire.Operation_KEEP_MARK {
+		return fmt.Errorf("a shared append must begin with an unconditional append of 1 to %d inline bytes", wire.MaxSharedAppendLength)
+	}
+	for _, operation := range operations[1 : returnIndex+1] {
+		if !bytes.Equal(operation.Key, first.Key) || operation.Mutation != nil && operation.GetUpdate() == nil {
+			return errors.New("a shared append may only test and update its header before it returns that header")
+		}
+	}
+	return nil
 }
 
 func validatePreparable(operation *wire.Operation) error {

@@ -248,7 +248,9 @@ type CommitCommand struct {
 	AttemptId         *RequestID `protobuf:"bytes,4,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	ParticipantGroups []uint64   `protobuf:"fixed64,5,rep,packed,name=participant_groups,json=participantGroups,proto3" json:"participant_groups,omitempty"`
 	// failure is the outcome to store if a participant's condition was false.
-	Failure       *Outcome `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure *Outcome `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	// shared_appends replaces request_id if the first operation appends the bytes of several requests, in this order.
+	SharedAppends []*SharedAppend `protobuf:"bytes,7,rep,name=shared_appends,json=sharedAppends,proto3" json:"shared_appends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,66 @@ func (x *CommitCommand) GetFailure() *Outcome {
 	return nil
 }
 
+func (x *CommitCommand) GetSharedAppends() []*SharedAppend {
+	if x != nil {
+		return x.SharedAppends
+	}
+	return nil
+}
+
+// SharedAppend is one transaction with may_share_command.
+type SharedAppend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     *RequestID             `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Length        int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedAppend) Reset() {
+	*x = SharedAppend{}
+	mi := &file_internal_wire_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedAppend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedAppend) ProtoMessage() {}
+
+func (x *SharedAppend) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedAppend.ProtoReflect.Descriptor instead.
+func (*SharedAppend) Descriptor() ([]byte, []int) {
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SharedAppend) GetRequestId() *RequestID {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *SharedAppend) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 // ForgetCommand deletes commit records whose participants are all resolved.
 type ForgetCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -335,7 +397,7 @@ type ForgetCommand struct {
 
 func (x *ForgetCommand) Reset() {
 	*x = ForgetCommand{}
-	mi := &file_internal_wire_command_proto_msgTypes[2]
+	mi := &file_internal_wire_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +409,7 @@ func (x *ForgetCommand) String() string {
 func (*ForgetCommand) ProtoMessage() {}
 
 func (x *ForgetCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[2]
+	mi := &file_internal_wire_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +422,7 @@ func (x *ForgetCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetCommand.ProtoReflect.Descriptor instead.
 func (*ForgetCommand) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ForgetCommand) GetAttemptIds() []*RequestID {
@@ -382,7 +444,7 @@ type CollectCommand struct {
 
 func (x *CollectCommand) Reset() {
 	*x = CollectCommand{}
-	mi := &file_internal_wire_command_proto_msgTypes[3]
+	mi := &file_internal_wire_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +456,7 @@ func (x *CollectCommand) String() string {
 func (*CollectCommand) ProtoMessage() {}
 
 func (x *CollectCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[3]
+	mi := &file_internal_wire_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +469,7 @@ func (x *CollectCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectCommand.ProtoReflect.Descriptor instead.
 func (*CollectCommand) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CollectCommand) GetFloor() int64 {
@@ -435,7 +497,7 @@ type CorrectSizeCommand struct {
 
 func (x *CorrectSizeCommand) Reset() {
 	*x = CorrectSizeCommand{}
-	mi := &file_internal_wire_command_proto_msgTypes[4]
+	mi := &file_internal_wire_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +509,7 @@ func (x *CorrectSizeCommand) String() string {
 func (*CorrectSizeCommand) ProtoMessage() {}
 
 func (x *CorrectSizeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[4]
+	mi := &file_internal_wire_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +522,7 @@ func (x *CorrectSizeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorrectSizeCommand.ProtoReflect.Descriptor instead.
 func (*CorrectSizeCommand) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CorrectSizeCommand) GetGeneration() uint64 {
@@ -495,7 +557,7 @@ type RangeState struct {
 
 func (x *RangeState) Reset() {
 	*x = RangeState{}
-	mi := &file_internal_wire_command_proto_msgTypes[5]
+	mi := &file_internal_wire_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +569,7 @@ func (x *RangeState) String() string {
 func (*RangeState) ProtoMessage() {}
 
 func (x *RangeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[5]
+	mi := &file_internal_wire_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +582,7 @@ func (x *RangeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeState.ProtoReflect.Descriptor instead.
 func (*RangeState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RangeState) GetTimestamp() int64 {
@@ -579,7 +641,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_wire_command_proto_msgTypes[6]
+	mi := &file_internal_wire_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +653,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[6]
+	mi := &file_internal_wire_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +666,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Hold) GetHoldId() uint64 {
@@ -658,7 +720,7 @@ type LockRow struct {
 
 func (x *LockRow) Reset() {
 	*x = LockRow{}
-	mi := &file_internal_wire_command_proto_msgTypes[7]
+	mi := &file_internal_wire_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +732,7 @@ func (x *LockRow) String() string {
 func (*LockRow) ProtoMessage() {}
 
 func (x *LockRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_command_proto_msgTypes[7]
+	mi := &file_internal_wire_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +745,7 @@ func (x *LockRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRow.ProtoReflect.Descriptor instead.
 func (*LockRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LockRow) GetGroup() uint64 {
@@ -739,7 +801,7 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\acollect\x18\n" +
 	" \x01(\v2\x1b.nereid.wire.CollectCommandH\x00R\acollect\x12D\n" +
 	"\fcorrect_size\x18\v \x01(\v2\x1f.nereid.wire.CorrectSizeCommandH\x00R\vcorrectSizeB\x06\n" +
-	"\x04body\"\xc1\x02\n" +
+	"\x04body\"\x83\x03\n" +
 	"\rCommitCommand\x125\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\trequestId\x126\n" +
@@ -750,7 +812,12 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\n" +
 	"attempt_id\x18\x04 \x01(\v2\x16.nereid.wire.RequestIDR\tattemptId\x12-\n" +
 	"\x12participant_groups\x18\x05 \x03(\x06R\x11participantGroups\x12.\n" +
-	"\afailure\x18\x06 \x01(\v2\x14.nereid.wire.OutcomeR\afailure\"H\n" +
+	"\afailure\x18\x06 \x01(\v2\x14.nereid.wire.OutcomeR\afailure\x12@\n" +
+	"\x0eshared_appends\x18\a \x03(\v2\x19.nereid.wire.SharedAppendR\rsharedAppends\"]\n" +
+	"\fSharedAppend\x125\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\trequestId\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\"H\n" +
 	"\rForgetCommand\x127\n" +
 	"\vattempt_ids\x18\x01 \x03(\v2\x16.nereid.wire.RequestIDR\n" +
 	"attemptIds\"E\n" +
@@ -800,46 +867,49 @@ func file_internal_wire_command_proto_rawDescGZIP() []byte {
 	return file_internal_wire_command_proto_rawDescData
 }
 
-var file_internal_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_command_proto_goTypes = []any{
 	(*Command)(nil),            // 0: nereid.wire.Command
 	(*CommitCommand)(nil),      // 1: nereid.wire.CommitCommand
-	(*ForgetCommand)(nil),      // 2: nereid.wire.ForgetCommand
-	(*CollectCommand)(nil),     // 3: nereid.wire.CollectCommand
-	(*CorrectSizeCommand)(nil), // 4: nereid.wire.CorrectSizeCommand
-	(*RangeState)(nil),         // 5: nereid.wire.RangeState
-	(*Hold)(nil),               // 6: nereid.wire.Hold
-	(*LockRow)(nil),            // 7: nereid.wire.LockRow
-	(*PrepareRequest)(nil),     // 8: nereid.wire.PrepareRequest
-	(*ResolveRequest)(nil),     // 9: nereid.wire.ResolveRequest
-	(*RequestID)(nil),          // 10: nereid.wire.RequestID
-	(*HoldRequest)(nil),        // 11: nereid.wire.HoldRequest
-	(*Operation)(nil),          // 12: nereid.wire.Operation
-	(*Outcome)(nil),            // 13: nereid.wire.Outcome
+	(*SharedAppend)(nil),       // 2: nereid.wire.SharedAppend
+	(*ForgetCommand)(nil),      // 3: nereid.wire.ForgetCommand
+	(*CollectCommand)(nil),     // 4: nereid.wire.CollectCommand
+	(*CorrectSizeCommand)(nil), // 5: nereid.wire.CorrectSizeCommand
+	(*RangeState)(nil),         // 6: nereid.wire.RangeState
+	(*Hold)(nil),               // 7: nereid.wire.Hold
+	(*LockRow)(nil),            // 8: nereid.wire.LockRow
+	(*PrepareRequest)(nil),     // 9: nereid.wire.PrepareRequest
+	(*ResolveRequest)(nil),     // 10: nereid.wire.ResolveRequest
+	(*RequestID)(nil),          // 11: nereid.wire.RequestID
+	(*HoldRequest)(nil),        // 12: nereid.wire.HoldRequest
+	(*Operation)(nil),          // 13: nereid.wire.Operation
+	(*Outcome)(nil),            // 14: nereid.wire.Outcome
 }
 var file_internal_wire_command_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.Command.commit:type_name -> nereid.wire.CommitCommand
-	8,  // 1: nereid.wire.Command.prepare:type_name -> nereid.wire.PrepareRequest
-	9,  // 2: nereid.wire.Command.resolve:type_name -> nereid.wire.ResolveRequest
-	10, // 3: nereid.wire.Command.abort:type_name -> nereid.wire.RequestID
-	10, // 4: nereid.wire.Command.heartbeat:type_name -> nereid.wire.RequestID
-	2,  // 5: nereid.wire.Command.forget:type_name -> nereid.wire.ForgetCommand
-	11, // 6: nereid.wire.Command.hold:type_name -> nereid.wire.HoldRequest
-	3,  // 7: nereid.wire.Command.collect:type_name -> nereid.wire.CollectCommand
-	4,  // 8: nereid.wire.Command.correct_size:type_name -> nereid.wire.CorrectSizeCommand
-	10, // 9: nereid.wire.CommitCommand.request_id:type_name -> nereid.wire.RequestID
-	12, // 10: nereid.wire.CommitCommand.operations:type_name -> nereid.wire.Operation
-	10, // 11: nereid.wire.CommitCommand.attempt_id:type_name -> nereid.wire.RequestID
-	13, // 12: nereid.wire.CommitCommand.failure:type_name -> nereid.wire.Outcome
-	10, // 13: nereid.wire.ForgetCommand.attempt_ids:type_name -> nereid.wire.RequestID
-	6,  // 14: nereid.wire.RangeState.holds:type_name -> nereid.wire.Hold
-	10, // 15: nereid.wire.LockRow.attempt_id:type_name -> nereid.wire.RequestID
-	8,  // 16: nereid.wire.LockRow.prepare:type_name -> nereid.wire.PrepareRequest
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 1: nereid.wire.Command.prepare:type_name -> nereid.wire.PrepareRequest
+	10, // 2: nereid.wire.Command.resolve:type_name -> nereid.wire.ResolveRequest
+	11, // 3: nereid.wire.Command.abort:type_name -> nereid.wire.RequestID
+	11, // 4: nereid.wire.Command.heartbeat:type_name -> nereid.wire.RequestID
+	3,  // 5: nereid.wire.Command.forget:type_name -> nereid.wire.ForgetCommand
+	12, // 6: nereid.wire.Command.hold:type_name -> nereid.wire.HoldRequest
+	4,  // 7: nereid.wire.Command.collect:type_name -> nereid.wire.CollectCommand
+	5,  // 8: nereid.wire.Command.correct_size:type_name -> nereid.wire.CorrectSizeCommand
+	11, // 9: nereid.wire.CommitCommand.request_id:type_name -> nereid.wire.RequestID
+	13, // 10: nereid.wire.CommitCommand.operations:type_name -> nereid.wire.Operation
+	11, // 11: nereid.wire.CommitCommand.attempt_id:type_name -> nereid.wire.RequestID
+	14, // 12: nereid.wire.CommitCommand.failure:type_name -> nereid.wire.Outcome
+	2,  // 13: nereid.wire.CommitCommand.shared_appends:type_name -> nereid.wire.SharedAppend
+	11, // 14: nereid.wire.SharedAppend.request_id:type_name -> nereid.wire.RequestID
+	11, // 15: nereid.wire.ForgetCommand.attempt_ids:type_name -> nereid.wire.RequestID
+	7,  // 16: nereid.wire.RangeState.holds:type_name -> nereid.wire.Hold
+	11, // 17: nereid.wire.LockRow.attempt_id:type_name -> nereid.wire.RequestID
+	9,  // 18: nereid.wire.LockRow.prepare:type_name -> nereid.wire.PrepareRequest
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_command_proto_init() }
@@ -866,7 +936,7 @@ func file_internal_wire_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_command_proto_rawDesc), len(file_internal_wire_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,8 @@ import (
 const (
 	MaxTransactionSize = 4 << 20
 	MaxKeySize         = 64 << 10
+	// MaxSharedAppendLength limits the bytes that one command appends for transactions with MayShareCommand.
+	MaxSharedAppendLength = 128 << 10
 	// MaxDataSize limits Value.data and Extent.data.
 	MaxDataSize   = 1 << 20
 	MaxFieldCount = 32

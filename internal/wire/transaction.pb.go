@@ -454,8 +454,15 @@ type Transaction struct {
 	// payload_node_ids names the nodes to which the sender sends the payload of the
 	// transaction. If it is not empty, a leader with a replica on another node answers MISROUTED.
 	PayloadNodeIds []uint64 `protobuf:"fixed64,4,rep,packed,name=payload_node_ids,json=payloadNodeIds,proto3" json:"payload_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// may_share_command lets the leader join the transaction with others that differ
+	// only in the bytes that they append. The conditions are then tested once, and the
+	// other operations run once, for up to MaxSharedAppendLength bytes.
+	//
+	// It needs an id, and operations on the anchor group alone. The first operation is an
+	// unconditional APPEND of an inline extent, and the first returned value is its header.
+	MayShareCommand bool `protobuf:"varint,5,opt,name=may_share_command,json=mayShareCommand,proto3" json:"may_share_command,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -514,6 +521,13 @@ func (x *Transaction) GetPayloadNodeIds() []uint64 {
 		return x.PayloadNodeIds
 	}
 	return nil
+}
+
+func (x *Transaction) GetMayShareCommand() bool {
+	if x != nil {
+		return x.MayShareCommand
+	}
+	return false
 }
 
 // Operation tests and optionally changes one key.
@@ -1282,14 +1296,15 @@ const file_internal_wire_transaction_proto_rawDesc = "" +
 	"\tRequestID\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x1b\n" +
 	"\tsender_id\x18\x02 \x01(\x06R\bsenderId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xba\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe6\x01\n" +
 	"\vTransaction\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\x02id\x12!\n" +
 	"\fanchor_group\x18\x02 \x01(\x06R\vanchorGroup\x126\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x16.nereid.wire.OperationR\n" +
 	"operations\x12(\n" +
-	"\x10payload_node_ids\x18\x04 \x03(\x06R\x0epayloadNodeIds\"\xac\x05\n" +
+	"\x10payload_node_ids\x18\x04 \x03(\x06R\x0epayloadNodeIds\x12*\n" +
+	"\x11may_share_command\x18\x05 \x01(\bR\x0fmayShareCommand\"\xac\x05\n" +
 	"\tOperation\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x126\n" +

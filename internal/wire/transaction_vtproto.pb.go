@@ -75,6 +75,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r := new(Transaction)
 	r.Id = m.Id.CloneVT()
 	r.AnchorGroup = m.AnchorGroup
+	r.MayShareCommand = m.MayShareCommand
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*Operation, len(rhs))
 		for k, v := range rhs {
@@ -546,6 +547,16 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayShareCommand {
+		i--
+		if m.MayShareCommand {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.PayloadNodeIds) > 0 {
 		for iNdEx := len(m.PayloadNodeIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -1317,6 +1328,9 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if len(m.PayloadNodeIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PayloadNodeIds)*8)) + len(m.PayloadNodeIds)*8
+	}
+	if m.MayShareCommand {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2104,6 +2118,26 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PayloadNodeIds", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayShareCommand", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayShareCommand = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -64,10 +64,23 @@ func (s *Store) appendInline(ctx context.Context, inode uint64, request WriteReq
 	key := appendKey{inode, string(encodeMessage(&wire.Transaction{Operations: request.Operations}))}
 	if queued := s.appends.admitAppend(key, extent.Data, request.Operations); queued == nil {
 		defer s.passAppendQueue(key)
+		if result, err := s.commitInline(ctx, buildSharedChange(inode, request, extent)); !errors.Is(err, ErrTooLarge) {
+			return result, err
+		}
 	} else if result, err := s.waitForAppend(ctx, key, queued); !errors.Is(err, errBatchFailed) {
 		return result, err
 	}
 	return s.commitInline(ctx, buildChange(inode, request, extent))
+}
+
+// buildSharedChange lets the leader join the append with those of other clients. Near the
+// largest file size it fails with ErrTooLarge although the append alone may fit.
+func buildSharedChange(inode uint64, request WriteRequest, extent *wire.Extent) change {
+	write := buildChange(inode, request, extent)
+	if !slices.ContainsFunc(request.Operations, func(operation *wire.Operation) bool { return operation.Group != inode }) {
+		write.mayShareCommand, write.appendLength = true, wire.MaxSharedAppendLength
+	}
+	return write
 }
 
 // admitAppend returns nil if the caller has become the owner of the queue.
@@ -114,7 +127,7 @@ func (t *appendTable) takeBatch(key appendKey, requestID *wire.RequestID) (batch
 	queue := t.queues[key]
 	batchLength := 0
 	for _, queued := range queue.waiting {
-		if batchLength += len(queued.data); batchLength > maxInlineLength {
+		if batchLength += len(queued.data); batchLength > wire.MaxSharedAppendLength {
 			break
 		}
 		queued.requestID, batch = requestID, append(batch, queued)
@@ -159,7 +172,7 @@ func (s *Store) commitBatch(key appendKey) {
 	var result *Result
 	if err == nil && len(batch) > 0 {
 		request := WriteRequest{IsAppend: true, Length: extent.Length, Operations: operations}
-		result, err = s.attemptInline(ctx, requestID, buildChange(key.inode, request, extent))
+		result, err = s.attemptInline(ctx, requestID, buildSharedChange(key.inode, request, extent))
 	}
 	if errors.Is(err, kv.ErrAborted) || errors.Is(err, errBacklog) || errors.Is(err, ErrTooLarge) {
 		err = errBatchFailed

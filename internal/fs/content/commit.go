@@ -43,6 +43,8 @@ type change struct {
 	mutations []*wire.Operation
 	// appendLength is the number of bytes that mutations append.
 	appendLength int64
+	// mayShareCommand is that of wire.Transaction.
+	mayShareCommand bool
 	// callerOperations run last.
 	callerOperations []*wire.Operation
 }
@@ -117,7 +119,7 @@ func (s *Store) commitChange(ctx context.Context, id *wire.RequestID, write chan
 		WithConditions(backlogConditions...)
 	operations := slices.Concat(write.mutations, []*wire.Operation{touch}, write.callerOperations)
 
-	outcome, err := s.kv.Commit(ctx, &wire.Transaction{Id: id, AnchorGroup: write.inode, Operations: operations})
+	outcome, err := s.kv.Commit(ctx, &wire.Transaction{Id: id, AnchorGroup: write.inode, Operations: operations, MayShareCommand: write.mayShareCommand})
 	if err == nil {
 		return &Result{Header: outcome.Values[0], Values: outcome.Values[1:]}, nil
 	}

@@ -28,6 +28,8 @@ type Result struct {
 	Outcome  *wire.Outcome
 	// IsAttemptCommitted reports that a commit wrote its commit record.
 	IsAttemptCommitted bool
+	// SharedOutcomes has an element for each of CommitCommand.SharedAppends.
+	SharedOutcomes []*wire.Outcome
 	// ResumeKey continues a collection pass. It is nil when the pass is complete.
 	ResumeKey []byte
 	// LastGroup is the upper bound of the range that applied a hold command.
@@ -132,6 +134,9 @@ type evaluation struct {
 func (e *evaluation) evaluateCommand(command *wire.Command) *Result {
 	switch body := command.Body.(type) {
 	case *wire.Command_Commit:
+		if len(body.Commit.SharedAppends) > 0 {
+			return e.applySharedAppends(body.Commit)
+		}
 		return e.applyCommit(body.Commit)
 	case *wire.Command_Prepare:
 		return e.applyPrepare(body.Prepare)
