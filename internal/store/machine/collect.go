@@ -37,6 +37,8 @@ func (e *evaluation) applyCollect(collect *wire.CollectCommand) *Result {
 			}
 		}
 	}
+	// Otherwise each replica would remember every client that has ever written to it.
+	e.outcomes.dropWindows()
 	if e.state.GarbageTimestamp < collect.Floor {
 		e.state.GarbageTimestamp = 0
 	}

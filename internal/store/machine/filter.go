@@ -3,8 +3,9 @@ package machine
 import "github.com/nereidfs/nereid/internal/wire"
 
 const (
-	// maxFilterSenderCount bounds the memory of an outcomeFilter.
-	maxFilterSenderCount = 256
+	// maxFilterSenderCount bounds the memory of an outcomeFilter. It exceeds the number of mounts that
+	// may write to one range, because each overflow makes the next requests look up their outcomes.
+	maxFilterSenderCount = 4096
 	sequenceWindowLength = 64
 )
 
@@ -37,10 +38,18 @@ func (f *outcomeFilter) mayContain(id *wire.RequestID) bool {
 	return id.GetSequence() <= window.lastSequence && (distance >= sequenceWindowLength || window.addedBits>>distance&1 != 0)
 }
 
+// dropWindows frees the memory of the filter.
+func (f *outcomeFilter) dropWindows() {
+	f.baseTimestamp, f.windows = max(f.baseTimestamp, f.maxTimestamp), nil
+}
+
 func (f *outcomeFilter) addID(id *wire.RequestID) {
 	window, hasSender := f.windows[id.GetSenderId()]
-	if f.windows == nil || !hasSender && len(f.windows) == maxFilterSenderCount {
-		f.baseTimestamp, f.windows = max(f.baseTimestamp, f.maxTimestamp), map[uint64]sequenceWindow{}
+	if !hasSender && len(f.windows) == maxFilterSenderCount {
+		f.dropWindows()
+	}
+	if f.windows == nil {
+		f.windows = map[uint64]sequenceWindow{}
 	}
 	lastSequence := max(window.lastSequence, id.GetSequence())
 	addedBits := window.addedBits<<(lastSequence-window.lastSequence) | 1<<(lastSequence-id.GetSequence())
