@@ -22,5 +22,5 @@ func (f *FileSystem) StopHeartbeats() {
 
 // ReclaimOrphan is the step of maintenance that follows the wait for the epoch.
 func ReclaimOrphan(ctx context.Context, client *kv.Client, inode uint64, orphan *wire.Value) error {
-	return ignoreConditionError((&reclaimer{kv: client}).reclaimOrphan(ctx, inode, orphan))
+	return ignoreConditionError((&reclaimer{transactor: newTransactor(client)}).reclaimOrphan(ctx, inode, orphan))
 }

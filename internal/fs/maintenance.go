@@ -52,7 +52,7 @@ func RunMaintenance(ctx context.Context, config MaintenanceConfig) {
 	config.Logger = getLogger(config.Logger)
 	config.Metrics = cmp.Or(config.Metrics, &MaintenanceMetrics{})
 	sessions := &sessionMonitor{metrics: config.Metrics, transactor: newTransactor(config.KV), logger: config.Logger}
-	orphans := &reclaimer{kv: config.KV}
+	orphans := &reclaimer{transactor: newTransactor(config.KV)}
 	var workers sync.WaitGroup
 	for _, handler := range []markHandler{
 		{"epoch", epochDuration, schema.EpochGroup, isEpochRow, sessions.advanceEpoch},

@@ -2,7 +2,6 @@ package fs
 
 import (
 	"context"
-	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -73,38 +72,52 @@ func (f *FileSystem) settleInode(ctx context.Context, open *openInode) error {
 
 // pinInode returns the session that has pinned open. It needs the inode's semaphore.
 func (f *FileSystem) pinInode(ctx context.Context, open *openInode) (uint64, error) {
-	// Most pinned inodes have no orphan record. Testing for that takes a shared lock, while
-	// the notice takes an exclusive one, for which the pins of a popular file would queue.
-	orphanOperation := kv.Check(open.inode, schema.OrphanKey(), kv.IsAbsent())
 	for {
 		sessionID := f.session.id.Load()
 		if !f.openTable.beginPin(open, sessionID) {
 			return sessionID, nil
 		}
-		// The index is complete once the session has ended, because no pin commits without the heartbeat key.
-		// The session is the anchor, so that an outage of the inode's range leaves no lock on that key.
-		group := schema.GetSessionGroup(sessionID)
-		outcome, err := f.kv.Commit(ctx, &wire.Transaction{AnchorGroup: group, Operations: []*wire.Operation{
-			kv.Check(group, schema.HeartbeatKey(sessionID), kv.Exists()),
-			kv.Put(group, schema.PinIndexKey(sessionID, open.inode), &wire.Value{}),
-			kv.Put(open.inode, schema.PinKey(sessionID), &wire.Value{}),
-			orphanOperation,
-		}})
-		if err == nil {
-			f.guesses.recordValue(makeStoreKey(open.inode, schema.PinKey(sessionID)), &wire.Value{Timestamp: outcome.Timestamp})
+		isLive, err := f.addPin(ctx, sessionID, open.inode)
+		if err != nil {
+			return 0, err
+		}
+		if isLive {
 			f.openTable.finishPin(open)
 			return sessionID, nil
 		}
-		failure, isFailure := errors.AsType[*kv.ConditionError](err)
-		if !isFailure {
-			return 0, err
-		}
-		if failure.OperationIndex > 0 {
-			orphanOperation = buildPinChangeNotice(open.inode)
-		} else if err := f.renewSession(ctx, sessionID); err != nil {
+		if err := f.renewSession(ctx, sessionID); err != nil {
 			return 0, err
 		}
 	}
+}
+
+// addPin indexes the pin, writes it, and then reports whether sessionID is still
+// live. If it is, the removal of the session will find the pin. If not, the pin may
+// have come after that removal: it then guards no lock, and the reclaimer releases it.
+//
+// One transaction would need no such case. But it would hold a lock on the inode while it
+// waits for the session's range, and an overload there would spread to every open file.
+func (t *transactor) addPin(ctx context.Context, sessionID, inode uint64) (isLive bool, err error) {
+	group := schema.GetSessionGroup(sessionID)
+	// The index is complete once the session has ended, because it cannot grow without the heartbeat key.
+	if _, err := t.kv.Commit(ctx, &wire.Transaction{AnchorGroup: group, Operations: []*wire.Operation{
+		kv.Check(group, schema.HeartbeatKey(sessionID), kv.Exists()),
+		kv.Put(group, schema.PinIndexKey(sessionID, inode), &wire.Value{}),
+	}}); err != nil {
+		return false, ignoreConditionError(err)
+	}
+	// An inode that is already deleted gets no pin, because no reclaimer would visit it.
+	outcome, err := t.kv.Commit(ctx, &wire.Transaction{AnchorGroup: inode, Operations: []*wire.Operation{
+		kv.Check(inode, schema.AccessKey(), kv.Exists()),
+		kv.Put(inode, schema.PinKey(sessionID), &wire.Value{}),
+		buildPinChangeNotice(inode),
+	}})
+	if err == nil {
+		t.guesses.recordValue(makeStoreKey(inode, schema.PinKey(sessionID)), &wire.Value{Timestamp: outcome.Timestamp})
+	} else if !isConditionError(err) {
+		return false, err
+	}
+	return isSessionLive(ctx, t.kv, sessionID)
 }
 
 // buildPinChangeNotice fails a reclamation that has read the pins before this
@@ -116,16 +129,7 @@ func buildPinChangeNotice(inode uint64) *wire.Operation {
 // releasePin removes a pin together with the session's locks on inode, and then the pin's index key.
 func (t *transactor) releasePin(ctx context.Context, sessionID, inode uint64) error {
 	_, err := t.runTransaction(ctx, inode, func(a *attempt) error {
-		orphanKey := makeStoreKey(inode, schema.OrphanKey())
-		if err := a.loadValues(orphanKey, makeStoreKey(inode, schema.LockTableKey())); err != nil {
-			return err
-		}
-		// As in pinInode, the notice would wait for the pins that other sessions are adding.
-		if a.addMutations(kv.Delete(inode, schema.PinKey(sessionID))); a.values[orphanKey].value != nil {
-			a.addMutations(buildPinChangeNotice(inode))
-		} else if _, err := a.getValue(orphanKey); err != nil {
-			return err
-		}
+		a.addMutations(kv.Delete(inode, schema.PinKey(sessionID)), buildPinChangeNotice(inode))
 		_, _, err := a.updateLockTable(inode, func(table locktable.Table) (locktable.Table, error) {
 			return table.RemoveOwners(func(owner locktable.Owner) bool { return owner.SessionID == sessionID }), nil
 		})

@@ -24,7 +24,7 @@ const (
 
 // reclaimer deletes the inodes that have no link and are open nowhere.
 type reclaimer struct {
-	kv *kv.Client
+	*transactor
 	// dueEpochs holds, for each orphan record of the last scan, the safe epoch that it waits for.
 	dueEpochs map[orphanVersion]int64
 }
@@ -84,7 +84,13 @@ func (r *reclaimer) reclaimOrphan(ctx context.Context, inode uint64, orphan *wir
 	case linkCount == deadLinkCount:
 		err = r.deleteDeadInode(ctx, inode)
 	case isPinned:
-		// The release of a pin marks the record again.
+		sessionID := schema.ParseTrailingID(results[1].Rows[0].Key)
+		if isLive, err := isSessionLive(ctx, r.kv, sessionID); err != nil {
+			return err
+		} else if !isLive {
+			return r.releasePin(ctx, sessionID, inode) // The index of the session may lack it; see addPin.
+		}
+		// The release of that pin marks the record again.
 		_, err = r.kv.CommitIdempotent(ctx, isOrphanUnchanged, recordPassed.WithoutMark())
 	case !hasManyExtents && stat.GetField(schema.StatFieldXattrCount) == 0:
 		isBare := kv.Check(inode, schema.StatKey(), kv.FieldEquals(schema.StatFieldLinkCount, 0), kv.FieldEquals(schema.StatFieldXattrCount, 0))

@@ -87,6 +87,12 @@ func endSession(ctx context.Context, client *kv.Client, sessionID uint64, condit
 	return err
 }
 
+// isSessionLive reports whether sessionID has not ended. A session that has ended never returns.
+func isSessionLive(ctx context.Context, client *kv.Client, sessionID uint64) (bool, error) {
+	heartbeat, err := client.Get(ctx, schema.GetSessionGroup(sessionID), schema.HeartbeatKey(sessionID))
+	return heartbeat != nil, err
+}
+
 // renewSession replaces the session expiredID, unless it is live or another caller has replaced it.
 func (f *FileSystem) renewSession(ctx context.Context, expiredID uint64) error {
 	if err := f.session.semaphore.Acquire(ctx, 1); err != nil {
@@ -96,7 +102,7 @@ func (f *FileSystem) renewSession(ctx context.Context, expiredID uint64) error {
 	if f.session.id.Load() != expiredID {
 		return nil
 	}
-	if heartbeat, err := f.kv.Get(ctx, schema.GetSessionGroup(expiredID), schema.HeartbeatKey(expiredID)); err != nil || heartbeat != nil {
+	if isLive, err := isSessionLive(ctx, f.kv, expiredID); err != nil || isLive {
 		return err
 	}
 	sessionID, err := registerSession(ctx, f.kv)

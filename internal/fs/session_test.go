@@ -201,3 +201,15 @@ func TestSessionsSurviveRepeatedFailovers(t *testing.T) {
 		assert.NoError(t, writeAt(t, file, []byte("data"), 0))
 	})
 }
+
+func TestPinThatOutlivesItsSessionDoesNotPreventReclamation(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		inode := client.writeFile("file", []byte("data"))
+		const endedSessionID = 7
+		_, err := cluster.kv.CommitIdempotent(t.Context(), kv.Put(inode, schema.PinKey(endedSessionID), &wire.Value{}))
+		require.NoError(t, err)
+		client.unlinkPath("file")
+		cluster.WaitUntil("the inode is deleted", func() bool { return len(cluster.listKeys(inode)) == 0 })
+	})
+}
