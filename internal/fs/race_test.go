@@ -118,11 +118,12 @@ func TestErrorIsTrueAtOneInstant(t *testing.T) {
 func TestCrossingDirectoryMovesMakeNoCycle(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		clients, ctx := cluster.openClients(2), t.Context()
-		for round := range 25 {
+		clients[0].makeDirectory("common")
+		for round := range 50 {
 			// Each move changes an ancestor of the other's destination, but no key that the other writes.
 			var parents, destinations [2]uint64
 			for index := range 2 {
-				path := fmt.Sprint(round, "-", index)
+				path := fmt.Sprint([]string{"", "common/"}[round%2], round, "-", index)
 				parents[index] = clients[0].makeDirectory(path)
 				clients[0].makeDirectory(path + "/moved")
 				clients[0].makeDirectory(path + "/moved/middle")

@@ -3,6 +3,7 @@ package fs
 import (
 	"context"
 	"fmt"
+	"slices"
 	"syscall"
 )
 
@@ -100,29 +101,66 @@ func (a *attempt) renameEntry(credentials Credentials, source, destination locat
 	return a.dropLink(destination)
 }
 
-// checkNotAncestor fails with errno if entry is directory or an ancestor of it.
-// The parent of each ancestor becomes a condition, so concurrent moves cannot form a cycle.
+// checkNotAncestor fails with errno if entry is directory or an ancestor of it. The
+// paths from both directories to a common ancestor, which is not below entry, become
+// conditions, so concurrent moves cannot form a cycle. Nothing above it is locked.
 func (a *attempt) checkNotAncestor(entry locatedEntry, directory accessRecord, errno syscall.Errno) error {
 	if !entry.isDirectory() {
 		return nil
 	}
-	// Values from different instants can form a cycle, which the conditions then reject.
-	isVisited := map[uint64]bool{}
-	// The walk can end at the entry's own directory, which is not below the entry.
-	for directory.inode != RootInode && directory.inode != entry.directory.inode {
-		if directory.inode == entry.Inode {
-			return fmt.Errorf("directory %q contains the other name of the rename: %w", entry.Name, errno)
-		}
-		if isVisited[directory.inode] || directory.parent == 0 {
-			return fmt.Errorf("directory %#x is not reachable from the root: %w", directory.inode, syscall.ELOOP)
-		}
-		isVisited[directory.inode] = true
-		var err error
-		if directory, err = a.getAccess(directory.parent); err != nil {
+	ancestor, err := a.findCommonAncestor(entry.directory.inode, directory.inode)
+	if err != nil {
+		return err
+	}
+	if ancestor != RootInode {
+		if _, err := a.checkPath(entry.directory.inode, ancestor); err != nil {
 			return err
 		}
 	}
-	return nil
+	path, err := a.checkPath(directory.inode, ancestor)
+	if slices.Contains(path, entry.Inode) {
+		return fmt.Errorf("directory %q contains the other name of the rename: %w", entry.Name, errno)
+	}
+	return err
+}
+
+// findCommonAncestor returns the lowest common ancestor of two directories, or
+// the root if their loaded parents lead to none. It adds no condition.
+func (a *attempt) findCommonAncestor(first, second uint64) (uint64, error) {
+	inodes, isVisited := [2]uint64{first, second}, [2]map[uint64]bool{{}, {}}
+	for hasAdvanced := true; hasAdvanced; {
+		hasAdvanced = false
+		for side, inode := range inodes {
+			if isVisited[1-side][inode] {
+				return inode, nil
+			}
+			if inode == RootInode || inode == 0 || isVisited[side][inode] {
+				continue
+			}
+			key := makeAccessKey(inode)
+			if err := a.loadValues(key); err != nil {
+				return 0, err
+			}
+			isVisited[side][inode], inodes[side], hasAdvanced = true, decodeAccess(inode, a.values[key].value).parent, true
+		}
+	}
+	return RootInode, nil
+}
+
+// checkPath returns the directories from inode up to ancestor, without the latter, and makes their parents conditions.
+func (a *attempt) checkPath(inode, ancestor uint64) (path []uint64, err error) {
+	for inode != ancestor {
+		// Values from different instants can form a cycle, which the conditions then reject.
+		if inode == 0 || slices.Contains(path, inode) {
+			return path, fmt.Errorf("directory %#x is not reachable from the root: %w", path[0], syscall.ELOOP)
+		}
+		access, err := a.getAccess(inode)
+		if err != nil {
+			return path, err
+		}
+		path, inode = append(path, inode), access.parent
+	}
+	return path, nil
 }
 
 // moveEntry gives the inode of source the name of destination.
