@@ -22,7 +22,7 @@ const (
 	availableThresholdDivisor = 1000
 	// Every node receives each report, so the interval between two grows by usageInterval for
 	// each nodesPerUsageInterval nodes. A node then receives the same number in any large cluster.
-	nodesPerUsageInterval = 64
+	nodesPerUsageInterval = 32
 	// A change of more than the available bytes divided by urgentThresholdDivisor
 	// is published at once, so that peers learn in time that a disk is full.
 	urgentThresholdDivisor = 16
