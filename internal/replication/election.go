@@ -145,6 +145,9 @@ func (r *Replica) maintainElection(now time.Duration, hasPeerChange bool) (time.
 	c.attemptCount++
 	nextTime := c.scheduledTime
 	if isVoter(findMember(descriptor, r.replicaID)) && HasQuorum(descriptor, r.host.isMemberLive) {
+		if r.follower.lastLeaderID != raft.None {
+			r.host.failoverCampaignCount.Add(1)
+		}
 		c.startTime = now
 		r.postponeCampaign()
 		r.stepTimerMessage(raftpb.MsgHup)

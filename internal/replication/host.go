@@ -51,9 +51,10 @@ type Host struct {
 	// firstVoteTime is when the promises of the previous incarnation have expired.
 	firstVoteTime time.Duration
 	// avoidsLeadership is true while the clock is skewed or the disk is slow.
-	avoidsLeadership atomic.Bool
-	syncMonitor      support.SyncMonitor
-	wonElectionCount atomic.Uint64
+	avoidsLeadership      atomic.Bool
+	syncMonitor           support.SyncMonitor
+	wonElectionCount      atomic.Uint64
+	failoverCampaignCount atomic.Uint64
 
 	proposalBudget *semaphore.Weighted
 	// inboundBytes is the size of the entries that wait in mailboxes.
