@@ -10,8 +10,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
-
-	"github.com/nereidfs/nereid/internal/mount/caller"
 )
 
 const (
@@ -78,8 +76,6 @@ type transport struct {
 	unattendedCount atomic.Uint64
 	unattended      chan struct{}
 
-	affinity affinityControl
-
 	ended   chan struct{}
 	endOnce sync.Once
 }
@@ -87,8 +83,6 @@ type transport struct {
 // serve returns once the connection has ended and no request is in progress.
 func (t *transport) serve() {
 	t.promotions, t.unattended, t.ended = make(chan struct{}), make(chan struct{}, 1), make(chan struct{})
-	t.affinity.isPermitted, t.affinity.inspector = canLeaveIdlePolicy(), caller.NewInspector()
-	defer t.affinity.inspector.Close()
 	t.addReader()
 	t.runWatchdog()
 	t.workers.Wait()
@@ -140,23 +134,21 @@ func (t *transport) runWorker() {
 	buffer := &messageBuffer{memory: memory, totalResidentBytes: &t.residentBytes}
 	defer buffer.close()
 	var reader requestReader
-	affinity := &callerAffinity{control: &t.affinity}
-	defer affinity.unpin()
 	for {
-		length, err := reader.readRequest(t, memory, t.hasSoleCaller() && !affinity.isPinned)
+		length, err := reader.readRequest(t, memory)
 		switch {
 		case errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT):
 		case err != nil:
 			t.end(err)
 			return
-		case !t.serveRequest(buffer, length, affinity):
+		case !t.serveRequest(buffer, length):
 			return
 		}
 	}
 }
 
 // serveRequest is called by a reader, and reports whether the worker is a reader again.
-func (t *transport) serveRequest(buffer *messageBuffer, requestLength int, affinity *callerAffinity) bool {
+func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool {
 	request, reply := buffer.memory[:requestLength:requestLength], buffer.memory[requestLength:]
 	header := *(*fuse.InHeader)(unsafe.Pointer(&request[0]))
 	if header.Opcode == opcodeForget || header.Opcode == opcodeBatchForget {
@@ -175,12 +167,11 @@ func (t *transport) serveRequest(buffer *messageBuffer, requestLength int, affin
 		t.runLength.Store(0)
 	}
 	if length > 0 {
-		affinity.update(header.Pid, t.hasSoleCaller() && time.Since(startTime) < maxAffineHandlerDuration)
-		affinity.writeReply(t.descriptor, reply[:length])
+		// A write fails only if the request or the connection no longer exists.
+		_, _ = unix.Write(t.descriptor, reply[:length])
 	}
 	buffer.recordUse(requestLength + length)
 	if readerCount := t.readerCount.Load(); readerCount >= maxReaderCount || readerCount > 0 && t.hasSoleCaller() {
-		affinity.unpin()
 		return t.waitForPromotion()
 	}
 	t.readerCount.Add(1)
@@ -192,9 +183,9 @@ type requestReader struct {
 	slowReadCount, remainingPollCount int
 }
 
-func (r *requestReader) readRequest(t *transport, buffer []byte, mayPoll bool) (int, error) {
+func (r *requestReader) readRequest(t *transport, buffer []byte) (int, error) {
 	switch {
-	case !mayPoll:
+	case !t.hasSoleCaller():
 		*r = requestReader{}
 		return unix.Read(t.descriptor, buffer)
 	case r.remainingPollCount > 0:

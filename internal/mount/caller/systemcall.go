@@ -3,7 +3,6 @@ package caller
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -92,34 +91,15 @@ func readTickCount(threadID uint32) (int64, error) {
 }
 
 func parseTickCount(content []byte) (int64, error) {
-	const userTimeFieldNumber = 14
-	userTickCount, userError := parseStatField(content, userTimeFieldNumber)
-	systemTickCount, systemError := parseStatField(content, userTimeFieldNumber+1)
-	return userTickCount + systemTickCount, errors.Join(userError, systemError)
-}
-
-// ReadProcessor returns the processor on which a thread last ran.
-func (i *Inspector) ReadProcessor(threadID uint32) (int, error) {
-	const processorFieldNumber = 39
-	var buffer [1024]byte
-	content, err := i.readCachedFile(threadFile{threadID, "stat"}, buffer[:])
-	if err != nil {
-		return 0, err
-	}
-	processor, err := parseStatField(content, processorFieldNumber)
-	return int(processor), err
-}
-
-// parseStatField returns the field of proc_pid_stat(5) with fieldNumber, which is at least 3.
-func parseStatField(content []byte, fieldNumber int) (int64, error) {
 	// The command name, field 2, is in parentheses and can contain any byte.
-	number := 2
-	for field := range bytes.FieldsSeq(content[bytes.LastIndexByte(content, ')')+1:]) {
-		if number++; number == fieldNumber {
-			return strconv.ParseInt(string(field), 10, 64)
-		}
+	const firstFieldNumber, userTimeFieldNumber = 3, 14
+	fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:])
+	var userTickCount, systemTickCount int64
+	timeFields := bytes.Join(fields[min(userTimeFieldNumber-firstFieldNumber, len(fields)):], []byte(" "))
+	if _, err := fmt.Sscan(string(timeFields), &userTickCount, &systemTickCount); err != nil {
+		return 0, fmt.Errorf("parse CPU time in %q: %w", content, err)
 	}
-	return 0, fmt.Errorf("%q has no field %d", string(content), fieldNumber)
+	return userTickCount + systemTickCount, nil
 }
 
 // GetOpenFlags returns the flags of the open call in which a thread is blocked.
