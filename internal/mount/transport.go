@@ -16,8 +16,9 @@ const (
 	// messageBufferLength holds a request and then its reply, of which at most one is large.
 	messageBufferLength = maxRequestLength + 16<<10
 	// maxReaderCount and maxSpareCount bound the idle workers, each of which keeps its buffer.
-	maxReaderCount = 8
-	maxSpareCount  = 16
+	// The kernel wakes an idle reader under the lock of its queue, so a request is cheaper if it finds none.
+	maxReaderCount = 3
+	maxSpareCount  = 21
 	// sequentialRequestCount is the number of consecutive requests that make their thread the sole caller.
 	sequentialRequestCount = 64
 	// A sole caller is polled for pollCount requests after slowReadCount consecutive

@@ -12,21 +12,41 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// emptyHandler answers that every name is a directory, and does nothing else.
+// emptyHandler answers that "file" is an endless file and every other name a directory, and does nothing else.
 type emptyHandler struct{ fuse.RawFileSystem }
 
-func (emptyHandler) Lookup(_ <-chan struct{}, header *fuse.InHeader, _ string, out *fuse.EntryOut) fuse.Status {
-	out.NodeId, out.Mode, out.Nlink = header.NodeId+1, unix.S_IFDIR|0o755, 2
+const emptyFileNodeID = 1 << 32
+
+func fillEmptyAttributes(out *fuse.Attr, nodeID uint64) {
+	if out.Mode, out.Nlink = unix.S_IFDIR|0o755, 2; nodeID == emptyFileNodeID {
+		out.Mode, out.Nlink = unix.S_IFREG|0o644, 1
+	}
+}
+
+func (emptyHandler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if out.NodeId = header.NodeId + 1; name == "file" {
+		out.NodeId = emptyFileNodeID
+	}
+	fillEmptyAttributes(&out.Attr, out.NodeId)
 	return fuse.OK
 }
 
-func (emptyHandler) GetAttr(_ <-chan struct{}, _ *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	out.Mode, out.Nlink = unix.S_IFDIR|0o755, 2
+func (emptyHandler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	fillEmptyAttributes(&out.Attr, input.NodeId)
 	return fuse.OK
 }
 
-// BenchmarkEmptyRequest measures the kernel and the transport alone, which bound every metadata call.
-func BenchmarkEmptyRequest(b *testing.B) {
+func (emptyHandler) Open(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	out.OpenFlags = fuse.FOPEN_DIRECT_IO
+	return fuse.OK
+}
+
+func (emptyHandler) Read(_ <-chan struct{}, _ *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
+	return fuse.ReadResultData(destination), fuse.OK
+}
+
+// runOnEmptyMount measures the kernel and the transport alone, which bound every call.
+func runOnEmptyMount(b *testing.B, run func(mountPoint string) error) {
 	if _, err := os.Stat(fuseDevicePath); err != nil || !canMountDirectly() {
 		b.Skip("needs CAP_SYS_ADMIN and /dev/fuse")
 	}
@@ -36,19 +56,37 @@ func BenchmarkEmptyRequest(b *testing.B) {
 	serving.Go(func() {
 		connection.serve(emptyHandler{fuse.NewDefaultRawFileSystem()}, slog.Default(), func() {}, func() {})
 	})
-	const requestsPerStat = 3
-	path := filepath.Join(connection.mountPoint, "directory", "name")
-	statError := connection.runIsolated(func() error {
-		var status unix.Stat_t
-		for b.Loop() {
-			if err := unix.Stat(path, &status); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	runError := connection.runIsolated(func() error { return run(connection.mountPoint) })
 	require.NoError(b, connection.unmount())
 	serving.Wait()
-	require.NoError(b, statError)
+	require.NoError(b, runError)
+}
+
+func BenchmarkEmptyRequest(b *testing.B) {
+	const requestsPerStat = 3
+	runOnEmptyMount(b, func(mountPoint string) (err error) {
+		path := filepath.Join(mountPoint, "directory", "name")
+		var status unix.Stat_t
+		for err == nil && b.Loop() {
+			err = unix.Stat(path, &status)
+		}
+		return err
+	})
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*requestsPerStat), "ns/request")
+}
+
+func BenchmarkEmptyRead(b *testing.B) {
+	destination := make([]byte, 32<<10)
+	b.SetBytes(int64(len(destination)))
+	runOnEmptyMount(b, func(mountPoint string) error {
+		descriptor, err := unix.Open(filepath.Join(mountPoint, "file"), unix.O_RDONLY, 0)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(descriptor)
+		for err == nil && b.Loop() {
+			_, err = unix.Read(descriptor, destination)
+		}
+		return err
+	})
 }
