@@ -26,8 +26,8 @@ const (
 	memoryGrowthFraction = 0.2
 	memoryGrowthBytes    = 32 * mebibyte
 
-	// spaceSlackBytes is what each node may keep after everything is deleted: its logs and its range records.
-	spaceSlackBytes    = 64 * mebibyte
+	// spaceSlackBytes is how much more than a new node each node may use after everything is deleted, for its range records and manifests.
+	spaceSlackBytes    = 8 * mebibyte
 	reclamationTimeout = 5 * time.Minute
 )
 
@@ -84,7 +84,7 @@ func checkMemory(samples []int64) (early, late int64, err error) {
 
 // checkSpace waits until the space is back at its starting level, both on disk and as the cluster reports it.
 func (r *run) checkSpace(initialBytes int64, nodeCount int) error {
-	limitBytes := initialBytes + int64(nodeCount)*spaceSlackBytes
+	limitBytes := int64(nodeCount) * (initialBytes/initialNodeCount + spaceSlackBytes)
 	start := time.Now()
 	for {
 		status, err := r.cluster.getStatus()

@@ -44,3 +44,8 @@ func (e *Engine) CompactDeletions(ctx context.Context) error {
 	}
 	return nil
 }
+
+// RemoveSpareSegments frees the log files that only a later burst of writes would reuse.
+func (e *Engine) RemoveSpareSegments() error {
+	return e.log.RemoveSpares()
+}

@@ -13,7 +13,7 @@ const (
 	minPassBytes = 64 << 10
 )
 
-// idleCompactor frees the space of deleted keys once the writes have stopped.
+// idleCompactor frees the space of deleted keys and of spare log files once the writes have stopped.
 // The engine compacts only in response to writes, so it would keep that space indefinitely.
 type idleCompactor struct {
 	store *Store
@@ -29,8 +29,11 @@ func (c *idleCompactor) compactIfIdle(ctx context.Context) error {
 	isIdle := writtenBytes-c.lastCheckBytes < maxIdleBytes
 	c.lastCheckBytes = writtenBytes
 	hasNewWrites := writtenBytes-c.lastPassBytes >= minPassBytes
-	if !isIdle || !hasNewWrites && !c.isRepeatDue {
+	if !isIdle {
 		return nil
+	}
+	if err := c.store.engine.RemoveSpareSegments(); err != nil || !hasNewWrites && !c.isRepeatDue {
+		return err
 	}
 	c.lastPassBytes, c.isRepeatDue = writtenBytes, hasNewWrites
 	return c.store.engine.CompactDeletions(ctx)

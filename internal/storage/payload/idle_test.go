@@ -26,6 +26,7 @@ func TestIdleEngineFreesDeletedKeys(t *testing.T) {
 
 		time.Sleep(4 * idleInterval)
 		require.Less(t, f.engine.Metrics().Table.Local.LiveSize, uint64(valueLength))
+		require.LessOrEqual(t, f.engine.Metrics().WAL.PhysicalSize, uint64(3*64<<10), "the segments of the last checkpoint, of new writes and the prepared one")
 		flushCount := f.engine.Metrics().Flush.Count
 		require.NoError(t, f.engine.Set(getKey(0), nil, pebble.NoSync))
 		time.Sleep(3 * idleInterval)

@@ -184,6 +184,11 @@ func (l *Log) Release(position Position) error {
 	return l.segments.release(min(position, Position(l.durableEnd.Load())).GetSegmentNumber())
 }
 
+// RemoveSpares deletes the released segments that were kept for reuse.
+func (l *Log) RemoveSpares() error {
+	return l.segments.removeSpares()
+}
+
 // GetDiskBytes returns the approximate size of the files.
 func (l *Log) GetDiskBytes() uint64 {
 	return uint64(l.segments.countFiles() * l.config.SegmentBytes)

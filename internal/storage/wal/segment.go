@@ -161,7 +161,7 @@ func fillWithZeros(file vfs.File, length int64) error {
 }
 
 // release retires the segments before firstNumber.
-func (s *segmentSet) release(firstNumber uint64) (err error) {
+func (s *segmentSet) release(firstNumber uint64) error {
 	var excess []segment
 	s.mutex.Lock()
 	for ; len(s.live) > 0 && s.live[0].number < firstNumber; s.live = s.live[1:] {
@@ -172,7 +172,19 @@ func (s *segmentSet) release(firstNumber uint64) (err error) {
 		}
 	}
 	s.mutex.Unlock()
-	for _, target := range excess {
+	return s.removeFiles(excess)
+}
+
+func (s *segmentSet) removeSpares() error {
+	s.mutex.Lock()
+	spares := s.spares
+	s.spares = nil
+	s.mutex.Unlock()
+	return s.removeFiles(spares)
+}
+
+func (s *segmentSet) removeFiles(segments []segment) (err error) {
+	for _, target := range segments {
 		err = errors.Join(err, s.config.FS.Remove(s.getPath(target)))
 	}
 	return err
