@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/clock"
@@ -39,8 +40,8 @@ type attempt struct {
 	allowsGuesses bool
 	values        map[storeKey]*loadedValue
 	readCount     int
-	// snapshots holds the sources of the values that the plan has used.
-	snapshots map[snapshotID]struct{}
+	// snapshots holds the source of the value behind each of checks.
+	snapshots []snapshotID
 	checks    []*wire.Operation
 	mutations []*wire.Operation
 	// leasedMutations holds the mutations whose keys the caller's next lookup will read.
@@ -72,7 +73,7 @@ func (t *transactor) runTransaction(ctx context.Context, anchorGroup uint64, pla
 		}
 		current := &attempt{
 			ctx: ctx, transactor: t, allowsGuesses: attemptIndex == 0,
-			values: map[storeKey]*loadedValue{}, snapshots: map[snapshotID]struct{}{},
+			values: map[storeKey]*loadedValue{},
 		}
 		planError := plan(current)
 		if planError == nil && len(current.mutations) > 0 {
@@ -114,17 +115,45 @@ func (a *attempt) commitMutations(anchorGroup uint64) (*wire.Outcome, error) {
 
 // confirmReads reports whether the values that the plan used were all true at one instant.
 func (a *attempt) confirmReads() (bool, error) {
-	if _, usedGuess := a.snapshots[snapshotID{}]; usedGuess {
+	if slices.Contains(a.snapshots, snapshotID{}) {
 		return false, nil
 	}
-	if len(a.snapshots) <= 1 {
-		return true, nil
+	if reads, timestamps, isSufficient := a.listConfirmingReads(); isSufficient {
+		if len(reads) == 0 {
+			return true, nil
+		}
+		results, err := a.kv.Read(a.ctx, reads...)
+		return err == nil && slices.EqualFunc(results, timestamps, func(result *wire.ReadResult, timestamp int64) bool {
+			return result.Value.GetTimestamp() == timestamp
+		}), err
 	}
 	_, err := a.kv.Commit(a.ctx, &wire.Transaction{AnchorGroup: a.checks[0].Group, Operations: a.checks})
 	if isConditionError(err) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// listConfirmingReads returns the keys outside the last snapshot, and their
+// timestamps. If they still have those, they also had them at that snapshot, which
+// spares a commit. That needs keys that exist, and were read before that snapshot.
+func (a *attempt) listConfirmingReads() (reads []*wire.Read, timestamps []int64, isSufficient bool) {
+	for index, snapshot := range a.snapshots {
+		last, check := a.snapshots[len(a.snapshots)-1], a.checks[index]
+		if snapshot == last {
+			continue
+		}
+		condition := check.Conditions[0]
+		if snapshot.readNumber >= last.readNumber || condition.Kind != wire.Condition_TIMESTAMP_EQUALS {
+			return nil, nil, false
+		}
+		reads, timestamps = append(reads, kv.ReadKey(check.Group, check.Key)), append(timestamps, condition.Operand)
+	}
+	return reads, timestamps, true
+}
+
+func (a *attempt) addCheck(snapshot snapshotID, check *wire.Operation) {
+	a.snapshots, a.checks = append(a.snapshots, snapshot), append(a.checks, check)
 }
 
 // loadValues makes keys available in at most one round trip. It adds no condition.
@@ -170,14 +199,14 @@ func (a *attempt) getValue(key storeKey) (*wire.Value, error) {
 	loaded := a.values[key]
 	if !loaded.isChecked {
 		loaded.isChecked = true
-		a.snapshots[loaded.snapshot] = struct{}{}
-		a.checks = append(a.checks, kv.Check(key.group, []byte(key.key), kv.IsUnchanged(loaded.value)))
+		a.addCheck(loaded.snapshot, kv.Check(key.group, []byte(key.key), kv.IsUnchanged(loaded.value)))
 	}
 	return loaded.value, nil
 }
 
 // isStatFieldWithin reports whether a field of inode's stat key is in [minimum, maximum].
-// The commit depends only on that answer, because the key changes with every write. The guess is true.
+// The commit depends only on that answer, because the key changes with every write.
+// Without a lease on it, the guess is true.
 func (a *attempt) isStatFieldWithin(inode uint64, fieldIndex uint32, minimum, maximum int64) (bool, error) {
 	check := kv.Check(inode, schema.StatKey())
 	snapshot, field := snapshotID{}, minimum
@@ -189,9 +218,11 @@ func (a *attempt) isStatFieldWithin(inode uint64, fieldIndex uint32, minimum, ma
 		a.readCount++
 		snapshot, field = snapshotID{a.readCount, inode}, stat.GetField(fieldIndex)
 		if stat == nil {
-			a.snapshots[snapshot], a.checks = struct{}{}, append(a.checks, check.WithConditions(kv.IsAbsent()))
+			a.addCheck(snapshot, check.WithConditions(kv.IsAbsent()))
 			return false, newStaleError(inode)
 		}
+	} else if stat, _ := a.guesses.findValue(makeStoreKey(inode, schema.StatKey())); stat != nil {
+		field = stat.GetField(fieldIndex)
 	}
 	switch {
 	case field < minimum:
@@ -201,7 +232,7 @@ func (a *attempt) isStatFieldWithin(inode uint64, fieldIndex uint32, minimum, ma
 	default:
 		check.WithConditions(kv.FieldAtLeast(fieldIndex, minimum), kv.FieldAtMost(fieldIndex, maximum))
 	}
-	a.snapshots[snapshot], a.checks = struct{}{}, append(a.checks, check)
+	a.addCheck(snapshot, check)
 	return minimum <= field && field <= maximum, nil
 }
 

@@ -3,6 +3,7 @@ package fs_test
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/rpc/memnet"
 )
 
 func TestHandoffIsVisibleOnAnotherClient(t *testing.T) {
@@ -227,5 +230,26 @@ func TestGetSpaceReportsCapacity(t *testing.T) {
 		require.NoError(t, err)
 		assert.Positive(t, space.AvailableBytes)
 		assert.GreaterOrEqual(t, space.CapacityBytes, space.AvailableBytes)
+	})
+}
+
+// The kernel holds the lock of the parent during an rmdir, so its latency delays every other call there.
+func TestRefusedRemovalOfDirectoryCommitsNothing(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		client := c.openClient()
+		client.makeDirectory("/directory")
+		client.makeDirectory("/directory/child")
+		time.Sleep(5 * time.Second)
+		client.StopHeartbeats()
+		client.statPath("/directory")
+		var appendCount atomic.Int64
+		c.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(_, _ string, method rpc.Method) bool {
+			if method.Name == "replication.LogMessage" {
+				appendCount.Add(1)
+			}
+			return false
+		}})
+		assertErrno(t, syscall.ENOTEMPTY, client.RemoveDirectory(t.Context(), fs.Credentials{}, fs.RootInode, "directory"))
+		assert.Zero(t, appendCount.Load())
 	})
 }
