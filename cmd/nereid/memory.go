@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/buffer"
 )
@@ -13,14 +14,21 @@ import (
 // in 1 GiB and a mount in 256 MiB. See journal/garbage-collection.md.
 const (
 	defaultNodeMemoryTarget  = 896 << 20
-	defaultMountMemoryTarget = 192 << 20
+	defaultMountMemoryTarget = 176 << 20
 
 	// gcPercent trades memory below the target for fewer cycles, each of which also evicts pooled buffers.
 	gcPercent = 200
+	// arenaShrinkInterval is the least time for which a burst keeps its large buffers.
+	arenaShrinkInterval = 10 * time.Second
 )
 
 // configureGC makes the collector keep the process near targetBytes, unless GOGC or GOMEMLIMIT is set.
 func configureGC(targetBytes int64) {
+	go func() {
+		for range time.Tick(arenaShrinkInterval) {
+			buffer.ShrinkArena()
+		}
+	}()
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(gcPercent)
 		updateMemoryLimit(targetBytes)

@@ -25,14 +25,16 @@ var sharedArena = newArena(arenaMemory[:])
 // collection discards the pages. See journal/huge-page-buffers.md.
 //
 // It always assigns the lowest free address, so it uses no more memory than
-// the peak demand.
+// the recent peak of the demand.
 type arena struct {
 	memory []byte
 
 	mutex sync.Mutex
 	slabs [slabCount]slab
-	// usedSlabCount is the number of slabs that have ever held a buffer.
+	// usedSlabCount is the number of slabs that may occupy memory.
 	usedSlabCount int
+	// recentSlabCount is the number of slabs that allocations have needed since the last shrink.
+	recentSlabCount int
 }
 
 // slab is divided into equal slots while it holds a buffer.
@@ -66,6 +68,7 @@ func (a *arena) allocateBuffer(capacity int) *Buffer {
 		candidate.slotBytes = capacity
 		candidate.usedSlots |= 1 << slotIndex
 		a.usedSlabCount = max(a.usedSlabCount, slabIndex+1)
+		a.recentSlabCount = max(a.recentSlabCount, slabIndex+1)
 		offset := slabIndex*slabBytes + slotIndex*capacity
 		return &Buffer{data: a.memory[offset : offset+capacity : offset+capacity], arena: a, arenaOffset: offset}
 	}
@@ -79,7 +82,22 @@ func (a *arena) freeSlot(offset int) {
 	owner.usedSlots &^= 1 << (offset % slabBytes / owner.slotBytes)
 }
 
-// GetArenaBytes returns the memory that buffers occupy outside the Go heap. It never falls.
+func (a *arena) shrink() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for a.usedSlabCount > a.recentSlabCount && a.slabs[a.usedSlabCount-1].usedSlots == 0 {
+		a.usedSlabCount--
+		_ = unix.Madvise(a.memory[a.usedSlabCount*slabBytes:][:slabBytes], unix.MADV_DONTNEED) // A failure only keeps the pages.
+	}
+	a.recentSlabCount = 0
+}
+
+// ShrinkArena frees the memory that no buffer has needed since its last call.
+func ShrinkArena() {
+	sharedArena.shrink()
+}
+
+// GetArenaBytes returns the memory that buffers occupy outside the Go heap.
 func GetArenaBytes() int64 {
 	sharedArena.mutex.Lock()
 	defer sharedArena.mutex.Unlock()
