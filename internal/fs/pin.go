@@ -77,12 +77,15 @@ func (f *FileSystem) pinInode(ctx context.Context, open *openInode) (uint64, err
 		if !f.openTable.beginPin(open, sessionID) {
 			return sessionID, nil
 		}
-		isLive, err := f.addPin(ctx, sessionID, open.inode)
+		isLive, isWritten, err := f.addPin(ctx, sessionID, open.inode)
 		if err != nil {
 			return 0, err
 		}
 		if isLive {
-			f.openTable.finishPin(open)
+			// The creation of an open inode may still be in flight. A later round then pins it.
+			if isWritten {
+				f.openTable.finishPin(open)
+			}
 			return sessionID, nil
 		}
 		if err := f.renewSession(ctx, sessionID); err != nil {
@@ -97,27 +100,28 @@ func (f *FileSystem) pinInode(ctx context.Context, open *openInode) (uint64, err
 //
 // One transaction would need no such case. But it would hold a lock on the inode while it
 // waits for the session's range, and an overload there would spread to every open file.
-func (t *transactor) addPin(ctx context.Context, sessionID, inode uint64) (isLive bool, err error) {
+func (t *transactor) addPin(ctx context.Context, sessionID, inode uint64) (isLive, isWritten bool, err error) {
 	group := schema.GetSessionGroup(sessionID)
 	// The index is complete once the session has ended, because it cannot grow without the heartbeat key.
 	if _, err := t.kv.Commit(ctx, &wire.Transaction{AnchorGroup: group, Operations: []*wire.Operation{
 		kv.Check(group, schema.HeartbeatKey(sessionID), kv.Exists()),
 		kv.Put(group, schema.PinIndexKey(sessionID, inode), &wire.Value{}),
 	}}); err != nil {
-		return false, ignoreConditionError(err)
+		return false, false, ignoreConditionError(err)
 	}
-	// An inode that is already deleted gets no pin, because no reclaimer would visit it.
+	// An inode that does not exist gets no pin, because no reclaimer would visit it.
 	outcome, err := t.kv.Commit(ctx, &wire.Transaction{AnchorGroup: inode, Operations: []*wire.Operation{
 		kv.Check(inode, schema.AccessKey(), kv.Exists()),
 		kv.Put(inode, schema.PinKey(sessionID), &wire.Value{}),
 		buildPinChangeNotice(inode),
 	}})
-	if err == nil {
+	if isWritten = err == nil; isWritten {
 		t.guesses.recordValue(makeStoreKey(inode, schema.PinKey(sessionID)), &wire.Value{Timestamp: outcome.Timestamp})
 	} else if !isConditionError(err) {
-		return false, err
+		return false, false, err
 	}
-	return isSessionLive(ctx, t.kv, sessionID)
+	isLive, err = isSessionLive(ctx, t.kv, sessionID)
+	return isLive, isWritten, err
 }
 
 // buildPinChangeNotice fails a reclamation that has read the pins before this

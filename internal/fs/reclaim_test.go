@@ -2,6 +2,7 @@ package fs_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/rpc/memnet"
 )
 
 // The documented bounds, checked in virtual time.
@@ -136,6 +140,27 @@ func TestFileWithAnotherLinkIsNotReclaimed(t *testing.T) {
 		client.unlinkPath("directory/second")
 		assertErrno(t, syscall.ENOENT, getError(client.Link(t.Context(), superuser, inode, fs.RootInode, "revived")))
 		assert.Less(t, cluster.waitUntilReclaimed(inode), reclamationBound)
+	})
+}
+
+func TestFileIsPinnedAlthoughAPinRoundPrecededItsCreation(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		client.writeFile("first", nil)
+		// Only the first store request is late, and that is the creation.
+		var isDelayed atomic.Bool
+		cluster.Network.SetMessageFaults(memnet.MessageFaults{
+			DelayProbability: 1, MaxDelay: 15 * time.Second,
+			Matches: func(source, _ string, method rpc.Method) bool {
+				return source == client.process.Name && method == kv.MethodExecute && !isDelayed.Swap(true)
+			},
+		})
+		startTime := time.Now()
+		file, _, err := client.CreateUnnamed(t.Context(), superuser, fs.RootInode, syscall.O_RDWR, 0o644)
+		require.NoError(t, err)
+		require.Greater(t, time.Since(startTime), 3*time.Second, "the delay spans a pin round")
+		time.Sleep(observationTime)
+		assert.NoError(t, writeAt(t, file, []byte("data"), 0))
 	})
 }
 
