@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// maximumKillDelay is about the duration of a commit under load, so that a kill races with it.
-	maximumKillDelay = 30 * time.Millisecond
+	// maximumKillDelay is about the longest commit under load, so that some kills come before it and some after.
+	maximumKillDelay = 300 * time.Millisecond
 	sizePollInterval = 200 * time.Millisecond
 )
 
@@ -238,7 +238,7 @@ func (r *atomicRun) commitWrite(writer *atomicWriter, isKilled bool) {
 	startTime := time.Now()
 	_ = writer.input.Close() // wait reports a failure of the writer
 	if isKilled {
-		time.Sleep(rand.N(maximumKillDelay))
+		time.Sleep(rand.N(maximumKillDelay >> rand.N(4)))
 		_ = writer.command.Process.Kill() // it may have exited
 	}
 	err := writer.wait()
