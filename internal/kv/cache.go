@@ -184,7 +184,10 @@ func (c *leaseCache) recallKeys(keys []*wire.Read) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, key := range keys {
-		c.deleteEntry(cacheKey{key.Group, string(key.Key)})
-		c.deleteFilter(cacheKey{key.Group, string(key.Key)})
+		if key.GetKeyHashScan() != nil {
+			c.deleteFilter(cacheKey{key.Group, string(key.Key)})
+		} else {
+			c.deleteEntry(cacheKey{key.Group, string(key.Key)})
+		}
 	}
 }

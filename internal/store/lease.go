@@ -39,8 +39,8 @@ func (r *rangeServer) grantLeases(request *wire.ReadRequest) []time.Duration {
 	// The grant must last as long as the client may use it, so the clock is read second.
 	expiry := r.store.clock.source.ReadMonotonic() + duration
 	for index, read := range request.Reads {
-		if duration > 0 && read.GetScan() == nil && isLeasable(read.Group) &&
-			r.store.leases.Grant(request.LeaseClientId, readlease.Key{Group: read.Group, Key: string(read.Key)}, expiry) {
+		key := readlease.Key{Group: read.Group, Key: string(read.Key), IsPrefix: read.GetKeyHashScan() != nil}
+		if duration > 0 && read.GetScan() == nil && isLeasable(read.Group) && r.store.leases.Grant(request.LeaseClientId, key, expiry) {
 			durations[index] = duration
 		}
 	}
@@ -101,7 +101,7 @@ func (r *rangeServer) leaseAfterCommit(ctx context.Context, id *wire.RequestID, 
 }
 
 // listWrittenKeys returns the leasable keys that command may change or lock, and the client that sent them.
-// It includes the prefix of each key, which stands for the leases of a wire.KeyHashScan.
+// It includes the prefix of each key.
 // A resolution needs none: its keys have been locked, and so unreadable, since their prepare.
 func listWrittenKeys(command *wire.Command) (keys []readlease.Key, writerID uint64) {
 	operations, id := command.GetCommit().GetOperations(), command.GetCommit().GetRequestId()
@@ -113,7 +113,7 @@ func listWrittenKeys(command *wire.Command) (keys []readlease.Key, writerID uint
 			key := string(operation.Key)
 			keys = append(keys, readlease.Key{Group: operation.Group, Key: key})
 			if len(key) > wire.HashedPrefixLength {
-				keys = append(keys, readlease.Key{Group: operation.Group, Key: key[:wire.HashedPrefixLength]})
+				keys = append(keys, readlease.Key{Group: operation.Group, Key: key[:wire.HashedPrefixLength], IsPrefix: true})
 			}
 		}
 	}

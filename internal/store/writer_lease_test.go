@@ -139,3 +139,13 @@ func TestPrefixWithManyKeysGetsNoFilter(t *testing.T) {
 		}
 	})
 }
+
+func TestWriteKeepsLeaseOnKeyThatEqualsItsPrefix(t *testing.T) {
+	runWithLease(t, func(t *testing.T, cluster *testcluster.Cluster, reader *testcluster.Client) {
+		prefix := getNumberedKey(1)[:wire.HashedPrefixLength]
+		_, err := reader.KV.ReadCached(t.Context(), kv.ReadKey(getGroup(0), prefix))
+		require.NoError(t, err)
+		requireCommit(t, cluster.NewClient(), putNumberedKey(1))
+		require.True(t, reader.KV.GetLeased(getGroup(0), make([]*wire.Value, 1), prefix))
+	})
+}

@@ -57,7 +57,11 @@ func (t *Table) queueRecall(clientID uint64, key Key, expiry time.Duration) *rec
 		h.batches = append(h.batches, &recallBatch{id: rand.Uint64(), acknowledged: make(chan struct{})})
 	}
 	batch := h.batches[len(h.batches)-1]
-	batch.keys, batch.expiry = append(batch.keys, &wire.Read{Group: key.Group, Key: []byte(key.Key)}), max(batch.expiry, expiry)
+	read := &wire.Read{Group: key.Group, Key: []byte(key.Key)}
+	if key.IsPrefix {
+		read.Selection = &wire.Read_KeyHashScan{KeyHashScan: &wire.KeyHashScan{}}
+	}
+	batch.keys, batch.expiry = append(batch.keys, read), max(batch.expiry, expiry)
 	select {
 	case h.queued <- struct{}{}:
 	default:

@@ -22,6 +22,8 @@ const (
 type Key struct {
 	Group uint64
 	Key   string
+	// IsPrefix selects the lease of a wire.KeyHashScan, which covers the keys that extend Key.
+	IsPrefix bool
 }
 
 // Table holds the grants of one node. It is safe for concurrent use.
