@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/nereidfs/nereid/internal/buffer"
 	"github.com/nereidfs/nereid/internal/storage/wal"
 )
 
@@ -129,7 +130,7 @@ func (e *Engine) recoverState() (err error) {
 	e.log, err = wal.Open(wal.Config{
 		FS:            e.ballast,
 		Directory:     e.config.Directory,
-		SegmentBytes:  int(e.options.MemTableSize / segmentsPerMemTable),
+		SegmentBytes:  int(e.options.MemTableSize/segmentsPerMemTable) &^ (buffer.Alignment - 1),
 		MaxSpareCount: maxReleasableSegmentCount,
 		OnSegmentFull: func() {
 			e.syncSignal.notify()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/metrics"
 	"github.com/nereidfs/nereid/internal/storage"
+	"github.com/nereidfs/nereid/internal/storage/directio"
 )
 
 const (
@@ -105,7 +106,7 @@ func (c *fileCache) openFile(segmentID uint64) (*segmentFile, error) {
 		return nil, err
 	}
 	opened := &segmentFile{File: file, engine: c.engine, syncDurations: &c.syncDurations, syncLock: make(chan struct{}, 1)}
-	if err := opened.enableDirectIO(); err != nil {
+	if err := directio.Enable(opened); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return opened, nil

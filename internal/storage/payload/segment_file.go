@@ -39,18 +39,6 @@ func (f *segmentFile) getDescriptor() (descriptor int, hasDescriptor bool) {
 	return int(f.Fd()), f.Fd() != vfs.InvalidFd
 }
 
-// enableDirectIO bypasses the page cache, if the filesystem supports that.
-func (f *segmentFile) enableDirectIO() error {
-	if _, hasDescriptor := f.getDescriptor(); !hasDescriptor {
-		return nil
-	}
-	_, err := unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT)
-	if errors.Is(err, unix.EINVAL) {
-		return nil
-	}
-	return err
-}
-
 // writeGroup is a set of concurrent writes that share one sync. It accepts
 // writes until the first of them finishes, and the last one syncs.
 type writeGroup struct {

@@ -3,6 +3,8 @@ package wal
 import (
 	"encoding/binary"
 	"hash/crc32"
+
+	"github.com/nereidfs/nereid/internal/buffer"
 )
 
 // A frame is a header, records, and zeros up to a multiple of blockBytes, so a write
@@ -15,7 +17,9 @@ const (
 	previousEndOffset = 16
 	frameHeaderBytes  = 24
 	recordHeaderBytes = 4
-	blockBytes        = 4096
+	blockBytes        = buffer.Alignment
+	// initialFrameBytes holds most frames.
+	initialFrameBytes = 256 << 10
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -46,6 +50,18 @@ type frame struct {
 	previousEnd Position
 	// content begins with the header.
 	content []byte
+	// memory holds content, except in a decoded frame.
+	memory *buffer.Buffer
+}
+
+// reserve lets content grow by byteCount, and then to a whole block, within aligned memory.
+func (f *frame) reserve(byteCount int) {
+	if length := len(f.content) + byteCount; length > cap(f.content) {
+		previous := f.memory
+		f.memory = buffer.Allocate(max(length, initialFrameBytes))
+		f.content = append(f.memory.Bytes()[:0], f.content...)
+		previous.Release()
+	}
 }
 
 func (f *frame) getEnd() Position {

@@ -22,7 +22,7 @@ type Config struct {
 	FS vfs.FS
 	// Directory must exist. Files that are not segments are ignored.
 	Directory string
-	// SegmentBytes is the size of a new segment, and at least 64 KiB. A large record extends it.
+	// SegmentBytes is the size of a new segment, a multiple of 4 KiB. A large record extends it.
 	SegmentBytes int
 	// MaxSpareCount is the number of released segments that are kept for reuse.
 	MaxSpareCount int
@@ -44,8 +44,6 @@ type Log struct {
 	// sealed holds the frames that await their write, in order. open follows them and receives records.
 	sealed []frame
 	open   frame
-	// spareContent is the buffer of a frame that has been written.
-	spareContent []byte
 
 	// writeLock is held during a write and its sync, and guards the remaining fields.
 	writeLock chan struct{}
@@ -88,6 +86,7 @@ func (l *Log) Append(parts ...[]byte) (Position, error) {
 		l.mutex.Lock()
 	}
 	defer l.mutex.Unlock()
+	l.open.reserve(recordHeaderBytes + length)
 	l.open.content = binary.LittleEndian.AppendUint32(l.open.content, uint32(length))
 	position := l.open.getEnd()
 	for _, part := range parts {
@@ -117,8 +116,7 @@ func (l *Log) sealFrame() {
 }
 
 func (l *Log) beginFrame(position Position) {
-	l.open = frame{position: position, previousEnd: l.GetEnd(), content: append(l.spareContent[:0], make([]byte, frameHeaderBytes)...)}
-	l.spareContent = nil
+	l.open = frame{position: position, previousEnd: l.GetEnd(), content: make([]byte, frameHeaderBytes)}
 }
 
 // SyncTo makes the records before end durable. end is at most GetEnd(). After
@@ -164,9 +162,7 @@ func (l *Log) writeNextFrame() (err error) {
 	defer l.mutex.Unlock()
 	l.sealed[copy(l.sealed, l.sealed[1:])] = frame{}
 	l.sealed = l.sealed[:len(l.sealed)-1]
-	if cap(blocks) <= 2*l.config.SegmentBytes {
-		l.spareContent = blocks
-	}
+	next.memory.Release()
 	return nil
 }
 

@@ -11,6 +11,9 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/storage/directio"
 )
 
 const (
@@ -133,6 +136,9 @@ func (s *segmentSet) prepareSegment(number uint64) (opened openSegment, err erro
 		opened.file, err = fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	}
 	if err == nil {
+		err = directio.Enable(opened.file)
+	}
+	if err == nil {
 		err = fillWithZeros(opened.file, int64(s.config.SegmentBytes))
 	}
 	if err != nil {
@@ -151,9 +157,11 @@ func fillWithZeros(file vfs.File, length int64) error {
 	if err != nil || info.Size() >= length {
 		return err
 	}
-	zeros := make([]byte, min(zeroFillBytes, length))
-	for offset := info.Size(); offset < length; offset += zeroFillBytes {
-		if _, err := file.WriteAt(zeros[:min(zeroFillBytes, length-offset)], offset); err != nil {
+	zeros := buffer.Allocate(zeroFillBytes)
+	defer zeros.Release()
+	clear(zeros.Bytes())
+	for offset := info.Size() / blockBytes * blockBytes; offset < length; offset += zeroFillBytes {
+		if _, err := file.WriteAt(zeros.Bytes()[:min(zeroFillBytes, length-offset)], offset); err != nil {
 			return err
 		}
 	}
