@@ -19,6 +19,7 @@ lint: $(TOOLS)/golangci-lint
 
 generate: $(TOOLS)/buf $(TOOLS)/protoc-gen-go $(TOOLS)/protoc-gen-go-vtproto
 	$(TOOLS)/buf generate
+	for file in bin/generated/internal/wire/*; do mv "$$file" "internal/wire/$$(basename "$$file" _vtproto.pb.go)_unsafe_vtproto.pb.go"; done
 
 DURATION ?= 1h
 SEED ?= 1

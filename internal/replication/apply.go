@@ -51,7 +51,7 @@ func (r *Replica) applyCommands(entries []*raftpb.Entry) (int, *wire.RaftEntryHe
 }
 
 func (r *Replica) writeCommands(entries []*raftpb.Entry) (results []any, change *wire.RaftEntryHeader, err error) {
-	batch := r.host.config.Engine.NewIndexedBatch()
+	batch := r.host.config.Engine.NewIndexedBatch(pebble.WithMaxRetainedSizeBytes(maxApplyBatchBytes))
 	defer batch.Close()
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()

@@ -83,8 +83,9 @@ func (m *Machine) Load(descriptor *wire.RangeDescriptor, encodedState []byte) er
 
 // Apply evaluates one wire.Command and returns a *Result. An error means that the replica's storage failed.
 func (m *Machine) Apply(batch *pebble.Batch, descriptor *wire.RangeDescriptor, encodedCommand []byte) (any, error) {
+	// The keys and data of command alias the log entry, which is immutable.
 	command := &wire.Command{}
-	if err := command.UnmarshalVT(encodedCommand); err != nil {
+	if err := command.UnmarshalVTUnsafe(encodedCommand); err != nil {
 		return nil, fmt.Errorf("decode a command of range %016x: %w", descriptor.RangeId, err)
 	}
 	m.descriptor = descriptor

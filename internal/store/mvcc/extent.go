@@ -60,7 +60,8 @@ func decodeExtent(endOffset int64, value *wire.Value) (storedExtent, bool) {
 }
 
 // scanExtents yields the extents that overlap [offset, endOffset), unclipped. It
-// looks for inline extents only in the gaps between source extents.
+// looks for inline extents only in the gaps between source extents. In a Writer, the
+// data of an extent is valid only until the next, so a fold copies nothing that it replaces.
 func (r *Reader) scanExtents(group uint64, prefix []byte, offset, endOffset int64) iter.Seq[storedExtent] {
 	return func(yield func(storedExtent) bool) {
 		gapOffset := offset
@@ -89,7 +90,7 @@ func (r *Reader) scanKind(group uint64, prefix []byte, kind byte, offset, endOff
 			return
 		}
 		firstKey := encodeExtentKey(prefix, kind, offset+1)
-		for row := range r.Scan(NewSpan(group, firstKey, append(encodeExtentKey(prefix, kind, maxEndOffset), 0))) {
+		for row := range r.scanWithoutCopies(NewSpan(group, firstKey, append(encodeExtentKey(prefix, kind, maxEndOffset), 0))) {
 			if len(row.Key) != len(firstKey) {
 				continue
 			}

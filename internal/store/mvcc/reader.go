@@ -100,24 +100,36 @@ func (r *Reader) readLatest(group uint64, key []byte) *wire.Value {
 }
 
 func (r *Reader) decodeValue(encoded []byte) *wire.Value {
+	return r.decodeValueWith((*wire.Value).UnmarshalVT, encoded)
+}
+
+func (r *Reader) decodeValueWith(unmarshal func(*wire.Value, []byte) error, encoded []byte) *wire.Value {
 	value := &wire.Value{}
-	if err := value.UnmarshalVT(encoded); err != nil {
+	if err := unmarshal(value, encoded); err != nil {
 		r.recordError(fmt.Errorf("decode stored value: %w", err))
 	}
 	return value
 }
 
+// scanWithoutCopies is Scan, except that in a Writer each row is valid only until the next.
+func (r *Reader) scanWithoutCopies(span Span) iter.Seq[*wire.Row] {
+	if r.cache == nil {
+		return r.Scan(span)
+	}
+	return r.scanLatest(span, (*wire.Value).UnmarshalVTUnsafe)
+}
+
 // Scan yields the rows of span in order. It does not see writes made after it starts.
 func (r *Reader) Scan(span Span) iter.Seq[*wire.Row] {
 	if r.timestamp == 0 {
-		return r.scanLatest(span)
+		return r.scanLatest(span, (*wire.Value).UnmarshalVT)
 	}
 	return func(yield func(*wire.Row) bool) {
 		yieldIfVisible := func(row *wire.Row) bool { return row.Value.Timestamp > r.timestamp || yield(row) }
 		getNextSuperseded, stop := iter.Pull(r.scanSuperseded(span))
 		defer stop()
 		superseded, _ := getNextSuperseded()
-		for row := range r.scanLatest(span) {
+		for row := range r.scanLatest(span, (*wire.Value).UnmarshalVT) {
 			isSuperseded := false
 			for superseded != nil {
 				order := compareKeys(superseded.Group, superseded.Key, row.Group, row.Key)
@@ -140,12 +152,12 @@ func (r *Reader) Scan(span Span) iter.Seq[*wire.Row] {
 	}
 }
 
-func (r *Reader) scanLatest(span Span) iter.Seq[*wire.Row] {
+func (r *Reader) scanLatest(span Span, unmarshal func(*wire.Value, []byte) error) iter.Seq[*wire.Row] {
 	return func(yield func(*wire.Row) bool) {
 		start, end := getEngineSpan(storage.TableLatest, span)
 		for engineKey, encoded := range r.ScanEngine(start, end) {
 			group, key := storage.DecodeKey(engineKey)
-			if !yield(&wire.Row{Group: group, Key: bytes.Clone(key), Value: r.decodeValue(encoded)}) {
+			if !yield(&wire.Row{Group: group, Key: bytes.Clone(key), Value: r.decodeValueWith(unmarshal, encoded)}) {
 				return
 			}
 		}
