@@ -211,7 +211,7 @@ func (r *Replica) handleReady(offer *wire.RaftSnapshotOffer) error {
 			if r.leader != nil && r.leader.withholdCommitIndex(message) {
 				continue
 			}
-			if !r.host.sendMessage(r.convertToWire(message)) && message.GetType() == raftpb.MsgApp {
+			if !r.sendRaftMessage(message) && message.GetType() == raftpb.MsgApp {
 				r.raft.ReportUnreachable(message.GetTo())
 			}
 		}

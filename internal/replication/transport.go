@@ -20,6 +20,9 @@ var (
 	methodFetchSnapshotPage = rpc.Method{ID: 20, Name: "replication.FetchSnapshotPage", Class: rpc.ClassBulk, MinimumRole: certificate.RoleNode}
 )
 
+// minBackgroundSendBytes is the size from which sending costs more than waking another goroutine.
+const minBackgroundSendBytes = 8 << 10
+
 // readIndexContextLength is the length of the context of a Raft heartbeat that has one.
 const readIndexContextLength = 8
 
@@ -29,6 +32,20 @@ func getMessageType(message *wire.RaftMessage) raftpb.MessageType {
 
 // sendMessage never blocks. It returns false if message was dropped.
 func (h *Host) sendMessage(message *wire.RaftMessage) bool {
+	return h.sendMessageWith((*rpc.Client).Send, message)
+}
+
+// sendRaftMessage leaves the encryption and the system call of a large append to
+// another goroutine if earlier entries are in flight, whose apply would otherwise wait.
+func (r *Replica) sendRaftMessage(message *raftpb.Message) bool {
+	converted := r.convertToWire(message)
+	if converted.Index > r.appliedIndex && measureEntries(converted) >= minBackgroundSendBytes {
+		return r.host.sendMessageWith((*rpc.Client).SendInBackground, converted)
+	}
+	return r.host.sendMessage(converted)
+}
+
+func (h *Host) sendMessageWith(send func(*rpc.Client, string, rpc.Method, rpc.Message) bool, message *wire.RaftMessage) bool {
 	address, isKnown := h.config.ResolveAddress(message.ToNodeId)
 	if !isKnown || !h.isRunning() || !h.getPeer(message.ToNodeId).hasConfirmedDisk.Load() {
 		return false
@@ -39,7 +56,7 @@ func (h *Host) sendMessage(message *wire.RaftMessage) bool {
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgTimeoutNow:
 		method = methodLogMessage
 	}
-	return h.config.Client.Send(address, method, message)
+	return send(h.config.Client, address, method, message)
 }
 
 // newReply returns a message of kind to the sender of message.

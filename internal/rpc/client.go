@@ -141,6 +141,16 @@ func (c *Client) exchangeFrames(ctx context.Context, address string, method Meth
 // Messages of one class arrive in order while their connection lasts. Those of
 // a failed connection may be lost, or arrive after those of its successor.
 func (c *Client) Send(address string, method Method, message Message) bool {
+	return c.sendMessage(address, method, message, (*frameWriter).flush)
+}
+
+// SendInBackground is Send for a caller that has other work. Another goroutine
+// encrypts and writes the message, which costs a wakeup.
+func (c *Client) SendInBackground(address string, method Method, message Message) bool {
+	return c.sendMessage(address, method, message, (*frameWriter).flushInBackground)
+}
+
+func (c *Client) sendMessage(address string, method Method, message Message, flush func(*frameWriter)) bool {
 	frame, err := encodeFrame(frameHeader{kind: kindOneWay, methodID: method.ID}, message, nil)
 	if err != nil {
 		c.logger.Error("dropped a one-way message", "method", method.Name, "address", address, "error", err)
@@ -149,11 +159,11 @@ func (c *Client) Send(address string, method Method, message Message) bool {
 	if c.faultInjector != nil {
 		return c.sendFrameWithFault(address, method, frame)
 	}
-	return c.sendFrame(address, method, frame)
+	return c.sendFrame(address, method, frame, flush)
 }
 
 // sendFrame takes the ownership of frame.
-func (c *Client) sendFrame(address string, method Method, frame outgoingFrame) bool {
+func (c *Client) sendFrame(address string, method Method, frame outgoingFrame, flush func(*frameWriter)) bool {
 	peer, err := c.lockReachablePeer(address)
 	if err != nil {
 		frame.release()
@@ -168,7 +178,7 @@ func (c *Client) sendFrame(address string, method Method, frame outgoingFrame) b
 	}
 	writer.enqueue(frame)
 	peer.mutex.Unlock()
-	writer.flush()
+	flush(writer)
 	return true
 }
 

@@ -67,7 +67,7 @@ func (c *Client) exchangeFramesWithFault(ctx context.Context, address string, me
 
 func (c *Client) sendFrameWithFault(address string, method Method, frame outgoingFrame) bool {
 	fault := c.faultInjector.DrawFault(address, method)
-	transmit := func(frame outgoingFrame) { c.sendFrame(address, method, frame) }
+	transmit := func(frame outgoingFrame) { c.sendFrame(address, method, frame, (*frameWriter).flush) }
 	if fault.DuplicateDelay > 0 {
 		c.transmitLater(fault.DuplicateDelay, c.duplicateFrame(frame), transmit)
 	}
@@ -77,7 +77,7 @@ func (c *Client) sendFrameWithFault(address string, method Method, frame outgoin
 	case fault.Delay > 0:
 		c.transmitLater(fault.Delay, frame, transmit)
 	default:
-		return c.sendFrame(address, method, frame) || fault.DuplicateDelay > 0
+		return c.sendFrame(address, method, frame, (*frameWriter).flush) || fault.DuplicateDelay > 0
 	}
 	return true
 }
