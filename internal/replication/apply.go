@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"math/bits"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,6 +11,9 @@ import (
 	"github.com/nereidfs/nereid/internal/storage"
 	"github.com/nereidfs/nereid/internal/wire"
 )
+
+// applyOverheadBytes is about what a command writes beyond its own size.
+const applyOverheadBytes = 256
 
 // applyEntries handles a MsgStorageApply. The entries are durable in the log, so
 // their effects are not synced: a restart applies them again.
@@ -51,7 +55,12 @@ func (r *Replica) applyCommands(entries []*raftpb.Entry) (int, *wire.RaftEntryHe
 }
 
 func (r *Replica) writeCommands(entries []*raftpb.Entry) (results []any, change *wire.RaftEntryHeader, err error) {
-	batch := r.host.config.Engine.NewIndexedBatch(pebble.WithMaxRetainedSizeBytes(maxApplyBatchBytes))
+	// A batch that grows is copied each time. A power of two lets the next one reuse the memory.
+	var estimatedBytes uint
+	for _, entry := range entries {
+		estimatedBytes += uint(len(entry.Data)) + applyOverheadBytes
+	}
+	batch := r.host.config.Engine.NewIndexedBatchWithSize(1 << bits.Len(estimatedBytes))
 	defer batch.Close()
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
