@@ -16,10 +16,11 @@ import (
 
 // Limits of one range.
 const (
-	maxAppendBytes     = 1 << 20
-	maxInFlightBytes   = 16 << 20
-	maxInFlightCount   = 256
-	maxApplyBatchBytes = 4 << 20
+	maxAppendBytes   = 1 << 20
+	maxInFlightBytes = 16 << 20
+	maxInFlightCount = 256
+	// maxApplyBatchBytes bounds the time for which an apply delays the next append.
+	maxApplyBatchBytes = 256 << 10
 )
 
 const (
@@ -70,7 +71,7 @@ func (r *Replica) runRound(inbox *inbox) error {
 	r.advanceGate()
 	r.admitRequests(inbox.proposals, inbox.read)
 	inbox.proposals, inbox.read = nil, nil
-	if err := r.drainReady(); err != nil || r.isShutDown {
+	if err := r.drainReadyUntilInput(); err != nil || r.isShutDown {
 		return err
 	}
 
@@ -83,7 +84,7 @@ func (r *Replica) runRound(inbox *inbox) error {
 		return err
 	}
 	r.setTimer(deadline)
-	return r.drainReady()
+	return r.drainReadyUntilInput()
 }
 
 // startRaft creates r.raft if it is nil. The library is never ticked, and its
@@ -182,6 +183,17 @@ func (r *Replica) runRoundCleanups() {
 func (r *Replica) drainReady() error {
 	for !r.isShutDown && r.raft.HasReady() {
 		if err := r.handleReady(nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// drainReadyUntilInput leaves further applies to the next round once that has
+// input. New entries then replicate while the earlier ones are applied.
+func (r *Replica) drainReadyUntilInput() error {
+	for !r.isShutDown && r.raft.HasReady() {
+		if err := r.handleReady(nil); err != nil || r.mailbox.hasInput() {
 			return err
 		}
 	}

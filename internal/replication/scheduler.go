@@ -150,6 +150,13 @@ func (r *Replica) takeInbox(isLast bool) inbox {
 	return taken
 }
 
+// hasInput reports whether another round is certain to follow.
+func (m *mailbox) hasInput() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.hasWork
+}
+
 // finishRound reports whether the replica needs another round.
 func (m *mailbox) finishRound() bool {
 	m.mutex.Lock()
