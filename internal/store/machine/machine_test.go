@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"bytes"
 	"math"
 	"testing"
 
@@ -50,8 +51,10 @@ func (r *testRange) apply(command *wire.Command) *Result {
 	encoded, err := command.MarshalVT()
 	require.NoError(r.t, err)
 	batch := r.engine.NewIndexedBatch()
+	original := bytes.Clone(encoded)
 	result, err := r.Apply(batch, r.descriptor, encoded)
 	require.NoError(r.t, err)
+	require.Equal(r.t, original, encoded, "Apply modified the log entry")
 	require.NoError(r.t, r.engine.Apply(batch, pebble.NoSync))
 	require.NoError(r.t, r.Load(r.descriptor, r.EncodeState()))
 	return result.(*Result)
