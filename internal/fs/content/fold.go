@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// foldPageBytes limits the memory of one fold.
-	foldPageBytes = 4 << 20
+	// A fold reads one window and the start of the next, so that the syncs of
+	// writers wait behind few payloads. It reads foldPageBytes while the file has over foldBacklogBytes inline.
+	smallFoldPageBytes = pieceSize + pieceSize/8
+	foldPageBytes      = 4 << 20
+	foldBacklogBytes   = 4 * foldPageBytes
 	// maxFoldPageCount limits one fold, so that a busy file yields its slot to others.
 	maxFoldPageCount = 64
 	// A tail that stays inline is joined into one extent once it has more than maxTailCount.
@@ -31,12 +34,16 @@ type foldState struct {
 
 // foldFile moves the inline extents from state.cursor to the end of the file into intents.
 func (s *Store) foldFile(ctx context.Context, inode uint64, state *foldState) error {
+	pageBytes := uint32(smallFoldPageBytes)
 	for range maxFoldPageCount {
-		results, err := s.kv.Read(ctx, buildExtentRead(inode, &wire.ExtentScan{Offset: state.cursor, EndOffset: MaxFileSize, ByteLimit: foldPageBytes}))
+		results, err := s.kv.Read(ctx, buildExtentRead(inode, &wire.ExtentScan{Offset: state.cursor, EndOffset: MaxFileSize, ByteLimit: pageBytes}))
 		if err != nil || !isAlive(results[0].Value) {
 			return err
 		}
 		page := results[0]
+		if page.Value.GetField(wire.ExtentFieldInlineBytes) > foldBacklogBytes {
+			pageBytes = foldPageBytes
+		}
 		spans, tail := planFold(page.Extents)
 		operations, err := s.buildFoldEpilogue(ctx, inode, page, tail)
 		if err != nil {
