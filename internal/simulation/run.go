@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ import (
 	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/node"
+	"github.com/nereidfs/nereid/internal/storage"
 	"github.com/nereidfs/nereid/internal/testcluster"
 )
 
@@ -66,7 +68,7 @@ func Run(t *testing.T, seed uint64, scheduler Scheduler, logOutput io.Writer) {
 	var lastRandom uint64
 	synctest.Test(t, func(t *testing.T) {
 		scheduler.SetSeed(seed)
-		s.t, s.logger = t, newLogger(logOutput)
+		s.t, s.logger = t, newLogger(corruptionDetector{logOutput, s})
 		startCollector(t)
 		s.runScenario(seed)
 		lastRandom = rand.Uint64()
@@ -91,6 +93,20 @@ func newLogger(output io.Writer) *slog.Logger {
 			return attribute
 		},
 	}))
+}
+
+// corruptionDetector reads the log. No fault damages an engine, and a node that
+// found damage after a crash would hide that by rebuilding itself from its peers.
+type corruptionDetector struct {
+	output     io.Writer
+	simulation *simulation
+}
+
+func (d corruptionDetector) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte(storage.ErrCorrupt.Error())) {
+		d.simulation.reportViolation("recovery", "%s", bytes.TrimSpace(line))
+	}
+	return d.output.Write(line)
 }
 
 // startCollector collects garbage while every other goroutine is blocked, where it cannot change their order.
