@@ -93,6 +93,9 @@ func (r *Replica) receiveAppend(message *wire.RaftMessage) {
 	if r.host.gatedBytes.Load() > maxGatedBytes && measureEntries(message) > 0 && (len(r.gate) > 0 || getPriority(message) == storage.Background) {
 		return // The leader repeats it.
 	}
+	if r.refuseForSpace(message) {
+		return
+	}
 	parts, err := divideAppend(message)
 	if err != nil {
 		r.host.logger.Warn("dropped an invalid append", "range_id", r.rangeID, "from_node_id", message.FromNodeId, "error", err)

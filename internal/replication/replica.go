@@ -56,7 +56,8 @@ type Replica struct {
 	// roundCleanups release payloads once the entries of this round are in the engine.
 	roundCleanups []func()
 	// gate holds the appends that wait for payloads, in arrival order.
-	gate []*gatedAppend
+	gate         []*gatedAppend
+	spaceRefusal spaceRefusal
 	// leader is nil unless the replica leads.
 	leader   *leaderState
 	follower followerState

@@ -70,6 +70,9 @@ func listPayloads(references []*wire.PayloadReference) []*wire.PayloadReference 
 
 // stagePage takes the references that decodePage returned for page.
 func (h *Host) stagePage(ctx context.Context, message *wire.RaftMessage, page *wire.RaftSnapshotPage, references []*wire.PayloadReference) error {
+	if err := h.config.Payloads.CheckReplicationSpace(page.SizeVT()); err != nil && page.SizeVT() > maxReserveWriteBytes {
+		return err
+	}
 	if err := h.snapshots.receiveRate.WaitN(ctx, page.SizeVT()); err != nil {
 		return err
 	}

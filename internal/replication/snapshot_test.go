@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -175,5 +176,22 @@ func TestRestartCompletesInstallation(t *testing.T) {
 		assert.NoError(t, raftlog.ScanRows(host.config.Engine, start, end, func(key, _ []byte) (bool, error) {
 			return false, errors.New("a staged row or its marker remains")
 		}))
+	})
+}
+
+func TestFullFollowerSkipsItsBacklogAndReturnsWithSpace(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		const valueCount, valueBytes = 100, 32 << 10
+		c.requireConvergence()
+		c.crashNode(2)
+		for group := range uint64(valueCount) {
+			c.writeValue(group, strings.Repeat("v", valueBytes))
+		}
+		c.startNode(2)
+		c.nodes[2].disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30})
+		time.Sleep(2 * truncation.StallTimeout)
+		assert.Less(t, c.getProcess(2).config.Engine.Metrics().WAL.BytesIn, uint64(valueBytes))
+		c.nodes[2].disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30})
+		c.requireConvergence()
 	})
 }

@@ -39,7 +39,8 @@
 // messages and responses that wait on a connection. A queued request is bounded
 // by its blocked caller, and leaves the queue if that caller cancels. The
 // server does not know the length of a response before its handler returns, so
-// a handler that allocates a large one calls ReserveResponse first.
+// a handler that allocates a large one calls ReserveResponse first, or
+// GrowResponse while it builds it.
 //
 // # Lock order
 //

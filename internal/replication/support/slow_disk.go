@@ -11,6 +11,9 @@ const (
 	// A disk is slow from minSlowLatency on, if it is also slowFactor times slower than most peers.
 	minSlowLatency = 300 * time.Millisecond
 	slowFactor     = 8
+	// From stalledLatency on, stalledFactor suffices, because busy peers would otherwise excuse syncs of seconds.
+	stalledLatency = 600 * time.Millisecond
+	stalledFactor  = 3
 	// latencyWindow is the least time for which a sync is remembered, and half of the most.
 	latencyWindow = 5 * time.Second
 )
@@ -20,7 +23,7 @@ const (
 func IsDiskSlow(latency time.Duration, peerLatencies []time.Duration) bool {
 	fastCount := 0
 	for _, peerLatency := range peerLatencies {
-		if peerLatency < latency/slowFactor {
+		if peerLatency < latency/slowFactor || latency >= stalledLatency && peerLatency < latency/stalledFactor {
 			fastCount++
 		}
 	}

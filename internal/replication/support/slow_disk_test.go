@@ -21,3 +21,10 @@ func TestSyncLatencyExcludesAPauseOfTheProcess(t *testing.T) {
 	monitor.EndSync(4 * time.Second)
 	assert.Equal(t, time.Second, monitor.GetLatency(4*time.Second))
 }
+
+func TestDiskIsSlowRelativeToBusyPeers(t *testing.T) {
+	busyPeers := []time.Duration{150 * time.Millisecond, 200 * time.Millisecond}
+	assert.False(t, IsDiskSlow(500*time.Millisecond, busyPeers))
+	assert.True(t, IsDiskSlow(700*time.Millisecond, busyPeers))
+	assert.False(t, IsDiskSlow(2*time.Second, []time.Duration{time.Second, time.Second}))
+}

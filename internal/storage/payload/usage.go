@@ -75,6 +75,11 @@ func (s *Store) GetUsage() Usage {
 	}
 }
 
+// CheckReplicationSpace returns ErrNoSpace if length bytes from another replica would leave less than half of the reserve.
+func (s *Store) CheckReplicationSpace(length int) error {
+	return s.checkSpace(int64(length), admitReplicated)
+}
+
 func (s *Store) checkSpace(length int64, level admission) error {
 	measured := s.measureSpace()
 	reserveBytes := measured.getReserveBytes()
