@@ -118,6 +118,8 @@ Bulk responses are now reserved before they are read: 128 MiB for a node, and 8 
 
 ## Misses
 
+The first three and the one on ENOSPC were addressed later; see `write-stalls.md`.
+
 - A disk at 40 MiB/s stalled two calls for just over 2 s, and a nearly full disk of 256 MiB stalled one for 7.6 s.
 - A mount with 100 or more concurrent calls can exceed 256 MiB.
 - Responses with inline extents or listings are bounded for each request and each connection, but not across clients.

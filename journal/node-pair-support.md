@@ -15,7 +15,7 @@ Only the last was built; the others were rejected by reasoning.
 | The library's lease reads | They consult no clock, so a paused leader answers. |
 | Support between node pairs, and no ticks at all | Chosen. |
 
-A follower's node supports the leader's node for 1 s after each heartbeat (every 200 ms). The leader relies on 0.9 s from the send time that the follower echoes. A follower's responses name the epoch of support in which it bound itself, so a lease is a comparison of epochs and one clock reading. Heartbeats are one-way and carry the echo, which halves their number.
+A follower's node supports the leader's node for 1 s after each heartbeat (every 200 ms). The leader relies on 0.9 s from the send time that the follower echoes. A follower's responses name the epoch of support in which it bound itself, so a lease is a comparison of epochs and one clock reading. Heartbeats are one-way and carry the echo, which halves their number. These times were later cut to 0.7 s, 100 ms and 0.63 s (`write-stalls.md`); the figures below are from before.
 
 ## Measured
 

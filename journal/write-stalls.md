@@ -9,7 +9,7 @@ at once. With a log of slow requests on a real cluster, no request took over 1.1
 
 **Cause.** Most findings follow Pebble's "memtable count limit reached" within 2 s. That stall stops every
 range of a node. The others are probably a failover of 1.0 to 1.3 s plus a queue behind the kernel's lock on
-renames or on a directory, on a saturated machine; that was not shown.
+renames or on a directory, on a saturated machine; that was not shown at first; see below.
 
 **Attempts.** One run each, seed 9, on the same machine. A node logs at most one stall in 10 s.
 
@@ -23,6 +23,68 @@ renames or on a directory, on a saturated machine; that was not shown.
 The last two gained nothing beyond the noise, and were dropped. Every remaining stall that was examined was on
 a node that had just returned from a fault, and was catching up from its logs.
 
-**Open.** Gating the appends does not bound what they cause: many ranges pass the gate at once, and each entry is
-written again when it is applied. The next step is one byte budget per node for catch-up appends and their
-applies, refilled by flushes, and the same pacing for inline writes at the leader.
+## The other causes
+
+A mount and a node now log each request of over 1 s with its slow steps (`internal/slowlog`). These runs used a build
+that logged from 0.6 s, with every change of a replica's role, and a soak that logged calls from 1.1 or 1.3 s.
+All ran on virtual machines with 8 saturated cores. Each figure is from one run.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The failover itself | 0.95 to 1.12 s for the requests to one range | Support lasts 0.7 s, with a heartbeat every 100 ms (d225188): 0.70 to 0.85 s in virtual time. Read leases shrink from 0.5–0.9 s to 0.43–0.63 s, and heartbeats double. With 0.6 s, no support between healthy nodes lapsed in 50 faults. RPC needs 0.6 s to detect silence, so less gains nothing. |
+| A second's delay before an election | Both survivors forgot their leader, and one campaigned exactly 1 s later. They had been paused earlier, and so had measured a sync of 0.6 s. | A sync is timed in ticks of the process, and a heartbeat with an old echo gives no clock offset. A node that avoids leadership waits 150 ms for each fit voter, not 1 s. |
+| Starved lock waiters | One prepare met a new shared lock for 2.4 s, once a commit took 50 to 100 ms. Prepares yielded for 20 ms, and never to a waiter with locks. | A younger prepare yields until the waiter has finished (9d1796c). In `TestStreamOfSharedLocksStarvesNoWriter` the write never committed before, and takes at most 0.53 s now. Most of those locks were pins, which no longer take any. |
+| The queue behind the kernel's lock on the root directory | `mkdir` took 2.7 s with no fault, while no request of a mount took 0.7 s. | A refused `rmdir`, which `os.RemoveAll` always tries first, held that lock for four commits. It now only reads (d6104ac). Its own gain was not measured. |
+| Memtable stalls | Rounds of 1.3 to 1.8 s on a node that had just returned | Large writes are paced by the flushes (ab6568a). |
+
+**Wrong guesses.** Retry backoff, lease recall and payload pulls were in none of the slow calls that were examined. A leadership
+transfer to a node that has just failed holds proposals for about as long as the failover, in parallel with it.
+
+| Build | Seeds | Minutes | Calls over 1.1 s | Over 2 s | Longest |
+|---|---|---|---|---|---|
+| Before (2d8ef58) | 7, 8 | 10, 10 | not logged | 3, 0 | 2.18 s |
+| Shorter failover, no delay after a pause | 7, 8 | 17, 17 | 19, 165 | 0, 13 | 2.74 s |
+| Also fewer moves, and concurrent pins | 19 | 15 | 48 | 0 | 1.88 s |
+| Also the order of waiters | 7, 8 | 12, 12 | 0, 0 | 0 | |
+| Also paced writes, before their commit | 7, 8 | 12, 12 | 17, 1 | 0 | 1.62 s |
+| Paced writes as committed | 9, 19 | 12, 15 | 0, 6 | 0 | |
+| Also the cheaper `rmdir` | 7, 8 | 10, 10 | 0, 16 | 0 | 1.55 s |
+
+The machines differ and drift, so the counts of one row say little about one change. Most of these runs were stopped before their final checks.
+
+## Space and memory
+
+After everything was deleted, a node held its ballast of 16 MiB, 15 MiB of spare log segments and 70 kB of tables. An idle node now
+deletes the spares. A run of 4 minutes went from 90 MiB on 5 nodes to 138 MiB on 7, or from 18 to 19.7 MiB a node. The soak allowed
+64 MiB more for each node and stopped waiting there, which explains most of the earlier figures. It now allows 8.
+
+The live heap after 9 minutes was 24 MB in a mount and 30 MB in a node. A node's resident memory swings between 110 and 260 MiB with
+its collector, and one run of 12 minutes failed on that (146 to 214 MiB). The arena of large buffers only grew, and now shrinks after 10 to 20 s.
+
+| Threads on one mount, 6 s | Peak MiB before | After |
+|---|---|---|
+| 100 readers of 4 MiB | 228 | 156 |
+| 128 writers of 4 MiB | 288 | 216 |
+| 200 writers of 1 MiB | 333 | 169 |
+| 1,000 writers of 128 KiB | 390 | 197 |
+| 208 mixed readers and writers | 435 | 249 |
+
+A limit on the FUSE workers was rejected by reasoning: requests would wait in the kernel without a timeout, and behind any range that is
+unavailable. Their pages are bounded instead, and a waiting write is read again from its caller.
+
+## A slow or full disk
+
+With one of six nodes limited to 40 MiB/s, a write took 4.05 s. Its busy peers had syncs of 0.2 s, so the node counted as slow only at 1.6 s.
+From 0.6 s on, three times the peers' latency now suffices. The longest call of the next run took 0.91 s.
+
+Sixteen writers of 30 kB files filled one ext4 filesystem of 256 MiB among three nodes. They overran its reserve of 29 MiB before the leaders
+knew, and its engine could then neither flush nor delete, for good. Refusing only committed entries changed nothing. A follower now refuses any large
+entry that would use the last half of its reserve, unless the entry stays uncommitted for 0.5 s (`replication/space.go`). The longest call
+then took 0.66 s, and a write of 16 MiB succeeded 4.5 s after the deletion.
+
+## Open
+
+- No run of an hour is recorded here.
+- A call that waits for a directory's lock in the kernel adds its queue to a failover. On a saturated machine that reached 1.6 s.
+- An engine with no space at all, as when two full followers must accept a burst, stays stuck until space is added. In one such run a create failed with EIO after 25 s although two nodes were healthy; the cause was not established.
+- The planner limits copies by count. Only the receiver limits their bytes, to a fixed 256 MiB/s.
