@@ -87,8 +87,11 @@ func (t *Transaction) WriteAt(ctx context.Context, data []byte, offset int64) er
 			length := min(int64(len(data)), getNextBoundary(offset, pieceSize)-offset)
 			if length < pieceSize {
 				t.pending = append(t.pending, data[:length]...)
-			} else if err := t.stageBytes(ctx, data[:length], offset); err != nil {
-				return err
+			} else {
+				length = int64(len(data) - len(data)%pieceSize)
+				if err := t.stageBytes(ctx, data[:length], offset); err != nil {
+					return err
+				}
 			}
 			data, offset = data[length:], offset+length
 		}
