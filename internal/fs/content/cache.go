@@ -133,13 +133,8 @@ func (c *cache) copyPrefix(ctx context.Context, inode uint64, piece *wire.Extent
 		c.mutex.Lock()
 		entry := c.findEntry(key, sourceOffset)
 		c.mutex.Unlock()
-		if entry == nil {
+		if entry == nil || !entry.waitForFetch(ctx) {
 			break
-		}
-		select {
-		case <-entry.completed:
-		case <-ctx.Done():
-			return copiedLength
 		}
 		data := c.useEntry(entry, getSourceEndOffset(piece))
 		if data == nil {
@@ -149,6 +144,22 @@ func (c *cache) copyPrefix(ctx context.Context, inode uint64, piece *wire.Extent
 		data.Release()
 	}
 	return copiedLength
+}
+
+// waitForFetch reports false if ctx ends first. It does not use ctx for a
+// completed entry, because a mount then starts no timer for the request.
+func (e *cacheEntry) waitForFetch(ctx context.Context) bool {
+	select {
+	case <-e.completed:
+		return true
+	default:
+	}
+	select {
+	case <-e.completed:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // useEntry records a read up to sourceEndOffset. It returns a reference to the
