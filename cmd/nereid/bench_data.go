@@ -14,6 +14,7 @@ func newMixedWritesCommand() *cobra.Command {
 	addSizeFlag(command.Flags(), &benchmark.MinWriteSize, "min-write-size", 4<<10, "lower bound of the log-uniform size of a write")
 	addSizeFlag(command.Flags(), &benchmark.MaxWriteSize, "max-write-size", 4<<20, "upper bound of the log-uniform size of a write")
 	command.Flags().BoolVar(&benchmark.IsShuffled, "shuffle", false, "write in random order instead of by offset")
+	command.Flags().BoolVar(&benchmark.IsPresized, "presize", false, "set the size of the file before the writes")
 	return command
 }
 

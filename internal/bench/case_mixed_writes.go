@@ -24,6 +24,8 @@ type MixedWrites struct {
 	MinWriteSize, MaxWriteSize int64
 	// IsShuffled takes the spans in random order instead of by offset.
 	IsShuffled bool
+	// IsPresized sets the size first. The kernel serializes the writes that extend a file, on each mount.
+	IsPresized bool
 }
 
 func (c *MixedWrites) validate() error {
@@ -52,6 +54,13 @@ func (c *MixedWrites) planSpans(content keystream) (spans []span) {
 
 func (c *MixedWrites) writeFiles(ctx context.Context, run *caseRun) error {
 	spans := c.planSpans(run.content)
+	if c.IsPresized {
+		if err := useFile(run.getPath(0, dataFileName), createFlags, func(file descriptor) error {
+			return callOnPath("ftruncate", file.path, func() error { return unix.Ftruncate(file.number, c.FileSize) })
+		}); err != nil {
+			return err
+		}
+	}
 	var takenCount atomic.Int64
 	var latencies histogram
 	elapsed, err := runWorkers(ctx, c.WorkerCount, func(ctx context.Context, workerIndex int) error {

@@ -36,7 +36,7 @@ var testCases = map[string]struct {
 		return &SkewedRead{WorkerCount: 3, FileSize: 100_000, ReadSize: 7001, Duration: testDuration}
 	}, dataFileName, true},
 	"mixed writes": {func() Case {
-		return &MixedWrites{WorkerCount: 3, FileSize: 300_000, MinWriteSize: 100, MaxWriteSize: 70_000, IsShuffled: true}
+		return &MixedWrites{WorkerCount: 3, FileSize: 300_000, MinWriteSize: 100, MaxWriteSize: 70_000, IsShuffled: true, IsPresized: true}
 	}, dataFileName, true},
 	"tail": {func() Case { return &Tail{ReaderCount: 2, WriteSize: 5000, Duration: testDuration} }, dataFileName, true},
 }
