@@ -68,14 +68,14 @@ func TestIdleSessionsSpreadOverNodes(t *testing.T) {
 		}})
 		// The epoch is a single key, so its leader receives one of the two requests of each heartbeat.
 		const window = 4 * time.Second
-		c.WaitUntil("no node receives more than 60% of the requests", func() bool {
+		c.WaitUntil("one node receives at most 60% of the requests, and each other at most 600 a second", func() bool {
 			time.Sleep(window)
 			mutex.Lock()
 			defer mutex.Unlock()
 			defer clear(requestCounts)
 			counts := slices.Sorted(maps.Values(requestCounts))
 			t.Logf("requests in %v, by node: %v", window, counts)
-			return slices.Max(counts) <= *scaleSessionCount*int(window.Seconds())*6/10
+			return slices.Max(counts) <= *scaleSessionCount*int(window.Seconds())*6/10 && counts[len(counts)-2] <= 600*int(window.Seconds())
 		})
 		assert.Equal(t, *scaleSessionCount, c.countSessionKeys(), "no session has expired")
 	})

@@ -251,15 +251,19 @@ func TestClusterConvergesAtScale(t *testing.T) {
 		for _, member := range truth.Members {
 			records = append(records, member.Record)
 		}
+		initialHeapBytes := getHeapBytes()
 		var routes []*wire.Route
 		for _, route := range truth.Routes {
 			routes = append(routes, route.CloneVT())
 		}
+		sharedHeapBytes := getHeapBytes()
 		c.addNodes(records, records, routes)
 		t.Logf("every node sees all nodes live after %v", c.waitForNodes("all nodes are live", c.nodes, c.hasAllLiveNodes))
 		time.Sleep(5 * time.Second)
 
 		assert.Less(t, c.measureTraffic("idle", func() { time.Sleep(20 * time.Second) }), 2000.0)
+		t.Logf("a node needs %d kB of heap for the routes, and %d kB for their indexes, the members and the connections",
+			(sharedHeapBytes-initialHeapBytes)/1000, (getHeapBytes()-sharedHeapBytes)/int64(len(records))/1000)
 		assert.Less(t, c.measureTraffic("each node writes 100 MB/s", func() {
 			for range 100 {
 				c.usedBytes.Add(10e6)
@@ -283,14 +287,13 @@ func TestClusterConvergesAtScale(t *testing.T) {
 		})
 
 		c.measureTraffic("growth", func() {
-			heapBytes := getHeapBytes()
 			c.mutex.Lock()
 			newRecords := truth.addNodes(makeDefaultDomains(max(1, *scaleNodeCount/100)))
 			truth.moveCount, truth.transferCount = 0, 0
 			c.mutex.Unlock()
 			added := c.addNodes(newRecords, c.nodes[0].directory.ListPeers(), nil)
 			fillDelay := c.waitForNodes("the new nodes know all routes", added, func(view *directory.Directory) bool { return len(view.ListRoutes()) == len(routes) })
-			t.Logf("%d new nodes know all routes after %v, in %d kB of heap each", len(added), fillDelay, (getHeapBytes()-heapBytes)/int64(len(added))/1000)
+			t.Logf("%d new nodes know all routes after %v", len(added), fillDelay)
 			balanceDelay := c.waitForBalance()
 			t.Logf("placement ends after %v, %d moves and %d transfers", balanceDelay, truth.moveCount, truth.transferCount)
 		})
