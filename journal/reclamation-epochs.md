@@ -27,7 +27,7 @@ failovers kept coming (`TestSessionsSurviveRepeatedFailovers`).
   close does not wait for another epoch. Every unlink resets that flag, or a linked `O_TMPFILE` would be deleted
   under a reader.
 - A pin is anchored at its session, not at its inode. Anchored at an unavailable inode, it would leave a lock on the
-  heartbeat key, and the session could neither renew nor expire.
+  heartbeat key, and the session could neither renew nor expire. [A later change](pins-at-scale.md) removed the distributed transaction.
 - Each kind of work scans the work index itself. With one shared scan, a backlog of orphans would slow the epoch, and
   with it the expiry of sessions.
 - Pins are one transaction per inode, 32 at a time. In a batch, one unavailable range would fail the others.
