@@ -47,10 +47,11 @@ transfer to a node that has just failed holds proposals for about as long as the
 | Also fewer moves, and concurrent pins | 19 | 15 | 48 | 0 | 1.88 s |
 | Also the order of waiters | 7, 8 | 12, 12 | 0, 0 | 0 | |
 | Also paced writes, before their commit | 7, 8 | 12, 12 | 17, 1 | 0 | 1.62 s |
-| Paced writes as committed | 9, 19 | 12, 15 | 0, 6 | 0 | |
-| Also the cheaper `rmdir` | 7, 8 | 10, 10 | 0, 16 | 0 | 1.55 s |
+| Paced writes as committed | 9, 19 | 12, 15 | 0, 6 | 0 | 1.30 s |
+| Also the cheaper `rmdir` | 7, 8 | 15, 14 | 0, 16 | 0 | 1.55 s |
 
 The machines differ and drift, so the counts of one row say little about one change. Most of these runs were stopped before their final checks.
+The last two passed them, with 1.2 million calls and over 3,000 moves each, and ended with 147 and 130 MiB on 7 nodes.
 
 ## Space and memory
 
