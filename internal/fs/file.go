@@ -88,6 +88,9 @@ func (file *File) OpenView(ctx context.Context, offset, length int64) (*View, er
 	if file.isDirectory {
 		return nil, newInodeError(file.GetInode(), syscall.EISDIR)
 	}
+	if offset == 0 {
+		file.fileSystem.prefetcher.prefetchListedBytes(ctx, file.GetInode())
+	}
 	view, err := file.reader.OpenView(ctx, offset, length)
 	if err != nil {
 		return nil, err

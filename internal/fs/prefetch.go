@@ -2,7 +2,6 @@ package fs
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,9 +18,6 @@ const (
 	prefetchLength = 256
 	// maxPrefetchedDirectoryCount bounds the directories whose lookups are tracked.
 	maxPrefetchedDirectoryCount = 1024
-	// maxListingCount bounds the listings that wait for a lookup, and maxListingAge their wait.
-	maxListingCount = 64
-	maxListingAge   = time.Second
 	// maxConcurrentPrefetchCount bounds the prefetches in progress. A further one is skipped.
 	maxConcurrentPrefetchCount = 16
 	// maxMissInterval is the longest time between two misses that count together.
@@ -46,10 +42,11 @@ type prefetcher struct {
 	workers  sync.WaitGroup
 
 	// mutex guards the other fields, and every lookupPattern.
-	mutex        sync.Mutex
-	patterns     *simplelru.LRU[uint64, *lookupPattern]
-	listings     *simplelru.LRU[uint64, listing]
-	runningCount int
+	mutex    sync.Mutex
+	patterns *simplelru.LRU[uint64, *lookupPattern]
+	// listings is keyed by directory, and listedFiles by the inode of each file whose attributes were prefetched.
+	listings, listedFiles *simplelru.LRU[uint64, *listing]
+	runningCount          int
 }
 
 // lookupPattern describes the recent lookups of files in one directory.
@@ -60,12 +57,6 @@ type lookupPattern struct {
 	window                   prefetchWindow
 	// hitCount is the number of cached lookups since window was requested.
 	hitCount int
-}
-
-// listing is all entries of a small directory, which this client listed at time.
-type listing struct {
-	entries []Entry
-	time    time.Time
 }
 
 // prefetchWindow is a sequence of entries that has been prefetched.
@@ -79,9 +70,10 @@ type prefetchWindow struct {
 
 func newPrefetcher(client *kv.Client) *prefetcher {
 	patterns, _ := simplelru.NewLRU[uint64, *lookupPattern](maxPrefetchedDirectoryCount, nil) // Only a non-positive capacity fails.
-	listings, _ := simplelru.NewLRU[uint64, listing](maxListingCount, nil)
+	listings, _ := simplelru.NewLRU[uint64, *listing](maxListingCount, nil)
+	listedFiles, _ := simplelru.NewLRU[uint64, *listing](maxListedFileCount, nil)
 	lifetime, cancel := context.WithCancel(context.Background())
-	return &prefetcher{kv: client, lifetime: lifetime, cancel: cancel, patterns: patterns, listings: listings}
+	return &prefetcher{kv: client, lifetime: lifetime, cancel: cancel, patterns: patterns, listings: listings, listedFiles: listedFiles}
 }
 
 func (p *prefetcher) close() {
@@ -90,36 +82,6 @@ func (p *prefetcher) close() {
 	p.cancel()
 	p.mutex.Unlock()
 	p.workers.Wait()
-}
-
-// recordListing keeps entries, which must not change, for prefetchListed.
-func (p *prefetcher) recordListing(directory uint64, entries []Entry) {
-	if p.kv.UsesLeases() && len(entries) > 1 {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.listings.Add(directory, listing{entries, time.Now()})
-	}
-}
-
-// prefetchListed runs before a lookup that missed. If directory has just been listed, it caches
-// all its files in one round trip, and returns true. find, tar, cp -r and rm -r look each of them up.
-func (p *prefetcher) prefetchListed(ctx context.Context, directory uint64, name string) bool {
-	p.mutex.Lock()
-	listed, _ := p.listings.Peek(directory)
-	isListedFile := slices.ContainsFunc(listed.entries, func(entry Entry) bool { return entry.Name == name && !entry.isDirectory() })
-	if isListedFile {
-		p.listings.Remove(directory)
-	}
-	p.mutex.Unlock()
-	if !isListedFile || time.Since(listed.time) > maxListingAge {
-		return false
-	}
-	reads := []*wire.Read{kv.ReadKey(directory, schema.AccessKey())}
-	for _, entry := range listed.entries {
-		reads = appendLookupReads(reads, directory, entry)
-	}
-	p.readForCall(ctx, reads)
-	return true
 }
 
 // readForCall caches reads while a call waits. After a failure, the call makes its own requests.

@@ -162,3 +162,34 @@ func TestLookupsAfterListingTakeOneRequest(t *testing.T) {
 		require.Equal(t, "value", string(value))
 	})
 }
+
+func TestReadsAfterListingShareOneRequestAndServeNothingStale(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		const fileCount = 10
+		writer, reader := cluster.openClient(), cluster.openClient()
+		directory := writer.makeDirectory("directory")
+		for index := range fileCount {
+			writer.writeFile("directory/"+getFileName(index), []byte(getFileName(index)))
+		}
+		handle, err := reader.OpenDirectory(t.Context(), superuser, directory)
+		require.NoError(t, err)
+		defer handle.Close()
+		_, err = handle.ReadEntries(t.Context(), 0)
+		require.NoError(t, err)
+		readFile := func(index int) string {
+			attributes, err := reader.Lookup(t.Context(), superuser, directory, getFileName(index))
+			require.NoError(t, err)
+			file, _, err := reader.OpenFile(t.Context(), superuser, attributes.Inode, syscall.O_RDONLY)
+			require.NoError(t, err)
+			defer file.Close(t.Context())
+			return string(readAll(t, file))
+		}
+		requestCount := cluster.countRequests(reader)
+		for index := range fileCount - 1 {
+			require.Equal(t, getFileName(index), readFile(index))
+		}
+		require.EqualValues(t, 3, requestCount.Load(), "the attributes, the first file and the others")
+		require.NoError(t, writeAt(t, writer.openFile("directory/"+getFileName(fileCount-1)), []byte("overwritten"), 0))
+		require.Equal(t, "overwritten", readFile(fileCount-1))
+	})
+}
