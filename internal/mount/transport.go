@@ -17,8 +17,8 @@ const (
 	messageBufferLength = maxRequestLength + 16<<10
 	// maxReaderCount and maxSpareCount bound the idle workers, each of which keeps its buffer.
 	// The kernel wakes an idle reader under the lock of its queue, so a request is cheaper if it finds none.
-	maxReaderCount = 3
-	maxSpareCount  = 21
+	maxReaderCount = 4
+	maxSpareCount  = 20
 	// sequentialRequestCount is the number of consecutive requests that make their thread the sole caller.
 	sequentialRequestCount = 64
 	// A sole caller is polled for pollCount requests after slowReadCount consecutive
