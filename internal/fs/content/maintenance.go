@@ -58,7 +58,7 @@ type taskKey struct {
 	encodedRequestID string
 }
 
-// ageKey identifies one version of a row, or all intents of a request.
+// ageKey identifies one version of a row, all intents of a request, or all commit records of an inode.
 type ageKey struct {
 	task      taskKey
 	key       string
@@ -94,7 +94,7 @@ func (s *Store) RunMaintenance(ctx context.Context, scanMarks ScanMarksFunc) {
 
 func newMaintainer(s *Store) *maintainer {
 	m := &maintainer{store: s, queuedTasks: map[taskKey]bool{}, foldStates: map[uint64]*foldState{}}
-	m.commits = newHandler("resolve commits", 0, s.resolveCommits)
+	m.commits = newHandler("resolve commits", resolveDelay, s.resolveCommits)
 	m.intents = newHandler("settle intents", intentDelay, s.settleIntents)
 	m.releases = newHandler("classify released extents", 0, s.classifyReleases)
 	m.garbage = newHandler("collect garbage", retentionTime, s.collectGarbage)
@@ -146,7 +146,7 @@ func (m *maintainer) startDueTasks(ctx context.Context, scanMarks ScanMarksFunc)
 			return true
 		}
 		age := ageKey{task: key}
-		if key.handler != m.intents {
+		if key.handler != m.intents && key.handler != m.commits {
 			age.key, age.timestamp = string(row.Key), row.Value.GetTimestamp()
 		}
 		// The time is read after the row, so that the row is at least as old as it appears.

@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// resolveDelay lets the commits of a file share the log entries that resolve them.
+	resolveDelay = time.Second
 	// intentDelay is how long an intent stays marked before its request is examined.
 	intentDelay = 5 * time.Second
 	// maxBatchLength limits the operations or reads of one maintenance request.
