@@ -49,9 +49,6 @@ func (c *Client) Commit(ctx context.Context, transaction *wire.Transaction, leas
 func (c *Client) commitRequest(ctx context.Context, transaction *wire.Transaction, leasedOperations []*wire.Operation) (*wire.Outcome, error) {
 	write := c.cache.beginWrite(transaction, leasedOperations)
 	defer write.end()
-	if canWitness(transaction) {
-		return c.commitWithWitnesses(ctx, transaction)
-	}
 	call := rangeCall{request: newTransactionRequest(transaction)}
 	if len(write.leasedReads) > 0 {
 		call.request.LeasedReads, call.beforeAttempt = write.leasedReads, c.pollRecalls

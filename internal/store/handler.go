@@ -80,9 +80,6 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, at
 	var err error
 	switch body := request.Body.(type) {
 	case *wire.RangeRequest_Transaction:
-		if request.IsWitnessed {
-			return nil, r.witnessTransaction(ctx, body.Transaction)
-		}
 		if body.Transaction.MayShareCommand {
 			response.Outcome, err = r.commitSharedAppend(ctx, body.Transaction)
 		} else {

@@ -155,9 +155,7 @@ type RangeRequest struct {
 	UnreachableNodeId uint64 `protobuf:"fixed64,13,opt,name=unreachable_node_id,json=unreachableNodeId,proto3" json:"unreachable_node_id,omitempty"`
 	// leased_reads run after a transaction has committed. They are optional for the node,
 	// which answers only those that it can lease without waiting.
-	LeasedReads []*Read `protobuf:"bytes,20,rep,name=leased_reads,json=leasedReads,proto3" json:"leased_reads,omitempty"`
-	// is_witnessed belongs to the prototype in kv/witness.go.
-	IsWitnessed   bool `protobuf:"varint,21,opt,name=is_witnessed,json=isWitnessed,proto3" json:"is_witnessed,omitempty"`
+	LeasedReads   []*Read `protobuf:"bytes,20,rep,name=leased_reads,json=leasedReads,proto3" json:"leased_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,13 +313,6 @@ func (x *RangeRequest) GetLeasedReads() []*Read {
 		return x.LeasedReads
 	}
 	return nil
-}
-
-func (x *RangeRequest) GetIsWitnessed() bool {
-	if x != nil {
-		return x.IsWitnessed
-	}
-	return false
 }
 
 type isRangeRequest_Body interface {
@@ -1719,7 +1710,7 @@ var File_internal_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/request.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\x1a\x1finternal/wire/transaction.proto\"\x98\x06\n" +
+	"\x1binternal/wire/request.proto\x12\vnereid.wire\x1a\x19internal/wire/range.proto\x1a\x1finternal/wire/transaction.proto\"\xf5\x05\n" +
 	"\fRangeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
 	"\x12observed_timestamp\x18\x02 \x01(\x03R\x11observedTimestamp\x12<\n" +
@@ -1736,8 +1727,7 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\aresolve\x18\v \x01(\v2\x1b.nereid.wire.ResolveRequestH\x00R\aresolve\x12:\n" +
 	"\bchecksum\x18\f \x01(\v2\x1c.nereid.wire.ChecksumRequestH\x00R\bchecksum\x12.\n" +
 	"\x13unreachable_node_id\x18\r \x01(\x06R\x11unreachableNodeId\x124\n" +
-	"\fleased_reads\x18\x14 \x03(\v2\x11.nereid.wire.ReadR\vleasedReads\x12!\n" +
-	"\fis_witnessed\x18\x15 \x01(\bR\visWitnessedB\x06\n" +
+	"\fleased_reads\x18\x14 \x03(\v2\x11.nereid.wire.ReadR\vleasedReadsB\x06\n" +
 	"\x04body\"\xa6\x02\n" +
 	"\rRangeResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12-\n" +

@@ -28,7 +28,6 @@ func (m *RangeRequest) CloneVT() *RangeRequest {
 	r.Group = m.Group
 	r.ObservedTimestamp = m.ObservedTimestamp
 	r.UnreachableNodeId = m.UnreachableNodeId
-	r.IsWitnessed = m.IsWitnessed
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isRangeRequest_Body }).CloneVT()
 	}
@@ -656,18 +655,6 @@ func (m *RangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
-	}
-	if m.IsWitnessed {
-		i--
-		if m.IsWitnessed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa8
 	}
 	if len(m.LeasedReads) > 0 {
 		for iNdEx := len(m.LeasedReads) - 1; iNdEx >= 0; iNdEx-- {
@@ -2115,9 +2102,6 @@ func (m *RangeRequest) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.IsWitnessed {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3218,26 +3202,6 @@ func (m *RangeRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 21:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsWitnessed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsWitnessed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
