@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -18,6 +19,7 @@ type fsckOptions struct {
 	connection connectionOptions
 	skipsData  bool
 	printsJSON bool
+	repairs    bool
 }
 
 func newFsckCommand() *cobra.Command {
@@ -25,13 +27,17 @@ func newFsckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fsck",
 		Short: "Check a live filesystem for damage",
-		Long: `Check a live filesystem from one snapshot, and change nothing: reachability, link
+		Long: `Check a live filesystem from one snapshot: reachability, link
 counts, cycles, sizes against extents, every live byte, and agreement between
-replicas. The exit status is 1 if there is damage or the check cannot finish.`,
+replicas. The exit status is 1 if there is damage or the check cannot finish.
+
+Nothing is changed without --repair, which first removes the entries of missing
+inodes, links nameless inodes into /lost+found, and corrects link counts.`,
 		Args: cobra.NoArgs,
 		RunE: bindRun(func(ctx context.Context, _ []string) error { return runFsck(ctx, options) }),
 	}
 	command.Flags().BoolVar(&options.skipsData, "metadata-only", false, "do not read the bytes of files")
+	command.Flags().BoolVar(&options.repairs, "repair", false, "repair the directory tree before the check")
 	command.Flags().BoolVar(&options.printsJSON, "json", false, "print one JSON object")
 	options.connection.addFlags(command.Flags())
 	return command
@@ -47,6 +53,11 @@ func runFsck(ctx context.Context, options fsckOptions) error {
 		return err
 	}
 	defer session.Close()
+	if options.repairs {
+		if err := fsck.Repair(ctx, session.KV, func(description string) { fmt.Fprintln(os.Stderr, "Repair:", description) }); err != nil {
+			return fmt.Errorf("the repair did not finish: %w", err)
+		}
+	}
 	report, err := fsck.Check(ctx, fsck.Config{KV: session.KV, SkipsData: options.skipsData})
 	if err != nil {
 		return fmt.Errorf("the check did not finish: %w", err)

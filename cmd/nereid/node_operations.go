@@ -46,6 +46,7 @@ func newNodeOperationCommands() []*cobra.Command {
 			newCommand("decommission NODE...", "Move all replicas off nodes, which may be down",
 				"The cluster continues the work if the command is interrupted. Repeat the command\nto follow the progress, or cancel with 'nereid node resume'."),
 		restart,
+		newNodeRecoverCommand(),
 	}
 }
 
@@ -55,15 +56,19 @@ func (o *nodeOperationOptions) newCommand(use, summary, details string) *cobra.C
 		Short: summary,
 		Long:  summary + ".\n\n" + details + "\n\nNODE is an address, a host or an ID from 'nereid status'.",
 		Args:  cobra.MinimumNArgs(1),
-		RunE:  bindRun(func(ctx context.Context, names []string) error { return runNodeOperation(ctx, *o, names) }),
+		RunE: bindRun(func(ctx context.Context, names []string) error {
+			return runWithOperator(ctx, o.connection, func(ctx context.Context, operator *lifecycle.Operator) error {
+				return runNodeOperation(ctx, operator, *o, names)
+			})
+		}),
 	}
 	addDurationFlag(command.Flags(), &o.timeout, "timeout", o.timeout, "time limit for each node; 0 waits forever")
 	o.connection.addFlags(command.Flags())
 	return command
 }
 
-func runNodeOperation(ctx context.Context, options nodeOperationOptions, names []string) error {
-	client, err := options.connection.dialCluster(ctx)
+func runWithOperator(ctx context.Context, options connectionOptions, run func(context.Context, *lifecycle.Operator) error) error {
+	client, err := options.dialCluster(ctx)
 	if err != nil {
 		return err
 	}
@@ -76,6 +81,10 @@ func runNodeOperation(ctx context.Context, options nodeOperationOptions, names [
 	if err != nil {
 		return err
 	}
+	return run(ctx, operator)
+}
+
+func runNodeOperation(ctx context.Context, operator *lifecycle.Operator, options nodeOperationOptions, names []string) error {
 	nodes, err := selectNodes(operator, names)
 	if err != nil {
 		return err

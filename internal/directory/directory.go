@@ -32,7 +32,7 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// Directory is one node's cache of the cluster. Its methods do not block.
+// Directory is one node's cache of the cluster. Only DeclareLost blocks.
 type Directory struct {
 	config    Config
 	nodeID    uint64
@@ -41,6 +41,10 @@ type Directory struct {
 	topologySignal chan struct{}
 	// addressSignal fires when the result of ListPeers changes.
 	addressSignal chan struct{}
+	// lossSignal fires when this node is declared lost.
+	lossSignal chan struct{}
+	// saveMutex orders the calls of SavePeers.
+	saveMutex sync.Mutex
 
 	mutex   sync.RWMutex
 	members map[uint64]memberEntry
@@ -60,6 +64,7 @@ func New(config Config) *Directory {
 		sessionID:       rand.Uint64() | 1,
 		topologySignal:  make(chan struct{}, 1),
 		addressSignal:   make(chan struct{}, 1),
+		lossSignal:      make(chan struct{}, 1),
 		members:         map[uint64]memberEntry{},
 		answeringCounts: map[string]int{},
 		routes:          routing.NewTable(),
@@ -95,10 +100,16 @@ func (d *Directory) runPeerSaves(ctx context.Context) {
 			return
 		case <-d.addressSignal:
 		}
-		if err := d.config.SavePeers(d.ListPeers()); err != nil {
+		if err := d.savePeers(); err != nil {
 			d.config.Logger.Error("saving the peer addresses failed", "error", err)
 		}
 	}
+}
+
+func (d *Directory) savePeers() error {
+	d.saveMutex.Lock()
+	defer d.saveMutex.Unlock()
+	return d.config.SavePeers(d.ListPeers())
 }
 
 // InsertRoute publishes route if it is newer than the cached ones. The caller must not modify it afterwards.

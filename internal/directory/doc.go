@@ -34,5 +34,5 @@
 // clock. The ring predecessor of a suspected node probes it, which joins the
 // sides of a healed partition.
 //
-// Directory.mutex is the only lock. It is never held during a call or a callback.
+// Directory.saveMutex precedes Directory.mutex, which is never held during a call or a callback.
 package directory

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/wire"
@@ -38,7 +39,28 @@ func (d *Directory) mergeModeLocked(nodeID uint64, mode *wire.NodeMode) {
 	d.members[nodeID] = entry
 	d.appendChangeLocked(change{node: entry.record})
 	signal(d.addressSignal)
+	if nodeID == d.nodeID && IsDeclaredLost(entry.record) {
+		signal(d.lossSignal)
+	}
 }
+
+// DeclareLost durably decommissions the known ones of nodeIDs with the highest version, which no later change supersedes.
+func (d *Directory) DeclareLost(nodeIDs []uint64) error {
+	d.mutex.Lock()
+	for _, nodeID := range nodeIDs {
+		d.mergeModeLocked(nodeID, &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED, Version: math.MaxUint64})
+	}
+	d.mutex.Unlock()
+	return d.savePeers()
+}
+
+// IsDeclaredLost reports whether the node's ranges may have been recovered without it.
+func IsDeclaredLost(record *wire.NodeRecord) bool {
+	return record.GetMode().GetVersion() == math.MaxUint64
+}
+
+// WatchOwnLoss returns a channel that receives a value when this node learns that it is declared lost.
+func (d *Directory) WatchOwnLoss() <-chan struct{} { return d.lossSignal }
 
 func compareModes(a, b *wire.NodeMode) int {
 	return cmp.Or(cmp.Compare(a.GetVersion(), b.GetVersion()), cmp.Compare(a.GetValue(), b.GetValue()))

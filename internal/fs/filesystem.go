@@ -2,13 +2,10 @@ package fs
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
-	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs/content"
-	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -37,24 +34,6 @@ type FileSystem struct {
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup
 	closeOnce      sync.Once
-}
-
-// Format creates the root directory and the epoch key, unless they exist. Like
-// /tmp, the root is writable by all users and has the sticky bit.
-func Format(ctx context.Context, client *kv.Client) error {
-	root := accessRecord{inode: RootInode, mode: syscall.S_IFDIR | syscall.S_ISVTX | 0o777, parent: RootInode}
-	operations := buildInode(root, 2)
-	for _, operation := range operations {
-		operation.WithGuards(kv.IsAbsent())
-	}
-	if _, err := client.CommitIdempotent(ctx, operations...); err != nil {
-		return fmt.Errorf("create the root directory: %w", err)
-	}
-	epoch := kv.Update(schema.EpochGroup, schema.EpochKey(), kv.RaiseField(schema.EpochFieldCurrent, 1))
-	if _, err := client.CommitIdempotent(ctx, epoch.WithMark()); err != nil {
-		return fmt.Errorf("create the reclamation epoch: %w", err)
-	}
-	return nil
 }
 
 // Open starts a session on a formatted store. ctx bounds only this call.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/wire"
 )
 
 // maxRangeConcurrency bounds the pages in memory, of up to 16 MiB each.
@@ -31,6 +32,8 @@ type checker struct {
 	inodeMutex sync.Mutex
 	// inodeBlocks holds the complete inodes, sorted by number, in one block per range. No block is empty.
 	inodeBlocks [][]inodeRecord
+	// surplusEntries name a missing inode, or give a directory a second name. inodeMutex guards it.
+	surplusEntries []*wire.Row
 
 	// reportMutex guards report.
 	reportMutex sync.Mutex
@@ -39,6 +42,11 @@ type checker struct {
 
 // Check returns an error only if it could not finish. Damage is in the report.
 func Check(ctx context.Context, config Config) (*Report, error) {
+	return runCheck(ctx, config, func(ctx context.Context, c *checker) error { return c.resolvePaths(ctx) })
+}
+
+// runCheck calls finish after the check, while the snapshot is still held.
+func runCheck(ctx context.Context, config Config, finish func(context.Context, *checker) error) (*Report, error) {
 	snapshot, err := config.KV.Hold(ctx, 0, math.MaxUint64)
 	if err != nil {
 		return nil, fmt.Errorf("take a snapshot: %w", err)
@@ -62,7 +70,7 @@ func Check(ctx context.Context, config Config) (*Report, error) {
 	}
 	c.checkLinkCounts()
 	c.checkReachability()
-	return &c.report, nil
+	return &c.report, finish(ctx, c)
 }
 
 // chooseRangeConcurrency keeps about one scan on each node, so that the check disturbs a small cluster no more than a large one.

@@ -1,4 +1,4 @@
-// Package fsck checks a live filesystem and changes nothing.
+// Package fsck checks a live filesystem and, only in Repair, mends its tree.
 //
 // All metadata comes from one snapshot of every range, so concurrent calls
 // cause no false report. The check has four steps:

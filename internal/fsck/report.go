@@ -27,13 +27,18 @@ const (
 type Problem struct {
 	Kind Kind `json:"kind"`
 	// Inode is 0 for damage that belongs to no inode.
-	Inode  uint64 `json:"inode,omitempty"`
+	Inode uint64 `json:"inode,omitempty"`
+	// Path is one path of Inode. It is empty if none leads to it.
+	Path   string `json:"path,omitempty"`
 	Detail string `json:"detail"`
 }
 
 func (p Problem) String() string {
 	if p.Inode == 0 {
 		return fmt.Sprintf("%s: %s", p.Kind, p.Detail)
+	}
+	if p.Path != "" {
+		return fmt.Sprintf("%s: %q (inode %#x): %s", p.Kind, p.Path, p.Inode, p.Detail)
 	}
 	return fmt.Sprintf("%s: inode %#x: %s", p.Kind, p.Inode, p.Detail)
 }

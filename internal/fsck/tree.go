@@ -94,6 +94,7 @@ func (c *checker) checkEntry(directory *inodeRecord, row *wire.Row) {
 	target := c.findInode(number)
 	if target == nil {
 		c.reportProblem(KindDanglingEntry, row.Group, "entry %q names inode %#x, which does not exist", name, number)
+		c.surplusEntries = append(c.surplusEntries, row.CloneVT())
 		return
 	}
 	target.nameCount++
@@ -102,6 +103,9 @@ func (c *checker) checkEntry(directory *inodeRecord, row *wire.Row) {
 	}
 	if target.isDirectory() {
 		directory.subdirectoryCount++
+		if target.nameCount > 1 {
+			c.surplusEntries = append(c.surplusEntries, row.CloneVT())
+		}
 		if target.parent != row.Group {
 			c.reportProblem(KindWrongParent, number, "its parent is %#x, but it is entry %q of directory %#x", target.parent, name, row.Group)
 		}
@@ -114,6 +118,13 @@ func (c *checker) checkEntry(directory *inodeRecord, row *wire.Row) {
 	}
 }
 
+func (r *inodeRecord) getExpectedLinkCount() int32 {
+	if r.isDirectory() && (r.nameCount > 0 || r.number == schema.RootInode) {
+		return 2 + r.subdirectoryCount
+	}
+	return r.nameCount
+}
+
 func (c *checker) checkLinkCounts() {
 	for record := range c.listInodes() {
 		nameCount := record.nameCount
@@ -123,14 +134,10 @@ func (c *checker) checkLinkCounts() {
 				c.reportProblem(KindWrongParent, record.number, "the parent of the root is %#x", record.parent)
 			}
 		}
-		expectedCount := nameCount
-		if record.isDirectory() && nameCount > 0 {
-			expectedCount = 2 + record.subdirectoryCount
-			if nameCount > 1 {
-				c.reportProblem(KindWrongLinkCount, record.number, "the directory has %d names", nameCount)
-			}
+		if record.isDirectory() && nameCount > 1 {
+			c.reportProblem(KindWrongLinkCount, record.number, "the directory has %d names", nameCount)
 		}
-		if record.linkCount != expectedCount {
+		if expectedCount := record.getExpectedLinkCount(); record.linkCount != expectedCount {
 			c.reportProblem(KindWrongLinkCount, record.number, "the link count is %d, expected %d", record.linkCount, expectedCount)
 		}
 		if nameCount == 0 && !record.hasOrphanRecord {

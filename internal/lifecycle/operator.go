@@ -54,18 +54,26 @@ func (o *Operator) FindNode(name string) (*wire.NodeRecord, error) {
 	var matches []*wire.NodeRecord
 	var matchingIDs []string
 	for _, node := range o.nodes {
-		if id := fmt.Sprintf("%016x", node.NodeId); name == id || name == node.Address || strings.HasPrefix(node.Address, name+":") {
-			matches, matchingIDs = append(matches, node), append(matchingIDs, id)
+		if hasName(node, name) {
+			matches, matchingIDs = append(matches, node), append(matchingIDs, fmt.Sprintf("%016x", node.NodeId))
 		}
 	}
 	switch len(matches) {
 	case 0:
-		return nil, fmt.Errorf("no node has the address or ID %q; 'nereid status' lists the nodes", name)
+		return nil, newUnknownNodeError(name)
 	case 1:
 		return matches[0], nil
 	default:
 		return nil, fmt.Errorf("%q names %d nodes; pass one of their IDs: %s", name, len(matches), strings.Join(matchingIDs, ", "))
 	}
+}
+
+func hasName(node *wire.NodeRecord, name string) bool {
+	return name == fmt.Sprintf("%016x", node.NodeId) || name == node.Address || strings.HasPrefix(node.Address, name+":")
+}
+
+func newUnknownNodeError(name string) error {
+	return fmt.Errorf("no node has the address or ID %q; 'nereid status' lists the nodes", name)
 }
 
 func (o *Operator) callNode(ctx context.Context, address string, method rpc.Method, request, response rpc.Message) error {

@@ -52,6 +52,9 @@ func RegisterHandlers(server *rpc.Server, config ServiceConfig) {
 	rpc.Handle(server, methodAssessNode, s.handleAssessNode)
 	rpc.Handle(server, methodGetReport, s.handleGetReport)
 	rpc.Handle(server, methodRestart, s.handleRestart)
+	rpc.Handle(server, methodGetInventory, s.handleGetInventory)
+	rpc.Handle(server, methodDeclareLost, s.handleDeclareLost)
+	rpc.Handle(server, methodRecover, s.handleRecover)
 }
 
 func (s *service) handleListNodes(context.Context, *wire.ListNodesRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
@@ -82,6 +85,9 @@ func (s *service) handleSetMode(_ context.Context, request *wire.SetNodeModeRequ
 	member, err := s.findMember(request.NodeId)
 	if err != nil {
 		return nil, nil, err
+	}
+	if directory.IsDeclaredLost(member.Record) {
+		return nil, nil, fmt.Errorf("node %016x was declared lost, so it can return only as a new node", request.NodeId)
 	}
 	s.Directory.SetMode(request.NodeId, request.Mode)
 	s.Logger.Info("changed the mode of a node", "address", member.Record.Address, "mode", request.Mode)

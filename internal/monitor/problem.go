@@ -159,7 +159,7 @@ func findUnavailableRanges(status *Status) []Problem {
 	addresses := listAddresses(status, func(m node.MemberStatus) bool { return isNeeded[m.ID] })
 	action := "An election takes a few seconds. If this persists, check the network between the nodes, and their logs."
 	if len(addresses) > 0 {
-		action = fmt.Sprintf("Start or reconnect %s. Keep their data directories: a range without a majority cannot be rebuilt.", formatNames(addresses))
+		action = fmt.Sprintf("Start or reconnect %s. Keep their data directories. If their data is lost for good, 'nereid node recover NODE...' shows the last resort.", formatNames(addresses))
 	}
 	summary := FormatCount(status.UnavailableRangeCount, "range") + " without a leader or a majority: calls that need them fail with EIO"
 	return []Problem{{"ranges_unavailable", SeverityCritical, summary, action, addresses}}
@@ -183,9 +183,10 @@ func findUnderReplicatedRanges(status *Status) []Problem {
 	}
 	action := "Start the nodes that are down, or wait for the repair, which begins after --repair-delay."
 	isLost := func(m node.MemberStatus) bool { return m.Liveness == directory.Lost.String() }
+	isDown := func(m node.MemberStatus) bool { return !m.IsLive() }
 	if blockedCount > 0 {
 		action = fmt.Sprintf("No node can take a new replica of %s. Start the nodes that are down, or add a node.", FormatCount(blockedCount, "range"))
-	} else if slices.ContainsFunc(status.Nodes, isLost) {
+	} else if slices.ContainsFunc(status.Nodes, isLost) || !slices.ContainsFunc(status.Nodes, isDown) {
 		action = "The repair is in progress and needs no action. Stop no other node until it has ended."
 	}
 	summary := fmt.Sprintf("%s under-replicated (%s)", FormatCount(rangeCount, "range"), humanize.IBytes(uint64(status.Repair.UnderReplicatedBytes)))

@@ -170,6 +170,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 
 func (i *instance) startBackgroundTasks(m *member) {
 	i.tasks.Go(func() { m.directory.Run(i.lifetime) })
+	i.tasks.Go(func() { i.failOnDeclaredLoss(m.directory) })
 	i.tasks.Go(func() { i.deleteStaleStores(m.directory) })
 	i.tasks.Go(func() { m.removeExcludedReplicas(i.lifetime) })
 	if !i.config.DisablesPlacement {

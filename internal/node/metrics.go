@@ -67,7 +67,7 @@ func (m *member) writeReplicaMetrics(w metrics.Writer) {
 	w.WriteGauge("replicas", "Replicas on the node.", float64(len(replicas)))
 	w.WriteGauge("replicas_unavailable", "Replicas on the node whose range has no live leader or no live majority.", unavailableCount)
 	w.WriteGauge("ranges_led", "Ranges that the node leads.", leaderCount)
-	w.WriteGauge("ranges_under_replicated", "Ranges that the node leads with a voter that is not live.", underReplicatedCount)
+	w.WriteGauge("ranges_under_replicated", "Ranges that the node leads with a voter that is not live, or fewer than three.", underReplicatedCount)
 	w.WriteGauge("ranges_copying", "Ranges that the node leads and copies to another node, for a repair or for balance.", copyingCount)
 }
 
@@ -89,6 +89,6 @@ func assessRange(route *wire.Route, isLive map[uint64]bool) (condition rangeCond
 		}
 	}
 	condition.isAvailable = isLive[route.LeaderNodeId] && liveVoterCount > voterCount/2
-	condition.isUnderReplicated = liveVoterCount < voterCount
+	condition.isUnderReplicated = liveVoterCount < max(voterCount, directory.ReplicaCount)
 	return condition
 }

@@ -30,6 +30,15 @@ func isStoreUnusable(failure error) bool {
 	return errors.Is(failure, replication.ErrStaleDisk) || errors.Is(failure, storage.ErrCorrupt)
 }
 
+// failOnDeclaredLoss retires the store of a node that an administrator has declared lost.
+func (i *instance) failOnDeclaredLoss(cache *directory.Directory) {
+	select {
+	case <-i.lifetime.Done():
+	case <-cache.WatchOwnLoss():
+		i.fail(fmt.Errorf("%w: 'nereid node recover' has declared this node lost", replication.ErrStaleDisk))
+	}
+}
+
 // replaceStore retires the closed store and starts an instance on an empty one.
 // The old store may hold the only copy of a range whose other replicas are lost
 // too, so it is only renamed.

@@ -39,7 +39,7 @@ type Status struct {
 	// UnavailableRangeCount counts the ranges without a live leader or a live majority,
 	// and the intervals of groups for which the node knows no range.
 	UnavailableRangeCount int `json:"unavailable_range_count"`
-	// UnderReplicatedRangeCount counts the ranges with a voter that is not live.
+	// UnderReplicatedRangeCount counts the ranges with a voter that is not live, or fewer than three.
 	UnderReplicatedRangeCount int `json:"under_replicated_range_count"`
 	// SessionCount is the number of connected clients. It is nil while the system range is unavailable.
 	SessionCount *int64 `json:"session_count"`

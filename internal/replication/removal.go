@@ -37,12 +37,17 @@ func (r *Replica) announceRemoval(replicaID uint64, descriptor *wire.RangeDescri
 // all lower ones. No higher ID may be refused: the descriptor that proves the
 // removal may already list this node again.
 func (r *Replica) destroy() error {
+	return r.replaceWithTombstone(pebble.NoSync, func(batch *pebble.Batch) error { return r.host.deleteRows(batch, r.GetDescriptor()) })
+}
+
+// replaceWithTombstone is destroy with disposeRows in charge of the replica's rows.
+func (r *Replica) replaceWithTombstone(options *pebble.WriteOptions, disposeRows func(*pebble.Batch) error) error {
 	tombstone := &wire.RaftTombstone{NextReplicaId: r.replicaID + 1, WriteCounter: r.host.logWriter.counterValue.Load()}
 	r.shutDown()
 	descriptor := r.GetDescriptor()
-	err := r.host.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+	err := r.host.config.Engine.WriteBatch(options, func(batch *pebble.Batch) error {
 		return errors.Join(
-			r.host.deleteRows(batch, descriptor),
+			disposeRows(batch),
 			r.log.Destroy(batch),
 			batch.Delete(encodeRecordKey(recordApplied, r.rangeID), nil),
 			batch.Delete(encodeRecordKey(recordDescriptor, r.rangeID), nil),

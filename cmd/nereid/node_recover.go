@@ -1,0 +1,102 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nereidfs/nereid/internal/lifecycle"
+	"github.com/nereidfs/nereid/internal/wire"
+)
+
+type nodeRecoverOptions struct {
+	connection      connectionOptions
+	acceptsDataLoss bool
+}
+
+func newNodeRecoverCommand() *cobra.Command {
+	var options nodeRecoverOptions
+	command := &cobra.Command{
+		Use:   "recover LOST_NODE...",
+		Short: "Make ranges available again after the loss of their majority",
+		Long: `Make ranges available again after the permanent loss of their majority.
+
+This is the last resort, and can lose acknowledged writes. Each such range continues
+from its most current surviving replica, or empty if it has none. A named node that
+returns discards its data. Without --accept-data-loss, the command only prints its plan.
+
+LOST_NODE is an address, a host or an ID from 'nereid status'.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: bindRun(func(ctx context.Context, names []string) error {
+			return runWithOperator(ctx, options.connection, func(ctx context.Context, operator *lifecycle.Operator) error {
+				return runNodeRecover(ctx, operator, options, names)
+			})
+		}),
+	}
+	command.Flags().BoolVar(&options.acceptsDataLoss, "accept-data-loss", false, "carry out the plan, which cannot be undone")
+	options.connection.addFlags(command.Flags())
+	return command
+}
+
+func runNodeRecover(ctx context.Context, operator *lifecycle.Operator, options nodeRecoverOptions, names []string) error {
+	plan, err := operator.PlanRecovery(ctx, names)
+	if err != nil {
+		return err
+	}
+	if len(plan.Steps) == 0 {
+		fmt.Println("Every range has a majority, so there is nothing to recover.")
+		return nil
+	}
+	if err := printRecoveryPlan(plan); err != nil {
+		return err
+	}
+	if !options.acceptsDataLoss {
+		fmt.Println("Nothing was changed. If these nodes cannot be started with their data, repeat with --accept-data-loss.")
+		return nil
+	}
+	if err := operator.Recover(ctx, plan); err != nil {
+		return errors.Join(err, errors.New("the recovery is incomplete: repeat the command"))
+	}
+	fmt.Println("Recovered. Run 'nereid fsck --repair', and watch 'nereid status' until every range has three replicas.")
+	return nil
+}
+
+func printRecoveryPlan(plan *lifecycle.RecoveryPlan) error {
+	for _, node := range plan.LostNodes {
+		fmt.Printf("Lost: node %016x at %s. If it returns, it discards its data.\n", node.NodeId, node.Address)
+	}
+	table := newTable(os.Stdout)
+	fmt.Fprintln(table, "\nGROUPS\tCONTENT\tNODE\tACTION")
+	var keptCount, emptyCount int
+	for _, step := range plan.Steps {
+		action, ranges := "keep this replica", step.Ranges
+		switch {
+		case step.Source == nil:
+			action, emptyCount = "create EMPTY", emptyCount+1
+		case len(ranges) == 0:
+			action, ranges = "discard this older replica", []*wire.RangeDescriptor{step.Source}
+		default:
+			keptCount += len(ranges)
+		}
+		for _, bounds := range ranges {
+			fmt.Fprintf(table, "%016x-%016x\t%s\t%s\t%s\n", bounds.FirstGroup, bounds.LastGroup, describeContent(bounds), plan.Survivors[step.NodeId].Address, action)
+		}
+	}
+	fmt.Fprintf(table, "\nRanges with a surviving replica: %d. They lose the writes that it had not received.\n", keptCount)
+	fmt.Fprintf(table, "Ranges without one: %d. They lose all of their content.\n", emptyCount)
+	return table.Flush()
+}
+
+func describeContent(bounds *wire.RangeDescriptor) string {
+	switch {
+	case bounds.FirstGroup >= wire.FirstDataGroup:
+		return "file bytes"
+	case bounds.FirstGroup >= wire.FirstMetadataGroup:
+		return "directories and inodes"
+	default:
+		return "sessions"
+	}
+}
