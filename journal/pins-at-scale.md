@@ -35,7 +35,7 @@ The same load and faults, for the first 4.5 minutes, one run each:
 
 | | Before (a9ba3b3) | After (0b5ece0) |
 |---|---|---|
-| Calls over 2 s | Over 6,000; each worker's list was full | 550, including 17 waits for a lock |
+| Calls over 2 s | At least 6,000; each worker's list was full | 550, including 17 waits for a lock |
 | Longest call | 29.8 s | 4.8 s |
 | EIO | At least 228 | 0 |
 | Requests over 1 s in the nodes' logs | 13,740 | 113 |
