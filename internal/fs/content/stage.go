@@ -12,6 +12,7 @@ import (
 	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/slowlog"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -110,6 +111,7 @@ func (s *staging) sendHeartbeats() {
 // them all, which is before they are durable.
 func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.ReaderAt) error {
 	defer context.AfterFunc(ctx, func() { s.cancel(context.Cause(ctx)) })()
+	defer slowlog.BeginStep().End(ctx, "start to stage the pieces")
 	s.recordExtent(extent)
 	var reads sync.WaitGroup
 	for position := int64(0); position < extent.Length; {
@@ -170,6 +172,7 @@ func (s *staging) buildIntent(sourceID uint64, sourceOffset, length int64) *wire
 // waitForPieces returns nil only if every intent is acknowledged.
 func (s *staging) waitForPieces(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { s.cancel(context.Cause(ctx)) })()
+	defer slowlog.BeginStep().End(ctx, "wait for the staged pieces")
 	s.pieces.Wait()
 	return context.Cause(s.ctx)
 }
