@@ -56,3 +56,8 @@ $(TOOLS)/protoc-gen-go-vtproto: PACKAGE := github.com/planetscale/vtprotobuf/cmd
 
 $(TOOLS)/%:
 	GOBIN="$(CURDIR)/$(TOOLS)" go install $(PACKAGE)
+
+# Replaces the fixture of the current disk format version. It needs root.
+.PHONY: format-fixture
+format-fixture:
+	go test -count=1 -run TestWriteFormatFixture ./internal/acceptance -write-format-fixture
