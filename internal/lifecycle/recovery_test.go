@@ -183,11 +183,16 @@ func TestRecoveryChoosesMostCurrentReplicaAndSparesOtherRanges(t *testing.T) {
 		client := f.NewClient()
 		require.Len(t, f.ListReplicaNodes(systemGroup), 5)
 		f.TransferLeadership(systemGroup, 2)
-		f.IsolateNode(0)
+		f.CrashNode(0)
 		f.putKey(client, systemGroup, "latest")
 		time.Sleep(time.Second)
 		f.CrashNode(2, 3, 4)
-		f.Heal()
+		f.RestartNode(0)
+		time.Sleep(detectionDelay)
+		getLastIndex := func(index int) uint64 {
+			return f.GetStore(index).GetHost().FindReplica(systemGroup).GetPosition().LastIndex
+		}
+		require.Less(t, getLastIndex(0), getLastIndex(1))
 		var sparedIDs []uint64
 		for _, replica := range f.GetStore(0).GetHost().ListReplicas() {
 			if descriptor := replica.GetDescriptor(); len(descriptor.Replicas) == 3 && descriptor.FindReplica(f.GetNode(1).GetID()) != nil {
