@@ -17,6 +17,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -148,7 +149,12 @@ func (m Machine) writeFiles(credential *certificate.Credential, addresses []stri
 	if err := m.createConfigDirectory(); err != nil {
 		return err
 	}
-	if err := m.updateFile(config.ClientFileName, map[string]any{"addresses": addresses}); err != nil {
+	// The commands on a node must work when that node is the only survivor.
+	clientAddresses, ownAddress := addresses, cmp.Or(m.AdvertiseAddress, m.ListenAddress)
+	if credential.GetIdentity().Role == certificate.RoleNode && !slices.Contains(addresses, ownAddress) {
+		clientAddresses = append(slices.Clone(addresses), ownAddress)
+	}
+	if err := m.updateFile(config.ClientFileName, map[string]any{"addresses": clientAddresses}); err != nil {
 		return err
 	}
 	if credential.GetIdentity().Role == certificate.RoleNode {
