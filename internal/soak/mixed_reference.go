@@ -34,7 +34,8 @@ func (m *mixedRun) readReferences() {
 	}
 	readers := references[0].newClients(len(m.Directories))
 	runConcurrently(len(readers), func(index int) {
-		for reader := readers[index]; m.load.Err() == nil; reader.pause(m.scaleInterval(referencePause)) {
+		// The first read is made even if the creation of the files has outlasted the load.
+		for reader, isFirst := readers[index], true; isFirst || m.load.Err() == nil; isFirst = false {
 			h := references[drawSkewed(reader.random, referenceCount)]
 			c := h.newClient(reader.mountIndex)
 			if descriptor, isOpen := c.open(resultName, unix.O_RDONLY); isOpen {
@@ -43,6 +44,7 @@ func (m *mixedRun) readReferences() {
 				}
 				c.close(descriptor)
 			}
+			reader.pause(m.scaleInterval(referencePause))
 		}
 	})
 }
