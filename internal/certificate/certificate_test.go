@@ -39,6 +39,7 @@ func performHandshake(t *testing.T, server *certificate.Credential, clientConfig
 		return certificate.Peer{}, err
 	}
 	defer connection.Close()
+	assert.EqualValues(t, tls.VersionTLS13, state.Version)
 	return server.VerifyClient(state)
 }
 
@@ -72,6 +73,18 @@ func TestInvalidPeersAreRejected(t *testing.T) {
 	unverifying.VerifyConnection = nil
 	anonymous := worker.NewClientTLS(nil)
 	anonymous.GetClientCertificate = nil
+	obsolete := worker.NewClientTLS(nil)
+	obsolete.MinVersion, obsolete.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
+	guest := worker.NewClientTLS(nil)
+	guest.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		key, err := certificate.GenerateKey()
+		require.NoError(t, err)
+		identity := worker.GetIdentity()
+		identity.Role = "guest"
+		signed, err := authority.SignCertificate(identity, key.Public())
+		require.NoError(t, err)
+		return &tls.Certificate{Certificate: [][]byte{signed.Raw}, PrivateKey: key}, nil
+	}
 	for _, testCase := range []struct {
 		server       *certificate.Credential
 		client       *tls.Config
@@ -81,7 +94,10 @@ func TestInvalidPeersAreRejected(t *testing.T) {
 		{foreignNode, certificate.NewJoinTLS(authority.GetFingerprint()), "wrong cluster: the node has CA"},
 		{node, unverifying, `certificate "test" was not issued by CA`},
 		{node, anonymous, "presented no certificate"},
+		{node, obsolete, "protocol version not supported"},
+		{node, guest, `unknown role "guest"`},
 		{worker, worker.NewClientTLS(nil), "expected the node role"},
+		{issueAtOffset(t, authority, certificate.RoleAdmin, 0), worker.NewClientTLS(nil), "expected the node role"},
 		{worker, certificate.NewJoinTLS(authority.GetFingerprint()), "expected the node role"},
 		{node, issueAtOffset(t, authority, certificate.RoleWorker, -2*time.Hour).NewClientTLS(nil), "and the clock of the node shows"},
 		{node, issueAtOffset(t, authority, certificate.RoleWorker, 48*time.Hour).NewClientTLS(nil), "clock skew"},

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nereidfs/nereid/internal/replication/support"
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -143,7 +142,7 @@ func TestIdleRangesSendAndWriteNothing(t *testing.T) {
 		c.requireValue(0, "value")
 		assert.Zero(t, raftMessageCount.Load())
 		assert.Zero(t, unrelatedCount.Load())
-		assert.InDelta(t, 6*int(time.Minute/support.HeartbeatInterval), heartbeatCount.Load(), 6)
+		assert.InDelta(t, 6*600, heartbeatCount.Load(), 6)
 		assert.Equal(t, walBytes, c.getProcess(0).config.Engine.Metrics().WAL.BytesIn)
 	})
 }

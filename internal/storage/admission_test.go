@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,6 +29,45 @@ func (f slowFlushFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 
 func writeRandomRow(t *testing.T, engine *Engine, valueBytes int) {
 	assert.NoError(t, engine.Set(binary.BigEndian.AppendUint64(nil, rand.Uint64()), make([]byte, valueBytes), pebble.NoSync))
+}
+
+// blockedFlushFS delays the creation of each table until unblocked is closed.
+type blockedFlushFS struct {
+	vfs.FS
+	unblocked chan struct{}
+}
+
+func (f blockedFlushFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == flushCategory {
+		<-f.unblocked
+	}
+	return f.FS.Create(name, category)
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(line []byte) (int, error) { return f(line) }
+
+// This is the control of the next test. It runs in real time, because a stalled write holds a mutex.
+func TestWriterWithoutAdmissionStallsTheEngine(t *testing.T) {
+	var hasStalled atomic.Bool
+	fileSystem := blockedFlushFS{vfs.NewMem(), make(chan struct{})}
+	unblockFlushes := sync.OnceFunc(func() { close(fileSystem.unblocked) })
+	config := newTestConfig(fileSystem)
+	config.Logger = slog.New(slog.NewTextHandler(writerFunc(func(line []byte) (int, error) {
+		if bytes.Contains(line, []byte("write stall")) {
+			hasStalled.Store(true)
+			unblockFlushes()
+		}
+		return len(line), nil
+	}), nil))
+	engine := openEngine(t, config)
+	for range 200 {
+		writeRandomRow(t, engine, 16<<10)
+	}
+	unblockFlushes()
+	require.NoError(t, engine.Close())
+	require.True(t, hasStalled.Load())
 }
 
 // Without admission, the writers would fill 40 memtables during the first flush.
