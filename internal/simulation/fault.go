@@ -31,7 +31,7 @@ var injectors = [][]faultKind{
 	{{"lose-messages", (*simulation).loseMessages}, {"delay-messages", (*simulation).delayMessages},
 		{"duplicate-messages", (*simulation).duplicateMessages}, {"mixed-message-faults", (*simulation).mixMessageFaults}},
 	{{"crash-one", (*simulation).crashOneNode}, {"crash-several", (*simulation).crashSeveralNodes}, {"crash-all", (*simulation).crashAllNodes},
-		{"restart-last-follower", (*simulation).restartLastFollower},
+		{"restart-last-follower", (*simulation).restartLastFollower}, restartFault,
 		{"wipe-disk", (*simulation).wipeDisk}, {"restore-disk", (*simulation).restoreDisk}, {"corrupt-payload", (*simulation).corruptPayloads}},
 	{{"stall-disk", (*simulation).stallDisk}, {"stall-goroutines", (*simulation).stallGoroutines}, {"stall-leader", (*simulation).stallLeader},
 		{"pause-node", (*simulation).pauseNode}, {"pause-client", (*simulation).pauseClient}},
@@ -39,6 +39,7 @@ var injectors = [][]faultKind{
 	{{"clock-drift", (*simulation).driftClocks}},
 	{{"crash-client", (*simulation).crashClient}},
 	rangeFaults,
+	modeFaults,
 }
 
 type faultState struct {
@@ -54,11 +55,13 @@ type faultState struct {
 	victimIndex int
 	// lostNodeID is the ID that the victim had when it last lost writes.
 	lostNodeID uint64
+	// restartRequested holds, by node index, the channel of the last restart command.
+	restartRequested map[int]chan struct{}
 }
 
 // injectFaults returns when the fault phase and every fault have ended.
 func (s *simulation) injectFaults() {
-	s.faults.victimIndex = rand.IntN(s.scenario.NodeCount)
+	s.faults.victimIndex, s.faults.restartRequested = rand.IntN(s.scenario.NodeCount), map[int]chan struct{}{}
 	var running sync.WaitGroup
 	for _, kinds := range injectors {
 		kinds = slices.DeleteFunc(slices.Clone(kinds), func(kind faultKind) bool { return !slices.Contains(s.scenario.Faults, kind.name) })

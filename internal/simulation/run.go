@@ -159,6 +159,7 @@ func (s *simulation) startCluster(seed uint64) {
 			// The node starts on this goroutine, whose caller leaves the process again.
 			s.scheduler.SetProcess(getNodeProcess(index))
 			config.SplitBytes, config.RepairDelay = s.scenario.SplitBytes, s.scenario.RepairDelay
+			config.OnRestartRequest = func() { s.requestRestart(index) }
 			config.FS = slowFS{FS: config.FS, waitForDisk: func() { s.waitForDisk(index) }}
 		},
 		ConfigureClient: func(config *kv.Config) {

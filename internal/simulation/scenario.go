@@ -60,8 +60,8 @@ func drawScenario() scenario {
 		s.Workloads = append(s.Workloads, kind.name)
 	}
 	kinds := slices.Concat(injectors...)
-	if drawBool(0.05) {
-		kinds = rangeFaults
+	if drawBool(0.1) {
+		kinds = drawElement(rangeFaults, harmlessFaults)
 	}
 	for _, kind := range drawSubset(drawElement(0.1, 0.2, 0.4), kinds...) {
 		s.Faults = append(s.Faults, kind.name)
@@ -69,9 +69,12 @@ func drawScenario() scenario {
 	return s
 }
 
-// permitsErrors reports whether a call may fail or a session may expire. Splits, moves and transfers justify neither.
+// harmlessFaults justify no error.
+var harmlessFaults = slices.Concat(rangeFaults, modeFaults, []faultKind{restartFault})
+
+// permitsErrors reports whether a call may fail or a session may expire.
 func (s scenario) permitsErrors() bool {
 	return s.CallTimeout < kv.DefaultTimeout || slices.ContainsFunc(s.Faults, func(name string) bool {
-		return !slices.ContainsFunc(rangeFaults, func(kind faultKind) bool { return kind.name == name })
+		return !slices.ContainsFunc(harmlessFaults, func(kind faultKind) bool { return kind.name == name })
 	})
 }
