@@ -42,7 +42,7 @@ const (
 // they continue, in every range, long after the flushes have fallen behind.
 var rateFactors = [priorityCount][maxMemTableCount]float64{
 	Foreground: {math.Inf(1), math.Inf(1), 1, 0.5, 0.25, 0},
-	Background: {2, 0.5, 0, 0, 0, 0},
+	Background: {2, 0.5, 0.125, 0, 0, 0},
 	Burst:      {math.Inf(1), math.Inf(1), 0, 0, 0, 0},
 }
 
