@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"errors"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -101,5 +103,37 @@ func TestNodeKeepsItsIDDespiteScrubsAndCorruptMembershipFile(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		cluster.TransferLeadership(testGroup, 0)
 		assert.Equal(t, nodeID, cluster.GetNode(0).GetID())
+	})
+}
+
+// After its restart node 0 caches no entry, so it reads the damaged one when node 2 returns.
+func TestLeaderWithCorruptLogEntryRejoins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, oldNodeID := startWithEngineFiles(t)
+		cluster.CrashNode(2)
+		client := cluster.NewClient()
+		putValue(t, client, strings.Repeat("damaged ", 1000))
+		putValue(t, client, "new")
+		time.Sleep(time.Second)
+		cluster.StopNode(0)
+		cluster.RestartNode(0)
+		cluster.TransferLeadership(testGroup, 0)
+
+		disk := cluster.GetDisk(0)
+		directory := disk.FS.PathJoin(disk.Directory, "store/engine")
+		names, err := disk.FS.List(directory)
+		require.NoError(t, err)
+		for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".wal") }) {
+			file, err := disk.FS.OpenReadWrite(disk.FS.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			content, err := io.ReadAll(file)
+			require.NoError(t, err)
+			if offset := strings.Index(string(content), "damaged"); offset >= 0 {
+				_, err = file.WriteAt([]byte("DAMAGED"), int64(offset))
+			}
+			require.NoError(t, errors.Join(err, file.Close()))
+		}
+		cluster.RestartNode(2)
+		checkReplacement(t, cluster, oldNodeID)
 	})
 }

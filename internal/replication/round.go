@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nereidfs/nereid/internal/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/storage"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -35,11 +36,24 @@ func (r *Replica) process() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	inbox := r.takeInbox(false)
-	if err := r.runRound(&inbox); err != nil {
+	if err := catchCorruption(func() error { return r.runRound(&inbox) }); err != nil {
 		r.host.stop(fmt.Errorf("range %x: %w", r.rangeID, err))
 	}
 	r.rejectRequests(inbox.proposals, inbox.read)
 	r.runRoundCleanups()
+}
+
+// catchCorruption returns the error of action, or the storage.ErrCorrupt with which
+// the Raft library panics when it cannot read an entry. The caller stops the host.
+func catchCorruption(action func() error) (err error) {
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			if err, _ = recovered.(error); !errors.Is(err, storage.ErrCorrupt) {
+				panic(recovered)
+			}
+		}
+	}()
+	return action()
 }
 
 // runRound clears the requests in inbox that it admits.
@@ -69,8 +83,9 @@ func (r *Replica) runRound(inbox *inbox) error {
 		}
 	}
 	r.advanceGate()
-	r.admitRequests(inbox.proposals, inbox.read)
+	proposals, read := inbox.proposals, inbox.read
 	inbox.proposals, inbox.read = nil, nil
+	r.admitRequests(proposals, read)
 	if err := r.drainReadyUntilInput(); err != nil || r.isShutDown {
 		return err
 	}

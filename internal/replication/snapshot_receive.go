@@ -95,7 +95,7 @@ func (h *Host) runWithReplica(message *wire.RaftMessage, action func(*Replica) e
 	r.rememberSender(message.FromReplicaId, message.FromNodeId)
 	err := r.startRaft()
 	if err == nil {
-		err = action(r)
+		err = catchCorruption(func() error { return action(r) })
 	}
 	if err != nil {
 		h.stop(fmt.Errorf("range %x: %w", r.rangeID, err))
