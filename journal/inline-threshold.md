@@ -43,3 +43,5 @@ Their files share a directory, and so one range and three logs. At 17 bytes writ
 | Folds of 1 MiB | 73 | 16.9 | 580 |
 
 None is clearly beyond the noise, so none is kept. The next step is structural: keep the Raft log in its own files, and apply without the engine's log. That would remove one of the five writes and halve the memtable traffic, but one log would no longer order everything ([replication-write-path.md](replication-write-path.md)).
+
+That step was taken, with one log that still orders everything: [write-ahead-log.md](write-ahead-log.md).

@@ -6,6 +6,8 @@ A small durable write cannot beat one network round trip plus one sync. Every ra
 
 ## Design
 
+[write-ahead-log.md](write-ahead-log.md) has since replaced Pebble's log, and kept this order of writes.
+
 A worker commits a replica's log batch with Pebble's `ApplyNoSyncWait` and continues. Pebble groups the syncs, and one goroutine releases the responses. A separate goroutine that builds one batch for all ranges was rejected on paper: it adds a handoff, and applies, truncations and splits would have to be ordered against appends that it has not yet written. Here the order of a replica's rounds is the order of the write-ahead log.
 
 Payloads are awaited in front of Raft, not between Raft and the disk. Raft then never holds an entry that cannot be stored, and an append whose payload is nowhere is dropped like a lost message.

@@ -16,6 +16,14 @@
 // Logs and state share one engine and so one write-ahead log. Only appends, terms
 // and votes are synced. Whatever a crash leaves is a prefix of what was written,
 // so applies, truncations, splits and removals need no sync of their own.
+// The data of a large entry stays in that log and never enters a memtable, unless
+// a slow member makes it outlive its segment (retention.go).
+//
+// # Admission
+//
+// A large proposal waits for storage.Engine.Admit at the leader, and a large append
+// in the follower's gate. Entries that are already committed, and snapshots, have
+// the lower priority. No worker waits, so other ranges continue.
 //
 // # Failure detection and leases
 //

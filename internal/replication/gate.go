@@ -59,9 +59,9 @@ func (h *Host) unpinPayloads(references []*wire.PayloadReference) {
 }
 
 // gatedAppend is a MsgApp that Raft sees only once the engine has admitted its
-// entries and its payloads are pinned. The
-// gate is in front of Raft, not between Raft and the disk, so an append whose
-// payloads are nowhere is simply dropped, and votes and heartbeats never wait.
+// entries and its payloads are pinned. The gate is in front of Raft, not between
+// Raft and the disk, so an append whose payloads are nowhere is simply dropped,
+// and votes and heartbeats never wait.
 type gatedAppend struct {
 	message    *wire.RaftMessage
 	payloads   []*wire.PayloadReference

@@ -5,6 +5,9 @@
 // holder of its payloads, from the batch that appends it to the batch that
 // truncates or overwrites it.
 //
+// The row of a large entry holds only a storage.Attachment, which names its data
+// in the engine's write-ahead log.
+//
 // Logs are short, so the term, size and payloads of every entry stay in memory.
 // The entries themselves stay there within a node-wide budget.
 //
