@@ -32,8 +32,7 @@ type requestMetrics struct {
 
 // recordRequest takes the encoded reply, which is empty if the request has none.
 func (m *requestMetrics) recordRequest(startTime time.Time, opcode uint32, reply []byte) {
-	const headerLength = int(unsafe.Sizeof(fuse.OutHeader{}))
-	if len(reply) < headerLength {
+	if len(reply) < replyHeaderLength {
 		return
 	}
 	if int(opcode) >= len(operationNames) || operationNames[opcode] == "" {
@@ -49,9 +48,9 @@ func (m *requestMetrics) recordRequest(startTime time.Time, opcode uint32, reply
 			}
 		}
 	case opcode == opcodeRead:
-		m.readBytes.Add(uint64(len(reply) - headerLength))
+		m.readBytes.Add(uint64(len(reply) - replyHeaderLength))
 	case opcode == opcodeWrite:
-		m.writtenBytes.Add(uint64((*fuse.WriteOut)(unsafe.Pointer(&reply[headerLength])).Size))
+		m.writtenBytes.Add(uint64((*fuse.WriteOut)(unsafe.Pointer(&reply[replyHeaderLength])).Size))
 	}
 }
 

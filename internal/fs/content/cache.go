@@ -123,13 +123,18 @@ func (c *cache) completeEntry(entry *cacheEntry, data *buffer.Buffer) {
 	close(entry.completed)
 }
 
-// copyPrefix copies the cached prefix of piece to destination, and returns its
-// length. It waits for the entries that are being fetched.
+// copyPrefix copies the cached prefix of piece to destination, and returns its length.
 func (c *cache) copyPrefix(ctx context.Context, inode uint64, piece *wire.Extent, destination []byte) int64 {
+	return c.visitPrefix(ctx, inode, piece, func(_ *buffer.Buffer, part []byte) { destination = destination[copy(destination, part):] })
+}
+
+// visitPrefix visits the parts of the cached prefix of piece in order, each with its
+// buffer, and returns their length. It waits for the entries that are being fetched.
+func (c *cache) visitPrefix(ctx context.Context, inode uint64, piece *wire.Extent, visit func(data *buffer.Buffer, part []byte)) int64 {
 	key := makeCacheKey(inode, piece)
-	var copiedLength int64
-	for copiedLength < piece.Length {
-		sourceOffset := piece.SourceOffset + copiedLength
+	var visitedLength int64
+	for visitedLength < piece.Length {
+		sourceOffset := piece.SourceOffset + visitedLength
 		c.mutex.Lock()
 		entry := c.findEntry(key, sourceOffset)
 		c.mutex.Unlock()
@@ -140,10 +145,13 @@ func (c *cache) copyPrefix(ctx context.Context, inode uint64, piece *wire.Extent
 		if data == nil {
 			break
 		}
-		copiedLength += int64(copy(destination[copiedLength:], data.Bytes()[sourceOffset-entry.extent.SourceOffset:]))
+		part := data.Bytes()[sourceOffset-entry.extent.SourceOffset:]
+		part = part[:min(int64(len(part)), piece.Length-visitedLength)]
+		visit(data, part)
+		visitedLength += int64(len(part))
 		data.Release()
 	}
-	return copiedLength
+	return visitedLength
 }
 
 // waitForFetch reports false if ctx ends first. It does not use ctx for a
