@@ -76,9 +76,6 @@ type View struct {
 	*content.View
 }
 
-// BorrowedBytes is the result of View.BorrowAt.
-type BorrowedBytes = content.BorrowedBytes
-
 // GetSize returns the size of the whole file in the snapshot. It is best called
 // after the first ReadAt; see content.View.GetHeader.
 func (v *View) GetSize() int64 { return v.GetHeader().GetField(wire.ExtentFieldLength) }

@@ -30,9 +30,8 @@ type connection struct {
 	// device is st_dev of the mount's files.
 	device uint64
 	// descriptor is valid until serve returns.
-	descriptor      int
-	metrics         requestMetrics
-	borrowedReplies borrowedReplyTable
+	descriptor int
+	metrics    requestMetrics
 }
 
 // openConnection mounts a connection, on which calls block until it is served.
@@ -66,7 +65,7 @@ func (c *connection) serve(handler fuse.RawFileSystem, logger *slog.Logger, canc
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 		Logger:               slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	})
-	(&transport{descriptor: c.descriptor, protocol: protocol, metrics: &c.metrics, borrowedReplies: &c.borrowedReplies, logger: logger, cancelRequests: cancelRequests}).serve()
+	(&transport{descriptor: c.descriptor, protocol: protocol, metrics: &c.metrics, logger: logger, cancelRequests: cancelRequests}).serve()
 	stopUsers()
 	_ = unix.Close(c.descriptor)
 }

@@ -32,7 +32,8 @@ type requestMetrics struct {
 
 // recordRequest takes the encoded reply, which is empty if the request has none.
 func (m *requestMetrics) recordRequest(startTime time.Time, opcode uint32, reply []byte) {
-	if len(reply) < replyHeaderLength {
+	const headerLength = int(unsafe.Sizeof(fuse.OutHeader{}))
+	if len(reply) < headerLength {
 		return
 	}
 	if int(opcode) >= len(operationNames) || operationNames[opcode] == "" {
@@ -48,9 +49,9 @@ func (m *requestMetrics) recordRequest(startTime time.Time, opcode uint32, reply
 			}
 		}
 	case opcode == opcodeRead:
-		m.readBytes.Add(uint64(len(reply) - replyHeaderLength))
+		m.readBytes.Add(uint64(len(reply) - headerLength))
 	case opcode == opcodeWrite:
-		m.writtenBytes.Add(uint64((*fuse.WriteOut)(unsafe.Pointer(&reply[replyHeaderLength])).Size))
+		m.writtenBytes.Add(uint64((*fuse.WriteOut)(unsafe.Pointer(&reply[headerLength])).Size))
 	}
 }
 

@@ -56,13 +56,6 @@ func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *f
 		}
 		split = &splitCall{call: call, handleID: input.Fh, view: view, endOffset: request.Offset + call.Length}
 	}
-	if len(destination) >= minBorrowedLength {
-		if borrowed := split.view.BorrowAt(ctx, request.Offset, int64(len(destination))); borrowed != nil {
-			s.connection.borrowedReplies.put(input.Unique, borrowed)
-			s.suspendSplitCall(split, request, len(destination))
-			return len(destination), nil
-		}
-	}
 	length, err := split.view.ReadAt(ctx, destination, request.Offset)
 	if err != nil {
 		split.close()

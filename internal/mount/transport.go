@@ -51,11 +51,10 @@ const (
 //
 // The buffers of a request are reused or unmapped once its handler has returned.
 type transport struct {
-	descriptor      int
-	borrowedReplies *borrowedReplyTable
-	protocol        *fuse.ProtocolServer
-	metrics         *requestMetrics
-	logger          *slog.Logger
+	descriptor int
+	protocol   *fuse.ProtocolServer
+	metrics    *requestMetrics
+	logger     *slog.Logger
 	// cancelRequests makes the requests in progress return. It is called when the connection has ended.
 	cancelRequests func()
 
@@ -168,12 +167,8 @@ func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool 
 	if (header.Opcode == opcodeRead || header.Opcode == opcodeWrite) && (isOverlapped || t.hasSoleCaller() && t.hasQueuedRequest()) {
 		t.runLength.Store(0)
 	}
-	// A write fails only if the request or the connection no longer exists.
-	if borrowed := t.borrowedReplies.take(&header, length); borrowed != nil {
-		length = replyHeaderLength
-		_, _ = unix.Writev(t.descriptor, append([][]byte{reply[:length]}, borrowed.Slices...))
-		borrowed.Release()
-	} else if length > 0 {
+	if length > 0 {
+		// A write fails only if the request or the connection no longer exists.
 		_, _ = unix.Write(t.descriptor, reply[:length])
 	}
 	buffer.recordUse(requestLength + length)

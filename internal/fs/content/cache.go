@@ -123,18 +123,13 @@ func (c *cache) completeEntry(entry *cacheEntry, data *buffer.Buffer) {
 	close(entry.completed)
 }
 
-// copyPrefix copies the cached prefix of piece to destination, and returns its length.
+// copyPrefix copies the cached prefix of piece to destination, and returns its
+// length. It waits for the entries that are being fetched.
 func (c *cache) copyPrefix(ctx context.Context, inode uint64, piece *wire.Extent, destination []byte) int64 {
-	return c.visitPrefix(ctx, inode, piece, func(_ *buffer.Buffer, part []byte) { destination = destination[copy(destination, part):] })
-}
-
-// visitPrefix visits the parts of the cached prefix of piece in order, each with its
-// buffer, and returns their length. It waits for the entries that are being fetched.
-func (c *cache) visitPrefix(ctx context.Context, inode uint64, piece *wire.Extent, visit func(data *buffer.Buffer, part []byte)) int64 {
 	key := makeCacheKey(inode, piece)
-	var visitedLength int64
-	for visitedLength < piece.Length {
-		sourceOffset := piece.SourceOffset + visitedLength
+	var copiedLength int64
+	for copiedLength < piece.Length {
+		sourceOffset := piece.SourceOffset + copiedLength
 		c.mutex.Lock()
 		entry := c.findEntry(key, sourceOffset)
 		c.mutex.Unlock()
@@ -145,13 +140,10 @@ func (c *cache) visitPrefix(ctx context.Context, inode uint64, piece *wire.Exten
 		if data == nil {
 			break
 		}
-		part := data.Bytes()[sourceOffset-entry.extent.SourceOffset:]
-		part = part[:min(int64(len(part)), piece.Length-visitedLength)]
-		visit(data, part)
-		visitedLength += int64(len(part))
+		copiedLength += int64(copy(destination[copiedLength:], data.Bytes()[sourceOffset-entry.extent.SourceOffset:]))
 		data.Release()
 	}
-	return visitedLength
+	return copiedLength
 }
 
 // waitForFetch reports false if ctx ends first. It does not use ctx for a
