@@ -3,6 +3,7 @@ package acceptance
 import (
 	"bytes"
 	"crypto/x509"
+	"errors"
 	"io"
 	"math"
 	"os"
@@ -121,6 +122,14 @@ func TestNodesEnforceRolesOnRawRequests(t *testing.T) {
 	routes, err := workerStore.ListRoutes(ctx)
 	require.NoError(t, err)
 
+	// A node that a busy machine has delayed counts as unreachable for a moment, and then gets no request.
+	sendRequest := func(caller *rpc.Client, address string, method rpc.Method, request rpc.Message) (err error) {
+		waitUntil(t, "the request is sent", func() bool {
+			_, err = caller.Call(ctx, address, method, request, nil, nil)
+			return !errors.Is(err, rpc.ErrNotSent)
+		})
+		return err
+	}
 	// Each request goes to every node, and names each node as unreachable, which makes a follower forward it.
 	assertDenied := func(caller *rpc.Client, request *wire.RangeRequest) {
 		t.Helper()
@@ -128,7 +137,7 @@ func TestNodesEnforceRolesOnRawRequests(t *testing.T) {
 			for _, replica := range routes[0].Range.Replicas {
 				request.UnreachableNodeId = replica.NodeId
 				for _, method := range []rpc.Method{kv.MethodExecute, kv.MethodExecuteBulk, kv.MethodWatch} {
-					_, err := caller.Call(ctx, address, method, request, nil, nil)
+					err := sendRequest(caller, address, method, request)
 					assert.ErrorIs(t, err, rpc.ErrAccessDenied, "%v", request)
 				}
 			}
@@ -166,21 +175,21 @@ func TestNodesEnforceRolesOnRawRequests(t *testing.T) {
 	assertDenied(reader, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Settle{Settle: &wire.SettleRequest{Id: otherID}}})
 	assertDenied(reader, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Transaction{Transaction: &wire.Transaction{Id: otherID, AnchorGroup: root}}})
 	assertDenied(reader, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Read{Read: &wire.ReadRequest{LeaseClientId: otherID.SenderId}}})
-	_, err = reader.Call(ctx, d.addresses[0], kv.MethodPollRecalls, &wire.RecallRequest{ClientId: otherID.SenderId}, nil, nil)
+	err = sendRequest(reader, d.addresses[0], kv.MethodPollRecalls, &wire.RecallRequest{ClientId: otherID.SenderId})
 	assert.ErrorIs(t, err, rpc.ErrAccessDenied)
-	_, err = reader.Call(ctx, d.addresses[0], kv.MethodExecute, &wire.RangeRequest{ObservedTimestamp: time.Now().Add(day).UnixNano()}, nil, nil)
+	err = sendRequest(reader, d.addresses[0], kv.MethodExecute, &wire.RangeRequest{ObservedTimestamp: time.Now().Add(day).UnixNano()})
 	assert.ErrorContains(t, err, "clock skew")
 	for _, caller := range []*rpc.Client{reader, worker} {
 		assertDenied(caller, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Prepare{Prepare: &wire.PrepareRequest{AttemptId: otherID, RequestId: otherID}}})
 		assertDenied(caller, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Resolve{Resolve: &wire.ResolveRequest{AttemptId: otherID}}})
 	}
 
-	// The IDs are those of replication, fetching a payload, gossip, placement, installing a cluster, and the registry.
-	for _, id := range []uint8{19, 20, 33, 48, 56, 65, 83, 84, 85, 86} {
-		_, err := worker.Call(ctx, d.addresses[0], rpc.Method{ID: id}, nil, nil, nil)
+	// The IDs are those of replication, fetching a payload, gossip, placement, installing a cluster, node operations, and the registry.
+	for _, id := range []uint8{19, 20, 33, 48, 56, 65, 72, 73, 74, 75, 76, 77, 78, 79, 83, 84, 85, 86} {
+		err := sendRequest(worker, d.addresses[0], rpc.Method{ID: id}, nil)
 		assert.ErrorIs(t, err, rpc.ErrAccessDenied, "method %d", id)
 	}
-	_, err = reader.Call(ctx, d.addresses[0], rpc.Method{ID: 32, Name: "stage a payload"}, nil, nil, nil)
+	err = sendRequest(reader, d.addresses[0], rpc.Method{ID: 32, Name: "stage a payload"}, nil)
 	assert.ErrorIs(t, err, rpc.ErrAccessDenied)
 }
 
