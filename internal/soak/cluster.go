@@ -29,7 +29,8 @@ const (
 // nodeFlags make ranges split at a small size, and move after a fault of a few seconds.
 var nodeFlags = []string{"--split-size=8MiB", "--repair-delay=5s", "--cache-size=32MiB"}
 
-var crashPattern = regexp.MustCompile(`^panic: |^fatal error: |WARNING: DATA RACE|stopping after a fatal error`)
+// crashPattern includes a corrupt engine: no fault damages one, and the node would hide it by rebuilding itself.
+var crashPattern = regexp.MustCompile(`^panic: |^fatal error: |WARNING: DATA RACE|stopping after a fatal error|engine is corrupt`)
 
 // cluster drives a cluster through the nereid command.
 type cluster struct {
