@@ -40,6 +40,7 @@ var workloadKinds = []workloadKind{
 	{"files", newFileWorkload},
 	{"appends", newAppendWorkload},
 	{"namespace", newNamespaceWorkload},
+	{"moves", newMoveWorkload},
 	{"locks", newLockWorkload},
 	{"unlinked-files", newUnlinkedFileWorkload},
 }

@@ -40,6 +40,7 @@ var injectors = [][]faultKind{
 	{{"crash-client", (*simulation).crashClient}},
 	rangeFaults,
 	modeFaults,
+	{repairFault},
 }
 
 type faultState struct {

@@ -70,7 +70,7 @@ func drawScenario() scenario {
 }
 
 // harmlessFaults justify no error.
-var harmlessFaults = slices.Concat(rangeFaults, modeFaults, []faultKind{restartFault})
+var harmlessFaults = slices.Concat(rangeFaults, modeFaults, []faultKind{restartFault, repairFault})
 
 // permitsErrors reports whether a call may fail or a session may expire.
 func (s scenario) permitsErrors() bool {

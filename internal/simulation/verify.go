@@ -71,3 +71,9 @@ func (s *simulation) checkFilesystem() {
 		return nil
 	})
 }
+
+// repairFault runs 'fsck --repair' during the calls and the other faults. They cause no damage, so it must change nothing.
+var repairFault = faultKind{"repair", func(s *simulation) {
+	err := fsck.Repair(s.faultPhase, s.drawClient().KV, func(description string) { s.reportViolation("fsck", "a repair %s", description) })
+	s.recordEvent("fault: repair: %v", err)
+}}
