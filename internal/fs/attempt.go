@@ -23,8 +23,9 @@ const (
 
 // transactor runs optimistic transactions.
 type transactor struct {
-	kv      *kv.Client
-	guesses *guessCache
+	kv             *kv.Client
+	guesses        *guessCache
+	subdirectories subdirectoryCache
 }
 
 func newTransactor(client *kv.Client) *transactor {

@@ -44,7 +44,13 @@ func (f *FileSystem) RepeatLookup(ctx context.Context, credentials Credentials, 
 // nil. It runs for each component of each path, so it avoids a walk's allocations.
 func (f *FileSystem) lookUpLeased(credentials Credentials, parent uint64, name string, previous *Attributes) *Attributes {
 	var values [2]*wire.Value
-	if !f.kv.GetLeased(parent, values[:], schema.AccessKey(), schema.EntryKey(name)) || values[1] == nil {
+	if !f.kv.GetLeased(parent, values[:], schema.AccessKey(), schema.EntryKey(name)) {
+		entry, version := f.subdirectories.findEntry(parent, name)
+		if entry == nil || !f.kv.GetLeased(parent, values[:], schema.AccessKey(), schema.StatKey()) || values[1].GetTimestamp() != version {
+			return nil
+		}
+		values[1] = entry
+	} else if values[1] == nil {
 		return nil
 	}
 	if _, err := decodeSearchableDirectory(credentials, parent, values[0]); err != nil {

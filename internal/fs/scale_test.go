@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,5 +79,47 @@ func TestIdleSessionsSpreadOverNodes(t *testing.T) {
 			return slices.Max(counts) <= *scaleSessionCount*int(window.Seconds())*6/10 && counts[len(counts)-2] <= 600*int(window.Seconds())
 		})
 		assert.Equal(t, *scaleSessionCount, c.countSessionKeys(), "no session has expired")
+	})
+}
+
+func TestDirectoryOfManySubdirectoriesServesOneRequestPerLease(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		const subdirectoryCount = 50
+		writer, reader := c.openClient(), c.openClient()
+		top := writer.makeDirectory("top")
+		inodes := make([]uint64, subdirectoryCount)
+		for index := range inodes {
+			inodes[index] = writer.makeDirectory("top/" + getFileName(index))
+		}
+		resolveAll := func() {
+			for index, inode := range inodes {
+				parent, _ := reader.resolveParent("top/" + getFileName(index) + "/name")
+				require.Equal(t, inode, parent)
+			}
+		}
+		requestCount := c.countRequests(reader)
+		for range 3 {
+			requestCount.Store(0)
+			resolveAll()
+			time.Sleep(1500 * time.Millisecond)
+		}
+		// Each subdirectory costs one read of its own keys. The rest includes the polls for recalls.
+		assert.Less(t, requestCount.Load(), int64(subdirectoryCount*3/2))
+
+		resolveAll()
+		writer.renamePath("top/"+getFileName(7), "top/moved")
+		_, err := reader.Lookup(t.Context(), superuser, top, getFileName(7))
+		assertErrno(t, syscall.ENOENT, err)
+
+		inodes[7] = writer.makeDirectory("top/" + getFileName(7))
+		for range 3 {
+			time.Sleep(3 * time.Second)
+			resolveAll()
+		}
+		// This change finds no lease to recall, so only the version shows it.
+		time.Sleep(2 * time.Second)
+		writer.renamePath("top/"+getFileName(9), "top/moved")
+		inodes[9] = writer.makeDirectory("top/" + getFileName(9))
+		resolveAll()
 	})
 }

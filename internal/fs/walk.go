@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -75,56 +76,97 @@ func (w *pathWalk) run(ctx context.Context) error {
 	}
 }
 
-// readSteps returns the next steps from one round trip. It reads as far along
-// the path as the guesses lead, and keeps the steps up to the first wrong guess.
+// plannedStep describes the reads of one pathStep, which are consecutive in a batch:
+// the access key, then the entry if readsEntry, and then the stat key if readsStat.
+type plannedStep struct {
+	inode uint64
+	// name is empty in the last step of a path.
+	name                  string
+	readsEntry, readsStat bool
+	// guess is what the plan of the following steps assumes.
+	guess pathStep
+	// cachedVersion is the version of the stat key with which guess.next is current, if the entry is not read.
+	cachedVersion int64
+}
+
+// planEntryStep plans the lookup of names[0] in directory.
+func (t *transactor) planEntryStep(directory uint64, names []string) plannedStep {
+	step := plannedStep{inode: directory, name: names[0]}
+	step.guess.access, _ = t.guesses.findValue(makeAccessKey(directory))
+	if step.guess.next, step.cachedVersion = t.subdirectories.findEntry(directory, step.name); step.guess.next != nil {
+		step.readsStat = true
+		return step
+	}
+	entryKey := makeEntryKey(directory, step.name)
+	step.readsEntry = true
+	step.guess.next, _ = t.guesses.findValue(entryKey)
+	if isSubdirectory := len(names) > 1 || decodeEntry(step.name, step.guess.next).isDirectory(); isSubdirectory && t.kv.UsesLeases() {
+		var leased [1]*wire.Value
+		step.readsStat = !t.kv.GetLeased(directory, leased[:], []byte(entryKey.key)) && t.subdirectories.recordMiss(directory)
+	}
+	return step
+}
+
+// planSteps goes as far along the path as the guesses lead.
+func (w *pathWalk) planSteps() (plan []plannedStep, reads []*wire.Read) {
+	for inode, names := w.inode, w.names; ; names = names[1:] {
+		step := plannedStep{inode: inode, readsStat: inode != w.inodeWithoutStat}
+		if len(names) > 0 && validateName(names[0]) == nil {
+			step = w.transactor.planEntryStep(inode, names)
+		}
+		plan, reads = append(plan, step), append(reads, kv.ReadKey(inode, schema.AccessKey()))
+		if step.readsEntry {
+			reads = append(reads, kv.ReadKey(inode, schema.EntryKey(step.name)))
+		}
+		if step.readsStat {
+			reads = append(reads, kv.ReadKey(inode, schema.StatKey()))
+		}
+		if step.guess.access == nil || step.guess.next == nil || w.stopsAtParent && len(names) == 1 {
+			return plan, reads
+		}
+		inode = decodeEntry(step.name, step.guess.next).Inode
+	}
+}
+
+// readSteps returns the next steps from one round trip. It keeps the planned steps up to
+// the first wrong guess. There may be none, if a cached entry has proved outdated.
 //
 // The guesses that proved right were unchanged from before the call, so the
 // result is that of a walk that made these reads one after another.
-func (w *pathWalk) readSteps(ctx context.Context) ([]pathStep, error) {
-	guesses := w.transactor.guesses
-	var keys []storeKey
-	var guessedSteps []pathStep
-	for inode, names := w.inode, w.names; ; names = names[1:] {
-		if len(names) == 0 || validateName(names[0]) != nil {
-			if keys = append(keys, makeAccessKey(inode)); inode != w.inodeWithoutStat {
-				keys = append(keys, makeStoreKey(inode, schema.StatKey()))
-			}
-			break
-		}
-		accessKey, entryKey := makeAccessKey(inode), makeEntryKey(inode, names[0])
-		keys = append(keys, accessKey, entryKey)
-		access, _ := guesses.findValue(accessKey)
-		entry, _ := guesses.findValue(entryKey)
-		if access == nil || entry == nil || w.stopsAtParent && len(names) == 1 {
-			break
-		}
-		guessedSteps = append(guessedSteps, pathStep{access, entry})
-		inode = decodeEntry(names[0], entry).Inode
-	}
-	reads := make([]*wire.Read, len(keys))
-	for index, key := range keys {
-		reads[index] = key.buildRead()
-	}
-	results, err := w.transactor.kv.ReadCached(ctx, reads...)
+func (w *pathWalk) readSteps(ctx context.Context) (steps []pathStep, err error) {
+	t := w.transactor
+	plan, reads := w.planSteps()
+	results, err := t.kv.ReadCached(ctx, reads...)
 	if err != nil {
 		return nil, err
 	}
-	var steps []pathStep
-	for index := 0; ; index++ {
-		step := pathStep{access: results[2*index].Value}
-		guesses.recordValue(keys[2*index], step.access)
-		if nextIndex := 2*index + 1; nextIndex < len(keys) {
-			if step.next = results[nextIndex].Value; keys[nextIndex].key != string(schema.StatKey()) {
-				guesses.recordValue(keys[nextIndex], step.next)
+	takeValue := func(isRead bool) (value *wire.Value) {
+		if isRead {
+			value, results = results[0].Value, results[1:]
+		}
+		return value
+	}
+	for _, planned := range plan {
+		access, entry, stat := takeValue(true), takeValue(planned.readsEntry), takeValue(planned.readsStat)
+		t.guesses.recordValue(makeAccessKey(planned.inode), access)
+		if planned.name == "" {
+			return append(steps, pathStep{access, stat}), nil
+		}
+		if planned.readsStat {
+			t.subdirectories.recordEntry(planned.inode, planned.name, entry, stat)
+		}
+		if !planned.readsEntry {
+			if entry = planned.guess.next; stat.GetTimestamp() != planned.cachedVersion {
+				break
 			}
 		}
-		steps = append(steps, step)
-		if index == len(guessedSteps) ||
-			step.access.GetTimestamp() != guessedSteps[index].access.Timestamp ||
-			step.next.GetTimestamp() != guessedSteps[index].next.Timestamp {
-			return steps, nil
+		t.guesses.recordValue(makeEntryKey(planned.inode, planned.name), entry)
+		steps = append(steps, pathStep{access, entry})
+		if access.GetTimestamp() != planned.guess.access.GetTimestamp() || entry.GetTimestamp() != planned.guess.next.GetTimestamp() {
+			break
 		}
 	}
+	return steps, nil
 }
 
 // takeStep advances the walk. Only a step through an existing entry can be
