@@ -22,7 +22,6 @@ and the result has the time of each stall. The command must run as root.`, &conf
 	flags.Float64Var(&config.FileRate, "file-rate", 1, "files that each participant hands to the next one per second")
 	addSizeFlag(flags, &config.MaxFileSize, "max-file-size", 4<<30, "size of the largest file that is handed off")
 	flags.Float64Var(&config.RoundRate, "round-rate", 1, "factor for the rates of reference reads and of races between local mounts")
-	addDurationFlag(flags, &config.ClockTolerance, "clock-tolerance", 100*time.Millisecond, "largest difference between the clocks of two participants")
 	flags.StringVar(&config.FindingsDirectory, "findings-directory", ".", "local `directory` for the history of each violation")
 	return command
 }

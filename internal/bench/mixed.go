@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc64"
 	"log/slog"
-	"time"
 
 	"github.com/nereidfs/nereid/internal/soak"
 )
@@ -49,17 +48,12 @@ func RunMixed(ctx context.Context, config MixedConfig) (soak.Summary, error) {
 		return soak.Summary{}, err
 	}
 	summaries, err := runParticipant(ctx, config.Participant, config.Mounts, "mixed", config.MixedWorkload, func(run *sharedRun) (soak.Summary, error) {
-		startTimes, err := exchangeMessages(ctx, run.participant, run.directories[0], "clock", time.Now())
-		if err != nil {
-			return soak.Summary{}, err
-		}
 		return soak.RunMixed(ctx, soak.MixedConfig{
 			MixedWorkload:     config.MixedWorkload,
 			Directories:       run.directories,
 			ParticipantIndex:  run.participant.Index,
 			ParticipantCount:  run.participant.Count,
 			Seed:              crc64.Checksum([]byte(run.seeds[0]), crc64.MakeTable(crc64.ISO)),
-			StartTime:         startTimes[0],
 			FindingsDirectory: config.FindingsDirectory,
 			Logger:            config.Logger,
 		})

@@ -20,8 +20,6 @@ type MixedWorkload struct {
 	MaxFileSize int64
 	// RoundRate scales the rates of each participant's reference reads, and of the workloads of Run.
 	RoundRate float64
-	// ClockTolerance bounds the difference between the wall clocks of any two participants.
-	ClockTolerance time.Duration
 }
 
 // MixedConfig configures one participant of RunMixed.
@@ -30,9 +28,8 @@ type MixedConfig struct {
 	// Directories holds the path of the same new directory on each mount of this participant.
 	Directories                        []string
 	ParticipantIndex, ParticipantCount int
-	// Seed and StartTime are the same for all participants.
-	Seed      uint64
-	StartTime time.Time
+	// Seed is the same for all participants.
+	Seed uint64
 	// FindingsDirectory is a local directory that receives the details of each finding.
 	FindingsDirectory string
 	Logger            *slog.Logger
@@ -59,8 +56,7 @@ func RunMixed(ctx context.Context, config MixedConfig) (Summary, error) {
 		rateFactor:    config.RoundRate,
 		finalSpread:   min(time.Minute, config.Duration/5),
 		retainedBytes: semaphore.NewWeighted(maxRetainedBytes),
-		// The clock of the histories is monotonic, and begins at about StartTime.
-		startTime: time.Now().Add(-time.Since(config.StartTime)),
+		startTime:     time.Now(),
 	}}
 	stalls := &stallRecorder{}
 	m.observeCall = stalls.observeCall

@@ -29,7 +29,7 @@ type logHistory struct {
 	AppendedLength int64
 }
 
-// sharedCall is a call on the clock that all participants share.
+// sharedCall is a call on the clock of its participant, in a form that JSON preserves.
 type sharedCall struct {
 	Client, Mount int
 	Start, End    time.Duration
@@ -57,35 +57,27 @@ func (m *mixedRun) executeSharedLog(index int) (finish func()) {
 	l.retry(createLog)
 	l.runClients(l.newClients(len(m.Directories)+1), len(m.Directories))
 
-	clockOffset := m.getClockOffset()
 	if index%m.ParticipantCount != m.ParticipantIndex {
-		l.publishHistory(getHistoryName(m.ParticipantIndex), l.exportHistory(clockOffset, m.ClockTolerance))
+		l.publishHistory(getHistoryName(m.ParticipantIndex), l.exportHistory())
 		return func() {}
 	}
+	own := history.LogHistory{Appends: l.appends.operations, Reads: l.reads.operations}
 	for participantIndex := range m.ParticipantCount {
 		if participantIndex != m.ParticipantIndex {
-			l.importHistory(getHistoryName(participantIndex), clockOffset)
+			l.importHistory(getHistoryName(participantIndex), own)
 		}
 	}
 	m.report.addCount("appends to a shared log", len(l.appends.operations))
 	return l.verifyOutcome("shared-log", outcome{verify: l.verify, sizeBytes: int(l.maxLength.Load())})
 }
 
-// getClockOffset returns the wall-clock time since StartTime, less the clock of
-// this participant's histories. It is taken for each log, so drift does not accumulate.
-func (m *mixedRun) getClockOffset() time.Duration {
-	now := time.Now()
-	return now.Round(0).Sub(m.StartTime) - now.Sub(m.startTime)
-}
-
 func getHistoryName(participantIndex int) string {
 	return fmt.Sprintf("history-%d.json", participantIndex)
 }
 
-// exportHistory widens each call by tolerance on both sides, so that it contains the true interval on the checker's clock.
-func (l *logRound) exportHistory(clockOffset, tolerance time.Duration) logHistory {
+func (l *logRound) exportHistory() logHistory {
 	exportCall := func(call history.Call, value int) sharedCall {
-		exported := sharedCall{Client: call.Client, Mount: call.Mount, Start: call.Start + clockOffset - tolerance, End: call.End + clockOffset + tolerance, Value: value}
+		exported := sharedCall{Client: call.Client, Mount: call.Mount, Start: call.Start, End: call.End, Value: value}
 		if call.Err != nil {
 			exported.Error = call.Err.Error()
 		}
@@ -101,22 +93,23 @@ func (l *logRound) exportHistory(clockOffset, tolerance time.Duration) logHistor
 	return exported
 }
 
-func (l *logRound) mergeHistory(other logHistory, clockOffset time.Duration) {
-	// Whatever the clocks say, each call returned before its history was read.
-	now := l.run.getTime()
+func (l *logRound) mergeHistory(other logHistory, own history.LogHistory) {
 	importCall := func(call sharedCall) history.Call {
-		imported := history.Call{Client: call.Client, Mount: call.Mount, Start: call.Start - clockOffset, End: min(now, call.End-clockOffset)}
+		imported := history.Call{Client: call.Client, Mount: call.Mount, Start: call.Start, End: call.End}
 		if call.Error != "" {
 			imported.Err = errors.New(call.Error)
 		}
 		return imported
 	}
+	var remote history.LogHistory
 	for _, call := range other.Appends {
-		l.appends.add(history.Append{Call: importCall(call), WriteID: uint32(call.Value)})
+		remote.Appends = append(remote.Appends, history.Append{Call: importCall(call), WriteID: uint32(call.Value)})
 	}
 	for _, call := range other.Reads {
-		l.reads.add(history.LogRead{Call: importCall(call), WriteIDs: other.WriteIDs[:call.Value]})
+		remote.Reads = append(remote.Reads, history.LogRead{Call: importCall(call), WriteIDs: other.WriteIDs[:call.Value]})
 	}
+	remote = history.TranslateLog(own, remote, l.run.getTime())
+	l.appends.operations, l.reads.operations = append(l.appends.operations, remote.Appends...), append(l.reads.operations, remote.Reads...)
 	l.maxLength.Add(other.AppendedLength)
 }
 
@@ -134,7 +127,7 @@ func (l *logRound) publishHistory(name string, own logHistory) {
 	l.changeOnce("rename", unix.ENOENT, func(c *client) error { return unix.Rename(c.getPath(name+"."+partialName), c.getPath(name)) })
 }
 
-func (l *logRound) importHistory(name string, clockOffset time.Duration) {
+func (l *logRound) importHistory(name string, own history.LogHistory) {
 	l.waitForFile(name)
 	var other logHistory
 	l.retry(func(c *client) bool {
@@ -144,5 +137,5 @@ func (l *logRound) importHistory(name string, clockOffset time.Duration) {
 		}
 		return err == nil
 	})
-	l.mergeHistory(other, clockOffset)
+	l.mergeHistory(other, own)
 }
