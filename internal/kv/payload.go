@@ -33,14 +33,6 @@ type followerCopy struct {
 // CommitPayload applies operation, which must be an idempotent put, with data
 // as its payload. It sends data to every replica directly, and borrows it.
 func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, data *buffer.Buffer) error {
-	return c.CommitUrgentPayload(ctx, operation, data, nil)
-}
-
-// maxDeferral is below the time for which a follower waits before it pulls.
-const maxDeferral = 100 * time.Millisecond
-
-// CommitUrgentPayload sends the copy of the last follower only once lastCopyStart is closed, or after maxDeferral.
-func (c *Client) CommitUrgentPayload(ctx context.Context, operation *wire.Operation, data *buffer.Buffer, lastCopyStart <-chan struct{}) error {
 	if operation.GetPut() == nil {
 		return fmt.Errorf("%w: a payload needs a put operation", ErrInvalidRequest)
 	}
@@ -59,18 +51,12 @@ func (c *Client) CommitUrgentPayload(ctx context.Context, operation *wire.Operat
 		attachment: data,
 		beforeAttempt: func(route *wire.Route, leaderNodeID uint64) {
 			transaction.PayloadNodeIds = transaction.PayloadNodeIds[:0]
-			starts := map[uint64]<-chan struct{}{}
-			for _, replica := range route.Range.Replicas {
-				if replica.NodeId != leaderNodeID {
-					starts = map[uint64]<-chan struct{}{replica.NodeId: lastCopyStart}
-				}
-			}
 			for _, replica := range route.Range.Replicas {
 				transaction.PayloadNodeIds = append(transaction.PayloadNodeIds, replica.NodeId)
 				if address, isKnown := c.getAddress(replica.NodeId); !isKnown {
 					c.refreshRouteInBackground(operation.Group)
 				} else if replica.NodeId != leaderNodeID && copies[replica.NodeId] == nil {
-					copies[replica.NodeId] = c.startCopy(replica.NodeId, address, reference, data, starts[replica.NodeId])
+					copies[replica.NodeId] = c.startCopy(replica.NodeId, address, reference, data)
 				}
 			}
 		},
@@ -88,19 +74,13 @@ func (c *Client) CommitUrgentPayload(ctx context.Context, operation *wire.Operat
 	return err
 }
 
-func (c *Client) startCopy(nodeID uint64, address string, reference *wire.PayloadReference, data *buffer.Buffer, start <-chan struct{}) *followerCopy {
+func (c *Client) startCopy(nodeID uint64, address string, reference *wire.PayloadReference, data *buffer.Buffer) *followerCopy {
 	ctx, cancel := context.WithTimeout(c.lifetime, c.timeout)
 	transfer := &followerCopy{nodeID: nodeID, cancel: cancel, finished: make(chan struct{})}
 	data.Retain()
 	c.startBackground(func() {
 		defer cancel()
 		defer data.Release()
-		if start != nil {
-			select {
-			case <-start:
-			case <-time.After(maxDeferral):
-			}
-		}
 		transfer.err = payload.Send(ctx, c.rpc, address, reference, data)
 		close(transfer.finished)
 	})

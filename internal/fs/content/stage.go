@@ -141,7 +141,7 @@ func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.
 
 func (s *staging) commitPiece(sourceID uint64, sourceOffset int64, piece *buffer.Buffer) {
 	length := int64(len(piece.Bytes()))
-	if err := s.store.kv.CommitUrgentPayload(s.pieceContext, s.buildIntent(sourceID, sourceOffset, length), piece, s.ctx.Done()); err != nil {
+	if err := s.store.kv.CommitPayload(s.pieceContext, s.buildIntent(sourceID, sourceOffset, length), piece); err != nil {
 		s.cancel(fmt.Errorf("stage %d bytes at source offset %d of inode %#x: %w", length, sourceOffset, s.inode, err))
 	}
 }
