@@ -50,3 +50,37 @@ func TestRenewalDoesNotReviveExpiredFilter(t *testing.T) {
 		})
 	}
 }
+
+func beginPut(cache *leaseCache, key []byte) cachedWrite {
+	operations := []*wire.Operation{Put(1, key, &wire.Value{})}
+	return cache.beginWrite(&wire.Transaction{Operations: operations}, operations)
+}
+
+// Either write may apply last, and nodes recall nothing from the writer.
+func TestOverlappingWritesOfOneKeyCacheNoResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache, key := newLeaseCache(), []byte("key")
+		finishWrite := func(write cachedWrite) (isCached bool) {
+			write.storeResults([]*wire.ReadResult{{LeaseNanoseconds: int64(time.Second)}}, clock.Now())
+			write.end()
+			return cache.findValues(1, make([]*wire.Value, 1), [][]byte{key})
+		}
+		require.True(t, finishWrite(beginPut(cache, key)))
+		first, second := beginPut(cache, key), beginPut(cache, key)
+		require.False(t, finishWrite(second))
+		require.False(t, finishWrite(first))
+	})
+}
+
+func TestFilterIncludesWriteThatItsScanOvertook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache, read, writtenKey := newLeaseCache(), ReadKey(1, []byte("key")), []byte("key2")
+		cache.recordAbsence(read)
+		write := beginPut(cache, writtenKey)
+		scan, filter := cache.beginFilterScan([]*wire.Read{read})
+		cache.fillFilter(filter, scan, &wire.ReadResult{LeaseNanoseconds: int64(time.Second)}, clock.Now())
+		write.end()
+		require.True(t, cache.findValues(1, make([]*wire.Value, 1), [][]byte{read.Key}))
+		require.False(t, cache.findValues(1, make([]*wire.Value, 1), [][]byte{writtenKey}))
+	})
+}

@@ -149,3 +149,36 @@ func TestWriteKeepsLeaseOnKeyThatEqualsItsPrefix(t *testing.T) {
 		require.True(t, reader.KV.GetLeased(getGroup(0), make([]*wire.Value, 1), prefix))
 	})
 }
+
+// The resolution of a lock recalls nothing, so such a lease would hide that transaction.
+func TestRetriedCommitReturnsNoLeaseOnLockedKey(t *testing.T) {
+	runCluster(t, testcluster.Config{}, 2, func(t *testing.T, cluster *testcluster.Cluster) {
+		client, group := cluster.NewClient(), getGroup(0)
+		newID := func() *wire.RequestID {
+			id, err := client.NewRequestID(t.Context())
+			require.NoError(t, err)
+			return id
+		}
+		execute := func(request *wire.RangeRequest) *wire.RangeResponse {
+			response := &wire.RangeResponse{}
+			_, err := cluster.Admin.Call(t.Context(), cluster.GetNodeName(cluster.WaitForLeader(group)), kv.MethodExecute, request, response, nil)
+			require.NoError(t, err)
+			require.Nil(t, response.Error)
+			return response
+		}
+		operations := []*wire.Operation{newAddition(0, 1)}
+		request := &wire.RangeRequest{
+			Group: group, LeasedReads: []*wire.Read{kv.ReadKey(group, testKey)},
+			Body: &wire.RangeRequest_Transaction{Transaction: &wire.Transaction{Id: newID(), AnchorGroup: group, Operations: operations}},
+		}
+		time.Sleep(2 * time.Second)
+		require.Positive(t, execute(request).ReadResults[0].LeaseNanoseconds)
+
+		time.Sleep(2 * time.Second)
+		prepare := &wire.PrepareRequest{AttemptId: newID(), RequestId: newID(), AnchorGroup: getGroup(1), Operations: operations}
+		execute(&wire.RangeRequest{Group: group, Body: &wire.RangeRequest_Prepare{Prepare: prepare}})
+		retried := execute(request)
+		require.Equal(t, wire.Outcome_COMMITTED, retried.Outcome.GetStatus())
+		require.Empty(t, retried.ReadResults)
+	})
+}
