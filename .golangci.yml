@@ -70,6 +70,8 @@ linters:
           files:
             - "**/internal/buffer/**"
             - "**/internal/clock/**"
+            - "**/internal/concurrent/**"
+            - "**/internal/config/**"
             - "**/internal/metrics/**"
             - "**/internal/slowlog/**"
             - "**/internal/wire/**"
@@ -80,6 +82,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/concurrent
             - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
@@ -95,6 +98,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/concurrent
             - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
@@ -111,6 +115,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/concurrent
             - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
@@ -128,6 +133,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/concurrent
             - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
@@ -147,6 +153,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/concurrent
             - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
@@ -166,6 +173,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/concurrent
             - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
@@ -188,6 +196,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/concurrent
             - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
@@ -204,6 +213,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/concurrent
             - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
@@ -226,6 +236,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/concurrent
             - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire
@@ -244,6 +255,51 @@ linters:
             - github.com/nereidfs/nereid/internal/rpc
             - github.com/nereidfs/nereid/internal/storage
             - github.com/nereidfs/nereid/internal/store
+        connection:
+          list-mode: lax
+          files:
+            - "**/internal/connection/**"
+            - "!$test"
+          deny:
+            - pkg: github.com/nereidfs/nereid
+              desc: the connection layer imports only the layers below it
+          allow:
+            - github.com/nereidfs/nereid/internal/buffer
+            - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/concurrent
+            - github.com/nereidfs/nereid/internal/metrics
+            - github.com/nereidfs/nereid/internal/slowlog
+            - github.com/nereidfs/nereid/internal/wire
+            - github.com/nereidfs/nereid/internal/access
+            - github.com/nereidfs/nereid/internal/certificate
+            - github.com/nereidfs/nereid/internal/config
+            - github.com/nereidfs/nereid/internal/fs
+            - github.com/nereidfs/nereid/internal/kv
+            - github.com/nereidfs/nereid/internal/rpc
+        deployment:
+          list-mode: lax
+          files:
+            - "**/internal/bootstrap/**"
+            - "**/internal/localcluster/**"
+            - "!$test"
+          deny:
+            - pkg: github.com/nereidfs/nereid
+              desc: the deployment layer imports only the layers below it
+          allow:
+            - github.com/nereidfs/nereid/internal/buffer
+            - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/concurrent
+            - github.com/nereidfs/nereid/internal/metrics
+            - github.com/nereidfs/nereid/internal/slowlog
+            - github.com/nereidfs/nereid/internal/wire
+            - github.com/nereidfs/nereid/internal/access
+            - github.com/nereidfs/nereid/internal/bootstrap
+            - github.com/nereidfs/nereid/internal/certificate
+            - github.com/nereidfs/nereid/internal/config
+            - github.com/nereidfs/nereid/internal/connection
+            - github.com/nereidfs/nereid/internal/mount
+            - github.com/nereidfs/nereid/internal/node
+            - github.com/nereidfs/nereid/internal/rpc
         client:
           list-mode: lax
           files:
@@ -255,6 +311,7 @@ linters:
           allow:
             - github.com/nereidfs/nereid/internal/buffer
             - github.com/nereidfs/nereid/internal/clock
+            - github.com/nereidfs/nereid/internal/concurrent
             - github.com/nereidfs/nereid/internal/metrics
             - github.com/nereidfs/nereid/internal/slowlog
             - github.com/nereidfs/nereid/internal/wire

@@ -7,11 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/nereidfs/nereid/internal/buffer"
 	"github.com/nereidfs/nereid/internal/certificate"
 	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/concurrent"
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -56,21 +55,13 @@ func isConfirmed(result exchangeResult) bool { return result.credentialID != 0 }
 // exchangeWithNodes gives this node and each of addresses the records of the other.
 // changes are sent in advance, which usually saves the transfer of all records.
 func (s *Service) exchangeWithNodes(ctx context.Context, addresses []string, changes ...*wire.AccessRecord) []exchangeResult {
-	results := make([]exchangeResult, len(addresses))
-	var exchanges errgroup.Group
-	exchanges.SetLimit(exchangeConcurrency)
-	for index, address := range addresses {
-		exchanges.Go(func() error {
-			credentialID, err := s.exchangeWithNode(ctx, address, changes)
-			if errors.Is(err, rpc.ErrRevoked) {
-				s.config.OnRevoked(err)
-			}
-			results[index] = exchangeResult{address, credentialID}
-			return nil
-		})
-	}
-	_ = exchanges.Wait()
-	return results
+	return concurrent.Map(addresses, exchangeConcurrency, func(address string) exchangeResult {
+		credentialID, err := s.exchangeWithNode(ctx, address, changes)
+		if errors.Is(err, rpc.ErrRevoked) {
+			s.config.OnRevoked(err)
+		}
+		return exchangeResult{address, credentialID}
+	})
 }
 
 func (s *Service) exchangeWithNode(ctx context.Context, address string, changes []*wire.AccessRecord) (certificate.ID, error) {

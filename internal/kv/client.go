@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/nereidfs/nereid/internal/concurrent"
 	"github.com/nereidfs/nereid/internal/routing"
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -51,12 +52,9 @@ type Client struct {
 	timeout       time.Duration
 	logger        *slog.Logger
 
-	// lifetime ends with Close, and background counts the goroutines that use it.
-	lifetime   context.Context
-	cancel     context.CancelFunc
-	background sync.WaitGroup
-	// closeMutex orders each addition to background before the end of lifetime.
-	closeMutex sync.RWMutex
+	// lifetime ends with Close, and tasks counts the goroutines that use it.
+	lifetime context.Context
+	tasks    *concurrent.Group
 
 	routes *routing.Table
 	// addresses maps a node ID to its address.
@@ -87,14 +85,14 @@ type Client struct {
 
 // New returns a client. It connects on first use.
 func New(config Config) *Client {
-	lifetime, cancel := context.WithCancel(context.Background())
+	tasks, lifetime := concurrent.NewGroup()
 	c := &Client{
 		rpc:           config.RPC,
 		seedAddresses: config.SeedAddresses,
 		timeout:       cmp.Or(config.Timeout, DefaultTimeout),
 		logger:        cmp.Or(config.Logger, slog.Default()),
 		lifetime:      lifetime,
-		cancel:        cancel,
+		tasks:         tasks,
 		routes:        routing.NewTable(),
 		ownerID:       config.OwnerID,
 		senderID:      generateID(config.OwnerID),
@@ -110,32 +108,21 @@ func New(config Config) *Client {
 
 // Close stops the background work. It does not close Config.RPC.
 func (c *Client) Close() {
-	c.closeMutex.Lock()
-	c.cancel()
-	c.closeMutex.Unlock()
-	c.background.Wait()
+	c.tasks.Cancel()
+	c.tasks.Wait()
 }
 
 // startBackground runs task, which must end with c.lifetime. A call that overlaps
 // Close may still start one, which then ends at once and is not waited for.
 func (c *Client) startBackground(task func()) {
-	c.closeMutex.RLock()
-	defer c.closeMutex.RUnlock()
-	if c.lifetime.Err() != nil {
+	if !c.tasks.StartTask(task) {
 		go task()
-		return
 	}
-	c.background.Go(task)
 }
 
 // ObserveTimestamp makes the timestamps of later commits exceed timestamp.
 func (c *Client) ObserveTimestamp(timestamp int64) {
-	for {
-		observed := c.observedTimestamp.Load()
-		if timestamp <= observed || c.observedTimestamp.CompareAndSwap(observed, timestamp) {
-			return
-		}
-	}
+	concurrent.StoreMax(&c.observedTimestamp, timestamp)
 }
 
 func (c *Client) observeResponse(response *wire.RangeResponse) {

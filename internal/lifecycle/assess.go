@@ -2,11 +2,12 @@ package lifecycle
 
 import (
 	"context"
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/concurrent"
 	"github.com/nereidfs/nereid/internal/directory"
 	"github.com/nereidfs/nereid/internal/replication"
 	"github.com/nereidfs/nereid/internal/rpc"
@@ -59,24 +60,23 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 func (s *service) fetchReports(ctx context.Context, request *wire.NodeRequest, peerIDs map[uint64]bool) map[uint64]*wire.PeerReport {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	reports := map[uint64]*wire.PeerReport{}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for nodeID := range peerIDs {
+	responses := concurrent.Map(slices.Collect(maps.Keys(peerIDs)), concurrent.Unlimited, func(nodeID uint64) *wire.PeerReport {
 		member, isKnown := s.Directory.FindMember(nodeID)
 		if !isKnown || member.Liveness != directory.Live {
-			continue
+			return nil
 		}
-		calls.Go(func() {
-			report := &wire.PeerReport{}
-			if _, err := s.Client.Call(ctx, member.Record.Address, methodGetReport, request, report, nil); err == nil && report.NodeId == nodeID {
-				mutex.Lock()
-				defer mutex.Unlock()
-				reports[nodeID] = report
-			}
-		})
+		report := &wire.PeerReport{}
+		if _, err := s.Client.Call(ctx, member.Record.Address, methodGetReport, request, report, nil); err != nil || report.NodeId != nodeID {
+			return nil
+		}
+		return report
+	})
+	reports := map[uint64]*wire.PeerReport{}
+	for _, report := range responses {
+		if report != nil {
+			reports[report.NodeId] = report
+		}
 	}
-	calls.Wait()
 	return reports
 }
 

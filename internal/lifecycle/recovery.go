@@ -7,8 +7,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 
+	"github.com/nereidfs/nereid/internal/concurrent"
 	"github.com/nereidfs/nereid/internal/directory"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -93,19 +93,18 @@ func (o *Operator) surveyNodes(ctx context.Context) (*survey, error) {
 		if len(unasked) == 0 {
 			return s, context.Cause(ctx)
 		}
-		var mutex sync.Mutex
-		var calls sync.WaitGroup
-		for _, node := range unasked {
-			calls.Go(func() {
-				inventory := &wire.Inventory{}
-				if o.callNode(ctx, node.Address, methodGetInventory, &wire.InventoryRequest{}, inventory) == nil {
-					mutex.Lock()
-					defer mutex.Unlock()
-					s.inventories[inventory.NodeId] = inventory
-				}
-			})
+		inventories := concurrent.Map(unasked, concurrent.Unlimited, func(node *wire.NodeRecord) *wire.Inventory {
+			inventory := &wire.Inventory{}
+			if o.callNode(ctx, node.Address, methodGetInventory, &wire.InventoryRequest{}, inventory) != nil {
+				return nil
+			}
+			return inventory
+		})
+		for _, inventory := range inventories {
+			if inventory != nil {
+				s.inventories[inventory.NodeId] = inventory
+			}
 		}
-		calls.Wait()
 	}
 }
 

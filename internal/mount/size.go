@@ -24,6 +24,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/concurrent"
 	"github.com/nereidfs/nereid/internal/fs"
 )
 
@@ -46,20 +47,12 @@ type sizeState struct {
 // recordSize must be called before the kernel can set its cached size to size.
 func (s *sizeState) recordSize(size int64) {
 	s.recordGrowth(size)
-	for {
-		if minSize := s.minSize.Load(); size >= minSize || s.minSize.CompareAndSwap(minSize, size) {
-			return
-		}
-	}
+	concurrent.StoreMin(&s.minSize, size)
 }
 
 // recordGrowth must be called before the kernel can raise its cached size to size.
 func (s *sizeState) recordGrowth(size int64) {
-	for {
-		if maxSize := s.maxSize.Load(); size <= maxSize || s.maxSize.CompareAndSwap(maxSize, size) {
-			return
-		}
-	}
+	concurrent.StoreMax(&s.maxSize, size)
 }
 
 // attributeUpdate is a SETATTR request. The kernel applies its reply

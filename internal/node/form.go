@@ -1,19 +1,18 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/concurrent"
 	"github.com/nereidfs/nereid/internal/config"
 	"github.com/nereidfs/nereid/internal/directory"
 )
@@ -75,18 +74,12 @@ func (i *instance) attemptFormation(nodeCount int) error {
 	}
 	ctx, cancel := context.WithTimeout(i.lifetime, formationTimeout)
 	defer cancel()
-	errs := make([]error, len(addresses))
-	var calls errgroup.Group
-	calls.SetLimit(nodeConcurrency)
-	for index, address := range addresses {
-		calls.Go(func() error {
-			_, errs[index] = describeNode(ctx, i.client, address)
-			return errs[index]
-		})
-	}
-	if calls.Wait() != nil {
-		first := errs[slices.IndexFunc(errs, func(err error) bool { return err != nil })]
-		return fmt.Errorf("%w; start that node, or revoke its credential", first)
+	errs := concurrent.Map(addresses, nodeConcurrency, func(address string) error {
+		_, err := describeNode(ctx, i.client, address)
+		return err
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return fmt.Errorf("%w; start that node, or revoke its credential", err)
 	}
 	return Initialize(ctx, i.client, addresses)
 }

@@ -3,11 +3,9 @@ package placement
 import (
 	"context"
 	"maps"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/nereidfs/nereid/internal/concurrent"
 	"github.com/nereidfs/nereid/internal/directory"
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/store"
@@ -22,27 +20,22 @@ const (
 // FetchRangeSizes asks the live members for the sizes of the ranges that they
 // lead, and returns them by range ID. It omits the ranges of a node that does not answer.
 func FetchRangeSizes(ctx context.Context, client *rpc.Client, members []directory.Member) map[uint64]int64 {
-	sizeBytes := map[uint64]int64{}
-	var mutex sync.Mutex
-	var calls errgroup.Group
-	calls.SetLimit(sizeCallConcurrency)
-	for _, member := range members {
+	nodeSizes := concurrent.Map(members, sizeCallConcurrency, func(member directory.Member) map[uint64]int64 {
 		if member.Liveness != directory.Live {
-			continue
-		}
-		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, sizeCallTimeout)
-			defer cancel()
-			response := &wire.RangeSizesResponse{}
-			if _, err := client.Call(ctx, member.Record.Address, methodGetRangeSizes, &wire.RangeSizesRequest{}, response, nil); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				maps.Copy(sizeBytes, response.SizeBytes)
-			}
 			return nil
-		})
+		}
+		ctx, cancel := context.WithTimeout(ctx, sizeCallTimeout)
+		defer cancel()
+		response := &wire.RangeSizesResponse{}
+		if _, err := client.Call(ctx, member.Record.Address, methodGetRangeSizes, &wire.RangeSizesRequest{}, response, nil); err != nil {
+			return nil
+		}
+		return response.SizeBytes
+	})
+	sizeBytes := map[uint64]int64{}
+	for _, sizes := range nodeSizes {
+		maps.Copy(sizeBytes, sizes)
 	}
-	_ = calls.Wait()
 	return sizeBytes
 }
 

@@ -213,7 +213,7 @@ func (r *Replica) pollAcquisition(gated *gatedAppend) bool {
 	peerAddresses := h.listAddresses(r.GetDescriptor(), gated.message.FromNodeId)
 	ctx, cancel := context.WithCancel(h.ctx)
 	gated.acquired, gated.release = make(chan struct{}), cancel
-	h.startTask(func() {
+	h.tasks.StartTask(func() {
 		if !gated.isAdmitted {
 			gated.err = h.config.Engine.Admit(ctx, priority, gated.entryBytes)
 		}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nereidfs/nereid/internal/concurrent"
 	"github.com/nereidfs/nereid/internal/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/replication/support"
 	"github.com/nereidfs/nereid/internal/rpc"
@@ -29,12 +31,9 @@ type Host struct {
 	logger *slog.Logger
 	// ctx ends when the host fails or is closed.
 	ctx       context.Context
-	cancel    context.CancelFunc
+	tasks     *concurrent.Group
 	stopOnce  sync.Once
 	closeOnce sync.Once
-	// taskMutex orders each tasks.Add before the cancellation of ctx, and so before tasks.Wait.
-	taskMutex sync.RWMutex
-	tasks     sync.WaitGroup
 
 	replicas  *replicaTable
 	logs      *raftlog.Store
@@ -76,7 +75,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h := &Host{
 		config:         config,
-		logger:         config.Logger,
+		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		replicas:       newReplicaTable(),
 		logs:           raftlog.NewStore(config.Engine, config.Payloads, maxEntryCacheBytes),
 		scheduler:      newScheduler(),
@@ -86,13 +85,10 @@ func Open(config Config) (*Host, error) {
 		diskConfirmed:  make(chan struct{}),
 		proposalBudget: semaphore.NewWeighted(maxProposalBytes),
 	}
-	if h.logger == nil {
-		h.logger = slog.New(slog.DiscardHandler)
-	}
 	if history.hasPreviousIncarnation() {
 		h.firstVoteTime = h.readClock() + support.Duration
 	}
-	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.tasks, h.ctx = concurrent.NewGroup()
 	h.logWriter = startLogWriter(h)
 	if err := h.loadRecords(records); err != nil {
 		h.Close()
@@ -103,10 +99,10 @@ func Open(config Config) (*Host, error) {
 	rpc.HandleOneWay(config.Server, methodLogMessage, h.receiveMessage)
 	rpc.Handle(config.Server, methodOfferSnapshot, h.handleSnapshotOffer)
 	rpc.Handle(config.Server, methodFetchSnapshotPage, h.handleSnapshotPage)
-	h.startTask(h.runHeartbeats)
-	h.startTask(h.runCounterWriter)
-	h.startTask(h.runRetention)
-	h.startTask(h.runReplicas)
+	h.tasks.StartTask(h.runHeartbeats)
+	h.tasks.StartTask(h.runCounterWriter)
+	h.tasks.StartTask(h.runRetention)
+	h.tasks.StartTask(h.runReplicas)
 	return h, nil
 }
 
@@ -162,9 +158,7 @@ func isClosed(channel <-chan struct{}) bool {
 // stop silences the host. err is nil for an orderly stop.
 func (h *Host) stop(err error) {
 	h.stopOnce.Do(func() {
-		h.taskMutex.Lock()
-		h.cancel()
-		h.taskMutex.Unlock()
+		h.tasks.Cancel()
 		if err == nil {
 			return
 		}
@@ -173,27 +167,6 @@ func (h *Host) stop(err error) {
 			h.config.OnFailure(err)
 		}
 	})
-}
-
-// beginTask makes Close wait for a call of h.tasks.Done. It returns false if the host has stopped.
-func (h *Host) beginTask() bool {
-	h.taskMutex.RLock()
-	defer h.taskMutex.RUnlock()
-	if h.ctx.Err() != nil {
-		return false
-	}
-	h.tasks.Add(1)
-	return true
-}
-
-// startTask runs task in a goroutine unless the host has stopped.
-func (h *Host) startTask(task func()) {
-	if h.beginTask() {
-		go func() {
-			defer h.tasks.Done()
-			task()
-		}()
-	}
 }
 
 func (h *Host) readClock() time.Duration {

@@ -38,10 +38,10 @@ func (r *Replica) GetPosition() *wire.ReplicaPosition {
 //
 // The new ranges get new IDs, so that no message of a former member can reach them.
 func (h *Host) Recover(step *wire.RecoveryStep, listCommands func(*wire.RangeDescriptor) ([][]byte, error)) error {
-	if !h.isRunning() || !h.beginTask() {
+	if !h.isRunning() || !h.tasks.BeginTask() {
 		return errHostNotRunning
 	}
-	defer h.tasks.Done()
+	defer h.tasks.EndTask()
 	ranges, err := h.buildRecoveredRanges(step, listCommands)
 	if err != nil {
 		return err

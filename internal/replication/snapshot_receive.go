@@ -21,10 +21,10 @@ func (h *Host) handleSnapshotOffer(ctx context.Context, offer *wire.RaftSnapshot
 	if err := h.validateOffer(offer.Message); err != nil {
 		return nil, nil, err
 	}
-	if !h.isRunning() || !h.beginTask() {
+	if !h.isRunning() || !h.tasks.BeginTask() {
 		return nil, nil, errHostNotRunning
 	}
-	defer h.tasks.Done()
+	defer h.tasks.EndTask()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(h.ctx, cancel)()

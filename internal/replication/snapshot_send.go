@@ -65,7 +65,7 @@ func (r *Replica) startSnapshot(replicaID uint64) {
 	member := l.getMember(replicaID)
 	ctx, cancel := context.WithCancel(r.host.ctx)
 	member.cancelSnapshot = cancel
-	r.host.startTask(func() {
+	r.host.tasks.StartTask(func() {
 		defer cancel()
 		status := raft.SnapshotFinish
 		if err := r.sendSnapshot(ctx, l, replicaID); err != nil {

@@ -3,7 +3,6 @@ package rpc_test
 import (
 	"context"
 	"fmt"
-	"hash/crc32"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,10 +18,8 @@ import (
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
-
 func computeChecksum(message *wire.Value, attachment *buffer.Buffer) int64 {
-	return int64(crc32.Update(crc32.Checksum(message.Data, checksumTable), checksumTable, attachment.Bytes()))
+	return int64(wire.UpdateChecksum(wire.ComputeChecksum(message.Data), attachment.Bytes()))
 }
 
 func getCPUTime(b *testing.B) time.Duration {

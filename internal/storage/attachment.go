@@ -3,9 +3,9 @@ package storage
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 
 	"github.com/nereidfs/nereid/internal/storage/wal"
+	"github.com/nereidfs/nereid/internal/wire"
 )
 
 const (
@@ -14,8 +14,6 @@ const (
 
 	encodedAttachmentBytes = 8 + 4 + 4
 )
-
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Attachment names bytes that are only in the write-ahead log. It suits a value
 // that is deleted within seconds, which then costs no memtable space and no flush.
@@ -27,7 +25,7 @@ type Attachment struct {
 }
 
 func newAttachment(position wal.Position, data []byte) Attachment {
-	return Attachment{Position: position, length: uint32(len(data)), checksum: crc32.Checksum(data, checksumTable)}
+	return Attachment{Position: position, length: uint32(len(data)), checksum: wire.ComputeChecksum(data)}
 }
 
 // Encode returns the form of the attachment that a row stores.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/concurrent"
 )
 
 // clockHistoryDuration is the greatest age that getPastTimestamp supports.
@@ -28,12 +29,7 @@ type clockSample struct {
 }
 
 func (c *nodeClock) observeTimestamp(timestamp int64) {
-	for {
-		highest := c.highest.Load()
-		if timestamp <= highest || c.highest.CompareAndSwap(highest, timestamp) {
-			return
-		}
-	}
+	concurrent.StoreMax(&c.highest, timestamp)
 }
 
 func (c *nodeClock) getTimestamp() int64 {

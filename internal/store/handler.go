@@ -36,10 +36,10 @@ var errorCodes = []struct {
 }
 
 func (s *Store) handleRequest(ctx context.Context, request *wire.RangeRequest, attachment *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	if !s.beginTask() {
+	if !s.tasks.BeginTask() {
 		return nil, nil, errClosed
 	}
-	defer s.tasks.Done()
+	defer s.tasks.EndTask()
 	trace := &slowlog.Trace{}
 	trace.Begin(ctx)
 	ctx = trace

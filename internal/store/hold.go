@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"hash/crc32"
 	"math"
 	"time"
 
@@ -58,14 +57,13 @@ func (r *rangeServer) waitForOlderLocks(ctx context.Context, span mvcc.Span, hol
 // of timestamp. Marks are not versioned, so it omits them.
 func (r *rangeServer) computeChecksum(ctx context.Context, firstGroup uint64, timestamp int64) (checksum uint32, lastGroup uint64, err error) {
 	spans := []mvcc.Span{{FirstGroup: firstGroup, LastGroup: math.MaxUint64}}
-	digest := crc32.New(crc32.MakeTable(crc32.Castagnoli))
 	_, err = r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: timestamp, acceptsStale: true}, func(reader *mvcc.Reader) {
 		for row := range reader.Scan(spans[0]) {
 			row.Value.IsMarked = false
-			// Neither generated marshaling nor a hash can fail.
+			// Generated marshaling cannot fail.
 			encoded, _ := row.MarshalVT()
-			_, _ = digest.Write(encoded)
+			checksum = wire.UpdateChecksum(checksum, encoded)
 		}
 	})
-	return digest.Sum32(), spans[0].LastGroup, err
+	return checksum, spans[0].LastGroup, err
 }

@@ -5,8 +5,8 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"sync"
 
+	"github.com/nereidfs/nereid/internal/concurrent"
 	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/replication"
 	"github.com/nereidfs/nereid/internal/rpc"
@@ -52,12 +52,9 @@ type Store struct {
 
 	requestMetrics RequestMetrics
 
-	// lifetime ends with Close. Work that uses the engine holds a count in
-	// tasks, which is added to only under tasksMutex while lifetime lasts.
-	lifetime   context.Context
-	cancel     context.CancelFunc
-	tasksMutex sync.RWMutex
-	tasks      sync.WaitGroup
+	// lifetime ends with Close, and tasks counts the work that uses the engine.
+	lifetime context.Context
+	tasks    *concurrent.Group
 }
 
 // Open starts the replicas in the engine and registers the store's handlers.
@@ -83,7 +80,7 @@ func Open(config Config) (*Store, error) {
 	if s.host, err = replication.Open(config.Replication); err != nil {
 		return nil, err
 	}
-	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	s.tasks, s.lifetime = concurrent.NewGroup()
 	rpc.Handle(config.Replication.Server, kv.MethodExecute, s.handleMeasuredRequest)
 	rpc.Handle(config.Replication.Server, kv.MethodExecuteBulk, s.handleMeasuredRequest)
 	rpc.Handle(config.Replication.Server, kv.MethodWatch, s.handleMeasuredRequest)
@@ -94,32 +91,14 @@ func Open(config Config) (*Store, error) {
 
 // Close stops the replicas, and waits for requests and background work.
 func (s *Store) Close() {
-	s.tasksMutex.Lock()
-	s.cancel()
-	s.tasksMutex.Unlock()
+	s.tasks.Cancel()
 	s.host.Close()
 	s.tasks.Wait()
 }
 
-// beginTask reports whether the store is open. If so, the caller calls s.tasks.Done.
-func (s *Store) beginTask() bool {
-	s.tasksMutex.RLock()
-	defer s.tasksMutex.RUnlock()
-	if s.lifetime.Err() != nil {
-		return false
-	}
-	s.tasks.Add(1)
-	return true
-}
-
 // startTask runs task in the background, unless the store is closed.
 func (s *Store) startTask(task func(ctx context.Context)) {
-	if s.beginTask() {
-		go func() {
-			defer s.tasks.Done()
-			task(s.lifetime)
-		}()
-	}
+	s.tasks.StartTask(func() { task(s.lifetime) })
 }
 
 // GetHost returns the replication layer.
@@ -155,10 +134,10 @@ func (s *Store) ListRanges() []RangeStatus {
 // ScanMarks visits the marked keys of the ranges that this node leads, in key
 // order, until visit returns false. The rows may be stale.
 func (s *Store) ScanMarks(ctx context.Context, visit func(*wire.Row) bool) error {
-	if !s.beginTask() {
+	if !s.tasks.BeginTask() {
 		return errClosed
 	}
-	defer s.tasks.Done()
+	defer s.tasks.EndTask()
 	reader := mvcc.NewReader(s.engine, 0)
 	var descriptor *wire.RangeDescriptor
 	isLeader := false

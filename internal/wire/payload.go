@@ -22,6 +22,11 @@ func ComputeChecksum(data []byte) uint32 {
 	return crc32.Checksum(data, castagnoliTable)
 }
 
+// UpdateChecksum returns the CRC32C of the bytes that checksum covers, followed by data.
+func UpdateChecksum(checksum uint32, data []byte) uint32 {
+	return crc32.Update(checksum, castagnoliTable, data)
+}
+
 // PayloadID is the comparable identity of a payload.
 type PayloadID [16]byte
 

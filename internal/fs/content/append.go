@@ -153,7 +153,7 @@ func (s *Store) passAppendQueue(key appendKey) {
 			s.commitBatch(key)
 		}
 	}
-	if !s.appends.releaseQueue(key) && !s.startBackground(commitBatches) {
+	if !s.appends.releaseQueue(key) && !s.tasks.StartTask(commitBatches) {
 		commitBatches() // The store is closed, so each commit fails at once.
 	}
 }

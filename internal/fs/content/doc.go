@@ -91,6 +91,6 @@
 //
 // # Lock order
 //
-// View.mutex, then cache.mutex or Store.backgroundMutex. Every other mutex is a
+// View.mutex, then cache.mutex or that of Store.tasks. Every other mutex is a
 // leaf. None is held during a request.
 package content

@@ -96,7 +96,7 @@ func (s *Store) prefetchExtents(inode uint64, extents []*wire.Extent, offset, en
 			if entry == nil {
 				continue
 			}
-			isStarted := s.startBackground(func() {
+			isStarted := s.tasks.StartTask(func() {
 				// A reader that finds no data fetches the bytes itself, and reports the error.
 				data, _ := s.fetchPiece(s.lifetime, inode, entry.extent)
 				s.cache.completeEntry(entry, data)

@@ -33,7 +33,7 @@ type viewLease struct {
 func (s *Store) scheduleLease(inode uint64, timestamp int64, startTime time.Time) *viewLease {
 	lease := &viewLease{released: make(chan struct{})}
 	lease.timer = time.AfterFunc(max(leaseDelay-time.Since(startTime), time.Millisecond), func() {
-		s.startBackground(func() { s.renewLease(s.lifetime, inode, timestamp, lease.released) })
+		s.tasks.StartTask(func() { s.renewLease(s.lifetime, inode, timestamp, lease.released) })
 	})
 	return lease
 }

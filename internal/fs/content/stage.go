@@ -51,7 +51,7 @@ func (s *Store) beginStaging(ctx context.Context, inode uint64) (*staging, error
 	stage.ctx, stage.cancel = context.WithCancelCause(s.lifetime)
 	stage.pieceContext, stage.cancelPieces = context.WithCancel(s.lifetime)
 	context.AfterFunc(stage.ctx, stage.endPieces)
-	s.startBackground(stage.sendHeartbeats)
+	s.tasks.StartTask(stage.sendHeartbeats)
 	return stage, nil
 }
 

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"sync"
 	"syscall"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nereidfs/nereid/internal/concurrent"
 	"github.com/nereidfs/nereid/internal/kv"
 )
 
@@ -67,11 +67,8 @@ type Store struct {
 	appends       appendTable
 
 	// lifetime ends at Close.
-	lifetime    context.Context
-	endLifetime context.CancelFunc
-	// backgroundMutex orders every addition to background before the wait in Close.
-	backgroundMutex sync.RWMutex
-	background      sync.WaitGroup
+	lifetime context.Context
+	tasks    *concurrent.Group
 }
 
 // New returns a Store. The caller must Close it before it closes config.KV.
@@ -85,28 +82,14 @@ func New(config Config) *Store {
 		fetchBudget:   semaphore.NewWeighted(fetchBytes),
 		cache:         newCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
 	}
-	store.lifetime, store.endLifetime = context.WithCancel(context.Background())
+	store.tasks, store.lifetime = concurrent.NewGroup()
 	return store
 }
 
 // Close stops readahead, heartbeats and view leases, and waits for them.
 func (s *Store) Close() {
-	s.backgroundMutex.Lock()
-	s.endLifetime()
-	s.backgroundMutex.Unlock()
-	s.background.Wait()
-}
-
-// startBackground runs task in a goroutine, and reports false if the store is
-// closed. The task must return soon after s.lifetime ends.
-func (s *Store) startBackground(task func()) bool {
-	s.backgroundMutex.RLock()
-	defer s.backgroundMutex.RUnlock()
-	if s.lifetime.Err() != nil {
-		return false
-	}
-	s.background.Go(task)
-	return true
+	s.tasks.Cancel()
+	s.tasks.Wait()
 }
 
 // newRandomID returns a non-zero ID. The runtime seeds the generator from the operating system.

@@ -2,9 +2,9 @@ package wal
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 
 	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/wire"
 )
 
 // A frame is a header, records, and zeros up to a multiple of blockBytes, so a write
@@ -21,8 +21,6 @@ const (
 	// initialFrameBytes holds most frames.
 	initialFrameBytes = 256 << 10
 )
-
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Position is a segment number in the upper 32 bits and an offset in that segment's file.
 type Position uint64
@@ -73,7 +71,7 @@ func (f *frame) encode(salt uint32) []byte {
 	binary.LittleEndian.PutUint32(f.content[lengthOffset:], uint32(len(f.content)))
 	binary.LittleEndian.PutUint64(f.content[positionOffset:], uint64(f.position))
 	binary.LittleEndian.PutUint64(f.content[previousEndOffset:], uint64(f.previousEnd))
-	binary.LittleEndian.PutUint32(f.content, crc32.Update(salt, checksumTable, f.content[lengthOffset:]))
+	binary.LittleEndian.PutUint32(f.content, wire.UpdateChecksum(salt, f.content[lengthOffset:]))
 	return append(f.content, make([]byte, alignToBlock(len(f.content))-len(f.content))...)
 }
 
@@ -84,7 +82,7 @@ func decodeFrame(content []byte, position Position, salt uint32) *frame {
 	}
 	length := int(binary.LittleEndian.Uint32(content[lengthOffset:]))
 	if length < frameHeaderBytes || length > len(content) ||
-		binary.LittleEndian.Uint32(content) != crc32.Update(salt, checksumTable, content[lengthOffset:length]) {
+		binary.LittleEndian.Uint32(content) != wire.UpdateChecksum(salt, content[lengthOffset:length]) {
 		return nil
 	}
 	return &frame{position: position, previousEnd: Position(binary.LittleEndian.Uint64(content[previousEndOffset:])), content: content[:length]}
