@@ -29,6 +29,19 @@ func TestSeedsPassAndReplay(t *testing.T) {
 	}
 }
 
+func TestEveryPlantedBugApplies(t *testing.T) {
+	directories, err := readDirectories(t.Context())
+	require.NoError(t, err)
+	paths, err := filepath.Glob("../testdata/bugs/*.patch")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		patch, err := os.ReadFile(path)
+		require.NoError(t, err)
+		assert.NoError(t, applyPatch(string(patch), directories, map[string]string{}), path)
+	}
+}
+
 func TestPatchAppliesOnlyToTheExpectedText(t *testing.T) {
 	directory := t.TempDir()
 	directories, path := map[string]string{"MODULE": directory}, filepath.Join(directory, "file")
