@@ -300,6 +300,16 @@ linters:
             - github.com/nereidfs/nereid/internal/mount
             - github.com/nereidfs/nereid/internal/node
             - github.com/nereidfs/nereid/internal/rpc
+        soak:
+          list-mode: lax
+          files:
+            - "**/internal/soak/**"
+            - "!$test"
+          deny:
+            - pkg: github.com/nereidfs/nereid
+              desc: the soak checks the system from outside and shares no code with it
+          allow:
+            - github.com/nereidfs/nereid/internal/soak
         client:
           list-mode: lax
           files:

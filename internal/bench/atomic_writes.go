@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/nereidfs/nereid/internal/clock"
 )
 
 const (
@@ -184,7 +186,7 @@ func (r *atomicRun) writeFiles(ctx context.Context) ([][]writeOutcome, error) {
 	r.updateResult(func(result *AtomicResult) { result.StagingSeconds = time.Since(startTime).Seconds() })
 	outcomes := make([]writeOutcome, len(writers))
 	_, _ = runWorkers(ctx, len(writers), func(ctx context.Context, index int) error {
-		if writer := writers[index]; writer.command.ProcessState == nil && sleep(ctx, rand.N(r.CommitWindow+1)) == nil {
+		if writer := writers[index]; writer.command.ProcessState == nil && clock.Sleep(ctx, rand.N(r.CommitWindow+1)) {
 			r.commitWrite(writer, getFate(index) == killedWhileCommitting)
 		}
 		outcomes[index] = writers[index].outcome
@@ -256,7 +258,7 @@ func (r *atomicRun) commitWrite(writer *atomicWriter, isKilled bool) {
 // watchSizes checks, until ctx ends, that no file of the previous participant appears in part or disappears.
 func (r *atomicRun) watchSizes(ctx context.Context) {
 	wasWhole := make([]bool, r.WriterCount)
-	for sleep(ctx, sizePollInterval) == nil {
+	for clock.Sleep(ctx, sizePollInterval) {
 		for index := range wasWhole {
 			isWhole, err := r.checkSize(index, writeOutcome{MayBeWhole: true, MayBeAbsent: !wasWhole[index]})
 			if err != nil {

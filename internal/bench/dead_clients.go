@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/mount"
 )
 
@@ -120,7 +121,8 @@ func (r *deadClientsRun) execute(ctx context.Context) error {
 		}
 		readers.Go(func() { r.readFiles(reading, index) })
 	}
-	if err := errors.Join(sleep(alive, warmupDuration), r.waitForParticipants(ctx, "warm"), context.Cause(alive)); err != nil {
+	clock.Sleep(alive, warmupDuration)
+	if err := errors.Join(r.waitForParticipants(ctx, "warm"), context.Cause(alive)); err != nil {
 		return err
 	}
 	killClients(nil)
@@ -219,7 +221,7 @@ func (r *deadClientsRun) useClient(ctx context.Context, directory string, index 
 func (r *deadClientsRun) readFiles(ctx context.Context, index int) {
 	lockedName, lockedContent := r.describeFile("locked", r.getPreviousIndex(), index, lockedFileSize)
 	busyName, busyContent := r.describeFile("busy", r.getPreviousIndex(), index, busyBlockSize)
-	for sleep(ctx, readerPause) == nil {
+	for clock.Sleep(ctx, readerPause) {
 		startTime := time.Now()
 		// A verification in progress is completed, so that a stall is measured in full.
 		uncanceled := context.WithoutCancel(ctx)
@@ -255,8 +257,8 @@ func (r *deadClientsRun) waitForLocks(ctx context.Context) error {
 			if isAcquired, err := r.tryLock(index); isAcquired || err != nil {
 				return err
 			}
-			if err := sleep(ctx, lockPollInterval); err != nil {
-				return err
+			if !clock.Sleep(ctx, lockPollInterval) {
+				return context.Cause(ctx)
 			}
 		}
 	})

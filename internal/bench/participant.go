@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/nereidfs/nereid/internal/clock"
 )
 
 const (
@@ -55,9 +57,7 @@ func (p Participant) waitForAnyFile(ctx context.Context, paths ...string) (strin
 				return path, err
 			}
 		}
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, interval) {
 			return "", fmt.Errorf("wait for another participant to create %s: %w", paths[0], context.Cause(ctx))
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/clock"
 )
 
 const (
@@ -62,17 +64,8 @@ func (r *sharedRun) waitForReclamation(ctx context.Context, initialUsedBytes, li
 		if time.Since(startTime) > r.participant.Timeout {
 			return result, fmt.Errorf("%w: %d bytes are not reclaimed after %v, expected at most %d", errMismatch, result.FinalExcessBytes, r.participant.Timeout, limitBytes)
 		}
-		if err := sleep(ctx, spacePollInterval); err != nil {
-			return result, err
+		if !clock.Sleep(ctx, spacePollInterval) {
+			return result, context.Cause(ctx)
 		}
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
 }

@@ -194,7 +194,7 @@ func (file *File) Allocate(ctx context.Context, credentials Credentials, mode ui
 	if length == 0 {
 		return fmt.Errorf("length is 0: %w", syscall.EINVAL)
 	}
-	if err := validateSpan(offset, length); err != nil {
+	if err := content.ValidateSpan(offset, length); err != nil {
 		return err
 	}
 	if action != 0 && action != unix.FALLOC_FL_ZERO_RANGE && (action != unix.FALLOC_FL_PUNCH_HOLE || !keepsSize) {

@@ -52,14 +52,3 @@ func validatePath(path string) error {
 	}
 	return nil
 }
-
-// validateSpan checks the interval that a call is about to change.
-func validateSpan(offset, length int64) error {
-	if offset < 0 || length < 0 {
-		return fmt.Errorf("offset %d or length %d is negative: %w", offset, length, syscall.EINVAL)
-	}
-	if length > MaxFileSize-offset {
-		return fmt.Errorf("offset %d plus length %d exceeds %d: %w", offset, length, int64(MaxFileSize), syscall.EFBIG)
-	}
-	return nil
-}

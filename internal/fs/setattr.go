@@ -83,7 +83,7 @@ func (a *attempt) truncateFile(credentials Credentials, access accessRecord, siz
 	if access.getType() != syscall.S_IFREG {
 		return fmt.Errorf("inode %#x is not a regular file: %w", access.inode, syscall.EINVAL)
 	}
-	if err := validateSpan(size, 0); err != nil {
+	if err := content.ValidateSpan(size, 0); err != nil {
 		return err
 	}
 	a.addMutations(content.BuildTruncate(access.inode, size)...)

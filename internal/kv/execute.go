@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/slowlog"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -42,10 +43,7 @@ func (r *retryState) wait(ctx context.Context) error {
 	r.attemptCount++
 	if r.attemptCount > immediateAttemptCount {
 		delay := min(maxRetryDelay, time.Millisecond<<min(r.attemptCount-immediateAttemptCount, 10))
-		select {
-		case <-time.After(delay/2 + rand.N(delay/2)):
-		case <-ctx.Done():
-		}
+		clock.Sleep(ctx, delay/2+rand.N(delay/2))
 	}
 	switch {
 	case ctx.Err() == nil:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/config"
 )
 
@@ -104,9 +105,7 @@ func (c *Cluster) runLocked(ctx context.Context, action func() error) error {
 // waitUntil polls condition until it is true or ctx ends.
 func waitUntil(ctx context.Context, condition func() bool) error {
 	for !condition() {
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, pollInterval) {
 			return context.Cause(ctx)
 		}
 	}

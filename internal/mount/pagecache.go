@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/fs"
 )
 
@@ -97,10 +98,7 @@ func (s *server) watchFile(ctx context.Context, target *node, version int64) {
 			version = attributes.Version
 			continue
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(watchRetryInterval):
-		}
+		clock.Sleep(ctx, watchRetryInterval)
 	}
 }
 

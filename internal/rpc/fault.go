@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/clock"
 )
 
 // Fault is what happens to one request or one-way message. The zero value is no fault.
@@ -46,11 +47,9 @@ func (c *Client) exchangeFramesWithFault(ctx context.Context, address string, me
 			body.release()
 		})
 	}
-	if fault.Delay > 0 {
-		if err := sleep(ctx, fault.Delay); err != nil {
-			request.release()
-			return frameBody{}, err
-		}
+	if fault.Delay > 0 && !clock.Sleep(ctx, fault.Delay) {
+		request.release()
+		return frameBody{}, ctx.Err()
 	}
 	if fault.DropsRequest {
 		request.release()
@@ -104,7 +103,7 @@ func (c *Client) transmitLater(delay time.Duration, frame outgoingFrame, transmi
 	defer c.mutex.Unlock()
 	if c.ctx.Err() == nil {
 		c.goroutines.Go(func() {
-			if sleep(c.ctx, delay) == nil {
+			if clock.Sleep(c.ctx, delay) {
 				transmit(frame)
 			}
 		})

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/certificate"
+	"github.com/nereidfs/nereid/internal/clock"
 )
 
 const (
@@ -125,7 +126,7 @@ func (s *Server) acceptConnections() {
 			return
 		}
 		s.logger.Warn("failed to accept a connection", "address", s.Address(), "error", err)
-		if sleep(s.ctx, acceptRetryInterval) != nil {
+		if !clock.Sleep(s.ctx, acceptRetryInterval) {
 			return
 		}
 	}
@@ -145,7 +146,7 @@ func (s *Server) serveConnection(networkConnection net.Conn) {
 }
 
 func (s *Server) monitorConnections() {
-	for sleep(s.ctx, serverTickInterval) == nil {
+	for clock.Sleep(s.ctx, serverTickInterval) {
 		for _, connection := range s.listConnections() {
 			connection.checkLiveness()
 		}
@@ -175,17 +176,5 @@ func (s *Server) runWorker(call *serverCall) {
 			call = <-s.idleWorkers
 		}
 		s.idleWorkerCount.Add(-1)
-	}
-}
-
-// sleep returns nil after duration, or ctx.Err() if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

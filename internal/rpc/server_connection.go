@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nereidfs/nereid/internal/certificate"
+	"github.com/nereidfs/nereid/internal/clock"
 )
 
 // serverConnection reads the frames of one client and dispatches them.
@@ -185,7 +186,7 @@ func (c *serverConnection) reserveAttachment(budget *classBudget, attachmentByte
 	defer endWait()
 	c.sendPong()
 	c.server.goroutines.Go(func() {
-		for sleep(waitContext, tickInterval) == nil {
+		for clock.Sleep(waitContext, tickInterval) {
 			c.sendPong()
 		}
 	})

@@ -97,8 +97,8 @@ func newRandomID() uint64 {
 	return max(rand.Uint64(), 1)
 }
 
-// validateSpan checks that [offset, offset+length) can be part of a file.
-func validateSpan(offset, length int64) error {
+// ValidateSpan checks that [offset, offset+length) can be part of a file.
+func ValidateSpan(offset, length int64) error {
 	if offset < 0 || length < 0 {
 		return fmt.Errorf("offset %d, length %d: %w", offset, length, ErrInvalidOffset)
 	}

@@ -73,7 +73,7 @@ func (t *Transaction) end(failure error) {
 
 // WriteAt adds a write, which may overlap earlier ones. It does not retain data.
 func (t *Transaction) WriteAt(ctx context.Context, data []byte, offset int64) error {
-	if err := validateSpan(offset, int64(len(data))); err != nil {
+	if err := ValidateSpan(offset, int64(len(data))); err != nil {
 		return err
 	}
 	return t.runStep(func() error {
@@ -101,7 +101,7 @@ func (t *Transaction) WriteAt(ctx context.Context, data []byte, offset int64) er
 
 // Truncate adds a change of the size, which applies to the file and to the earlier writes.
 func (t *Transaction) Truncate(ctx context.Context, size int64) error {
-	if err := validateSpan(size, 0); err != nil {
+	if err := ValidateSpan(size, 0); err != nil {
 		return err
 	}
 	return t.runStep(func() error {

@@ -47,7 +47,7 @@ func (w *Writer) Write(ctx context.Context, request WriteRequest) (*Result, erro
 	if request.IsAppend {
 		request.Offset = 0
 	}
-	if err := validateSpan(request.Offset, request.Length); err != nil {
+	if err := ValidateSpan(request.Offset, request.Length); err != nil {
 		return nil, err
 	}
 	for attemptCount := 1; ; attemptCount++ {
