@@ -32,3 +32,11 @@ func TestInstantFollowsVirtualTime(t *testing.T) {
 		assert.True(t, Instant{}.Before(start))
 	})
 }
+
+func TestMonotonicReadingsIncludeASuspension(t *testing.T) {
+	original, system, start := systemSuspension, NewSystem(), Now()
+	defer func() { systemSuspension = original }()
+	systemSuspension = newSuspensionCache(func() time.Duration { return measureSuspension() + time.Hour })
+	assert.Greater(t, Now().Sub(start), time.Hour-time.Second)
+	assert.Greater(t, system.ReadMonotonic(), time.Hour-time.Second)
+}

@@ -2,6 +2,7 @@ package fs_test
 
 import (
 	"context"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/replication/support"
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
@@ -211,5 +214,29 @@ func TestPinThatOutlivesItsSessionDoesNotPreventReclamation(t *testing.T) {
 		require.NoError(t, err)
 		client.unlinkPath("file")
 		cluster.WaitUntil("the inode is deleted", func() bool { return len(cluster.listKeys(inode)) == 0 })
+	})
+}
+
+// The removal of the session has not seen such a pin, so nothing would release a lock under it.
+func TestPinThatArrivesAfterItsSessionEndedGuardsNoLock(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		client.StopHeartbeats()
+		file := client.openFile("file")
+		// Only the first request, which writes the index, arrives.
+		var requestCount atomic.Int64
+		cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
+			return source == client.process.Name && method == kv.MethodExecute && requestCount.Add(1) > 1
+		}})
+		result := make(chan error)
+		go func() { result <- file.SetLock(t.Context(), exclusiveFlock(1), false) }()
+		cluster.WaitUntil("the pin is indexed", func() bool { return cluster.countSessionKeys() == 2 })
+		cluster.WaitUntil("the session is removed", func() bool { return cluster.countSessionKeys() == 0 })
+		cluster.Network.SetMessageFaults(memnet.MessageFaults{})
+		require.NoError(t, <-result)
+
+		client.process.Crash()
+		time.Sleep(sessionExpiryBound)
+		assert.NoError(t, cluster.openClient().openFile("file").SetLock(t.Context(), exclusiveFlock(1), false))
 	})
 }

@@ -229,3 +229,30 @@ func FuzzVisitRecords(f *testing.F) {
 		require.Equal(t, err == nil, byteCount == len(body))
 	})
 }
+
+// A killed process leaves its last frame in the page cache, and the next one builds on that frame.
+func TestRecoveredRecordSurvivesALaterPowerLoss(t *testing.T) {
+	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	var isKilled atomic.Bool
+	killed, _, err := recoverLog(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isKilled.Load() && operation.Kind == errorfs.OpFileSyncData {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})), 0)
+	require.NoError(t, err)
+	expected := []testRecord{appendRecord(t, killed, random, 100)}
+	require.NoError(t, killed.SyncTo(killed.GetEnd()))
+	isKilled.Store(true)
+	expected = append(expected, appendRecord(t, killed, random, 100))
+	require.ErrorIs(t, killed.Close(), errorfs.ErrInjected)
+
+	requireRecords := func(fileSystem vfs.FS) {
+		log, records, err := recoverLog(fileSystem, 0)
+		require.NoError(t, err)
+		require.Equal(t, expected, records)
+		require.NoError(t, log.Close())
+	}
+	requireRecords(disk)
+	requireRecords(disk.CrashClone(vfs.CrashCloneCfg{}))
+}
