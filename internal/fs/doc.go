@@ -14,6 +14,9 @@
 // one round trip. Counters and times change by commuting updates, so calls on
 // different names in one directory never conflict.
 //
+// Lookups are answered under the read leases of package kv, which prefetch.go and
+// prefetch_listing.go acquire in advance. A path walk also uses subdirectoryCache.
+//
 // # Sessions, pins and reclamation
 //
 // Removing a link only writes an orphan record, and opening a file commits
@@ -30,6 +33,9 @@
 //
 // An open that sees no link is not covered by step 3, so it pins at once.
 //
+// A pin is not one transaction, so it can land after its session has ended (see
+// addPin). Such a pin guards no lock, and the reclaimer releases it.
+//
 // A file lock needs a pin. Releasing the pin releases the session's locks on the
 // inode in the same transaction, and a lock holder's writes are conditional on
 // the pin. A client therefore cannot write under a lock that it has lost.
@@ -37,5 +43,5 @@
 // # Lock order
 //
 // openInode.semaphore, then session.semaphore, then openTable.mutex. Semaphores
-// are held across store calls, and mutexes never are.
+// are held across store calls, and mutexes never are. The other mutexes are leaves.
 package fs

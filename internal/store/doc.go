@@ -10,6 +10,8 @@
 //     anchor range's operations and writes the commit record. The client is answered.
 //  3. It resolves the prepared groups, and then deletes the commit record.
 //
+// Appends of many clients to one extent map share a log entry (shared_append.go).
+//
 // A command that meets a lock fails at apply, and its proposer waits outside the
 // log. A waiter asks the lock's anchor for the outcome. The anchor's leader aborts
 // the attempt through its log if it is not running it, or if the waiter is an

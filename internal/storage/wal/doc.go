@@ -1,8 +1,8 @@
 // Package wal is an append-only log of records in a sequence of segment files.
 //
 // Append only copies a record into memory. A caller of SyncTo writes all waiting
-// records as one frame, with direct I/O, and syncs it, so concurrent callers share the sync. A crash
-// keeps a prefix of the frames.
+// records as one frame, with direct I/O, and syncs it, so concurrent callers share
+// the sync. A crash keeps a prefix of the frames.
 //
 // # Segments
 //
