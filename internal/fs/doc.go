@@ -43,5 +43,6 @@
 // # Lock order
 //
 // openInode.semaphore, then session.semaphore, then openTable.mutex. Semaphores
-// are held across store calls, and mutexes never are. The other mutexes are leaves.
+// are held across store calls, and mutexes never are. No other two mutexes of this
+// package are held together.
 package fs

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/nereidfs/nereid/internal/concurrent"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/wire"
@@ -38,8 +39,7 @@ const (
 type prefetcher struct {
 	kv       *kv.Client
 	lifetime context.Context
-	cancel   context.CancelFunc
-	workers  sync.WaitGroup
+	workers  *concurrent.Group
 
 	// mutex guards the other fields, and every lookupPattern.
 	mutex    sync.Mutex
@@ -72,15 +72,12 @@ func newPrefetcher(client *kv.Client) *prefetcher {
 	patterns, _ := simplelru.NewLRU[uint64, *lookupPattern](maxPrefetchedDirectoryCount, nil) // Only a non-positive capacity fails.
 	listings, _ := simplelru.NewLRU[uint64, *listing](maxListingCount, nil)
 	listedFiles, _ := simplelru.NewLRU[uint64, *listing](maxListedFileCount, nil)
-	lifetime, cancel := context.WithCancel(context.Background())
-	return &prefetcher{kv: client, lifetime: lifetime, cancel: cancel, patterns: patterns, listings: listings, listedFiles: listedFiles}
+	workers, lifetime := concurrent.NewGroup()
+	return &prefetcher{kv: client, lifetime: lifetime, workers: workers, patterns: patterns, listings: listings, listedFiles: listedFiles}
 }
 
 func (p *prefetcher) close() {
-	// Under the mutex, so that no worker starts afterwards.
-	p.mutex.Lock()
-	p.cancel()
-	p.mutex.Unlock()
+	p.workers.Cancel()
 	p.workers.Wait()
 }
 
@@ -136,7 +133,7 @@ func (p *prefetcher) startPrefetch(directory uint64, pattern *lookupPattern, fir
 	}
 	pattern.isPrefetching, pattern.missCount, pattern.hitCount = true, 0, 0
 	p.runningCount++
-	p.workers.Go(func() {
+	p.workers.StartTask(func() {
 		window := p.prefetchEntries(directory, firstKey, includesEarlier)
 		p.mutex.Lock()
 		defer p.mutex.Unlock()

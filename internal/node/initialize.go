@@ -67,15 +67,12 @@ func InitializeWithLayout(ctx context.Context, client *rpc.Client, addresses []s
 		return err
 	}
 
-	if err := waitForLeaders(ctx, client, addresses); err != nil {
-		return err
-	}
-	router := kv.New(kv.Config{RPC: client, SeedAddresses: addresses})
-	defer router.Close()
-	if err := fs.Format(ctx, router); err != nil {
-		return fmt.Errorf("create the root directory: %w", err)
-	}
-	return checkRanges(ctx, router)
+	return checkCluster(ctx, client, addresses, func(ctx context.Context, router *kv.Client) error {
+		if err := fs.Format(ctx, router); err != nil {
+			return fmt.Errorf("create the root directory: %w", err)
+		}
+		return nil
+	})
 }
 
 func compareNodeIDs(a, b *wire.NodeRecord) int { return cmp.Compare(a.GetNodeId(), b.GetNodeId()) }

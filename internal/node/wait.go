@@ -25,12 +25,17 @@ const (
 // WaitUntilUsable returns once the node at each of addresses knows a live leader
 // of every range, every range has answered a read, and the root directory exists.
 func WaitUntilUsable(ctx context.Context, client *rpc.Client, addresses []string) error {
+	return checkCluster(ctx, client, addresses, fs.WaitUntilFormatted)
+}
+
+// checkCluster waits for the leaders, calls ensureRoot, and then reads from every range.
+func checkCluster(ctx context.Context, client *rpc.Client, addresses []string, ensureRoot func(context.Context, *kv.Client) error) error {
 	if err := waitForLeaders(ctx, client, addresses); err != nil {
 		return err
 	}
 	router := kv.New(kv.Config{RPC: client, SeedAddresses: addresses})
 	defer router.Close()
-	if err := fs.WaitUntilFormatted(ctx, router); err != nil {
+	if err := ensureRoot(ctx, router); err != nil {
 		return err
 	}
 	return checkRanges(ctx, router)

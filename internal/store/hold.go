@@ -31,26 +31,16 @@ func (r *rangeServer) changeHold(ctx context.Context, firstGroup uint64, request
 // resolved. It covers every commit that was acknowledged before the hold, and every
 // increment that was applied out of timestamp order.
 func (r *rangeServer) waitForOlderLocks(ctx context.Context, span mvcc.Span, holdTimestamp int64) (int64, error) {
-	waiter := lockWaiter{server: r}
-	defer waiter.finish()
-	for {
-		var timestamp int64
-		var conflict *machine.Lock
-		err := r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) error {
+	return r.retryReadUntilUnlocked(ctx, func() (timestamp int64, conflict *machine.Lock, err error) {
+		err = r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) error {
 			if !descriptor.ContainsGroup(span.LastGroup) {
 				return machine.ErrOutOfBounds
 			}
 			timestamp, conflict = r.GetState().Timestamp, r.FindReadConflict(span, holdTimestamp)
 			return nil
 		})
-		if err != nil || conflict == nil {
-			r.store.clock.observeTimestamp(timestamp)
-			return timestamp, err
-		}
-		if err := waiter.waitForLock(ctx, conflict); err != nil {
-			return 0, err
-		}
-	}
+		return timestamp, conflict, err
+	})
 }
 
 // computeChecksum digests this replica's rows from firstGroup to lastGroup, as

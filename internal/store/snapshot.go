@@ -31,10 +31,15 @@ type snapshotRequest struct {
 // readSnapshot calls read on a state in which no transaction on the spans is
 // prepared and unresolved, and returns the timestamp of that state.
 func (r *rangeServer) readSnapshot(ctx context.Context, request snapshotRequest, read func(*mvcc.Reader)) (int64, error) {
+	return r.retryReadUntilUnlocked(ctx, func() (int64, *machine.Lock, error) { return r.tryReadSnapshot(ctx, request, read) })
+}
+
+// retryReadUntilUnlocked waits for each lock that tryRead meets, and returns the timestamp of the call that meets none.
+func (r *rangeServer) retryReadUntilUnlocked(ctx context.Context, tryRead func() (timestamp int64, conflict *machine.Lock, err error)) (int64, error) {
 	waiter := lockWaiter{server: r}
 	defer waiter.finish()
 	for {
-		timestamp, conflict, err := r.tryReadSnapshot(ctx, request, read)
+		timestamp, conflict, err := tryRead()
 		if err != nil || conflict == nil {
 			r.store.clock.observeTimestamp(timestamp)
 			return timestamp, err
