@@ -31,6 +31,8 @@ const (
 	pollDuration = 100 * time.Microsecond
 	// watchdogInterval is half of the time after which a blocked worker is replaced as a reader.
 	watchdogInterval = 500 * time.Microsecond
+	// maxWatchdogCheckCount outlasts a commit. A worker that blocks for longer is replaced without a queued request.
+	maxWatchdogCheckCount = 16
 
 	opcodeForget      = 2
 	opcodeRead        = 15
@@ -108,7 +110,8 @@ func (t *transport) end(cause error) {
 	})
 }
 
-// runWatchdog adds a reader when one request has left none for watchdogInterval.
+// runWatchdog adds a reader when one request has left none for watchdogInterval, and another
+// request is queued. A needless reader would take the sole caller from the worker that polls for it.
 func (t *transport) runWatchdog() {
 	for {
 		select {
@@ -117,10 +120,16 @@ func (t *transport) runWatchdog() {
 		case <-t.unattended:
 		}
 		unattendedCount := t.unattendedCount.Load()
-		time.Sleep(watchdogInterval)
-		// A later request has signaled t.unattended again.
-		if t.unattendedCount.Load() == unattendedCount && t.readerCount.Load() == 0 {
-			t.addReader()
+		for checkCount := 1; ; checkCount++ {
+			time.Sleep(watchdogInterval)
+			// A later request has signaled t.unattended again.
+			if t.unattendedCount.Load() != unattendedCount || t.readerCount.Load() > 0 {
+				break
+			}
+			if checkCount == maxWatchdogCheckCount || t.hasQueuedRequest() {
+				t.addReader()
+				break
+			}
 		}
 	}
 }
