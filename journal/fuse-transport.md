@@ -31,7 +31,19 @@ A worker has one mapping of 1 MiB for its request and its reply, because at most
 - Polling beside blocked readers gained nothing for one caller (commit 100733f), because the kernel still wakes a reader. From that result polling was removed altogether (bb5dfd3), which was wrong: machine B had not been measured at a low load.
 - Polling with several callers gave 29, 37, 19 against 41, 33, 32 thousand requests/s for two callers on B, which is within the noise. It was a fifth of the mount's CPU time during small-file creation.
 - Pinning only the server, or giving it `SCHED_BATCH` or `SCHED_IDLE`, left B at 84 to 143 µs. The scheduler wakes the caller on another core.
-- FUSE over io_uring was not tried, because the kernel disables it by default.
+- FUSE over io_uring was not tried. Both kernels have it, but behind `fuse.enable_uring`, a setting of the whole system that is off.
+- Pinning the worker to the sole caller's processor, with `SCHED_IDLE` during the reply so that the caller wakes there too (1dd6383). On an idle 8-core machine with Linux 7.3, `ls -l` took 1.00 to 1.36 s against 1.38 to 2.03 (nine runs), and 32 KiB reads gave 351, 399, 387 MB/s against 267, 328, 326. On A, with Linux 6.18, it lost as much: 1.08 to 1.37 s against 0.93 to 1.06, and 319, 303 MB/s against 402, 389. It also needed private functions of the Go runtime, so that a starved thread could not delay a collection.
+- On A, a watchdog interval of 4 ms, polling always, polling without `sched_yield` and a threshold of 25 µs all left `ls -l` at 0.92 to 1.27 s and reads at 335 to 411 MB/s. Never polling gave 1.12 to 1.28 s.
+- Starting the next reader only once a handler is about to wait gained nothing: 38 and 42 thousand first stats/s against 38 and 40.
+
+## Idle readers
+
+A fifth of the mount's CPU time in the first `stat` was spent spinning on the lock of the kernel's request queue. The kernel wakes a blocked reader while it holds that lock, and on a virtual machine the interrupt takes about 8 µs. With fewer idle readers, a request more often finds none to wake, and a finishing worker takes it. Thousands of first stats per second on A, in two series:
+
+| Idle readers, at most | 8 | 4 | 3 | 2 |
+|---|---|---|---|---|
+| First series | 38.3, 40.4 | | 44.7, 47.6 | |
+| Second series | | **44.6, 48.8, 49.0** | 45.1, 48.5, 45.5 | 41.8, 43.6, 44.7 |
 
 ## Why the kernel caches no entries
 

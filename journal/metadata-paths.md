@@ -61,8 +61,9 @@ A small file is now 15 requests, three commits and two reads. In the profile of 
 ## Rejected
 
 - **Answering a negative lookup from a guess** when the create or rename will check it again. The mount cannot prove that a lookup is the last of its call: a symbolic link on another filesystem can lead through the same names. A wrong guess there is a wrong `ENOENT`.
-- **Updating the lease cache with the client's own writes.** It would cache the entry but not the inode, and the lookup needs the round trip for either. Not built.
-- **A lease on all entries of a directory.** It would remove the two remaining reads of a small file in a private directory, but add a second lease lookup to every write, and do nothing for a shared directory. Not built.
+- **Updating the lease cache with the client's own writes.** It would cache the entry but not the inode, and the lookup needs the round trip for either. [Leases that a commit returns](writer-leases.md) replaced this later.
+- **A lease on all entries of a directory.** It would remove the two remaining reads of a small file in a private directory, but add a second lease lookup to every write, and do nothing for a shared directory. [It was built later](writer-leases.md).
 - **A missed lookup waits for the prefetch in progress.** It gave 34,000 to 41,000 first stats/s on A, against 28,000 to 40,000 without, in nine runs each. That is within the noise.
 - **No inspection of the caller for any unbound name.** Appenders then shared kernel inodes, because the kernel forgets each replaced node and so unbinds the name. A directory that has had an appender now keeps the inspection.
 - **Several kernel inodes for one directory**, to get around its lock. It breaks `getcwd` and inotify, and turns each rename into one across directories, which the kernel serializes per mount.
+- **Committing a create outside the directory's lock.** If `CREATE` fails with `ENOSYS`, the kernel sends `MKNOD` under the lock and `OPEN` after it, and the commit could move to `OPEN`. The trace of one directory predicts 1,500 files/s, because the rename still commits under the lock. But every create on the mount would pay another request, inotify would report files that then fail to exist, and an `O_CREAT` that loses a race would hold a kernel inode for the wrong file. Not built.

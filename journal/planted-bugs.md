@@ -17,6 +17,7 @@ schedule, and `lock-not-fenced` was found at seed 14 in one build and at 378 in 
 | `early-commit-record-deletion` | 11 | fsck: incomplete inode |
 | `expired-leader-lease` | 2 | error codes: ENOENT for an existing file |
 | `expired-read-lease` | 4 | linearizability of a file |
+| `filter-not-recalled` | 1 | linearizability of the namespace |
 | `floor-ignored` | 107 | liveness: the bytes of a file stay unreadable |
 | `fold-overwrites-newer-write` | 352 | linearizability of a file |
 | `listing-without-snapshot` | 9 | linearizability of the namespace |

@@ -40,4 +40,18 @@ Six nodes and four mounts on an otherwise idle 32-core machine, three runs each.
 
 Leases gain 3 to 20 times on reads. On loopback, 100 ms is as good as the whole lease, and it would shorten a writer's wait for a dead reader from 0.9 s to 0.1 s. The longer lease stays, by reasoning and not by measurement: a client counts its lease from when it sent the read, so a slow link or a loaded node would use up 100 ms, and `rm -r` needs about 0.5 s to get through one prefetched window. A lease beyond the leader's own was not built, because every failover would have to outwait it.
 
+### At a round trip of 2 ms
+
+The machines are those of [small-write-latency.md](small-write-latency.md#a-round-trip-of-2-ms), and the client capped its leases. The tree has 424 entries. The leader's lease was by then 0.43 to 0.63 s. Three runs each, in rotation:
+
+| | No leases | 25 ms | 100 ms | 250 ms | The leader's lease |
+|---|---|---|---|---|---|
+| `stat` at depth 10, ms | 31, 38, 34 | 37, 25, 26 | 1.49, 0.97, 0.98 | 0.73, 0.68, 0.74 | 0.58, 0.59, 0.63 |
+| `find -size`, s | 4.4, 4.1, 3.6 | 0.97, 0.99, 0.82 | 0.93, 0.83, 0.86 | 0.93, 0.78, 0.81 | 0.78, 0.74, 0.89 |
+| `tar -c`, s | 12.1, 12.7, 11.9 | 3.1, 2.7, 2.3 | 2.9, 2.1, 2.2 | 2.7, 2.4, 2.5 | 2.4, 2.1, 2.6 |
+| 100 small files, s (one run) | 5.2 | 4.0 | 2.7 | 2.7 | 2.6 |
+| A write that waits for a stopped reader, s | | | | | 0.56, 0.54, 0.57 |
+
+This confirms the reasoning. Each component of a path renews its lease in its own round trip, so a lease that is shorter than the walk is worth nothing: ten components take 26 ms. At 100 ms the walk costs 1.7 times as much as at the full lease, and deeper paths or slower links lose more. The price of the full lease is one wait of about 0.55 s per stopped reader, which is below the time of a failover. It stays.
+
 A replica move, split or transfer suspends the leases of its range for up to 0.9 s. That was the largest variation in the `stat` benchmark; see [metadata-paths.md](metadata-paths.md).
