@@ -36,6 +36,10 @@ A worker has one mapping of 1 MiB for its request and its reply, because at most
 - On A, a watchdog interval of 4 ms, polling always, polling without `sched_yield` and a threshold of 25 µs all left `ls -l` at 0.92 to 1.27 s and reads at 335 to 411 MB/s. Never polling gave 1.12 to 1.28 s.
 - Starting the next reader only once a handler is about to wait gained nothing: 38 and 42 thousand first stats/s against 38 and 40.
 
+## A sole caller that commits
+
+The watchdog replaced a worker during each commit, and the new reader did not poll. It now waits for a queued request, or for 16 checks. The `close` after a write fell from 107, 113, 108 µs to 82, 84, 80 on A, which is under 1% of a small file.
+
 ## Idle readers
 
 A fifth of the mount's CPU time in the first `stat` was spent spinning on the lock of the kernel's request queue. The kernel wakes a blocked reader while it holds that lock, and on a virtual machine the interrupt takes about 8 µs. With fewer idle readers, a request more often finds none to wake, and a finishing worker takes it. Thousands of first stats per second on A, in two series:

@@ -58,6 +58,27 @@ The `stat` benchmark gave 41,000/s on a new cluster, but usually 13,000 to 21,00
 
 A small file is now 15 requests, three commits and two reads. In the profile of separate directories, the nodes used about 5 ms of CPU time per file, a quarter of it to apply commands, and 6% to serve reads. `tar -x`, `git add` and `rm -r` are likewise bound by commits: `tar -x` as root makes over five per file.
 
+## The second round of changes
+
+2d8ef58 against 46754d5 on A, in three alternating runs of 2 s per case on fresh clusters. The later commit also has the new write-ahead log. **Every target is missed, and none reaches 85% of its limit.**
+
+| Case | Before | After | Target | Limit | Fraction |
+|---|---|---|---|---|---|
+| Small files/s, separate directories | 2,504, 2,979, 2,834 | 3,330, 3,417, 2,914 | 7,480 | 8,000 | 42% |
+| Small files/s, one directory | 781, 921, 851 | 890, 889, 817 | 2,490 | 2,600 | 34% |
+| First `stat`, thousands/s | 39.5, 40.8, 40.3 | 49.5, 45.9, 40.2 | 52.4 | 61 | 75% |
+| `ls -l`, s | 1.06, 0.91, 0.88 | 0.98, 1.02, 0.95 | 0.65 | 0.46 | 47% |
+| 64 appenders, thousands/s | 20.5, 23.2, 22.9 | 25.6, 25.6, 24.4 | 28 | 51 | 50% |
+| 4 KiB write, p50 in ms | 1.50, 1.41, 1.46 | 1.39, 1.45, 1.40 | 0.9 | 0.80 | 57% |
+| Handoff with 16 KiB writes, one worker, MB/s | 6.9, 7.5, 6.8 | 9.0, 9.0, 8.6 | 17 | 18 | 50% |
+| Reads of 32 KiB, MB/s | 327, 382, 353 | 412, 376, 381 | 480 | 1,330 | 29% |
+
+- **Separate directories:** a commit is 1.5 syncs of 0.354 ms, as six writers get them, and four messages of 0.1 ms. A file is three commits and 14 requests of 0.085 ms, so 3.98 ms for each of 32 workers.
+- **One directory:** each of four mounts holds the kernel's lock for two commits of 0.70 ms and five requests of 0.03 ms per file.
+- **`ls -l` and reads:** `BenchmarkEmptyRequest` takes 15 µs and `BenchmarkEmptyRead` 25 µs on A. Those times match a caller and a server on one processor. The real server runs on another: a quarter of a request's 32 µs is the interrupt that wakes the caller, and the handlers take about a fifth. [Forcing them together](fuse-transport.md) failed on this kernel.
+
+[small-write-latency.md](small-write-latency.md#under-load) has the trace of a commit and the attempts on it.
+
 ## Rejected
 
 - **Answering a negative lookup from a guess** when the create or rename will check it again. The mount cannot prove that a lookup is the last of its call: a symbolic link on another filesystem can lead through the same names. A wrong guess there is a wrong `ENOENT`.

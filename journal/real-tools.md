@@ -24,6 +24,28 @@ The question was whether unchanged programs work across mounts with default opti
 
 The worst cases make many small calls one after another, and each call that changes anything is a commit. They were not profiled. The extreme came by accident: the first read generator printed to standard output, `PYTHONUNBUFFERED` was set, and its 120,000 writes of a few bytes took 280 s where the whole local pipeline took 7 s. The generator now opens its own file. Any program that writes unbuffered pays the same.
 
+## Round trips of tree walks
+
+Counts of store reads for a tree of 358 files in 66 directories showed what the tools wait for besides commits. Four changes followed:
+
+- [A commit returns leases, and absent names need no read](writer-leases.md).
+- The first missed lookup after the listing of a directory of up to 256 entries leases all its files in one round trip. It took two misses and two more round trips before.
+- The second file that is then read fetches the bytes of the other small files.
+- A leased stat key that counts no extended attributes answers `listxattr`, and the kernel's question for `security.capability`.
+
+Seconds on an idle 32-core machine at 46754d5, with the four switched off and on together, in alternating runs:
+
+| | Off | On | Commits |
+|---|---|---|---|
+| `find -size` | 0.23, 0.17, 0.20 | 0.13, 0.16, 0.17 | |
+| `cp -a` | 3.97, 3.69, 3.62 | 2.97, 3.14, 2.74 | 1,720 |
+| `tar -c` | 0.49, 0.47, 0.52 | 0.46, 0.50, 0.50 | |
+| `tar -x` as root | 4.28, 3.86, 3.96 | 3.79, 3.99, 4.13 | 2,840 |
+| `rm -r` | 0.88, 0.97, 0.91 | 0.86, 1.00, 0.84 | 470 |
+| SQLite, 50 inserts | 1.83, 1.87, 1.72 | 1.66, 1.87, 1.82 | 1,200 |
+
+Only `find` and `cp -a` gained on one machine. The reads of `tar -c` fell from 760 to 346, which should matter across a network, where it was not timed again. The other three take 1.4 to 1.8 ms per commit, and each commit is a call that must be durable: `tar -x` makes a create, three writes and three changes of attributes per file, and SQLite ten writes and nine lock calls per insert. `git add` and `git commit` took 7.1 s in one run, with 2,800 commits. Its 256 object directories are each visited less often than once per lease, so it still makes several reads per object. A `stat` at depth 20 takes 0.85 ms, which is 21 FUSE requests.
+
 ## Waiters
 
 Each row is 12 s of steady state: the CPU time of the three nodes from `schedstat`, and the packets of a private network namespace. Each waiter has its own path. The idle figure varied between 78 and 96 ms/s.
