@@ -43,6 +43,7 @@ verifies the files of the previous one, and all print the combined result.`,
 	addSizeFlag(flags, &handoff.WriteSize, "write-size", 4<<20, "size of each write call")
 	addSizeFlag(flags, &handoff.ReadSize, "read-size", 4<<20, "size of each read call")
 	flags.BoolVar(&handoff.SyncsWrites, "sync", false, "write with O_SYNC, to compare with a filesystem that otherwise buffers writes")
+	flags.BoolVar(&handoff.SeparatesDirectories, "separate-directories", false, "use one directory for each worker instead of one for all")
 	addParticipantFlags(flags, &handoff.Participant)
 	flags.BoolVar(&options.printsJSON, "json", false, "print one JSON object")
 	return command

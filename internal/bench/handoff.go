@@ -16,6 +16,8 @@ type Workload struct {
 	WorkerCount int
 	FileCount   int
 	FileSize    int64
+	// SeparatesDirectories gives each worker its own directory, and so its files their own range.
+	SeparatesDirectories bool
 }
 
 // HandoffConfig configures RunHandoff.

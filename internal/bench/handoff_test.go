@@ -71,6 +71,14 @@ func TestParticipantsReportOneCombinedResult(t *testing.T) {
 	assertDirectoryEmpty(t, directory)
 }
 
+func TestParticipantsFindFilesInSeparateDirectories(t *testing.T) {
+	directory := t.TempDir()
+	results, errs := runParticipants(t, directory, func(config *HandoffConfig) { config.SeparatesDirectories = true })
+	require.NoError(t, errs[0])
+	assert.Equal(t, 18, results[0].VerifiedFileCount)
+	assertDirectoryEmpty(t, directory)
+}
+
 func TestParticipantsRejectDifferentWorkloads(t *testing.T) {
 	_, errs := runParticipants(t, t.TempDir(), func(config *HandoffConfig) { config.WorkerCount += config.Participant.Index })
 	for _, err := range errs {

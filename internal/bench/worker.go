@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/buffer"
@@ -59,6 +60,9 @@ func (w *worker) handOffFiles(ctx context.Context, startTime time.Time) Result {
 
 func (w *worker) planFile(participantIndex, fileIndex int) (string, filePlan) {
 	name := fmt.Sprintf("file-%d-%d-%d", participantIndex, w.index, fileIndex)
+	if w.run.SeparatesDirectories {
+		name = fmt.Sprintf("worker-%d-%d/%s", participantIndex, w.index, name)
+	}
 	return name, newFilePlan(w.run.seeds[participantIndex], name, w.run.FileSize)
 }
 
@@ -79,6 +83,11 @@ func (w *worker) openFile(path string, flag int) (file *os.File, err error) {
 }
 
 func (w *worker) writeFile(ctx context.Context, path string, plan filePlan) error {
+	if w.run.SeparatesDirectories {
+		if err := w.measureCall(func() error { return os.MkdirAll(filepath.Dir(path), 0o777) }); err != nil {
+			return err
+		}
+	}
 	flag := os.O_WRONLY | os.O_CREATE | os.O_EXCL
 	if w.run.SyncsWrites {
 		flag |= os.O_SYNC
