@@ -46,6 +46,7 @@ func addTreeFlags(flags *pflag.FlagSet, tree *bench.Tree) {
 func addPaceFlags(flags *pflag.FlagSet, pace *bench.Pace) {
 	flags.IntVar(&pace.WorkerCount, "workers", 64, "number of concurrent workers of each participant")
 	flags.IntVar(&pace.Rate, "rate", 0, "calls per second of all participants together; 0 calls without a pause")
+	addDurationFlag(flags, &pace.WarmUp, "warm-up", 0, "time under load before the measurement begins")
 	addDurationFlag(flags, &pace.Duration, "duration", 10*time.Second, "time to make calls")
 }
 

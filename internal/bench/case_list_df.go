@@ -32,7 +32,7 @@ func (c *ListAndDF) verifyFiles(ctx context.Context, run *caseRun) error {
 			return latencies["list"], c.verifyListing(ctx, mountAccessor(mount), drawSkewedIndex(c.countDirectories()))
 		})
 	})
-	run.metrics["operation_count"], run.metrics["operations_per_second"] = measured.getTotalAndRate()
+	c.addRateMetrics(run.metrics, measured)
 	return err
 }
 

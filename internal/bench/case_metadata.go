@@ -76,7 +76,7 @@ func (c *MetadataMix) writeFiles(ctx context.Context, run *caseRun) error {
 				return latencies[call.name], call.run(worker, ctx)
 			})
 		})
-		run.metrics["operation_count"], run.metrics["operations_per_second"] = measured.getTotalAndRate()
+		c.addRateMetrics(run.metrics, measured)
 		return err
 	})
 }

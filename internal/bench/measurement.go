@@ -90,7 +90,8 @@ func (r *caseRun) measureShares(
 type Pace struct {
 	// WorkerCount is per participant.
 	WorkerCount int
-	Duration    time.Duration
+	// WarmUp precedes Duration. Its calls are verified, and not measured.
+	WarmUp, Duration time.Duration
 	// Rate is the calls per second of all participants together. With 0, each worker calls without a pause.
 	Rate int
 }
@@ -102,6 +103,11 @@ func (p Pace) validate() error {
 	return validateRange("worker count", p.WorkerCount, maximumWorkerCount)
 }
 
+func (p Pace) addRateMetrics(metrics Metrics, measured measurement) {
+	measured.Elapsed -= p.WarmUp
+	metrics["operation_count"], metrics["operations_per_second"] = measured.getTotalAndRate()
+}
+
 // repeatCalls runs one worker. makeCall returns the histogram for its latency. That counts
 // from the scheduled time, so a stall also appears in the calls that it has delayed.
 func (p Pace) repeatCalls(ctx context.Context, participantCount int, makeCall func() (*histogram, error)) (int, error) {
@@ -109,8 +115,9 @@ func (p Pace) repeatCalls(ctx context.Context, participantCount int, makeCall fu
 	if p.Rate > 0 {
 		interval = time.Duration(p.WorkerCount*participantCount) * time.Second / time.Duration(p.Rate)
 	}
-	deadline, callCount := time.Now().Add(p.Duration), 0
-	for startTime := time.Now().Add(rand.N(interval + 1)); startTime.Before(deadline) && time.Now().Before(deadline); callCount++ {
+	warmTime := time.Now().Add(p.WarmUp)
+	deadline, callCount := warmTime.Add(p.Duration), 0
+	for startTime := time.Now().Add(rand.N(interval + 1)); startTime.Before(deadline) && time.Now().Before(deadline); {
 		if p.Rate == 0 {
 			startTime = time.Now()
 		} else {
@@ -123,7 +130,10 @@ func (p Pace) repeatCalls(ctx context.Context, participantCount int, makeCall fu
 		if err != nil {
 			return callCount, err
 		}
-		latencies.recordTimeSince(startTime)
+		if time.Now().After(warmTime) {
+			latencies.recordTimeSince(startTime)
+			callCount++
+		}
 		startTime = startTime.Add(interval)
 	}
 	clock.Sleep(ctx, time.Until(deadline))
