@@ -56,6 +56,11 @@ favors them by a few percent. Each block is one series, and other layers changed
 The first run of a series is on a cold machine. The nodes' CPU time for the handoff fell from 60–70 s to 48–49 s, and the
 largest node's peak from 575–611 to 462–466 MiB. The gains of direct I/O and of background sends are within the noise.
 
+A longer handoff, with files of 24 MiB, gave 58, 58 and 63 MB/s at 6bb4801 and 66, 88 and 92 MB/s at 46754d5. The host was
+contended: the machine's CPUs waited for it 52, 102 and 3 s in the first runs, and 225, 29 and 8 s in the second. So the goal
+of 92 MB/s is reached at best. The p99 at 128 KiB was 5.7 to 7.1 ms, and 5.3 to 5.7 ms in a repetition on the same cluster.
+Small files gained nothing from any of this: a file costs the nodes about 3.5 ms of CPU time before and after.
+
 - **The handoff was not limited by the disk.** With the new log a sync took 0.4 to 0.6 ms and a commit 8.5 ms: all files
   share a range, and each replica applied for milliseconds while appends waited. Applies of at most 256 KiB that yield to
   new input gave 98 against 90 MB/s, in one pair of runs on a shared machine.
