@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -209,10 +210,11 @@ func (c *client) makeInode(credentials fs.Credentials, parent uint64, name strin
 	return c.fileSystem.MakeNode(c.ctx, credentials, parent, name, 0o666, 0)
 }
 
-// checkError reports a violation unless err is nil, or is an EIO that the faults justify.
+// checkError reports a violation unless err is nil, or is an EIO or an ENOSPC that the faults justify.
 func (s *simulation) checkError(c *client, call any, err error) {
 	switch {
 	case err == nil:
+	case fs.GetErrno(err) == syscall.ENOSPC && slices.Contains(s.scenario.Faults, fullDiskFault.name):
 	case fs.GetErrno(err) != syscall.EIO:
 		s.reportViolation("error codes", "%s: %v failed: %v", c.Name, call, err)
 	case !s.scenario.permitsErrors():

@@ -11,6 +11,8 @@ import (
 type slowFS struct {
 	vfs.FS
 	waitForDisk func()
+	// getFullUsage returns nil unless the disk is to report that it is full.
+	getFullUsage func() *vfs.DiskUsage
 }
 
 type slowFile struct {
@@ -38,6 +40,13 @@ func (s slowFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCat
 }
 
 func (s slowFS) OpenDir(name string) (vfs.File, error) { return s.wrapFile(s.FS.OpenDir(name)) }
+
+func (s slowFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if usage := s.getFullUsage(); usage != nil {
+		return *usage, nil
+	}
+	return s.FS.GetDiskUsage(path)
+}
 
 func (f slowFile) Sync() error {
 	f.waitForDisk()
@@ -71,3 +80,16 @@ func (s *simulation) stallDisk() {
 		close(stall.ended)
 	})
 }
+
+// fullDiskFault changes only the space that disks report, so nodes refuse writes, and the disks still accept them.
+var fullDiskFault = faultKind{"fill-disks", func(s *simulation) {
+	const totalBytes, reserveBytes = 16 << 30, 1 << 30
+	s.runOutage(func() {
+		s.faults.fullUsages = map[int]*vfs.DiskUsage{}
+		for _, index := range drawSubset(0.3, rand.Perm(s.cluster.CountNodes())...) {
+			availableBytes := drawElement[uint64](0, reserveBytes*3/4)
+			s.recordEvent("fault: the disk of node%d has %d bytes available", index, availableBytes)
+			s.faults.fullUsages[index] = &vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: availableBytes, UsedBytes: totalBytes - availableBytes}
+		}
+	}, func() { s.faults.fullUsages = nil })
+}}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/nereidfs/nereid/internal/clock"
 )
 
@@ -41,6 +43,7 @@ var injectors = [][]faultKind{
 	rangeFaults,
 	modeFaults,
 	{repairFault},
+	{fullDiskFault},
 }
 
 type faultState struct {
@@ -50,6 +53,8 @@ type faultState struct {
 	quietLock sync.RWMutex
 	// stalledDisk is nil unless the syncs of a node are blocked.
 	stalledDisk *diskStall
+	// fullUsages holds, by node index, what each full disk reports.
+	fullUsages map[int]*vfs.DiskUsage
 	// lastDeliveryTime is when every late or duplicated message has been sent.
 	lastDeliveryTime time.Time
 	// victimIndex is the only node whose disk is damaged, because a range survives the loss of one replica.

@@ -128,7 +128,7 @@ func (w *namespaceWorkload) runOperation(c *client, input namespaceOperation) er
 	return w.recordCall(c, namespaceObject, input, func() (string, error) {
 		result, err := w.executeOperation(c, input)
 		switch errno := fs.GetErrno(err); {
-		case errno == 0 || errno == syscall.EIO:
+		case errno == 0 || errno == syscall.EIO || errno == syscall.ENOSPC:
 			return result, err
 		// The model does not distinguish a reclaimed inode from one without links.
 		case errno == syscall.ESTALE && input.action == actionCountLinks:

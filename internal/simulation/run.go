@@ -17,6 +17,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/node"
@@ -160,7 +162,10 @@ func (s *simulation) startCluster(seed uint64) {
 			s.scheduler.SetProcess(getNodeProcess(index))
 			config.SplitBytes, config.RepairDelay = s.scenario.SplitBytes, s.scenario.RepairDelay
 			config.OnRestartRequest = func() { s.requestRestart(index) }
-			config.FS = slowFS{FS: config.FS, waitForDisk: func() { s.waitForDisk(index) }}
+			config.FS = slowFS{
+				FS: config.FS, waitForDisk: func() { s.waitForDisk(index) },
+				getFullUsage: func() *vfs.DiskUsage { return s.faults.fullUsages[index] },
+			}
 		},
 		ConfigureClient: func(config *kv.Config) {
 			config.Timeout, config.UsesLeases = s.scenario.CallTimeout, drawBool(s.scenario.LeaseProbability)
