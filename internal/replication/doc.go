@@ -46,7 +46,8 @@
 //
 // An entry may name payloads. Raft sees a proposal or an append only once they
 // are durable and pinned on this node (gate.go), and the stored entry references
-// them until it is truncated (packages raftlog and truncation).
+// them until it is truncated (packages raftlog and truncation). A leader whose
+// only copy of an uncommitted payload is corrupt yields to another member (audit.go).
 //
 // # Snapshots, splits and members
 //

@@ -1,10 +1,12 @@
 package replication
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -48,6 +50,32 @@ func TestFollowerAppendsOnlyWithPayload(t *testing.T) {
 		c.writeValue(1, "after the payload")
 		c.requireConvergence()
 		assert.True(t, hasPayload(c.getProcess(1).Host, reference))
+	})
+}
+
+func TestRangeSurvivesCorruptionOfAnUncommittedPayload(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.writeValue(0, "before")
+		leader := c.waitForLeader(0)
+		reference, err := stagePayload(4096, leader.host)
+		require.NoError(t, err)
+		disk, directory := c.nodes[0].disk, "/engine-payloads"
+		names, err := disk.List(directory)
+		require.NoError(t, err)
+		for _, name := range names {
+			file, err := disk.OpenReadWrite(disk.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte("damage"), 0)
+			require.NoError(t, errors.Join(err, file.Close()))
+		}
+		require.False(t, hasPayload(leader.host, reference))
+		_, err = proposeCommand(leader, encodePayloadCommand(codePutPayload, 1, reference), reference)
+		require.Error(t, err)
+
+		assert.Less(t, c.waitUntil("another member leads", func() bool { return c.findLeader(0, 0) != nil }), 2*auditDelay)
+		c.writeValue(1, "after")
+		c.requireConvergence()
+		c.requireValue(0, "before")
 	})
 }
 

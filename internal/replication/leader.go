@@ -53,6 +53,7 @@ type leaderState struct {
 
 	// transfer is nil unless leadership is being transferred.
 	transfer *transferState
+	audit    payloadAudit
 }
 
 // memberState is what a leader knows of another member beyond Raft's progress.
@@ -139,6 +140,11 @@ func (r *Replica) maintainLeader(now time.Duration, hasPeerChange bool) (time.Du
 	if isTickDue && !HasQuorum(r.GetDescriptor(), r.host.isMemberLive) {
 		r.stepDown()
 		return noDeadline, nil
+	}
+	if isTickDue {
+		if r.auditPayloads(now); r.leader == nil {
+			return noDeadline, nil
+		}
 	}
 	if r.maintainTransfer(now); r.leader == nil {
 		return noDeadline, nil

@@ -65,6 +65,15 @@ func (l *Log) MeasureSuffix(index uint64) (entryBytes, payloadBytes uint64) {
 	return last.totalBytes - base.totalBytes, last.totalPayloadBytes - base.totalPayloadBytes
 }
 
+// ListPayloads returns the payloads of the retained entries after index, up to the entry that exceeds maxBytes of them.
+func (l *Log) ListPayloads(index, maxBytes uint64) (references []*wire.PayloadReference) {
+	index = max(index, l.truncatedIndex)
+	for next := index + 1; next <= l.GetLastIndex() && l.getSummary(next-1).totalPayloadBytes-l.getSummary(index).totalPayloadBytes <= maxBytes; next++ {
+		references = append(references, l.getSummary(next).payloads...)
+	}
+	return references
+}
+
 // Term implements raft.Storage.
 func (l *Log) Term(index uint64) (uint64, error) {
 	switch {
