@@ -74,14 +74,14 @@ func (l *Link) GetState() State {
 }
 
 func (l *Link) isHeartbeatOverdue() bool {
-	return l.state.Epoch != 0 && l.ticksSinceHeartbeat >= overdueTickCount
+	return l.ticksSinceHeartbeat >= overdueTickCount
 }
 
 // FillHeartbeat sets the support fields of a heartbeat that is sent at now or later.
 //
 // A node that can send but not receive cannot lead. It declines support as soon
 // as it misses a heartbeat, so its followers are released about as early as if
-// it had stopped.
+// it had stopped. It keeps declining after its own epoch has ended.
 func (l *Link) FillHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration) {
 	heartbeat.Incarnation = l.incarnation
 	heartbeat.SendTime = int64(now)

@@ -81,6 +81,16 @@ func TestNodeThatReceivesNothingDeclinesSupport(t *testing.T) {
 	assert.Zero(t, follower.GetState().Epoch)
 }
 
+func TestNodeKeepsDecliningSupportAfterItsOwnEpochHasEnded(t *testing.T) {
+	leader, follower := connectLinks()
+	advanceTicks(leader, 0, Duration)
+	require.Zero(t, leader.GetState().Epoch)
+	advanceTicks(follower, 0, Duration-TickInterval)
+	follower.ReceiveHeartbeat(newHeartbeat(leader, Duration), Duration-TickInterval)
+	follower.Tick(Duration)
+	assert.Zero(t, follower.GetState().Epoch)
+}
+
 // Heartbeats are lost, delayed, reordered and duplicated, clocks drift, and the leader restarts.
 func TestGrantNeverOutlastsEpoch(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
