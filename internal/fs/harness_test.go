@@ -98,11 +98,18 @@ func (c *testCluster) waitUntilReclaimed(inode uint64) time.Duration {
 }
 
 // countRequests stops the heartbeats of client, and returns the counter of the store requests that it sends from now on.
+// It omits only those polls for recalls that a client without any recall sends too.
 func (c *testCluster) countRequests(client *testClient) *atomic.Int64 {
 	client.StopHeartbeats()
 	var count atomic.Int64
-	c.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(source, _ string, method rpc.Method) bool {
-		if source == client.process.Name && method != kv.MethodLocate && method != kv.MethodPollRecalls {
+	const idlePollInterval = 2 * time.Second
+	lastPollTimes := map[string]time.Time{}
+	c.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(source, address string, method rpc.Method) bool {
+		switch {
+		case source != client.process.Name || method == kv.MethodLocate:
+		case method == kv.MethodPollRecalls && time.Since(lastPollTimes[address]) >= idlePollInterval:
+			lastPollTimes[address] = time.Now()
+		default:
 			count.Add(1)
 		}
 		return false
