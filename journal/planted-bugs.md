@@ -48,3 +48,24 @@ The first version drew its faults blindly and passed 1,650 seeds. Eight planted 
 | `vote-after-restart` | It needs three faults in order within a second | One fault that does the three |
 
 The changes came in two batches, so their effects were not measured one by one.
+
+## The mechanisms added after 2d8ef58
+
+Each was removed in turn. A dash means that 1,200 seeds passed. Such a patch is not kept, and a package test covers it instead.
+
+| Removed | First seed | Otherwise |
+|---|---|---|
+| Validation of a move's ancestors | 1,196, and 3 with the new workload of directory moves | |
+| A client's own write in its filter | 58 | The soak finds it in 5 s, and a missing recall of a filter at once. |
+| Deduplication and offsets of shared appends | 3 and 1, with one running append per file instead of three | A soak of 60 s does not find the first. |
+| The limit on what a write deletes after ENOSPC | 269, with the new fault of full disks | |
+| The flush before a segment is reused | 1 | The soak now reports a corrupt engine too. |
+| The release of a pin that outlived its session | 1,184 (not kept) | `TestPinThatOutlivesItsSessionDoesNotPreventReclamation` |
+| The second read that confirms an error | - | `TestErrorIsTrueAtOneInstant` |
+| No renewal of an expired filter | - | `TestRenewalDoesNotReviveExpiredFilter` |
+| No lease on a locked key after a commit | - | No test failed. New: `TestRetriedCommitReturnsNoLeaseOnLockedKey` |
+| No lease during a second write of the key | - | No test failed. New: `TestOverlappingWritesOfOneKeyCacheNoResult` |
+| Unfinished writes in a new filter | - | No test failed. New: `TestFilterIncludesWriteThatItsScanOvertook` |
+| The sync of a segment during recovery | not run | No test of the package failed. New: `TestRecoveredRecordSurvivesALaterPowerLoss` |
+| The time of a suspension | not run | No test of the package failed. New: `TestMonotonicReadingsIncludeASuspension` |
+| The check of the session after a pin | not run | No test of pins or locks failed. New: `TestPinThatArrivesAfterItsSessionEndedGuardsNoLock` |

@@ -45,3 +45,41 @@ takes whatever space has returned. A fix has to refuse a write that cannot fit b
 | e372474: snapshot pages; e96130b: the restored disk; 1ab4a79: stalled frames | An exact count replaces a tolerance, the test loses a witness, and a limit falls from 11 s to 4 s. |
 | 50da5bf: a simulated client usually reads after an unknown outcome | The search for a linearization is exponential in overlapping unknown outcomes. A client still makes another change in 30% of the cases while at most two are open. |
 | 159219d, f74d574, 3647995 | A changed wait with the same assertions; a repair delay of an hour in place of an implied limit; a smaller tree for the tools, which is not a fault test |
+
+# Second review: the commits after 2d8ef58
+
+It covers every changed or removed line of a test, of `internal/soak` and of `internal/simulation`, up to a1989a9.
+
+## Looser, and tightened again
+
+| Change | What it let through | Now |
+|---|---|---|
+| 5668f50: `certificate_test.go` was rewritten for credentials | TLS 1.2, a certificate with an unknown role, and an administrator's certificate on a server | All three are refused again, and the version is asserted. |
+| ab6568a: the admission test replaced the backlog test | A workload too light to stall the engine at all | `TestWriterWithoutAdmissionStallsTheEngine` is its control. |
+| d225188: the idle heartbeat count follows `HeartbeatInterval` | Any later increase. The doubling itself is the price of the shorter failover. | A literal, 600 a minute for each direction of a pair |
+| e43b4d0: `countRequests` ignores polls for recalls | Any number of polls, in all nine of its uses | It ignores one poll per node in 2 s, which is the idle rate. |
+
+## Justified and as strict
+
+| Change | Reason |
+|---|---|
+| Failover limit | 900 ms instead of 1,300. It failed 8 of 500 runs in one case, and the system was at fault (see below). |
+| The soak's allowance of space | 8 MiB for each node above a new node's size, which is 18 MiB, instead of 64 MiB |
+| 664b1bc: the full-disk test | It repeats the failing write again, which closes the section above whose cause was not fixed. |
+| `TestCallsInOneDirectoryTakeOneRequest`, `TestCrossingDirectoryMovesMakeNoCycle` | 0 requests instead of 1; twice the rounds, half of them below a common ancestor |
+| `corruptFiles` of `internal/node` skips zeros | The padding of a frame has no content and no checksum. The test now always damages data. |
+| `TestFailedSyncStopsNode` writes first | A sync with nothing to write no longer reaches the disk. The assertions are unchanged. |
+| The leak check allows table `E` | It has 17 fixed keys: the checkpoint and the lanes. |
+| 46db9ec: `TestRecoveryChoosesMostCurrentReplicaAndSparesOtherRanges` | Its set-up did not always leave one replica behind. It now asserts that it does. |
+| `deploy_test.go` | Every check has a counterpart, except a repeated `init`, which is now refused by design, and is tested as that. |
+| `CheckLog` in linear time | The same rules, given that the calls of one client do not overlap |
+| 8776ca2: the shared log derives the clock offset | The fixed tolerance gave false violations. The new bound follows from the reads, so it assumes nothing. It cannot see a staleness that every read across two machines has equally; the rounds on one machine can. |
+
+## Tests that failed during the review
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestFailoverTakesOneElection`, 1.495 s | A node that could send but not receive stopped declining support when its own epoch ended. One more heartbeat then bound its followers for 0.7 s. | The system. 0 of 800 runs fail. |
+| Simulation, 1 of about 22,000 seeds | The leader's copy of an uncommitted payload was corrupt, and no other existed. No follower could append, and the leader won every election, so the range stayed unavailable. | The system: `replication/audit.go` |
+| `TestMixedLoadChecksEveryWorkloadAcrossParticipants` | Writing the reference files outlasted the load of 8 s, so nothing read them. | The benchmark reads at least once. |
+| `TestNodesEnforceRolesOnRawRequests` | One connection was silent for 600 ms at a load of 60 on 32 cores, and later requests were not sent. What delayed it was not established. | The test resends a request that was not sent. Each must still be denied. |
