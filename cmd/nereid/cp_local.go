@@ -15,12 +15,16 @@ import (
 
 // createLocalFile starts the local destination of a copy. It follows a symbolic link, as cp(1) does.
 func createLocalFile(path string, permissions fs.FileMode) (pendingFile, error) {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+	if info, err := os.Stat(path); err == nil && isStandardOutput(info) {
+		return specialFile{os.Stdout}, nil
+	} else if err == nil && !info.Mode().IsRegular() {
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		return specialFile{file}, err
 	}
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
+	} else if _, linkErr := os.Readlink(path); linkErr == nil {
+		return nil, fmt.Errorf("%s is a symbolic link whose target cannot be resolved: %w", path, err)
 	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(permissions))
 	if err != nil {
@@ -29,7 +33,13 @@ func createLocalFile(path string, permissions fs.FileMode) (pendingFile, error) 
 	return &temporaryFile{file: file}, nil
 }
 
-// specialFile is a device or a pipe, which is written in place because a rename would replace it.
+// isStandardOutput recognizes /dev/stdout also if it is redirected to a regular file.
+func isStandardOutput(info fs.FileInfo) bool {
+	outputInfo, err := os.Stdout.Stat()
+	return err == nil && os.SameFile(info, outputInfo)
+}
+
+// specialFile is a device, a pipe or the standard output, which is written in place because a rename would replace it.
 type specialFile struct{ file *os.File }
 
 func (f specialFile) Write(data []byte) (int, error) { return f.file.Write(data) }

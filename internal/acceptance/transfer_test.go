@@ -212,3 +212,23 @@ func TestWaitReturnsWhenPathsExistAcrossNodeFailure(t *testing.T) {
 	require.NoError(t, os.Rename(c.getMountPath(0, "stage/partial"), c.getMountPath(0, "stage/second")))
 	assert.NoError(t, waiter.Wait())
 }
+
+func TestCopyNeverReplacesSymbolicLink(t *testing.T) {
+	t.Parallel()
+	c, directory := startCluster(t, 3, 0), t.TempDir()
+	requireSuccess(t, c.newClientCommand(strings.NewReader("content"), "write", "/file"))
+	outputLink, danglingLink := filepath.Join(directory, "stdout"), filepath.Join(directory, "dangling")
+	require.NoError(t, os.Symlink("/proc/self/fd/1", outputLink))
+	require.NoError(t, os.Symlink("absent", danglingLink))
+	assertFailure(t, c.newClientCommand(nil, "cp", "nereid:/file", danglingLink), "is a symbolic link")
+
+	output, err := os.Create(filepath.Join(directory, "output"))
+	require.NoError(t, err)
+	defer output.Close()
+	for range 2 {
+		command := c.newClientCommand(nil, "cp", "nereid:/file", outputLink)
+		command.Stdout = output
+		require.NoError(t, command.Run())
+	}
+	assertContent(t, []byte("contentcontent"), output.Name())
+}
