@@ -96,7 +96,7 @@ func runNode(ctx context.Context, options nodeOptions) (err error) {
 	if err != nil {
 		return err
 	}
-	nodeConfig.Network, nodeConfig.Logger = daemon.network, daemon.logger
+	nodeConfig.Network, nodeConfig.Logger, nodeConfig.Version = daemon.network, daemon.logger, getVersion()
 	nodeConfig.OnFatal = func(err error) {
 		daemon.logger.Error("stopping after a fatal error", "error", err)
 		os.Exit(exitFailure)

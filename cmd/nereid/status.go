@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -93,6 +94,7 @@ func printSummary(table io.Writer, status *monitor.Status) {
 	fmt.Fprintf(table, "Health:\t%s\n", status.Health)
 	fmt.Fprintf(table, "Cluster:\t%s\n", status.ClusterID)
 	fmt.Fprintf(table, "Nodes:\t%d of %d live\n", len(liveNodes), len(status.Nodes))
+	fmt.Fprintf(table, "Version:\t%s\n", formatVersions(status.Nodes))
 	fmt.Fprintf(table, "Ranges:\t%d (%d unavailable, %d under-replicated, %d being copied)\n",
 		len(status.Ranges), status.UnavailableRangeCount, status.UnderReplicatedRangeCount, status.Repair.CopyCount)
 	fmt.Fprintf(table, "Space:\t%s used, %s available, %s capacity (all replicas)\n",
@@ -100,6 +102,21 @@ func printSummary(table io.Writer, status *monitor.Status) {
 	if status.SessionCount != nil {
 		fmt.Fprintf(table, "Clients:\t%d\n", *status.SessionCount)
 	}
+}
+
+// formatVersions counts the nodes that run each version, which shows the progress of an upgrade.
+func formatVersions(nodes []node.MemberStatus) string {
+	nodeCounts := map[string]int{}
+	for _, member := range nodes {
+		if member.HasAnswered {
+			nodeCounts[member.Version]++
+		}
+	}
+	var parts []string
+	for _, version := range slices.Sorted(maps.Keys(nodeCounts)) {
+		parts = append(parts, version+" on "+monitor.FormatCount(nodeCounts[version], "node"))
+	}
+	return strings.Join(parts, ", ")
 }
 
 // selectNodeRows returns the nodes that have a problem, unless all nodes fit.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/monitor"
 	"github.com/nereidfs/nereid/internal/testcluster"
+	"github.com/nereidfs/nereid/internal/wire"
 )
 
 func getStatus(t *testing.T, cluster *testcluster.Cluster) *monitor.Status {
@@ -51,6 +52,21 @@ func TestStatusPrefersTheViewOfTheMajority(t *testing.T) {
 		status, problem := waitForProblem(t, cluster, "node_down")
 		assert.Equal(t, []string{"node0"}, problem.Addresses)
 		assert.Equal(t, monitor.Degraded, status.Health)
+	})
+}
+
+func TestSplitsLeaveStatusHealthy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{NodeCount: 6})
+		for index := range uint64(20) {
+			cluster.WaitForLeader(wire.FirstDataGroup + index)
+			leader, _ := cluster.FindLeader(wire.FirstDataGroup + index)
+			require.NoError(t, leader.Split(t.Context(), wire.FirstDataGroup+index+1))
+			for range 10 {
+				require.Empty(t, getStatus(t, cluster).Problems, "after split %d", index)
+				time.Sleep(20 * time.Millisecond)
+			}
+		}
 	})
 }
 

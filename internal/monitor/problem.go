@@ -99,7 +99,8 @@ var nodeChecks = []nodeCheck{
 	{
 		"node_drained", SeverityWarning, "drained",
 		"After the maintenance, start the node if it is down and run 'nereid node resume ADDRESS'.",
-		func(m node.MemberStatus) bool { return m.Mode == "drained" },
+		// A lost node cannot be resumed if a new disk has replaced it, and its replicas are being rebuilt in any case.
+		func(m node.MemberStatus) bool { return m.Mode == "drained" && m.Liveness != "lost" },
 	},
 	{
 		"node_decommissioning", SeverityWarning, "being decommissioned",

@@ -3,13 +3,20 @@ package monitor
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/node"
 	"github.com/nereidfs/nereid/internal/rpc"
 )
 
-// maxListedCopyCount bounds Repair.Copies.
-const maxListedCopyCount = 20
+const (
+	// maxListedCopyCount bounds Repair.Copies.
+	maxListedCopyCount = 20
+	// electionTimeout covers the election in the new range of a split, and the gossip of its result.
+	electionTimeout      = 3 * time.Second
+	electionPollInterval = 200 * time.Millisecond
+)
 
 // Health summarizes the problems of a cluster.
 type Health string
@@ -49,20 +56,33 @@ type Copy struct {
 	IsRepair bool `json:"is_repair"`
 }
 
-// GetStatus asks the cluster that has a node at one of addresses.
+// GetStatus asks the cluster that has a node at one of addresses. While ranges lack only
+// a leader, it repeats that for up to electionTimeout, because no call fails during a short election.
 func GetStatus(ctx context.Context, client *rpc.Client, addresses []string) (*Status, error) {
-	status, err := node.GetStatus(ctx, client, addresses)
+	deadline := time.Now().Add(electionTimeout)
+	observed, err := node.GetStatus(ctx, client, addresses)
 	if err != nil {
 		return nil, err
 	}
-	return Diagnose(*status), nil
+	status := Diagnose(*observed)
+	for status.lacksOnlyLeaders() && time.Now().Before(deadline) && clock.Sleep(ctx, electionPollInterval) {
+		if observed, err := node.GetStatus(ctx, client, addresses); err == nil {
+			status = Diagnose(*observed)
+		}
+	}
+	return status, nil
+}
+
+// lacksOnlyLeaders reports whether ranges are unavailable although each has a live majority.
+func (s *Status) lacksOnlyLeaders() bool {
+	return s.Health == Unavailable && len(s.Problems[0].Addresses) == 0
 }
 
 // Diagnose takes the ownership of observed.
 func Diagnose(observed node.Status) *Status {
 	for index := range observed.Nodes {
 		member := &observed.Nodes[index]
-		member.Address, member.FailureDomain = QuoteName(member.Address), QuoteName(member.FailureDomain)
+		member.Address, member.FailureDomain, member.Version = QuoteName(member.Address), QuoteName(member.FailureDomain), QuoteName(member.Version)
 	}
 	for index, address := range observed.LostAddresses {
 		observed.LostAddresses[index] = QuoteName(address)

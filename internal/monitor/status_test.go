@@ -92,6 +92,10 @@ func TestDiagnosisNamesProblemsAndActions(t *testing.T) {
 			4, func(s *node.Status) { stopNodes(s, 1); s.Nodes[0].Mode = "drained" },
 			Degraded, []string{"ranges_under_replicated", "node_drained"}, "'nereid node resume host0:7400'",
 		},
+		"drained and replaced": {
+			4, func(s *node.Status) { stopNodes(s, 1); s.Nodes[0].Mode, s.Nodes[0].Liveness = "drained", "lost" },
+			Degraded, []string{"ranges_under_replicated"}, "The repair is in progress",
+		},
 		"decommissioning": {4, func(s *node.Status) { s.Nodes[0].Mode = "decommissioned" }, Healthy, []string{"node_decommissioning"}, "Keep it running"},
 		"decommissioned": {
 			4, func(s *node.Status) { s.Nodes[0].Mode, s.Nodes[0].ReplicaCount = "decommissioned", 0 }, Healthy, []string{"node_decommissioned"}, "Stop the node",

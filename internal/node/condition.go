@@ -34,6 +34,7 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 		ChecksumFailureCount:   statistics.CorruptCount,
 		PayloadRepairCount:     statistics.RepairCount,
 		SessionCount:           m.maintenanceMetrics.GetSessionCount(),
+		Version:                i.config.Version,
 	}
 	if request.IncludesRangeSizes {
 		response.RangeSizeBytes = placement.ListLeaderSizes(m.store)
@@ -69,7 +70,7 @@ func chooseReportingNode(ctx context.Context, client *rpc.Client, addresses []st
 	}
 
 	const maxListedErrorCount = 5
-	errs, fallbackAddress := []error{fmt.Errorf("none of %d nodes returned a status", len(addresses))}, ""
+	errs, fallbackAddress := []error{fmt.Errorf("none of %d nodes returned a status: check that they run and are reachable, or name others with --addresses", len(addresses))}, ""
 	for index, address := range addresses {
 		switch err := <-results[index]; {
 		case err == nil && conditions[index].SeesMajority:

@@ -28,6 +28,8 @@ type Config struct {
 	JoinAddresses []string
 	// FailureDomain names the machines that fail together. By default the node is a domain of its own.
 	FailureDomain string
+	// Version is that of the program. It is only reported.
+	Version string
 	// TrustsCopiedDirectory lets a node on a copy of its data directory serve before every
 	// peer has confirmed the copy. If the copy is old, acknowledged writes can be lost.
 	// It is for a copy that was taken from a stopped node while a peer is lost (journal/node-identity.md).

@@ -64,6 +64,7 @@ type MemberStatus struct {
 
 	// HasAnswered is false if the node sent no wire.ConditionResponse. The remaining fields are then zero.
 	HasAnswered          bool    `json:"has_answered"`
+	Version              string  `json:"version"`
 	ClockOffsetSeconds   float64 `json:"clock_offset_seconds"`
 	SyncLatencySeconds   float64 `json:"sync_latency_seconds"`
 	IsClockSkewed        bool    `json:"is_clock_skewed"`
@@ -220,6 +221,7 @@ func buildMemberStatus(member directory.Member, condition *wire.ConditionRespons
 		UsedBytes:            record.UsedBytes,
 		AvailableBytes:       record.AvailableBytes,
 		HasAnswered:          condition != nil,
+		Version:              condition.GetVersion(),
 		ClockOffsetSeconds:   time.Duration(condition.GetClockOffsetNanoseconds()).Seconds(),
 		SyncLatencySeconds:   time.Duration(condition.GetSyncLatencyNanoseconds()).Seconds(),
 		IsClockSkewed:        condition.GetIsClockSkewed(),
