@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/nereidfs/nereid/internal/bootstrap"
 	"github.com/nereidfs/nereid/internal/certificate"
 	"github.com/nereidfs/nereid/internal/config"
+	"github.com/nereidfs/nereid/internal/rpc"
 )
 
 type joinOptions struct {
@@ -58,7 +60,9 @@ func runJoin(ctx context.Context, options joinOptions) error {
 	ctx, cancel := limitDuration(ctx, options.timeout)
 	defer cancel()
 	identity, err := bootstrap.Join(ctx, options.machine, token, options.addresses)
-	if err != nil {
+	if err != nil && options.addresses == nil && (ctx.Err() != nil || errors.Is(err, rpc.ErrNoListener)) {
+		return fmt.Errorf("%w; if the nodes that the token names are gone, pass --addresses or create a new token", err)
+	} else if err != nil {
 		return err
 	}
 	fmt.Printf("Joined with %v. The configuration is in %s.\n", identity, options.machine.ConfigDirectory)

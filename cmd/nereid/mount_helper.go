@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -70,6 +71,9 @@ func planMount(source, mountPoint string, mountOptions []string) (mountPlan, err
 		configPath, err := filepath.Abs(source)
 		if err != nil {
 			return plan, err
+		}
+		if _, err := os.Stat(configPath); err != nil {
+			return plan, fmt.Errorf(`the source must be "nereid" or the path of a client.toml, which holds the addresses of the nodes: %w`, err)
 		}
 		plan.arguments = []string{"--config=" + configPath}
 	}

@@ -39,6 +39,7 @@ func TestPackagedMountHelper(t *testing.T) {
 	assertFailure(t, newHelperCommand("nereid", writable, "rw,size=1"), `unknown mount option "size=1"`)
 	assertFailure(t, newHelperCommand("nereid", writable, "memory-target=much"), "expected a non-negative size")
 	assertFailure(t, newHelperCommand("absent.toml", writable, "rw"), "absent.toml")
+	assertFailure(t, newHelperCommand("host:/export", writable, "rw"), `the source must be "nereid"`)
 
 	requireSuccess(t, newHelperCommand(c.getPath("client.toml"), writable, "rw,_netdev,x-systemd.automount,log_level=warn"))
 	writeFile(t, filepath.Join(writable, "other"), []byte("other"))

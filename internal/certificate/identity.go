@@ -3,6 +3,7 @@ package certificate
 import (
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -15,7 +16,7 @@ type ID uint64
 func ParseID(text string) (ID, error) {
 	id, err := strconv.ParseUint(text, 16, 64)
 	if err != nil || len(text) != len(ID(0).String()) {
-		return 0, fmt.Errorf("an ID has 16 hexadecimal digits, and the given one has %d characters or others than 0-9 and a-f", len(text))
+		return 0, errors.New("expected an ID of 16 hexadecimal digits, not a name, an address or a token")
 	}
 	return ID(id), nil
 }

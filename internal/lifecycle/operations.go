@@ -8,6 +8,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/nereidfs/nereid/internal/directory"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -56,9 +58,9 @@ func checkMajorities(assessment *wire.NodeAssessment) error {
 func getDrainProgress(assessment *wire.NodeAssessment) (progress string, err error) {
 	switch {
 	case assessment.LeaderCount > 0:
-		progress = fmt.Sprintf("transferring the leadership of %d ranges", assessment.LeaderCount)
+		progress = fmt.Sprintf("transferring the leadership of %s", english.Plural(int(assessment.LeaderCount), "range", ""))
 	case assessment.UnsettledRangeCount > 0:
-		progress = fmt.Sprintf("waiting for the other replicas of %d ranges to catch up", assessment.UnsettledRangeCount)
+		progress = fmt.Sprintf("waiting for the other replicas of %s to catch up", english.Plural(int(assessment.UnsettledRangeCount), "range", ""))
 	}
 	return progress, checkMajorities(assessment)
 }

@@ -91,6 +91,9 @@ func (o *Operator) callAnyNode(ctx context.Context, method rpc.Method, request, 
 			o.addresses[0], o.addresses[index] = address, o.addresses[0]
 			return nil
 		}
+		if errors.Is(err, rpc.ErrAccessDenied) {
+			return err
+		}
 		firstErr = cmp.Or(firstErr, err)
 	}
 	return cmp.Or(context.Cause(ctx), firstErr, errors.New("no node address was given"))
