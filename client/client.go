@@ -22,6 +22,9 @@ type Config struct {
 	Addresses []string
 	// CredentialPath is the file that 'nereid join' wrote. The client renews the certificate in it.
 	CredentialPath string
+	// KnownNodesPath is optional. The client records the current nodes in this file, and
+	// finds the cluster through them after those in Addresses have been replaced.
+	KnownNodesPath string
 	// Timeout bounds each request to the cluster, retries included. Zero selects 25 seconds.
 	Timeout time.Duration
 	// UsesLeases caches names and attributes under read leases, as a mount does. No
@@ -38,7 +41,7 @@ type Config struct {
 // the environment variable NEREID_CONFIG names, or else /etc/nereid/client.toml.
 func LoadConfig(path string) (Config, error) {
 	loaded, err := config.Load(path)
-	return Config{Addresses: loaded.Addresses, CredentialPath: loaded.CredentialPath, Timeout: loaded.Timeout}, err
+	return Config{Addresses: loaded.Addresses, CredentialPath: loaded.CredentialPath, KnownNodesPath: loaded.KnownNodesPath, Timeout: loaded.Timeout}, err
 }
 
 // Client is a session with a cluster. It is safe for concurrent use, and a process needs only one.
@@ -62,6 +65,7 @@ func connectClient(ctx context.Context, clientConfig Config, options connection.
 	opened, err := connection.Open(ctx, config.Client{
 		Addresses:      clientConfig.Addresses,
 		CredentialPath: clientConfig.CredentialPath,
+		KnownNodesPath: clientConfig.KnownNodesPath,
 		Timeout:        clientConfig.Timeout,
 	}, options)
 	if err != nil {

@@ -95,7 +95,7 @@ func (o *connectionOptions) loadConfig() (loaded config.Client, err error) {
 		}
 	}
 	if o.addresses != nil {
-		loaded.Addresses = o.addresses
+		loaded.Addresses, loaded.KnownNodesPath = o.addresses, ""
 	}
 	if o.credentialPath != "" {
 		loaded.CredentialPath = o.credentialPath
@@ -114,7 +114,7 @@ func (o *connectionOptions) dialCluster(ctx context.Context) (*connection.Client
 
 func (o *connectionOptions) loadClientConfig() (client.Config, error) {
 	loaded, err := o.loadConfig()
-	return client.Config{Addresses: loaded.Addresses, CredentialPath: loaded.CredentialPath, Timeout: loaded.Timeout}, err
+	return client.Config{Addresses: loaded.Addresses, CredentialPath: loaded.CredentialPath, KnownNodesPath: loaded.KnownNodesPath, Timeout: loaded.Timeout}, err
 }
 
 func (o *connectionOptions) connectClient(ctx context.Context) (*client.Client, error) {

@@ -184,6 +184,6 @@ func TestClusterOutlivesItsFirstNode(t *testing.T) {
 	// With an empty disk the first node knows no peer, and must not form a second cluster.
 	require.NoError(t, os.RemoveAll(d.getPath("node0", "data")))
 	d.startNode(0)
-	assert.Equal(t, "content", d.run("node0", "cp nereid:/file /dev/stdout"))
+	assert.Equal(t, "content", d.run("node0", "cp nereid:/file /dev/stdout --addresses "+d.addresses[0]))
 	assert.Len(t, d.listEntries("node0", "credential"), 5)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/clock"
 	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/wire"
 )
 
 const (
@@ -23,14 +24,16 @@ var errNoAnswer = errors.New("no node answers")
 // CheckAccess returns an error if it is certain that client cannot use the cluster at
 // addresses: its credential is revoked, or each address refuses it or has no node. A
 // store client would retry until its timeout, because to it one refusal may only
-// mean that an address has passed to another cluster.
-func CheckAccess(ctx context.Context, client *rpc.Client, addresses []string) error {
+// mean that an address has passed to another cluster. It returns the addresses of the
+// live nodes, or none if no member answered.
+func CheckAccess(ctx context.Context, client *rpc.Client, addresses []string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*listenerTimeout)
 	defer cancel()
-	if err := callEachNode(ctx, client, addresses, methodCheckAccess, nil, nil); !errors.Is(err, errNoAnswer) {
-		return err
+	var response wire.CheckAccessResponse
+	if err := callEachNode(ctx, client, addresses, methodCheckAccess, nil, &response); !errors.Is(err, errNoAnswer) {
+		return response.LiveAddresses, err
 	}
-	return nil
+	return nil, nil
 }
 
 // callAnyNode calls the nodes until one answers, the failure is certain, or ctx ends.

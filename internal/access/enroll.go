@@ -48,7 +48,10 @@ func Join(ctx context.Context, network rpc.Network, addresses []string, token To
 		return nil, nil, err
 	}
 	return enroll(ctx, network, certificate.NewJoinTLS(token.GetFingerprint()), addresses, methodJoin, func(publicKey []byte) rpc.Message {
-		return &wire.JoinRequest{TokenId: token.content.Id, TokenSecret: token.content.Secret, Name: applicant.Name, Address: applicant.Address, PublicKey: publicKey}
+		return &wire.JoinRequest{
+			TokenId: token.content.Id, TokenSecret: token.content.Secret,
+			Name: applicant.Name, Address: applicant.Address, PublicKey: publicKey, ApplicantTime: time.Now().Unix(),
+		}
 	})
 }
 
@@ -74,11 +77,18 @@ func enroll(
 	if err != nil {
 		return nil, nil, fmt.Errorf("decode the issued certificate: %w", err)
 	}
-	if nodeTime := credential.GetIdentity().IssueTime; time.Since(nodeTime).Abs() > certificate.MaxClockOffset {
-		return nil, nil, fmt.Errorf("clock skew: the clock of this machine shows %s, and that of the node %s: synchronize the clocks",
-			certificate.FormatTime(time.Now()), certificate.FormatTime(nodeTime))
+	if err := checkClockOffset(time.Now(), credential.GetIdentity().IssueTime); err != nil {
+		return nil, nil, err
 	}
 	return credential, response.Addresses, nil
+}
+
+func checkClockOffset(applicantTime, nodeTime time.Time) error {
+	if applicantTime.Sub(nodeTime).Abs() > certificate.MaxClockOffset {
+		return fmt.Errorf("clock skew: the clock of this machine shows %s, and that of the node %s: synchronize the clocks",
+			certificate.FormatTime(applicantTime), certificate.FormatTime(nodeTime))
+	}
+	return nil
 }
 
 func decodeEnrollment(response *wire.EnrollmentResponse, key crypto.Signer) (*certificate.Credential, error) {

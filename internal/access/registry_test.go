@@ -2,6 +2,7 @@ package access
 
 import (
 	"crypto/sha256"
+	"crypto/x509"
 	"log/slog"
 	"os"
 	"testing"
@@ -103,4 +104,28 @@ func TestDamagedRegistryIsReplaced(t *testing.T) {
 		require.NoError(t, err)
 		assert.Empty(t, service.registry.getSnapshot().records)
 	}
+}
+
+func TestJoinWithSkewedClockLeavesNoCredential(t *testing.T) {
+	directory := t.TempDir()
+	credential, token, err := CreateAuthority(directory, Applicant{Name: "first", Address: "10.0.0.1:7400"}, time.Hour)
+	require.NoError(t, err)
+	service, err := OpenService(ServiceConfig{Credential: credential, DataDirectory: directory, CertificateLifetime: time.Hour, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	key, err := certificate.GenerateKey()
+	require.NoError(t, err)
+	request := &wire.JoinRequest{TokenId: token.content.Id, TokenSecret: token.content.Secret, Name: "second", Address: "10.0.0.2:7400"}
+	request.PublicKey, err = x509.MarshalPKIXPublicKey(key.Public())
+	require.NoError(t, err)
+	for _, offset := range []time.Duration{-25 * time.Hour, 25 * time.Hour} {
+		request.ApplicantTime = time.Now().Add(offset).Unix()
+		_, _, err = service.handleJoin(t.Context(), request, nil)
+		assert.ErrorContains(t, err, "clock skew")
+	}
+	assert.Empty(t, service.ListNodeAddresses())
+
+	request.ApplicantTime = time.Now().Add(23 * time.Hour).Unix()
+	_, _, err = service.handleJoin(t.Context(), request, nil)
+	require.NoError(t, err)
+	assert.Equal(t, []string{request.Address}, service.ListNodeAddresses())
 }

@@ -42,6 +42,8 @@ type ServiceConfig struct {
 	Logger              *slog.Logger
 	// OnRevoked is called when the node learns that its own credential is revoked.
 	OnRevoked func(error)
+	// ListLiveAddresses returns the value of wire.CheckAccessResponse.LiveAddresses.
+	ListLiveAddresses func() []string
 }
 
 // Service is the part of a node that admits clients, issues certificates and keeps the registry.
@@ -73,7 +75,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 func (s *Service) Attach(server *rpc.Server, client *rpc.Client, address string) {
 	s.server, s.client, s.address = server, client, address
 	s.recordSelf()
-	rpc.Handle(server, methodCheckAccess, handleCheckAccess)
+	rpc.Handle(server, methodCheckAccess, s.handleCheckAccess)
 	rpc.Handle(server, methodJoin, s.handleJoin)
 	rpc.Handle(server, methodRenew, s.handleRenew)
 	rpc.Handle(server, methodExchange, s.handleExchange)

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -24,8 +25,8 @@ const (
 	maxNameLength = 64
 )
 
-func handleCheckAccess(context.Context, *wire.AccessRecords, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	return nil, nil, nil
+func (s *Service) handleCheckAccess(context.Context, *wire.AccessRecords, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	return &wire.CheckAccessResponse{LiveAddresses: s.config.ListLiveAddresses()}, nil, nil
 }
 
 func validateName(name string) error {
@@ -48,7 +49,8 @@ func (s *Service) handleJoin(_ context.Context, request *wire.JoinRequest, _ *bu
 		s.config.Logger.Warn("refused a join", "error", err)
 		return nil, nil, err
 	}
-	if err := validateName(request.Name); err != nil {
+	// A join that failed afterwards would leave a credential in the registry that no machine holds.
+	if err := cmp.Or(validateName(request.Name), checkClockOffset(time.Unix(request.ApplicantTime, 0), time.Now())); err != nil {
 		return nil, nil, err
 	}
 	identity := setLifetime(certificate.Identity{ID: generateID(), Name: request.Name, Role: certificate.Role(token.Role)}, s.config.CertificateLifetime)

@@ -32,6 +32,9 @@ const (
 	CredentialFileName   = "credential.pem"
 )
 
+// knownNodesSuffix turns the path of a client configuration into its KnownNodesPath.
+const knownNodesSuffix = ".nodes"
+
 // minimumTimeout rejects an integer, which TOML decodes as nanoseconds.
 const minimumTimeout = 100 * time.Millisecond
 
@@ -43,6 +46,9 @@ type Client struct {
 	CredentialPath string `toml:"credential,omitempty"`
 	// Timeout bounds each request to the store. Zero selects the default.
 	Timeout time.Duration `toml:"timeout,omitzero"`
+	// KnownNodesPath is the file in which clients record the nodes that they learn of. Load
+	// derives it from the path of the configuration. If it is empty, nothing is read or recorded.
+	KnownNodesPath string `toml:"-"`
 }
 
 // Load reads and validates the client configuration at path. An empty path selects
@@ -59,8 +65,11 @@ func Load(path string) (Client, error) {
 	if err := client.Validate(); err != nil {
 		return Client{}, fmt.Errorf("%s: %w", path, err)
 	}
-	client.CredentialPath, err = filepath.Abs(resolvePath(path, client.CredentialPath))
-	return client, err
+	if path, err = filepath.Abs(path); err != nil {
+		return Client{}, err
+	}
+	client.CredentialPath, client.KnownNodesPath = resolvePath(path, client.CredentialPath), path+knownNodesSuffix
+	return client, nil
 }
 
 // Validate returns an error that names the first invalid setting.

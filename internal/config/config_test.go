@@ -32,6 +32,7 @@ func TestLoadResolvesCredentialRelativeToFile(t *testing.T) {
 			assert.Equal(t, Client{
 				Addresses:      []string{"127.0.0.1:7400", "[::1]:7401"},
 				CredentialPath: filepath.Join(filepath.Dir(path), "worker.pem"),
+				KnownNodesPath: path + ".nodes",
 			}, client)
 		})
 	}
@@ -58,7 +59,7 @@ func TestLoadNamesInvalidSetting(t *testing.T) {
 func TestWrittenFileLoadsUnchanged(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "client.toml")
 	for _, timeout := range []time.Duration{0, 3 * time.Second} {
-		expected := Client{Addresses: []string{"127.0.0.1:7400"}, CredentialPath: "/a b", Timeout: timeout}
+		expected := Client{Addresses: []string{"127.0.0.1:7400"}, CredentialPath: "/a b", Timeout: timeout, KnownNodesPath: path + ".nodes"}
 		require.NoError(t, WriteTOML(path, expected))
 		actual, err := Load(path)
 		require.NoError(t, err)

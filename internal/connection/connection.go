@@ -46,7 +46,7 @@ func Open(ctx context.Context, client config.Client, options Options) (*Connecti
 	if err != nil {
 		return nil, err
 	}
-	kvConfig := kv.Config{RPC: dialed.RPC, SeedAddresses: client.Addresses, Timeout: client.Timeout, UsesLeases: options.UsesLeases, Logger: options.Logger}
+	kvConfig := kv.Config{RPC: dialed.RPC, SeedAddresses: dialed.Addresses, Timeout: client.Timeout, UsesLeases: options.UsesLeases, Logger: options.Logger}
 	if identity := dialed.Credential.GetIdentity(); identity.Role == certificate.RoleReadOnly {
 		kvConfig.OwnerID = uint64(identity.ID)
 	}
@@ -58,7 +58,7 @@ func Open(ctx context.Context, client config.Client, options Options) (*Connecti
 	if err != nil {
 		kvClient.Close()
 		dialed.Close()
-		return nil, fmt.Errorf("connect to the cluster at %s: %w", strings.Join(client.Addresses, ", "), err)
+		return nil, fmt.Errorf("connect to the cluster at %s: %w", strings.Join(dialed.Addresses, ", "), err)
 	}
 	return &Connection{KV: kvClient, FileSystem: fileSystem, client: dialed}, nil
 }

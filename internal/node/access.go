@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/nereidfs/nereid/internal/access"
+	"github.com/nereidfs/nereid/internal/directory"
 	"github.com/nereidfs/nereid/internal/rpc"
 )
 
@@ -18,6 +19,7 @@ func (i *instance) openEndpoints() (err error) {
 			CertificateLifetime: config.CertificateLifetime,
 			Logger:              config.Logger,
 			OnRevoked:           i.fail,
+			ListLiveAddresses:   i.listLiveAddresses,
 		})
 		if err != nil {
 			return err
@@ -30,6 +32,19 @@ func (i *instance) openEndpoints() (err error) {
 	}
 	i.client = rpc.NewClient(clientConfig)
 	return nil
+}
+
+func (i *instance) listLiveAddresses() (addresses []string) {
+	m := i.member.Load()
+	if m == nil {
+		return nil
+	}
+	for _, member := range m.directory.ListMembers() {
+		if member.Liveness == directory.Live {
+			addresses = append(addresses, member.Record.Address)
+		}
+	}
+	return addresses
 }
 
 // startAccess starts the access service and, on the first node of a new cluster, the formation.

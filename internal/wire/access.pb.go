@@ -387,7 +387,9 @@ type JoinRequest struct {
 	// address is set by a node.
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	// public_key is in PKIX form.
-	PublicKey     []byte `protobuf:"bytes,5,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	PublicKey []byte `protobuf:"bytes,5,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// applicant_time is the clock of the joining machine, in seconds since the Unix epoch.
+	ApplicantTime int64 `protobuf:"varint,6,opt,name=applicant_time,json=applicantTime,proto3" json:"applicant_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +459,58 @@ func (x *JoinRequest) GetPublicKey() []byte {
 	return nil
 }
 
+func (x *JoinRequest) GetApplicantTime() int64 {
+	if x != nil {
+		return x.ApplicantTime
+	}
+	return 0
+}
+
+type CheckAccessResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// live_addresses are those of the nodes that the answering node considers live. It is empty until that node is a member.
+	LiveAddresses []string `protobuf:"bytes,1,rep,name=live_addresses,json=liveAddresses,proto3" json:"live_addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckAccessResponse) Reset() {
+	*x = CheckAccessResponse{}
+	mi := &file_internal_wire_access_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckAccessResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckAccessResponse) ProtoMessage() {}
+
+func (x *CheckAccessResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_access_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckAccessResponse.ProtoReflect.Descriptor instead.
+func (*CheckAccessResponse) Descriptor() ([]byte, []int) {
+	return file_internal_wire_access_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CheckAccessResponse) GetLiveAddresses() []string {
+	if x != nil {
+		return x.LiveAddresses
+	}
+	return nil
+}
+
 // RenewRequest is authenticated by the certificate of its connection.
 type RenewRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -467,7 +521,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_internal_wire_access_proto_msgTypes[6]
+	mi := &file_internal_wire_access_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +533,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_access_proto_msgTypes[6]
+	mi := &file_internal_wire_access_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +546,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_access_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_access_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RenewRequest) GetPublicKey() []byte {
@@ -517,7 +571,7 @@ type EnrollmentResponse struct {
 
 func (x *EnrollmentResponse) Reset() {
 	*x = EnrollmentResponse{}
-	mi := &file_internal_wire_access_proto_msgTypes[7]
+	mi := &file_internal_wire_access_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +583,7 @@ func (x *EnrollmentResponse) String() string {
 func (*EnrollmentResponse) ProtoMessage() {}
 
 func (x *EnrollmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_access_proto_msgTypes[7]
+	mi := &file_internal_wire_access_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +596,7 @@ func (x *EnrollmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollmentResponse.ProtoReflect.Descriptor instead.
 func (*EnrollmentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_access_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_access_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EnrollmentResponse) GetCertificate() []byte {
@@ -583,7 +637,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_internal_wire_access_proto_msgTypes[8]
+	mi := &file_internal_wire_access_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +649,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_access_proto_msgTypes[8]
+	mi := &file_internal_wire_access_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +662,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_access_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_access_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateTokenRequest) GetRole() string {
@@ -635,7 +689,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_internal_wire_access_proto_msgTypes[9]
+	mi := &file_internal_wire_access_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +701,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_access_proto_msgTypes[9]
+	mi := &file_internal_wire_access_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +714,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_access_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_access_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RevokeRequest) GetId() uint64 {
@@ -690,7 +744,7 @@ type AccessChangeResponse struct {
 
 func (x *AccessChangeResponse) Reset() {
 	*x = AccessChangeResponse{}
-	mi := &file_internal_wire_access_proto_msgTypes[10]
+	mi := &file_internal_wire_access_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +756,7 @@ func (x *AccessChangeResponse) String() string {
 func (*AccessChangeResponse) ProtoMessage() {}
 
 func (x *AccessChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_access_proto_msgTypes[10]
+	mi := &file_internal_wire_access_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +769,7 @@ func (x *AccessChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChangeResponse.ProtoReflect.Descriptor instead.
 func (*AccessChangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_access_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_access_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AccessChangeResponse) GetRecord() *AccessRecord {
@@ -771,14 +825,17 @@ const file_internal_wire_access_proto_rawDesc = "" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x123\n" +
 	"\x15authority_fingerprint\x18\x03 \x01(\fR\x14authorityFingerprint\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12\x1c\n" +
-	"\taddresses\x18\x05 \x03(\tR\taddresses\"\x98\x01\n" +
+	"\taddresses\x18\x05 \x03(\tR\taddresses\"\xbf\x01\n" +
 	"\vJoinRequest\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\x06R\atokenId\x12!\n" +
 	"\ftoken_secret\x18\x02 \x01(\fR\vtokenSecret\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x05 \x01(\fR\tpublicKey\"-\n" +
+	"public_key\x18\x05 \x01(\fR\tpublicKey\x12%\n" +
+	"\x0eapplicant_time\x18\x06 \x01(\x03R\rapplicantTime\"<\n" +
+	"\x13CheckAccessResponse\x12%\n" +
+	"\x0elive_addresses\x18\x01 \x03(\tR\rliveAddresses\"-\n" +
 	"\fRenewRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\"\xae\x01\n" +
@@ -810,7 +867,7 @@ func file_internal_wire_access_proto_rawDescGZIP() []byte {
 	return file_internal_wire_access_proto_rawDescData
 }
 
-var file_internal_wire_access_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_access_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_access_proto_goTypes = []any{
 	(*AccessRecord)(nil),           // 0: nereid.wire.AccessRecord
 	(*AccessRecords)(nil),          // 1: nereid.wire.AccessRecords
@@ -818,11 +875,12 @@ var file_internal_wire_access_proto_goTypes = []any{
 	(*ExchangeAccessResponse)(nil), // 3: nereid.wire.ExchangeAccessResponse
 	(*JoinToken)(nil),              // 4: nereid.wire.JoinToken
 	(*JoinRequest)(nil),            // 5: nereid.wire.JoinRequest
-	(*RenewRequest)(nil),           // 6: nereid.wire.RenewRequest
-	(*EnrollmentResponse)(nil),     // 7: nereid.wire.EnrollmentResponse
-	(*CreateTokenRequest)(nil),     // 8: nereid.wire.CreateTokenRequest
-	(*RevokeRequest)(nil),          // 9: nereid.wire.RevokeRequest
-	(*AccessChangeResponse)(nil),   // 10: nereid.wire.AccessChangeResponse
+	(*CheckAccessResponse)(nil),    // 6: nereid.wire.CheckAccessResponse
+	(*RenewRequest)(nil),           // 7: nereid.wire.RenewRequest
+	(*EnrollmentResponse)(nil),     // 8: nereid.wire.EnrollmentResponse
+	(*CreateTokenRequest)(nil),     // 9: nereid.wire.CreateTokenRequest
+	(*RevokeRequest)(nil),          // 10: nereid.wire.RevokeRequest
+	(*AccessChangeResponse)(nil),   // 11: nereid.wire.AccessChangeResponse
 }
 var file_internal_wire_access_proto_depIdxs = []int32{
 	0, // 0: nereid.wire.AccessRecords.records:type_name -> nereid.wire.AccessRecord
@@ -848,7 +906,7 @@ func file_internal_wire_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_access_proto_rawDesc), len(file_internal_wire_access_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
