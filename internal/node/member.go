@@ -139,9 +139,10 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 			OnRouteChange:    m.directory.InsertRoute,
 			OnFailure:        i.fail,
 		},
-		Router:     m.router,
-		SplitBytes: config.SplitBytes,
-		IsPeerFull: m.directory.IsFull,
+		Router:          m.router,
+		SplitBytes:      config.SplitBytes,
+		IsPeerFull:      m.directory.IsFull,
+		GetClusterSpace: m.directory.GetSpace,
 	})
 	if err != nil {
 		m.router.Close()

@@ -11,15 +11,21 @@ import (
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
-// The split size of data ranges grows with the node's data, so that a node holds
-// about dataReplicasPerNode replicas until they reach maxDataSplitBytes.
+// The split size of data ranges grows with the data until it reaches maxDataSplitBytes, so that a node
+// holds about dataReplicasPerNode replicas. A large cluster has about dataReplicasPerCluster instead,
+// because every node and every client may cache the routes of all ranges.
 const (
-	dataReplicasPerNode = 2000
-	maxDataSplitBytes   = 16 << 30
+	dataReplicasPerNode    = 2000
+	dataReplicasPerCluster = 3 * 90_000
+	maxDataSplitBytes      = 16 << 30
 )
 
 func (s *Store) getDataSplitBytes() int64 {
-	return max(s.splitBytes, min(maxDataSplitBytes, int64(s.payloads.GetUsage().UsedBytes/dataReplicasPerNode)))
+	return max(s.splitBytes, computeDataSplitBytes(s.payloads.GetUsage().UsedBytes, s.getClusterSpace().UsedBytes))
+}
+
+func computeDataSplitBytes(nodeUsedBytes, clusterUsedBytes uint64) int64 {
+	return int64(min(maxDataSplitBytes, max(nodeUsedBytes/dataReplicasPerNode, clusterUsedBytes/dataReplicasPerCluster)))
 }
 
 // planSplit returns the task that measures or splits the range, or nil.

@@ -32,23 +32,26 @@ type Config struct {
 	SplitBytes int64
 	// IsPeerFull reports whether another node is live and has no available bytes.
 	IsPeerFull func(nodeID uint64) bool
+	// GetClusterSpace returns the sum over the live nodes.
+	GetClusterSpace func() *wire.SpaceResponse
 }
 
 // Store serves the replicas of one node.
 type Store struct {
-	nodeID     uint64
-	host       *replication.Host
-	engine     *storage.Engine
-	payloads   *payload.Store
-	exchange   *payload.Exchange
-	router     *kv.Client
-	logger     *slog.Logger
-	slowLog    *slowlog.Log
-	splitBytes int64
-	isPeerFull func(nodeID uint64) bool
-	clock      *nodeClock
-	attempts   attemptSet
-	leases     *readlease.Table
+	nodeID          uint64
+	host            *replication.Host
+	engine          *storage.Engine
+	payloads        *payload.Store
+	exchange        *payload.Exchange
+	router          *kv.Client
+	logger          *slog.Logger
+	slowLog         *slowlog.Log
+	splitBytes      int64
+	isPeerFull      func(nodeID uint64) bool
+	getClusterSpace func() *wire.SpaceResponse
+	clock           *nodeClock
+	attempts        attemptSet
+	leases          *readlease.Table
 
 	requestMetrics RequestMetrics
 
@@ -60,18 +63,19 @@ type Store struct {
 // Open starts the replicas in the engine and registers the store's handlers.
 func Open(config Config) (*Store, error) {
 	s := &Store{
-		nodeID:     config.Replication.NodeID,
-		engine:     config.Replication.Engine,
-		payloads:   config.Replication.Payloads,
-		exchange:   config.Replication.Exchange,
-		router:     config.Router,
-		logger:     cmp.Or(config.Replication.Logger, slog.Default()),
-		slowLog:    slowlog.New(cmp.Or(config.Replication.Logger, slog.Default())),
-		splitBytes: cmp.Or(config.SplitBytes, DefaultSplitBytes),
-		isPeerFull: config.IsPeerFull,
-		clock:      &nodeClock{source: config.Replication.Clock},
-		leases:     readlease.NewTable(config.Replication.Clock),
-		attempts:   attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},
+		nodeID:          config.Replication.NodeID,
+		engine:          config.Replication.Engine,
+		payloads:        config.Replication.Payloads,
+		exchange:        config.Replication.Exchange,
+		router:          config.Router,
+		logger:          cmp.Or(config.Replication.Logger, slog.Default()),
+		slowLog:         slowlog.New(cmp.Or(config.Replication.Logger, slog.Default())),
+		splitBytes:      cmp.Or(config.SplitBytes, DefaultSplitBytes),
+		isPeerFull:      config.IsPeerFull,
+		getClusterSpace: config.GetClusterSpace,
+		clock:           &nodeClock{source: config.Replication.Clock},
+		leases:          readlease.NewTable(config.Replication.Clock),
+		attempts:        attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},
 	}
 	config.Replication.NewStateMachine = func(replica *replication.Replica) replication.StateMachine {
 		return &rangeServer{Machine: machine.New(s.engine, s.payloads), store: s, replica: replica}
