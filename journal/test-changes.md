@@ -83,3 +83,4 @@ It covers every changed or removed line of a test, of `internal/soak` and of `in
 | Simulation, 1 of about 22,000 seeds | The leader's copy of an uncommitted payload was corrupt, and no other existed. No follower could append, and the leader won every election, so the range stayed unavailable. | The system: `replication/audit.go` |
 | `TestMixedLoadChecksEveryWorkloadAcrossParticipants` | Writing the reference files outlasted the load of 8 s, so nothing read them. | The benchmark reads at least once. |
 | `TestNodesEnforceRolesOnRawRequests` | One connection was silent for 600 ms at a load of 60 on 32 cores, and later requests were not sent. What delayed it was not established. | The test resends a request that was not sent. Each must still be denied. |
+| Simulation, 1 of 400 seeds with a temporary check after each decommission | The assessing node was isolated and had old routes, so `decommission` reported success for a node that had replicas. | The system: the command also asks the node itself. If that is down too, old routes can still decide. |

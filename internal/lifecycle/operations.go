@@ -126,6 +126,15 @@ func (o *Operator) Decommission(ctx context.Context, node *wire.NodeRecord) erro
 		}
 	}
 	return o.waitForNode(ctx, node, func(assessment *wire.NodeAssessment) (string, error) {
+		// An assessing node that cannot reach the subject may be the isolated one, and have old routes.
+		if assessment.ReplicaCount == 0 && assessment.StartId == 0 {
+			own := &wire.NodeAssessment{}
+			if o.callNode(ctx, assessment.Node.Address, methodAssessNode, &wire.NodeRequest{NodeId: node.NodeId}, own) == nil {
+				assessment = own
+			} else if ctx.Err() != nil {
+				return "waiting for the node to confirm that it has no replica", nil
+			}
+		}
 		if assessment.ReplicaCount == 0 {
 			return "", nil
 		}

@@ -230,3 +230,15 @@ func TestFindNodeAcceptsAnIDAndNamesAnUnknownNode(t *testing.T) {
 		assert.ErrorContains(t, err, `no node has the address or ID "node"`)
 	})
 }
+
+func TestDecommissionDoesNotTrustTheRoutesOfAnIsolatedNode(t *testing.T) {
+	runWithCluster(t, 4, func(t *testing.T, f *fixture) {
+		decommission := f.prepareOperation((*lifecycle.Operator).Decommission, 3)
+		require.NoError(t, decommission())
+		addresses, subject := f.ListAddresses(), f.GetNode(3)
+		f.Network.Partition(addresses[:1], addresses[1:])
+		subject.GetDirectory().SetMode(subject.GetID(), wire.NodeMode_SERVING)
+		f.WaitUntil("the node has replicas again", func() bool { replicaCount, _ := f.countReplicas(3); return replicaCount > 0 })
+		assert.ErrorContains(t, decommission(), "moving replicas")
+	})
+}
