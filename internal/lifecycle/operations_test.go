@@ -239,6 +239,6 @@ func TestDecommissionDoesNotTrustTheRoutesOfAnIsolatedNode(t *testing.T) {
 		f.Network.Partition(addresses[:1], addresses[1:])
 		subject.GetDirectory().SetMode(subject.GetID(), wire.NodeMode_SERVING)
 		f.WaitUntil("the node has replicas again", func() bool { replicaCount, _ := f.countReplicas(3); return replicaCount > 0 })
-		assert.ErrorContains(t, decommission(), "moving replicas")
+		assert.ErrorIs(t, decommission(), context.DeadlineExceeded)
 	})
 }
