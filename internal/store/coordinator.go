@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nereidfs/nereid/internal/replication"
 	"github.com/nereidfs/nereid/internal/store/machine"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -14,8 +15,7 @@ import (
 const (
 	// maxParallelParticipants limits the requests that one attempt has in flight.
 	maxParallelParticipants = 64
-	// attemptTimeout makes a coordinator that cannot reach one participant release
-	// the others, and notice if it has lost leadership.
+	// attemptTimeout makes a coordinator that cannot reach one participant release the others.
 	attemptTimeout = 3 * time.Second
 )
 
@@ -38,6 +38,9 @@ func (participantError) Error() string { return "a participant's condition is fa
 // It returns machine.ErrAttemptAborted if another attempt may succeed.
 func (r *rangeServer) runAttempt(ctx context.Context, descriptor *wire.RangeDescriptor, transaction *wire.Transaction) (*machine.Result, error) {
 	commit, participants := partitionOperations(descriptor, transaction)
+	// A deposed coordinator cannot commit, and its client may have no other way to learn that.
+	ctx, stop := r.bindToLeadership(ctx)
+	defer stop()
 	attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	running := r.store.attempts.beginAttempt(transaction.Id, max(r.store.clock.getTimestamp(), transaction.Id.Timestamp), cancel)
@@ -75,7 +78,30 @@ func (r *rangeServer) runAttempt(ctx context.Context, descriptor *wire.RangeDesc
 		}
 		return nil, machine.ErrAttemptAborted
 	}
+	if err != nil && errors.Is(context.Cause(ctx), replication.ErrNotLeader) {
+		return nil, machine.ErrAttemptAborted
+	}
 	return result, err
+}
+
+// bindToLeadership returns a context that also ends, with the cause replication.ErrNotLeader, once the replica does not lead.
+func (r *rangeServer) bindToLeadership(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	// Most attempts end before the timer, and so start no goroutine.
+	timer := time.AfterFunc(pushDelay, func() {
+		for changed := r.replica.WatchLeadership(); r.replica.IsLeader(); changed = r.replica.WatchLeadership() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return
+			}
+		}
+		cancel(replication.ErrNotLeader)
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
 }
 
 func partitionOperations(descriptor *wire.RangeDescriptor, transaction *wire.Transaction) (*wire.CommitCommand, []*participant) {

@@ -74,3 +74,21 @@ func TestStreamOfSharedLocksStarvesNoWriter(t *testing.T) {
 		})
 	}
 }
+
+// The client still reaches the old coordinator, so only that node can end its wait.
+func TestCoordinatorThatIsCutOffFromItsPeersReleasesItsClient(t *testing.T) {
+	runCluster(t, testcluster.Config{}, 2, func(t *testing.T, cluster *testcluster.Cluster) {
+		client := cluster.NewClient()
+		requireCommit(t, client, newAddition(0, 1), newAddition(1, 1))
+		leaderIndex := cluster.WaitForLeader(getGroup(0))
+		for index := range cluster.CountNodes() {
+			if index != leaderIndex {
+				cluster.Network.Partition([]string{cluster.GetNodeName(leaderIndex)}, []string{cluster.GetNodeName(index)})
+			}
+		}
+		start := time.Now()
+		requireCommit(t, client, newAddition(0, 1), newAddition(1, 1))
+		t.Log(time.Since(start))
+		assert.Less(t, time.Since(start), 2*time.Second, "virtual time")
+	})
+}
