@@ -99,6 +99,7 @@ followed 150 GB of other writes.
 
   None was adopted. An idle-class thread can starve while it holds the runtime's locks, and leaving that class needs a privilege.
 
-## Open: the handoff is slower on a used cluster
+## Later work
 
-One run on an idle 32-core machine (e959a0a): one worker handed off 0.142 GB/s on a fresh cluster, 0.055 GB/s after the latency, metadata and read cases, and 0.045 GB/s another 10 s later. The final benchmark, which runs the cases in that order, also gave 0.055. No engine logged a write stall. Placement had completed 219 actions by the second handoff, so its moves are one suspect, and the disk's slow periods another. Neither was tested.
+The handoff was four times slower on a used cluster, because of [stale lists of followers](stale-followers.md).
+[large-write-steps.md](large-write-steps.md) continues this entry.

@@ -66,5 +66,6 @@ Both runs preceded the choice by skew described below.
 
 ## Limits
 
+Outside growth, the tolerance also covers the random imbalance of hashing ([stale-followers.md](stale-followers.md)).
 Nodes are balanced to equal bytes, not to equal fractions of their capacity; a full node is only skipped.
 Leaders are balanced by count, not by request rate. The throttle counts copies (two in and two out per node), not bytes per second.
