@@ -16,7 +16,7 @@ The question was whether an administrator can install, mount and maintain a clus
 
 The set-up times include the copying of tokens by hand; each command took under 2 s. `fsck` found no problem in either trial. No kernel was rebooted.
 
-The first load overloaded three such nodes: its stalls began within 7 s, before any maintenance, and never paused. It therefore says nothing about the cost of a step. In the second, the longest stall was at the end of the refill of the replaced disk, with three nodes. A rolling restart took 3 to 4 s for each node.
+The first load overloaded three such nodes: its stalls began within 7 s, before any maintenance, and never paused. It therefore says nothing about the cost of a step. In the second, the longest stall fell in the 20 s that cover the end of the new disk's refill and the next drain, with three nodes. A rolling restart took 3 to 4 s for each node.
 
 ## Steps that needed a guess
 
