@@ -3,6 +3,7 @@ package fs_test
 import (
 	"flag"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/rpc"
 	"github.com/nereidfs/nereid/internal/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/testcluster"
@@ -121,5 +123,32 @@ func TestDirectoryOfManySubdirectoriesServesOneRequestPerLease(t *testing.T) {
 		writer.renamePath("top/"+getFileName(9), "top/moved")
 		inodes[9] = writer.makeDirectory("top/" + getFileName(9))
 		resolveAll()
+	})
+}
+
+func TestMovesOutOfOneDirectoryOverlapUnderASnapshot(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		const moveCount = 40
+		client := c.openClient()
+		source := client.makeDirectory("source")
+		c.SplitRange(source)
+		c.SplitRange(source + 1)
+		for index := range moveCount {
+			client.makeDirectory(getFileName(index))
+			client.writeFile("source/"+getFileName(index), nil)
+		}
+		snapshot, err := c.kv.Hold(t.Context(), 0, math.MaxUint64)
+		require.NoError(t, err)
+		defer snapshot.Release()
+		c.Network.SetLatency(5*time.Millisecond, 5*time.Millisecond)
+
+		startTime := time.Now()
+		runConcurrently(moveCount, func(index int) { client.renamePath("source/"+getFileName(index), getFileName(index)+"/moved") })
+		assert.Less(t, time.Since(startTime), 500*time.Millisecond)
+
+		results, err := snapshot.Read(t.Context(), kv.ReadKey(source, schema.StatKey()))
+		require.NoError(t, err)
+		assert.EqualValues(t, moveCount, results[0].Value.GetField(schema.StatFieldEntryCount))
+		assert.Empty(t, client.listNames(source))
 	})
 }

@@ -51,7 +51,7 @@ func runCheck(ctx context.Context, config Config, finish func(context.Context, *
 	if err != nil {
 		return nil, fmt.Errorf("take a snapshot: %w", err)
 	}
-	defer snapshot.Release()
+	defer snapshot.ReleaseAndWait()
 	c := &checker{config: config, snapshot: snapshot, content: content.New(content.Config{KV: config.KV})}
 	defer c.content.Close()
 	c.report.Timestamp = snapshot.Timestamp

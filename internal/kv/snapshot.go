@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/wire"
@@ -13,6 +14,9 @@ import (
 const (
 	// holdRenewalInterval is a fraction of the time after which a leader releases a silent hold.
 	holdRenewalInterval = 10 * time.Second
+	// firstRenewalDelay is short, because a range orders the increments of a held key strictly until
+	// a renewal has told it the snapshot's timestamp. Most holds of one range end sooner.
+	firstRenewalDelay = time.Second
 	// maxParallelHolds renews 90,000 ranges within that interval, at 10 ms for each.
 	maxParallelHolds = 128
 )
@@ -27,15 +31,19 @@ type Snapshot struct {
 	holdID                uint64
 	firstGroup, lastGroup uint64
 	stopRenewal           context.CancelFunc
+	// chosenTimestamp is Timestamp for the renewals, which begin before it is known.
+	chosenTimestamp atomic.Int64
+	released        chan struct{}
 }
 
 // Hold returns a snapshot of the groups [firstGroup, lastGroup]. The caller releases it.
 func (c *Client) Hold(ctx context.Context, firstGroup, lastGroup uint64) (*Snapshot, error) {
 	renewalContext, stopRenewal := context.WithCancel(c.lifetime)
-	snapshot := &Snapshot{client: c, holdID: rand.Uint64(), firstGroup: firstGroup, lastGroup: lastGroup, stopRenewal: stopRenewal}
+	snapshot := &Snapshot{client: c, holdID: rand.Uint64(), firstGroup: firstGroup, lastGroup: lastGroup, stopRenewal: stopRenewal, released: make(chan struct{})}
 	c.startBackground(func() { snapshot.renewUntilReleased(renewalContext) })
 
 	timestamp, rangeCount, err := snapshot.sendToRanges(ctx, wire.HoldRequest_ACQUIRE)
+	snapshot.chosenTimestamp.Store(timestamp)
 	// The renewal raises every range's clock to timestamp, so that no later commit falls below it.
 	if err == nil && rangeCount > 1 {
 		_, _, err = snapshot.sendToRanges(ctx, wire.HoldRequest_RENEW)
@@ -50,7 +58,7 @@ func (c *Client) Hold(ctx context.Context, firstGroup, lastGroup uint64) (*Snaps
 
 // sendToRanges applies action to each range, and returns their highest timestamp.
 func (s *Snapshot) sendToRanges(ctx context.Context, action wire.HoldRequest_Action) (timestamp int64, rangeCount int, err error) {
-	body := &wire.RangeRequest_Hold{Hold: &wire.HoldRequest{Action: action, HoldId: s.holdID, LastGroup: s.lastGroup}}
+	body := &wire.RangeRequest_Hold{Hold: &wire.HoldRequest{Action: action, HoldId: s.holdID, LastGroup: s.lastGroup, ReadTimestamp: s.chosenTimestamp.Load()}}
 	var mutex sync.Mutex
 	err = s.client.VisitRanges(ctx, s.firstGroup, s.lastGroup, maxParallelHolds, func(ctx context.Context, group, lastGroup uint64) error {
 		for {
@@ -71,12 +79,14 @@ func (s *Snapshot) sendToRanges(ctx context.Context, action wire.HoldRequest_Act
 }
 
 func (s *Snapshot) renewUntilReleased(ctx context.Context) {
-	ticker := time.NewTicker(holdRenewalInterval)
+	defer close(s.released)
+	ticker := time.NewTicker(firstRenewalDelay)
 	defer ticker.Stop()
 	for {
 		action, callContext := wire.HoldRequest_RENEW, ctx
 		select {
 		case <-ticker.C:
+			ticker.Reset(holdRenewalInterval)
 		case <-ctx.Done():
 			action, callContext = wire.HoldRequest_RELEASE, s.client.lifetime
 		}
@@ -98,4 +108,14 @@ func (s *Snapshot) Read(ctx context.Context, reads ...*wire.Read) ([]*wire.ReadR
 // Release ends the snapshot. It does not wait.
 func (s *Snapshot) Release() {
 	s.stopRenewal()
+}
+
+// ReleaseAndWait is Release for a process that is about to exit, which would leave
+// the holds to expire. It waits no longer than holdRenewalInterval.
+func (s *Snapshot) ReleaseAndWait() {
+	s.Release()
+	select {
+	case <-s.released:
+	case <-time.After(holdRenewalInterval):
+	}
 }

@@ -635,8 +635,10 @@ type Hold struct {
 	LastGroup        uint64                 `protobuf:"fixed64,3,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
 	SinceTimestamp   int64                  `protobuf:"varint,4,opt,name=since_timestamp,json=sinceTimestamp,proto3" json:"since_timestamp,omitempty"`
 	RenewalTimestamp int64                  `protobuf:"varint,5,opt,name=renewal_timestamp,json=renewalTimestamp,proto3" json:"renewal_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// read_timestamp is the only timestamp at which the holder reads, or 0 until it has chosen one.
+	ReadTimestamp int64 `protobuf:"varint,6,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
@@ -700,6 +702,13 @@ func (x *Hold) GetSinceTimestamp() int64 {
 func (x *Hold) GetRenewalTimestamp() int64 {
 	if x != nil {
 		return x.RenewalTimestamp
+	}
+	return 0
+}
+
+func (x *Hold) GetReadTimestamp() int64 {
+	if x != nil {
+		return x.ReadTimestamp
 	}
 	return 0
 }
@@ -838,7 +847,7 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12*\n" +
 	"\x11is_size_estimated\x18\x05 \x01(\bR\x0fisSizeEstimated\x12'\n" +
-	"\x05holds\x18\x06 \x03(\v2\x11.nereid.wire.HoldR\x05holds\"\xb5\x01\n" +
+	"\x05holds\x18\x06 \x03(\v2\x11.nereid.wire.HoldR\x05holds\"\xdc\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\ahold_id\x18\x01 \x01(\x06R\x06holdId\x12\x1f\n" +
 	"\vfirst_group\x18\x02 \x01(\x06R\n" +
@@ -846,7 +855,8 @@ const file_internal_wire_command_proto_rawDesc = "" +
 	"\n" +
 	"last_group\x18\x03 \x01(\x06R\tlastGroup\x12'\n" +
 	"\x0fsince_timestamp\x18\x04 \x01(\x03R\x0esinceTimestamp\x12+\n" +
-	"\x11renewal_timestamp\x18\x05 \x01(\x03R\x10renewalTimestamp\"\xda\x01\n" +
+	"\x11renewal_timestamp\x18\x05 \x01(\x03R\x10renewalTimestamp\x12%\n" +
+	"\x0eread_timestamp\x18\x06 \x01(\x03R\rreadTimestamp\"\xda\x01\n" +
 	"\aLockRow\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x125\n" +
 	"\n" +

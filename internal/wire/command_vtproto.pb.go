@@ -284,6 +284,7 @@ func (m *Hold) CloneVT() *Hold {
 	r.LastGroup = m.LastGroup
 	r.SinceTimestamp = m.SinceTimestamp
 	r.RenewalTimestamp = m.RenewalTimestamp
+	r.ReadTimestamp = m.ReadTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -946,6 +947,11 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadTimestamp))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RenewalTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewalTimestamp))
 		i--
@@ -1338,6 +1344,9 @@ func (m *Hold) SizeVT() (n int) {
 	}
 	if m.RenewalTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewalTimestamp))
+	}
+	if m.ReadTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2834,6 +2843,25 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RenewalTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadTimestamp", wireType)
+			}
+			m.ReadTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadTimestamp |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

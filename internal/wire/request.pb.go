@@ -1480,7 +1480,9 @@ type HoldRequest struct {
 	Action HoldRequest_Action     `protobuf:"varint,1,opt,name=action,proto3,enum=nereid.wire.HoldRequest_Action" json:"action,omitempty"`
 	HoldId uint64                 `protobuf:"fixed64,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	// The hold covers [RangeRequest.group, last_group] within the range.
-	LastGroup     uint64 `protobuf:"fixed64,3,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
+	LastGroup uint64 `protobuf:"fixed64,3,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
+	// read_timestamp, in a renewal, is the timestamp that the holder has chosen for all of its reads, or 0.
+	ReadTimestamp int64 `protobuf:"varint,4,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1532,6 +1534,13 @@ func (x *HoldRequest) GetHoldId() uint64 {
 func (x *HoldRequest) GetLastGroup() uint64 {
 	if x != nil {
 		return x.LastGroup
+	}
+	return 0
+}
+
+func (x *HoldRequest) GetReadTimestamp() int64 {
+	if x != nil {
+		return x.ReadTimestamp
 	}
 	return 0
 }
@@ -1818,12 +1827,13 @@ const file_internal_wire_request_proto_rawDesc = "" +
 	"\rspares_active\x18\x02 \x01(\bR\fsparesActive\x123\n" +
 	"\twaiter_id\x18\x03 \x01(\v2\x16.nereid.wire.RequestIDR\bwaiterId\":\n" +
 	"\x10HeartbeatRequest\x12&\n" +
-	"\x02id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\x02id\"\xad\x01\n" +
+	"\x02id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\x02id\"\xd4\x01\n" +
 	"\vHoldRequest\x127\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1f.nereid.wire.HoldRequest.ActionR\x06action\x12\x17\n" +
 	"\ahold_id\x18\x02 \x01(\x06R\x06holdId\x12\x1d\n" +
 	"\n" +
-	"last_group\x18\x03 \x01(\x06R\tlastGroup\"-\n" +
+	"last_group\x18\x03 \x01(\x06R\tlastGroup\x12%\n" +
+	"\x0eread_timestamp\x18\x04 \x01(\x03R\rreadTimestamp\"-\n" +
 	"\x06Action\x12\v\n" +
 	"\aACQUIRE\x10\x00\x12\t\n" +
 	"\x05RENEW\x10\x01\x12\v\n" +

@@ -545,6 +545,7 @@ func (m *HoldRequest) CloneVT() *HoldRequest {
 	r.Action = m.Action
 	r.HoldId = m.HoldId
 	r.LastGroup = m.LastGroup
+	r.ReadTimestamp = m.ReadTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1901,6 +1902,11 @@ func (m *HoldRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadTimestamp))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.LastGroup != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastGroup))
@@ -2628,6 +2634,9 @@ func (m *HoldRequest) SizeVT() (n int) {
 	}
 	if m.LastGroup != 0 {
 		n += 9
+	}
+	if m.ReadTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5507,6 +5516,25 @@ func (m *HoldRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastGroup = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadTimestamp", wireType)
+			}
+			m.ReadTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,7 +21,8 @@ func (e *evaluation) applyHold(request *wire.HoldRequest) *Result {
 			e.state.Holds = slices.Delete(e.state.Holds, index, index+1)
 		}
 	case index >= 0:
-		e.state.Holds[index].RenewalTimestamp = e.state.Timestamp
+		hold := e.state.Holds[index]
+		hold.RenewalTimestamp, hold.ReadTimestamp = e.state.Timestamp, max(hold.ReadTimestamp, request.ReadTimestamp)
 	case request.Action == wire.HoldRequest_RENEW:
 		return &Result{Err: ErrNotHeld}
 	case len(e.state.Holds) == maxHoldCount:
@@ -42,6 +43,13 @@ func (e *evaluation) applyHold(request *wire.HoldRequest) *Result {
 func (m *Machine) IsHeld(group uint64) bool {
 	_, isHeld := m.FindHeldGroups(group, m.state.Timestamp)
 	return isHeld
+}
+
+// maySnapshotObserve reports whether a holder may read at a timestamp that includes the commit of lock.
+func (m *Machine) maySnapshotObserve(lock *Lock) bool {
+	return slices.ContainsFunc(m.state.Holds, func(hold *wire.Hold) bool {
+		return hold.FirstGroup <= lock.Group && lock.Group <= hold.LastGroup && (hold.ReadTimestamp == 0 || lock.Timestamp <= hold.ReadTimestamp)
+	})
 }
 
 // FindHeldGroups returns how far from firstGroup the groups can be read at timestamp.

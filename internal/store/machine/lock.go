@@ -57,7 +57,7 @@ func (m *Machine) findWriteConflict(operations []*wire.Operation) *Lock {
 	for _, operation := range operations {
 		for _, lock := range m.locks[operation.Group] {
 			for _, prepared := range lock.Prepare.Operations {
-				if bytes.Equal(prepared.Key, operation.Key) && !m.canCoexist(prepared, operation) {
+				if bytes.Equal(prepared.Key, operation.Key) && !m.canCoexist(lock, prepared, operation) {
 					return lock
 				}
 			}
@@ -66,10 +66,11 @@ func (m *Machine) findWriteConflict(operations []*wire.Operation) *Lock {
 	return nil
 }
 
-func (m *Machine) canCoexist(prepared, operation *wire.Operation) bool {
+func (m *Machine) canCoexist(lock *Lock, prepared, operation *wire.Operation) bool {
 	mode := getLockMode(operation)
-	// Increments may apply out of timestamp order, which a snapshot could observe.
-	return mode == getLockMode(prepared) && (mode == modeRead || mode == modeIncrement && !m.IsHeld(operation.Group))
+	// Increments may apply out of timestamp order, which a snapshot could observe. If the
+	// lock is newer than every snapshot, so are both commits, and their order does not matter.
+	return mode == getLockMode(prepared) && (mode == modeRead || mode == modeIncrement && !m.maySnapshotObserve(lock))
 }
 
 // FindReadConflict returns a lock that was taken before beforeTimestamp and may change a key of span, or nil.

@@ -38,7 +38,7 @@ func (e *evaluation) applyResolve(resolve *wire.ResolveRequest) *Result {
 }
 
 // getVersionTimestamp returns commitTimestamp, unless another increment has
-// overtaken this one. That cannot happen under a hold, so snapshots are exact.
+// overtaken this one. That cannot happen to a commit that a snapshot may observe.
 func (e *evaluation) getVersionTimestamp(lock *Lock, commitTimestamp int64) int64 {
 	timestamp := commitTimestamp
 	for _, operation := range lock.Prepare.Operations {
