@@ -81,8 +81,8 @@ func (r *testRange) abort(id *wire.RequestID) wire.Outcome_Status {
 	return r.apply(&wire.Command{Body: &wire.Command_Abort{Abort: id}}).Outcome.Status
 }
 
-func (r *testRange) changeHold(action wire.HoldRequest_Action) *Result {
-	return r.apply(&wire.Command{Body: &wire.Command_Hold{Hold: &wire.HoldRequest{Action: action, HoldId: 1, LastGroup: group}}})
+func (r *testRange) changeHold(action wire.HoldRequest_Action, readTimestamp int64) *Result {
+	return r.apply(&wire.Command{Body: &wire.Command_Hold{Hold: &wire.HoldRequest{Action: action, ReadTimestamp: readTimestamp, HoldId: 1, LastGroup: group}}})
 }
 
 func (r *testRange) collectBelow(floor int64) {
@@ -222,7 +222,7 @@ func TestOvertakenIncrementAppliesToCurrentValue(t *testing.T) {
 func TestHoldKeepsVersionsUntilReleased(t *testing.T) {
 	r := newTestRange(t)
 	r.commitOperations(nil, newIncrement())
-	timestamp := r.changeHold(wire.HoldRequest_ACQUIRE).Outcome.Timestamp
+	timestamp := r.changeHold(wire.HoldRequest_ACQUIRE, 0).Outcome.Timestamp
 	for range collectRowLimit + 1 {
 		r.commitOperations(nil, newIncrement())
 	}
@@ -235,10 +235,21 @@ func TestHoldKeepsVersionsUntilReleased(t *testing.T) {
 	require.NotNil(t, r.commitOperations(nil, newIncrement()).Conflict, "increments under a hold must apply in order")
 	r.resolve(id, 0)
 
-	r.changeHold(wire.HoldRequest_RELEASE)
-	require.ErrorIs(t, r.changeHold(wire.HoldRequest_RENEW).Err, ErrNotHeld)
+	r.changeHold(wire.HoldRequest_RELEASE, 0)
+	require.ErrorIs(t, r.changeHold(wire.HoldRequest_RENEW, 0).Err, ErrNotHeld)
 	r.collectAll()
 	require.Zero(t, r.countRows(storage.TableHistory))
+}
+
+func TestOnlyIncrementsAfterTheReadTimestampOverlapUnderAHold(t *testing.T) {
+	r := newTestRange(t)
+	r.prepare(newID(1), newIncrement())
+	r.changeHold(wire.HoldRequest_RENEW, r.changeHold(wire.HoldRequest_ACQUIRE, 0).Outcome.Timestamp)
+	require.NotNil(t, r.commitOperations(nil, newIncrement()).Conflict, "the snapshot may include the commit of the lock")
+	r.resolve(newID(1), 0)
+
+	r.prepare(newID(2), newIncrement())
+	require.Nil(t, r.commitOperations(nil, newIncrement()).Conflict)
 }
 
 func TestCommandIsRefusedAfterSplitMovesOneOfItsGroups(t *testing.T) {
