@@ -225,10 +225,16 @@ func (r *Replica) handleReady(offer *wire.RaftSnapshotOffer) error {
 		r.leader.observeEntries(ready.Entries)
 		r.leader.confirmReads(ready.ReadStates)
 	}
+	// The library sends vote requests at once, and the votes of the others can then elect a candidate whose
+	// term is not durable. After a crash it could win that term again, and write other entries with the same index and term.
+	var voteRequests []*raftpb.Message
 	for _, message := range ready.Messages {
 		var err error
 		switch message.GetType() {
+		case raftpb.MsgVote:
+			voteRequests = append(voteRequests, message)
 		case raftpb.MsgStorageAppend:
+			message.Responses = append(voteRequests, message.Responses...)
 			err = r.writeLog(message, offer)
 		case raftpb.MsgStorageApply:
 			err = r.applyEntries(message)
