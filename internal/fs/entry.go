@@ -151,7 +151,7 @@ func (a *attempt) dropLink(entry locatedEntry) error {
 	}
 	linkChange := kv.AddToField(schema.StatFieldLinkCount, -1)
 	if entry.isDirectory() {
-		isEmpty, err := a.isStatFieldWithin(entry.Inode, schema.StatFieldEntryCount, 0, 0)
+		isEmpty, err := a.isDirectoryEmpty(entry.Inode)
 		if err != nil {
 			return err
 		}
@@ -164,6 +164,17 @@ func (a *attempt) dropLink(entry locatedEntry) error {
 	}
 	a.addMutations(buildStatUpdate(entry.Inode, linkChange), buildOrphanRecord(entry.Inode))
 	return nil
+}
+
+// isDirectoryEmpty reads a stat key for which it has no guess. Programs remove directories
+// with entries routinely, and a failed commit would hold the kernel's lock of the parent much longer.
+func (a *attempt) isDirectoryEmpty(inode uint64) (bool, error) {
+	if a.allowsGuesses {
+		if err := a.loadValues(makeStoreKey(inode, schema.StatKey())); err != nil {
+			return false, err
+		}
+	}
+	return a.isStatFieldWithin(inode, schema.StatFieldEntryCount, 0, 0)
 }
 
 func buildOrphanRecord(inode uint64) *wire.Operation {

@@ -241,7 +241,6 @@ func TestRefusedRemovalOfDirectoryCommitsNothing(t *testing.T) {
 		client.makeDirectory("/directory/child")
 		time.Sleep(5 * time.Second)
 		client.StopHeartbeats()
-		client.statPath("/directory")
 		var appendCount atomic.Int64
 		c.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(_, _ string, method rpc.Method) bool {
 			if method.Name == "replication.LogMessage" {
@@ -250,6 +249,9 @@ func TestRefusedRemovalOfDirectoryCommitsNothing(t *testing.T) {
 			return false
 		}})
 		assertErrno(t, syscall.ENOTEMPTY, client.RemoveDirectory(t.Context(), fs.Credentials{}, fs.RootInode, "directory"))
-		assert.Zero(t, appendCount.Load())
+		assert.Zero(t, appendCount.Load(), "without a lease on the directory")
+		client.statPath("/directory")
+		assertErrno(t, syscall.ENOTEMPTY, client.RemoveDirectory(t.Context(), fs.Credentials{}, fs.RootInode, "directory"))
+		assert.Zero(t, appendCount.Load(), "with a lease on the directory")
 	})
 }
