@@ -88,3 +88,17 @@ func TestDelegationOutlastsLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestTransferToFailedNodeDelaysNoWrite(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		leader := c.waitForLeader(0)
+		time.Sleep(time.Second)
+		c.isolateNode(1)
+		time.Sleep(support.Duration / 2)
+		expiry := delegateLease(t, leader)
+		require.NoError(t, leader.beginTransfer(getNodeID(1)))
+		time.Sleep(time.Until(expiry) + time.Millisecond)
+		c.writeValue(1, "not delayed")
+		assert.Less(t, time.Since(expiry), 20*time.Millisecond)
+	})
+}

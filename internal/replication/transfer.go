@@ -20,7 +20,7 @@ const transferTimeout = 500 * time.Millisecond
 type transferState struct {
 	targetID       uint64
 	holdsProposals bool
-	// deadline ends the current phase. It is set once holdsProposals.
+	// deadline ends the current phase, as does the failure of the target. It is set once holdsProposals.
 	deadline time.Duration
 	// hasSentTimeoutNow ends the lease for the term: followers grant the target's
 	// vote requests despite their promises, however late these arrive.
@@ -78,19 +78,22 @@ func (r *Replica) maintainTransfer(now time.Duration) {
 		})
 	}
 	transfer := l.transfer
-	if transfer == nil || !transfer.holdsProposals && now < r.getDelegationExpiry() {
+	if transfer == nil {
 		return
 	}
-	if !transfer.holdsProposals {
+	if !transfer.holdsProposals && now >= r.getDelegationExpiry() {
 		transfer.holdsProposals, transfer.deadline = true, now+transferTimeout
 	}
+	// Waiting for a target that has failed would add the timeouts to the failover of its own ranges.
+	target := findMember(r.GetDescriptor(), transfer.targetID)
+	hasFailed := target == nil || !r.host.isMemberLive(target) || transfer.holdsProposals && now >= transfer.deadline
 	switch {
-	case now >= transfer.deadline && transfer.hasSentTimeoutNow:
+	case hasFailed && transfer.hasSentTimeoutNow:
 		r.stepDown() // Only a new term can have a lease.
-	case now >= transfer.deadline:
+	case hasFailed:
 		l.transfer = nil
 		r.publishLeadership()
-	case !transfer.hasSentTimeoutNow && l.isReady && (r.appliedIndex == r.log.GetLastIndex() || r.host.avoidsLeadership.Load()):
+	case transfer.holdsProposals && !transfer.hasSentTimeoutNow && l.isReady && (r.appliedIndex == r.log.GetLastIndex() || r.host.avoidsLeadership.Load()):
 		r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
 			transfer.hasSentTimeoutNow = transfer.hasSentTimeoutNow || member.ReplicaId == transfer.targetID && progress.Match == r.log.GetLastIndex()
 		})
