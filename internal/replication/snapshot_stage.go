@@ -103,7 +103,12 @@ func (h *Host) pullSnapshotPayload(ctx context.Context, reference *wire.PayloadR
 	if err := h.snapshots.receiveRate.WaitN(ctx, int(reference.Length)); err != nil {
 		return err
 	}
-	return h.config.Exchange.Pull(ctx, reference, peerAddresses)
+	if err := h.config.Exchange.Pull(ctx, reference, peerAddresses); err != nil {
+		return err
+	}
+	// If another pull of the page fails, this pin ends before stageSnapshot restages the payload.
+	h.config.Payloads.Restage(reference)
+	return nil
 }
 
 // writeRow makes key a holder of reference, unless that is nil.
