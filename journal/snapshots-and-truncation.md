@@ -33,3 +33,9 @@ Ignoring messages for an unknown range would make splits simpler. But a node tha
 A voter becomes a learner before it is removed, so members that have not learned of the commit never need a destroyed replica's vote.
 
 **What failed.** The tombstone first refused every replica ID below the `next_replica_id` of the descriptor that proved the removal. The random fault test found a node that had been added again in that descriptor, and that refused its new replica indefinitely. A tombstone now refuses only the removed ID and lower ones.
+
+## A payload that was pulled twice
+
+`TestInterruptedSnapshotPullsNoPayloadTwice` failed about once in 100 to 300 runs. When one pull of a page failed, the pins of the others
+ended before they were given a staging timeout, and a collection at that instant freed them. A temporary sleep in that gap made the test
+fail 5 of 5 runs. With the timeout set right after each pull, the same sleep failed none of 5.
