@@ -86,4 +86,4 @@ It covers every changed or removed line of a test, of `internal/soak` and of `in
 | `TestNodesEnforceRolesOnRawRequests` | One connection was silent for 600 ms at a load of 60 on 32 cores, and later requests were not sent. What delayed it was not established. | The test resends a request that was not sent. Each must still be denied. |
 | Simulation, 1 of 400 seeds with a temporary check after each decommission | The assessing node was isolated and had old routes, so `decommission` reported success for a node that had replicas. | The system: the command also asks the node itself. If that is down too, old routes can still decide. |
 | Simulation, 1 of about 38,000 seeds: replicas diverged | A candidate won with the votes of both others before its own term was durable, appended entries and lost power. It then won the same term again, and wrote other entries at the same index and term. A follower kept the first ones. | The system: vote requests wait for the candidate's sync (`TestCandidateDoesNotLeadBeforeItsTermIsDurable`). |
-| `TestInterruptedSnapshotPullsNoPayloadTwice`, 1 of 72 runs: 44 pulls instead of 40 | Not established. A pull is counted before its payload is stored, so the interruption may discard a few. | Open |
+| `TestInterruptedSnapshotPullsNoPayloadTwice`, 1 of 72 runs: 44 pulls instead of 40 | A collection between the end of a pin and the staging timeout | [The system](snapshots-and-truncation.md#a-payload-that-was-pulled-twice) |
