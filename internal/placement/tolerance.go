@@ -16,9 +16,12 @@ const (
 	// A node's bytes deviate by noiseSigmaCount standard deviations only rarely.
 	stripeBytes     = 16 << 20
 	noiseSigmaCount = 4
-	// growthDuration is how long noise is not tolerated after a node was last under half full.
+	// growthDuration is how long noise is not tolerated after a node was last underfilled.
 	// A node that needs longer holds so much that its noise is within tolerancePercent.
 	growthDuration = 10 * time.Minute
+	// A node with less than filledPercent of the mean replica count is underfilled. A new coordinator
+	// knows of a growth only by such a node, so a lower value would leave a larger deficit uncorrected.
+	filledPercent = 90
 )
 
 func (n *nodeModel) getMinTolerance(s space) int64 {
@@ -36,7 +39,7 @@ func (m *model) assignTolerances(s space, toleratesNoise bool) {
 	}
 }
 
-// hasUnderfilledNode reports whether a serving node has less than half of the mean number of replicas.
+// hasUnderfilledNode reports whether a serving node has less than filledPercent of the mean number of replicas.
 func hasUnderfilledNode(members []directory.Member, routes []*wire.Route) bool {
 	replicaCounts, totalCount := map[uint64]int{}, 0
 	for _, route := range routes {
@@ -47,6 +50,6 @@ func hasUnderfilledNode(members []directory.Member, routes []*wire.Route) bool {
 	}
 	return slices.ContainsFunc(members, func(member directory.Member) bool {
 		return member.Liveness == directory.Live && member.GetMode() == wire.NodeMode_SERVING &&
-			2*replicaCounts[member.Record.NodeId]*len(replicaCounts) < totalCount
+			100*replicaCounts[member.Record.NodeId]*len(replicaCounts) < filledPercent*totalCount
 	})
 }
