@@ -210,6 +210,16 @@ func TestDecommissionIsRefusedWithoutAMajority(t *testing.T) {
 	})
 }
 
+func TestLostNodeCanBeDecommissionedAfterItsRepair(t *testing.T) {
+	runWithCluster(t, 4, func(t *testing.T, f *fixture) {
+		f.CrashNode(3)
+		time.Sleep(time.Minute)
+		f.WaitUntil("the node is reported as lost", func() bool { return len(f.GetStatus().LostAddresses) == 1 })
+		require.NoError(t, f.decommission(3))
+		f.WaitUntil("no node is reported as lost", func() bool { return len(f.GetStatus().LostAddresses) == 0 })
+	})
+}
+
 func TestResumeCancelsADecommission(t *testing.T) {
 	runWithCluster(t, 4, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.decommission(0))

@@ -25,6 +25,8 @@ type Operator struct {
 	// addresses begins with the node that answered last.
 	addresses []string
 	nodes     []*wire.NodeRecord
+	// lostNodes hold no replica, and remain to be decommissioned.
+	lostNodes []*wire.NodeRecord
 	// reportProgress receives what an operation on node is waiting for, each time that this changes.
 	reportProgress func(node *wire.NodeRecord, progress string)
 }
@@ -36,7 +38,7 @@ func NewOperator(ctx context.Context, client *rpc.Client, addresses []string, re
 	if err := o.callAnyNode(ctx, methodListNodes, &wire.ListNodesRequest{}, response); err != nil {
 		return nil, err
 	}
-	o.nodes = response.Nodes
+	o.nodes, o.lostNodes = response.Nodes, response.LostNodes
 	slices.SortFunc(o.nodes, func(a, b *wire.NodeRecord) int { return cmp.Compare(a.Address, b.Address) })
 	for _, node := range o.nodes {
 		if !slices.Contains(o.addresses, node.Address) {
@@ -50,10 +52,15 @@ func NewOperator(ctx context.Context, client *rpc.Client, addresses []string, re
 func (o *Operator) ListNodes() []*wire.NodeRecord { return o.nodes }
 
 // FindNode returns the node whose address, host or hexadecimal ID is name.
+// A lost node matches only if no other does, because a new disk may have replaced it at its address.
 func (o *Operator) FindNode(name string) (*wire.NodeRecord, error) {
+	candidates := o.nodes
+	if !slices.ContainsFunc(candidates, func(node *wire.NodeRecord) bool { return hasName(node, name) }) {
+		candidates = o.lostNodes
+	}
 	var matches []*wire.NodeRecord
 	var matchingIDs []string
-	for _, node := range o.nodes {
+	for _, node := range candidates {
 		if hasName(node, name) {
 			matches, matchingIDs = append(matches, node), append(matchingIDs, fmt.Sprintf("%016x", node.NodeId))
 		}

@@ -68,6 +68,8 @@ func (s *service) handleListNodes(context.Context, *wire.ListNodesRequest, *buff
 	for _, member := range s.Directory.ListMembers() {
 		if !member.HasLeft() || hasReplica[member.Record.NodeId] {
 			response.Nodes = append(response.Nodes, member.Record)
+		} else if member.GetMode() != wire.NodeMode_DECOMMISSIONED {
+			response.LostNodes = append(response.LostNodes, member.Record)
 		}
 	}
 	return response, nil, nil

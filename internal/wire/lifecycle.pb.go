@@ -112,7 +112,9 @@ func (*ListNodesRequest) Descriptor() ([]byte, []int) {
 type ListNodesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// nodes omits those that are lost or decommissioned, do not answer, and hold no replica.
-	Nodes         []*NodeRecord `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []*NodeRecord `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// lost_nodes has the omitted ones that are not decommissioned yet.
+	LostNodes     []*NodeRecord `protobuf:"bytes,2,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +152,13 @@ func (*ListNodesResponse) Descriptor() ([]byte, []int) {
 func (x *ListNodesResponse) GetNodes() []*NodeRecord {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ListNodesResponse) GetLostNodes() []*NodeRecord {
+	if x != nil {
+		return x.LostNodes
 	}
 	return nil
 }
@@ -517,9 +526,11 @@ const file_internal_wire_lifecycle_proto_rawDesc = "" +
 	"\x12SetNodeModeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12/\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1b.nereid.wire.NodeMode.ValueR\x04mode\"\x12\n" +
-	"\x10ListNodesRequest\"B\n" +
+	"\x10ListNodesRequest\"z\n" +
 	"\x11ListNodesResponse\x12-\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\"&\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\x126\n" +
+	"\n" +
+	"lost_nodes\x18\x02 \x03(\v2\x17.nereid.wire.NodeRecordR\tlostNodes\"&\n" +
 	"\vNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\"\xc1\x02\n" +
 	"\n" +
@@ -578,15 +589,16 @@ var file_internal_wire_lifecycle_proto_goTypes = []any{
 var file_internal_wire_lifecycle_proto_depIdxs = []int32{
 	8,  // 0: nereid.wire.SetNodeModeRequest.mode:type_name -> nereid.wire.NodeMode.Value
 	9,  // 1: nereid.wire.ListNodesResponse.nodes:type_name -> nereid.wire.NodeRecord
-	8,  // 2: nereid.wire.PeerReport.mode:type_name -> nereid.wire.NodeMode.Value
-	7,  // 3: nereid.wire.PeerReport.led_ranges:type_name -> nereid.wire.PeerReport.LedRange
-	9,  // 4: nereid.wire.NodeAssessment.node:type_name -> nereid.wire.NodeRecord
-	10, // 5: nereid.wire.PeerReport.LedRange.range:type_name -> nereid.wire.RangeDescriptor
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	9,  // 2: nereid.wire.ListNodesResponse.lost_nodes:type_name -> nereid.wire.NodeRecord
+	8,  // 3: nereid.wire.PeerReport.mode:type_name -> nereid.wire.NodeMode.Value
+	7,  // 4: nereid.wire.PeerReport.led_ranges:type_name -> nereid.wire.PeerReport.LedRange
+	9,  // 5: nereid.wire.NodeAssessment.node:type_name -> nereid.wire.NodeRecord
+	10, // 6: nereid.wire.PeerReport.LedRange.range:type_name -> nereid.wire.RangeDescriptor
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_lifecycle_proto_init() }
