@@ -155,7 +155,11 @@ func (c *Client) refreshRouteInBackground(group uint64) {
 func (c *Client) chooseNode(route *wire.Route, failedNodeID uint64, ignoresLeader bool) uint64 {
 	isUsable := func(nodeID uint64) bool {
 		address, isKnown := c.getAddress(nodeID)
-		return nodeID != failedNodeID && isKnown && c.rpc.IsReachable(address)
+		isReachable := isKnown && c.rpc.IsReachable(address)
+		if isKnown && !isReachable {
+			c.markSlow(nodeID) // It will be catching up when it returns.
+		}
+		return nodeID != failedNodeID && isReachable
 	}
 	if !ignoresLeader && isUsable(route.LeaderNodeId) {
 		return route.LeaderNodeId

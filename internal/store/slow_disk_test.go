@@ -12,6 +12,8 @@ import (
 	"github.com/nereidfs/nereid/internal/buffer"
 	"github.com/nereidfs/nereid/internal/kv"
 	"github.com/nereidfs/nereid/internal/node"
+	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/testcluster"
 	"github.com/nereidfs/nereid/internal/wire"
 )
@@ -53,5 +55,35 @@ func TestBulkCallsLeaveNodeWhosePayloadDiskIsStalled(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, data.Bytes(), actual.Bytes())
 		}
+	})
+}
+
+func TestReadsAvoidFollowerThatHasJustReturned(t *testing.T) {
+	runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {
+		client, group := cluster.NewClient(), getGroup(0)
+		operation := kv.Put(group, wire.AppendOffset([]byte("a"), 8192), &wire.Value{})
+		require.NoError(t, client.CommitPayload(t.Context(), operation, buffer.Allocate(8192)))
+		followerIndex := (cluster.WaitForLeader(group) + 1) % 3
+		countFollowerReads := func() int64 {
+			var readCount atomic.Int64
+			cluster.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(_, destination string, method rpc.Method) bool {
+				if destination == cluster.GetNodeName(followerIndex) && method == kv.MethodExecuteBulk {
+					readCount.Add(1)
+				}
+				return false
+			}})
+			for range 100 {
+				_, err := client.ReadBytes(t.Context(), group, []byte("a"), 0, 8192)
+				require.NoError(t, err)
+			}
+			return readCount.Load()
+		}
+		cluster.CrashNode(followerIndex)
+		countFollowerReads()
+		cluster.RestartNode(followerIndex)
+		time.Sleep(2 * time.Second)
+		require.Zero(t, countFollowerReads())
+		time.Sleep(5 * time.Second)
+		require.Positive(t, countFollowerReads())
 	})
 }
