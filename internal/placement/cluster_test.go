@@ -164,6 +164,8 @@ func TestLeadersReturnToARestartedNode(t *testing.T) {
 		require.Zero(t, cluster.GetStatus().Nodes[2].LeaderCount)
 
 		cluster.RestartNode(2)
+		time.Sleep(2500 * time.Millisecond)
+		assert.Zero(t, cluster.GetStatus().Nodes[2].LeaderCount, "the node leads during its recovery")
 		cluster.WaitUntil("the leaders are balanced", func() bool { return isBalanced(cluster.GetStatus(), 3) })
 		assert.Equal(t, generationSum, sumGenerations(cluster.GetStatus()), "a replica moved")
 		load.stopAndVerify()

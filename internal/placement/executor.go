@@ -125,9 +125,15 @@ func runStep(ctx context.Context, step func(context.Context) error) error {
 }
 
 // transferLeadership refuses a target that is behind, because the range accepts no proposal while it catches up.
+// It first lets a target that has just returned catch up in its other ranges.
 func transferLeadership(ctx context.Context, replica *replication.Replica, targetNodeID uint64) error {
 	if !hasRole(replica.GetDescriptor(), targetNodeID, wire.ReplicaDescriptor_VOTER) {
 		return fmt.Errorf("target node %016x is not a voter", targetNodeID)
+	}
+	for _, member := range replica.GetStatus().Members {
+		if member.Replica.NodeId == targetNodeID && !clock.Sleep(ctx, member.RemainingRecoveryDuration) {
+			return ctx.Err()
+		}
 	}
 	if err := waitForCatchUp(ctx, replica, targetNodeID, successorCatchUpTimeout); err != nil {
 		return err

@@ -12,6 +12,9 @@ import (
 	"github.com/nereidfs/nereid/internal/wire"
 )
 
+// recoveryDuration is about how long a node that has returned spends its CPU on catching up in all of its ranges.
+const recoveryDuration = 3 * time.Second
+
 // peer is this node's knowledge of another node.
 type peer struct {
 	nodeID uint64
@@ -21,11 +24,14 @@ type peer struct {
 	// has had. Before that, the peer is sent only heartbeats without a counter.
 	hasConfirmedDisk atomic.Bool
 	avoidsLeadership atomic.Bool
+	// recoveryEndTime is recoveryDuration after the peer's last outage, and 0 before the first.
+	recoveryEndTime atomic.Int64
 	// storedCounter belongs to runCounterWriter.
 	storedCounter *wire.WriteCounter
 
-	mutex sync.Mutex
-	link  support.Link
+	mutex       sync.Mutex
+	link        support.Link
+	hasBeenLive bool
 	// replicas holds the local replicas whose descriptor lists the peer.
 	replicas map[*Replica]struct{}
 	// counter is the highest write counter received from the peer.
@@ -105,8 +111,13 @@ func (p *peer) observeCounter(counter *wire.WriteCounter) {
 
 // publishState wakes the replicas that the peer shares if an epoch began or
 // ended, or if mustWake. It requires p.mutex.
-func (p *peer) publishState(mustWake bool) {
+func (p *peer) publishState(now time.Duration, mustWake bool) {
 	previous, state := p.state.Load(), p.link.GetState()
+	if state.IsLive() {
+		p.hasBeenLive = true
+	} else if p.hasBeenLive {
+		p.recoveryEndTime.Store(int64(now + recoveryDuration))
+	}
 	if state != *previous {
 		p.state.Store(new(state))
 	}
@@ -141,7 +152,7 @@ func (h *Host) tickPeers() {
 		if (len(p.replicas) > 0 || now < p.requestExpiry) && now >= p.nextHeartbeatTime {
 			h.sendHeartbeat(p, now)
 		}
-		p.publishState(false)
+		p.publishState(now, false)
 		p.mutex.Unlock()
 	}
 	fitness := h.GetFitness()
@@ -225,5 +236,5 @@ func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 	if isFirstContact || needsReply {
 		h.sendHeartbeat(p, now)
 	}
-	p.publishState(hasAvoidanceChanged)
+	p.publishState(now, hasAvoidanceChanged)
 }

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/nereidfs/nereid/internal/wire"
@@ -24,6 +26,8 @@ type MemberStatus struct {
 	MatchIndex uint64
 	// IsLive is true while the member's node exchanges heartbeats with the leader's.
 	IsLive bool
+	// RemainingRecoveryDuration is positive while the member's node is away or has just returned.
+	RemainingRecoveryDuration time.Duration
 	// IsReplicating is true while the member receives entries from the log, with no snapshot or probe outstanding.
 	IsReplicating bool
 }
@@ -45,10 +49,11 @@ func (r *Replica) GetStatus() Status {
 	status.Members = []MemberStatus{{Replica: findMember(r.GetDescriptor(), r.replicaID), MatchIndex: r.log.GetLastIndex(), IsLive: true, IsReplicating: true}}
 	r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
 		status.Members = append(status.Members, MemberStatus{
-			Replica:       member,
-			MatchIndex:    progress.Match,
-			IsLive:        r.host.isMemberLive(member),
-			IsReplicating: progress.State == tracker.StateReplicate,
+			Replica:                   member,
+			MatchIndex:                progress.Match,
+			IsLive:                    r.host.isMemberLive(member),
+			RemainingRecoveryDuration: max(time.Duration(r.host.getPeer(member.NodeId).recoveryEndTime.Load())-r.host.readClock(), 0),
+			IsReplicating:             progress.State == tracker.StateReplicate,
 		})
 	})
 	return status
