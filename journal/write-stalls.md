@@ -53,6 +53,38 @@ transfer to a node that has just failed holds proposals for about as long as the
 The machines differ and drift, so the counts of one row say little about one change. Most of these runs were stopped before their final checks.
 The last two passed them, with 1.2 million calls and over 3,000 moves each, and ended with 147 and 130 MiB on 7 nodes.
 
+## After a node returns
+
+In a soak of an hour on 73999f4, one rename took 2.048 s. It began 0.1 s after a paused node had resumed, and no request took 1 s.
+That call was not reproduced. With 8 cores, no request took 0.25 s after a resume, restart or heal in two runs of 2.5 minutes, so the
+runs below were confined to 5 cores. They had only single-node faults, more of them pauses, and sampled where each slow call waited in the kernel.
+
+The most similar call took 1.2 s, all of it behind the kernel's rename lock. The lock's holder took 0.9 s for a failed commit and six reads,
+two of which took 0.24 s while other requests to their range waited for locks. Commits took 0.15 to 0.2 s on several nodes then.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A refused `rmdir` still committed | Without a lease it guessed "empty", and held the parent's lock for 0.1 to 0.3 s. | It reads the stat key. An `rmdir` without a lease on that key costs one more read. |
+| A transfer of leadership to a node that had failed | Requests stalled until 1.4 s after the fault. In virtual time a write waited 0.68 s, after the target's support had lapsed. So this hold is not parallel to the failover, as was assumed above. | The transfer ends with the target's support. |
+| Reads at a follower that is catching up | It refused them after 0.25 to 0.35 s. | A client reads from the leader until 5 s after it last found the follower unreachable. |
+| Leadership for a node that is catching up | Transfers began 0.3 s after its return. Its syncs and rounds took 0.1 to 0.3 s for 1 to 2 s. | A transfer for placement waits until 3 s after the return. |
+| CPU starvation | Each process has an equal share of the machine. Runnable goroutines waited 50 to 170 ms, most of all during catch-up and bursts of moves. | None |
+| The soak's own process | It collects garbage several times a second. A trace shows a call of 0.43 s whose system call took 0.15 s. One call spent at least 0.6 of its 1.0 s outside the filesystem. These builds of the soak had tracing and sampling on. | None |
+
+All four changes together, with seed 22 and 50 faults in 6 minutes. Each row is one run, and machine B ran "after" first.
+
+| Machine | Build | Requests over 0.25 s, within 3 s of a return | Requests over 1 s | Calls over 0.9 s | Over 1.1 s | Longest |
+|---|---|---|---|---|---|---|
+| A | Before (b74a4b0) | 123 | 2 | 78 | 8 | 1.54 s |
+| A | After | 128 | 13 | 92 | 15 | 1.35 s |
+| B | Before | 198 | 5 | 116 | 13 | 1.66 s |
+| B | After | 135 | 1 | 52 | 1 | 1.14 s |
+
+These runs do not establish a gain: the second run was the worse one by most counts on both machines. Each change has a test in virtual time that fails without it.
+
+**Wrong guesses.** Leadership on the returned node is not the main cause: requests in the first second stayed slow without it. Slow rounds have no
+single blocker: their stacks were spread over five unrelated locks, and none was in the range deletions of a move.
+
 ## Space and memory
 
 After everything was deleted, a node held its ballast of 16 MiB, 15 MiB of spare log segments and 70 kB of tables. An idle node now
@@ -88,4 +120,5 @@ then took 0.66 s, and a write of 16 MiB succeeded 4.5 s after the deletion.
 - No run of an hour is recorded here.
 - A call that waits for a directory's lock in the kernel adds its queue to a failover. On a saturated machine that reached 1.6 s.
 - An engine with no space at all, as when two full followers must accept a burst, stays stuck until space is added. In one such run a create failed with EIO after 25 s although two nodes were healthy; the cause was not established.
+- Catch-up from the log is not paced by CPU time, and moves for balance continue meanwhile.
 - The planner limits copies by count. Only the receiver limits their bytes, to a fixed 256 MiB/s.
