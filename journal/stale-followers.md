@@ -44,6 +44,7 @@ Stripes reach the ranges at random, so a node with *b* bytes deviates by about s
 | **Four deviations, unless a node was under half full in the last 10 minutes** | 15, in one run of a subset on a shared machine | 0 in every run |
 
 The second rule failed, probably because any move skews the counts and so ends the tolerance. Under the third, growth still balances to 5%.
+The third rule's threshold was later raised from half to 90%, because a new coordinator abandoned a growth; see `faults.md`.
 The cost is that a cluster with under 11 GiB per node may stay more than 15% uneven, by at most 1.7 GiB per node.
 
 Leader transfers remain: 0 to 10 in a handoff by 8 workers, and 31 in one run in which the host starved the machine. They were not investigated.
