@@ -37,7 +37,7 @@ the simulation is the strong one.
 ## Wrong guesses
 
 - The shared log first widened remote calls by a fixed `--clock-tolerance` of 100 ms, for clocks that were said to agree within tens of milliseconds.
-  The long soak then reported two violations, by 2 and 3 ms, both between the same two workers. Their clocks had drifted 125 ms apart in 47 minutes.
+  The long soak then reported three violations, by 0.5 to 3 ms, all involving the worker with the fastest clock. It had drifted 111 and 125 ms from the other two in 47 minutes.
   `history.TranslateLog` now derives the offset from the records that each machine has read, and the flag is gone.
 - The first runs used the soak's rates on 2-core workers, and saturated them: 240 calls over 2 s without any fault. Listings and reference
   reads did not follow the rate flag at first.
