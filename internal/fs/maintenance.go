@@ -61,7 +61,7 @@ func RunMaintenance(ctx context.Context, config MaintenanceConfig) {
 	} {
 		workers.Go(func() { handler.run(ctx, config) })
 	}
-	contentStore := content.New(content.Config{KV: config.KV, Logger: config.Logger})
+	contentStore := content.New(content.Config{KV: config.KV, Logger: config.Logger, CacheBytes: content.NoCache})
 	defer contentStore.Close()
 	contentStore.RunMaintenance(ctx, config.Metrics.measureBacklog(config.ScanMarks))
 	workers.Wait()

@@ -14,6 +14,9 @@ import (
 	"github.com/nereidfs/nereid/internal/kv"
 )
 
+// NoCache is the Config.CacheBytes of a Store that reads no byte twice.
+const NoCache = -1
+
 // MaxFileSize is the largest size of a file.
 const MaxFileSize = 1 << 62
 
@@ -52,7 +55,7 @@ type Config struct {
 	Logger *slog.Logger
 	// StagingBytes limits the bytes that all writes have in flight. 0 selects 48 MiB.
 	StagingBytes int64
-	// CacheBytes limits the readahead cache. 0 selects 48 MiB.
+	// CacheBytes limits the cache of prefetched bytes and small reads. 0 selects 48 MiB.
 	CacheBytes int64
 }
 
