@@ -115,10 +115,26 @@ knew, and its engine could then neither flush nor delete, for good. Refusing onl
 entry that would use the last half of its reserve, unless the entry stays uncommitted for 0.5 s (`replication/space.go`). The longest call
 then took 0.66 s, and a write of 16 MiB succeeded 4.5 s after the deletion.
 
+## One hour
+
+`make soak DURATION=1h` on 73999f4, each seed on its own saturated machine with 8 cores. **Both runs failed**, with no violation of a promise and with clean fscks.
+
+| Seed | Calls | Faults | Splits / moves | Calls over 2 s | Longest | MiB of a node, early / late | Disk MiB, 5 nodes at the start / at the end |
+|---|---|---|---|---|---|---|---|
+| 21 | 4.6 million | 448 | 908 / 17,986 | **2** | 2.06 s | **190 / 285** | 90 / 180 |
+| 22 | 4.9 million | 445 | 957 / 20,273 | 0 | 1.36 s | **192 / 299** | 90 / 176 |
+
+Both slow calls, a `rename` and a `mkdir`, fell in the pause of one node. The space was within the soak's limit for the grown cluster after 18 and 16 s.
+Heap profiles of the measured nodes were taken in the last minutes, after the memory had grown.
+
+The memory grew steadily. Pooled buffers were the first guess, but 42 and 46 MiB of buffers survived four forced collections. That is the size of the
+cache of small reads, which a node's maintenance filled slowly when it merged fragments, and which the collector's headroom triples.
+Maintenance now has no cache (81f9299).
+
 ## Open
 
-- No run of an hour is recorded here.
-- A call that waits for a directory's lock in the kernel adds its queue to a failover. On a saturated machine that reached 1.6 s.
+- No run of an hour has passed. None has run since the fixes for returning nodes and for the memory.
+- A call that waits for a directory's lock in the kernel adds its queue to a failover, or to a timeout: one `mkdir` took 50 s in an outage ([faults.md](faults.md)).
 - An engine with no space at all, as when two full followers must accept a burst, stays stuck until space is added. In one such run a create failed with EIO after 25 s although two nodes were healthy; the cause was not established.
 - Catch-up from the log is not paced by CPU time, and moves for balance continue meanwhile.
 - The planner limits copies by count. Only the receiver limits their bytes, to a fixed 256 MiB/s.
