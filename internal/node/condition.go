@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/concurrent"
 	"github.com/nereidfs/nereid/internal/directory"
 	"github.com/nereidfs/nereid/internal/placement"
 	"github.com/nereidfs/nereid/internal/rpc"
@@ -94,16 +95,11 @@ func callNodes[T any, P interface {
 }](ctx context.Context, client *rpc.Client, addresses []string, method rpc.Method, request rpc.Message, timeout time.Duration) []*T {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	responses := make([]*T, len(addresses))
-	var calls sync.WaitGroup
-	for index, address := range addresses {
-		calls.Go(func() {
-			response := new(T)
-			if _, err := client.Call(ctx, address, method, request, P(response), nil); err == nil {
-				responses[index] = response
-			}
-		})
-	}
-	calls.Wait()
-	return responses
+	return concurrent.Map(addresses, concurrent.Unlimited, func(address string) *T {
+		response := new(T)
+		if _, err := client.Call(ctx, address, method, request, P(response), nil); err != nil {
+			return nil
+		}
+		return response
+	})
 }
