@@ -129,7 +129,15 @@ Heap profiles of the measured nodes were taken in the last minutes, after the me
 
 The memory grew steadily. Pooled buffers were the first guess, but 42 and 46 MiB of buffers survived four forced collections. That is the size of the
 cache of small reads, which a node's maintenance filled slowly when it merged fragments, and which the collector's headroom triples.
-Maintenance now has no cache (81f9299).
+Maintenance now has no cache (81f9299). After 18 minutes the measured node held 4 and 2 MB of buffers, against 19 and 20 MB without that change.
+
+These later runs all passed, with seeds 21 and 22, each on its own machine:
+
+| Build | Minutes | Million calls | Longest call while one node failed, s | MiB of a node, early / late |
+|---|---|---|---|---|
+| b74a4b0 | 30 | 2.9, 2.5 | 0.93, 1.34 | 164 / 228, 160 / 213 |
+| 9138daf, with the fixes for returning nodes | 20 | 1.8, 1.7 | 1.21, 1.40 | 153 / 203, 172 / 210 |
+| 81f9299, also without the cache | 20 | 1.2, 1.6 | 1.45, 1.77 | 150 / 155, 162 / 158 |
 
 ## Open
 
