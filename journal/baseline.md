@@ -51,14 +51,14 @@ The counts are sums of the three runs. No call failed and no case timed out.
 
 ## The second series, beside the peers
 
-Three rounds ran on one machine of the same type, each in the order e316b22, MooseFS, CephFS, **4321e99**, GlusterFS, SeaweedFS, with no warm-up. Each system had a fresh cluster of 6 storage daemons and 4 mounts. The cases ran in this order: write latency, small files, `stat`, `ls -l`, sequential read, appends, the candidate's `nereid bench handoff --sync --write-size 16KiB`, `fio`, and the handoffs with 4 MiB writes. `fio` wrote and read 1 GiB with 8 jobs, `--direct=1 --bs=4M --end_fsync=1`, on huge pages.
+Three rounds ran on one machine of the same type, each in the order e316b22, MooseFS, CephFS, **a000332**, GlusterFS, SeaweedFS, with no warm-up. Each system had a fresh cluster of 6 storage daemons and 4 mounts. The cases ran in this order: write latency, small files, `stat`, `ls -l`, sequential read, appends, the candidate's `nereid bench handoff --sync --write-size 16KiB`, `fio`, and the handoffs with 4 MiB writes. `fio` wrote and read 1 GiB with 8 jobs, `--direct=1 --bs=4M --end_fsync=1`, on huge pages.
 
 - The series reached its time limit before the third run of SeaweedFS, whose median is thus the mean of two.
-- The machine's CPUs waited for the host 78, 30 and 82 s during the first three systems of each round, and 97, 85 and **904** s during the others. The third runs of 4321e99 and GlusterFS fall in that last period.
+- The machine's CPUs waited for the host 78, 30 and 82 s during the first three systems of each round, and 97, 85 and **904** s during the others. The third runs of a000332 and GlusterFS fall in that last period.
 - The 20 s limit shortened files in the `O_SYNC` handoff by 8 workers: the smallest had 435 MiB for e316b22, 371 for CephFS and 339 for GlusterFS.
 - Later commits, which include fixes to elections and transactions, were not measured.
 
-| Case | e316b22 | 4321e99 | Gain |
+| Case | e316b22 | a000332 | Gain |
 |---|---|---|---|
 | Handoff, 8 workers, 4 MiB writes, GB/s | 0.257, **0.226**, 0.177 | 0.363, **0.327**, 0.260 | 1.45 |
 | The same without `O_SYNC`, GB/s | not run | 0.293, 0.456, **0.402** |  |
@@ -101,15 +101,15 @@ Three rounds ran on one machine of the same type, each in the order e316b22, Moo
 | CPU seconds per GB handed off by 8 workers | Storage daemons | Mounts |
 |---|---|---|
 | e316b22 | 13.3, 15.0, 17.4 | 8.2, 8.3, 8.8 |
-| 4321e99 | 11.6, 12.5, 12.2 | 8.3, 8.7, 8.4 |
+| a000332 | 11.6, 12.5, 12.2 | 8.3, 8.7, 8.4 |
 | CephFS | 35.2, 39.5, 37.1 | 7.4, 8.3, 7.7 |
 | GlusterFS | 17.7, 18.6, 25.3 | 8.1, 8.5, 12.0 |
 | MooseFS | 37.1, 19.6, 19.1 | 6.0, 5.1, 4.8 |
 | SeaweedFS | 14.2, 14.4 | 6.0, 6.4 |
 
-The peers' metadata servers are not counted. After those cases the peak of a node was 721, 693 and 660 MiB for e316b22, and that of a mount 227, 230 and 229. 4321e99 continued on the same cluster:
+The peers' metadata servers are not counted. After those cases the peak of a node was 721, 693 and 660 MiB for e316b22, and that of a mount 227, 230 and 229. a000332 continued on the same cluster:
 
-| 4321e99 | Runs |
+| a000332 | Runs |
 |---|---|
 | `fio` after the handoffs, write / read, MB/s | 3,103, 2,000, 667 / 2,684, 2,402, 2,760 |
 | Go client, 1 GiB, write / read, MB/s | 935, 772, 209 / 2,438, 2,338, 1,403 |
@@ -119,13 +119,13 @@ The peers' metadata servers are not counted. After those cases the peak of a nod
 
 The three stalls of a round ran concurrently on three more fresh clusters, and each failed the leader of the written files. A dry run that failed a fixed node had shown no stall at all.
 
-4321e99 had no failed call, and 0 of 2,091 stale results, 0 of 209 torn reads, 0 of 215,578 lost, torn or duplicated appends, 0 of 246 incorrect handed-off files, 0 of 28,800 missing files and 0 of 30,000 missing entries. e316b22 had none either; its staleness and torn reads were not checked again.
+a000332 had no failed call, and 0 of 2,091 stale results, 0 of 209 torn reads, 0 of 215,578 lost, torn or duplicated appends, 0 of 246 incorrect handed-off files, 0 of 28,800 missing files and 0 of 30,000 missing entries. e316b22 had none either; its staleness and torn reads were not checked again.
 
 ## Targets
 
 Each target is computed from the medians of the second series. No missed path reaches 85% of [its limit](../docs/performance.md#limits-and-bottlenecks).
 
-| Case | Target | Needs | 4321e99 | Result |
+| Case | Target | Needs | a000332 | Result |
 |---|---|---|---|---|
 | Handoff, 8 workers | 85% of the disk's limit | 0.49 GB/s | 0.327 (57%) | Missed |
 | | 4 times the durable peers | 0.67 (GlusterFS) | 1.9 times | Missed |

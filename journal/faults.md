@@ -149,12 +149,12 @@ Each worker ran two loads at once:
 
 | Revision | Losses of one node / of all six | Verifier: acknowledged / failed | `bench mixed`: calls / failed | Violations | fsck |
 |---|---|---|---|---|---|
-| 4e09781 | 2 / 8 | 29,075 / 15 | 418,434 / 288 | 0 | clean |
-| aa88885 | 1 / 6 | 27,871 / 0 | 292,824 / 0 | 0 | clean |
+| 1e1b3a5 | 2 / 8 | 29,075 / 15 | 418,434 / 288 | 0 | clean |
+| 5745b7d | 1 / 6 | 27,871 / 0 | 292,824 / 0 | 0 | clean |
 
 Every node kept its ID, and none reported corruption. In the first run, three losses had disks limited to 1,500 IOPS, one came 2 s after a restart, and one outage lasted 43 s. The verifier's failures were all in that outage. A path lookup can wait 25 s for each request, and the longest call took 50.5 s.
 
-### Growth and a lost node (4e09781)
+### Growth and a lost node (1e1b3a5)
 
 With 3.2 GiB of files and both loads running, three nodes joined six. After 33 s, `nereid status --json` showed every node within 4% of the mean in bytes and 5% in leaders. The placement coordinator was then destroyed. Its 1.7 GiB were rebuilt within 75 s, of which 60 s are the repair delay, and the other eight stayed within 11% and 5%. None of the 509,153 and 50,880 calls of the two loads failed or broke a promise, and fsck was clean.
 
@@ -162,15 +162,15 @@ With 3.2 GiB of files and both loads running, three nodes joined six. After 33 s
 
 Two bugs appeared:
 
-1. **A growth stopped if the coordinator restarted during it.** Only its memory recorded the growth, and its successor saw no node under half of the mean replica count, so it took the deficit for noise. On one machine with 3.0 GiB, `cluster add-node` three times, and `kill-node` and `start-node` of the lowest ID at that point, the nodes stayed at -47% to +34% in bytes. A node now counts as underfilled below 90% (aa88885), and the same run ended within 4%. In `TestGrowthContinuesUnderANewCoordinator`, thresholds of 50%, 85% and 90% leave at worst 46%, 21.5% and 5%. Treating every start of a coordinator as a growth was rejected, because each fresh cluster would move replicas for 10 minutes. The cost is that splits can push a node below 90% and so end the tolerance; a fresh cluster with small files, appends and a handoff of 2 GiB still made no move.
-2. **`nereid node decommission` did not know a lost node whose repair had ended**, although `status` advises exactly that command, so the warning could not be cleared. Fixed in 9ba6dfe.
+1. **A growth stopped if the coordinator restarted during it.** Only its memory recorded the growth, and its successor saw no node under half of the mean replica count, so it took the deficit for noise. On one machine with 3.0 GiB, `cluster add-node` three times, and `kill-node` and `start-node` of the lowest ID at that point, the nodes stayed at -47% to +34% in bytes. A node now counts as underfilled below 90% (5745b7d), and the same run ended within 4%. In `TestGrowthContinuesUnderANewCoordinator`, thresholds of 50%, 85% and 90% leave at worst 46%, 21.5% and 5%. Treating every start of a coordinator as a growth was rejected, because each fresh cluster would move replicas for 10 minutes. The cost is that splits can push a node below 90% and so end the tolerance; a fresh cluster with small files, appends and a handoff of 2 GiB still made no move.
+2. **`nereid node decommission` did not know a lost node whose repair had ended**, although `status` advises exactly that command, so the warning could not be cleared. Fixed in 072c097.
 
 ### Clients and majorities (one machine, shared with other work)
 
 | Check | Revision | Result |
 |---|---|---|
-| `nereid write` of 4,000 MiB on 6 nodes, killed, or paused for 16 s, just before and 4 ms after the end of its input | f1ab65a, 9ba6dfe | Six old and two new, none mixed. A write that was resumed either committed, or failed with EIO and changed nothing; one was ended by a stray SIGHUP. The longest concurrent read took 0.14 s. The space returned within 24 s of the unlink. |
-| The same, killed after 1 GiB and paused after 2 GiB; a mount killed after 1 GiB and paused after 2 GiB of a transaction | 4e09781 | Old after each kill; new after each pause, because the commit then succeeded. The longest read took 0.12 s. |
-| A write after `cluster isolate-mount` of a reader, 28 times each | 4e09781, aa88885 | At most 0.54 and 0.60 s; the lease is 0.63 s. No stale read in the 18 trials of each with a reader in a loop. |
-| Node 2 down during a write, node 0 restored from an older copy, node 1 down; by renaming the copy, and by overwriting in place | 4e09781, aa88885 | EIO after 25 s, never the old content. The new content 1.5 to 1.7 s after node 1 returned. |
-| Two of three nodes killed, or paused: read, write, stat, create, `mkdir` and listing | 4e09781, aa88885 | EIO after 25.0 s. The first write after their return took at most 0.55 s. `statfs` still answers, from gossip. |
+| `nereid write` of 4,000 MiB on 6 nodes, killed, or paused for 16 s, just before and 4 ms after the end of its input | e083f1c, 072c097 | Six old and two new, none mixed. A write that was resumed either committed, or failed with EIO and changed nothing; one was ended by a stray SIGHUP. The longest concurrent read took 0.14 s. The space returned within 24 s of the unlink. |
+| The same, killed after 1 GiB and paused after 2 GiB; a mount killed after 1 GiB and paused after 2 GiB of a transaction | 1e1b3a5 | Old after each kill; new after each pause, because the commit then succeeded. The longest read took 0.12 s. |
+| A write after `cluster isolate-mount` of a reader, 28 times each | 1e1b3a5, 5745b7d | At most 0.54 and 0.60 s; the lease is 0.63 s. No stale read in the 18 trials of each with a reader in a loop. |
+| Node 2 down during a write, node 0 restored from an older copy, node 1 down; by renaming the copy, and by overwriting in place | 1e1b3a5, 5745b7d | EIO after 25 s, never the old content. The new content 1.5 to 1.7 s after node 1 returned. |
+| Two of three nodes killed, or paused: read, write, stat, create, `mkdir` and listing | 1e1b3a5, 5745b7d | EIO after 25.0 s. The first write after their return took at most 0.55 s. `statfs` still answers, from gossip. |

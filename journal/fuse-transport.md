@@ -32,7 +32,7 @@ A worker has one mapping of 1 MiB for its request and its reply, because at most
 - Polling with several callers gave 29, 37, 19 against 41, 33, 32 thousand requests/s for two callers on B, which is within the noise. It was a fifth of the mount's CPU time during small-file creation.
 - Pinning only the server, or giving it `SCHED_BATCH` or `SCHED_IDLE`, left B at 84 to 143 µs. The scheduler wakes the caller on another core.
 - FUSE over io_uring was not tried. Both kernels have it, but behind `fuse.enable_uring`, a setting of the whole system that is off.
-- Pinning the worker to the sole caller's processor, with `SCHED_IDLE` during the reply so that the caller wakes there too (1dd6383). On an idle 8-core machine with Linux 7.3, `ls -l` took 1.00 to 1.36 s against 1.38 to 2.03 (nine runs), and 32 KiB reads gave 351, 399, 387 MB/s against 267, 328, 326. On A, with Linux 6.18, it lost as much: 1.08 to 1.37 s against 0.93 to 1.06, and 319, 303 MB/s against 402, 389. It also needed private functions of the Go runtime, so that a starved thread could not delay a collection.
+- Pinning the worker to the sole caller's processor, with `SCHED_IDLE` during the reply so that the caller wakes there too (ddaac18). On an idle 8-core machine with Linux 7.3, `ls -l` took 1.00 to 1.36 s against 1.38 to 2.03 (nine runs), and 32 KiB reads gave 351, 399, 387 MB/s against 267, 328, 326. On A, with Linux 6.18, it lost as much: 1.08 to 1.37 s against 0.93 to 1.06, and 319, 303 MB/s against 402, 389. It also needed private functions of the Go runtime, so that a starved thread could not delay a collection.
 - On A, a watchdog interval of 4 ms, polling always, polling without `sched_yield` and a threshold of 25 µs all left `ls -l` at 0.92 to 1.27 s and reads at 335 to 411 MB/s. Never polling gave 1.12 to 1.28 s.
 - Starting the next reader only once a handler is about to wait gained nothing: 38 and 42 thousand first stats/s against 38 and 40.
 

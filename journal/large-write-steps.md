@@ -7,7 +7,7 @@ separates runs on fresh clusters. [large-write-limits.md](large-write-limits.md)
 
 Both commits ran alternately. `fio` ran just before each handoff by 8 workers of the later commit.
 
-| | 2d8ef58 | ef084d2 | Limit, and fraction |
+| | 2d8ef58 | ddf261c | Limit, and fraction |
 |---|---|---|---|
 | Handoff, 8 workers, GB/s | 0.328, 0.566, 0.433 | 0.474, 0.488, 0.506 | 0.63, 0.63, 0.67: 75 to 77% |
 | ... CPU seconds per GB | 21.2, 19.1, 19.3 | 18.3, 17.5, 18.0 | |
@@ -19,7 +19,7 @@ Both commits ran alternately. `fio` ran just before each handoff by 8 workers of
 | Go client, 2 GiB, read, GB/s | | 1.96, 1.99, 2.13 | 3.1, 4.4, 4.6: 45 to 64% |
 
 The difference with 8 workers is within the noise. `nereid cp` of 1 GiB, with the start of its process, ran at 0.86, 0.79 GB/s into
-the cluster and at 1.40, 1.37 out of it (ee2ec2e with tracing hooks). That is about 62% and 67% of the limits, which are 1.33 and 2.05.
+the cluster and at 1.40, 1.37 out of it (35ffd95 with tracing hooks). That is about 62% and 67% of the limits, which are 1.33 and 2.05.
 
 ## The disk
 
@@ -54,10 +54,10 @@ A read of 4 MiB then takes 3.0 to 3.5 ms. A handoff of 0.34 GB/s would need writ
 | Resolve a file's commits once per second: 8 workers, CPU seconds | 87, 94 | 81, 85 | Yes |
 | ... flushes | 5,392, 5,069 | 5,077, 4,793 | |
 | Freeing an extent no longer recalls the file's lease: ms before a read's first byte | 0.4 | 0.03 | Yes |
-| Send the third copy after the commit (85757e5): 1 worker, mean ms per write | 12.3, 11.7 | 11.3, 11.3 | No |
+| Send the third copy after the commit (52ea4ac): 1 worker, mean ms per write | 12.3, 11.7 | 11.3, 11.3 | No |
 | ... 8 workers, GB/s | 0.502, 0.569 | 0.484, 0.444 | |
 | Pieces of 512 KiB on 8 connections: mean ms per write | 12.3, 11.7 | 12.1, 11.4 | No |
-| Reply to reads straight from the cache (f5eaa1b): ms per 4 MiB | 3.0 to 3.5 | 4.0 to 4.6 | No |
+| Reply to reads straight from the cache (6b001ea): ms per 4 MiB | 3.0 to 3.5 | 4.0 to 4.6 | No |
 | CUBIC instead of the system's BBR: 1 worker, GB/s | 0.197 to 0.238 | 0.210 to 0.226 | No |
 | 44 pieces in flight instead of 24: Go client, MB/s | 852, 891 | 868, 992 | No |
 
@@ -85,7 +85,7 @@ commit moved these figures beyond their spread. There the worker's link binds, a
 
 ## Other inputs
 
-| `nereid bench` | 2d8ef58 | ef084d2 |
+| `nereid bench` | 2d8ef58 | ddf261c |
 |---|---|---|
 | `skewed-read`, reads/s | 11,400 | 32,900, 34,900 |
 | `mixed-writes`, 4 KiB to 4 MiB, MB/s | 116 | 125, 122 |

@@ -60,7 +60,7 @@ A small file is now 15 requests, three commits and two reads. In the profile of 
 
 ## The second round of changes
 
-2d8ef58 against 46754d5 on A, in three alternating runs of 2 s per case on fresh clusters. The later commit also has the new write-ahead log. **Every target is missed, and none reaches 85% of its limit.**
+2d8ef58 against d12d2b3 on A, in three alternating runs of 2 s per case on fresh clusters. The later commit also has the new write-ahead log. **Every target is missed, and none reaches 85% of its limit.**
 
 | Case | Before | After | Target | Limit | Fraction |
 |---|---|---|---|---|---|

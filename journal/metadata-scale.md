@@ -12,7 +12,7 @@ I expected the appends to speed up, and they did not: 15,000/s. The 4-core leade
 
 A client joined only its own appends, so 300 mounts meant 300 commands and 300 extents per round trip. The range's one worker spent 35 µs on each, which alone limits a file to 28,000/s.
 
-The leader now joins the appends that wait into one command and one extent (2ffb056). Each request still gets its own stored outcome. If any of them is already decided, or a condition is false, the command has no effect and each commits alone.
+The leader now joins the appends that wait into one command and one extent (1aeed61). Each request still gets its own stored outcome. If any of them is already decided, or a condition is false, the command has no effect and each commits alone.
 
 | 300 mounts | Separate | Joined |
 |---|---|---|
@@ -35,7 +35,7 @@ Relays that join appends on other nodes would take that load off the leader, and
 
 ## One directory
 
-A create or a rename is a lookup and a commit at one leader, at 345 µs of its CPU time: 85 in engine lookups, 85 in the two RPCs, 58 in apply. Leasing a commit's values from the cache of apply (b50e556) removes some of the lookups; its gain was not measured separately. The kernel's lookup of the new name cannot be answered locally, because no lease on a shared directory's names lasts. 20,000 calls/s would be 40,000 requests/s at one machine, where a bare echo reaches 67,000. **The target is missed by half.**
+A create or a rename is a lookup and a commit at one leader, at 345 µs of its CPU time: 85 in engine lookups, 85 in the two RPCs, 58 in apply. Leasing a commit's values from the cache of apply (2f95296) removes some of the lookups; its gain was not measured separately. The kernel's lookup of the new name cannot be answered locally, because no lease on a shared directory's names lasts. 20,000 calls/s would be 40,000 requests/s at one machine, where a bare echo reaches 67,000. **The target is missed by half.**
 
 ## Every path read the root
 
@@ -45,7 +45,7 @@ A Go client took no leases, so the root's leader served a request for every call
 
 With leases, a top directory with 800 subdirectories was still the hot spot. A client uses a given subdirectory less often than once per lease, so by calculation 36% of the paths missed there. Leases cannot be longer than the leader's own.
 
-Every change of an entry makes a new version of its directory's stat key. A client now keeps subdirectory entries with that version, and one lease on the stat key validates all of them, even across gaps between leases (c561696). A directory that changes is left alone for 5 s, or its writers would have to recall that lease.
+Every change of an entry makes a new version of its directory's stat key. A client now keeps subdirectory entries with that version, and one lease on the stat key validates all of them, even across gaps between leases (0473204). A directory that changes is left alone for 5 s, or its writers would have to recall that lease.
 
 | 60 nodes, paced to 110,000 calls/s | A lease per entry, 15 s | One version, three runs of 30 s |
 |---|---|---|
@@ -60,7 +60,7 @@ The shorter run gives more weight to the cold start, which flatters the last two
 
 One run of the mix fell 31 s behind, and its neighbors did not. It had begun a second after `fsck`, and the slow requests ended 56 s later, when a hold expires. There were two defects. `fsck` exited before its release was sent. And under any hold, increment locks were exclusive, because increments can apply out of timestamp order. So the renames out of a busy directory queued like the pins above, during every check of a live cluster.
 
-The order matters only if a snapshot can fall between two increments. A renewal now tells the range the snapshot's timestamp, and locks that are newer coexist again (4e09781). In virtual time, 40 moves out of one directory took 2.0 s before, and take under 0.5 s. On 10 nodes at 10,000 calls/s into 32 directories, with `fsck` in a loop, the p99 of renames went from 405 to 174 ms, and the slowest call from 0.96 to 0.35 s. That load was too light to collapse, and the 60 nodes were not run again.
+The order matters only if a snapshot can fall between two increments. A renewal now tells the range the snapshot's timestamp, and locks that are newer coexist again (1e1b3a5). In virtual time, 40 moves out of one directory took 2.0 s before, and take under 0.5 s. On 10 nodes at 10,000 calls/s into 32 directories, with `fsck` in a loop, the p99 of renames went from 405 to 174 ms, and the slowest call from 0.96 to 0.35 s. That load was too light to collapse, and the 60 nodes were not run again.
 
 ## Found by reading, or in simulation
 

@@ -33,7 +33,7 @@ In the same run, each move of a directory to another branch took a shared lock o
 
 The same load and faults, for the first 4.5 minutes, one run each:
 
-| | Before (a9ba3b3) | After (0b5ece0) |
+| | Before (a9ba3b3) | After (6b64442) |
 |---|---|---|
 | Calls over 2 s | At least 6,000; each worker's list was full | 550, including 17 waits for a lock |
 | Longest call | 29.8 s | 4.8 s |
@@ -49,4 +49,4 @@ Seven of the 30 workers had three quarters of the remaining stalls, and were ove
 
 The first version skipped the pin of an inode that does not exist, on the assumption that it had been deleted, and recorded the pin as done. But a
 file is open before its creation commits. A creation that outlasted a pin round was never pinned, and its file was reclaimed while open. 700
-simulation seeds passed; seed 103 of a later commit found it, and 4496028 fixed it.
+simulation seeds passed; seed 103 of a later commit found it, and 882083d fixed it.

@@ -33,7 +33,7 @@ Counts of store reads for a tree of 358 files in 66 directories showed what the 
 - The second file that is then read fetches the bytes of the other small files.
 - A leased stat key that counts no extended attributes answers `listxattr`, and the kernel's question for `security.capability`.
 
-Seconds on an idle 32-core machine at 46754d5, with the four switched off and on together, in alternating runs:
+Seconds on an idle 32-core machine at d12d2b3, with the four switched off and on together, in alternating runs:
 
 | | Off | On | Commits |
 |---|---|---|---|

@@ -92,7 +92,7 @@ None was kept. I expected each to gain a tenth, and together they cut the CPU ti
 
 Three nodes and one client machine with two cores each, whose tunnels add processor time and jitter. The round trip was set to 2 ms, and a TCP connect took 2.3 and 2.6 ms at the median in two series. Each cell of the first two rows is the median of 180 writes to files of 15 writes, in five alternating runs.
 
-| p50, ms | Two round trips (the product) | One round trip (prototype, 45f34d4) |
+| p50, ms | Two round trips (the product) | One round trip (prototype, bc71e49) |
 |---|---|---|
 | 4 KiB | 7.1, 8.2, 7.2, 8.0, 7.9 | 3.9, 3.8, 4.4, 4.6, 3.8 |
 | 16 KiB | 8.1, 7.9, 8.4, 8.0, 8.1 | 4.6, 4.1, 3.9, 3.9, 3.9 |

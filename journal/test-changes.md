@@ -48,7 +48,7 @@ takes whatever space has returned. A fix has to refuse a write that cannot fit b
 
 # Second review: the commits after 2d8ef58
 
-It covers every changed or removed line of a test, of `internal/soak` and of `internal/simulation`, up to 4e09781.
+It covers every changed or removed line of a test, of `internal/soak` and of `internal/simulation`, up to 1e1b3a5.
 
 ## Looser, and tightened again
 
@@ -70,11 +70,11 @@ It covers every changed or removed line of a test, of `internal/soak` and of `in
 | `corruptFiles` of `internal/node` skips zeros | The padding of a frame has no content and no checksum. The test now always damages data. |
 | `TestFailedSyncStopsNode` writes first | A sync with nothing to write no longer reaches the disk. The assertions are unchanged. |
 | The leak check allows table `E` | It has 17 fixed keys: the checkpoint and the lanes. |
-| 46db9ec: `TestRecoveryChoosesMostCurrentReplicaAndSparesOtherRanges` | Its set-up did not always leave one replica behind. It now asserts that it does. |
+| 8d5d5ae: `TestRecoveryChoosesMostCurrentReplicaAndSparesOtherRanges` | Its set-up did not always leave one replica behind. It now asserts that it does. |
 | `deploy_test.go` | Every check has a counterpart, except a repeated `init`, which is now refused by design, and is tested as that. |
-| bdac353: `TestWriteIsStagedAgainAfterItsRequestIsAborted` counts attempts at the last piece | Pieces are now read in parallel. Each attempt reads that piece once, and the assertions are unchanged. |
+| f45fc79: `TestWriteIsStagedAgainAfterItsRequestIsAborted` counts attempts at the last piece | Pieces are now read in parallel. Each attempt reads that piece once, and the assertions are unchanged. |
 | `CheckLog` in linear time | The same rules, given that the calls of one client do not overlap |
-| 8776ca2: the shared log derives the clock offset | The fixed tolerance gave false violations. The new bound follows from the reads, so it assumes nothing. It cannot see a staleness that every read across two machines has equally; the rounds on one machine can. |
+| 2c921a3: the shared log derives the clock offset | The fixed tolerance gave false violations. The new bound follows from the reads, so it assumes nothing. It cannot see a staleness that every read across two machines has equally; the rounds on one machine can. |
 
 ## Tests that failed during the review
 

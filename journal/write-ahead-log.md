@@ -49,14 +49,14 @@ favors them by a few percent. Each block is one series, and other layers changed
 | That instead with value separation* | | | | 91, 92, 87 | 8.1 | no |
 | That instead with the heap on huge pages | 1.16, 1.22, 1.16 | 2.1, 2.1, 2.1 | 7.2, 7.8, 7.6 | 80, 86, 89 | 10.6 | no |
 | | | | | | | |
-| All kept, and applies interleaved with appends (78c5bfc) | 1.67, 1.23, 1.17, 1.22 | 3.7, 2.3, 2.2, 2.0 | 9.4, 5.3, 5.1, 4.7 | 78, 99, 93, 92 | 10.0 | yes |
+| All kept, and applies interleaved with appends (e82d5d4) | 1.67, 1.23, 1.17, 1.22 | 3.7, 2.3, 2.2, 2.0 | 9.4, 5.3, 5.1, 4.7 | 78, 99, 93, 92 | 10.0 | yes |
 | Also syncs and replies overlap the memtable insertion | 1.46, 1.22, 1.29, 1.19 | 2.4, 2.3, 2.3, 2.2 | 5.6, 5.1, 5.2, 4.9 | 93, 99, 90, 95 | 10.3 | no |
 | Also acknowledgements from a second goroutine | 1.32, 1.19, 1.24, 1.20 | 2.3, 2.1, 2.2, 2.2 | 5.3, 5.0, 5.1, 5.6 | 96, 98, 96, 90 | 10.3 | no |
 
 The first run of a series is on a cold machine. The nodes' CPU time for the handoff fell from 60–70 s to 48–49 s, and the
 largest node's peak from 575–611 to 462–466 MiB. The gains of direct I/O and of background sends are within the noise.
 
-A longer handoff, with files of 24 MiB, gave 58, 58 and 63 MB/s at 6bb4801 and 66, 88 and 92 MB/s at 46754d5. The host was
+A longer handoff, with files of 24 MiB, gave 58, 58 and 63 MB/s at 6bb4801 and 66, 88 and 92 MB/s at d12d2b3. The host was
 contended: the machine's CPUs waited for it 52, 102 and 3 s in the first runs, and 225, 29 and 8 s in the second. So the goal
 of 92 MB/s is reached at best. The p99 at 128 KiB was 5.7 to 7.1 ms, and 5.3 to 5.7 ms in a repetition on the same cluster.
 Small files gained nothing from any of this: a file costs the nodes about 3.5 ms of CPU time before and after.

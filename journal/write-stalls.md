@@ -34,7 +34,7 @@ All ran on virtual machines with 8 saturated cores. Each figure is from one run.
 | The failover itself | 0.95 to 1.12 s for the requests to one range | Support lasts 0.7 s, with a heartbeat every 100 ms (d225188): 0.70 to 0.85 s in virtual time. Read leases shrink from 0.5–0.9 s to 0.43–0.63 s, and heartbeats double. With 0.6 s, no support between healthy nodes lapsed in 50 faults. RPC needs 0.6 s to detect silence, so less gains nothing. |
 | A second's delay before an election | Both survivors forgot their leader, and one campaigned exactly 1 s later. They had been paused earlier, and so had measured a sync of 0.6 s. | A sync is timed in ticks of the process, and a heartbeat with an old echo gives no clock offset. A node that avoids leadership waits 150 ms for each fit voter, not 1 s. |
 | Starved lock waiters | One prepare met a new shared lock for 2.4 s, once a commit took 50 to 100 ms. Prepares yielded for 20 ms, and never to a waiter with locks. | A younger prepare yields until the waiter has finished (9d1796c). In `TestStreamOfSharedLocksStarvesNoWriter` the write never committed before, and takes at most 0.53 s now. Most of those locks were pins, which no longer take any. |
-| The queue behind the kernel's lock on the root directory | `mkdir` took 2.7 s with no fault, while no request of a mount took 0.7 s. | A refused `rmdir`, which `os.RemoveAll` always tries first, held that lock for four commits. It now only reads (d6104ac). Its own gain was not measured. |
+| The queue behind the kernel's lock on the root directory | `mkdir` took 2.7 s with no fault, while no request of a mount took 0.7 s. | A refused `rmdir`, which `os.RemoveAll` always tries first, held that lock for four commits. It now only reads (26ae65a). Its own gain was not measured. |
 | Memtable stalls | Rounds of 1.3 to 1.8 s on a node that had just returned | Large writes are paced by the flushes (ab6568a). |
 
 **Wrong guesses.** Retry backoff, lease recall and payload pulls were in none of the slow calls that were examined. A leadership
@@ -55,7 +55,7 @@ The last two passed them, with 1.2 million calls and over 3,000 moves each, and 
 
 ## After a node returns
 
-In a soak of an hour on 73999f4, one rename took 2.048 s. It began 0.1 s after a paused node had resumed, and no request took 1 s.
+In a soak of an hour on f7be47e, one rename took 2.048 s. It began 0.1 s after a paused node had resumed, and no request took 1 s.
 That call was not reproduced. With 8 cores, no request took 0.25 s after a resume, restart or heal in two runs of 2.5 minutes, so the
 runs below were confined to 5 cores. They had only single-node faults, more of them pauses, and sampled where each slow call waited in the kernel.
 
@@ -75,7 +75,7 @@ All four changes together, with seed 22 and 50 faults in 6 minutes. Each row is 
 
 | Machine | Build | Requests over 0.25 s, within 3 s of a return | Requests over 1 s | Calls over 0.9 s | Over 1.1 s | Longest |
 |---|---|---|---|---|---|---|
-| A | Before (b74a4b0) | 123 | 2 | 78 | 8 | 1.54 s |
+| A | Before (b16c174) | 123 | 2 | 78 | 8 | 1.54 s |
 | A | After | 128 | 13 | 92 | 15 | 1.35 s |
 | B | Before | 198 | 5 | 116 | 13 | 1.66 s |
 | B | After | 135 | 1 | 52 | 1 | 1.14 s |
@@ -117,7 +117,7 @@ then took 0.66 s, and a write of 16 MiB succeeded 4.5 s after the deletion.
 
 ## One hour
 
-`make soak DURATION=1h` on 73999f4, each seed on its own saturated machine with 8 cores. **Both runs failed**, with no violation of a promise and with clean fscks.
+`make soak DURATION=1h` on f7be47e, each seed on its own saturated machine with 8 cores. **Both runs failed**, with no violation of a promise and with clean fscks.
 
 | Seed | Calls | Faults | Splits / moves | Calls over 2 s | Longest | MiB of a node, early / late | Disk MiB, 5 nodes at the start / at the end |
 |---|---|---|---|---|---|---|---|
@@ -129,15 +129,15 @@ Heap profiles of the measured nodes were taken in the last minutes, after the me
 
 The memory grew steadily. Pooled buffers were the first guess, but 42 and 46 MiB of buffers survived four forced collections. That is the size of the
 cache of small reads, which a node's maintenance filled slowly when it merged fragments, and which the collector's headroom triples.
-Maintenance now has no cache (81f9299). After 18 minutes the measured node held 4 and 2 MB of buffers, against 19 and 20 MB without that change.
+Maintenance now has no cache (a106013). After 18 minutes the measured node held 4 and 2 MB of buffers, against 19 and 20 MB without that change.
 
 These later runs all passed, with seeds 21 and 22, each on its own machine:
 
 | Build | Minutes | Million calls | Longest call while one node failed, s | MiB of a node, early / late |
 |---|---|---|---|---|
-| b74a4b0 | 30 | 2.9, 2.5 | 0.93, 1.34 | 164 / 228, 160 / 213 |
-| 9138daf, with the fixes for returning nodes | 20 | 1.8, 1.7 | 1.21, 1.40 | 153 / 203, 172 / 210 |
-| 81f9299, also without the cache | 20 | 1.2, 1.6 | 1.45, 1.77 | 150 / 155, 162 / 158 |
+| b16c174 | 30 | 2.9, 2.5 | 0.93, 1.34 | 164 / 228, 160 / 213 |
+| b044d96, with the fixes for returning nodes | 20 | 1.8, 1.7 | 1.21, 1.40 | 153 / 203, 172 / 210 |
+| a106013, also without the cache | 20 | 1.2, 1.6 | 1.45, 1.77 | 150 / 155, 162 / 158 |
 
 ## Open
 

@@ -14,7 +14,7 @@ A directory that several mounts change gets no such lease: the first recall stop
 
 ## Measured
 
-Six nodes and four mounts on an idle 32-core machine, at 46754d5, with both mechanisms switched off and on in three alternating runs. One process creates, writes, closes and renames.
+Six nodes and four mounts on an idle 32-core machine, at d12d2b3, with both mechanisms switched off and on in three alternating runs. One process creates, writes, closes and renames.
 
 | | Off | On |
 |---|---|---|
