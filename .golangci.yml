@@ -60,275 +60,176 @@ linters:
       tb: { begin: false, name: false }
     usetesting:
       context-background: false
-    # Imports point downward only. Each rule denies the project's packages and
-    # then allows the lower layers. Tests may import any layer, so that they can
-    # start a cluster.
+    # Imports point downward only. The groups, from the lowest: base, net, storage,
+    # kv, fs, cluster, verify. Tests may import any package, so that they can start
+    # a cluster.
     depguard:
       rules:
+        # The order between groups.
         base:
           list-mode: lax
-          files:
-            - "**/internal/buffer/**"
-            - "**/internal/clock/**"
-            - "**/internal/concurrent/**"
-            - "**/internal/config/**"
-            - "**/internal/metrics/**"
-            - "**/internal/slowlog/**"
-            - "**/internal/wire/**"
-            - "!$test"
+          files: ["**/internal/base/**", "!$test"]
           deny:
-            - pkg: github.com/nereidfs/nereid
-              desc: the base layer imports only the layers below it
+            - { pkg: github.com/nereidfs/nereid, desc: it is not below this group }
           allow:
-            - github.com/nereidfs/nereid/internal/buffer
-            - github.com/nereidfs/nereid/internal/clock
-            - github.com/nereidfs/nereid/internal/concurrent
-            - github.com/nereidfs/nereid/internal/metrics
-            - github.com/nereidfs/nereid/internal/slowlog
-            - github.com/nereidfs/nereid/internal/wire
-        rpc:
+            - github.com/nereidfs/nereid/internal/base/
+        net:
           list-mode: lax
-          files:
-            - "**/internal/rpc/**"
-            - "**/internal/certificate/**"
-            - "!$test"
+          files: ["**/internal/net/**", "!$test"]
           deny:
-            - pkg: github.com/nereidfs/nereid
-              desc: the rpc layer imports only the layers below it
+            - { pkg: github.com/nereidfs/nereid, desc: it is not below this group }
           allow:
-            - github.com/nereidfs/nereid/internal/buffer
-            - github.com/nereidfs/nereid/internal/clock
-            - github.com/nereidfs/nereid/internal/concurrent
-            - github.com/nereidfs/nereid/internal/metrics
-            - github.com/nereidfs/nereid/internal/slowlog
-            - github.com/nereidfs/nereid/internal/wire
-            - github.com/nereidfs/nereid/internal/certificate
-            - github.com/nereidfs/nereid/internal/rpc
+            - github.com/nereidfs/nereid/internal/base/
+            - github.com/nereidfs/nereid/internal/net/
         storage:
           list-mode: lax
-          files:
-            - "**/internal/storage/**"
-            - "!$test"
+          files: ["**/internal/storage/**", "!$test"]
           deny:
-            - pkg: github.com/nereidfs/nereid
-              desc: the storage layer imports only the layers below it
+            - { pkg: github.com/nereidfs/nereid, desc: it is not below this group }
           allow:
-            - github.com/nereidfs/nereid/internal/buffer
-            - github.com/nereidfs/nereid/internal/clock
-            - github.com/nereidfs/nereid/internal/concurrent
-            - github.com/nereidfs/nereid/internal/metrics
-            - github.com/nereidfs/nereid/internal/slowlog
-            - github.com/nereidfs/nereid/internal/wire
-            - github.com/nereidfs/nereid/internal/certificate
-            - github.com/nereidfs/nereid/internal/rpc
-            - github.com/nereidfs/nereid/internal/storage
-        replication:
-          list-mode: lax
-          files:
-            - "**/internal/replication/**"
-            - "!$test"
-          deny:
-            - pkg: github.com/nereidfs/nereid
-              desc: the replication layer imports only the layers below it
-          allow:
-            - github.com/nereidfs/nereid/internal/buffer
-            - github.com/nereidfs/nereid/internal/clock
-            - github.com/nereidfs/nereid/internal/concurrent
-            - github.com/nereidfs/nereid/internal/metrics
-            - github.com/nereidfs/nereid/internal/slowlog
-            - github.com/nereidfs/nereid/internal/wire
-            - github.com/nereidfs/nereid/internal/certificate
-            - github.com/nereidfs/nereid/internal/replication
-            - github.com/nereidfs/nereid/internal/rpc
-            - github.com/nereidfs/nereid/internal/storage
+            - github.com/nereidfs/nereid/internal/base/
+            - github.com/nereidfs/nereid/internal/net/
+            - github.com/nereidfs/nereid/internal/storage/
         kv:
           list-mode: lax
-          files:
-            - "**/internal/kv/**"
-            - "**/internal/routing/**"
-            - "!$test"
+          files: ["**/internal/kv/**", "!$test"]
           deny:
-            - pkg: github.com/nereidfs/nereid
-              desc: the kv layer imports only the layers below it
+            - { pkg: github.com/nereidfs/nereid, desc: it is not below this group }
           allow:
-            - github.com/nereidfs/nereid/internal/buffer
-            - github.com/nereidfs/nereid/internal/clock
-            - github.com/nereidfs/nereid/internal/concurrent
-            - github.com/nereidfs/nereid/internal/metrics
-            - github.com/nereidfs/nereid/internal/slowlog
-            - github.com/nereidfs/nereid/internal/wire
-            - github.com/nereidfs/nereid/internal/certificate
-            - github.com/nereidfs/nereid/internal/kv
-            - github.com/nereidfs/nereid/internal/routing
-            - github.com/nereidfs/nereid/internal/rpc
-            - github.com/nereidfs/nereid/internal/storage/payload
-        store:
+            - github.com/nereidfs/nereid/internal/base/
+            - github.com/nereidfs/nereid/internal/net/
+            - github.com/nereidfs/nereid/internal/storage/
+            - github.com/nereidfs/nereid/internal/kv/
+        fs:
           list-mode: lax
-          files:
-            - "**/internal/store/**"
-            - "!$test"
+          files: ["**/internal/fs/**", "!$test"]
           deny:
-            - pkg: github.com/nereidfs/nereid
-              desc: the store layer imports only the layers below it
+            - { pkg: github.com/nereidfs/nereid, desc: the filesystem reaches the store only through its client }
           allow:
-            - github.com/nereidfs/nereid/internal/buffer
-            - github.com/nereidfs/nereid/internal/clock
-            - github.com/nereidfs/nereid/internal/concurrent
-            - github.com/nereidfs/nereid/internal/metrics
-            - github.com/nereidfs/nereid/internal/slowlog
-            - github.com/nereidfs/nereid/internal/wire
-            - github.com/nereidfs/nereid/internal/certificate
-            - github.com/nereidfs/nereid/internal/kv
-            - github.com/nereidfs/nereid/internal/replication
-            - github.com/nereidfs/nereid/internal/routing
-            - github.com/nereidfs/nereid/internal/rpc
-            - github.com/nereidfs/nereid/internal/storage
-            - github.com/nereidfs/nereid/internal/store
-        filesystem:
-          list-mode: lax
-          files:
-            - "**/internal/fs/**"
-            - "**/internal/fsck/**"
-            - "!$test"
-          deny:
-            - pkg: github.com/nereidfs/nereid
-              desc: the filesystem layer imports only the layers below it
-          allow:
-            - github.com/nereidfs/nereid/internal/buffer
-            - github.com/nereidfs/nereid/internal/clock
-            - github.com/nereidfs/nereid/internal/concurrent
-            - github.com/nereidfs/nereid/internal/metrics
-            - github.com/nereidfs/nereid/internal/slowlog
-            - github.com/nereidfs/nereid/internal/wire
+            - github.com/nereidfs/nereid/internal/base/
+            - github.com/nereidfs/nereid/internal/net/wire
+            - github.com/nereidfs/nereid/internal/kv/kvclient
             - github.com/nereidfs/nereid/internal/fs
-            - github.com/nereidfs/nereid/internal/kv
-        mount:
+        cluster:
           list-mode: lax
-          files:
-            - "**/internal/mount/**"
-            - "!$test"
+          files: ["**/internal/cluster/**", "!$test"]
           deny:
-            - pkg: github.com/nereidfs/nereid
-              desc: the mount layer imports only the layers below it
+            - { pkg: github.com/nereidfs/nereid, desc: it is not below this group }
           allow:
-            - github.com/nereidfs/nereid/internal/buffer
-            - github.com/nereidfs/nereid/internal/clock
-            - github.com/nereidfs/nereid/internal/concurrent
-            - github.com/nereidfs/nereid/internal/metrics
-            - github.com/nereidfs/nereid/internal/slowlog
-            - github.com/nereidfs/nereid/internal/wire
+            - github.com/nereidfs/nereid/internal/base/
+            - github.com/nereidfs/nereid/internal/net/
+            - github.com/nereidfs/nereid/internal/storage/
+            - github.com/nereidfs/nereid/internal/kv/
             - github.com/nereidfs/nereid/internal/fs
-            - github.com/nereidfs/nereid/internal/mount
-        node:
-          list-mode: lax
-          files:
-            - "**/internal/access/**"
-            - "**/internal/directory/**"
-            - "**/internal/monitor/**"
-            - "**/internal/node/**"
-            - "**/internal/placement/**"
-            - "**/internal/statuspage/**"
-            - "**/internal/lifecycle/**"
-            - "!$test"
-          deny:
-            - pkg: github.com/nereidfs/nereid
-              desc: the node layer imports only the layers below it
-          allow:
-            - github.com/nereidfs/nereid/internal/buffer
-            - github.com/nereidfs/nereid/internal/clock
-            - github.com/nereidfs/nereid/internal/concurrent
-            - github.com/nereidfs/nereid/internal/metrics
-            - github.com/nereidfs/nereid/internal/slowlog
-            - github.com/nereidfs/nereid/internal/wire
-            - github.com/nereidfs/nereid/internal/certificate
-            - github.com/nereidfs/nereid/internal/access
-            - github.com/nereidfs/nereid/internal/config
-            - github.com/nereidfs/nereid/internal/directory
-            - github.com/nereidfs/nereid/internal/fs
-            - github.com/nereidfs/nereid/internal/kv
-            - github.com/nereidfs/nereid/internal/monitor
-            - github.com/nereidfs/nereid/internal/node
-            - github.com/nereidfs/nereid/internal/placement
-            - github.com/nereidfs/nereid/internal/lifecycle
-            - github.com/nereidfs/nereid/internal/replication
-            - github.com/nereidfs/nereid/internal/routing
-            - github.com/nereidfs/nereid/internal/rpc
-            - github.com/nereidfs/nereid/internal/storage
-            - github.com/nereidfs/nereid/internal/store
-        connection:
-          list-mode: lax
-          files:
-            - "**/internal/connection/**"
-            - "!$test"
-          deny:
-            - pkg: github.com/nereidfs/nereid
-              desc: the connection layer imports only the layers below it
-          allow:
-            - github.com/nereidfs/nereid/internal/buffer
-            - github.com/nereidfs/nereid/internal/clock
-            - github.com/nereidfs/nereid/internal/concurrent
-            - github.com/nereidfs/nereid/internal/metrics
-            - github.com/nereidfs/nereid/internal/slowlog
-            - github.com/nereidfs/nereid/internal/wire
-            - github.com/nereidfs/nereid/internal/access
-            - github.com/nereidfs/nereid/internal/certificate
-            - github.com/nereidfs/nereid/internal/config
-            - github.com/nereidfs/nereid/internal/fs
-            - github.com/nereidfs/nereid/internal/kv
-            - github.com/nereidfs/nereid/internal/rpc
-        deployment:
-          list-mode: lax
-          files:
-            - "**/internal/bootstrap/**"
-            - "**/internal/localcluster/**"
-            - "!$test"
-          deny:
-            - pkg: github.com/nereidfs/nereid
-              desc: the deployment layer imports only the layers below it
-          allow:
-            - github.com/nereidfs/nereid/internal/buffer
-            - github.com/nereidfs/nereid/internal/clock
-            - github.com/nereidfs/nereid/internal/concurrent
-            - github.com/nereidfs/nereid/internal/metrics
-            - github.com/nereidfs/nereid/internal/slowlog
-            - github.com/nereidfs/nereid/internal/wire
-            - github.com/nereidfs/nereid/internal/access
-            - github.com/nereidfs/nereid/internal/bootstrap
-            - github.com/nereidfs/nereid/internal/certificate
-            - github.com/nereidfs/nereid/internal/config
-            - github.com/nereidfs/nereid/internal/connection
-            - github.com/nereidfs/nereid/internal/mount
-            - github.com/nereidfs/nereid/internal/node
-            - github.com/nereidfs/nereid/internal/rpc
-        soak:
-          list-mode: lax
-          files:
-            - "**/internal/soak/**"
-            - "!$test"
-          deny:
-            - pkg: github.com/nereidfs/nereid
-              desc: the soak checks the system from outside and shares no code with it
-          allow:
-            - github.com/nereidfs/nereid/internal/soak
+            - github.com/nereidfs/nereid/internal/cluster/
         client:
           list-mode: lax
-          files:
-            - "**/client/**"
-            - "!$test"
+          files: ["**/client/**", "!$test"]
           deny:
-            - pkg: github.com/nereidfs/nereid
-              desc: the client layer imports only the layers below it
+            - { pkg: github.com/nereidfs/nereid, desc: the public client contains no server code }
           allow:
-            - github.com/nereidfs/nereid/internal/buffer
-            - github.com/nereidfs/nereid/internal/clock
-            - github.com/nereidfs/nereid/internal/concurrent
-            - github.com/nereidfs/nereid/internal/metrics
-            - github.com/nereidfs/nereid/internal/slowlog
-            - github.com/nereidfs/nereid/internal/wire
-            - github.com/nereidfs/nereid/internal/config
-            - github.com/nereidfs/nereid/internal/connection
+            - github.com/nereidfs/nereid/internal/base/
+            - github.com/nereidfs/nereid/internal/net/rpc
             - github.com/nereidfs/nereid/internal/fs
-            - github.com/nereidfs/nereid/internal/rpc
+            - github.com/nereidfs/nereid/internal/cluster/connection
+        # The order within each group.
+        net-level-1:
+          files: ["**/internal/net/wire/**", "**/internal/net/certificate/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/net/rpc, desc: it is at a higher level }
+        storage-level-1:
+          files: ["**/internal/storage/directio/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/storage/wal, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/storage/engine, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/storage/payload, desc: it is at a higher level }
+        storage-level-2:
+          files: ["**/internal/storage/wal/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/storage/engine, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/storage/payload, desc: it is at a higher level }
+        storage-level-3:
+          files: ["**/internal/storage/engine/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/storage/payload, desc: it is at a higher level }
+        kv-level-1:
+          files: ["**/internal/kv/routing/**", "**/internal/kv/mvcc/**", "**/internal/kv/readlease/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/kv/kvclient, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/kv/machine, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/kv/replication, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/kv/kvserver, desc: it is at a higher level }
+        kv-level-2:
+          files: ["**/internal/kv/kvclient/**", "**/internal/kv/machine/**", "**/internal/kv/replication/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/kv/kvserver, desc: it is at a higher level }
+        fs-level-1:
+          files: ["**/internal/fs/schema/**", "**/internal/fs/locktable/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/fs/content, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs$, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/fsck, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mount, desc: it is at a higher level }
+        fs-level-2:
+          files: ["**/internal/fs/content/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/fs$, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/fsck, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mount, desc: it is at a higher level }
+        fs-level-3:
+          files: ["**/internal/fs/*.go", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/fs/fsck, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mount, desc: it is at a higher level }
+        cluster-level-1:
+          files: ["**/internal/cluster/gossip/**", "**/internal/cluster/access/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/placement, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/lifecycle, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/connection, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/node, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/monitor, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/bootstrap, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/statuspage, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/localcluster, desc: it is at a higher level }
+        cluster-level-2:
+          files: ["**/internal/cluster/placement/**", "**/internal/cluster/lifecycle/**", "**/internal/cluster/connection/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/node, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/monitor, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/bootstrap, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/statuspage, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/localcluster, desc: it is at a higher level }
+        cluster-level-3:
+          files: ["**/internal/cluster/node/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/monitor, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/bootstrap, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/statuspage, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/localcluster, desc: it is at a higher level }
+        cluster-level-4:
+          files: ["**/internal/cluster/monitor/**", "**/internal/cluster/bootstrap/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/statuspage, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/cluster/localcluster, desc: it is at a higher level }
+        kv-client:
+          files: ["**/internal/kv/kvclient/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/kv/mvcc, desc: it is server code }
+            - { pkg: github.com/nereidfs/nereid/internal/kv/readlease, desc: it is server code }
+            - { pkg: github.com/nereidfs/nereid/internal/kv/machine, desc: it is server code }
+            - { pkg: github.com/nereidfs/nereid/internal/kv/replication, desc: it is server code }
+        mount:
+          files: ["**/internal/fs/mount/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/kv, desc: the mount only translates requests for package fs }
+        soak:
+          list-mode: lax
+          files: ["**/internal/verify/soak/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid, desc: the soak checks the system from outside }
+          allow:
+            - github.com/nereidfs/nereid/internal/verify/soak
 
 formatters:
   enable:

@@ -19,17 +19,17 @@ lint: $(TOOLS)/golangci-lint
 
 generate: $(TOOLS)/buf $(TOOLS)/protoc-gen-go $(TOOLS)/protoc-gen-go-vtproto
 	$(TOOLS)/buf generate
-	for file in bin/generated/internal/wire/*; do mv "$$file" "internal/wire/$$(basename "$$file" _vtproto.pb.go)_unsafe_vtproto.pb.go"; done
+	for file in bin/generated/internal/net/wire/*; do mv "$$file" "internal/net/wire/$$(basename "$$file" _vtproto.pb.go)_unsafe_vtproto.pb.go"; done
 
 DURATION ?= 1h
 SEED ?= 1
 
 soak: build
-	go test -count=1 -timeout 0 -v -run TestSoak ./internal/soak -soak.strict \
+	go test -count=1 -timeout 0 -v -run TestSoak ./internal/verify/soak -soak.strict \
 		-soak.binary "$(CURDIR)/bin/nereid" -soak.duration $(DURATION) -soak.seed $(SEED)
 
 SEED_COUNT ?= 5000
-SIMULATE := go run ./internal/simulation/simulate
+SIMULATE := go run ./internal/verify/simulation/simulate
 
 simulate:
 	$(SIMULATE) -seed $(SEED) -count $(SEED_COUNT) $(SIMULATE_FLAGS)
@@ -38,7 +38,7 @@ replay:
 	$(SIMULATE) -seed $(SEED) -replay $(SIMULATE_FLAGS)
 
 planted-bugs:
-	@for patch in internal/simulation/testdata/bugs/*.patch; do \
+	@for patch in internal/verify/simulation/testdata/bugs/*.patch; do \
 		echo "$$patch"; \
 		$(SIMULATE) -count $(SEED_COUNT) -patch "$$patch" -max-failures 1 -expect-failure || exit 1; \
 	done
@@ -60,4 +60,4 @@ $(TOOLS)/%:
 # Replaces the fixture of the current disk format version. It needs root.
 .PHONY: format-fixture
 format-fixture:
-	go test -count=1 -run TestWriteFormatFixture ./internal/acceptance -write-format-fixture
+	go test -count=1 -run TestWriteFormatFixture ./internal/verify/acceptance -write-format-fixture

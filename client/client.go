@@ -10,10 +10,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/config"
-	"github.com/nereidfs/nereid/internal/connection"
+	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/cluster/connection"
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc"
 )
 
 // Config locates a cluster.

@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/client"
-	"github.com/nereidfs/nereid/internal/certificate"
-	"github.com/nereidfs/nereid/internal/config"
-	"github.com/nereidfs/nereid/internal/node"
-	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/rpc"
 )
 
 // TestMain runs the tests and the examples against three nodes on loopback, which NEREID_CONFIG names.

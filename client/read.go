@@ -5,7 +5,7 @@ import (
 	"context"
 	"io"
 
-	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs"
 )
 

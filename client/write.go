@@ -6,7 +6,7 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs"
 )
 

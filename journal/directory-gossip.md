@@ -19,7 +19,7 @@ the same code as a current one: it starts from cursor 0.
 
 ## Measurements
 
-`go test ./internal/directory -run CostAtScale -v -scale-node-count N -scale-route-count R` runs real
+`go test ./internal/cluster/gossip -run CostAtScale -v -scale-node-count N -scale-route-count R` runs real
 directories and RPC endpoints on the in-memory network, with 1 ms of latency, in virtual time. Delays
 are polled every 10 ms. Bytes include RPC framing but no TLS or TCP headers.
 

@@ -5,7 +5,7 @@ log (WAL), and most values (log entries, inline extents) are deleted within seco
 
 These figures predate [the engine's own log](write-ahead-log.md), which replaced Pebble's and `paddingFS`.
 
-All figures are from `BenchmarkInlineWrites` in `internal/storage`, on 32 virtual cores with one virtio disk (ext4 with
+All figures are from `BenchmarkInlineWrites` in `internal/storage/engine`, on 32 virtual cores with one virtio disk (ext4 with
 no journal), without cgo. The machine was shared with compilers and tests. Variants ran alternately, three times.
 
 ## Syncs that overwrite

@@ -1,7 +1,7 @@
 # The outside check
 
 The problem: check the promises on real mounts for an hour, with failed calls in the history, in flat memory.
-`internal/soak/doc.go` lists the promises and their checks. All figures are from a shared 32-core machine with a
+`internal/verify/soak/doc.go` lists the promises and their checks. All figures are from a shared 32-core machine with a
 load average of 40 to 170, so the latencies are upper bounds.
 
 ## Decisions

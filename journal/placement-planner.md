@@ -26,7 +26,7 @@ would send each change to every node.
 ## Measurements
 
 The simulations are `TestGrowthFromSixToNineNodesBalancesBytesAndLeaders`,
-`TestPlanConvergesWithOneThousandNodes` and `BenchmarkPlanConvergence` in `internal/placement`. In each
+`TestPlanConvergesWithOneThousandNodes` and `BenchmarkPlanConvergence` in `internal/cluster/placement`. In each
 round a running action completes with probability one half. Deviation is that of the worst node from the mean.
 
 | Scenario | Rounds | Moves | Copysets | Bytes | Leaders |

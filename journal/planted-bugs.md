@@ -1,6 +1,6 @@
 # Planted bugs show what the simulation can find
 
-Each bug is a patch in `internal/simulation/testdata/bugs`, applied alone through the build overlay (`make planted-bugs`).
+Each bug is a patch in `internal/verify/simulation/testdata/bugs`, applied alone through the build overlay (`make planted-bugs`).
 Seeds ran from 1, and the table gives the lowest that failed. It is one sample: any change to the code changes every
 schedule, and `lock-not-fenced` was found at seed 14 in one build and at 378 in the next.
 

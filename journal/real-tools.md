@@ -6,7 +6,7 @@ The question was whether unchanged programs work across mounts with default opti
 
 ## Time against the local disk
 
-`go test ./internal/acceptance -run ToolsAcross -count 3 -v`, and the same with `-run Pipeline`. Each run times the local directory and then the mounts. The tree has 50 small files and one of 6 MiB, and a script includes its own checks.
+`go test ./internal/verify/acceptance -run ToolsAcross -count 3 -v`, and the same with `-run Pipeline`. Each run times the local directory and then the mounts. The tree has 50 small files and one of 6 MiB, and a script includes its own checks.
 
 | Tool | Local (s) | Mounts (s) | Ratio of each run |
 |---|---|---|---|
@@ -68,7 +68,7 @@ Over 40 renames, `nereid wait` had exited a median of 6.6 ms (at most 12 ms) aft
 
 ## The model test
 
-The model test of package `fs` calls the Go API, so it cannot see what the kernel caches or checks. The one in `internal/acceptance` makes system calls on three mounts and keeps descriptors open. It found:
+The model test of package `fs` calls the Go API, so it cannot see what the kernel caches or checks. The one in `internal/verify/acceptance` makes system calls on three mounts and keeps descriptors open. It found:
 
 | Difference | Outcome |
 |---|---|

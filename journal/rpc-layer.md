@@ -14,7 +14,7 @@ tests, so compare only figures within one table.
 
 ## Options
 
-The comparison is `internal/rpc/comparison` in commit 1e3fa73; the next commit
+The comparison is `internal/net/rpc/comparison` in commit 1e3fa73; the next commit
 removes it. gRPC had a zero-copy codec, static 16 MiB windows, 256 KiB socket
 buffers and stream workers. DRPC had one connection per caller. gRPC and the
 framing prototype had one connection for small calls and four for large ones.
@@ -38,7 +38,7 @@ and liveness are our code.
 
 ## The finished layer
 
-`go test ./internal/rpc -run '^$' -bench . -benchtime 0.4s -count 3`, at a load
+`go test ./internal/net/rpc -run '^$' -bench . -benchtime 0.4s -count 3`, at a load
 average of 38:
 
 | Load | Three runs |

@@ -4,7 +4,7 @@
 order of goroutines, of select cases or of maps.
 
 **Options.** Rewriting the nodes as single-threaded state machines would exclude Pebble, and test other code than what
-ships. It was not tried. The choice is `go test -overlay` over the runtime (`internal/simulation/runner`), one seed per
+ships. It was not tried. The choice is `go test -overlay` over the runtime (`internal/verify/simulation/runner`), one seed per
 process. Beyond one seeded generator, the patch does the following. These were reasoned from the runtime's source and
 added together, so there is no measurement of each alone.
 

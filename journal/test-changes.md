@@ -48,7 +48,7 @@ takes whatever space has returned. A fix has to refuse a write that cannot fit b
 
 # Second review: the commits after 2d8ef58
 
-It covers every changed or removed line of a test, of `internal/soak` and of `internal/simulation`, up to 1e1b3a5.
+It covers every changed or removed line of a test, of `internal/verify/soak` and of `internal/verify/simulation`, up to 1e1b3a5.
 
 ## Looser, and tightened again
 
@@ -67,7 +67,7 @@ It covers every changed or removed line of a test, of `internal/soak` and of `in
 | The soak's allowance of space | 8 MiB for each node above a new node's size, which is 18 MiB, instead of 64 MiB |
 | 664b1bc: the full-disk test | It repeats the failing write again, which closes the section above whose cause was not fixed. |
 | `TestCallsInOneDirectoryTakeOneRequest`, `TestCrossingDirectoryMovesMakeNoCycle` | 0 requests instead of 1; twice the rounds, half of them below a common ancestor |
-| `corruptFiles` of `internal/node` skips zeros | The padding of a frame has no content and no checksum. The test now always damages data. |
+| `corruptFiles` of `internal/cluster/node` skips zeros | The padding of a frame has no content and no checksum. The test now always damages data. |
 | `TestFailedSyncStopsNode` writes first | A sync with nothing to write no longer reaches the disk. The assertions are unchanged. |
 | The leak check allows table `E` | It has 17 fixed keys: the checkpoint and the lanes. |
 | 8d5d5ae: `TestRecoveryChoosesMostCurrentReplicaAndSparesOtherRanges` | Its set-up did not always leave one replica behind. It now asserts that it does. |

@@ -25,7 +25,7 @@ a node that had just returned from a fault, and was catching up from its logs.
 
 ## The other causes
 
-A mount and a node now log each request of over 1 s with its slow steps (`internal/slowlog`). These runs used a build
+A mount and a node now log each request of over 1 s with its slow steps (`internal/base/slowlog`). These runs used a build
 that logged from 0.6 s, with every change of a replica's role, and a soak that logged calls from 1.1 or 1.3 s.
 All ran on virtual machines with 8 saturated cores. Each figure is from one run.
 

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/nereidfs/nereid/internal/access"
-	"github.com/nereidfs/nereid/internal/certificate"
+	"github.com/nereidfs/nereid/internal/cluster/access"
+	"github.com/nereidfs/nereid/internal/net/certificate"
 )
 
 // accessOptions are common to the subcommands of token and credential.

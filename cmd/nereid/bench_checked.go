@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/internal/bench"
+	"github.com/nereidfs/nereid/internal/verify/bench"
 )
 
 // newCheckedCommand returns a benchmark that runs across machines and prints its

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/nereidfs/nereid/internal/bench"
+	"github.com/nereidfs/nereid/internal/verify/bench"
 )
 
 func newAtomicWritesCommand() *cobra.Command {

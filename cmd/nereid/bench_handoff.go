@@ -8,7 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/internal/bench"
+	"github.com/nereidfs/nereid/internal/verify/bench"
 )
 
 type handoffOptions struct {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/internal/bench"
+	"github.com/nereidfs/nereid/internal/verify/bench"
 )
 
 func newMixedCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/nereidfs/nereid/internal/bench"
+	"github.com/nereidfs/nereid/internal/verify/bench"
 )
 
 // addParticipantFlags adds the flags with which a benchmark runs across machines.

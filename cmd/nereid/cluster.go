@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/internal/localcluster"
+	"github.com/nereidfs/nereid/internal/cluster/localcluster"
 )
 
 // clusterCommandTimeout bounds the wait for a process to become ready.

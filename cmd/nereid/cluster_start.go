@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/nereidfs/nereid/internal/config"
-	"github.com/nereidfs/nereid/internal/localcluster"
+	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/cluster/localcluster"
 )
 
 type clusterStartOptions struct {

@@ -10,7 +10,7 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
-	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/base/buffer"
 )
 
 // createLocalFile starts the local destination of a copy. It follows a symbolic link, as cp(1) does.

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/internal/access"
+	"github.com/nereidfs/nereid/internal/cluster/access"
 )
 
 func newCredentialCommand() *cobra.Command {

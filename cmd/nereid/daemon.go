@@ -14,9 +14,9 @@ import (
 	systemd "github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/pflag"
 
-	"github.com/nereidfs/nereid/internal/localcluster"
-	"github.com/nereidfs/nereid/internal/metrics"
-	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/base/metrics"
+	"github.com/nereidfs/nereid/internal/cluster/localcluster"
+	"github.com/nereidfs/nereid/internal/net/rpc"
 )
 
 const (

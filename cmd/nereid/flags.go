@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nereidfs/nereid/client"
-	"github.com/nereidfs/nereid/internal/config"
-	"github.com/nereidfs/nereid/internal/connection"
+	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/cluster/connection"
 )
 
 // byteSize is a flag value such as 4096, 16KiB or 1.5GB.

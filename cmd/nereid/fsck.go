@@ -10,9 +10,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/internal/connection"
-	"github.com/nereidfs/nereid/internal/fsck"
-	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/cluster/connection"
+	"github.com/nereidfs/nereid/internal/fs/fsck"
+	"github.com/nereidfs/nereid/internal/net/rpc"
 )
 
 type fsckOptions struct {

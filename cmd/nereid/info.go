@@ -13,13 +13,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/internal/connection"
+	"github.com/nereidfs/nereid/internal/cluster/connection"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/content"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/monitor"
-	"github.com/nereidfs/nereid/internal/mount"
-	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
 )
 
 type infoOptions struct {
@@ -63,7 +63,7 @@ The exit status is 1 if the file does not exist or its metadata is unavailable.`
 
 func runInfo(ctx context.Context, options infoOptions, path string) error {
 	info, err := describeFile(ctx, options, path)
-	if errors.Is(err, kv.ErrUnavailable) {
+	if errors.Is(err, kvclient.ErrUnavailable) {
 		return fmt.Errorf("%w; 'nereid status' names the nodes to start", err)
 	} else if err != nil {
 		return err

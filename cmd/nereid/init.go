@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/nereidfs/nereid/internal/access"
-	"github.com/nereidfs/nereid/internal/bootstrap"
-	"github.com/nereidfs/nereid/internal/config"
+	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/cluster/access"
+	"github.com/nereidfs/nereid/internal/cluster/bootstrap"
 )
 
 const startNodeAdvice = "Start the node with 'systemctl enable --now nereid-node', or run 'nereid node'."

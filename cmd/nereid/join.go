@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/nereidfs/nereid/internal/access"
-	"github.com/nereidfs/nereid/internal/bootstrap"
-	"github.com/nereidfs/nereid/internal/certificate"
-	"github.com/nereidfs/nereid/internal/config"
-	"github.com/nereidfs/nereid/internal/rpc"
+	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/cluster/access"
+	"github.com/nereidfs/nereid/internal/cluster/bootstrap"
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/rpc"
 )
 
 type joinOptions struct {

@@ -7,7 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/base/buffer"
 )
 
 // The targets leave room for memory outside the Go runtime, so that a node fits

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/internal/connection"
-	"github.com/nereidfs/nereid/internal/mount"
+	"github.com/nereidfs/nereid/internal/cluster/connection"
+	"github.com/nereidfs/nereid/internal/fs/mount"
 )
 
 type mountOptions struct {

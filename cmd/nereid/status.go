@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/internal/monitor"
-	"github.com/nereidfs/nereid/internal/node"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
+	"github.com/nereidfs/nereid/internal/cluster/node"
 )
 
 // maxDefaultNodeRows keeps the problems of a large cluster from scrolling out of view.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/internal/statuspage"
+	"github.com/nereidfs/nereid/internal/cluster/statuspage"
 )
 
 type statusPageOptions struct {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/internal/access"
-	"github.com/nereidfs/nereid/internal/certificate"
+	"github.com/nereidfs/nereid/internal/cluster/access"
+	"github.com/nereidfs/nereid/internal/net/certificate"
 )
 
 type tokenCreateOptions struct {

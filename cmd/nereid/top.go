@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/nereidfs/nereid/internal/clock"
-	"github.com/nereidfs/nereid/internal/monitor"
-	"github.com/nereidfs/nereid/internal/node"
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
+	"github.com/nereidfs/nereid/internal/cluster/node"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/base/buffer"
 )
 
 // copyBufferBytes is the chunk size, so that an aligned copy is staged without buffering.

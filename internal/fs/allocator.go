@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
 
 // inodeBlockLength leaves 2^32 blocks, of which every client that creates a file uses at least one.
@@ -17,14 +17,14 @@ const inodeBlockLength = 1 << 14
 
 // inodeAllocator hands out inode numbers from blocks that it reserves. No number is used twice.
 type inodeAllocator struct {
-	kv *kv.Client
+	kv *kvclient.Client
 	// semaphore guards the counters. The unused ones are (usedCounter, lastCounter].
 	semaphore   *semaphore.Weighted
 	usedCounter uint64
 	lastCounter uint64
 }
 
-func newInodeAllocator(client *kv.Client) *inodeAllocator {
+func newInodeAllocator(client *kvclient.Client) *inodeAllocator {
 	return &inodeAllocator{kv: client, semaphore: semaphore.NewWeighted(1)}
 }
 
@@ -52,7 +52,7 @@ func (a *inodeAllocator) allocateInode(ctx context.Context, parent uint64, mode 
 
 func (a *inodeAllocator) reserveBlock(ctx context.Context) error {
 	// A repetition only skips a block.
-	reserve := kv.Update(schema.CounterGroup, schema.InodeCounterKey(), kv.AddToField(schema.CounterFieldAllocated, inodeBlockLength))
+	reserve := kvclient.Update(schema.CounterGroup, schema.InodeCounterKey(), kvclient.AddToField(schema.CounterFieldAllocated, inodeBlockLength))
 	outcome, err := a.kv.CommitIdempotent(ctx, reserve.WithReturnedValue())
 	if err != nil {
 		return fmt.Errorf("reserve inode numbers: %w", err)

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -23,12 +23,12 @@ const (
 
 // transactor runs optimistic transactions.
 type transactor struct {
-	kv             *kv.Client
+	kv             *kvclient.Client
 	guesses        *guessCache
 	subdirectories subdirectoryCache
 }
 
-func newTransactor(client *kv.Client) *transactor {
+func newTransactor(client *kvclient.Client) *transactor {
 	return &transactor{kv: client, guesses: newGuessCache(client)}
 }
 
@@ -148,7 +148,7 @@ func (a *attempt) listConfirmingReads() (reads []*wire.Read, timestamps []int64,
 		if snapshot.readNumber >= last.readNumber || condition.Kind != wire.Condition_TIMESTAMP_EQUALS {
 			return nil, nil, false
 		}
-		reads, timestamps = append(reads, kv.ReadKey(check.Group, check.Key)), append(timestamps, condition.Operand)
+		reads, timestamps = append(reads, kvclient.ReadKey(check.Group, check.Key)), append(timestamps, condition.Operand)
 	}
 	return reads, timestamps, true
 }
@@ -200,7 +200,7 @@ func (a *attempt) getValue(key storeKey) (*wire.Value, error) {
 	loaded := a.values[key]
 	if !loaded.isChecked {
 		loaded.isChecked = true
-		a.addCheck(loaded.snapshot, kv.Check(key.group, []byte(key.key), kv.IsUnchanged(loaded.value)))
+		a.addCheck(loaded.snapshot, kvclient.Check(key.group, []byte(key.key), kvclient.IsUnchanged(loaded.value)))
 	}
 	return loaded.value, nil
 }
@@ -209,7 +209,7 @@ func (a *attempt) getValue(key storeKey) (*wire.Value, error) {
 // The commit depends only on that answer, because the key changes with every write.
 // Without a lease on it, the guess is true.
 func (a *attempt) isStatFieldWithin(inode uint64, fieldIndex uint32, minimum, maximum int64) (bool, error) {
-	check := kv.Check(inode, schema.StatKey())
+	check := kvclient.Check(inode, schema.StatKey())
 	snapshot, field := snapshotID{}, minimum
 	if !a.allowsGuesses {
 		stat, err := a.kv.Get(a.ctx, inode, schema.StatKey())
@@ -219,7 +219,7 @@ func (a *attempt) isStatFieldWithin(inode uint64, fieldIndex uint32, minimum, ma
 		a.readCount++
 		snapshot, field = snapshotID{a.readCount, inode}, stat.GetField(fieldIndex)
 		if stat == nil {
-			a.addCheck(snapshot, check.WithConditions(kv.IsAbsent()))
+			a.addCheck(snapshot, check.WithConditions(kvclient.IsAbsent()))
 			return false, newStaleError(inode)
 		}
 	} else if stat, _ := a.guesses.findValue(makeStoreKey(inode, schema.StatKey())); stat != nil {
@@ -227,11 +227,11 @@ func (a *attempt) isStatFieldWithin(inode uint64, fieldIndex uint32, minimum, ma
 	}
 	switch {
 	case field < minimum:
-		check.WithConditions(kv.FieldAtMost(fieldIndex, minimum-1))
+		check.WithConditions(kvclient.FieldAtMost(fieldIndex, minimum-1))
 	case field > maximum:
-		check.WithConditions(kv.FieldAtLeast(fieldIndex, maximum+1))
+		check.WithConditions(kvclient.FieldAtLeast(fieldIndex, maximum+1))
 	default:
-		check.WithConditions(kv.FieldAtLeast(fieldIndex, minimum), kv.FieldAtMost(fieldIndex, maximum))
+		check.WithConditions(kvclient.FieldAtLeast(fieldIndex, minimum), kvclient.FieldAtMost(fieldIndex, maximum))
 	}
 	a.addCheck(snapshot, check)
 	return minimum <= field && field <= maximum, nil
@@ -256,10 +256,10 @@ func (a *attempt) addLeasedMutations(operations ...*wire.Operation) {
 }
 
 func (a *attempt) putAccess(access accessRecord) {
-	a.addMutations(kv.Put(access.inode, schema.AccessKey(), access.encode()))
+	a.addMutations(kvclient.Put(access.inode, schema.AccessKey(), access.encode()))
 }
 
 // buildStatUpdate returns the operation that applies changes to a stat key and sets the change time.
 func buildStatUpdate(inode uint64, changes ...*wire.FieldChange) *wire.Operation {
-	return kv.Update(inode, schema.StatKey(), append(changes, kv.SetFieldToTimestamp(schema.StatFieldChangeTime))...)
+	return kvclient.Update(inode, schema.StatKey(), append(changes, kvclient.SetFieldToTimestamp(schema.StatFieldChangeTime))...)
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // RootInode is the inode of the root directory.

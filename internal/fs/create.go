@@ -6,8 +6,8 @@ import (
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // timeFields are the stat fields that a new inode sets to its commit timestamp.
@@ -124,13 +124,13 @@ func (a *attempt) addInode(credentials Credentials, directory, template accessRe
 }
 
 func buildInode(access accessRecord, linkCount int64) []*wire.Operation {
-	changes := []*wire.FieldChange{kv.SetField(schema.StatFieldLinkCount, linkCount)}
+	changes := []*wire.FieldChange{kvclient.SetField(schema.StatFieldLinkCount, linkCount)}
 	for _, fieldIndex := range timeFields {
-		changes = append(changes, kv.SetFieldToTimestamp(fieldIndex))
+		changes = append(changes, kvclient.SetFieldToTimestamp(fieldIndex))
 	}
 	return []*wire.Operation{
-		kv.Put(access.inode, schema.AccessKey(), access.encode()).WithSpaceCheck(),
-		kv.Update(access.inode, schema.StatKey(), changes...),
+		kvclient.Put(access.inode, schema.AccessKey(), access.encode()).WithSpaceCheck(),
+		kvclient.Update(access.inode, schema.StatKey(), changes...),
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const listingPageLength = 2048
@@ -23,7 +23,7 @@ type Directory struct {
 	// semaphore guards the other fields.
 	semaphore *semaphore.Weighted
 	// snapshot is nil if the whole listing is in page.
-	snapshot *kv.Snapshot
+	snapshot *kvclient.Snapshot
 	// pageStarts is empty until a listing has begun. It has an element for each
 	// page that has been read, and one for the next page, if there is one.
 	pageStarts []pageStart
@@ -116,8 +116,8 @@ type readFunction func(context.Context, ...*wire.Read) ([]*wire.ReadResult, erro
 func (d *Directory) readPage(ctx context.Context, read readFunction, pageIndex int) error {
 	inode, start := d.file.GetInode(), d.pageStarts[pageIndex]
 	results, err := read(ctx,
-		kv.ReadKey(inode, schema.AccessKey()),
-		kv.ScanKeys(inode, start.key, wire.GetPrefixEnd(schema.EntryPrefix()), listingPageLength))
+		kvclient.ReadKey(inode, schema.AccessKey()),
+		kvclient.ScanKeys(inode, start.key, wire.GetPrefixEnd(schema.EntryPrefix()), listingPageLength))
 	if err != nil {
 		return err
 	}
@@ -150,9 +150,9 @@ func getKeyAfter(rows []*wire.Row) []byte {
 }
 
 // scanPrefix calls visit for each page of the latest keys that begin with prefix.
-func scanPrefix(ctx context.Context, client *kv.Client, group uint64, prefix []byte, visit func([]*wire.Row) error) error {
+func scanPrefix(ctx context.Context, client *kvclient.Client, group uint64, prefix []byte, visit func([]*wire.Row) error) error {
 	for key := prefix; ; {
-		results, err := client.Read(ctx, kv.ScanKeys(group, key, wire.GetPrefixEnd(prefix), listingPageLength))
+		results, err := client.Read(ctx, kvclient.ScanKeys(group, key, wire.GetPrefixEnd(prefix), listingPageLength))
 		if err != nil {
 			return err
 		}

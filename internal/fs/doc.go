@@ -14,7 +14,7 @@
 // one round trip. Counters and times change by commuting updates, so calls on
 // different names in one directory never conflict.
 //
-// Lookups are answered under the read leases of package kv, which prefetch.go and
+// Lookups are answered under the read leases of package kvclient, which prefetch.go and
 // prefetch_listing.go acquire in advance. A path walk also uses subdirectoryCache.
 //
 // # Sessions, pins and reclamation

@@ -5,8 +5,8 @@ import (
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // Entry is a name in a directory.
@@ -131,14 +131,14 @@ func (a *attempt) setEntry(entry locatedEntry, target Entry) {
 	if target.exists() {
 		entryDelta++
 		fields := []int64{schema.EntryFieldInode: int64(target.Inode), schema.EntryFieldType: int64(target.Type)}
-		a.addLeasedMutations(kv.Put(directory, key, &wire.Value{Fields: fields}))
+		a.addLeasedMutations(kvclient.Put(directory, key, &wire.Value{Fields: fields}))
 	} else {
-		a.addMutations(kv.Delete(directory, key))
+		a.addMutations(kvclient.Delete(directory, key))
 	}
 	a.addMutations(buildStatUpdate(directory,
-		kv.AddToField(schema.StatFieldEntryCount, entryDelta),
-		kv.AddToField(schema.StatFieldLinkCount, target.getSubdirectoryCount()-entry.getSubdirectoryCount()),
-		kv.SetFieldToTimestamp(schema.StatFieldModifyTime)))
+		kvclient.AddToField(schema.StatFieldEntryCount, entryDelta),
+		kvclient.AddToField(schema.StatFieldLinkCount, target.getSubdirectoryCount()-entry.getSubdirectoryCount()),
+		kvclient.SetFieldToTimestamp(schema.StatFieldModifyTime)))
 }
 
 // dropLink records that the inode of entry, if there is one, loses that name.
@@ -149,7 +149,7 @@ func (a *attempt) dropLink(entry locatedEntry) error {
 	if !entry.exists() {
 		return nil
 	}
-	linkChange := kv.AddToField(schema.StatFieldLinkCount, -1)
+	linkChange := kvclient.AddToField(schema.StatFieldLinkCount, -1)
 	if entry.isDirectory() {
 		isEmpty, err := a.isDirectoryEmpty(entry.Inode)
 		if err != nil {
@@ -158,9 +158,9 @@ func (a *attempt) dropLink(entry locatedEntry) error {
 		if !isEmpty {
 			return entry.newError(syscall.ENOTEMPTY)
 		}
-		linkChange = kv.SetField(schema.StatFieldLinkCount, 0)
+		linkChange = kvclient.SetField(schema.StatFieldLinkCount, 0)
 		// This fails the conditions of every transaction that would add an entry.
-		a.addMutations(kv.Update(entry.Inode, schema.AccessKey(), kv.SetField(schema.AccessFieldParent, 0)))
+		a.addMutations(kvclient.Update(entry.Inode, schema.AccessKey(), kvclient.SetField(schema.AccessFieldParent, 0)))
 	}
 	a.addMutations(buildStatUpdate(entry.Inode, linkChange), buildOrphanRecord(entry.Inode))
 	return nil
@@ -178,5 +178,5 @@ func (a *attempt) isDirectoryEmpty(inode uint64) (bool, error) {
 }
 
 func buildOrphanRecord(inode uint64) *wire.Operation {
-	return kv.Update(inode, schema.OrphanKey(), kv.SetField(schema.OrphanFieldIsPassed, 0)).WithMark()
+	return kvclient.Update(inode, schema.OrphanKey(), kvclient.SetField(schema.OrphanFieldIsPassed, 0)).WithMark()
 }

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -59,9 +59,9 @@ func (m *sessionMonitor) advanceEpoch(ctx context.Context, rows []*wire.Row) err
 		return err
 	}
 	m.metrics.sessionCount.Store(int64(sessionCount))
-	advance := kv.Update(schema.EpochGroup, schema.EpochKey(),
-		kv.AddToField(schema.EpochFieldCurrent, 1), kv.RaiseField(schema.EpochFieldSafe, safeEpoch))
-	_, err = m.kv.CommitIdempotent(ctx, advance.WithConditions(kv.IsUnchanged(epoch)))
+	advance := kvclient.Update(schema.EpochGroup, schema.EpochKey(),
+		kvclient.AddToField(schema.EpochFieldCurrent, 1), kvclient.RaiseField(schema.EpochFieldSafe, safeEpoch))
+	_, err = m.kv.CommitIdempotent(ctx, advance.WithConditions(kvclient.IsUnchanged(epoch)))
 	return ignoreConditionError(err)
 }
 
@@ -71,7 +71,7 @@ func (m *sessionMonitor) expireSessions(ctx context.Context, heartbeats []*wire.
 	for _, row := range heartbeats {
 		if currentEpoch-row.Value.GetField(schema.HeartbeatFieldObservedEpoch) >= sessionTimeoutEpochs {
 			sessionID := schema.ParseTrailingID(row.Key)
-			err := endSession(ctx, m.kv, sessionID, kv.IsUnchanged(row.Value))
+			err := endSession(ctx, m.kv, sessionID, kvclient.IsUnchanged(row.Value))
 			if err == nil {
 				m.metrics.expiredSessionCount.Add(1)
 				m.logger.Info("session expired", "session", sessionID)
@@ -108,6 +108,6 @@ func (m *sessionMonitor) removeEndedSession(ctx context.Context, sessionID uint6
 	if err != nil {
 		return err
 	}
-	_, err = m.kv.CommitIdempotent(ctx, kv.Delete(group, schema.EndedSessionKey(sessionID)))
+	_, err = m.kv.CommitIdempotent(ctx, kvclient.Delete(group, schema.EndedSessionKey(sessionID)))
 	return err
 }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
 
 var (
@@ -23,12 +23,12 @@ func GetErrno(err error) syscall.Errno {
 	switch {
 	case err == nil:
 		return 0
-	case errors.Is(err, kv.ErrNoSpace):
+	case errors.Is(err, kvclient.ErrNoSpace):
 		return syscall.ENOSPC
-	case errors.Is(err, kv.ErrReadOnly):
+	case errors.Is(err, kvclient.ErrReadOnly):
 		return syscall.EROFS
 	// These may wrap the errno of a socket, which says nothing about the file.
-	case errors.Is(err, kv.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, kvclient.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
 		return syscall.EIO
 	case errors.As(err, &errno):
 		return errno
@@ -43,7 +43,7 @@ func isUnavailable(err error) bool {
 }
 
 func isConditionError(err error) bool {
-	var conditionError *kv.ConditionError
+	var conditionError *kvclient.ConditionError
 	return errors.As(err, &conditionError)
 }
 

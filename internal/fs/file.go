@@ -13,8 +13,8 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // maxCopyLength bounds the bytes that one CopyRange call moves.
@@ -131,7 +131,7 @@ func (file *File) Append(ctx context.Context, credentials Credentials, source io
 func (file *File) WriteWithinSize(ctx context.Context, credentials Credentials, data []byte, offset int64) error {
 	for len(data) > 0 {
 		length := int64(len(data))
-		isWithinSize := kv.Check(file.GetInode(), schema.StatKey(), kv.FieldAtLeast(wire.ExtentFieldLength, offset+length))
+		isWithinSize := kvclient.Check(file.GetInode(), schema.StatKey(), kvclient.FieldAtLeast(wire.ExtentFieldLength, offset+length))
 		_, err := file.write(ctx, credentials, content.WriteRequest{
 			Offset: offset, Data: bytes.NewReader(data), Length: length, Operations: []*wire.Operation{isWithinSize},
 		})
@@ -168,17 +168,17 @@ func (file *File) write(ctx context.Context, credentials Credentials, request co
 func (file *File) buildWriteOperations(credentials Credentials) []*wire.Operation {
 	var operations []*wire.Operation
 	if sessionID := file.getLockSession(); sessionID != 0 {
-		operations = append(operations, kv.Check(file.GetInode(), schema.PinKey(sessionID), kv.Exists()))
+		operations = append(operations, kvclient.Check(file.GetInode(), schema.PinKey(sessionID), kvclient.Exists()))
 	}
 	if !credentials.isSuperuser() {
-		clearBits := kv.Update(file.GetInode(), schema.AccessKey(), kv.SetField(schema.AccessFieldPrivilegeBits, 0))
-		operations = append(operations, clearBits.WithGuards(kv.FieldAtLeast(schema.AccessFieldPrivilegeBits, 1)))
+		clearBits := kvclient.Update(file.GetInode(), schema.AccessKey(), kvclient.SetField(schema.AccessFieldPrivilegeBits, 0))
+		operations = append(operations, clearBits.WithGuards(kvclient.FieldAtLeast(schema.AccessFieldPrivilegeBits, 1)))
 	}
 	return operations
 }
 
 func convertFenceError(err error, fenceIndex int) error {
-	if conditionError, ok := errors.AsType[*kv.ConditionError](err); ok && conditionError.OperationIndex == fenceIndex {
+	if conditionError, ok := errors.AsType[*kvclient.ConditionError](err); ok && conditionError.OperationIndex == fenceIndex {
 		return ErrSessionExpired
 	}
 	return err
@@ -204,17 +204,17 @@ func (file *File) Allocate(ctx context.Context, credentials Credentials, mode ui
 		return err
 	}
 	inode := file.GetInode()
-	changes := []*wire.FieldChange{kv.SetFieldToTimestamp(schema.StatFieldModifyTime)}
+	changes := []*wire.FieldChange{kvclient.SetFieldToTimestamp(schema.StatFieldModifyTime)}
 	if !keepsSize {
-		changes = append(changes, kv.RaiseField(wire.ExtentFieldLength, offset+length))
+		changes = append(changes, kvclient.RaiseField(wire.ExtentFieldLength, offset+length))
 	}
-	operations := []*wire.Operation{buildStatUpdate(inode, changes...).WithConditions(kv.FieldAtLeast(schema.StatFieldLinkCount, 0))}
+	operations := []*wire.Operation{buildStatUpdate(inode, changes...).WithConditions(kvclient.FieldAtLeast(schema.StatFieldLinkCount, 0))}
 	operations = append(operations, file.buildWriteOperations(credentials)...)
 	if action != 0 {
 		operations = append(operations, content.BuildPunch(inode, offset, offset+length)...)
 	}
 	_, err := file.fileSystem.kv.Commit(ctx, &wire.Transaction{AnchorGroup: inode, Operations: operations})
-	if conditionError, ok := errors.AsType[*kv.ConditionError](err); ok && bytes.Equal(operations[conditionError.OperationIndex].Key, schema.StatKey()) {
+	if conditionError, ok := errors.AsType[*kvclient.ConditionError](err); ok && bytes.Equal(operations[conditionError.OperationIndex].Key, schema.StatKey()) {
 		return newStaleError(inode)
 	}
 	return convertFenceError(err, 1)

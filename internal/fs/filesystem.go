@@ -6,14 +6,14 @@ import (
 	"sync"
 
 	"github.com/nereidfs/nereid/internal/fs/content"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // Config configures a FileSystem.
 type Config struct {
 	// KV is borrowed, and must stay open until FileSystem.Close returns.
-	KV *kv.Client
+	KV *kvclient.Client
 	// Logger may be nil.
 	Logger *slog.Logger
 	// CacheBytes and StagingBytes bound the memory for file bytes, as in content.Config.
@@ -77,7 +77,7 @@ func (f *FileSystem) Close() {
 		f.content.Close()
 		ctx, cancel := context.WithTimeout(context.Background(), heartbeatInterval)
 		defer cancel()
-		if err := endSession(ctx, f.kv, f.session.id.Load(), kv.Exists()); err != nil && !isConditionError(err) {
+		if err := endSession(ctx, f.kv, f.session.id.Load(), kvclient.Exists()); err != nil && !isConditionError(err) {
 			f.logger.Warn("could not end the session, so it will expire", "error", err)
 		}
 	})

@@ -6,8 +6,8 @@ import (
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 )
 
 // Format creates the root directory and the epoch key, unless they exist.
-func Format(ctx context.Context, client *kv.Client) error {
+func Format(ctx context.Context, client *kvclient.Client) error {
 	if _, err := client.CommitIdempotent(ctx, buildRoot()...); err != nil {
 		return fmt.Errorf("create the root directory: %w", err)
 	}
@@ -33,13 +33,13 @@ func Format(ctx context.Context, client *kv.Client) error {
 func buildRoot() []*wire.Operation {
 	operations := buildInode(accessRecord{inode: RootInode, mode: syscall.S_IFDIR | syscall.S_ISVTX | 0o777, parent: RootInode}, 2)
 	for _, operation := range operations {
-		operation.WithGuards(kv.IsAbsent())
+		operation.WithGuards(kvclient.IsAbsent())
 	}
 	return operations
 }
 
 func buildEpochRaise(epoch int64) *wire.Operation {
-	return kv.Update(schema.EpochGroup, schema.EpochKey(), kv.RaiseField(schema.EpochFieldCurrent, epoch)).WithMark()
+	return kvclient.Update(schema.EpochGroup, schema.EpochKey(), kvclient.RaiseField(schema.EpochFieldCurrent, epoch)).WithMark()
 }
 
 // BuildRecoveryOperations returns what a range that has lost entries must apply before
@@ -47,8 +47,8 @@ func buildEpochRaise(epoch int64) *wire.Operation {
 // recoveryNumber exceeds that of each earlier recovery of the range, and isEmpty is set if it lost all entries.
 func BuildRecoveryOperations(recoveryNumber int64, isEmpty bool) []*wire.Operation {
 	operations := []*wire.Operation{
-		kv.Update(schema.CounterGroup, schema.InodeCounterKey(), kv.AddToField(schema.CounterFieldAllocated, maxLostInodeCount)),
-		kv.Update(schema.CounterGroup, schema.InodeCounterKey(), kv.RaiseField(schema.CounterFieldAllocated, recoveryNumber*recoveryStride)),
+		kvclient.Update(schema.CounterGroup, schema.InodeCounterKey(), kvclient.AddToField(schema.CounterFieldAllocated, maxLostInodeCount)),
+		kvclient.Update(schema.CounterGroup, schema.InodeCounterKey(), kvclient.RaiseField(schema.CounterFieldAllocated, recoveryNumber*recoveryStride)),
 	}
 	if isEmpty {
 		// Running clients and reclaimers remember epochs, so the new one must be above them.

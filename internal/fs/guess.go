@@ -4,8 +4,8 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -27,16 +27,16 @@ func makeEntryKey(directory uint64, name string) storeKey {
 	return makeStoreKey(directory, schema.EntryKey(name))
 }
 
-func (k storeKey) buildRead() *wire.Read { return kv.ReadKey(k.group, []byte(k.key)) }
+func (k storeKey) buildRead() *wire.Read { return kvclient.ReadKey(k.group, []byte(k.key)) }
 
 // guessCache holds recently seen values, nil for an absent key. Any of them may
 // be stale, so none reaches a caller before a condition or a read has confirmed it.
 type guessCache struct {
 	values *lru.Cache[storeKey, *wire.Value]
-	kv     *kv.Client
+	kv     *kvclient.Client
 }
 
-func newGuessCache(client *kv.Client) *guessCache {
+func newGuessCache(client *kvclient.Client) *guessCache {
 	values, _ := lru.New[storeKey, *wire.Value](guessCapacity) // Only a non-positive capacity fails.
 	return &guessCache{values: values, kv: client}
 }

@@ -15,11 +15,11 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/rpc"
-	"github.com/nereidfs/nereid/internal/rpc/memnet"
-	"github.com/nereidfs/nereid/internal/testcluster"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
 var superuser = fs.Credentials{}
@@ -32,7 +32,7 @@ func makeUser(userID, groupID uint32, groups ...uint32) fs.Credentials {
 type testCluster struct {
 	*testcluster.Cluster
 	t  *testing.T
-	kv *kv.Client
+	kv *kvclient.Client
 }
 
 func runWithCluster(t *testing.T, test func(*testing.T, *testCluster)) {
@@ -69,7 +69,7 @@ func (c *testCluster) openClients(count int) []*testClient {
 
 // listKeys returns the keys that group holds in the store.
 func (c *testCluster) listKeys(group uint64) (keys []string) {
-	results, err := c.kv.Read(c.t.Context(), kv.ScanKeys(group, nil, nil, 0))
+	results, err := c.kv.Read(c.t.Context(), kvclient.ScanKeys(group, nil, nil, 0))
 	require.NoError(c.t, err)
 	for _, row := range results[0].Rows {
 		keys = append(keys, string(row.Key))
@@ -106,8 +106,8 @@ func (c *testCluster) countRequests(client *testClient) *atomic.Int64 {
 	lastPollTimes := map[string]time.Time{}
 	c.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(source, address string, method rpc.Method) bool {
 		switch {
-		case source != client.process.Name || method == kv.MethodLocate:
-		case method == kv.MethodPollRecalls && time.Since(lastPollTimes[address]) >= idlePollInterval:
+		case source != client.process.Name || method == kvclient.MethodLocate:
+		case method == kvclient.MethodPollRecalls && time.Since(lastPollTimes[address]) >= idlePollInterval:
 			lastPollTimes[address] = time.Now()
 		default:
 			count.Add(1)

@@ -7,7 +7,7 @@ import (
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
 
 // Link gives inode another name. An inode with no name can get one only if this
@@ -37,7 +37,7 @@ func (f *FileSystem) linkInode(ctx context.Context, credentials Credentials, ino
 		if err := a.checkLinkable(access, f.openTable.isLinkable(inode)); err != nil {
 			return err
 		}
-		a.addMutations(buildStatUpdate(inode, kv.AddToField(schema.StatFieldLinkCount, 1)).WithReturnedValue().WithSpaceCheck())
+		a.addMutations(buildStatUpdate(inode, kvclient.AddToField(schema.StatFieldLinkCount, 1)).WithReturnedValue().WithSpaceCheck())
 		a.setEntry(entry, Entry{Inode: inode, Type: access.getType()})
 		return a.dropLink(entry)
 	})

@@ -10,8 +10,8 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs/locktable"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // LockType is the mode of a Lock.
@@ -256,9 +256,9 @@ func (a *attempt) updateLockTable(inode uint64, change func(locktable.Table) (lo
 
 func buildLockTableWrite(inode uint64, table locktable.Table) *wire.Operation {
 	if len(table) == 0 {
-		return kv.Delete(inode, schema.LockTableKey())
+		return kvclient.Delete(inode, schema.LockTableKey())
 	}
-	return kv.Put(inode, schema.LockTableKey(), &wire.Value{Data: table.Encode()})
+	return kvclient.Put(inode, schema.LockTableKey(), &wire.Value{Data: table.Encode()})
 }
 
 // checkPinned is the fence of a lock holder.

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // Lookup returns the attributes of the inode that has name in parent. name may be "." or "..".

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 
 // MaintenanceConfig configures RunMaintenance.
 type MaintenanceConfig struct {
-	KV *kv.Client
+	KV *kvclient.Client
 	// ScanMarks visits the marked keys of the ranges that this node leads, in key order, until visit returns false.
 	ScanMarks func(ctx context.Context, visit func(*wire.Row) bool) error
 	// Metrics and Logger may be nil.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/rpc"
-	"github.com/nereidfs/nereid/internal/rpc/memnet"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 )
 
 func TestHandoffIsVisibleOnAnotherClient(t *testing.T) {
@@ -169,7 +169,7 @@ func TestInvalidArgumentsGiveTheUsualErrno(t *testing.T) {
 		assertErrno(t, syscall.EFBIG, getError(client.SetAttributes(ctx, superuser, inode, fs.AttributeChanges{Size: new(int64(fs.MaxFileSize + 1))})))
 		assertErrno(t, syscall.ESTALE, getError(client.GetAttributes(ctx, inode+1)))
 
-		_, err := cluster.kv.CommitIdempotent(ctx, kv.Update(inode, schema.StatKey(), kv.SetField(schema.StatFieldLinkCount, fs.MaxLinkCount-1)))
+		_, err := cluster.kv.CommitIdempotent(ctx, kvclient.Update(inode, schema.StatKey(), kvclient.SetField(schema.StatFieldLinkCount, fs.MaxLinkCount-1)))
 		require.NoError(t, err)
 		assert.NoError(t, getError(client.Link(ctx, superuser, inode, fs.RootInode, "last")))
 		assertErrno(t, syscall.EMLINK, getError(client.Link(ctx, superuser, inode, fs.RootInode, "excess")))

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
 
 // OpenForExecution is the open flag that requires execute permission instead of
@@ -31,7 +31,7 @@ func (f *FileSystem) OpenFile(ctx context.Context, credentials Credentials, inod
 // holds. On success, the inode will not be reclaimed while it stays open.
 func (f *FileSystem) readOpenedInode(ctx context.Context, open *openInode) (accessRecord, *Attributes, error) {
 	for isPinned := false; ; isPinned = true {
-		access, results, err := f.readWithAccess(ctx, open.inode, kv.ReadKey(open.inode, schema.StatKey()))
+		access, results, err := f.readWithAccess(ctx, open.inode, kvclient.ReadKey(open.inode, schema.StatKey()))
 		if err != nil {
 			return accessRecord{}, nil, err
 		}

@@ -5,11 +5,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/locktable"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // pinConcurrency bounds the pins that one session adds or releases at once.
@@ -104,15 +104,15 @@ func (t *transactor) addPin(ctx context.Context, sessionID, inode uint64) (isLiv
 	group := schema.GetSessionGroup(sessionID)
 	// The index is complete once the session has ended, because it cannot grow without the heartbeat key.
 	if _, err := t.kv.Commit(ctx, &wire.Transaction{AnchorGroup: group, Operations: []*wire.Operation{
-		kv.Check(group, schema.HeartbeatKey(sessionID), kv.Exists()),
-		kv.Put(group, schema.PinIndexKey(sessionID, inode), &wire.Value{}),
+		kvclient.Check(group, schema.HeartbeatKey(sessionID), kvclient.Exists()),
+		kvclient.Put(group, schema.PinIndexKey(sessionID, inode), &wire.Value{}),
 	}}); err != nil {
 		return false, false, ignoreConditionError(err)
 	}
 	// An inode that does not exist gets no pin, because no reclaimer would visit it.
 	outcome, err := t.kv.Commit(ctx, &wire.Transaction{AnchorGroup: inode, Operations: []*wire.Operation{
-		kv.Check(inode, schema.AccessKey(), kv.Exists()),
-		kv.Put(inode, schema.PinKey(sessionID), &wire.Value{}),
+		kvclient.Check(inode, schema.AccessKey(), kvclient.Exists()),
+		kvclient.Put(inode, schema.PinKey(sessionID), &wire.Value{}),
 		buildPinChangeNotice(inode),
 	}})
 	if isWritten = err == nil; isWritten {
@@ -127,13 +127,13 @@ func (t *transactor) addPin(ctx context.Context, sessionID, inode uint64) (isLiv
 // buildPinChangeNotice fails a reclamation that has read the pins before this
 // change, and makes maintenance examine the orphan again.
 func buildPinChangeNotice(inode uint64) *wire.Operation {
-	return kv.Update(inode, schema.OrphanKey(), kv.SetFieldToTimestamp(schema.OrphanFieldTimestamp)).WithGuards(kv.Exists()).WithMark()
+	return kvclient.Update(inode, schema.OrphanKey(), kvclient.SetFieldToTimestamp(schema.OrphanFieldTimestamp)).WithGuards(kvclient.Exists()).WithMark()
 }
 
 // releasePin removes a pin together with the session's locks on inode, and then the pin's index key.
 func (t *transactor) releasePin(ctx context.Context, sessionID, inode uint64) error {
 	_, err := t.runTransaction(ctx, inode, func(a *attempt) error {
-		a.addMutations(kv.Delete(inode, schema.PinKey(sessionID)), buildPinChangeNotice(inode))
+		a.addMutations(kvclient.Delete(inode, schema.PinKey(sessionID)), buildPinChangeNotice(inode))
 		_, _, err := a.updateLockTable(inode, func(table locktable.Table) (locktable.Table, error) {
 			return table.RemoveOwners(func(owner locktable.Owner) bool { return owner.SessionID == sessionID }), nil
 		})
@@ -142,7 +142,7 @@ func (t *transactor) releasePin(ctx context.Context, sessionID, inode uint64) er
 	if err != nil {
 		return err
 	}
-	unindex := kv.Delete(schema.GetSessionGroup(sessionID), schema.PinIndexKey(sessionID, inode))
+	unindex := kvclient.Delete(schema.GetSessionGroup(sessionID), schema.PinIndexKey(sessionID, inode))
 	_, err = t.kv.Commit(ctx, &wire.Transaction{AnchorGroup: unindex.Group, Operations: []*wire.Operation{unindex}})
 	return err
 }

@@ -7,10 +7,10 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"github.com/nereidfs/nereid/internal/concurrent"
+	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -37,7 +37,7 @@ const (
 // neighbors are being looked up. It only fills the cache of the store client, so
 // no result depends on it. See journal/metadata-paths.md.
 type prefetcher struct {
-	kv       *kv.Client
+	kv       *kvclient.Client
 	lifetime context.Context
 	workers  *concurrent.Group
 
@@ -68,7 +68,7 @@ type prefetchWindow struct {
 	middleName string
 }
 
-func newPrefetcher(client *kv.Client) *prefetcher {
+func newPrefetcher(client *kvclient.Client) *prefetcher {
 	patterns, _ := simplelru.NewLRU[uint64, *lookupPattern](maxPrefetchedDirectoryCount, nil) // Only a non-positive capacity fails.
 	listings, _ := simplelru.NewLRU[uint64, *listing](maxListingCount, nil)
 	listedFiles, _ := simplelru.NewLRU[uint64, *listing](maxListedFileCount, nil)
@@ -146,9 +146,9 @@ func (p *prefetcher) startPrefetch(directory uint64, pattern *lookupPattern, fir
 // caches the entries before it, if they are few, so that a small directory is
 // cached whole. After a failure, the lookups make their own requests.
 func (p *prefetcher) prefetchEntries(directory uint64, firstKey []byte, includesEarlier bool) prefetchWindow {
-	scans := []*wire.Read{kv.ScanKeys(directory, firstKey, wire.GetPrefixEnd(schema.EntryPrefix()), prefetchLength)}
+	scans := []*wire.Read{kvclient.ScanKeys(directory, firstKey, wire.GetPrefixEnd(schema.EntryPrefix()), prefetchLength)}
 	if includesEarlier {
-		scans = append(scans, kv.ScanKeys(directory, schema.EntryPrefix(), firstKey, prefetchLength))
+		scans = append(scans, kvclient.ScanKeys(directory, schema.EntryPrefix(), firstKey, prefetchLength))
 	}
 	results, err := p.kv.Read(p.lifetime, scans...)
 	if err != nil {
@@ -178,7 +178,7 @@ func (f *FileSystem) HasNameFilter(directory uint64) bool {
 // PrefetchNames caches, in one round trip, what the lookups of names in directory
 // will read. After a failure, the lookups make their own requests.
 func (f *FileSystem) PrefetchNames(ctx context.Context, directory uint64, names []string) {
-	reads := []*wire.Read{kv.ReadKey(directory, schema.AccessKey())}
+	reads := []*wire.Read{kvclient.ReadKey(directory, schema.AccessKey())}
 	for _, name := range names {
 		if validateName(name) == nil {
 			entry, _ := f.guesses.findValue(makeEntryKey(directory, name))
@@ -190,10 +190,10 @@ func (f *FileSystem) PrefetchNames(ctx context.Context, directory uint64, names 
 
 // appendLookupReads appends the reads of an entry and of the file that it was last seen to name.
 func appendLookupReads(reads []*wire.Read, directory uint64, entry Entry) []*wire.Read {
-	reads = append(reads, kv.ReadKey(directory, schema.EntryKey(entry.Name)))
+	reads = append(reads, kvclient.ReadKey(directory, schema.EntryKey(entry.Name)))
 	// A subdirectory is in another range, and its stat key changes often.
 	if entry.exists() && !entry.isDirectory() {
-		reads = append(reads, kv.ReadKey(entry.Inode, schema.AccessKey()), kv.ReadKey(entry.Inode, schema.StatKey()))
+		reads = append(reads, kvclient.ReadKey(entry.Inode, schema.AccessKey()), kvclient.ReadKey(entry.Inode, schema.StatKey()))
 	}
 	return reads
 }

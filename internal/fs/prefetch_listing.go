@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -46,7 +46,7 @@ func (p *prefetcher) prefetchListed(ctx context.Context, directory uint64, name 
 	if listed == nil {
 		return false
 	}
-	reads := []*wire.Read{kv.ReadKey(directory, schema.AccessKey())}
+	reads := []*wire.Read{kvclient.ReadKey(directory, schema.AccessKey())}
 	for _, entry := range listed.entries {
 		reads = appendLookupReads(reads, directory, entry)
 	}
@@ -81,7 +81,7 @@ func (p *prefetcher) prefetchListedBytes(ctx context.Context, inode uint64) {
 			continue
 		}
 		if size := stat[0].GetField(wire.ExtentFieldLength); 0 < size && size <= maxPrefetchedFileBytes && byteCount+size <= maxPrefetchedBytes {
-			reads, byteCount = append(reads, kv.ScanExtents(unread, schema.StatKey(), &wire.ExtentScan{EndOffset: size})), byteCount+size
+			reads, byteCount = append(reads, kvclient.ScanExtents(unread, schema.StatKey(), &wire.ExtentScan{EndOffset: size})), byteCount+size
 		}
 	}
 	if len(reads) > 1 {

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/rpc"
-	"github.com/nereidfs/nereid/internal/rpc/memnet"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 )
 
 // assertOneWinner runs call on every client at once. The others must fail with loserErrno.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -69,18 +69,18 @@ func (r *reclaimer) reclaimOrphans(ctx context.Context, rows []*wire.Row) error 
 func (r *reclaimer) reclaimOrphan(ctx context.Context, inode uint64, orphan *wire.Value) error {
 	results, err := r.kv.Read(ctx,
 		buildExtentPageRead(inode),
-		kv.ScanKeys(inode, schema.PinPrefix(), wire.GetPrefixEnd(schema.PinPrefix()), 1))
+		kvclient.ScanKeys(inode, schema.PinPrefix(), wire.GetPrefixEnd(schema.PinPrefix()), 1))
 	if err != nil {
 		return err
 	}
 	stat, hasManyExtents, isPinned := results[0].Value, results[0].IsTruncated, len(results[1].Rows) > 0
 	linkCount := stat.GetField(schema.StatFieldLinkCount)
-	isOrphanUnchanged := kv.Check(inode, schema.OrphanKey(), kv.IsUnchanged(orphan))
-	recordPassed := kv.Update(inode, schema.OrphanKey(), kv.SetField(schema.OrphanFieldIsPassed, 1))
-	deleteAccess := kv.Delete(inode, schema.AccessKey())
+	isOrphanUnchanged := kvclient.Check(inode, schema.OrphanKey(), kvclient.IsUnchanged(orphan))
+	recordPassed := kvclient.Update(inode, schema.OrphanKey(), kvclient.SetField(schema.OrphanFieldIsPassed, 1))
+	deleteAccess := kvclient.Delete(inode, schema.AccessKey())
 	switch {
 	case linkCount > 0 || stat == nil:
-		_, err = r.kv.CommitIdempotent(ctx, isOrphanUnchanged, kv.Delete(inode, schema.OrphanKey()))
+		_, err = r.kv.CommitIdempotent(ctx, isOrphanUnchanged, kvclient.Delete(inode, schema.OrphanKey()))
 	case linkCount == deadLinkCount:
 		err = r.deleteDeadInode(ctx, inode)
 	case isPinned:
@@ -93,11 +93,11 @@ func (r *reclaimer) reclaimOrphan(ctx context.Context, inode uint64, orphan *wir
 		// The release of that pin marks the record again.
 		_, err = r.kv.CommitIdempotent(ctx, isOrphanUnchanged, recordPassed.WithoutMark())
 	case !hasManyExtents && stat.GetField(schema.StatFieldXattrCount) == 0:
-		isBare := kv.Check(inode, schema.StatKey(), kv.FieldEquals(schema.StatFieldLinkCount, 0), kv.FieldEquals(schema.StatFieldXattrCount, 0))
+		isBare := kvclient.Check(inode, schema.StatKey(), kvclient.FieldEquals(schema.StatFieldLinkCount, 0), kvclient.FieldEquals(schema.StatFieldXattrCount, 0))
 		_, err = r.kv.CommitIdempotent(ctx, append(buildInodeDeletion(inode), isOrphanUnchanged, isBare, deleteAccess)...)
 	default:
-		markDead := kv.Update(inode, schema.StatKey(), kv.SetField(schema.StatFieldLinkCount, deadLinkCount)).
-			WithConditions(kv.FieldEquals(schema.StatFieldLinkCount, 0))
+		markDead := kvclient.Update(inode, schema.StatKey(), kvclient.SetField(schema.StatFieldLinkCount, deadLinkCount)).
+			WithConditions(kvclient.FieldEquals(schema.StatFieldLinkCount, 0))
 		if _, err = r.kv.CommitIdempotent(ctx, isOrphanUnchanged, markDead, deleteAccess, recordPassed); err == nil {
 			err = r.deleteDeadInode(ctx, inode)
 		}
@@ -117,14 +117,14 @@ func (r *reclaimer) deleteDeadInode(ctx context.Context, inode uint64) error {
 			break
 		}
 		endOffset := results[0].Extents[len(results[0].Extents)-1].GetEndOffset()
-		if _, err := r.kv.CommitIdempotent(ctx, kv.ClipExtents(inode, schema.StatKey(), 0, endOffset).WithGuards(kv.Exists())); err != nil {
+		if _, err := r.kv.CommitIdempotent(ctx, kvclient.ClipExtents(inode, schema.StatKey(), 0, endOffset).WithGuards(kvclient.Exists())); err != nil {
 			return err
 		}
 	}
 	operations := buildInodeDeletion(inode)
 	err := scanPrefix(ctx, r.kv, inode, schema.XattrPrefix(), func(rows []*wire.Row) error {
 		for _, row := range rows {
-			operations = append(operations, kv.Delete(inode, row.Key))
+			operations = append(operations, kvclient.Delete(inode, row.Key))
 		}
 		return nil
 	})
@@ -135,10 +135,10 @@ func (r *reclaimer) deleteDeadInode(ctx context.Context, inode uint64) error {
 }
 
 func buildExtentPageRead(inode uint64) *wire.Read {
-	return kv.ScanExtents(inode, schema.StatKey(), &wire.ExtentScan{EndOffset: MaxFileSize, ExtentLimit: reclaimStepLength, OmitsData: true})
+	return kvclient.ScanExtents(inode, schema.StatKey(), &wire.ExtentScan{EndOffset: MaxFileSize, ExtentLimit: reclaimStepLength, OmitsData: true})
 }
 
 // buildInodeDeletion leaves the released extents and the other records of package content, which removes them itself.
 func buildInodeDeletion(inode uint64) []*wire.Operation {
-	return []*wire.Operation{content.BuildReclaim(inode), kv.Delete(inode, schema.StatKey()), kv.Delete(inode, schema.OrphanKey())}
+	return []*wire.Operation{content.BuildReclaim(inode), kvclient.Delete(inode, schema.StatKey()), kvclient.Delete(inode, schema.OrphanKey())}
 }

@@ -12,9 +12,9 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/rpc"
-	"github.com/nereidfs/nereid/internal/rpc/memnet"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 )
 
 // The documented bounds, checked in virtual time.
@@ -152,7 +152,7 @@ func TestFileIsPinnedAlthoughAPinRoundPrecededItsCreation(t *testing.T) {
 		cluster.Network.SetMessageFaults(memnet.MessageFaults{
 			DelayProbability: 1, MaxDelay: 15 * time.Second,
 			Matches: func(source, _ string, method rpc.Method) bool {
-				return source == client.process.Name && method == kv.MethodExecute && !isDelayed.Swap(true)
+				return source == client.process.Name && method == kvclient.MethodExecute && !isDelayed.Swap(true)
 			},
 		})
 		startTime := time.Now()

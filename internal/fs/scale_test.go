@@ -17,10 +17,10 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/rpc"
-	"github.com/nereidfs/nereid/internal/rpc/memnet"
-	"github.com/nereidfs/nereid/internal/testcluster"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
 func (c *testCluster) countPins(inode uint64) (count int) {
@@ -146,7 +146,7 @@ func TestMovesOutOfOneDirectoryOverlapUnderASnapshot(t *testing.T) {
 		runConcurrently(moveCount, func(index int) { client.renamePath("source/"+getFileName(index), getFileName(index)+"/moved") })
 		assert.Less(t, time.Since(startTime), 500*time.Millisecond)
 
-		results, err := snapshot.Read(t.Context(), kv.ReadKey(source, schema.StatKey()))
+		results, err := snapshot.Read(t.Context(), kvclient.ReadKey(source, schema.StatKey()))
 		require.NoError(t, err)
 		assert.EqualValues(t, moveCount, results[0].Value.GetField(schema.StatFieldEntryCount))
 		assert.Empty(t, client.listNames(source))

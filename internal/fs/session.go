@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -39,7 +39,7 @@ type session struct {
 	isPinRoundRunning atomic.Bool
 }
 
-func startSession(ctx context.Context, client *kv.Client) (*session, error) {
+func startSession(ctx context.Context, client *kvclient.Client) (*session, error) {
 	sessionID, err := registerSession(ctx, client)
 	if err != nil {
 		return nil, err
@@ -49,7 +49,7 @@ func startSession(ctx context.Context, client *kv.Client) (*session, error) {
 	return started, nil
 }
 
-func registerSession(ctx context.Context, client *kv.Client) (uint64, error) {
+func registerSession(ctx context.Context, client *kvclient.Client) (uint64, error) {
 	epoch, err := readEpoch(ctx, client)
 	if err != nil {
 		return 0, fmt.Errorf("start a session: %w", err)
@@ -63,7 +63,7 @@ func registerSession(ctx context.Context, client *kv.Client) (uint64, error) {
 	return sessionID, nil
 }
 
-func readEpoch(ctx context.Context, client *kv.Client) (*wire.Value, error) {
+func readEpoch(ctx context.Context, client *kvclient.Client) (*wire.Value, error) {
 	epoch, err := client.Get(ctx, schema.EpochGroup, schema.EpochKey())
 	if err == nil && epoch == nil {
 		err = errNotFormatted
@@ -72,23 +72,23 @@ func readEpoch(ctx context.Context, client *kv.Client) (*wire.Value, error) {
 }
 
 func buildHeartbeat(sessionID uint64, observedEpoch, passedEpoch int64) *wire.Operation {
-	return kv.Update(schema.GetSessionGroup(sessionID), schema.HeartbeatKey(sessionID),
-		kv.RaiseField(schema.HeartbeatFieldObservedEpoch, observedEpoch),
-		kv.RaiseField(schema.HeartbeatFieldPassedEpoch, passedEpoch))
+	return kvclient.Update(schema.GetSessionGroup(sessionID), schema.HeartbeatKey(sessionID),
+		kvclient.RaiseField(schema.HeartbeatFieldObservedEpoch, observedEpoch),
+		kvclient.RaiseField(schema.HeartbeatFieldPassedEpoch, passedEpoch))
 }
 
 // endSession ends sessionID if condition holds for its heartbeat key. condition
 // must imply that the key exists, which makes a repetition harmless.
-func endSession(ctx context.Context, client *kv.Client, sessionID uint64, condition *wire.Condition) error {
+func endSession(ctx context.Context, client *kvclient.Client, sessionID uint64, condition *wire.Condition) error {
 	group := schema.GetSessionGroup(sessionID)
 	_, err := client.CommitIdempotent(ctx,
-		kv.Delete(group, schema.HeartbeatKey(sessionID)).WithConditions(condition),
-		kv.Put(group, schema.EndedSessionKey(sessionID), &wire.Value{}).WithMark())
+		kvclient.Delete(group, schema.HeartbeatKey(sessionID)).WithConditions(condition),
+		kvclient.Put(group, schema.EndedSessionKey(sessionID), &wire.Value{}).WithMark())
 	return err
 }
 
 // isSessionLive reports whether sessionID has not ended. A session that has ended never returns.
-func isSessionLive(ctx context.Context, client *kv.Client, sessionID uint64) (bool, error) {
+func isSessionLive(ctx context.Context, client *kvclient.Client, sessionID uint64) (bool, error) {
 	heartbeat, err := client.Get(ctx, schema.GetSessionGroup(sessionID), schema.HeartbeatKey(sessionID))
 	return heartbeat != nil, err
 }
@@ -140,7 +140,7 @@ func (f *FileSystem) sendHeartbeat(ctx context.Context) error {
 	}
 	sessionID := f.session.id.Load()
 	heartbeat := buildHeartbeat(sessionID, observedEpoch, f.session.passedEpoch.Load())
-	if _, err = f.kv.CommitIdempotent(ctx, heartbeat.WithConditions(kv.Exists())); isConditionError(err) {
+	if _, err = f.kv.CommitIdempotent(ctx, heartbeat.WithConditions(kvclient.Exists())); isConditionError(err) {
 		return f.renewSession(ctx, sessionID)
 	}
 	return err

@@ -12,11 +12,11 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/replication/support"
-	"github.com/nereidfs/nereid/internal/rpc"
-	"github.com/nereidfs/nereid/internal/rpc/memnet"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 func TestDeadClientIsCleanedUp(t *testing.T) {
@@ -140,7 +140,7 @@ func TestExpiredClientIsFencedAndStartsANewSession(t *testing.T) {
 func (c *testCluster) listHeartbeats() (rows []*wire.Row) {
 	for index := range schema.SessionGroupCount {
 		prefix := schema.HeartbeatPrefix()
-		results, err := c.kv.Read(c.t.Context(), kv.ScanKeys(schema.FirstSessionGroup+index, prefix, wire.GetPrefixEnd(prefix), 0))
+		results, err := c.kv.Read(c.t.Context(), kvclient.ScanKeys(schema.FirstSessionGroup+index, prefix, wire.GetPrefixEnd(prefix), 0))
 		require.NoError(c.t, err)
 		rows = append(rows, results[0].Rows...)
 	}
@@ -210,7 +210,7 @@ func TestPinThatOutlivesItsSessionDoesNotPreventReclamation(t *testing.T) {
 		client := cluster.openClient()
 		inode := client.writeFile("file", []byte("data"))
 		const endedSessionID = 7
-		_, err := cluster.kv.CommitIdempotent(t.Context(), kv.Put(inode, schema.PinKey(endedSessionID), &wire.Value{}))
+		_, err := cluster.kv.CommitIdempotent(t.Context(), kvclient.Put(inode, schema.PinKey(endedSessionID), &wire.Value{}))
 		require.NoError(t, err)
 		client.unlinkPath("file")
 		cluster.WaitUntil("the inode is deleted", func() bool { return len(cluster.listKeys(inode)) == 0 })
@@ -226,7 +226,7 @@ func TestPinThatArrivesAfterItsSessionEndedGuardsNoLock(t *testing.T) {
 		// Only the first request, which writes the index, arrives.
 		var requestCount atomic.Int64
 		cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
-			return source == client.process.Name && method == kv.MethodExecute && requestCount.Add(1) > 1
+			return source == client.process.Name && method == kvclient.MethodExecute && requestCount.Add(1) > 1
 		}})
 		result := make(chan error)
 		go func() { result <- file.SetLock(t.Context(), exclusiveFlock(1), false) }()

@@ -9,8 +9,8 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // AttributeChanges selects what SetAttributes changes. A nil field is kept.
@@ -158,14 +158,14 @@ func (c *AttributeChanges) checkTimes(credentials Credentials, access accessReco
 func appendTimeChange(changes []*wire.FieldChange, fieldIndex uint32, value *time.Time, setsToNow bool) []*wire.FieldChange {
 	switch {
 	case setsToNow:
-		return append(changes, kv.SetFieldToTimestamp(fieldIndex))
+		return append(changes, kvclient.SetFieldToTimestamp(fieldIndex))
 	case value == nil:
 		return changes
 	case value.Before(time.Unix(0, math.MinInt64)):
-		return append(changes, kv.SetField(fieldIndex, math.MinInt64))
+		return append(changes, kvclient.SetField(fieldIndex, math.MinInt64))
 	case value.After(time.Unix(0, math.MaxInt64)):
-		return append(changes, kv.SetField(fieldIndex, math.MaxInt64))
+		return append(changes, kvclient.SetField(fieldIndex, math.MaxInt64))
 	default:
-		return append(changes, kv.SetField(fieldIndex, value.UnixNano()))
+		return append(changes, kvclient.SetField(fieldIndex, value.UnixNano()))
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // GetAttributes returns the attributes of inode, or ESTALE if it has been reclaimed.
@@ -34,7 +34,7 @@ func (f *FileSystem) ListAttributes(ctx context.Context, inodes []uint64) ([]*At
 		batch := inodes[len(attributes):min(len(attributes)+batchLength, len(inodes))]
 		reads := make([]*wire.Read, 0, 2*len(batch))
 		for _, inode := range batch {
-			reads = append(reads, kv.ReadKey(inode, schema.AccessKey()), kv.ReadKey(inode, schema.StatKey()))
+			reads = append(reads, kvclient.ReadKey(inode, schema.AccessKey()), kvclient.ReadKey(inode, schema.StatKey()))
 		}
 		results, err := f.kv.ReadCached(ctx, reads...)
 		if err != nil {
@@ -54,7 +54,7 @@ func (f *FileSystem) ListAttributes(ctx context.Context, inodes []uint64) ([]*At
 
 // readWithAccess returns the access record of inode and the results of reads in its group, from one snapshot.
 func (f *FileSystem) readWithAccess(ctx context.Context, inode uint64, reads ...*wire.Read) (accessRecord, []*wire.ReadResult, error) {
-	results, err := f.kv.ReadCached(ctx, append(reads, kv.ReadKey(inode, schema.AccessKey()))...)
+	results, err := f.kv.ReadCached(ctx, append(reads, kvclient.ReadKey(inode, schema.AccessKey()))...)
 	if err != nil {
 		return accessRecord{}, nil, err
 	}

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (

@@ -8,15 +8,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nereidfs/nereid/internal/clock"
-	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
 
 // formatPollInterval suits the moment between the first elections of a new cluster and Format.
 const formatPollInterval = 20 * time.Millisecond
 
 // WaitUntilFormatted returns an error unless the store holds a filesystem within the client's timeout.
-func WaitUntilFormatted(ctx context.Context, client *kv.Client) error {
+func WaitUntilFormatted(ctx context.Context, client *kvclient.Client) error {
 	for deadline := time.Now().Add(client.GetTimeout()); ; {
 		_, err := readEpoch(ctx, client)
 		if !errors.Is(err, errNotFormatted) || time.Now().After(deadline) || !clock.Sleep(ctx, formatPollInterval) {
@@ -28,7 +28,7 @@ func WaitUntilFormatted(ctx context.Context, client *kv.Client) error {
 // WaitForPath returns once path resolves. It sends no request while the entries on
 // the path are unchanged, and outlasts outages. It opens no inode, so it needs no
 // FileSystem, whose session costs a commit per heartbeat.
-func WaitForPath(ctx context.Context, client *kv.Client, credentials Credentials, path string) error {
+func WaitForPath(ctx context.Context, client *kvclient.Client, credentials Credentials, path string) error {
 	if err := validatePath(path); err != nil {
 		return err
 	}
@@ -36,7 +36,7 @@ func WaitForPath(ctx context.Context, client *kv.Client, credentials Credentials
 	for ctx.Err() == nil {
 		walk, err := reader.walkPath(ctx, credentials, path, true)
 		switch {
-		case errors.Is(err, kv.ErrUnavailable), errors.Is(err, syscall.ESTALE):
+		case errors.Is(err, kvclient.ErrUnavailable), errors.Is(err, syscall.ESTALE):
 		case errors.Is(err, syscall.ENOENT):
 			waitForAnyChange(ctx, client, walk.entries)
 		default:
@@ -47,7 +47,7 @@ func WaitForPath(ctx context.Context, client *kv.Client, credentials Credentials
 }
 
 // waitForAnyChange returns when one of entries has changed or ctx has ended.
-func waitForAnyChange(ctx context.Context, client *kv.Client, entries []entryVersion) {
+func waitForAnyChange(ctx context.Context, client *kvclient.Client, entries []entryVersion) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var watchers errgroup.Group

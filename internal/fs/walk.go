@@ -7,8 +7,8 @@ import (
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // maxRestartCount bounds how often a call begins again because an inode was
@@ -114,12 +114,12 @@ func (w *pathWalk) planSteps() (plan []plannedStep, reads []*wire.Read) {
 		if len(names) > 0 && validateName(names[0]) == nil {
 			step = w.transactor.planEntryStep(inode, names)
 		}
-		plan, reads = append(plan, step), append(reads, kv.ReadKey(inode, schema.AccessKey()))
+		plan, reads = append(plan, step), append(reads, kvclient.ReadKey(inode, schema.AccessKey()))
 		if step.readsEntry {
-			reads = append(reads, kv.ReadKey(inode, schema.EntryKey(step.name)))
+			reads = append(reads, kvclient.ReadKey(inode, schema.EntryKey(step.name)))
 		}
 		if step.readsStat {
-			reads = append(reads, kv.ReadKey(inode, schema.StatKey()))
+			reads = append(reads, kvclient.ReadKey(inode, schema.StatKey()))
 		}
 		if step.guess.access == nil || step.guess.next == nil || w.stopsAtParent && len(names) == 1 {
 			return plan, reads

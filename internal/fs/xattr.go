@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // The namespaces of extended attributes. Access control lists ("system.") are not supported.
@@ -84,7 +84,7 @@ func (f *FileSystem) GetXattr(ctx context.Context, credentials Credentials, inod
 		// The kernel asks for security.capability before each chown and truncate. No permission applies to it.
 		return nil, newXattrError(inode, name, syscall.ENODATA)
 	}
-	access, results, err := f.readWithAccess(ctx, inode, kv.ReadKey(inode, schema.XattrKey(name)))
+	access, results, err := f.readWithAccess(ctx, inode, kvclient.ReadKey(inode, schema.XattrKey(name)))
 	if err != nil {
 		return nil, err
 	}
@@ -138,8 +138,8 @@ func (f *FileSystem) SetXattr(ctx context.Context, credentials Credentials, inod
 			countDelta = 1
 		}
 		a.addMutations(
-			kv.Put(inode, schema.XattrKey(name), &wire.Value{Data: bytes.Clone(value)}).WithSpaceCheck(),
-			buildStatUpdate(inode, kv.AddToField(schema.StatFieldXattrCount, countDelta)))
+			kvclient.Put(inode, schema.XattrKey(name), &wire.Value{Data: bytes.Clone(value)}).WithSpaceCheck(),
+			buildStatUpdate(inode, kvclient.AddToField(schema.StatFieldXattrCount, countDelta)))
 		return nil
 	})
 }
@@ -150,7 +150,7 @@ func (f *FileSystem) RemoveXattr(ctx context.Context, credentials Credentials, i
 		if !exists {
 			return newXattrError(inode, name, syscall.ENODATA)
 		}
-		a.addMutations(kv.Delete(inode, schema.XattrKey(name)), buildStatUpdate(inode, kv.AddToField(schema.StatFieldXattrCount, -1)))
+		a.addMutations(kvclient.Delete(inode, schema.XattrKey(name)), buildStatUpdate(inode, kvclient.AddToField(schema.StatFieldXattrCount, -1)))
 		return nil
 	})
 }

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // See journal/append-batching.md.
@@ -174,7 +174,7 @@ func (s *Store) commitBatch(key appendKey) {
 		request := WriteRequest{IsAppend: true, Length: extent.Length, Operations: operations}
 		result, err = s.attemptInline(ctx, requestID, buildSharedChange(key.inode, request, extent))
 	}
-	if errors.Is(err, kv.ErrAborted) || errors.Is(err, errBacklog) || errors.Is(err, ErrTooLarge) {
+	if errors.Is(err, kvclient.ErrAborted) || errors.Is(err, errBacklog) || errors.Is(err, ErrTooLarge) {
 		err = errBatchFailed
 	}
 	filled := s.appends.expectAppends(key, len(batch))
@@ -207,5 +207,5 @@ func (s *Store) waitForAppend(ctx context.Context, key appendKey, queued *queued
 	if requestID := s.appends.withdrawAppend(key, queued); requestID != nil {
 		s.kv.SettleInBackground(&wire.Transaction{Id: requestID, AnchorGroup: key.inode, Operations: []*wire.Operation{buildTouch(key.inode)}})
 	}
-	return nil, fmt.Errorf("append to inode %#x: %w: %w", key.inode, kv.ErrUnavailable, ctx.Err())
+	return nil, fmt.Errorf("append to inode %#x: %w: %w", key.inode, kvclient.ErrUnavailable, ctx.Err())
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const recordLength = 100
@@ -52,8 +52,8 @@ func TestWaitingAppendsShareOneExtent(t *testing.T) {
 			})
 		}
 		appenders.Go(func() {
-			_, err := f.appendRecord(f.ctx, 0xff, kv.Check(f.inode, schema.PinKey(1), kv.Exists()))
-			assert.ErrorAs(t, err, new(*kv.ConditionError), "a failed condition fails only its own append")
+			_, err := f.appendRecord(f.ctx, 0xff, kvclient.Check(f.inode, schema.PinKey(1), kvclient.Exists()))
+			assert.ErrorAs(t, err, new(*kvclient.ConditionError), "a failed condition fails only its own append")
 		})
 		synctest.Wait()
 		f.cluster.Heal()
@@ -76,7 +76,7 @@ func TestCanceledAppendNeverLandsAfterTheNextCall(t *testing.T) {
 				defer cancel()
 				startTime := time.Now()
 				_, err := f.appendRecord(ctx, byte(index+1))
-				assert.ErrorIs(t, err, kv.ErrUnavailable)
+				assert.ErrorIs(t, err, kvclient.ErrUnavailable)
 				assert.Equal(t, timeout, time.Since(startTime))
 			})
 			synctest.Wait()
@@ -91,7 +91,7 @@ func TestCanceledAppendNeverLandsAfterTheNextCall(t *testing.T) {
 		_, err := f.appendRecord(f.ctx, 0xfe)
 		require.NoError(t, err)
 
-		time.Sleep(kv.DefaultTimeout)
+		time.Sleep(kvclient.DefaultTimeout)
 		header, _ := f.readExtentMap()
 		data, err := f.readSpan(f.store.NewReader(f.inode), 0, int(header.GetField(wire.ExtentFieldLength)))
 		require.NoError(t, err)

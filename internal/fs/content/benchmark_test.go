@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/node"
-	"github.com/nereidfs/nereid/internal/testcluster"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
 // newBenchmarkFixture runs three nodes with default sizes in this process, on real disks and an in-memory network.
@@ -92,7 +92,7 @@ func (f *fixture) appendInline(data []byte, extentLength int) {
 		var operations []*wire.Operation
 		for part := range slices.Chunk(batch, extentLength) {
 			write := &wire.WriteExtent{Mode: wire.WriteExtent_APPEND, Extent: &wire.Extent{Length: int64(len(part)), Data: part}}
-			operations = append(operations, kv.WriteExtent(f.inode, schema.StatKey(), write).WithMark())
+			operations = append(operations, kvclient.WriteExtent(f.inode, schema.StatKey(), write).WithMark())
 		}
 		f.commit(operations...)
 	}
@@ -160,7 +160,7 @@ func BenchmarkTruncate(b *testing.B) {
 			var writes []*wire.Operation
 			for index := range int64(extentCount) {
 				extent := &wire.Extent{Offset: index << 32, Length: 1 << 32, SourceId: uint64(index + 1)}
-				writes = append(writes, kv.WriteExtent(f.inode, schema.StatKey(), &wire.WriteExtent{Extent: extent}))
+				writes = append(writes, kvclient.WriteExtent(f.inode, schema.StatKey(), &wire.WriteExtent{Extent: extent}))
 			}
 			for b.Loop() {
 				b.StopTimer()

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nereidfs/nereid/internal/buffer"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 func makePiece(sourceOffset, length int64) *wire.Extent {

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -67,10 +67,10 @@ func (s *Store) commitInline(ctx context.Context, write change) (*Result, error)
 // attemptInline returns errBacklog at once if the file has no room. id may be nil.
 func (s *Store) attemptInline(ctx context.Context, id *wire.RequestID, write change) (*Result, error) {
 	write.mutations = append(slices.Clip(write.mutations),
-		kv.Check(write.inode, schema.StatKey()).WithGuards(kv.FieldAtLeast(wire.ExtentFieldInlineBytes, foldBytes+1)).WithMark(),
-		kv.Check(write.inode, schema.StatKey()).WithGuards(kv.FieldAtLeast(wire.ExtentFieldInlineCount, foldCount+1)).WithMark())
+		kvclient.Check(write.inode, schema.StatKey()).WithGuards(kvclient.FieldAtLeast(wire.ExtentFieldInlineBytes, foldBytes+1)).WithMark(),
+		kvclient.Check(write.inode, schema.StatKey()).WithGuards(kvclient.FieldAtLeast(wire.ExtentFieldInlineCount, foldCount+1)).WithMark())
 	return s.commitChange(ctx, id, write,
-		kv.FieldAtMost(wire.ExtentFieldInlineBytes, backlogBytes), kv.FieldAtMost(wire.ExtentFieldInlineCount, backlogCount))
+		kvclient.FieldAtMost(wire.ExtentFieldInlineBytes, backlogBytes), kvclient.FieldAtMost(wire.ExtentFieldInlineCount, backlogCount))
 }
 
 // waitForFold polls with reads, so that waiting writers add no log entries.
@@ -108,14 +108,14 @@ func appendCommitRecord(mutations []*wire.Operation, stage *staging) []*wire.Ope
 			record.Extents = append(record.Extents, extent)
 		}
 	}
-	return append(mutations, kv.Put(stage.inode, schema.CommitRecordKey(stage.id), &wire.Value{Data: encodeMessage(&record)}).WithMark())
+	return append(mutations, kvclient.Put(stage.inode, schema.CommitRecordKey(stage.id), &wire.Value{Data: encodeMessage(&record)}).WithMark())
 }
 
 // commitChange reports a failed condition of the caller with an index into callerOperations.
 func (s *Store) commitChange(ctx context.Context, id *wire.RequestID, write change, backlogConditions ...*wire.Condition) (*Result, error) {
 	const aliveConditionIndex, sizeConditionIndex = 0, 1
 	touch := buildTouch(write.inode).WithReturnedValue().
-		WithConditions(kv.FieldAtMost(wire.ExtentFieldLength, MaxFileSize-write.appendLength)).
+		WithConditions(kvclient.FieldAtMost(wire.ExtentFieldLength, MaxFileSize-write.appendLength)).
 		WithConditions(backlogConditions...)
 	operations := slices.Concat(write.mutations, []*wire.Operation{touch}, write.callerOperations)
 
@@ -123,12 +123,12 @@ func (s *Store) commitChange(ctx context.Context, id *wire.RequestID, write chan
 	if err == nil {
 		return &Result{Header: outcome.Values[0], Values: outcome.Values[1:]}, nil
 	}
-	failure, isConditionFailure := errors.AsType[*kv.ConditionError](err)
+	failure, isConditionFailure := errors.AsType[*kvclient.ConditionError](err)
 	switch {
 	case !isConditionFailure:
 		return nil, err
 	case failure.OperationIndex > len(write.mutations):
-		return nil, &kv.ConditionError{OperationIndex: failure.OperationIndex - len(write.mutations) - 1, ConditionIndex: failure.ConditionIndex}
+		return nil, &kvclient.ConditionError{OperationIndex: failure.OperationIndex - len(write.mutations) - 1, ConditionIndex: failure.ConditionIndex}
 	case failure.ConditionIndex == aliveConditionIndex:
 		return nil, fmt.Errorf("write to inode %#x: %w", write.inode, ErrInodeGone)
 	case failure.ConditionIndex == sizeConditionIndex:

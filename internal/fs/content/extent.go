@@ -7,15 +7,15 @@ import (
 	"sort"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // ReadFunc is the Read method of a kv.Client or of a kv.Snapshot.
 type ReadFunc func(ctx context.Context, reads ...*wire.Read) ([]*wire.ReadResult, error)
 
 func buildExtentRead(inode uint64, scan *wire.ExtentScan) *wire.Read {
-	return kv.ScanExtents(inode, schema.StatKey(), scan)
+	return kvclient.ScanExtents(inode, schema.StatKey(), scan)
 }
 
 // ScanExtents yields the pages of the extents that scan selects. They are from

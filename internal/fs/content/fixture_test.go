@@ -15,9 +15,9 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/testcluster"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
 const (
@@ -30,7 +30,7 @@ type fixture struct {
 	t       testing.TB
 	ctx     context.Context
 	cluster *testcluster.Cluster
-	kv      *kv.Client
+	kv      *kvclient.Client
 	store   *content.Store
 	inode   uint64
 	stream  *rand.ChaCha8
@@ -45,7 +45,7 @@ func newFixture(tb testing.TB, config testcluster.Config) *fixture {
 	f.cluster = testcluster.Start(tb, config)
 	f.kv = f.cluster.NewClient()
 	f.store, _ = f.startClient()
-	f.commit(kv.Update(f.inode, schema.StatKey(), kv.SetField(schema.StatFieldLinkCount, 1)))
+	f.commit(kvclient.Update(f.inode, schema.StatKey(), kvclient.SetField(schema.StatFieldLinkCount, 1)))
 	return f
 }
 
@@ -200,10 +200,10 @@ func (f *fixture) countStoredBytes() (storedBytes int) {
 // requireCompleteReclamation deletes the file, and expects maintenance to leave no row of it.
 func (f *fixture) requireCompleteReclamation() {
 	f.t.Helper()
-	f.commit(content.BuildReclaim(f.inode), kv.Delete(f.inode, schema.StatKey()))
+	f.commit(content.BuildReclaim(f.inode), kvclient.Delete(f.inode, schema.StatKey()))
 	f.waitUntilIdle()
 	require.Empty(f.t, f.listIntents())
-	results, err := f.kv.Read(f.ctx, kv.ScanKeys(f.inode, nil, nil, 0))
+	results, err := f.kv.Read(f.ctx, kvclient.ScanKeys(f.inode, nil, nil, 0))
 	require.NoError(f.t, err)
 	require.Empty(f.t, results[0].Rows)
 }

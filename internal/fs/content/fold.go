@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -106,8 +106,8 @@ func (s *Store) buildFoldEpilogue(ctx context.Context, inode uint64, page *wire.
 	if !page.IsTruncated {
 		// The guards are the negation of those with which writers set the mark, and
 		// the log orders both, so a header above a threshold is always marked.
-		operations = append(operations, kv.Check(inode, schema.StatKey()).WithoutMark().
-			WithGuards(kv.FieldAtMost(wire.ExtentFieldInlineBytes, foldBytes), kv.FieldAtMost(wire.ExtentFieldInlineCount, foldCount)))
+		operations = append(operations, kvclient.Check(inode, schema.StatKey()).WithoutMark().
+			WithGuards(kvclient.FieldAtMost(wire.ExtentFieldInlineBytes, foldBytes), kvclient.FieldAtMost(wire.ExtentFieldInlineCount, foldCount)))
 	}
 	return operations, nil
 }

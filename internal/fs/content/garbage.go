@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // collectGarbage acts on the garbage records that are older than retentionTime
@@ -40,7 +40,7 @@ func (s *Store) collectGarbage(ctx context.Context, inode uint64, rows []*wire.R
 		return err
 	}
 	// A merge only saves space, so a full disk must not keep the records from going.
-	if err := s.mergeIntents(ctx, inode, garbage.SparseExtents); err != nil && !errors.Is(err, kv.ErrNoSpace) {
+	if err := s.mergeIntents(ctx, inode, garbage.SparseExtents); err != nil && !errors.Is(err, kvclient.ErrNoSpace) {
 		return err
 	}
 	return s.deleteUnchangedRows(ctx, inode, dueRows)
@@ -49,7 +49,7 @@ func (s *Store) collectGarbage(ctx context.Context, inode uint64, rows []*wire.R
 // findOldestView returns the lowest snapshot timestamp of the inode's view leases, or math.MaxInt64.
 func (s *Store) findOldestView(ctx context.Context, inode uint64) (int64, error) {
 	oldestTimestamp := int64(math.MaxInt64)
-	err := s.visitRows(ctx, []*wire.Read{kv.ScanKeys(inode, schema.ViewLeasePrefix(), wire.GetPrefixEnd(schema.ViewLeasePrefix()), 0)},
+	err := s.visitRows(ctx, []*wire.Read{kvclient.ScanKeys(inode, schema.ViewLeasePrefix(), wire.GetPrefixEnd(schema.ViewLeasePrefix()), 0)},
 		func(_ int, row *wire.Row) {
 			oldestTimestamp = min(oldestTimestamp, row.Value.GetField(schema.ViewLeaseFieldTimestamp))
 		})
@@ -71,12 +71,12 @@ func (s *Store) deleteIntents(ctx context.Context, inode uint64, deadExtents []*
 		scans := make([]*wire.Read, len(batch))
 		for index, part := range batch {
 			group, key, endKey := getIntentBounds(inode, part)
-			scans[index] = kv.ScanKeys(group, key, endKey, 0)
+			scans[index] = kvclient.ScanKeys(group, key, endKey, 0)
 		}
 		var deletions []*wire.Operation
 		err := s.visitRows(ctx, scans, func(index int, row *wire.Row) {
 			if containsSource(batch[index], locateIntent(row, batch[index])) {
-				deletions = append(deletions, kv.Delete(row.Group, row.Key))
+				deletions = append(deletions, kvclient.Delete(row.Group, row.Key))
 			}
 		})
 		if err != nil {
@@ -104,7 +104,7 @@ func (s *Store) visitRows(ctx context.Context, scans []*wire.Read, visit func(sc
 				break
 			}
 			nextKey := append(slices.Clip(page.Rows[len(page.Rows)-1].Key), 0)
-			pages, err := s.kv.Read(ctx, kv.ScanKeys(scans[index].Group, nextKey, scans[index].GetScan().EndKey, 0))
+			pages, err := s.kv.Read(ctx, kvclient.ScanKeys(scans[index].Group, nextKey, scans[index].GetScan().EndKey, 0))
 			if err != nil {
 				return err
 			}

@@ -5,7 +5,7 @@ import (
 	"iter"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // Piece is an interval of a file whose bytes one group holds: an inline extent, or the part of an extent within one chunk.

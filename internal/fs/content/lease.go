@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -50,12 +50,12 @@ func (l *viewLease) release() {
 func (s *Store) renewLease(ctx context.Context, inode uint64, timestamp int64, released <-chan struct{}) {
 	key := schema.ViewLeaseKey(s.kv.NewID())
 	for {
-		_, _ = s.kv.CommitIdempotent(ctx, kv.Put(inode, key, &wire.Value{Fields: []int64{schema.ViewLeaseFieldTimestamp: timestamp}}).WithMark())
+		_, _ = s.kv.CommitIdempotent(ctx, kvclient.Put(inode, key, &wire.Value{Fields: []int64{schema.ViewLeaseFieldTimestamp: timestamp}}).WithMark())
 		select {
 		case <-ctx.Done():
 			return
 		case <-released:
-			_, _ = s.kv.CommitIdempotent(ctx, kv.Delete(inode, key))
+			_, _ = s.kv.CommitIdempotent(ctx, kvclient.Delete(inode, key))
 			return
 		case <-time.After(leaseRenewalInterval):
 		}

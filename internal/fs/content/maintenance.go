@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (

@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nereidfs/nereid/internal/buffer"
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/rpc/memnet"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 func TestIntentsOfCrashedWriterAreDeleted(t *testing.T) {
@@ -79,7 +79,7 @@ func TestLateDuplicateOfFreedIntentIsDeleted(t *testing.T) {
 				f.commit(content.BuildTruncate(f.inode, 0)...)
 				f.cluster.WaitUntil("the intent is freed", func() bool { return len(f.listIntents()) == 0 })
 
-				duplicate := kv.Put(intent.Group, intent.Key, &wire.Value{Data: intent.Value.Data}).WithGuards(kv.IsAbsent()).WithMark()
+				duplicate := kvclient.Put(intent.Group, intent.Key, &wire.Value{Data: intent.Value.Data}).WithGuards(kvclient.IsAbsent()).WithMark()
 				require.NoError(t, f.kv.CommitPayload(f.ctx, duplicate, data))
 				require.Len(t, f.listIntents(), 1)
 				if resolvesFirst {

@@ -4,8 +4,8 @@ import (
 	"math"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // BuildTruncate returns the operations that set the size, mtime and ctime of a
@@ -18,13 +18,13 @@ func BuildTruncate(inode uint64, size int64) []*wire.Operation {
 // and set mtime and ctime. The only condition, on the first operation, is that
 // the inode is alive.
 func BuildPunch(inode uint64, offset, endOffset int64) []*wire.Operation {
-	return []*wire.Operation{buildTouch(inode), kv.ClipExtents(inode, schema.StatKey(), offset, endOffset)}
+	return []*wire.Operation{buildTouch(inode), kvclient.ClipExtents(inode, schema.StatKey(), offset, endOffset)}
 }
 
 // BuildReclaim returns the operation that releases every extent of a file. It
 // must precede the deletion of the stat key.
 func BuildReclaim(inode uint64) *wire.Operation {
-	return kv.ClipExtents(inode, schema.StatKey(), 0, math.MaxInt64).WithGuards(kv.Exists())
+	return kvclient.ClipExtents(inode, schema.StatKey(), 0, math.MaxInt64).WithGuards(kvclient.Exists())
 }
 
 // isAlive is the test of requireAlive, for a header that was read.
@@ -34,25 +34,25 @@ func isAlive(header *wire.Value) bool {
 
 // requireAlive fails for an absent stat key, and for one whose reclamation has begun.
 func requireAlive() *wire.Condition {
-	return kv.FieldAtLeast(schema.StatFieldLinkCount, 0)
+	return kvclient.FieldAtLeast(schema.StatFieldLinkCount, 0)
 }
 
 // buildTouch sets mtime and ctime, on condition that the inode is alive.
 func buildTouch(inode uint64) *wire.Operation {
-	return kv.Update(inode, schema.StatKey(),
-		kv.SetFieldToTimestamp(schema.StatFieldModifyTime), kv.SetFieldToTimestamp(schema.StatFieldChangeTime),
+	return kvclient.Update(inode, schema.StatKey(),
+		kvclient.SetFieldToTimestamp(schema.StatFieldModifyTime), kvclient.SetFieldToTimestamp(schema.StatFieldChangeTime),
 	).WithConditions(requireAlive())
 }
 
 func buildResize(inode uint64, size int64) []*wire.Operation {
 	return []*wire.Operation{
-		kv.ClipExtents(inode, schema.StatKey(), size, math.MaxInt64),
-		kv.Update(inode, schema.StatKey(), kv.SetField(wire.ExtentFieldLength, size)),
+		kvclient.ClipExtents(inode, schema.StatKey(), size, math.MaxInt64),
+		kvclient.Update(inode, schema.StatKey(), kvclient.SetField(wire.ExtentFieldLength, size)),
 	}
 }
 
 func buildWriteExtent(inode uint64, write *wire.WriteExtent) *wire.Operation {
-	return kv.WriteExtent(inode, schema.StatKey(), write)
+	return kvclient.WriteExtent(inode, schema.StatKey(), write)
 }
 
 // encodeMessage marshals a message of package wire, which cannot fail.

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // classifyReleases replaces released extents by a garbage record, or by nothing
@@ -44,7 +44,7 @@ func (s *Store) classifyReleases(ctx context.Context, inode uint64, rows []*wire
 		return err
 	}
 	if len(record.DeadExtents)+len(record.SparseExtents) > 0 {
-		put := kv.Put(inode, schema.GarbageRecordKey(newRandomID()), &wire.Value{Data: encodeMessage(&record)}).WithMark()
+		put := kvclient.Put(inode, schema.GarbageRecordKey(newRandomID()), &wire.Value{Data: encodeMessage(&record)}).WithMark()
 		if _, err := s.kv.CommitIdempotent(ctx, put); err != nil {
 			return err
 		}
@@ -83,7 +83,7 @@ func (s *Store) readBoundaryIntents(ctx context.Context, inode uint64, extents [
 	for _, extent := range extents {
 		for _, sourceOffset := range []int64{extent.SourceOffset, getSourceEndOffset(extent) - 1} {
 			prefix := schema.IntentPrefix(inode, extent.SourceId, sourceOffset)
-			reads = append(reads, kv.ScanKeys(schema.GetDataGroup(inode, sourceOffset), wire.AppendOffset(prefix, sourceOffset+1), wire.GetPrefixEnd(prefix), 1))
+			reads = append(reads, kvclient.ScanKeys(schema.GetDataGroup(inode, sourceOffset), wire.AppendOffset(prefix, sourceOffset+1), wire.GetPrefixEnd(prefix), 1))
 		}
 	}
 	results, err := s.kv.Read(ctx, reads...)

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -35,7 +35,7 @@ func (s *Store) resolveCommits(ctx context.Context, inode uint64, rows []*wire.R
 		for _, extent := range record.Extents {
 			for part := range splitSource(extent, schema.ChunkSize) {
 				group, key, endKey := getIntentBounds(inode, part)
-				operations = append(operations, kv.ClearMarks(group, key, endKey, row.Value.Timestamp))
+				operations = append(operations, kvclient.ClearMarks(group, key, endKey, row.Value.Timestamp))
 			}
 		}
 	}
@@ -63,7 +63,7 @@ func (s *Store) settleIntents(ctx context.Context, inode uint64, rows []*wire.Ro
 	var deletions []*wire.Operation
 	for _, row := range rows {
 		if record == nil || row.Value.Timestamp >= record.Timestamp {
-			deletions = append(deletions, kv.Delete(row.Group, row.Key).WithGuards(kv.IsMarked(), kv.IsUnchanged(row.Value)))
+			deletions = append(deletions, kvclient.Delete(row.Group, row.Key).WithGuards(kvclient.IsMarked(), kvclient.IsUnchanged(row.Value)))
 		}
 	}
 	return s.commitByGroup(ctx, deletions)
@@ -76,7 +76,7 @@ func (s *Store) deleteUnchangedRows(ctx context.Context, _ uint64, rows []*wire.
 func buildUnchangedDeletions(rows []*wire.Row) []*wire.Operation {
 	deletions := make([]*wire.Operation, len(rows))
 	for index, row := range rows {
-		deletions[index] = kv.Delete(row.Group, row.Key).WithGuards(kv.IsUnchanged(row.Value))
+		deletions[index] = kvclient.Delete(row.Group, row.Key).WithGuards(kvclient.IsUnchanged(row.Value))
 	}
 	return deletions
 }

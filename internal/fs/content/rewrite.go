@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // maxFragmentCount is the most extents that a rewrite leaves in a run. A run is
@@ -71,7 +71,7 @@ func (s *Store) rewriteSpans(ctx context.Context, inode uint64, page *wire.ReadR
 	if len(spans)+len(trailingOperations) == 0 {
 		return nil
 	}
-	transaction := &wire.Transaction{AnchorGroup: inode, Operations: []*wire.Operation{kv.Check(inode, schema.StatKey(), requireAlive())}}
+	transaction := &wire.Transaction{AnchorGroup: inode, Operations: []*wire.Operation{kvclient.Check(inode, schema.StatKey(), requireAlive())}}
 	if len(spans) > 0 {
 		stage, err := s.beginStaging(ctx, inode)
 		if err != nil {
@@ -95,7 +95,7 @@ func (s *Store) rewriteSpans(ctx context.Context, inode uint64, page *wire.ReadR
 	}
 	transaction.Operations = append(transaction.Operations, trailingOperations...)
 	_, err := s.kv.Commit(ctx, transaction)
-	if _, isInodeGone := errors.AsType[*kv.ConditionError](err); isInodeGone {
+	if _, isInodeGone := errors.AsType[*kvclient.ConditionError](err); isInodeGone {
 		return nil
 	}
 	return err

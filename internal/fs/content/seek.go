@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // seekPageSize keeps a seek cheap in a file with many extents and many holes.

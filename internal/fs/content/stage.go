@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/buffer"
-	"github.com/nereidfs/nereid/internal/clock"
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/slowlog"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // maxPiecesInFlight limits one staging, so that it leaves part of the store's budget to others.
@@ -64,7 +64,7 @@ func (s *staging) end() {
 	s.cancel(ErrTransactionEnded)
 	s.pieces.Wait()
 	s.cancelPieces()
-	if errors.Is(context.Cause(s.ctx), kv.ErrNoSpace) {
+	if errors.Is(context.Cause(s.ctx), kvclient.ErrNoSpace) {
 		ctx, cancel := context.WithTimeout(s.store.lifetime, discardTimeout)
 		defer cancel()
 		_ = s.store.deleteIntents(ctx, s.inode, s.sourceExtents) // Maintenance deletes what remains.
@@ -73,7 +73,7 @@ func (s *staging) end() {
 
 // endPieces follows the end of s.ctx. A canceled piece could still commit, after end has deleted the others.
 func (s *staging) endPieces() {
-	if errors.Is(context.Cause(s.ctx), kv.ErrNoSpace) {
+	if errors.Is(context.Cause(s.ctx), kvclient.ErrNoSpace) {
 		clock.Sleep(s.pieceContext, discardTimeout)
 	}
 	s.cancelPieces()
@@ -91,7 +91,7 @@ func (s *staging) recordExtent(extent *wire.Extent) {
 }
 
 func (s *staging) sendHeartbeats() {
-	ticker := time.NewTicker(kv.HeartbeatInterval)
+	ticker := time.NewTicker(kvclient.HeartbeatInterval)
 	defer ticker.Stop()
 	for {
 		select {
@@ -100,7 +100,7 @@ func (s *staging) sendHeartbeats() {
 		case <-ticker.C:
 		}
 		// After any other error the request may still commit, and the commit reports the truth.
-		if err := s.store.kv.Heartbeat(s.ctx, s.inode, s.id); errors.Is(err, kv.ErrAborted) {
+		if err := s.store.kv.Heartbeat(s.ctx, s.inode, s.id); errors.Is(err, kvclient.ErrAborted) {
 			s.cancel(err)
 		}
 	}
@@ -166,7 +166,7 @@ func (s *staging) releasePiece(piece *buffer.Buffer) {
 // buildIntent is guarded, so that a retry changes neither the timestamp nor the mark of the intent.
 func (s *staging) buildIntent(sourceID uint64, sourceOffset, length int64) *wire.Operation {
 	key := wire.AppendOffset(schema.IntentPrefix(s.inode, sourceID, sourceOffset), sourceOffset+length)
-	return kv.Put(schema.GetDataGroup(s.inode, sourceOffset), key, &wire.Value{Data: s.encodedID}).WithGuards(kv.IsAbsent()).WithMark()
+	return kvclient.Put(schema.GetDataGroup(s.inode, sourceOffset), key, &wire.Value{Data: s.encodedID}).WithGuards(kvclient.IsAbsent()).WithMark()
 }
 
 // waitForPieces returns nil only if every intent is acknowledged.

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nereidfs/nereid/internal/concurrent"
-	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
 
 // NoCache is the Config.CacheBytes of a Store that reads no byte twice.
@@ -50,7 +50,7 @@ var (
 
 // Config holds the dependencies and memory limits of a Store.
 type Config struct {
-	KV *kv.Client
+	KV *kvclient.Client
 	// Logger may be nil.
 	Logger *slog.Logger
 	// StagingBytes limits the bytes that all writes have in flight. 0 selects 48 MiB.
@@ -61,7 +61,7 @@ type Config struct {
 
 // Store reads and writes the bytes of files. It is safe for concurrent use.
 type Store struct {
-	kv            *kv.Client
+	kv            *kvclient.Client
 	logger        *slog.Logger
 	stagingBudget *semaphore.Weighted
 	inlineBudget  *semaphore.Weighted

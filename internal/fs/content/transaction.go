@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // maxTransactionIntervalCount limits the discontiguous intervals and truncations

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // View is a snapshot of a span of a file. It is safe for concurrent use.
@@ -108,7 +108,7 @@ func (v *View) ReadAt(ctx context.Context, destination []byte, offset int64) (in
 		}
 		err := v.store.readExtents(ctx, v.inode, state.extents, destination[:length], offset)
 		switch {
-		case errors.Is(err, kv.ErrBytesMissing):
+		case errors.Is(err, kvclient.ErrBytesMissing):
 			if err := v.replaceSnapshot(ctx, state, err); err != nil {
 				return 0, err
 			}

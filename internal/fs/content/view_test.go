@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs/content"
-	"github.com/nereidfs/nereid/internal/kv"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
 
 func TestLongViewSurvivesOverwrite(t *testing.T) {
@@ -54,7 +54,7 @@ func TestViewWithoutLeaseRestartsOnlyIfNothingWasDelivered(t *testing.T) {
 		f.cluster.Heal()
 
 		_, err = startedView.ReadAt(f.ctx, actual[:mebibyte], 0)
-		require.ErrorIs(t, err, kv.ErrBytesMissing)
+		require.ErrorIs(t, err, kvclient.ErrBytesMissing)
 		_, err = unreadView.ReadAt(f.ctx, actual, 0)
 		require.NoError(t, err)
 		requireSameBytes(t, expected, actual)
@@ -65,10 +65,10 @@ func TestMissingBytesAreNoHole(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 		f.writeRandom(0, 3*mebibyte)
 		lost := f.listIntents()[1]
-		f.commit(kv.Delete(lost.Group, lost.Key))
+		f.commit(kvclient.Delete(lost.Group, lost.Key))
 		time.Sleep(time.Second) // Followers apply the deletion.
 		_, err := f.readSpan(f.store.NewReader(f.inode), 0, 3*mebibyte)
-		require.ErrorIs(t, err, kv.ErrBytesMissing)
+		require.ErrorIs(t, err, kvclient.ErrBytesMissing)
 	})
 }
 
@@ -92,7 +92,7 @@ func TestSequentialReadsPrefetchAndStillSeeLaterWrites(t *testing.T) {
 				// The rest can now come only from the cache.
 				time.Sleep(time.Second)
 				for _, intent := range f.listIntents() {
-					f.commit(kv.Delete(intent.Group, intent.Key))
+					f.commit(kvclient.Delete(intent.Group, intent.Key))
 				}
 				time.Sleep(time.Second)
 				copy(expected[offset+5:], f.writeRandom(offset+5, 300*kibibyte))

@@ -6,8 +6,8 @@ import (
 	"io"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // maxWriteAttemptCount limits how often a write is staged again after an abort.
@@ -52,7 +52,7 @@ func (w *Writer) Write(ctx context.Context, request WriteRequest) (*Result, erro
 	}
 	for attemptCount := 1; ; attemptCount++ {
 		result, err := w.attemptWrite(ctx, request)
-		if !errors.Is(err, kv.ErrAborted) || attemptCount == maxWriteAttemptCount {
+		if !errors.Is(err, kvclient.ErrAborted) || attemptCount == maxWriteAttemptCount {
 			return result, err
 		}
 	}

@@ -15,8 +15,8 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/kv"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 func TestSequentialWritesFormOneExtent(t *testing.T) {
@@ -117,11 +117,11 @@ func TestFailedWriteHasNoEffect(t *testing.T) {
 
 			request = makeRequest(data, 0)
 			request.Operations = []*wire.Operation{
-				kv.Put(f.inode, schema.XattrKey("name"), &wire.Value{}),
-				kv.Check(f.inode, schema.PinKey(1), kv.IsAbsent(), kv.Exists()),
+				kvclient.Put(f.inode, schema.XattrKey("name"), &wire.Value{}),
+				kvclient.Check(f.inode, schema.PinKey(1), kvclient.IsAbsent(), kvclient.Exists()),
 			}
 			_, err = writer.Write(f.ctx, request)
-			require.Equal(t, &kv.ConditionError{OperationIndex: 1, ConditionIndex: 1}, err)
+			require.Equal(t, &kvclient.ConditionError{OperationIndex: 1, ConditionIndex: 1}, err)
 		}
 		f.waitUntilIdle()
 		f.requireContent(expected)
@@ -149,8 +149,8 @@ func TestWriteLimits(t *testing.T) {
 		}
 
 		for _, death := range []*wire.Operation{
-			kv.Update(f.inode, schema.StatKey(), kv.SetField(schema.StatFieldLinkCount, -1)),
-			kv.Delete(f.inode, schema.StatKey()),
+			kvclient.Update(f.inode, schema.StatKey(), kvclient.SetField(schema.StatFieldLinkCount, -1)),
+			kvclient.Delete(f.inode, schema.StatKey()),
 		} {
 			f.commit(death)
 			_, err = writer.Write(f.ctx, makeRequest([]byte("x"), 0))

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/storage"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 const (
@@ -45,7 +45,7 @@ type segment struct {
 // allocator assigns one contiguous extent to each payload. It keeps a free list
 // only for the active segment, and derives that list from the index.
 type allocator struct {
-	engine       *storage.Engine
+	engine       *engine.Engine
 	files        *fileCache
 	segmentBytes int64
 	// canPreallocate reports whether the disk can spare a whole segment.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nereidfs/nereid/internal/metrics"
-	"github.com/nereidfs/nereid/internal/storage"
+	"github.com/nereidfs/nereid/internal/base/metrics"
 	"github.com/nereidfs/nereid/internal/storage/directio"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 type fileCache struct {
 	syncDurations metrics.Histogram
 
-	engine     *storage.Engine
+	engine     *engine.Engine
 	fileSystem vfs.FS
 	directory  string
 

@@ -15,9 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nereidfs/nereid/internal/buffer"
-	"github.com/nereidfs/nereid/internal/storage"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 const (
@@ -76,13 +76,13 @@ func (f *fixture) openMemoryStore(disk *vfs.MemFS, capacityBytes int64) {
 		}
 		return nil
 	}))
-	f.openStore(Config{FS: fileSystem, Directory: "/node/payloads", CapacityBytes: capacityBytes, SegmentBytes: testSegmentBytes}, storage.MinCacheBytes)
+	f.openStore(Config{FS: fileSystem, Directory: "/node/payloads", CapacityBytes: capacityBytes, SegmentBytes: testSegmentBytes}, engine.MinCacheBytes)
 }
 
 func (f *fixture) openStore(config Config, cacheBytes int64) {
 	config.Logger = slog.New(slog.DiscardHandler)
 	var err error
-	config.Engine, err = storage.Open(storage.Config{
+	config.Engine, err = engine.Open(engine.Config{
 		FS: config.FS, Directory: config.Directory + "-engine", CacheBytes: cacheBytes, Logger: config.Logger,
 		OnFatal: func(err error) {
 			if f.onFatal != nil {

@@ -8,14 +8,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nereidfs/nereid/internal/storage"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 func TestIdleEngineFreesDeletedKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const keyCount, valueLength = 100, 32 << 10
 		f := newFixture(t, 0)
-		getKey := func(index uint64) []byte { return storage.EncodeKey(storage.TableLatest, index, nil) }
+		getKey := func(index uint64) []byte { return engine.EncodeKey(engine.TableLatest, index, nil) }
 		for index := range uint64(keyCount) {
 			require.NoError(t, f.engine.Set(getKey(index), generatePayload(index, valueLength).data.Bytes(), pebble.NoSync))
 		}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/nereidfs/nereid/internal/storage"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // recordKind is the byte that follows storage.TablePayload in a key.
@@ -32,7 +32,7 @@ const kindPrefixLength = 2
 
 // encodeNumericKey returns a key, or a key prefix, of big-endian numbers.
 func encodeNumericKey(kind recordKind, numbers ...uint64) []byte {
-	key := append(make([]byte, 0, kindPrefixLength+8*len(numbers)), byte(storage.TablePayload), byte(kind))
+	key := append(make([]byte, 0, kindPrefixLength+8*len(numbers)), byte(engine.TablePayload), byte(kind))
 	for _, number := range numbers {
 		key = binary.BigEndian.AppendUint64(key, number)
 	}
@@ -131,7 +131,7 @@ func putLocation(batch *pebble.Batch, location *wire.PayloadLocation) error {
 	return errors.Join(
 		batch.Set(encodeLocationKey(location.Reference.GetID()), value, nil),
 		batch.Set(encodeNumericKey(kindExtent, location.SegmentId, uint64(location.Offset)), binary.BigEndian.AppendUint32(nil, uint32(length)), nil),
-		storage.AddToCounter(batch, encodeNumericKey(kindSegment, location.SegmentId), length))
+		engine.AddToCounter(batch, encodeNumericKey(kindSegment, location.SegmentId), length))
 }
 
 // deleteLocation is the inverse of putLocation.
@@ -139,7 +139,7 @@ func deleteLocation(batch *pebble.Batch, location *wire.PayloadLocation) error {
 	return errors.Join(
 		batch.Delete(encodeLocationKey(location.Reference.GetID()), nil),
 		batch.Delete(encodeNumericKey(kindExtent, location.SegmentId, uint64(location.Offset)), nil),
-		storage.AddToCounter(batch, encodeNumericKey(kindSegment, location.SegmentId), -getExtent(location).length))
+		engine.AddToCounter(batch, encodeNumericKey(kindSegment, location.SegmentId), -getExtent(location).length))
 }
 
 // readExtents returns the recorded extents of a segment.
@@ -160,7 +160,7 @@ func readSegmentCounters(reader pebble.Reader) (map[uint64]int64, error) {
 	counters := make(map[uint64]int64)
 	var decodeErr error
 	err := scanRecords(reader, getPrefixBounds(encodeNumericKey(kindSegment)), func(key, value []byte) bool {
-		counters[decodeLastNumber(key)], decodeErr = storage.DecodeCounter(value)
+		counters[decodeLastNumber(key)], decodeErr = engine.DecodeCounter(value)
 		return decodeErr == nil
 	})
 	return counters, errors.Join(err, decodeErr)

@@ -9,13 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nereidfs/nereid/internal/storage"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // FuzzIndexRecords stores one value as each kind of record.
 func FuzzIndexRecords(f *testing.F) {
-	engine, err := storage.Open(storage.Config{FS: vfs.NewMem(), Directory: "/engine", CacheBytes: storage.MinCacheBytes, Logger: slog.New(slog.DiscardHandler)})
+	engine, err := engine.Open(engine.Config{FS: vfs.NewMem(), Directory: "/engine", CacheBytes: engine.MinCacheBytes, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(f, err)
 	defer func() { require.NoError(f, engine.Close()) }()
 	seed, err := (&wire.PayloadLocation{Reference: wire.NewPayloadReference([]byte("data")), SegmentId: 1}).MarshalVT()

@@ -1,6 +1,6 @@
 package payload
 
-import "github.com/nereidfs/nereid/internal/metrics"
+import "github.com/nereidfs/nereid/internal/base/metrics"
 
 // WriteMetrics writes the metrics of the exchange and of its store.
 func (e *Exchange) WriteMetrics(w metrics.Writer) {

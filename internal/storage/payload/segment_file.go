@@ -11,15 +11,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/nereidfs/nereid/internal/metrics"
-	"github.com/nereidfs/nereid/internal/storage"
+	"github.com/nereidfs/nereid/internal/base/metrics"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // segmentFile is an open segment. The operations that vfs.File lacks apply only
 // to a file with a descriptor; an in-memory file needs none of them.
 type segmentFile struct {
 	vfs.File
-	engine        *storage.Engine
+	engine        *engine.Engine
 	syncDurations *metrics.Histogram
 	// userCount is guarded by fileCache.mutex.
 	userCount int

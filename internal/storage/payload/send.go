@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/buffer"
-	"github.com/nereidfs/nereid/internal/certificate"
-	"github.com/nereidfs/nereid/internal/rpc"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // The request of each method is a wire.PayloadReference.

@@ -13,10 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nereidfs/nereid/internal/buffer"
-	"github.com/nereidfs/nereid/internal/clock"
-	"github.com/nereidfs/nereid/internal/storage"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 const (
@@ -43,7 +43,7 @@ var (
 
 // Config configures a Store.
 type Config struct {
-	Engine    *storage.Engine
+	Engine    *engine.Engine
 	FS        vfs.FS
 	Directory string
 	// CapacityBytes limits the payloads and the engine together. Zero selects
@@ -59,7 +59,7 @@ type Config struct {
 // Store holds the payloads of one node. Its methods may be called concurrently.
 type Store struct {
 	config     Config
-	engine     *storage.Engine
+	engine     *engine.Engine
 	files      *fileCache
 	allocator  *allocator
 	readBudget *semaphore.Weighted
@@ -88,7 +88,7 @@ func Open(config Config) (*Store, error) {
 	if config.CapacityBytes < 0 {
 		return nil, fmt.Errorf("CapacityBytes is %d, expected zero or more", config.CapacityBytes)
 	}
-	if err := storage.CreateDirectory(config.FS, config.Directory); err != nil {
+	if err := engine.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, err
 	}
 	s := &Store{config: config, engine: config.Engine, readBudget: semaphore.NewWeighted(maxReadBytes), entries: make(map[wire.PayloadID]*entry)}

@@ -3,8 +3,8 @@ package wal
 import (
 	"encoding/binary"
 
-	"github.com/nereidfs/nereid/internal/buffer"
-	"github.com/nereidfs/nereid/internal/wire"
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // A frame is a header, records, and zeros up to a multiple of blockBytes, so a write

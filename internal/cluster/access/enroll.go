@@ -1,0 +1,107 @@
+package access
+
+import (
+	"context"
+	"crypto"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// Applicant describes a machine that obtains a credential.
+type Applicant struct {
+	Name string
+	// Address is where a node will be reached. It is empty for the other roles.
+	Address string
+}
+
+// CreateAuthority generates the CA of a new cluster and writes its registry to
+// dataDirectory. It returns the credential of the first node, and a token for the others.
+func CreateAuthority(dataDirectory string, first Applicant, tokenLifetime time.Duration) (*certificate.Credential, Token, error) {
+	authority, err := certificate.GenerateAuthority()
+	if err := errors.Join(err, validateName(first.Name)); err != nil {
+		return nil, Token{}, err
+	}
+	token, record, err := generateToken(authority.GetFingerprint(), certificate.RoleNode, tokenLifetime)
+	if err != nil {
+		return nil, Token{}, err
+	}
+	token.Addresses = []string{first.Address}
+	credential, err := authority.IssueCredential(setLifetime(certificate.Identity{ID: generateID(), Name: first.Name, Role: certificate.RoleNode}, DefaultCertificateLifetime))
+	if err != nil {
+		return nil, Token{}, err
+	}
+	registry := newRegistry(dataDirectory, authority)
+	registry.merge(record)
+	return credential, Token{token}, registry.save()
+}
+
+// Join presents token to one of addresses. It returns a new credential and the addresses of some nodes.
+func Join(ctx context.Context, network rpc.Network, addresses []string, token Token, applicant Applicant) (*certificate.Credential, []string, error) {
+	if err := validateName(applicant.Name); err != nil {
+		return nil, nil, err
+	}
+	return enroll(ctx, network, certificate.NewJoinTLS(token.GetFingerprint()), addresses, methodJoin, func(publicKey []byte) rpc.Message {
+		return &wire.JoinRequest{
+			TokenId: token.content.Id, TokenSecret: token.content.Secret,
+			Name: applicant.Name, Address: applicant.Address, PublicKey: publicKey, ApplicantTime: time.Now().Unix(),
+		}
+	})
+}
+
+// enroll generates a key, and has a node certify it.
+func enroll(
+	ctx context.Context, network rpc.Network, tlsConfig *tls.Config, addresses []string, method rpc.Method, buildRequest func(publicKey []byte) rpc.Message,
+) (*certificate.Credential, []string, error) {
+	key, err := certificate.GenerateKey()
+	if err != nil {
+		return nil, nil, err
+	}
+	publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
+	if err != nil {
+		return nil, nil, err
+	}
+	client := rpc.NewClient(rpc.ClientConfig{Network: network, TLS: tlsConfig})
+	defer client.Close()
+	var response wire.EnrollmentResponse
+	if err := callAnyNode(ctx, client, addresses, method, buildRequest(publicKey), &response); err != nil {
+		return nil, nil, err
+	}
+	credential, err := decodeEnrollment(&response, key)
+	if err != nil {
+		return nil, nil, fmt.Errorf("decode the issued certificate: %w", err)
+	}
+	if err := checkClockOffset(time.Now(), credential.GetIdentity().IssueTime); err != nil {
+		return nil, nil, err
+	}
+	return credential, response.Addresses, nil
+}
+
+func checkClockOffset(applicantTime, nodeTime time.Time) error {
+	if applicantTime.Sub(nodeTime).Abs() > certificate.MaxClockOffset {
+		return fmt.Errorf("clock skew: the clock of this machine shows %s, and that of the node %s: synchronize the clocks",
+			certificate.FormatTime(applicantTime), certificate.FormatTime(nodeTime))
+	}
+	return nil
+}
+
+func decodeEnrollment(response *wire.EnrollmentResponse, key crypto.Signer) (*certificate.Credential, error) {
+	issued, err := x509.ParseCertificate(response.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	var authority certificate.Authority
+	if authority.Certificate, err = x509.ParseCertificate(response.AuthorityCertificate); err == nil && len(response.AuthorityKey) > 0 {
+		authority.Key, err = certificate.DecodeKey(response.AuthorityKey)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return certificate.NewCredential(authority, issued, key)
+}

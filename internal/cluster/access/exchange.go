@@ -1,0 +1,97 @@
+package access
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	exchangeInterval    = time.Second
+	exchangeTimeout     = 5 * time.Second
+	exchangeConcurrency = 64
+	// startPeerCount is how many seeds, and how many peers from the registry, a starting node asks.
+	startPeerCount = 4
+)
+
+// Run keeps the registry in agreement with those of the peers until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	seeds := slices.DeleteFunc(slices.Clone(s.config.SeedAddresses), func(address string) bool { return address == s.address })
+	addresses := append(s.SamplePeers(startPeerCount), seeds[:min(startPeerCount, len(seeds))]...)
+	slices.Sort(addresses)
+	s.exchangeWithNodes(ctx, slices.Compact(addresses))
+	close(s.synchronized)
+	s.server.RecheckClients()
+
+	for roundIndex := 0; clock.Sleep(ctx, exchangeInterval); roundIndex++ {
+		s.registry.removeObsoleteRecords()
+		s.recordSelf()
+		// A seed is needed only if the registry is lost, or all addresses in it have changed.
+		peers := s.SamplePeers(1)
+		if !slices.ContainsFunc(s.exchangeWithNodes(ctx, peers), isConfirmed) && len(seeds) > 0 {
+			s.exchangeWithNodes(ctx, []string{seeds[roundIndex%len(seeds)]})
+		}
+	}
+}
+
+// exchangeResult is the outcome of an exchange with one node.
+type exchangeResult struct {
+	address string
+	// credentialID is 0 unless the node has answered, and so has stored this node's records.
+	credentialID certificate.ID
+}
+
+func isConfirmed(result exchangeResult) bool { return result.credentialID != 0 }
+
+// exchangeWithNodes gives this node and each of addresses the records of the other.
+// changes are sent in advance, which usually saves the transfer of all records.
+func (s *Service) exchangeWithNodes(ctx context.Context, addresses []string, changes ...*wire.AccessRecord) []exchangeResult {
+	return concurrent.Map(addresses, exchangeConcurrency, func(address string) exchangeResult {
+		credentialID, err := s.exchangeWithNode(ctx, address, changes)
+		if errors.Is(err, rpc.ErrRevoked) {
+			s.config.OnRevoked(err)
+		}
+		return exchangeResult{address, credentialID}
+	})
+}
+
+func (s *Service) exchangeWithNode(ctx context.Context, address string, changes []*wire.AccessRecord) (certificate.ID, error) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	var response wire.ExchangeAccessResponse
+	request := &wire.ExchangeAccessRequest{Records: changes, Digest: s.registry.getSnapshot().digest}
+	if _, err := s.client.Call(ctx, address, methodExchange, request, &response, nil); err != nil {
+		return 0, err
+	}
+	if err := s.applyRecords(response.Records...); err != nil {
+		s.config.Logger.Warn("keeping tokens and revocations only in memory", "error", err)
+	}
+	if snapshot := s.registry.getSnapshot(); !bytes.Equal(snapshot.digest, response.Digest) {
+		request = &wire.ExchangeAccessRequest{Records: snapshot.records, Digest: snapshot.digest}
+		if _, err := s.client.Call(ctx, address, methodExchange, request, nil, nil); err != nil {
+			return 0, err
+		}
+	}
+	return certificate.ID(response.CredentialId), nil
+}
+
+func (s *Service) handleExchange(_ context.Context, request *wire.ExchangeAccessRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	if err := s.applyRecords(request.Records...); err != nil && len(request.Records) > 0 {
+		return nil, nil, err
+	}
+	snapshot := s.registry.getSnapshot()
+	response := &wire.ExchangeAccessResponse{Digest: snapshot.digest, CredentialId: uint64(s.config.Credential.GetIdentity().ID)}
+	if !bytes.Equal(snapshot.digest, request.Digest) {
+		response.Records = snapshot.records
+	}
+	return response, nil, nil
+}

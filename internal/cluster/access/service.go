@@ -1,0 +1,163 @@
+package access
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// DefaultCertificateLifetime leaves two months to repair a renewal that fails.
+const DefaultCertificateLifetime = 90 * 24 * time.Hour
+
+// ErrServerRevoked differs from rpc.ErrRevoked, which refers to the caller's own credential.
+var ErrServerRevoked = errors.New("the credential of the server is revoked")
+
+var (
+	methodCheckAccess = rpc.Method{ID: 80, Name: "check access", Class: rpc.ClassRequest}
+	methodJoin        = rpc.Method{ID: 81, Name: "join", Class: rpc.ClassRequest, IsEnrollment: true}
+	methodRenew       = rpc.Method{ID: 82, Name: "renew certificate", Class: rpc.ClassRequest, IsEnrollment: true}
+	methodExchange    = rpc.Method{ID: 83, Name: "exchange access records", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
+	methodCreateToken = rpc.Method{ID: 84, Name: "create token", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
+	methodListRecords = rpc.Method{ID: 85, Name: "list access records", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
+	methodRevoke      = rpc.Method{ID: 86, Name: "revoke", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
+)
+
+// ServiceConfig configures a Service.
+type ServiceConfig struct {
+	// Credential is that of the node.
+	Credential    *certificate.Credential
+	DataDirectory string
+	// SeedAddresses are nodes to exchange records with, besides those in the registry.
+	SeedAddresses []string
+	// CertificateLifetime applies to the certificates that this node issues.
+	CertificateLifetime time.Duration
+	Logger              *slog.Logger
+	// OnRevoked is called when the node learns that its own credential is revoked.
+	OnRevoked func(error)
+	// ListLiveAddresses returns the value of wire.CheckAccessResponse.LiveAddresses.
+	ListLiveAddresses func() []string
+}
+
+// Service is the part of a node that admits clients, issues certificates and keeps the registry.
+type Service struct {
+	config   ServiceConfig
+	registry *registry
+	// synchronized is closed after the first exchanges with the peers.
+	synchronized chan struct{}
+
+	// These fields are set by Attach.
+	server  *rpc.Server
+	client  *rpc.Client
+	address string
+}
+
+// OpenService loads the registry. The caller passes AdmitPeer to its server and
+// AdmitNode to its client, and then calls Attach and Run.
+func OpenService(config ServiceConfig) (*Service, error) {
+	s := &Service{config: config, registry: newRegistry(config.DataDirectory, config.Credential.GetAuthority()), synchronized: make(chan struct{})}
+	if err := s.registry.load(); errors.Is(err, errRegistryDamaged) {
+		config.Logger.Warn("restoring the tokens and revocations from the peers", "error", err)
+	} else if err != nil {
+		return nil, err
+	}
+	return s, s.checkRevocation(config.Credential.GetIdentity())
+}
+
+// Attach registers the handlers. address is where the node's peers reach it.
+func (s *Service) Attach(server *rpc.Server, client *rpc.Client, address string) {
+	s.server, s.client, s.address = server, client, address
+	s.recordSelf()
+	rpc.Handle(server, methodCheckAccess, s.handleCheckAccess)
+	rpc.Handle(server, methodJoin, s.handleJoin)
+	rpc.Handle(server, methodRenew, s.handleRenew)
+	rpc.Handle(server, methodExchange, s.handleExchange)
+	rpc.Handle(server, methodCreateToken, s.handleCreateToken)
+	rpc.Handle(server, methodListRecords, s.handleListRecords)
+	rpc.Handle(server, methodRevoke, s.handleRevoke)
+}
+
+// AdmitPeer is rpc.ServerConfig.AdmitPeer. After a start, every client but a node
+// waits until this node has asked its peers for the revocations that it has missed.
+func (s *Service) AdmitPeer(peer certificate.Peer) error {
+	if peer.Role != certificate.RoleNode {
+		<-s.synchronized
+	}
+	if peer.Role == "" {
+		return nil
+	}
+	s.registry.merge(buildCredentialRecord(peer.Identity))
+	return s.checkRevocation(peer.Identity)
+}
+
+// AdmitNode refuses a server whose credential is revoked.
+func (s *Service) AdmitNode(node certificate.Identity) error {
+	if s.checkRevocation(node) != nil {
+		return fmt.Errorf("%w: %v", ErrServerRevoked, node)
+	}
+	return nil
+}
+
+func (s *Service) checkRevocation(identity certificate.Identity) error {
+	if revocationTime := s.registry.findRecord(KindCredential, identity.ID).GetRevocationTime(); revocationTime != 0 {
+		return fmt.Errorf("%w: an administrator revoked %v at %s; run 'nereid join' with a new token", rpc.ErrRevoked, identity, formatTime(revocationTime))
+	}
+	return nil
+}
+
+// recordSelf puts the node's current certificate and address in the registry.
+func (s *Service) recordSelf() {
+	identity := s.config.Credential.GetIdentity()
+	record := buildCredentialRecord(identity)
+	if known := s.registry.findRecord(KindCredential, identity.ID); known.GetAddress() != s.address {
+		record.Address, record.AddressVersion = s.address, known.GetAddressVersion()+1
+	}
+	s.registry.merge(record)
+}
+
+// applyRecords merges records and enforces their revocations. It then makes them durable.
+func (s *Service) applyRecords(records ...*wire.AccessRecord) error {
+	if s.registry.merge(records...) {
+		select {
+		case <-s.synchronized:
+			s.server.RecheckClients()
+		default: // AdmitPeer would block, and Run rechecks.
+		}
+	}
+	err := s.registry.save()
+	if revocation := s.checkRevocation(s.config.Credential.GetIdentity()); revocation != nil {
+		s.config.OnRevoked(revocation)
+	}
+	return err
+}
+
+// ListNodeAddresses returns the addresses of the machines that have joined as nodes and are not revoked.
+func (s *Service) ListNodeAddresses() []string { return s.registry.listNodeAddresses() }
+
+// SamplePeers returns up to count random addresses of other nodes.
+func (s *Service) SamplePeers(count int) []string {
+	addresses := s.listPeers()
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses[:min(count, len(addresses))]
+}
+
+// sampleNodes returns up to count addresses for a client, this node's first.
+func (s *Service) sampleNodes(count int) []string {
+	return append([]string{s.address}, s.SamplePeers(count-1)...)
+}
+
+func (s *Service) listPeers() []string {
+	return slices.DeleteFunc(s.ListNodeAddresses(), func(address string) bool { return address == s.address })
+}
+
+func getCallerName(ctx context.Context) string {
+	caller, _ := rpc.GetPeerIdentity(ctx)
+	return caller.String()
+}

@@ -1,0 +1,73 @@
+// Package connection assembles the client side of a cluster from a configuration:
+// the RPC client with its certificates, the store client and the filesystem.
+package connection
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+)
+
+// Connection is a session with a cluster.
+type Connection struct {
+	KV *kvclient.Client
+	// FileSystem is nil with Options.OmitsSession.
+	FileSystem *fs.FileSystem
+	client     *Client
+}
+
+// Options configures a Connection.
+type Options struct {
+	Network rpc.Network
+	Logger  *slog.Logger
+	// UsesLeases is kv.Config.UsesLeases.
+	UsesLeases bool
+	// OmitsSession connects to the store only, so that an idle connection sends no heartbeats.
+	OmitsSession bool
+	// Name follows the host name in the lists of clients. It defaults to the program and its process ID.
+	Name string
+}
+
+// Open connects to the cluster that client describes.
+func Open(ctx context.Context, client config.Client, options Options) (*Connection, error) {
+	hostName, _ := os.Hostname()
+	options.Name = hostName + ":" + cmp.Or(options.Name, fmt.Sprintf("%s[%d]", filepath.Base(os.Args[0]), os.Getpid()))
+	dialed, err := Dial(ctx, client, options)
+	if err != nil {
+		return nil, err
+	}
+	kvConfig := kvclient.Config{RPC: dialed.RPC, SeedAddresses: dialed.Addresses, Timeout: client.Timeout, UsesLeases: options.UsesLeases, Logger: options.Logger}
+	if identity := dialed.Credential.GetIdentity(); identity.Role == certificate.RoleReadOnly {
+		kvConfig.OwnerID = uint64(identity.ID)
+	}
+	kvClient := kvclient.New(kvConfig)
+	var fileSystem *fs.FileSystem
+	if err = fs.WaitUntilFormatted(ctx, kvClient); err == nil && !options.OmitsSession {
+		fileSystem, err = fs.Open(ctx, fs.Config{KV: kvClient, Logger: options.Logger})
+	}
+	if err != nil {
+		kvClient.Close()
+		dialed.Close()
+		return nil, fmt.Errorf("connect to the cluster at %s: %w", strings.Join(dialed.Addresses, ", "), err)
+	}
+	return &Connection{KV: kvClient, FileSystem: fileSystem, client: dialed}, nil
+}
+
+// Close ends the session, which releases its open files and locks.
+func (c *Connection) Close() {
+	if c.FileSystem != nil {
+		c.FileSystem.Close()
+	}
+	c.KV.Close()
+	c.client.Close()
+}

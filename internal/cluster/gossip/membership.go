@@ -1,0 +1,185 @@
+package gossip
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// suspicionTimeout is how long a node has to refute a suspicion. One peer
+// with a broken link therefore cannot make a node unreachable for the others.
+const suspicionTimeout = 1500 * time.Millisecond
+
+// Liveness is the local opinion about a node.
+type Liveness uint32
+
+const (
+	// Live is a node that answers.
+	Live Liveness = iota
+	// Unreachable is a node that does not answer, and is expected to return.
+	Unreachable
+	// Lost is a node that was unreachable for Config.LossTimeout, or whose address
+	// another node has taken. It becomes Live again if it returns.
+	Lost
+)
+
+// String returns "live", "unreachable" or "lost".
+func (l Liveness) String() string {
+	switch l {
+	case Live:
+		return "live"
+	case Unreachable:
+		return "unreachable"
+	default:
+		return "lost"
+	}
+}
+
+// Member is a node with its liveness. Record is immutable.
+type Member struct {
+	Record   *wire.NodeRecord
+	Liveness Liveness
+}
+
+// memberEntry is the cached state of one node.
+type memberEntry struct {
+	record *wire.NodeRecord
+	// changeTime is when record arrived.
+	changeTime time.Time
+}
+
+func isAnswering(record *wire.NodeRecord) bool {
+	return record.Version > 0 && !record.IsSuspected
+}
+
+// ListMembers returns every known node, this one included, in order of node ID.
+func (d *Directory) ListMembers() []Member {
+	members := d.listUnorderedMembers()
+	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.Record.NodeId, b.Record.NodeId) })
+	return members
+}
+
+func (d *Directory) listUnorderedMembers() []Member {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	members := make([]Member, 0, len(d.members))
+	for _, entry := range d.members {
+		members = append(members, Member{Record: entry.record, Liveness: d.getLivenessLocked(entry)})
+	}
+	return members
+}
+
+// FindMember returns the node nodeID, if it is known.
+func (d *Directory) FindMember(nodeID uint64) (Member, bool) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	entry, isKnown := d.members[nodeID]
+	if !isKnown {
+		return Member{}, false
+	}
+	return Member{Record: entry.record, Liveness: d.getLivenessLocked(entry)}, true
+}
+
+// ResolveAddress returns the last known address of the node nodeID.
+func (d *Directory) ResolveAddress(nodeID uint64) (string, bool) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	entry, isKnown := d.members[nodeID]
+	return entry.record.GetAddress(), isKnown
+}
+
+func (d *Directory) getLivenessLocked(entry memberEntry) Liveness {
+	if isAnswering(entry.record) {
+		return Live
+	}
+	switch age := time.Since(entry.changeTime); {
+	case d.isReplacedLocked(entry.record):
+		return Lost
+	case entry.record.Version > 0 && age < suspicionTimeout:
+		return Live
+	case age < d.config.LossTimeout, entry.record.Mode.GetValue() == wire.NodeMode_DRAINED && age < DrainedLossTimeout:
+		return Unreachable
+	default:
+		return Lost
+	}
+}
+
+// isReplacedLocked reports whether another node answers at the address of record, which must be one that does not answer.
+func (d *Directory) isReplacedLocked(record *wire.NodeRecord) bool {
+	return d.answeringCounts[record.Address] > 0
+}
+
+// mergeRecordLocked keeps record if it is newer than the cached one.
+func (d *Directory) mergeRecordLocked(record *wire.NodeRecord, sourceSessionID uint64) {
+	if record.GetNodeId() == 0 {
+		return
+	}
+	d.mergeModeLocked(record.NodeId, record.Mode)
+	cached := d.members[record.NodeId].record
+	if compareModes(record.Mode, cached.GetMode()) < 0 {
+		record, sourceSessionID = replaceMode(record, cached.Mode), 0
+	}
+	isNewer := cached == nil || record.Version > cached.Version
+	addsSuspicion := !isNewer && record.Version == cached.Version && record.IsSuspected && !cached.IsSuspected
+	switch {
+	case !isNewer && !addsSuspicion:
+	case record.NodeId == d.nodeID:
+		refutation := cached.CloneVT()
+		refutation.Version = record.Version + 1
+		d.storeRecordLocked(refutation, 0)
+	case addsSuspicion:
+		d.storeRecordLocked(markSuspected(cached), sourceSessionID)
+	case record.Address == d.config.Self.Address && !record.IsSuspected:
+		// That node cannot be listening at the address of this one.
+		d.storeRecordLocked(markSuspected(record), 0)
+	default:
+		d.storeRecordLocked(record, sourceSessionID)
+	}
+}
+
+func markSuspected(record *wire.NodeRecord) *wire.NodeRecord {
+	suspected := record.CloneVT()
+	suspected.IsSuspected = true
+	return suspected
+}
+
+func (d *Directory) storeRecordLocked(record *wire.NodeRecord, sourceSessionID uint64) {
+	previous := d.members[record.NodeId].record
+	if previous != nil && isAnswering(previous) {
+		if d.answeringCounts[previous.Address]--; d.answeringCounts[previous.Address] == 0 {
+			delete(d.answeringCounts, previous.Address)
+		}
+	}
+	if isAnswering(record) {
+		d.answeringCounts[record.Address]++
+	}
+	d.members[record.NodeId] = memberEntry{record: record, changeTime: time.Now()}
+	d.appendChangeLocked(change{node: record, sourceSessionID: sourceSessionID})
+
+	if previous == nil || previous.Address != record.Address || previous.FailureDomain != record.FailureDomain {
+		signal(d.addressSignal)
+	}
+	if previous == nil || previous.IsSuspected != record.IsSuspected {
+		signal(d.topologySignal)
+	}
+}
+
+// suspectNode marks record as suspected, unless the node has published a newer one.
+func (d *Directory) suspectNode(record *wire.NodeRecord) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.mergeRecordLocked(markSuspected(record), 0)
+}
+
+// ListPeers returns the ID, address, failure domain and mode of every known node. A
+// directory that starts from them can reach the cluster.
+func (d *Directory) ListPeers() []*wire.NodeRecord {
+	var peers []*wire.NodeRecord
+	for _, member := range d.ListMembers() {
+		record := member.Record
+		peers = append(peers, &wire.NodeRecord{NodeId: record.NodeId, Address: record.Address, FailureDomain: record.FailureDomain, Mode: record.Mode})
+	}
+	return peers
+}

@@ -1,0 +1,78 @@
+package gossip
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// DrainedLossTimeout is the least time for which a drained node is Unreachable before it is Lost. It allows for a reboot.
+const DrainedLossTimeout = 30 * time.Minute
+
+// GetMode returns what an administrator has decided for the node.
+func (m Member) GetMode() wire.NodeMode_Value { return m.Record.GetMode().GetValue() }
+
+// GetOwnMode returns the mode of this node.
+func (d *Directory) GetOwnMode() wire.NodeMode_Value {
+	self, _ := d.FindMember(d.nodeID)
+	return self.GetMode()
+}
+
+// SetMode publishes a new mode of the node nodeID, if that is known.
+func (d *Directory) SetMode(nodeID uint64, value wire.NodeMode_Value) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	// The wall clock usually orders the changes that were made on two sides of a partition.
+	version := max(d.members[nodeID].record.GetMode().GetVersion()+1, uint64(time.Now().UnixMicro()))
+	d.mergeModeLocked(nodeID, &wire.NodeMode{Value: value, Version: version})
+}
+
+// mergeModeLocked keeps mode if it is newer than the cached one. It leaves the time of a suspicion unchanged.
+func (d *Directory) mergeModeLocked(nodeID uint64, mode *wire.NodeMode) {
+	entry, isKnown := d.members[nodeID]
+	if !isKnown || compareModes(mode, entry.record.Mode) <= 0 {
+		return
+	}
+	entry.record = replaceMode(entry.record, mode)
+	d.members[nodeID] = entry
+	d.appendChangeLocked(change{node: entry.record})
+	signal(d.addressSignal)
+	if nodeID == d.nodeID && IsDeclaredLost(entry.record) {
+		signal(d.lossSignal)
+	}
+}
+
+// DeclareLost durably decommissions the known ones of nodeIDs with the highest version, which no later change supersedes.
+func (d *Directory) DeclareLost(nodeIDs []uint64) error {
+	d.mutex.Lock()
+	for _, nodeID := range nodeIDs {
+		d.mergeModeLocked(nodeID, &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED, Version: math.MaxUint64})
+	}
+	d.mutex.Unlock()
+	return d.savePeers()
+}
+
+// IsDeclaredLost reports whether the node's ranges may have been recovered without it.
+func IsDeclaredLost(record *wire.NodeRecord) bool {
+	return record.GetMode().GetVersion() == math.MaxUint64
+}
+
+// WatchOwnLoss returns a channel that receives a value when this node learns that it is declared lost.
+func (d *Directory) WatchOwnLoss() <-chan struct{} { return d.lossSignal }
+
+func compareModes(a, b *wire.NodeMode) int {
+	return cmp.Or(cmp.Compare(a.GetVersion(), b.GetVersion()), cmp.Compare(a.GetValue(), b.GetValue()))
+}
+
+func replaceMode(record *wire.NodeRecord, mode *wire.NodeMode) *wire.NodeRecord {
+	record = record.CloneVT()
+	record.Mode = mode
+	return record
+}
+
+// HasLeft reports whether the node is not expected to return.
+func (m Member) HasLeft() bool {
+	return m.Liveness == Lost || m.Liveness == Unreachable && m.GetMode() == wire.NodeMode_DECOMMISSIONED
+}

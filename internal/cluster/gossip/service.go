@@ -1,0 +1,45 @@
+package gossip
+
+import (
+	"context"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// maxLocateRouteCount bounds one LocateResponse, and applies when the request has no limit.
+const maxLocateRouteCount = 4096
+
+func (d *Directory) registerHandlers() {
+	rpc.Handle(d.config.Server, methodGossip, d.handleGossip)
+	rpc.Handle(d.config.Server, kvclient.MethodLocate, func(_ context.Context, request *wire.LocateRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+		return d.locateRoutes(request), nil, nil
+	})
+	rpc.Handle(d.config.Server, kvclient.MethodGetSpace, func(context.Context, *wire.SpaceRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+		return d.GetSpace(), nil, nil
+	})
+}
+
+func (d *Directory) locateRoutes(request *wire.LocateRequest) *wire.LocateResponse {
+	routeLimit := maxLocateRouteCount
+	if request.RouteLimit != 0 {
+		routeLimit = min(routeLimit, int(request.RouteLimit))
+	}
+	response := &wire.LocateResponse{}
+	isListed := map[uint64]bool{}
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	d.routes.Ascend(request.FirstGroup, func(route *wire.Route) bool {
+		response.Routes = append(response.Routes, route)
+		for _, replica := range route.Range.Replicas {
+			if entry, isKnown := d.members[replica.NodeId]; isKnown && !isListed[replica.NodeId] {
+				isListed[replica.NodeId] = true
+				response.Addresses = append(response.Addresses, &wire.NodeAddress{NodeId: replica.NodeId, Address: entry.record.Address})
+			}
+		}
+		return len(response.Routes) < routeLimit
+	})
+	return response
+}

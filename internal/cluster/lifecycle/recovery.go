@@ -1,0 +1,165 @@
+package lifecycle
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// RecoveryPlan is what Recover does. It has no step if every range has a majority.
+type RecoveryPlan struct {
+	LostNodes []*wire.NodeRecord
+	// Survivors holds the nodes that answered, by ID.
+	Survivors map[uint64]*wire.NodeRecord
+	Steps     []*wire.RecoveryStep
+}
+
+// survey is the state of the nodes that answer.
+type survey struct {
+	nodes       map[uint64]*wire.NodeRecord
+	routes      []*wire.RangeDescriptor
+	inventories map[uint64]*wire.Inventory
+}
+
+// PlanRecovery changes nothing. lostNames must name every node that does not answer and may hold a replica.
+func (o *Operator) PlanRecovery(ctx context.Context, lostNames []string) (*RecoveryPlan, error) {
+	s, err := o.surveyNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	plan := &RecoveryPlan{Survivors: map[uint64]*wire.NodeRecord{}}
+	if plan.LostNodes, err = s.selectLostNodes(lostNames); err != nil {
+		return nil, err
+	}
+	survivorIDs := slices.Sorted(maps.Keys(s.inventories))
+	var replicas []*wire.ReplicaPosition
+	for _, nodeID := range survivorIDs {
+		plan.Survivors[nodeID] = s.nodes[nodeID]
+		replicas = append(replicas, s.inventories[nodeID].Replicas...)
+	}
+	if plan.Steps, err = planSteps(replicas, s.routes, survivorIDs); err != nil || len(plan.Steps) == 0 {
+		return plan, err
+	}
+	return plan, s.checkSilentNodes(plan.LostNodes, replicas)
+}
+
+// Recover declares the nodes of plan lost, and performs its steps. After a failure, plan again.
+func (o *Operator) Recover(ctx context.Context, plan *RecoveryPlan) error {
+	if len(plan.Steps) == 0 {
+		return nil
+	}
+	declaration := &wire.DeclareLostRequest{}
+	for _, node := range plan.LostNodes {
+		declaration.NodeIds = append(declaration.NodeIds, node.NodeId)
+	}
+	for _, node := range plan.Survivors {
+		if err := o.callNode(ctx, node.Address, methodDeclareLost, declaration, nil); err != nil {
+			return fmt.Errorf("declare the nodes lost at %s: %w", node.Address, err)
+		}
+	}
+	for index, step := range plan.Steps {
+		node := plan.Survivors[step.NodeId]
+		if err := o.callNode(ctx, node.Address, methodRecover, step, nil); err != nil {
+			return fmt.Errorf("step %d of %d at %s: %w", index+1, len(plan.Steps), node.Address, err)
+		}
+		o.reportProgress(node, fmt.Sprintf("completed step %d of %d", index+1, len(plan.Steps)))
+	}
+	return nil
+}
+
+// surveyNodes asks every node that any answering node knows.
+func (o *Operator) surveyNodes(ctx context.Context) (*survey, error) {
+	first := &wire.Inventory{}
+	if err := o.callAnyNode(ctx, methodGetInventory, &wire.InventoryRequest{IncludesRoutes: true}, first); err != nil {
+		return nil, err
+	}
+	s := &survey{nodes: map[uint64]*wire.NodeRecord{}, routes: first.Routes, inventories: map[uint64]*wire.Inventory{first.NodeId: first}}
+	for {
+		var unasked []*wire.NodeRecord
+		for _, inventory := range s.inventories {
+			for _, node := range inventory.Nodes {
+				if s.nodes[node.NodeId] == nil {
+					s.nodes[node.NodeId], unasked = node, append(unasked, node)
+				}
+			}
+		}
+		if len(unasked) == 0 {
+			return s, context.Cause(ctx)
+		}
+		inventories := concurrent.Map(unasked, concurrent.Unlimited, func(node *wire.NodeRecord) *wire.Inventory {
+			inventory := &wire.Inventory{}
+			if o.callNode(ctx, node.Address, methodGetInventory, &wire.InventoryRequest{}, inventory) != nil {
+				return nil
+			}
+			return inventory
+		})
+		for _, inventory := range inventories {
+			if inventory != nil {
+				s.inventories[inventory.NodeId] = inventory
+			}
+		}
+	}
+}
+
+// isAnswering reports whether the node has answered the operator or any of its peers.
+func (s *survey) isAnswering(node *wire.NodeRecord) bool {
+	for _, inventory := range s.inventories {
+		if slices.Contains(inventory.LiveNodeIds, node.NodeId) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *survey) listNodes() []*wire.NodeRecord {
+	return slices.SortedFunc(maps.Values(s.nodes), func(a, b *wire.NodeRecord) int {
+		return cmp.Or(cmp.Compare(a.Address, b.Address), cmp.Compare(a.NodeId, b.NodeId))
+	})
+}
+
+// selectLostNodes skips a node that answers at the address of a lost one, because that has replaced the disk.
+func (s *survey) selectLostNodes(names []string) (lostNodes []*wire.NodeRecord, err error) {
+	for _, name := range names {
+		matches := slices.DeleteFunc(s.listNodes(), func(node *wire.NodeRecord) bool { return !hasName(node, name) })
+		if len(matches) == 0 {
+			return nil, newUnknownNodeError(name)
+		}
+		silent := slices.DeleteFunc(slices.Clone(matches), s.isAnswering)
+		if len(silent) == 0 {
+			return nil, newAnsweringError(matches[0])
+		}
+		lostNodes = append(lostNodes, slices.DeleteFunc(silent, func(node *wire.NodeRecord) bool { return slices.Contains(lostNodes, node) })...)
+	}
+	return lostNodes, nil
+}
+
+func newAnsweringError(node *wire.NodeRecord) error {
+	return fmt.Errorf("%w: node %016x at %s answers, or did a few seconds ago, so it is not lost", ErrRefused, node.NodeId, node.Address)
+}
+
+// checkSilentNodes refuses a recovery that a node outside lostNodes could make unnecessary, or improve.
+func (s *survey) checkSilentNodes(lostNodes []*wire.NodeRecord, replicas []*wire.ReplicaPosition) error {
+	var addresses []string
+	for _, node := range s.listNodes() {
+		if s.inventories[node.NodeId] != nil || slices.Contains(lostNodes, node) || gossip.IsDeclaredLost(node) {
+			continue
+		}
+		if node.Mode.GetValue() != wire.NodeMode_DECOMMISSIONED ||
+			slices.ContainsFunc(s.routes, func(route *wire.RangeDescriptor) bool { return route.FindReplica(node.NodeId) != nil }) ||
+			slices.ContainsFunc(replicas, func(replica *wire.ReplicaPosition) bool { return replica.Range.FindReplica(node.NodeId) != nil }) {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	if len(addresses) > 0 {
+		return fmt.Errorf("%w: nodes that may hold replicas do not answer; start them, or name them if they are lost too: %s",
+			ErrRefused, strings.Join(slices.Compact(addresses), " "))
+	}
+	return nil
+}

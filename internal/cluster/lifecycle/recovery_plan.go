@@ -1,0 +1,147 @@
+package lifecycle
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// recoveryNumberShift divides a generation. The upper bits count the recoveries, so
+// a recovered range supersedes whatever its lost members did, or go on to do.
+const recoveryNumberShift = 32
+
+func getRecoveryNumber(descriptor *wire.RangeDescriptor) uint64 {
+	return descriptor.GetGeneration() >> recoveryNumberShift
+}
+
+// interval is a run of groups that no known descriptor divides.
+type interval struct {
+	firstGroup, lastGroup uint64
+	// newest is the descriptor with the highest generation, or nil.
+	newest *wire.RangeDescriptor
+	// best is the most current surviving replica, or nil.
+	best        *wire.ReplicaPosition
+	hasMajority bool
+}
+
+// intervalList covers all groups, in order.
+type intervalList []interval
+
+func divideGroups(descriptors []*wire.RangeDescriptor) intervalList {
+	firstGroups := []uint64{0, wire.FirstMetadataGroup, wire.FirstDataGroup}
+	for _, descriptor := range descriptors {
+		// After the last range, the group wraps to 0.
+		firstGroups = append(firstGroups, descriptor.FirstGroup, descriptor.LastGroup+1)
+	}
+	slices.Sort(firstGroups)
+	var intervals intervalList
+	for index, firstGroup := range slices.Compact(firstGroups) {
+		if index > 0 {
+			intervals[index-1].lastGroup = firstGroup - 1
+		}
+		intervals = append(intervals, interval{firstGroup: firstGroup, lastGroup: math.MaxUint64})
+	}
+	for _, descriptor := range descriptors {
+		covered := intervals.findWithin(descriptor)
+		for index := range covered {
+			if covered[index].newest == nil || descriptor.Generation > covered[index].newest.Generation {
+				covered[index].newest = descriptor
+			}
+		}
+	}
+	return intervals
+}
+
+func (l intervalList) findWithin(descriptor *wire.RangeDescriptor) intervalList {
+	compareGroup := func(i interval, group uint64) int { return cmp.Compare(i.lastGroup, group) }
+	firstIndex, _ := slices.BinarySearchFunc(l, descriptor.FirstGroup, compareGroup)
+	lastIndex, _ := slices.BinarySearchFunc(l, descriptor.LastGroup, compareGroup)
+	return l[firstIndex : lastIndex+1]
+}
+
+// isMoreCurrent compares two replicas that share a group. Within a range it is the
+// rule of a Raft election. Otherwise one range was split off the other, or recovered from it.
+func isMoreCurrent(a, b *wire.ReplicaPosition) bool {
+	if a.Range.RangeId != b.Range.RangeId {
+		return a.Range.Generation > b.Range.Generation
+	}
+	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.NodeId, b.NodeId)) > 0
+}
+
+// planSteps returns the steps after which every group is in a range with a majority on
+// survivorIDs. A prefix of them leaves a state from which it plans the remainder.
+func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor, survivorIDs []uint64) ([]*wire.RecoveryStep, error) {
+	descriptors := slices.Clone(routes)
+	for _, replica := range replicas {
+		descriptors = append(descriptors, replica.Range)
+	}
+	intervals := divideGroups(descriptors)
+	for _, replica := range replicas {
+		covered := intervals.findWithin(replica.Range)
+		for index := range covered {
+			if covered[index].best == nil || isMoreCurrent(replica, covered[index].best) {
+				covered[index].best = replica
+			}
+		}
+	}
+	for index := range intervals {
+		newest := intervals[index].newest
+		intervals[index].hasMajority = newest != nil && hasMajority(newest, func(nodeID uint64) bool { return slices.Contains(survivorIDs, nodeID) })
+	}
+
+	rangesBySource := intervals.buildRanges()
+	var sourceSteps, otherSteps []*wire.RecoveryStep
+	for _, replica := range replicas {
+		covered := intervals.findWithin(replica.Range)
+		isSuperseded := func(i interval) bool {
+			return !i.hasMajority || getRecoveryNumber(i.newest) > getRecoveryNumber(replica.Range)
+		}
+		if !slices.ContainsFunc(covered, isSuperseded) {
+			continue
+		}
+		if own := covered[0]; own.hasMajority && own.newest.RangeId == replica.Range.RangeId && own.newest.FindReplica(replica.NodeId) != nil {
+			return nil, fmt.Errorf("%w: the replica of range %016x on node %016x has yet to apply a split; repeat the command when it has caught up",
+				ErrRefused, replica.Range.RangeId, replica.NodeId)
+		}
+		step := &wire.RecoveryStep{NodeId: replica.NodeId, Source: replica.Range, Ranges: rangesBySource[replica]}
+		if len(step.Ranges) > 0 {
+			sourceSteps = append(sourceSteps, step)
+		} else {
+			otherSteps = append(otherSteps, step)
+		}
+	}
+	for _, empty := range rangesBySource[nil] {
+		// The node depends only on the bounds, so that two concurrent commands create one range.
+		nodeID := survivorIDs[empty.FirstGroup%uint64(len(survivorIDs))]
+		otherSteps = append(otherSteps, &wire.RecoveryStep{NodeId: nodeID, Ranges: []*wire.RangeDescriptor{empty}})
+	}
+	return append(sourceSteps, otherSteps...), nil
+}
+
+// buildRanges returns the new ranges by their source. Those without a surviving replica have the key nil.
+func (l intervalList) buildRanges() map[*wire.ReplicaPosition][]*wire.RangeDescriptor {
+	var highestNumber uint64
+	for _, i := range l {
+		highestNumber = max(highestNumber, getRecoveryNumber(i.newest))
+	}
+	rangesBySource := map[*wire.ReplicaPosition][]*wire.RangeDescriptor{}
+	for index, i := range l {
+		ranges, previousNumber := rangesBySource[i.best], getRecoveryNumber(i.newest)
+		switch {
+		case i.hasMajority:
+			continue
+		case i.newest == nil:
+			previousNumber = highestNumber
+		case index > 0 && l[index-1].newest == i.newest && l[index-1].best == i.best:
+			ranges[len(ranges)-1].LastGroup = i.lastGroup
+			continue
+		}
+		rangesBySource[i.best] = append(ranges, &wire.RangeDescriptor{
+			FirstGroup: i.firstGroup, LastGroup: i.lastGroup, Generation: (previousNumber + 1) << recoveryNumberShift,
+		})
+	}
+	return rangesBySource
+}

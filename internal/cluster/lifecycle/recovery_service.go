@@ -1,0 +1,92 @@
+package lifecycle
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+var (
+	methodGetInventory = rpc.Method{ID: 77, Name: "get inventory", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
+	methodDeclareLost  = rpc.Method{ID: 78, Name: "declare nodes lost", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
+	methodRecover      = rpc.Method{ID: 79, Name: "recover ranges", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
+)
+
+func (s *service) handleGetInventory(_ context.Context, request *wire.InventoryRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	inventory := &wire.Inventory{NodeId: s.NodeID}
+	for _, replica := range s.Host.ListReplicas() {
+		inventory.Replicas = append(inventory.Replicas, replica.GetPosition())
+	}
+	for _, member := range s.Directory.ListMembers() {
+		inventory.Nodes = append(inventory.Nodes, member.Record)
+		if member.Liveness == gossip.Live {
+			inventory.LiveNodeIds = append(inventory.LiveNodeIds, member.Record.NodeId)
+		}
+	}
+	if request.IncludesRoutes {
+		for _, route := range s.Directory.ListRoutes() {
+			inventory.Routes = append(inventory.Routes, route.Range)
+		}
+	}
+	return inventory, nil, nil
+}
+
+func (s *service) handleDeclareLost(_ context.Context, request *wire.DeclareLostRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	for _, nodeID := range request.NodeIds {
+		if member, isKnown := s.Directory.FindMember(nodeID); isKnown && member.Liveness == gossip.Live {
+			return nil, nil, newAnsweringError(member.Record)
+		}
+	}
+	s.Logger.Warn("an administrator has declared nodes lost", "node_ids", fmt.Sprintf("%016x", request.NodeIds))
+	return nil, nil, s.Directory.DeclareLost(request.NodeIds)
+}
+
+func (s *service) handleRecover(_ context.Context, step *wire.RecoveryStep, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	if err := s.checkStep(step); err != nil {
+		return nil, nil, err
+	}
+	err := s.Host.Recover(step, func(descriptor *wire.RangeDescriptor) (commands [][]byte, err error) {
+		for _, operation := range fs.BuildRecoveryOperations(int64(getRecoveryNumber(descriptor)), step.Source == nil) {
+			if !descriptor.ContainsGroup(operation.Group) {
+				continue
+			}
+			commit := &wire.Command_Commit{Commit: &wire.CommitCommand{Operations: []*wire.Operation{operation}}}
+			command, err := (&wire.Command{Timestamp: time.Now().UnixNano(), Group: operation.Group, Body: commit}).MarshalVT()
+			if err != nil {
+				return nil, err
+			}
+			commands = append(commands, command)
+		}
+		return commands, nil
+	})
+	if err == nil {
+		s.Logger.Warn("recovered ranges without a majority", "source", step.Source, "ranges", step.Ranges)
+	}
+	return nil, nil, err
+}
+
+// checkStep repeats the planner's check on this node's own routes, which may be newer.
+func (s *service) checkStep(step *wire.RecoveryStep) error {
+	if step.NodeId != s.NodeID {
+		return fmt.Errorf("the step for node %016x reached node %016x", step.NodeId, s.NodeID)
+	}
+	mayReturn := func(nodeID uint64) bool {
+		member, isKnown := s.Directory.FindMember(nodeID)
+		return isKnown && !gossip.IsDeclaredLost(member.Record)
+	}
+	for _, route := range s.Directory.ListRoutes() {
+		for _, bounds := range step.Ranges {
+			if route.Range.OverlapsRange(bounds) && hasMajority(route.Range, mayReturn) {
+				return fmt.Errorf("%w: range %016x has a majority on nodes that are not declared lost", ErrRefused, route.Range.RangeId)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+package lifecycle
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// maxLag is the age of a committed entry that a member may lack, and still count as caught up.
+const maxLag = 250 * time.Millisecond
+
+var (
+	methodListNodes  = rpc.Method{ID: 72, Name: "list nodes", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
+	methodSetMode    = rpc.Method{ID: 73, Name: "set node mode", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
+	methodAssessNode = rpc.Method{ID: 74, Name: "assess node", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
+	methodGetReport  = rpc.Method{ID: 75, Name: "get peer report", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
+	methodRestart    = rpc.Method{ID: 76, Name: "restart node", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
+)
+
+// ServiceConfig holds the dependencies of RegisterHandlers.
+type ServiceConfig struct {
+	NodeID    uint64
+	Directory *gossip.Directory
+	Host      *replication.Host
+	Client    *rpc.Client
+	Logger    *slog.Logger
+	// RequestRestart must not block.
+	RequestRestart func()
+}
+
+type service struct {
+	ServiceConfig
+	startID uint64
+}
+
+// RegisterHandlers makes the node serve the calls of an Operator.
+func RegisterHandlers(server *rpc.Server, config ServiceConfig) {
+	s := &service{ServiceConfig: config, startID: rand.Uint64() | 1}
+	rpc.Handle(server, methodListNodes, s.handleListNodes)
+	rpc.Handle(server, methodSetMode, s.handleSetMode)
+	rpc.Handle(server, methodAssessNode, s.handleAssessNode)
+	rpc.Handle(server, methodGetReport, s.handleGetReport)
+	rpc.Handle(server, methodRestart, s.handleRestart)
+	rpc.Handle(server, methodGetInventory, s.handleGetInventory)
+	rpc.Handle(server, methodDeclareLost, s.handleDeclareLost)
+	rpc.Handle(server, methodRecover, s.handleRecover)
+}
+
+func (s *service) handleListNodes(context.Context, *wire.ListNodesRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	hasReplica := map[uint64]bool{}
+	for _, route := range s.Directory.ListRoutes() {
+		for _, replica := range route.Range.Replicas {
+			hasReplica[replica.NodeId] = true
+		}
+	}
+	response := &wire.ListNodesResponse{}
+	for _, member := range s.Directory.ListMembers() {
+		if !member.HasLeft() || hasReplica[member.Record.NodeId] {
+			response.Nodes = append(response.Nodes, member.Record)
+		} else if member.GetMode() != wire.NodeMode_DECOMMISSIONED {
+			response.LostNodes = append(response.LostNodes, member.Record)
+		}
+	}
+	return response, nil, nil
+}
+
+func (s *service) findMember(nodeID uint64) (gossip.Member, error) {
+	member, isKnown := s.Directory.FindMember(nodeID)
+	if !isKnown {
+		return member, fmt.Errorf("node %016x is unknown", nodeID)
+	}
+	return member, nil
+}
+
+func (s *service) handleSetMode(_ context.Context, request *wire.SetNodeModeRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	member, err := s.findMember(request.NodeId)
+	if err != nil {
+		return nil, nil, err
+	}
+	if gossip.IsDeclaredLost(member.Record) {
+		return nil, nil, fmt.Errorf("node %016x was declared lost, so it can return only as a new node", request.NodeId)
+	}
+	s.Directory.SetMode(request.NodeId, request.Mode)
+	s.Logger.Info("changed the mode of a node", "address", member.Record.Address, "mode", request.Mode)
+	return nil, nil, nil
+}
+
+func (s *service) handleRestart(_ context.Context, request *wire.RestartNodeRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	if request.StartId == s.startID {
+		s.RequestRestart()
+	}
+	return nil, nil, nil
+}
+
+func (s *service) handleGetReport(ctx context.Context, request *wire.NodeRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	replicas := s.Host.ListReplicas()
+	report := &wire.PeerReport{NodeId: s.NodeID, StartId: s.startID, Mode: s.Directory.GetOwnMode(), ReplicaCount: uint32(len(replicas))}
+	replicas = slices.DeleteFunc(replicas, func(replica *replication.Replica) bool {
+		return !replica.IsLeader() || replica.GetDescriptor().FindReplica(request.NodeId) == nil
+	})
+	commitIndexes := make([]uint64, len(replicas))
+	for index, replica := range replicas {
+		commitIndexes[index] = replica.GetStatus().CommitIndex
+	}
+	clock.Sleep(ctx, maxLag)
+	for index, replica := range replicas {
+		status := replica.GetStatus()
+		ledRange := &wire.PeerReport_LedRange{Range: status.Route.Range}
+		for _, member := range status.Members {
+			if member.IsLive && member.MatchIndex >= commitIndexes[index] {
+				ledRange.CurrentNodeIds = append(ledRange.CurrentNodeIds, member.Replica.NodeId)
+			}
+		}
+		report.LedRanges = append(report.LedRanges, ledRange)
+	}
+	return report, nil, nil
+}

@@ -1,0 +1,101 @@
+package monitor_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+func getStatus(t *testing.T, cluster *testcluster.Cluster) *monitor.Status {
+	status, err := monitor.GetStatus(t.Context(), cluster.Admin, cluster.ListAddresses())
+	require.NoError(t, err)
+	return status
+}
+
+func waitForProblem(t *testing.T, cluster *testcluster.Cluster, kind string) (status *monitor.Status, problem monitor.Problem) {
+	cluster.WaitUntil("the status has the problem "+kind, func() bool {
+		status = getStatus(t, cluster)
+		index := slices.IndexFunc(status.Problems, func(problem monitor.Problem) bool { return problem.Kind == kind })
+		if index >= 0 {
+			problem = status.Problems[index]
+		}
+		return index >= 0
+	})
+	return status, problem
+}
+
+func TestSkewedClockIsAttributedToItsNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{})
+		cluster.GetClock(1).StepWall(-time.Hour)
+		time.Sleep(time.Second)
+		status, problem := waitForProblem(t, cluster, "clock_skewed")
+		assert.Equal(t, []string{"node1"}, problem.Addresses)
+		assert.InDelta(t, -3600, status.Nodes[1].ClockOffsetSeconds, 1)
+		assert.InDelta(t, 0, status.Nodes[0].ClockOffsetSeconds, 1)
+	})
+}
+
+func TestStatusPrefersTheViewOfTheMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{})
+		cluster.Network.Partition([]string{"node0"}, []string{"node1", "node2"})
+		time.Sleep(10 * time.Second)
+		status, problem := waitForProblem(t, cluster, "node_down")
+		assert.Equal(t, []string{"node0"}, problem.Addresses)
+		assert.Equal(t, monitor.Degraded, status.Health)
+	})
+}
+
+func TestSplitsLeaveStatusHealthy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{NodeCount: 6})
+		for index := range uint64(20) {
+			cluster.WaitForLeader(wire.FirstDataGroup + index)
+			leader, _ := cluster.FindLeader(wire.FirstDataGroup + index)
+			require.NoError(t, leader.Split(t.Context(), wire.FirstDataGroup+index+1))
+			for range 10 {
+				require.Empty(t, getStatus(t, cluster).Problems, "after split %d", index)
+				time.Sleep(20 * time.Millisecond)
+			}
+		}
+	})
+}
+
+func TestLostNodeIsReportedAfterItsRepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{NodeCount: 6, RunsPlacement: true})
+		cluster.CrashNode(0)
+		status, problem := waitForProblem(t, cluster, "node_lost")
+		assert.Equal(t, []string{"node0"}, problem.Addresses)
+		assert.Zero(t, status.UnderReplicatedRangeCount)
+
+		cluster.WipeDisk(0)
+		cluster.RestartNode(0)
+		cluster.WaitUntil("a new node has the address", func() bool { return len(getStatus(t, cluster).Problems) == 0 })
+	})
+}
+
+func TestSilentNodesDelayMeasurementOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{NodeCount: 20})
+		for index := range 15 {
+			cluster.Network.Partition([]string{"admin"}, []string{cluster.GetNodeName(index)})
+		}
+		startTime := time.Now()
+		activity, err := monitor.MeasureActivity(t.Context(), cluster.Admin, cluster.ListAddresses(), time.Second, 10)
+		require.NoError(t, err)
+		assert.Equal(t, []int{5, 15}, []int{activity.NodeCount, activity.SilentNodeCount})
+		assert.Less(t, time.Since(startTime), 3*time.Second)
+		_, problem := waitForProblem(t, cluster, "node_silent")
+		assert.Len(t, problem.Addresses, 15)
+	})
+}

@@ -1,0 +1,136 @@
+package monitor
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/fs/content"
+)
+
+// Layout says where the bytes of one inode are stored.
+type Layout struct {
+	// MetadataRange holds the attributes, the extent map, the inline bytes and the entries of a directory.
+	MetadataRange RangeLocation `json:"metadata_range"`
+	// The following figures cover the whole file.
+	ChunkCount           int   `json:"chunk_count"`
+	RangeCount           int   `json:"range_count"`
+	InlineBytes          int64 `json:"inline_bytes"`
+	UnderReplicatedBytes int64 `json:"under_replicated_bytes"`
+	UnavailableBytes     int64 `json:"unavailable_bytes"`
+	// Nodes is ordered by bytes, the most first.
+	Nodes []NodeShare `json:"nodes"`
+	// Chunks is a window of the chunks. NextOffset is that of the first chunk after it, or 0.
+	Chunks     []Chunk `json:"chunks"`
+	NextOffset int64   `json:"next_offset"`
+}
+
+// RangeLocation names the nodes of a range.
+type RangeLocation struct {
+	ID node.ID `json:"id"`
+	// State is "available", "under-replicated" or "unavailable".
+	State string `json:"state"`
+	// LeaderAddress is empty if the range is unavailable.
+	LeaderAddress string `json:"leader_address"`
+	// Addresses lists the voters, and DownAddresses those of them that are not live.
+	Addresses     []string `json:"addresses"`
+	DownAddresses []string `json:"down_addresses"`
+}
+
+// Chunk is a content.Piece with its range.
+type Chunk struct {
+	Offset   int64         `json:"offset"`
+	Length   int64         `json:"length"`
+	IsInline bool          `json:"is_inline"`
+	Range    RangeLocation `json:"range"`
+}
+
+// NodeShare is the part of a file of which one node has a replica.
+type NodeShare struct {
+	Address  string `json:"address"`
+	Liveness string `json:"liveness"`
+	Bytes    int64  `json:"bytes"`
+}
+
+// DescribeLayout lists at most chunkLimit of pieces, from the one that ends after firstOffset.
+// Its memory does not grow with the size of the file.
+func DescribeLayout(status *Status, inode uint64, pieces iter.Seq2[content.Piece, error], firstOffset int64, chunkLimit int) (*Layout, error) {
+	members := status.indexNodes()
+	metadataRange, err := status.findRange(inode)
+	if err != nil {
+		return nil, err
+	}
+	layout := &Layout{MetadataRange: locateRange(metadataRange, members), Chunks: []Chunk{}, Nodes: []NodeShare{}}
+	rangeBytes := map[*node.RangeStatus]int64{}
+	for piece, err := range pieces {
+		if err != nil {
+			return nil, err
+		}
+		r, err := status.findRange(piece.Group)
+		if err != nil {
+			return nil, err
+		}
+		layout.ChunkCount++
+		rangeBytes[r] += piece.Length
+		if piece.Group == inode {
+			layout.InlineBytes += piece.Length
+		}
+		switch {
+		case piece.Offset+piece.Length <= firstOffset:
+		case len(layout.Chunks) < chunkLimit:
+			layout.Chunks = append(layout.Chunks, Chunk{piece.Offset, piece.Length, piece.Group == inode, locateRange(r, members)})
+		case layout.NextOffset == 0:
+			layout.NextOffset = piece.Offset
+		}
+	}
+	layout.addRanges(rangeBytes, members)
+	return layout, nil
+}
+
+func (l *Layout) addRanges(rangeBytes map[*node.RangeStatus]int64, members map[node.ID]node.MemberStatus) {
+	l.RangeCount = len(rangeBytes)
+	nodeBytes := map[node.ID]int64{}
+	for r, length := range rangeBytes {
+		if r.Leader == 0 {
+			l.UnavailableBytes += length
+		} else if r.IsUnderReplicated {
+			l.UnderReplicatedBytes += length
+		}
+		for _, voter := range r.Voters {
+			nodeBytes[voter] += length
+		}
+	}
+	for nodeID, length := range nodeBytes {
+		l.Nodes = append(l.Nodes, NodeShare{members[nodeID].Address, members[nodeID].Liveness, length})
+	}
+	slices.SortFunc(l.Nodes, func(a, b NodeShare) int {
+		return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Address, b.Address))
+	})
+}
+
+func (s *Status) findRange(group uint64) (*node.RangeStatus, error) {
+	index := sort.Search(len(s.Ranges), func(index int) bool { return uint64(s.Ranges[index].LastGroup) >= group })
+	if index == len(s.Ranges) || uint64(s.Ranges[index].FirstGroup) > group {
+		return nil, fmt.Errorf("the node that answered knows no range for group %016x, which is brief after a split: repeat the command", group)
+	}
+	return &s.Ranges[index], nil
+}
+
+func locateRange(r *node.RangeStatus, members map[node.ID]node.MemberStatus) RangeLocation {
+	location := RangeLocation{ID: r.ID, State: "available", LeaderAddress: members[r.Leader].Address, DownAddresses: []string{}}
+	if r.Leader == 0 {
+		location.State = "unavailable"
+	} else if r.IsUnderReplicated {
+		location.State = "under-replicated"
+	}
+	for _, voter := range r.Voters {
+		location.Addresses = append(location.Addresses, members[voter].Address)
+		if !members[voter].IsLive() {
+			location.DownAddresses = append(location.DownAddresses, members[voter].Address)
+		}
+	}
+	return location
+}

@@ -1,0 +1,272 @@
+package monitor
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/node"
+)
+
+const (
+	// A node is nearly full when less than 1/nearlyFullDivisor of its capacity is available.
+	nearlyFullDivisor = 10
+	// maxSummaryNameCount bounds the addresses or domains in the text of a Problem.
+	maxSummaryNameCount = 4
+)
+
+// Severity says how a problem affects the Health.
+type Severity string
+
+// The values of Severity.
+const (
+	// SeverityCritical makes a cluster unavailable.
+	SeverityCritical Severity = "critical"
+	// SeverityError makes it degraded.
+	SeverityError Severity = "error"
+	// SeverityWarning leaves it healthy.
+	SeverityWarning Severity = "warning"
+)
+
+var severityOrder = []Severity{SeverityCritical, SeverityError, SeverityWarning}
+
+func (s Severity) getHealth() Health {
+	return []Health{Unavailable, Degraded, Healthy}[slices.Index(severityOrder, s)]
+}
+
+// Problem is one finding, on any number of nodes.
+type Problem struct {
+	// Kind is stable, for scripts. Summary and Action are for people.
+	Kind     string   `json:"kind"`
+	Severity Severity `json:"severity"`
+	Summary  string   `json:"summary"`
+	Action   string   `json:"action"`
+	// Addresses names every affected node.
+	Addresses []string `json:"addresses"`
+}
+
+// nodeCheck finds one kind of problem. Its action may contain the placeholder ADDRESS.
+type nodeCheck struct {
+	kind                string
+	severity            Severity
+	description, action string
+	isAffected          func(node.MemberStatus) bool
+}
+
+var nodeChecks = []nodeCheck{
+	{
+		"node_down", SeverityError, "down",
+		"Start the node process, or check the machine and its network. After --repair-delay its replicas are rebuilt on other nodes.",
+		func(m node.MemberStatus) bool { return !m.IsLive() && m.Mode == "serving" },
+	},
+	{
+		"node_silent", SeverityError, "live but not answering this machine",
+		"Repeat the command, because a failure takes a few seconds to spread. If this persists, check the network from here to the node.",
+		func(m node.MemberStatus) bool { return m.IsLive() && !m.HasAnswered },
+	},
+	{
+		"node_full", SeverityError, "full",
+		"Writes to its ranges fail with ENOSPC. Delete files, free space on its disk, or add a node.",
+		func(m node.MemberStatus) bool { return m.IsLive() && m.CapacityBytes > 0 && m.AvailableBytes == 0 },
+	},
+	{
+		"disk_slow", SeverityError, "with a slow disk",
+		"Its syncs are far slower than those of its peers, so it leads no range. Check the disk, or run 'nereid node decommission ADDRESS'.",
+		func(m node.MemberStatus) bool { return m.IsDiskSlow },
+	},
+	{
+		"clock_skewed", SeverityError, "with a skewed clock",
+		"It leads no range until its clock agrees with those of its peers. Synchronize the clock with NTP.",
+		func(m node.MemberStatus) bool { return m.IsClockSkewed },
+	},
+	{
+		"node_nearly_full", SeverityWarning, "with under 10% of the space available",
+		"Delete files, free space on its disk, or add a node.",
+		func(m node.MemberStatus) bool {
+			return m.IsLive() && m.AvailableBytes > 0 && m.AvailableBytes < m.CapacityBytes/nearlyFullDivisor
+		},
+	},
+	{
+		"checksum_failures", SeverityWarning, "with checksum failures since the last start",
+		"Corrupt bytes are replaced from other replicas. Check the disk, and run 'nereid fsck' to verify every file.",
+		func(m node.MemberStatus) bool { return m.ChecksumFailureCount > 0 },
+	},
+	{
+		"node_drained", SeverityWarning, "drained",
+		"After the maintenance, start the node if it is down and run 'nereid node resume ADDRESS'.",
+		// A lost node cannot be resumed if a new disk has replaced it, and its replicas are being rebuilt in any case.
+		func(m node.MemberStatus) bool { return m.Mode == "drained" && m.Liveness != "lost" },
+	},
+	{
+		"node_decommissioning", SeverityWarning, "being decommissioned",
+		"Keep it running until its replicas have moved. 'nereid node decommission ADDRESS' shows the progress.",
+		func(m node.MemberStatus) bool { return m.Mode == "decommissioned" && m.ReplicaCount > 0 },
+	},
+	{
+		"node_decommissioned", SeverityWarning, "decommissioned and empty",
+		"Stop the node process. It then leaves this list.",
+		func(m node.MemberStatus) bool { return m.Mode == "decommissioned" && m.ReplicaCount == 0 },
+	},
+}
+
+var lostNodeCheck = nodeCheck{
+	kind: "node_lost", severity: SeverityWarning, description: "lost, with every replica rebuilt elsewhere",
+	action: "Start it again to restore the capacity, or remove it with 'nereid node decommission ADDRESS'.",
+}
+
+func (c nodeCheck) buildProblems(addresses []string) []Problem {
+	if len(addresses) == 0 {
+		return nil
+	}
+	action := c.action
+	if len(addresses) == 1 {
+		action = strings.ReplaceAll(action, "ADDRESS", addresses[0])
+	}
+	summary := fmt.Sprintf("%s %s: %s", FormatCount(len(addresses), "node"), c.description, formatNames(addresses))
+	return []Problem{{c.kind, c.severity, summary, action, addresses}}
+}
+
+func findProblems(status *Status) []Problem {
+	problems := append(findUnavailableRanges(status), findFailedDomains(status)...)
+	for _, check := range nodeChecks {
+		problems = append(problems, check.buildProblems(listAddresses(status, check.isAffected))...)
+	}
+	problems = append(problems, findUnderReplicatedRanges(status)...)
+	problems = append(problems, findSharedDomains(status)...)
+	problems = append(problems, lostNodeCheck.buildProblems(status.LostAddresses)...)
+	slices.SortStableFunc(problems, func(a, b Problem) int {
+		return slices.Index(severityOrder, a.Severity) - slices.Index(severityOrder, b.Severity)
+	})
+	return problems
+}
+
+func findUnavailableRanges(status *Status) []Problem {
+	if status.UnavailableRangeCount == 0 {
+		return []Problem{}
+	}
+	members, isNeeded := status.indexNodes(), map[node.ID]bool{}
+	for _, r := range status.Ranges {
+		if r.Leader == 0 && 2*countLiveVoters(r, members) <= len(r.Voters) {
+			for _, voter := range r.Voters {
+				isNeeded[voter] = !members[voter].IsLive()
+			}
+		}
+	}
+	addresses := listAddresses(status, func(m node.MemberStatus) bool { return isNeeded[m.ID] })
+	action := "An election takes a few seconds. If this persists, check the network between the nodes, and their logs."
+	if len(addresses) > 0 {
+		action = fmt.Sprintf("Start or reconnect %s. Keep their data directories. If their data is lost for good, 'nereid node recover NODE...' shows the last resort.", formatNames(addresses))
+	}
+	summary := FormatCount(status.UnavailableRangeCount, "range") + " without a leader or a majority: calls that need them fail with EIO"
+	return []Problem{{"ranges_unavailable", SeverityCritical, summary, action, addresses}}
+}
+
+func findUnderReplicatedRanges(status *Status) []Problem {
+	members, rangeCount, blockedCount := status.indexNodes(), 0, 0
+	canReceive := func(m node.MemberStatus) bool { return m.IsLive() && m.Mode == "serving" && m.AvailableBytes > 0 }
+	receiverCount := len(listAddresses(status, canReceive))
+	for _, r := range status.Ranges {
+		if !r.IsUnderReplicated || r.Leader == 0 {
+			continue
+		}
+		rangeCount++
+		if countVoters(r, members, canReceive) == receiverCount {
+			blockedCount++
+		}
+	}
+	if rangeCount == 0 {
+		return nil
+	}
+	action := "Start the nodes that are down, or wait for the repair, which begins after --repair-delay."
+	isLost := func(m node.MemberStatus) bool { return m.Liveness == gossip.Lost.String() }
+	isDown := func(m node.MemberStatus) bool { return !m.IsLive() }
+	if blockedCount > 0 {
+		action = fmt.Sprintf("No node can take a new replica of %s. Start the nodes that are down, or add a node.", FormatCount(blockedCount, "range"))
+	} else if slices.ContainsFunc(status.Nodes, isLost) || !slices.ContainsFunc(status.Nodes, isDown) {
+		action = "The repair is in progress and needs no action. Stop no other node until it has ended."
+	}
+	summary := fmt.Sprintf("%s under-replicated (%s)", FormatCount(rangeCount, "range"), humanize.IBytes(uint64(status.Repair.UnderReplicatedBytes)))
+	return []Problem{{"ranges_under_replicated", SeverityError, summary, action, []string{}}}
+}
+
+// findFailedDomains reports the named domains of several nodes in which no node is live, because that points to one cause.
+func findFailedDomains(status *Status) []Problem {
+	downCounts, hasLiveNode := map[string]int{}, map[string]bool{}
+	for _, member := range status.Nodes {
+		if member.IsLive() {
+			hasLiveNode[member.FailureDomain] = true
+		} else if member.Mode == "serving" {
+			downCounts[member.FailureDomain]++
+		}
+	}
+	maps.DeleteFunc(downCounts, func(domain string, downCount int) bool { return domain == "" || downCount < 2 || hasLiveNode[domain] })
+	if len(downCounts) == 0 {
+		return nil
+	}
+	return []Problem{{
+		"failure_domain_down", SeverityError,
+		fmt.Sprintf("%s with no live node: %s", FormatCount(len(downCounts), "failure domain"), formatNames(slices.Sorted(maps.Keys(downCounts)))),
+		"Check what its nodes share, such as power or a switch.",
+		listAddresses(status, func(m node.MemberStatus) bool { return downCounts[m.FailureDomain] > 0 }),
+	}}
+}
+
+// findSharedDomains reports the ranges that the failure of one named domain would stop.
+func findSharedDomains(status *Status) []Problem {
+	members, rangeCount := status.indexNodes(), 0
+	for _, r := range status.Ranges {
+		if slices.ContainsFunc(r.Voters, func(voter node.ID) bool {
+			domain := members[voter].FailureDomain
+			return domain != "" && 2*countVoters(r, members, func(m node.MemberStatus) bool { return m.FailureDomain == domain }) > len(r.Voters)
+		}) {
+			rangeCount++
+		}
+	}
+	if rangeCount == 0 {
+		return nil
+	}
+	return []Problem{{
+		"failure_domain_shared", SeverityWarning, FormatCount(rangeCount, "range") + " with a majority in one failure domain",
+		"Run nodes with free space in at least three values of --failure-domain. The replicas then move apart by themselves.", []string{},
+	}}
+}
+
+func countVoters(r node.RangeStatus, members map[node.ID]node.MemberStatus, isCounted func(node.MemberStatus) bool) (count int) {
+	for _, voter := range r.Voters {
+		if isCounted(members[voter]) {
+			count++
+		}
+	}
+	return count
+}
+
+func countLiveVoters(r node.RangeStatus, members map[node.ID]node.MemberStatus) int {
+	return countVoters(r, members, node.MemberStatus.IsLive)
+}
+
+func listAddresses(status *Status, isListed func(node.MemberStatus) bool) []string {
+	addresses := []string{}
+	for _, member := range status.Nodes {
+		if isListed(member) {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	return addresses
+}
+
+func formatNames(names []string) string {
+	if len(names) <= maxSummaryNameCount {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxSummaryNameCount], ", "), len(names)-maxSummaryNameCount)
+}
+
+// FormatCount returns a text such as "1 node" or "1,000 nodes".
+func FormatCount(count int, noun string) string {
+	return humanize.Comma(int64(count)) + " " + english.PluralWord(count, noun, "")
+}

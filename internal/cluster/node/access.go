@@ -1,0 +1,62 @@
+package node
+
+import (
+	"github.com/nereidfs/nereid/internal/cluster/access"
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+)
+
+// openEndpoints creates the server and the client. With a credential, both use TLS and enforce revocations.
+func (i *instance) openEndpoints() (err error) {
+	config := i.config
+	serverConfig := rpc.ServerConfig{Network: config.Network, Address: config.ListenAddress, Credential: config.Credential, Logger: config.Logger}
+	clientConfig := rpc.ClientConfig{Network: config.Network, Logger: config.Logger}
+	if config.Credential != nil {
+		i.access, err = access.OpenService(access.ServiceConfig{
+			Credential:          config.Credential,
+			DataDirectory:       config.DataDirectory,
+			SeedAddresses:       config.JoinAddresses,
+			CertificateLifetime: config.CertificateLifetime,
+			Logger:              config.Logger,
+			OnRevoked:           i.fail,
+			ListLiveAddresses:   i.listLiveAddresses,
+		})
+		if err != nil {
+			return err
+		}
+		serverConfig.AdmitPeer, serverConfig.AuthorizeCall = i.access.AdmitPeer, access.AuthorizeCall
+		clientConfig.TLS = config.Credential.NewClientTLS(i.access.AdmitNode)
+	}
+	if i.server, err = rpc.NewServer(serverConfig); err != nil {
+		return err
+	}
+	i.client = rpc.NewClient(clientConfig)
+	return nil
+}
+
+func (i *instance) listLiveAddresses() (addresses []string) {
+	m := i.member.Load()
+	if m == nil {
+		return nil
+	}
+	for _, member := range m.directory.ListMembers() {
+		if member.Liveness == gossip.Live {
+			addresses = append(addresses, member.Record.Address)
+		}
+	}
+	return addresses
+}
+
+// startAccess starts the access service and, on the first node of a new cluster, the formation.
+func (i *instance) startAccess() {
+	if i.access == nil {
+		return
+	}
+	i.access.Attach(i.server, i.client, i.self.Address)
+	i.tasks.Go(func() { i.access.Run(i.lifetime) })
+	i.tasks.Go(func() {
+		if err := i.formCluster(); err != nil {
+			i.fail(err)
+		}
+	})
+}

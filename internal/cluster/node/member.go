@@ -1,0 +1,212 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
+	"github.com/nereidfs/nereid/internal/cluster/placement"
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/kvserver"
+	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/storage/payload"
+)
+
+const exclusionCheckInterval = 10 * time.Second
+
+// ErrForeignCluster reports a node that belongs to another cluster than the expected one.
+var ErrForeignCluster = errors.New("node belongs to another cluster")
+
+// member holds the services of a node that belongs to a cluster.
+type member struct {
+	manifest  *wire.ClusterManifest
+	directory *gossip.Directory
+	router    *kvclient.Client
+	store     *kvserver.Store
+	exchange  *payload.Exchange
+
+	placementMetrics   *placement.Metrics
+	maintenanceMetrics fs.MaintenanceMetrics
+}
+
+func (m *member) close() {
+	m.router.Close()
+	m.store.Close()
+}
+
+// installMembership makes the node a member, unless it is one. A failure of the disk stops the node.
+func (i *instance) installMembership(membership *wire.ClusterMembership) error {
+	if err := validateManifest(membership.GetManifest()); err != nil {
+		return err
+	}
+	i.installMutex.Lock()
+	defer i.installMutex.Unlock()
+	if err := i.lifetime.Err(); err != nil {
+		return fmt.Errorf("node is stopping: %w", err)
+	}
+	if current := i.member.Load(); current != nil {
+		if clusterID := membership.Manifest.ClusterId; current.manifest.ClusterId != clusterID {
+			return fmt.Errorf("%w: %v, not %v", ErrForeignCluster, ID(current.manifest.ClusterId), ID(clusterID))
+		}
+		return nil
+	}
+
+	err := i.saveMembership(membership)
+	if err == nil {
+		err = i.startMember(membership)
+	}
+	if err != nil {
+		i.fail(err)
+	}
+	return err
+}
+
+func validateManifest(manifest *wire.ClusterManifest) error {
+	var routes []*wire.Route
+	for _, descriptor := range manifest.GetRanges() {
+		if descriptor.RangeId == 0 || descriptor.FirstGroup > descriptor.LastGroup || len(descriptor.Replicas) == 0 {
+			return fmt.Errorf("manifest has the invalid range %v", descriptor)
+		}
+		routes = append(routes, &wire.Route{Range: descriptor})
+	}
+	if manifest.GetClusterId() == 0 || countGaps(routes) > 0 {
+		return errors.New("manifest has no cluster ID, or its ranges do not cover all groups")
+	}
+	return nil
+}
+
+// saveMembership stores the manifest before it creates any replica, so that an
+// interrupted call can be completed only with the same manifest.
+func (i *instance) saveMembership(membership *wire.ClusterMembership) error {
+	if err := i.writeMembershipFile(membership); err != nil || i.identity.IsBootstrapped {
+		return err
+	}
+	i.identity.Manifest = membership.Manifest
+	if err := saveIdentity(i.engine, i.identity); err != nil {
+		return err
+	}
+	descriptors := slices.DeleteFunc(slices.Clone(membership.Manifest.Ranges), func(descriptor *wire.RangeDescriptor) bool {
+		return descriptor.FindReplica(i.self.NodeId) == nil
+	})
+	if err := replication.Bootstrap(i.engine, i.self.NodeId, descriptors); err != nil {
+		return fmt.Errorf("create the initial replicas: %w", err)
+	}
+	i.identity.IsBootstrapped = true
+	return saveIdentity(i.engine, i.identity)
+}
+
+func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
+	config := i.config
+	m := &member{manifest: membership.Manifest}
+	m.directory = gossip.New(gossip.Config{
+		ClusterID:     m.manifest.ClusterId,
+		Self:          i.self,
+		Peers:         slices.Concat(membership.Peers, m.manifest.Nodes),
+		SeedAddresses: config.JoinAddresses,
+		LossTimeout:   config.RepairDelay,
+		GetUsage:      i.payloads.GetUsage,
+		SavePeers: func(peers []*wire.NodeRecord) error {
+			return i.writeMembershipFile(&wire.ClusterMembership{Manifest: m.manifest, Peers: peers})
+		},
+		Client: i.client,
+		Server: i.server,
+		Logger: config.Logger,
+	})
+	m.router = kvclient.New(kvclient.Config{RPC: i.client, SeedAddresses: []string{i.self.Address}, Logger: config.Logger})
+	m.exchange = payload.NewExchange(i.payloads, i.client, i.server)
+	isCopy := i.identity.DirectoryFingerprint != i.fingerprint
+	m.store, err = kvserver.Open(kvserver.Config{
+		Replication: replication.Config{
+			NodeID:           i.self.NodeId,
+			Engine:           i.engine,
+			Payloads:         i.payloads,
+			Exchange:         m.exchange,
+			Client:           i.client,
+			Server:           i.server,
+			Clock:            config.Clock,
+			Logger:           config.Logger,
+			RequiresAllPeers: isCopy && !config.TrustsCopiedDirectory,
+			ResolveAddress:   m.directory.ResolveAddress,
+			IsDrained:        func() bool { return m.directory.GetOwnMode() != wire.NodeMode_SERVING },
+			OnRouteChange:    m.directory.InsertRoute,
+			OnFailure:        i.fail,
+		},
+		Router:          m.router,
+		SplitBytes:      config.SplitBytes,
+		IsPeerFull:      m.directory.IsFull,
+		GetClusterSpace: m.directory.GetSpace,
+	})
+	if err != nil {
+		m.router.Close()
+		return err
+	}
+	for _, replica := range m.store.GetHost().ListReplicas() {
+		m.directory.InsertRoute(replica.GetRoute())
+	}
+	m.placementMetrics = placement.RegisterHandlers(i.server, m.store)
+	lifecycle.RegisterHandlers(i.server, lifecycle.ServiceConfig{
+		NodeID:         i.self.NodeId,
+		Directory:      m.directory,
+		Host:           m.store.GetHost(),
+		Client:         i.client,
+		Logger:         config.Logger,
+		RequestRestart: config.OnRestartRequest,
+	})
+	i.member.Store(m)
+	i.startBackgroundTasks(m)
+	if isCopy {
+		i.tasks.Go(func() { i.acceptCopy(m.store.GetHost()) })
+	}
+	config.Logger.Info("serving", "cluster", ID(m.manifest.ClusterId), "node", ID(i.self.NodeId), "address", i.self.Address)
+	return nil
+}
+
+func (i *instance) startBackgroundTasks(m *member) {
+	i.tasks.Go(func() { m.directory.Run(i.lifetime) })
+	i.tasks.Go(func() { i.failOnDeclaredLoss(m.directory) })
+	i.tasks.Go(func() { i.deleteStaleStores(m.directory) })
+	i.tasks.Go(func() { m.removeExcludedReplicas(i.lifetime) })
+	if !i.config.DisablesPlacement {
+		config := placement.CoordinatorConfig{NodeID: i.self.NodeId, Directory: m.directory, Client: i.client, Logger: i.config.Logger}
+		i.tasks.Go(func() { placement.RunCoordinator(i.lifetime, config) })
+	}
+	if !i.config.DisablesMaintenance {
+		config := fs.MaintenanceConfig{KV: m.router, ScanMarks: m.store.ScanMarks, Metrics: &m.maintenanceMetrics, Logger: i.config.Logger}
+		i.tasks.Go(func() { fs.RunMaintenance(i.lifetime, config) })
+		i.tasks.Go(func() { m.exchange.RunScrub(i.lifetime, i.config.ScrubInterval, m.listHolderPeers) })
+	}
+}
+
+// removeExcludedReplicas frees the replicas whose removal this node missed,
+// and that have no remaining peer to tell them.
+func (m *member) removeExcludedReplicas(ctx context.Context) {
+	host := m.store.GetHost()
+	for clock.Sleep(ctx, exclusionCheckInterval) {
+		for _, replica := range host.ListReplicas() {
+			local := replica.GetDescriptor()
+			if route := m.directory.FindRoute(local.FirstGroup); route != nil && route.Range.Generation > local.Generation {
+				host.ObserveDescriptor(route.Range)
+			}
+		}
+	}
+}
+
+// listHolderPeers returns the addresses of the other replicas of a row that holds a payload.
+func (m *member) listHolderPeers(holder []byte) []string {
+	if len(holder) < engine.GroupPrefixLength || engine.Table(holder[0]) != engine.TableReference {
+		return nil
+	}
+	group, _ := engine.DecodeKey(holder)
+	if replica := m.store.GetHost().FindReplica(group); replica != nil {
+		return replica.GetPeerAddresses()
+	}
+	return nil
+}

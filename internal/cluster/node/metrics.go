@@ -1,0 +1,94 @@
+package node
+
+import (
+	"github.com/nereidfs/nereid/internal/base/metrics"
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// WriteMetrics writes the metrics of every layer. The counters restart when the node abandons its store.
+func (n *Node) WriteMetrics(w metrics.Writer) {
+	i := n.current.Load()
+	// The task keeps the engine open.
+	i.installMutex.Lock()
+	isOpen := i.lifetime.Err() == nil
+	if isOpen {
+		i.tasks.Add(1)
+		defer i.tasks.Done()
+	}
+	i.installMutex.Unlock()
+
+	m := i.member.Load()
+	isServing := isOpen && m != nil
+	w.WriteCondition("node_is_member", "Whether the node runs as a member of a cluster.", isServing)
+	if !isServing {
+		return
+	}
+	i.server.WriteMetrics(w)
+	i.engine.WriteMetrics(w)
+	m.exchange.WriteMetrics(w)
+	m.store.WriteMetrics(w)
+	m.store.GetHost().WriteMetrics(w)
+	m.placementMetrics.WriteMetrics(w)
+	m.maintenanceMetrics.WriteMetrics(w)
+	m.writeReplicaMetrics(w)
+}
+
+// writeReplicaMetrics visits only the local replicas, so its cost does not grow with the cluster.
+func (m *member) writeReplicaMetrics(w metrics.Writer) {
+	var nodeCounts [gossip.Lost + 1]int
+	isLive := map[uint64]bool{}
+	for _, member := range m.directory.ListMembers() {
+		nodeCounts[member.Liveness]++
+		isLive[member.Record.NodeId] = member.Liveness == gossip.Live
+	}
+	for liveness, count := range nodeCounts {
+		w.WriteGauge("known_nodes", "Nodes of the cluster, as this node sees them.", float64(count), "liveness", gossip.Liveness(liveness).String())
+	}
+
+	var leaderCount, underReplicatedCount, copyingCount, unavailableCount float64
+	replicas := m.store.GetHost().ListReplicas()
+	for _, replica := range replicas {
+		condition := assessRange(replica.GetRoute(), isLive)
+		if !condition.isAvailable {
+			unavailableCount++
+		}
+		if !replica.IsLeader() {
+			continue
+		}
+		leaderCount++
+		if condition.isUnderReplicated {
+			underReplicatedCount++
+		}
+		if condition.hasLearner {
+			copyingCount++
+		}
+	}
+	w.WriteGauge("replicas", "Replicas on the node.", float64(len(replicas)))
+	w.WriteGauge("replicas_unavailable", "Replicas on the node whose range has no live leader or no live majority.", unavailableCount)
+	w.WriteGauge("ranges_led", "Ranges that the node leads.", leaderCount)
+	w.WriteGauge("ranges_under_replicated", "Ranges that the node leads with a voter that is not live, or fewer than three.", underReplicatedCount)
+	w.WriteGauge("ranges_copying", "Ranges that the node leads and copies to another node, for a repair or for balance.", copyingCount)
+}
+
+// rangeCondition is the state of a range, as far as the liveness of its nodes determines it.
+type rangeCondition struct {
+	isAvailable, isUnderReplicated, hasLearner bool
+}
+
+func assessRange(route *wire.Route, isLive map[uint64]bool) (condition rangeCondition) {
+	voterCount, liveVoterCount := 0, 0
+	for _, replica := range route.Range.Replicas {
+		if replica.Role == wire.ReplicaDescriptor_LEARNER {
+			condition.hasLearner = true
+			continue
+		}
+		voterCount++
+		if isLive[replica.NodeId] {
+			liveVoterCount++
+		}
+	}
+	condition.isAvailable = isLive[route.LeaderNodeId] && liveVoterCount > voterCount/2
+	condition.isUnderReplicated = liveVoterCount < max(voterCount, gossip.ReplicaCount)
+	return condition
+}

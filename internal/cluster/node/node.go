@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/kv/kvserver"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+)
+
+// Node is a running storage node.
+type Node struct {
+	// current is replaced when the node abandons a stale or corrupt store.
+	current atomic.Pointer[instance]
+	cancel  context.CancelFunc
+	done    chan struct{}
+	// err is set before done is closed.
+	err error
+}
+
+// Start opens the data directory and begins to serve. It does not wait for a cluster.
+func Start(config Config) (*Node, error) {
+	config = config.applyDefaults()
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	first, err := startInstance(config)
+	if isStoreUnusable(err) {
+		first, err = replaceStore(config, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	n := &Node{cancel: cancel, done: make(chan struct{})}
+	n.current.Store(first)
+	config.ListenAddress = first.server.Address()
+	go func() {
+		defer close(n.done)
+		n.err = n.superviseInstances(ctx, config)
+	}()
+	return n, nil
+}
+
+// superviseInstances closes the current instance when ctx ends or the instance fails, and replaces one with a stale or corrupt store.
+func (n *Node) superviseInstances(ctx context.Context, config Config) error {
+	for {
+		current := n.current.Load()
+		select {
+		case <-ctx.Done():
+			return current.close()
+		case <-current.lifetime.Done():
+		}
+		failure := context.Cause(current.lifetime)
+		if failure = errors.Join(failure, current.close()); !isStoreUnusable(failure) {
+			return failure
+		}
+		next, err := replaceStore(config, failure)
+		if err != nil {
+			return err
+		}
+		n.current.Store(next)
+	}
+}
+
+// Close stops the node. It returns the failure that had stopped it, if there was one.
+func (n *Node) Close() error {
+	n.cancel()
+	<-n.done
+	return n.err
+}
+
+// Done is closed when the node has stopped. Close then returns the cause.
+func (n *Node) Done() <-chan struct{} { return n.done }
+
+// GetAddress returns the advertised address.
+func (n *Node) GetAddress() string { return n.current.Load().self.Address }
+
+// GetID returns the node ID, which changes when the node abandons a stale or corrupt store.
+func (n *Node) GetID() uint64 { return n.current.Load().self.NodeId }
+
+// GetEngine returns the engine, for inspection. It is closed when the node stops or abandons a stale or corrupt store.
+func (n *Node) GetEngine() *engine.Engine { return n.current.Load().engine }
+
+// GetStore returns nil while the node waits for a cluster.
+func (n *Node) GetStore() *kvserver.Store {
+	if member := n.current.Load().member.Load(); member != nil {
+		return member.store
+	}
+	return nil
+}
+
+// GetDirectory returns nil while the node waits for a cluster.
+func (n *Node) GetDirectory() *gossip.Directory {
+	if member := n.current.Load().member.Load(); member != nil {
+		return member.directory
+	}
+	return nil
+}

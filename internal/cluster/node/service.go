@@ -1,0 +1,73 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// callTimeout bounds a call whose request or response was lost on a working connection.
+const callTimeout = 10 * time.Second
+
+var (
+	methodDescribeNode     = rpc.Method{ID: 64, Name: "describe node", Class: rpc.ClassRequest}
+	methodInstallCluster   = rpc.Method{ID: 65, Name: "install cluster", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
+	methodGetClusterStatus = rpc.Method{ID: 66, Name: "get cluster status", Class: rpc.ClassRequest}
+)
+
+var errNotMember = errors.New("node does not belong to a cluster yet: a new cluster forms when enough nodes have joined and run; the log of its first node tells what is missing")
+
+func (i *instance) registerHandlers() {
+	rpc.Handle(i.server, methodDescribeNode, i.handleDescribeNode)
+	rpc.Handle(i.server, methodInstallCluster, i.handleInstallCluster)
+	rpc.Handle(i.server, methodGetClusterStatus, i.handleGetClusterStatus)
+	rpc.Handle(i.server, methodGetCondition, i.handleGetCondition)
+	rpc.Handle(i.server, methodMeasureActivity, i.handleMeasureActivity)
+}
+
+func (i *instance) handleDescribeNode(context.Context, *wire.DescribeNodeRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	response := &wire.DescribeNodeResponse{Node: i.self}
+	if m := i.member.Load(); m != nil {
+		response.Membership = &wire.ClusterMembership{Manifest: m.manifest, Peers: m.directory.ListPeers()}
+	}
+	return response, nil, nil
+}
+
+func (i *instance) handleInstallCluster(_ context.Context, request *wire.InstallClusterRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	return nil, nil, i.installMembership(request.Membership)
+}
+
+func (i *instance) handleGetClusterStatus(_ context.Context, request *wire.ClusterStatusRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	m := i.member.Load()
+	if m == nil {
+		return nil, nil, errNotMember
+	}
+	response := &wire.ClusterStatusResponse{ClusterId: m.manifest.ClusterId, Space: m.directory.GetSpace()}
+	if !request.OmitsRoutes {
+		response.Routes = m.directory.ListRoutes()
+	}
+	for _, member := range m.directory.ListMembers() {
+		response.Members = append(response.Members, &wire.ClusterStatusResponse_Member{Record: member.Record, Liveness: uint32(member.Liveness)})
+	}
+	return response, nil, nil
+}
+
+func callNode(ctx context.Context, client *rpc.Client, address string, method rpc.Method, request, response rpc.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if _, err := client.Call(ctx, address, method, request, response, nil); err != nil {
+		return fmt.Errorf("node %s: %w", address, err)
+	}
+	return nil
+}
+
+func describeNode(ctx context.Context, client *rpc.Client, address string) (*wire.DescribeNodeResponse, error) {
+	response := &wire.DescribeNodeResponse{}
+	return response, callNode(ctx, client, address, methodDescribeNode, &wire.DescribeNodeRequest{}, response)
+}

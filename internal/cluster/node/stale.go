@@ -1,0 +1,122 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+)
+
+const (
+	staleDirectoryPrefix = "stale-"
+	staleCheckInterval   = 5 * time.Second
+)
+
+func getStaleDirectory(config Config, nodeID uint64) string {
+	return config.FS.PathJoin(config.DataDirectory, staleDirectoryPrefix+ID(nodeID).String())
+}
+
+// isStoreUnusable reports whether failure is cured by a new store and a new node ID.
+func isStoreUnusable(failure error) bool {
+	return errors.Is(failure, replication.ErrStaleDisk) || errors.Is(failure, engine.ErrCorrupt)
+}
+
+// failOnDeclaredLoss retires the store of a node that an administrator has declared lost.
+func (i *instance) failOnDeclaredLoss(cache *gossip.Directory) {
+	select {
+	case <-i.lifetime.Done():
+	case <-cache.WatchOwnLoss():
+		i.fail(fmt.Errorf("%w: 'nereid node recover' has declared this node lost", replication.ErrStaleDisk))
+	}
+}
+
+// replaceStore retires the closed store and starts an instance on an empty one.
+// The old store may hold the only copy of a range whose other replicas are lost
+// too, so it is only renamed.
+func replaceStore(config Config, cause error) (*instance, error) {
+	saved, err := readMembershipFile(config, getStoreDirectory(config))
+	if err != nil {
+		return nil, errors.Join(cause, err)
+	}
+	nodeID := saved.Node.GetNodeId()
+	config.Logger.Warn("the store is stale or corrupt: joining the cluster as a new node", "node", ID(nodeID), "cause", cause)
+	if err := config.FS.Rename(getStoreDirectory(config), getStaleDirectory(config, nodeID)); err != nil {
+		return nil, fmt.Errorf("retire the stale store: %w", err)
+	}
+	if err := engine.SyncDirectory(config.FS, config.DataDirectory); err != nil {
+		return nil, err
+	}
+	return startInstance(config)
+}
+
+// listStaleNodeIDs returns the IDs of the retired stores in the data directory.
+func listStaleNodeIDs(config Config) ([]uint64, error) {
+	names, err := config.FS.List(config.DataDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("list data directory: %w", err)
+	}
+	var nodeIDs []uint64
+	for _, name := range names {
+		digits, hasPrefix := strings.CutPrefix(name, staleDirectoryPrefix)
+		if nodeID, err := strconv.ParseUint(digits, 16, 64); hasPrefix && err == nil && digits == ID(nodeID).String() {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
+	return nodeIDs, nil
+}
+
+// loadStaleMembership returns the membership in a retired store, or nil. A node
+// therefore finds its cluster even if it crashed during replaceStore.
+func loadStaleMembership(config Config) (*wire.ClusterMembership, error) {
+	nodeIDs, err := listStaleNodeIDs(config)
+	if err != nil || len(nodeIDs) == 0 {
+		return nil, err
+	}
+	saved, err := readMembershipFile(config, getStaleDirectory(config, nodeIDs[0]))
+	return saved.GetMembership(), err
+}
+
+// deleteStaleStores deletes each retired store once no range has a replica on its node ID.
+func (i *instance) deleteStaleStores(cache *gossip.Directory) {
+	for {
+		nodeIDs, err := listStaleNodeIDs(i.config)
+		if err == nil && len(nodeIDs) == 0 || !clock.Sleep(i.lifetime, staleCheckInterval) {
+			return
+		}
+		routes := cache.ListRoutes()
+		for _, nodeID := range nodeIDs {
+			hasReplica := slices.ContainsFunc(routes, func(route *wire.Route) bool { return route.Range.FindReplica(nodeID) != nil })
+			if !hasReplica && countGaps(routes) == 0 {
+				i.config.Logger.Info("deleting a stale store", "node", ID(nodeID))
+				err = errors.Join(err, i.config.FS.RemoveAll(getStaleDirectory(i.config, nodeID)))
+			}
+		}
+		if err != nil {
+			i.config.Logger.Error("deleting the stale stores failed", "error", err)
+		}
+	}
+}
+
+// countGaps returns the number of intervals of groups that routes, which are in order, do not cover.
+func countGaps(routes []*wire.Route) int {
+	gapCount, nextGroup := 0, uint64(0)
+	for _, route := range routes {
+		if route.Range.FirstGroup != nextGroup {
+			gapCount++
+		}
+		nextGroup = route.Range.LastGroup + 1
+	}
+	if len(routes) == 0 || routes[len(routes)-1].Range.LastGroup != math.MaxUint64 {
+		gapCount++
+	}
+	return gapCount
+}

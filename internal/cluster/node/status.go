@@ -1,0 +1,265 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// ID is a cluster, node or range ID. Its text form is hexadecimal, because a JSON number cannot hold 64 bits.
+type ID uint64
+
+// String returns 16 hexadecimal digits.
+func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// Status describes a cluster as one node sees it.
+type Status struct {
+	ClusterID ID `json:"cluster_id"`
+	// Nodes is ordered by address. It omits the nodes that have left and hold no replica.
+	Nodes []MemberStatus `json:"nodes"`
+	// LostAddresses names the omitted nodes that are neither decommissioned nor replaced at their address.
+	LostAddresses []string `json:"lost_addresses"`
+	// Ranges is ordered by group.
+	Ranges []RangeStatus `json:"ranges,omitempty"`
+	// The space counters are sums over the live nodes, so a stored byte counts once per replica.
+	CapacityBytes  uint64 `json:"capacity_bytes"`
+	UsedBytes      uint64 `json:"used_bytes"`
+	AvailableBytes uint64 `json:"available_bytes"`
+	// UnavailableRangeCount counts the ranges without a live leader or a live majority,
+	// and the intervals of groups for which the node knows no range.
+	UnavailableRangeCount int `json:"unavailable_range_count"`
+	// UnderReplicatedRangeCount counts the ranges with a voter that is not live, or fewer than three.
+	UnderReplicatedRangeCount int `json:"under_replicated_range_count"`
+	// SessionCount is the number of connected clients. It is nil while the system range is unavailable.
+	SessionCount *int64 `json:"session_count"`
+}
+
+// MemberStatus describes one node.
+type MemberStatus struct {
+	ID            ID     `json:"id"`
+	Address       string `json:"address"`
+	FailureDomain string `json:"failure_domain"`
+	// Liveness is "live", "unreachable" or "lost".
+	Liveness string `json:"liveness"`
+	// Mode is "serving", "drained" or "decommissioned".
+	Mode         string `json:"mode"`
+	ReplicaCount int    `json:"replica_count"`
+	LeaderCount  int    `json:"leader_count"`
+	// RangeBytes is the total size of the ranges with a replica on the node.
+	RangeBytes     int64  `json:"range_bytes"`
+	CapacityBytes  uint64 `json:"capacity_bytes"`
+	UsedBytes      uint64 `json:"used_bytes"`
+	AvailableBytes uint64 `json:"available_bytes"`
+
+	// HasAnswered is false if the node sent no wire.ConditionResponse. The remaining fields are then zero.
+	HasAnswered          bool    `json:"has_answered"`
+	Version              string  `json:"version"`
+	ClockOffsetSeconds   float64 `json:"clock_offset_seconds"`
+	SyncLatencySeconds   float64 `json:"sync_latency_seconds"`
+	IsClockSkewed        bool    `json:"is_clock_skewed"`
+	IsDiskSlow           bool    `json:"is_disk_slow"`
+	ChecksumFailureCount uint64  `json:"checksum_failure_count"`
+	PayloadRepairCount   uint64  `json:"payload_repair_count"`
+}
+
+// IsLive reports whether the other nodes reach the node.
+func (m MemberStatus) IsLive() bool { return m.Liveness == gossip.Live.String() }
+
+// RangeStatus describes one range.
+type RangeStatus struct {
+	ID ID `json:"id"`
+	// Space is "system", "metadata" or "data".
+	Space      string `json:"space"`
+	FirstGroup ID     `json:"first_group"`
+	LastGroup  ID     `json:"last_group"`
+	Generation uint64 `json:"generation"`
+	// Leader is 0 if the range has no live leader.
+	Leader   ID   `json:"leader"`
+	Voters   []ID `json:"voters"`
+	Learners []ID `json:"learners"`
+	// SizeBytes is 0 if the leader did not answer.
+	SizeBytes         int64 `json:"size_bytes"`
+	IsUnderReplicated bool  `json:"is_under_replicated"`
+}
+
+// GetStatus returns the view of one node in addresses, with what every live node reports about itself.
+func GetStatus(ctx context.Context, client *rpc.Client, addresses []string) (*Status, error) {
+	response, err := fetchBestView(ctx, client, addresses, &wire.ClusterStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	liveNodes, liveAddresses := listLiveNodes(response)
+	request, conditions := &wire.ConditionRequest{IncludesRangeSizes: true}, map[uint64]*wire.ConditionResponse{}
+	for index, condition := range callNodes[wire.ConditionResponse](ctx, client, liveAddresses, methodGetCondition, request, reportTimeout) {
+		conditions[liveNodes[index].NodeId] = condition
+	}
+	return buildStatus(response, conditions), nil
+}
+
+// ListLiveNodes returns the live nodes and their addresses, in the view of one node in addresses. It transfers no route.
+func ListLiveNodes(ctx context.Context, client *rpc.Client, addresses []string) ([]*wire.NodeRecord, []string, error) {
+	response, err := fetchBestView(ctx, client, addresses, &wire.ClusterStatusRequest{OmitsRoutes: true})
+	liveNodes, liveAddresses := listLiveNodes(response)
+	return liveNodes, liveAddresses, err
+}
+
+func fetchBestView(ctx context.Context, client *rpc.Client, addresses []string, request *wire.ClusterStatusRequest) (*wire.ClusterStatusResponse, error) {
+	address, err := chooseReportingNode(ctx, client, addresses)
+	if err != nil {
+		return nil, err
+	}
+	response := &wire.ClusterStatusResponse{}
+	return response, callNode(ctx, client, address, methodGetClusterStatus, request, response)
+}
+
+func fetchClusterStatus(ctx context.Context, client *rpc.Client, address string) (*wire.ClusterStatusResponse, error) {
+	response := &wire.ClusterStatusResponse{}
+	return response, callNode(ctx, client, address, methodGetClusterStatus, &wire.ClusterStatusRequest{}, response)
+}
+
+func listLiveNodes(response *wire.ClusterStatusResponse) (nodes []*wire.NodeRecord, addresses []string) {
+	for _, member := range response.GetMembers() {
+		if gossip.Liveness(member.Liveness) == gossip.Live {
+			nodes, addresses = append(nodes, member.Record), append(addresses, member.Record.Address)
+		}
+	}
+	return nodes, addresses
+}
+
+// buildStatus takes conditions by node ID, with nil for a node that did not answer.
+func buildStatus(response *wire.ClusterStatusResponse, conditions map[uint64]*wire.ConditionResponse) *Status {
+	status := &Status{
+		ClusterID:             ID(response.ClusterId),
+		LostAddresses:         []string{},
+		CapacityBytes:         response.Space.GetCapacityBytes(),
+		UsedBytes:             response.Space.GetUsedBytes(),
+		AvailableBytes:        response.Space.GetAvailableBytes(),
+		UnavailableRangeCount: countGaps(response.Routes),
+	}
+	sizeBytes, sessionCount := map[uint64]int64{}, int64(0)
+	for _, condition := range conditions {
+		maps.Copy(sizeBytes, condition.GetRangeSizeBytes())
+		sessionCount = max(sessionCount, condition.GetSessionCount())
+	}
+	members, isLive := map[ID]*MemberStatus{}, map[uint64]bool{}
+	for _, member := range response.Members {
+		nodeID := member.Record.NodeId
+		members[ID(nodeID)] = buildMemberStatus(decodeMember(member), conditions[nodeID])
+		isLive[nodeID] = members[ID(nodeID)].IsLive()
+	}
+
+	for _, route := range response.Routes {
+		rangeStatus, condition := buildRangeStatus(route, sizeBytes[route.Range.RangeId]), assessRange(route, isLive)
+		for _, nodeID := range rangeStatus.Voters {
+			if member := members[nodeID]; member != nil {
+				member.ReplicaCount++
+				member.RangeBytes += rangeStatus.SizeBytes
+			}
+		}
+		if condition.isAvailable {
+			rangeStatus.Leader = ID(route.LeaderNodeId)
+			members[rangeStatus.Leader].LeaderCount++
+		} else {
+			status.UnavailableRangeCount++
+		}
+		if rangeStatus.IsUnderReplicated = condition.isUnderReplicated; condition.isUnderReplicated {
+			status.UnderReplicatedRangeCount++
+		}
+		status.Ranges = append(status.Ranges, rangeStatus)
+	}
+	if len(status.Ranges) > 0 && status.Ranges[0].Leader != 0 {
+		status.SessionCount = &sessionCount
+	}
+	status.addMembers(response.Members, members)
+	return status
+}
+
+func (s *Status) addMembers(encodedMembers []*wire.ClusterStatusResponse_Member, members map[ID]*MemberStatus) {
+	isLost, isAccountedFor := map[string]bool{}, map[string]bool{}
+	for _, encoded := range encodedMembers {
+		member, address := decodeMember(encoded), encoded.Record.Address
+		if status := members[ID(member.Record.NodeId)]; !member.HasLeft() || status.ReplicaCount > 0 {
+			s.Nodes, isAccountedFor[address] = append(s.Nodes, *status), true
+		} else if member.GetMode() == wire.NodeMode_DECOMMISSIONED {
+			isAccountedFor[address] = true
+		} else {
+			isLost[address] = true
+		}
+	}
+	for _, address := range slices.Sorted(maps.Keys(isLost)) {
+		if !isAccountedFor[address] {
+			s.LostAddresses = append(s.LostAddresses, address)
+		}
+	}
+	slices.SortStableFunc(s.Nodes, func(a, b MemberStatus) int { return cmp.Compare(a.Address, b.Address) })
+}
+
+func decodeMember(member *wire.ClusterStatusResponse_Member) gossip.Member {
+	return gossip.Member{Record: member.Record, Liveness: gossip.Liveness(member.Liveness)}
+}
+
+func buildMemberStatus(member gossip.Member, condition *wire.ConditionResponse) *MemberStatus {
+	record := member.Record
+	return &MemberStatus{
+		ID:                   ID(record.NodeId),
+		Address:              record.Address,
+		FailureDomain:        record.FailureDomain,
+		Liveness:             member.Liveness.String(),
+		Mode:                 strings.ToLower(member.GetMode().String()),
+		CapacityBytes:        record.CapacityBytes,
+		UsedBytes:            record.UsedBytes,
+		AvailableBytes:       record.AvailableBytes,
+		HasAnswered:          condition != nil,
+		Version:              condition.GetVersion(),
+		ClockOffsetSeconds:   time.Duration(condition.GetClockOffsetNanoseconds()).Seconds(),
+		SyncLatencySeconds:   time.Duration(condition.GetSyncLatencyNanoseconds()).Seconds(),
+		IsClockSkewed:        condition.GetIsClockSkewed(),
+		IsDiskSlow:           condition.GetIsDiskSlow(),
+		ChecksumFailureCount: condition.GetChecksumFailureCount(),
+		PayloadRepairCount:   condition.GetPayloadRepairCount(),
+	}
+}
+
+func buildRangeStatus(route *wire.Route, sizeBytes int64) RangeStatus {
+	descriptor := route.Range
+	status := RangeStatus{
+		ID:         ID(descriptor.RangeId),
+		Space:      GetSpaceName(descriptor.FirstGroup),
+		FirstGroup: ID(descriptor.FirstGroup),
+		LastGroup:  ID(descriptor.LastGroup),
+		Generation: descriptor.Generation,
+		Learners:   []ID{},
+		SizeBytes:  sizeBytes,
+	}
+	for _, replica := range descriptor.Replicas {
+		if replica.Role == wire.ReplicaDescriptor_LEARNER {
+			status.Learners = append(status.Learners, ID(replica.NodeId))
+		} else {
+			status.Voters = append(status.Voters, ID(replica.NodeId))
+		}
+	}
+	return status
+}
+
+// GetSpaceName returns the value of RangeStatus.Space for a range that begins at group.
+func GetSpaceName(group uint64) string {
+	switch {
+	case group < wire.FirstMetadataGroup:
+		return "system"
+	case group < wire.FirstDataGroup:
+		return "metadata"
+	default:
+		return "data"
+	}
+}

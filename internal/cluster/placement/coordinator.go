@@ -1,0 +1,179 @@
+package placement
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// The coordinator polls the sizes and plans every baseInterval, plus
+	// intervalPerRange for each range, which bounds its share of one core.
+	baseInterval     = 2 * time.Second
+	intervalPerRange = 100 * time.Microsecond
+	// replanDivisor shortens that interval, without a poll, after an action has succeeded.
+	replanDivisor = 20
+	// retryDelay is how long a range gets no action after one has failed.
+	retryDelay = 3 * time.Second
+	// maxTransferBackoff bounds how long a node gets no leadership after transfers to it have kept failing.
+	maxTransferBackoff = 2 * time.Minute
+)
+
+// CoordinatorConfig holds the dependencies of RunCoordinator.
+type CoordinatorConfig struct {
+	NodeID    uint64
+	Directory *gossip.Directory
+	Client    *rpc.Client
+	Logger    *slog.Logger
+}
+
+// coordinator is used by the goroutine of RunCoordinator alone. Its maps are indexed by range ID.
+type coordinator struct {
+	CoordinatorConfig
+	sizeBytes      map[uint64]int64
+	runningActions map[uint64]*wire.PlacementAction
+	retryTimes     map[uint64]time.Time
+	interval       time.Duration
+	nextPollTime   time.Time
+	growthEndTime  time.Time
+	results        chan actionResult
+	tasks          sync.WaitGroup
+
+	// transferBackoffs is indexed by target node ID. A plan counts each transfer as complete, so one that keeps
+	// failing, as to a node with a skewed clock, would cause others that the next plan reverses.
+	transferBackoffs map[uint64]backoff
+}
+
+type backoff struct {
+	duration time.Duration
+	endTime  time.Time
+}
+
+type actionResult struct {
+	action *wire.PlacementAction
+	err    error
+}
+
+// RunCoordinator plans and starts actions whenever this node is the live node
+// with the lowest ID. It returns when ctx ends.
+func RunCoordinator(ctx context.Context, config CoordinatorConfig) {
+	c := &coordinator{
+		CoordinatorConfig: config,
+		sizeBytes:         map[uint64]int64{},
+		runningActions:    map[uint64]*wire.PlacementAction{},
+		retryTimes:        map[uint64]time.Time{},
+		transferBackoffs:  map[uint64]backoff{},
+		interval:          baseInterval,
+		results:           make(chan actionResult),
+	}
+	defer c.tasks.Wait()
+	// The first interval lets gossip fill the directory.
+	planTime := time.Now().Add(c.interval)
+	timer := time.NewTimer(c.interval)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+			c.runRound(ctx)
+			planTime = time.Now().Add(c.interval)
+			timer.Reset(c.interval)
+		case result := <-c.results:
+			c.recordResult(result)
+			if replanTime := time.Now().Add(c.interval / replanDivisor); result.err == nil && replanTime.Before(planTime) {
+				planTime = replanTime
+				timer.Reset(c.interval / replanDivisor)
+			}
+		}
+	}
+}
+
+func (c *coordinator) runRound(ctx context.Context) {
+	members := c.Directory.ListMembers()
+	firstLiveIndex := slices.IndexFunc(members, func(member gossip.Member) bool { return member.Liveness == gossip.Live })
+	if members[firstLiveIndex].Record.NodeId != c.NodeID {
+		return
+	}
+	if !time.Now().Before(c.nextPollTime) {
+		maps.Copy(c.sizeBytes, FetchRangeSizes(ctx, c.Client, members))
+		c.nextPollTime = time.Now().Add(c.interval)
+	}
+
+	view := View{
+		Members:           c.Directory.ListMembers(),
+		Routes:            c.Directory.ListRoutes(),
+		SizeBytes:         c.sizeBytes,
+		RunningActions:    c.runningActions,
+		IsDeferred:        map[uint64]bool{},
+		RefusesLeadership: map[uint64]bool{},
+	}
+	if hasUnderfilledNode(view.Members, view.Routes) {
+		c.growthEndTime = time.Now().Add(growthDuration)
+	}
+	view.ToleratesNoise = time.Now().After(c.growthEndTime)
+	maps.DeleteFunc(c.transferBackoffs, func(_ uint64, b backoff) bool { return time.Since(b.endTime) > maxTransferBackoff })
+	for nodeID, b := range c.transferBackoffs {
+		view.RefusesLeadership[nodeID] = time.Now().Before(b.endTime)
+	}
+	maps.DeleteFunc(c.retryTimes, func(_ uint64, retryTime time.Time) bool { return time.Now().After(retryTime) })
+	for rangeID := range c.retryTimes {
+		view.IsDeferred[rangeID] = true
+	}
+	c.interval = baseInterval + time.Duration(len(view.Routes))*intervalPerRange
+	for _, assignment := range Plan(view) {
+		rangeID := assignment.Action.Range.RangeId
+		c.runningActions[rangeID] = assignment.Action
+		timeout := getCatchUpTimeout(c.sizeBytes[rangeID]) + 2*stepTimeout
+		c.tasks.Go(func() { c.runAction(ctx, assignment, timeout) })
+	}
+}
+
+func (c *coordinator) runAction(ctx context.Context, assignment Assignment, timeout time.Duration) {
+	callContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	address, _ := c.Directory.ResolveAddress(assignment.LeaderNodeID)
+	route, err := SendAction(callContext, c.Client, address, assignment.Action)
+	if err == nil {
+		// The next round must not plan from the old route, and gossip may be slower.
+		c.Directory.InsertRoute(route)
+	}
+	select {
+	case c.results <- actionResult{action: assignment.Action, err: err}:
+	case <-ctx.Done():
+	}
+}
+
+func (c *coordinator) recordResult(result actionResult) {
+	action := result.action
+	delete(c.runningActions, action.Range.RangeId)
+	logger := c.Logger.With("kind", action.Kind.String(), "range", fmt.Sprintf("%016x", action.Range.RangeId),
+		"source", fmt.Sprintf("%016x", action.SourceNodeId), "target", fmt.Sprintf("%016x", action.TargetNodeId))
+	if action.Kind == wire.PlacementAction_TRANSFER_LEADERSHIP {
+		c.updateTransferBackoff(action.TargetNodeId, result.err)
+	}
+	if result.err != nil {
+		c.retryTimes[action.Range.RangeId] = time.Now().Add(retryDelay)
+		logger.Info("placement action failed", "error", result.err)
+		return
+	}
+	logger.Info("placement action succeeded")
+}
+
+// updateTransferBackoff doubles the backoff of nodeID once for all the transfers that fail together.
+func (c *coordinator) updateTransferBackoff(nodeID uint64, transferError error) {
+	if previous := c.transferBackoffs[nodeID]; transferError == nil {
+		delete(c.transferBackoffs, nodeID)
+	} else if time.Now().After(previous.endTime) {
+		duration := min(max(2*previous.duration, retryDelay), maxTransferBackoff)
+		c.transferBackoffs[nodeID] = backoff{duration, time.Now().Add(duration)}
+	}
+}

@@ -1,0 +1,127 @@
+package placement
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// SystemReplicaCount is the number of voters of a system range in a cluster with that many nodes.
+	SystemReplicaCount = 5
+	// MaxInitialRangeCount is the number of units into which a space is cut. In
+	// the metadata space a unit is one home, so no initial range divides a home.
+	MaxInitialRangeCount = 1 << 16
+	// permutationCount limits the copysets: each permutation gives a node at most four peers.
+	permutationCount = 4
+)
+
+// BuildInitialRanges returns one system range, and ranges of equal width in the
+// metadata and data spaces. The first replica of each is its intended leader.
+// The result is a function of the arguments.
+//
+// There must be at least directory.ReplicaCount nodes, and both counts must be in [1, MaxInitialRangeCount].
+func BuildInitialRanges(nodes []*wire.NodeRecord, metadataRangeCount, dataRangeCount int, random *rand.Rand) []*wire.RangeDescriptor {
+	firstGroups := slices.Concat(
+		[]uint64{wire.FirstSystemGroup},
+		divideSpace(wire.FirstMetadataGroup, wire.FirstDataGroup-1, metadataRangeCount),
+		divideSpace(wire.FirstDataGroup, math.MaxUint64, dataRangeCount),
+	)
+	var permutations [permutationCount][]*wire.NodeRecord
+	for index := range permutations {
+		permutations[index] = shuffleByDomain(nodes, random)
+	}
+
+	descriptors := make([]*wire.RangeDescriptor, len(firstGroups))
+	for index, firstGroup := range firstGroups {
+		descriptor := &wire.RangeDescriptor{RangeId: random.Uint64() | 1, FirstGroup: firstGroup, LastGroup: math.MaxUint64, Generation: 1, NextReplicaId: 1}
+		if index+1 < len(firstGroups) {
+			descriptor.LastGroup = firstGroups[index+1] - 1
+		}
+		// Counting from the end keeps the system range, which has more voters, out of the complete rounds.
+		position := len(firstGroups) - 1 - index
+		permutation := permutations[position/len(nodes)%permutationCount]
+		for _, node := range chooseCopyset(permutation, position%len(nodes), getExpectedVoterCount(descriptor, len(nodes))) {
+			descriptor.Replicas = append(descriptor.Replicas, &wire.ReplicaDescriptor{ReplicaId: descriptor.NextReplicaId, NodeId: node.NodeId})
+			descriptor.NextReplicaId++
+		}
+		descriptors[index] = descriptor
+	}
+	return descriptors
+}
+
+func getExpectedVoterCount(descriptor *wire.RangeDescriptor, nodeCount int) int {
+	if descriptor.FirstGroup < wire.FirstMetadataGroup && nodeCount >= SystemReplicaCount {
+		return SystemReplicaCount
+	}
+	return gossip.ReplicaCount
+}
+
+// divideSpace returns the first group of each of rangeCount intervals.
+func divideSpace(firstGroup, lastGroup uint64, rangeCount int) []uint64 {
+	unitWidth := (lastGroup - firstGroup + 1) / MaxInitialRangeCount
+	firstGroups := make([]uint64, rangeCount)
+	for index := range firstGroups {
+		firstGroups[index] = firstGroup + uint64(index*MaxInitialRangeCount/rangeCount)*unitWidth
+	}
+	return firstGroups
+}
+
+// domain identifies a failure domain: a named one, or one node.
+type domain struct {
+	name   string
+	nodeID uint64
+}
+
+func getDomain(record *wire.NodeRecord) domain {
+	if record.FailureDomain == "" {
+		return domain{nodeID: record.NodeId}
+	}
+	return domain{name: record.FailureDomain}
+}
+
+// shuffleByDomain returns a random order in which the nodes of each domain are adjacent.
+func shuffleByDomain(nodes []*wire.NodeRecord, random *rand.Rand) []*wire.NodeRecord {
+	var domains []domain
+	nodesByDomain := map[domain][]*wire.NodeRecord{}
+	for _, index := range random.Perm(len(nodes)) {
+		nodeDomain := getDomain(nodes[index])
+		if nodesByDomain[nodeDomain] == nil {
+			domains = append(domains, nodeDomain)
+		}
+		nodesByDomain[nodeDomain] = append(nodesByDomain[nodeDomain], nodes[index])
+	}
+	var permutation []*wire.NodeRecord
+	for _, nodeDomain := range domains {
+		permutation = append(permutation, nodesByDomain[nodeDomain]...)
+	}
+	return permutation
+}
+
+// chooseCopyset returns voterCount nodes at equal distances around permutation.
+// Over all values of firstIndex, every node then leads once and is a member
+// equally often. The domains are distinct unless one has more than its share of
+// the nodes; in that case a node of an unused domain is substituted, if there is one.
+func chooseCopyset(permutation []*wire.NodeRecord, firstIndex, voterCount int) []*wire.NodeRecord {
+	var copyset []*wire.NodeRecord
+	isInUsedDomain := func(node *wire.NodeRecord) bool {
+		return slices.ContainsFunc(copyset, func(member *wire.NodeRecord) bool { return getDomain(member) == getDomain(node) })
+	}
+	for voterIndex := range voterCount {
+		node := permutation[(firstIndex+voterIndex*len(permutation)/voterCount)%len(permutation)]
+		if isInUsedDomain(node) {
+			substitutes := slices.DeleteFunc(slices.Clone(permutation), isInUsedDomain)
+			if len(substitutes) == 0 {
+				substitutes = slices.DeleteFunc(slices.Clone(permutation), func(other *wire.NodeRecord) bool { return slices.Contains(copyset, other) })
+			}
+			if !slices.Contains(substitutes, node) {
+				node = substitutes[firstIndex%len(substitutes)]
+			}
+		}
+		copyset = append(copyset, node)
+	}
+	return copyset
+}

@@ -1,0 +1,282 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// minBaseWeight is the least that a replica weighs in addition to its size.
+	minBaseWeight = 1 << 20
+	// minMetadataBaseWeight is higher, because a move suspends the read leases of its range for about a second.
+	minMetadataBaseWeight = 32 << 20
+	// reservedBytes must remain available on a node after it receives a replica.
+	reservedBytes = 16 << 20
+)
+
+// space is a set of ranges that is balanced by itself. The few system ranges would
+// otherwise stay on the nodes where they split, with the heartbeats of all sessions.
+type space int
+
+const (
+	metadataSpace space = iota
+	dataSpace
+	systemSpace
+	spaceCount
+)
+
+func getSpace(descriptor *wire.RangeDescriptor) space {
+	switch {
+	case descriptor.FirstGroup >= wire.FirstDataGroup:
+		return dataSpace
+	case descriptor.FirstGroup >= wire.FirstMetadataGroup:
+		return metadataSpace
+	default:
+		return systemSpace
+	}
+}
+
+// nodeModel is a node as it will be once the running and planned actions are complete.
+type nodeModel struct {
+	id             uint64
+	domain         domain
+	liveness       gossip.Liveness
+	mode           wire.NodeMode_Value
+	availableBytes int64
+	// ranges holds the ranges that had a voter here, or were given one. It may hold ranges that have since left.
+	ranges      [spaceCount][]*rangeModel
+	weight      [spaceCount]int64
+	fairWeight  [spaceCount]int64
+	tolerance   [spaceCount]int64
+	voterCount  [spaceCount]int
+	leaderCount [spaceCount]int
+	// These count the running and planned actions that involve the node.
+	incomingCopyCount, outgoingCopyCount, transferCount int
+}
+
+func (n *nodeModel) isLive() bool { return n.liveness == gossip.Live }
+
+func (n *nodeModel) isServing() bool { return n.isLive() && n.mode == wire.NodeMode_SERVING }
+
+func (n *nodeModel) getExcessWeight(s space) int64 { return n.weight[s] - n.fairWeight[s] }
+
+func (n *nodeModel) countLeaders() int {
+	return n.leaderCount[metadataSpace] + n.leaderCount[dataSpace] + n.leaderCount[systemSpace]
+}
+
+// rangeModel is a range as it will be once its action, if it has one, is complete.
+type rangeModel struct {
+	descriptor *wire.RangeDescriptor
+	space      space
+	sizeBytes  int64
+	weight     int64
+	voters     []*nodeModel
+	// leader is nil unless it is a live voter.
+	leader *nodeModel
+	// isChangeable is false for a range that has an action, is deferred, is in
+	// joint consensus, or has no live leader or majority.
+	isChangeable bool
+}
+
+func (r *rangeModel) hasVoter(node *nodeModel) bool { return slices.Contains(r.voters, node) }
+
+func (r *rangeModel) countLiveVoters() int {
+	liveCount := 0
+	for _, voter := range r.voters {
+		if voter.isLive() {
+			liveCount++
+		}
+	}
+	return liveCount
+}
+
+// isBalanceable reports whether the range may be changed for a reason other than repair.
+func (r *rangeModel) isBalanceable() bool {
+	return r.isChangeable && len(r.descriptor.Replicas) == r.countLiveVoters()
+}
+
+// usesDomain reports whether a voter other than excluded is in the domain of node.
+func (r *rangeModel) usesDomain(node, excluded *nodeModel) bool {
+	return slices.ContainsFunc(r.voters, func(voter *nodeModel) bool { return voter != excluded && voter.domain == node.domain })
+}
+
+// getCopyset returns the XOR of the voters' IDs, which are random.
+func (r *rangeModel) getCopyset() uint64 {
+	var copyset uint64
+	for _, voter := range r.voters {
+		copyset ^= voter.id
+	}
+	return copyset
+}
+
+// model is the state of one call of Plan.
+type model struct {
+	nodes        map[uint64]*nodeModel
+	servingNodes []*nodeModel
+	ranges       []*rangeModel
+	// baseWeight is the weight of an empty range.
+	baseWeight [spaceCount]int64
+	meanWeight [spaceCount]int64
+	copysets   map[uint64]bool
+	actions    []Assignment
+}
+
+func buildModel(view View) *model {
+	m := &model{nodes: map[uint64]*nodeModel{}, copysets: map[uint64]bool{}}
+	for _, member := range view.Members {
+		node := m.getNode(member.Record.NodeId)
+		node.domain, node.liveness, node.availableBytes = getDomain(member.Record), member.Liveness, int64(member.Record.AvailableBytes)
+		if node.mode = member.GetMode(); node.isServing() {
+			m.servingNodes = append(m.servingNodes, node)
+		}
+	}
+
+	var totalBytes, rangeCount [spaceCount]int64
+	for _, route := range view.Routes {
+		totalBytes[getSpace(route.Range)] += view.SizeBytes[route.Range.RangeId]
+		rangeCount[getSpace(route.Range)]++
+	}
+	meanDataBytes, meanMetadataBytes := totalBytes[dataSpace]/max(rangeCount[dataSpace], 1), totalBytes[metadataSpace]/max(rangeCount[metadataSpace], 1)
+	m.baseWeight[dataSpace] = max(minBaseWeight, meanDataBytes/8)
+	// While the bytes are mostly data, the size of a metadata range matters less than its requests.
+	m.baseWeight[metadataSpace] = max(minMetadataBaseWeight, meanMetadataBytes/8, meanDataBytes)
+	m.baseWeight[systemSpace], m.meanWeight[systemSpace] = minMetadataBaseWeight, minMetadataBaseWeight
+	m.meanWeight[dataSpace] = m.baseWeight[dataSpace] + meanDataBytes
+	m.meanWeight[metadataSpace] = m.baseWeight[metadataSpace] + meanMetadataBytes
+
+	for _, route := range view.Routes {
+		r := m.addRange(route, view.SizeBytes[route.Range.RangeId])
+		if action := view.RunningActions[route.Range.RangeId]; action != nil {
+			m.applyAction(r, action)
+		}
+		r.isChangeable = r.isChangeable && !view.IsDeferred[route.Range.RangeId]
+	}
+	for s := range spaceCount {
+		m.assignFairWeights(s)
+		m.assignTolerances(s, view.ToleratesNoise)
+	}
+	return m
+}
+
+// getNode returns the model of nodeID. A node that the directory does not know is unreachable.
+func (m *model) getNode(nodeID uint64) *nodeModel {
+	node := m.nodes[nodeID]
+	if node == nil {
+		node = &nodeModel{id: nodeID, domain: domain{nodeID: nodeID}, liveness: gossip.Unreachable}
+		m.nodes[nodeID] = node
+	}
+	return node
+}
+
+func (m *model) addRange(route *wire.Route, sizeBytes int64) *rangeModel {
+	s := getSpace(route.Range)
+	r := &rangeModel{descriptor: route.Range, space: s, sizeBytes: sizeBytes, weight: sizeBytes + m.baseWeight[s]}
+	isJoint := false
+	for _, replica := range route.Range.Replicas {
+		isJoint = isJoint || replica.Role == wire.ReplicaDescriptor_INCOMING_VOTER || replica.Role == wire.ReplicaDescriptor_OUTGOING_VOTER
+		if replica.Role == wire.ReplicaDescriptor_VOTER || replica.Role == wire.ReplicaDescriptor_INCOMING_VOTER {
+			r.addVoter(m.getNode(replica.NodeId))
+		}
+	}
+	if leader := m.nodes[route.LeaderNodeId]; r.hasVoter(leader) && leader.isLive() {
+		r.setLeader(leader)
+	}
+	r.isChangeable = !isJoint && r.leader != nil && r.countLiveVoters() > len(r.voters)/2
+	m.copysets[r.getCopyset()] = true
+	m.ranges = append(m.ranges, r)
+	return r
+}
+
+func (r *rangeModel) addVoter(node *nodeModel) {
+	if !r.hasVoter(node) {
+		r.voters = append(r.voters, node)
+		node.ranges[r.space] = append(node.ranges[r.space], r)
+		node.weight[r.space] += r.weight
+		node.voterCount[r.space]++
+	}
+}
+
+func (r *rangeModel) removeVoter(node *nodeModel) {
+	if index := slices.Index(r.voters, node); index >= 0 {
+		r.voters = slices.Delete(r.voters, index, index+1)
+		node.weight[r.space] -= r.weight
+		node.voterCount[r.space]--
+	}
+}
+
+func (r *rangeModel) setLeader(node *nodeModel) {
+	if r.leader != nil {
+		r.leader.leaderCount[r.space]--
+	}
+	r.leader = node
+	node.leaderCount[r.space]++
+}
+
+// applyAction changes the model as if action were complete. The route may already show that it is.
+func (m *model) applyAction(r *rangeModel, action *wire.PlacementAction) {
+	r.isChangeable = false
+	switch action.Kind {
+	case wire.PlacementAction_TRANSFER_LEADERSHIP:
+		target := m.getNode(action.TargetNodeId)
+		if r.leader != nil {
+			r.leader.transferCount++
+		}
+		target.transferCount++
+		r.setLeader(target)
+	case wire.PlacementAction_MOVE_REPLICA, wire.PlacementAction_ADD_REPLICA:
+		target := m.getNode(action.TargetNodeId)
+		if r.leader != nil {
+			r.leader.outgoingCopyCount++
+		}
+		target.incomingCopyCount++
+		target.availableBytes -= r.sizeBytes
+		r.removeVoter(m.nodes[action.SourceNodeId])
+		r.addVoter(target)
+		m.copysets[r.getCopyset()] = true
+	case wire.PlacementAction_REMOVE_LEARNER, wire.PlacementAction_REMOVE_VOTER:
+		r.removeVoter(m.nodes[action.SourceNodeId])
+		if r.leader != nil {
+			r.leader.transferCount++
+		}
+	}
+}
+
+// assignFairWeights divides the weight of s equally among the live nodes,
+// except that a domain can hold only one replica of each range.
+func (m *model) assignFairWeights(s space) {
+	var remainingWeight, domainLimit int64
+	for _, r := range m.ranges {
+		if r.space == s {
+			domainLimit += r.weight
+		}
+	}
+	nodesByDomain := map[domain][]*nodeModel{}
+	for _, node := range m.servingNodes {
+		nodesByDomain[node.domain] = append(nodesByDomain[node.domain], node)
+		remainingWeight += node.weight[s]
+	}
+	var domains [][]*nodeModel
+	for _, nodes := range nodesByDomain {
+		domains = append(domains, nodes)
+	}
+	slices.SortFunc(domains, func(a, b []*nodeModel) int { return cmp.Or(cmp.Compare(len(b), len(a)), cmp.Compare(a[0].id, b[0].id)) })
+	if len(domains) < gossip.ReplicaCount {
+		domainLimit *= 2
+	}
+
+	remainingNodeCount := int64(len(m.servingNodes))
+	for _, nodes := range domains {
+		fairWeight := remainingWeight / remainingNodeCount
+		if len(domains) > 1 {
+			fairWeight = min(fairWeight, domainLimit/int64(len(nodes)))
+		}
+		for _, node := range nodes {
+			node.fairWeight[s] = fairWeight
+			remainingWeight -= fairWeight
+			remainingNodeCount--
+		}
+	}
+}

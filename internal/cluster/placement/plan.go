@@ -1,0 +1,66 @@
+package placement
+
+import (
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// maxCopiesPerNode limits the replicas that a node is sending, and those that it is receiving.
+	maxCopiesPerNode = 2
+	// maxTransfersPerNode limits the actions that copy no data, at each node that they involve.
+	maxTransfersPerNode = 8
+)
+
+// View is the input of Plan. Its maps are indexed by range ID.
+type View struct {
+	Members   []gossip.Member
+	Routes    []*wire.Route
+	SizeBytes map[uint64]int64
+	// ToleratesNoise accepts the imbalance of the data that hashing causes by chance.
+	ToleratesNoise bool
+	// RunningActions count as complete, and against the limits of their nodes.
+	RunningActions map[uint64]*wire.PlacementAction
+	// IsDeferred names ranges that get no action.
+	IsDeferred map[uint64]bool
+	// RefusesLeadership is indexed by node ID, and names the nodes that get no leadership for balance.
+	RefusesLeadership map[uint64]bool
+}
+
+// Assignment is an action and the leader that is to execute it.
+type Assignment struct {
+	Action       *wire.PlacementAction
+	LeaderNodeID uint64
+}
+
+// Plan returns the actions to start now, at most one for each range. It is deterministic and does no I/O.
+func Plan(view View) []Assignment {
+	m := buildModel(view)
+	m.planLearnerRemovals()
+	m.planRepairs()
+	m.planDecommissions()
+	m.planDomainSeparation()
+	for s := range spaceCount {
+		m.planReplicaBalance(s)
+	}
+	m.planLeaderBalance(view.RefusesLeadership)
+	return m.actions
+}
+
+// addAction plans an action on r, which must be changeable. An ID that kind does not use is 0.
+func (m *model) addAction(r *rangeModel, kind wire.PlacementAction_Kind, sourceNodeID, targetNodeID uint64) {
+	action := &wire.PlacementAction{Kind: kind, Range: r.descriptor, SourceNodeId: sourceNodeID, TargetNodeId: targetNodeID}
+	m.actions = append(m.actions, Assignment{Action: action, LeaderNodeID: r.leader.id})
+	m.applyAction(r, action)
+}
+
+// canHold reports whether node is eligible for a new voter of r, regardless of failure domains and throttling.
+func (n *nodeModel) canHold(r *rangeModel) bool {
+	return n.isServing() && !r.hasVoter(n) && n.availableBytes >= r.sizeBytes+reservedBytes
+}
+
+func (n *nodeModel) canReceiveCopy() bool { return n.incomingCopyCount < maxCopiesPerNode }
+
+func (r *rangeModel) canSendCopy() bool {
+	return r.isChangeable && r.leader.outgoingCopyCount < maxCopiesPerNode
+}

@@ -1,0 +1,97 @@
+package fsck
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// maxRangeConcurrency bounds the pages in memory, of up to 16 MiB each.
+const maxRangeConcurrency = 64
+
+// Config selects the cluster and the depth of a check.
+type Config struct {
+	KV *kvclient.Client
+	// SkipsData omits reading the bytes of files, which takes most of the time.
+	SkipsData bool
+}
+
+type checker struct {
+	config   Config
+	snapshot *kvclient.Snapshot
+	content  *content.Store
+	// rangeConcurrency is the number of ranges that are read at once.
+	rangeConcurrency int
+
+	// inodeMutex guards inodeBlocks while it is filled, and then the counts in its records.
+	inodeMutex sync.Mutex
+	// inodeBlocks holds the complete inodes, sorted by number, in one block per range. No block is empty.
+	inodeBlocks [][]inodeRecord
+	// surplusEntries name a missing inode, or give a directory a second name. inodeMutex guards it.
+	surplusEntries []*wire.Row
+
+	// reportMutex guards report.
+	reportMutex sync.Mutex
+	report      Report
+}
+
+// Check returns an error only if it could not finish. Damage is in the report.
+func Check(ctx context.Context, config Config) (*Report, error) {
+	return runCheck(ctx, config, func(ctx context.Context, c *checker) error { return c.resolvePaths(ctx) })
+}
+
+// runCheck calls finish after the check, while the snapshot is still held.
+func runCheck(ctx context.Context, config Config, finish func(context.Context, *checker) error) (*Report, error) {
+	snapshot, err := config.KV.Hold(ctx, 0, math.MaxUint64)
+	if err != nil {
+		return nil, fmt.Errorf("take a snapshot: %w", err)
+	}
+	defer snapshot.ReleaseAndWait()
+	c := &checker{config: config, snapshot: snapshot, content: content.New(content.Config{KV: config.KV})}
+	defer c.content.Close()
+	c.report.Timestamp = snapshot.Timestamp
+
+	if c.rangeConcurrency, err = chooseRangeConcurrency(ctx, config.KV); err != nil {
+		return nil, fmt.Errorf("list ranges: %w", err)
+	}
+	if err := c.compareReplicas(ctx); err != nil {
+		return nil, fmt.Errorf("compare replicas: %w", err)
+	}
+	if err := c.checkInodes(ctx); err != nil {
+		return nil, fmt.Errorf("check inodes: %w", err)
+	}
+	if err := c.checkDirectories(ctx); err != nil {
+		return nil, fmt.Errorf("check directories: %w", err)
+	}
+	c.checkLinkCounts()
+	c.checkReachability()
+	return &c.report, finish(ctx, c)
+}
+
+// chooseRangeConcurrency keeps about one scan on each node, so that the check disturbs a small cluster no more than a large one.
+func chooseRangeConcurrency(ctx context.Context, client *kvclient.Client) (int, error) {
+	routes, err := client.ListRoutes(ctx)
+	leaderIDs := map[uint64]bool{}
+	for _, route := range routes {
+		leaderIDs[route.LeaderNodeId] = true
+	}
+	return max(1, min(len(leaderIDs), maxRangeConcurrency)), err
+}
+
+func (c *checker) compareReplicas(ctx context.Context) error {
+	differences, err := c.snapshot.CompareReplicas(ctx, c.rangeConcurrency)
+	for _, difference := range differences {
+		replica := fmt.Sprintf("the replica of range %016x on node %016x", difference.RangeID, difference.NodeID)
+		if difference.Err != nil {
+			c.report.Warnings = append(c.report.Warnings, fmt.Sprintf("%s was not compared: %v", replica, difference.Err))
+		} else {
+			c.reportProblem(KindDivergentReplica, 0, "%s differs from another replica", replica)
+		}
+	}
+	return err
+}

@@ -1,0 +1,85 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// checkExtents compares the header with the extents, and queues their bytes on intervals.
+func (c *checker) checkExtents(ctx context.Context, group groupSummary, intervals *errgroup.Group) error {
+	var extentCount, coveredBytes, inlineBytes, inlineCount, endOffset int64
+	if group.extentCount > 0 {
+		scan := &wire.ExtentScan{EndOffset: content.MaxFileSize, ExtentLimit: scanPageSize, OmitsData: true}
+		for page, err := range content.ScanExtents(ctx, c.snapshot.Read, group.inode, scan) {
+			if err != nil {
+				return err
+			}
+			for _, extent := range page.Extents {
+				if extent.Offset < endOffset {
+					c.reportProblem(KindWrongHeader, group.inode, "the extent at offset %d overlaps one that ends at %d", extent.Offset, endOffset)
+				}
+				extentCount, coveredBytes, endOffset = extentCount+1, coveredBytes+extent.Length, extent.GetEndOffset()
+				if extent.SourceId == 0 {
+					inlineBytes, inlineCount = inlineBytes+extent.Length, inlineCount+1
+					continue
+				}
+				for offset := extent.Offset; offset < endOffset && !c.config.SkipsData && ctx.Err() == nil; offset += schema.ChunkSize {
+					length := min(schema.ChunkSize, endOffset-offset)
+					intervals.Go(func() error { return c.checkBytes(ctx, group.inode, offset, length) })
+				}
+			}
+		}
+	}
+	// The store omits the extents that are malformed or beyond the size.
+	if extentCount != group.extentCount {
+		c.reportProblem(KindWrongHeader, group.inode, "has %d extents, but only %d are valid and within the size %d",
+			group.extentCount, extentCount, group.stat.GetField(wire.ExtentFieldLength))
+	}
+	for _, field := range []struct {
+		name     string
+		index    uint32
+		expected int64
+	}{
+		{"covered bytes", wire.ExtentFieldCoveredBytes, coveredBytes},
+		{"inline bytes", wire.ExtentFieldInlineBytes, inlineBytes},
+		{"inline extents", wire.ExtentFieldInlineCount, inlineCount},
+	} {
+		if stored := group.stat.GetField(field.index); stored != field.expected {
+			c.reportProblem(KindWrongHeader, group.inode, "the header has %d %s, but the extents have %d", stored, field.name, field.expected)
+		}
+	}
+	return ctx.Err()
+}
+
+// checkBytes reads the current bytes of an interval, which verifies their checksums.
+func (c *checker) checkBytes(ctx context.Context, inode uint64, offset, length int64) error {
+	count, err := c.readBytes(ctx, inode, offset, length)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if err != nil && !errors.Is(err, content.ErrInodeGone) {
+		c.reportProblem(KindUnreadableBytes, inode, "%v", err)
+	}
+	c.reportMutex.Lock()
+	defer c.reportMutex.Unlock()
+	c.report.VerifiedBytes += int64(count)
+	return nil
+}
+
+func (c *checker) readBytes(ctx context.Context, inode uint64, offset, length int64) (int, error) {
+	view, err := c.content.NewReader(inode).OpenView(ctx, offset, length)
+	if err != nil {
+		return 0, err
+	}
+	defer view.Close()
+	destination := buffer.Allocate(int(length))
+	defer destination.Release()
+	return view.ReadAt(ctx, destination.Bytes(), offset)
+}

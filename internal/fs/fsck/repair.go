@@ -1,0 +1,169 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	lostAndFoundName = "lost+found"
+	// maxRepairPassCount bounds the passes on a filesystem whose writers defeat the conditions of the repairs.
+	maxRepairPassCount = 8
+)
+
+// repairer holds the repairs that one check has found.
+type repairer struct {
+	*checker
+	// onRepair receives a description of each repair that has committed.
+	onRepair     func(description string)
+	lostAndFound uint64
+	repairCount  int
+}
+
+// Repair makes the tree consistent after ranges have lost entries. It removes the
+// entries of missing inodes, links nameless inodes into /lost+found, and corrects
+// link counts and parents. It deletes no inode and no byte. Each repair is
+// conditional on the values of the snapshot, so concurrent calls can only delay it.
+func Repair(ctx context.Context, client *kvclient.Client, onRepair func(description string)) error {
+	for range maxRepairPassCount {
+		r := &repairer{onRepair: onRepair}
+		_, err := runCheck(ctx, Config{KV: client, SkipsData: true}, func(ctx context.Context, c *checker) error {
+			r.checker = c
+			return r.repairTree(ctx)
+		})
+		if err != nil || r.repairCount == 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+// repairTree leaves the counts to a pass that finds no surplus entry, because each removal changes them.
+func (r *repairer) repairTree(ctx context.Context) error {
+	for _, row := range r.surplusEntries {
+		if err := r.removeEntry(ctx, row); err != nil {
+			return err
+		}
+	}
+	if len(r.surplusEntries) > 0 {
+		return nil
+	}
+	for record := range r.listInodes() {
+		if err := r.repairInode(ctx, record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *repairer) removeEntry(ctx context.Context, row *wire.Row) error {
+	number := uint64(row.Value.GetField(schema.EntryFieldInode))
+	isTargetUnchanged, err := r.buildSnapshotCheck(ctx, number, schema.AccessKey())
+	if err != nil {
+		return err
+	}
+	return r.commitRepair(ctx, fmt.Sprintf("removed entry %q of directory %#x", schema.ParseName(row.Key), row.Group),
+		kvclient.Delete(row.Group, row.Key).WithConditions(kvclient.IsUnchanged(row.Value)),
+		kvclient.Update(row.Group, schema.StatKey(), kvclient.AddToField(schema.StatFieldEntryCount, -1)),
+		isTargetUnchanged)
+}
+
+func (r *repairer) repairInode(ctx context.Context, record *inodeRecord) error {
+	parent, linkCount := record.referrer, record.getExpectedLinkCount()
+	isNameless := record.nameCount == 0 && record.number != schema.RootInode
+	switch {
+	case record.number == schema.RootInode:
+		parent = schema.RootInode
+	case isNameless && record.linkCount <= 0 && record.hasOrphanRecord && record.subdirectoryCount == 0:
+		return nil
+	}
+	if !isNameless && record.linkCount == linkCount && (!record.isDirectory() || record.parent == parent) {
+		return nil
+	}
+	isUnchanged, err := r.buildSnapshotCheck(ctx, record.number, schema.StatKey())
+	if err != nil {
+		return err
+	}
+	operations, description := []*wire.Operation{isUnchanged}, fmt.Sprintf("corrected the links of inode %#x", record.number)
+	if isNameless {
+		if parent, err = r.openLostAndFound(ctx); err != nil {
+			return fmt.Errorf("create /%s: %w", lostAndFoundName, err)
+		}
+		named, name := *record, fmt.Sprintf("%#x", record.number)
+		named.nameCount = 1
+		linkCount, description = named.getExpectedLinkCount(), fmt.Sprintf("linked inode %s as /%s/%s", name, lostAndFoundName, name)
+		operations = append(operations, buildEntry(parent, name, record)...)
+	}
+	operations = append(operations, kvclient.Update(record.number, schema.StatKey(), kvclient.SetField(schema.StatFieldLinkCount, int64(linkCount))))
+	if record.isDirectory() {
+		setParent := kvclient.Update(record.number, schema.AccessKey(), kvclient.SetField(schema.AccessFieldParent, int64(parent)))
+		operations = append(operations, setParent.WithConditions(kvclient.FieldEquals(schema.AccessFieldParent, int64(record.parent))))
+	}
+	return r.commitRepair(ctx, description, operations...)
+}
+
+func buildEntry(directory uint64, name string, target *inodeRecord) []*wire.Operation {
+	changes := []*wire.FieldChange{kvclient.AddToField(schema.StatFieldEntryCount, 1)}
+	if target.isDirectory() {
+		changes = append(changes, kvclient.AddToField(schema.StatFieldLinkCount, 1))
+	}
+	fields := []int64{schema.EntryFieldInode: int64(target.number), schema.EntryFieldType: int64(target.fileType)}
+	return []*wire.Operation{
+		kvclient.Check(directory, schema.AccessKey(), kvclient.FieldEquals(schema.AccessFieldParent, int64(schema.RootInode))),
+		kvclient.Put(directory, schema.EntryKey(name), &wire.Value{Fields: fields}).WithConditions(kvclient.IsAbsent()),
+		kvclient.Update(directory, schema.StatKey(), changes...),
+	}
+}
+
+// openLostAndFound refuses a directory that another user has made, because the root is writable by all.
+func (r *repairer) openLostAndFound(ctx context.Context) (uint64, error) {
+	if r.lostAndFound != 0 {
+		return r.lostAndFound, nil
+	}
+	fileSystem, err := fs.Open(ctx, fs.Config{KV: r.config.KV})
+	if err != nil {
+		return 0, err
+	}
+	defer fileSystem.Close()
+	var superuser fs.Credentials
+	attributes, err := fileSystem.MakeDirectory(ctx, superuser, fs.RootInode, lostAndFoundName, 0o700)
+	if errors.Is(err, syscall.EEXIST) {
+		attributes, err = fileSystem.Lookup(ctx, superuser, fs.RootInode, lostAndFoundName)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if !attributes.IsDirectory() || attributes.UserID != 0 {
+		return 0, errors.New("it exists and is not a directory of root: rename it")
+	}
+	r.lostAndFound = attributes.Inode
+	return r.lostAndFound, nil
+}
+
+// buildSnapshotCheck returns the condition that key is as in the snapshot.
+func (r *repairer) buildSnapshotCheck(ctx context.Context, group uint64, key []byte) (*wire.Operation, error) {
+	results, err := r.snapshot.Read(ctx, kvclient.ReadKey(group, key))
+	if err != nil {
+		return nil, err
+	}
+	return kvclient.Check(group, key, kvclient.IsUnchanged(results[0].Value)), nil
+}
+
+// commitRepair counts a repair whose condition is false too, so that another pass follows.
+func (r *repairer) commitRepair(ctx context.Context, description string, operations ...*wire.Operation) error {
+	r.repairCount++
+	_, err := r.config.KV.Commit(ctx, &wire.Transaction{AnchorGroup: operations[0].Group, Operations: operations})
+	if _, hasChanged := errors.AsType[*kvclient.ConditionError](err); hasChanged {
+		return nil
+	} else if err == nil {
+		r.onRepair(description)
+	}
+	return err
+}

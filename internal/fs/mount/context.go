@@ -1,0 +1,47 @@
+package mount
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/slowlog"
+)
+
+// requestContext is context.WithTimeout, deferred until its first use. A request
+// that the lease cache answers never uses its context, and a timer would be a
+// fifth of its cost.
+type requestContext struct {
+	trace   slowlog.Trace
+	timeout time.Duration
+
+	once sync.Once
+	// timed and cancel are set by once.
+	timed  context.Context
+	cancel context.CancelFunc
+}
+
+func (c *requestContext) getTimed() context.Context {
+	c.once.Do(func() { c.timed, c.cancel = context.WithTimeout(&c.trace, c.timeout) })
+	return c.timed
+}
+
+func (c *requestContext) Deadline() (time.Time, bool) { return c.getTimed().Deadline() }
+func (c *requestContext) Done() <-chan struct{}       { return c.getTimed().Done() }
+func (c *requestContext) Err() error                  { return c.getTimed().Err() }
+func (c *requestContext) Value(key any) any           { return c.getTimed().Value(key) }
+
+// close cancels the context, and reports whether it was used.
+func (c *requestContext) close() bool {
+	c.once.Do(func() { c.timed = canceledContext })
+	if c.cancel != nil {
+		c.cancel()
+	}
+	return c.cancel != nil
+}
+
+var canceledContext = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()

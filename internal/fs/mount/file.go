@@ -1,0 +1,159 @@
+package mount
+
+import (
+	"context"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+)
+
+// kernelExecuteFlag marks the open of a program (__FMODE_EXEC).
+const kernelExecuteFlag = 0x20
+
+// fileHandle is one open file description.
+type fileHandle struct {
+	node *node
+	file *fs.File
+	// isAppender reports that the handle counts in node.appenderCount.
+	isAppender bool
+	// transaction receives the writes and truncations between the begin ioctl and the commit or abort ioctl.
+	transaction atomic.Pointer[fs.Transaction]
+}
+
+func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if s.isOwnThread(&input.InHeader) {
+		out.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
+		return fuse.OK
+	}
+	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
+		flags := int(input.Flags &^ kernelExecuteFlag)
+		if input.Flags&kernelExecuteFlag != 0 {
+			flags |= fs.OpenForExecution
+		}
+		file, _, err := s.fileSystem.OpenFile(ctx, getCredentials(&input.InHeader), target.inode, flags)
+		if err == nil {
+			s.addFile(out, target, file, input.Flags)
+		}
+		return err
+	})
+}
+
+// Create can find the name taken since the kernel's lookup. fs then opens a
+// regular file, and returns ESTALE for anything else, on which the kernel starts over.
+func (s *server) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	return s.serveNode(&input.InHeader, func(ctx context.Context, parent *node) error {
+		file, attributes, err := s.fileSystem.Create(ctx, getCredentials(&input.InHeader), parent.inode, name, int(input.Flags), input.Mode)
+		if err == nil {
+			parent.recordChange()
+			s.addCreatedFile(out, nodeName{parent.id, name}, file, attributes, input.Flags)
+		}
+		return err
+	})
+}
+
+func (s *server) Tmpfile(_ <-chan struct{}, input *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
+	return s.serveNode(&input.InHeader, func(ctx context.Context, parent *node) error {
+		file, attributes, err := s.fileSystem.CreateUnnamed(ctx, getCredentials(&input.InHeader), parent.inode, int(input.Flags), input.Mode)
+		if err == nil {
+			s.addCreatedFile(out, nodeName{}, file, attributes, input.Flags)
+			// The kernel decrements the link count of the reply.
+			out.Nlink = 1
+		}
+		return err
+	})
+}
+
+func (s *server) addCreatedFile(out *fuse.CreateOut, name nodeName, file *fs.File, attributes *fs.Attributes, flags uint32) {
+	created := s.nodes.create(name, attributes.Inode, true)
+	fillEntry(&out.EntryOut, created, attributes)
+	s.addFile(&out.OpenOut, created, file, flags)
+}
+
+func (s *server) addFile(out *fuse.OpenOut, target *node, file *fs.File, flags uint32) {
+	handle := &fileHandle{node: target, file: file, isAppender: flags&unix.O_APPEND != 0}
+	if handle.isAppender {
+		s.nodes.addAppender(target)
+	}
+	target.pages.addHandle(flags&unix.O_ACCMODE == unix.O_RDWR)
+	out.Fh = s.files.add(handle)
+	out.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES
+}
+
+// Flush is sent for every close, and is the only notice that the process has lost its POSIX locks.
+func (s *server) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
+	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
+		handle.node.recordRequest(input.Pid)
+		return handle.file.ReleaseLocks(ctx, input.LockOwner)
+	})
+}
+
+// Release is sent after the last close, and nobody waits for it.
+func (s *server) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
+	s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
+		s.files.remove(input.Fh)
+		return s.closeFile(ctx, handle)
+	})
+}
+
+func (s *server) closeFile(ctx context.Context, handle *fileHandle) error {
+	if handle.isAppender {
+		handle.node.appenderCount.Add(-1)
+	}
+	handle.node.pages.removeHandle()
+	if transaction := handle.transaction.Swap(nil); transaction != nil {
+		transaction.Abort()
+	}
+	return handle.file.Close(ctx)
+}
+
+// Fsync has nothing to do, because every change is durable when it returns. After ENOSYS the
+// kernel sends no further FSYNC. It still writes back mapped pages, and reports success.
+func (s *server) Fsync(<-chan struct{}, *fuse.FsyncIn) fuse.Status {
+	return fuse.ENOSYS
+}
+
+func (s *server) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
+	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
+		if handle.transaction.Load() != nil {
+			return syscall.EOPNOTSUPP
+		}
+		if input.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
+			handle.node.recordGrowth(int64(input.Offset + input.Length))
+		}
+		return handle.file.Allocate(ctx, getCredentials(&input.InHeader), input.Mode, int64(input.Offset), int64(input.Length))
+	})
+}
+
+// Lseek serves SEEK_DATA and SEEK_HOLE.
+func (s *server) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	if s.isOwnThread(&input.InHeader) || int64(input.Offset) < 0 {
+		return fuse.Status(syscall.ENXIO)
+	}
+	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
+		offset, err := handle.file.Seek(ctx, int64(input.Offset), int(input.Whence))
+		out.Offset = uint64(offset)
+		return err
+	})
+}
+
+func (s *server) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	source, destination := s.files.find(input.FhIn), s.files.find(input.FhOut)
+	if source == nil || destination == nil {
+		return 0, fuse.EBADF
+	}
+	if destination.transaction.Load() != nil {
+		// The kernel then copies with WRITE requests, which join the transaction.
+		return 0, fuse.ENOTSUP
+	}
+	length := int64(min(input.Len, caller.MaxCallLength))
+	ctx := s.beginRequest(length)
+	defer s.endRequest(ctx, &input.InHeader)
+	length, err := destination.file.CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), int64(input.OffOut), length)
+	destination.node.recordGrowth(int64(input.OffOut) + length)
+	return uint32(length), s.getStatus(&input.InHeader, err)
+}

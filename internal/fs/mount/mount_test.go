@@ -1,0 +1,147 @@
+package mount_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+// These tests call the mount from the process that serves it. They do not run in
+// parallel with the tests that fork, whose children would inherit their descriptors.
+
+func TestStartRejectsBadMountPoint(t *testing.T) {
+	requireFUSE(t)
+	fileSystem := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3}))
+	directory, busyDirectory, temporaryDirectory := t.TempDir(), t.TempDir(), t.TempDir()
+	writeFile(t, filepath.Join(directory, "file"), nil)
+	startMount(t, fileSystem, busyDirectory)
+	require.NoError(t, unix.Mount("test", temporaryDirectory, "tmpfs", 0, ""))
+	defer func() { assert.NoError(t, unix.Unmount(temporaryDirectory, 0)) }()
+	for mountPoint, expectedMessage := range map[string]string{
+		filepath.Join(directory, "missing"): "no such file or directory",
+		filepath.Join(directory, "file"):    "not a directory",
+		busyDirectory:                       "another process serves a Nereid mount",
+		temporaryDirectory:                  "a filesystem of type tmpfs",
+	} {
+		_, err := mount.Start(t.Context(), mount.Config{FileSystem: fileSystem, MountPoint: mountPoint})
+		require.ErrorContains(t, err, mountPoint)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+}
+
+func TestStartReplacesStaleMount(t *testing.T) {
+	requireFUSE(t)
+	fileSystem := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3}))
+	mountPoint := t.TempDir()
+	device := openDescriptor(t, "/dev/fuse", unix.O_RDWR)
+	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", device)
+	require.NoError(t, unix.Mount("nereid", mountPoint, "fuse.nereid", 0, options))
+	require.NoError(t, unix.Close(device))
+	require.ErrorIs(t, unix.Stat(mountPoint, new(unix.Stat_t)), unix.ENOTCONN)
+
+	started := startMount(t, fileSystem, mountPoint)
+	writeFile(t, filepath.Join(mountPoint, "file"), []byte("data"))
+	require.NoError(t, started.Unmount())
+	entries, err := os.ReadDir(mountPoint)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestStartNeedsInspectionUnlessSplitCallsAreAllowed(t *testing.T) {
+	requireFUSE(t)
+	fileSystem := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3}))
+	config := mount.Config{FileSystem: fileSystem, MountPoint: t.TempDir()}
+	runConcurrently(1, func(int) {
+		runtime.LockOSThread() // The thread ends with the goroutine.
+		header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
+		var sets [2]unix.CapUserData
+		require.NoError(t, unix.Capget(&header, &sets[0]))
+		sets[0].Effective &^= 1 << unix.CAP_SYS_PTRACE
+		require.NoError(t, unix.Capset(&header, &sets[0]))
+
+		_, err := mount.Start(t.Context(), config)
+		require.ErrorContains(t, err, "CAP_SYS_PTRACE")
+		require.ErrorContains(t, err, "--allow-split-calls")
+		config.AllowSplitCalls = true
+		started, err := mount.Start(t.Context(), config)
+		require.NoError(t, err)
+		require.NoError(t, started.Unmount())
+	})
+}
+
+func TestUnmountEndsBusyMountAndReleasesLocks(t *testing.T) {
+	requireFUSE(t)
+	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
+	mounts := mountPair{t.TempDir(), t.TempDir()}
+	first, second := startMount(t, openFileSystem(t, cluster), mounts[0]), startMount(t, openFileSystem(t, cluster), mounts[1])
+	firstPath, secondPath := mounts.getPaths("file")
+	holder := openFile(t, firstPath, unix.O_RDWR|unix.O_CREAT)
+	require.NoError(t, unix.Flock(holder, unix.LOCK_EX))
+	require.NoError(t, first.Unmount())
+	_, err := unix.Write(holder, []byte("data"))
+	require.ErrorIs(t, err, unix.ENOTCONN)
+
+	other := openDescriptor(t, secondPath, unix.O_RDWR)
+	require.NoError(t, unix.Flock(other, unix.LOCK_EX|unix.LOCK_NB))
+	require.NoError(t, unix.Close(other))
+	require.NoError(t, unix.Unmount(mounts[1], 0))
+	second.Wait()
+}
+
+func TestCallsFailWithoutMajority(t *testing.T) {
+	requireFUSE(t)
+	const nodeCount = 3
+	cluster := testcluster.Start(t, testcluster.Config{NodeCount: nodeCount})
+	mountPoint := t.TempDir()
+	startMount(t, openFileSystem(t, cluster), mountPoint)
+	path := filepath.Join(mountPoint, "file")
+	oldData, newData := generateBytes(3*mebibyte), generateBytes(3*mebibyte)
+	writeFile(t, path, oldData)
+	descriptor := openFile(t, path, unix.O_RDWR)
+	for index := range nodeCount {
+		cluster.CrashNode(index)
+	}
+	leaseExpiry := time.Now().Add(support.GrantDuration)
+	cluster.RestartNode(0)
+
+	// A read that starts under a lease may succeed, because nothing can commit before the lease expires.
+	readUntilFailure := func(read func() error) error {
+		for {
+			isLeased := time.Now().Before(leaseExpiry)
+			if err := read(); err != nil || !isLeased {
+				return err
+			}
+		}
+	}
+	read := func() error {
+		data := make([]byte, 100)
+		_, err := unix.Pread(descriptor, data, 0)
+		if err == nil {
+			assert.Equal(t, oldData[:len(data)], data)
+		}
+		return err
+	}
+	calls := []func() error{
+		func() error {
+			_, err := unix.Pwrite(descriptor, newData, 0)
+			return err
+		},
+		func() error { return readUntilFailure(read) },
+		func() error { return readUntilFailure(func() error { return unix.Stat(path, new(unix.Stat_t)) }) },
+	}
+	runConcurrently(len(calls), func(index int) { assert.ErrorIs(t, calls[index](), unix.EIO, "call %d", index) })
+
+	cluster.RestartNode(1)
+	requireContent(t, path, oldData)
+}

@@ -1,0 +1,167 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/nereidfs/nereid/internal/base/slowlog"
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+)
+
+const (
+	// requestTimeout bounds a request, because even SIGKILL waits for its reply.
+	// It exceeds the timeout of one store call, which normally fails first.
+	requestTimeout = 30 * time.Second
+	// minBytesPerSecond extends the timeout of a request that moves much data.
+	minBytesPerSecond = 4 << 20
+	// closeTimeout bounds closing the files that are open when the connection ends.
+	closeTimeout = 2 * time.Second
+)
+
+// server implements fuse.RawFileSystem.
+//
+// Only a blocking lock request honors an interrupt. Go programs receive signals
+// routinely, and a request that returns EINTR must have had no effect.
+type server struct {
+	fuse.RawFileSystem
+	fileSystem *fs.FileSystem
+	connection *connection
+	inspector  *caller.Inspector
+	logger     *slog.Logger
+	slowLog    *slowlog.Log
+	// clampsSize is selfTestResult.clampsSize.
+	clampsSize bool
+
+	// ctx is the parent of every request's context, and cancel ends it.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+
+	nodes       *nodeTable
+	files       handleTable[fileHandle]
+	directories handleTable[fs.Directory]
+	splitCalls  splitCallTable
+	lastLookups lastLookups
+	// ownThreads maps the ID of each thread in callOwnMount to its *fs.Attributes.
+	ownThreads sync.Map
+
+	heldWriteBytes          atomic.Int64
+	uninspectedRequestCount atomic.Uint64
+	failedOwnCallCount      atomic.Uint64
+}
+
+func newServer(fileSystem *fs.FileSystem, connection *connection, clampsSize bool, logger *slog.Logger) *server {
+	s := &server{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		fileSystem:    fileSystem,
+		connection:    connection,
+		inspector:     caller.NewInspector(),
+		logger:        logger,
+		slowLog:       slowlog.New(logger),
+		clampsSize:    clampsSize,
+		nodes:         newNodeTable(fs.RootInode),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.background.Go(s.sweepSplitCalls)
+	return s
+}
+
+// close releases what the kernel did not. No request may be in progress.
+func (s *server) close() {
+	s.cancel()
+	s.background.Wait()
+	for _, call := range s.splitCalls.list() {
+		call.close()
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	for _, handle := range s.files.list() {
+		_ = s.closeFile(ctx, handle) // The end of the session releases whatever remains.
+	}
+	for _, directory := range s.directories.list() {
+		directory.Close()
+	}
+	s.inspector.Close()
+}
+
+// serveNode runs a request on the node that header names.
+func (s *server) serveNode(header *fuse.InHeader, handler func(context.Context, *node) error) fuse.Status {
+	target := s.nodes.findNode(header.NodeId)
+	if target == nil {
+		return fuse.Status(syscall.ESTALE)
+	}
+	ctx := s.beginRequest(0)
+	defer s.endRequest(ctx, header)
+	return s.getStatus(header, handler(ctx, target))
+}
+
+// serveFile runs a request on an open file.
+func (s *server) serveFile(header *fuse.InHeader, handleID uint64, handler func(context.Context, *fileHandle) error) fuse.Status {
+	handle := s.files.find(handleID)
+	if handle == nil {
+		return fuse.EBADF
+	}
+	ctx := s.beginRequest(0)
+	defer s.endRequest(ctx, header)
+	return s.getStatus(header, handler(ctx, handle))
+}
+
+// beginRequest returns the context of a request that moves byteCount bytes. endRequest must follow.
+func (s *server) beginRequest(byteCount int64) *requestContext {
+	ctx := &requestContext{timeout: requestTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second}
+	ctx.trace.Begin(s.ctx)
+	return ctx
+}
+
+func (s *server) endRequest(ctx *requestContext, header *fuse.InHeader) {
+	// A request that never used its context waited for no node.
+	if wasUsed := ctx.close(); wasUsed && ctx.trace.IsSlow() {
+		s.slowLog.Write(&ctx.trace, "opcode", header.Opcode, "thread_id", header.Pid)
+	}
+}
+
+// getStatus maps every error of this package to its reply. It logs the cause of
+// an EIO, which the caller cannot see.
+func (s *server) getStatus(header *fuse.InHeader, err error) fuse.Status {
+	if err == nil {
+		return fuse.OK
+	}
+	if errors.Is(err, errInterrupted) {
+		return fuse.EINTR
+	}
+	errno := fs.GetErrno(err)
+	// The kernel takes ENOSYS as the permanent absence of an operation, and a
+	// caller takes EINTR as the absence of an effect.
+	if errno == syscall.ENOSYS || errno == syscall.EINTR {
+		errno = syscall.EIO
+	}
+	if errno == syscall.EIO && s.ctx.Err() == nil {
+		s.logger.Warn("request failed", "opcode", header.Opcode, "thread_id", header.Pid, "error", err)
+	}
+	return fuse.Status(errno)
+}
+
+// countAndLog counts an event, and logs the occurrences whose number is a power of two.
+func (s *server) countAndLog(counter *atomic.Uint64, message string, err error) {
+	if count := counter.Add(1); bits.OnesCount64(count) == 1 {
+		s.logger.Warn(message, "count", count, "error", err)
+	}
+}
+
+func getCredentials(header *fuse.InHeader) fs.Credentials {
+	threadID := header.Pid
+	return fs.Credentials{
+		UserID:     header.Uid,
+		GroupID:    header.Gid,
+		ListGroups: func() []uint32 { return caller.ListGroups(threadID) },
+	}
+}

@@ -1,0 +1,110 @@
+package kvclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// ReplicaDifference describes a replica that does not agree with the first replica that answered.
+type ReplicaDifference struct {
+	RangeID uint64
+	NodeID  uint64
+	// Err is the reason why the replica gave no checksum. It is nil if the checksums differ.
+	Err error
+}
+
+// CompareReplicas compares the rows of every voter of every range in the snapshot, for up to concurrency ranges at once.
+func (s *Snapshot) CompareReplicas(ctx context.Context, concurrency int) (differences []ReplicaDifference, err error) {
+	var mutex sync.Mutex
+	var unreachableNodes sync.Map
+	err = s.client.VisitRanges(ctx, s.firstGroup, s.lastGroup, concurrency, func(ctx context.Context, firstGroup, lastGroup uint64) error {
+		found, err := s.compareRanges(ctx, firstGroup, lastGroup, &unreachableNodes)
+		mutex.Lock()
+		defer mutex.Unlock()
+		differences = append(differences, found...)
+		return err
+	})
+	return differences, err
+}
+
+func (s *Snapshot) compareRanges(ctx context.Context, firstGroup, lastGroup uint64, unreachableNodes *sync.Map) ([]ReplicaDifference, error) {
+	var differences []ReplicaDifference
+	for group := firstGroup; ; {
+		body := &wire.RangeRequest_Checksum{Checksum: &wire.ChecksumRequest{Timestamp: s.Timestamp}}
+		request := &wire.RangeRequest{Group: group, Body: body}
+		expected, _, err := s.client.executeCall(ctx, rangeCall{request: request, acceptsFollower: true})
+		if err != nil {
+			return nil, err
+		}
+		rangeDifferences, err := s.compareRange(ctx, request, expected, unreachableNodes)
+		if errors.Is(err, errRangeSplit) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		differences = append(differences, rangeDifferences...)
+		if expected.LastGroup >= lastGroup {
+			return differences, nil
+		}
+		group = expected.LastGroup + 1
+	}
+}
+
+// replicaAttemptLimit gives a replica about two seconds to apply what its leader has.
+const replicaAttemptLimit = 60
+
+// compareRange adds the nodes that stay unreachable to unreachableNodes, and does not retry for
+// those that are already in it. A dead node would otherwise delay every range.
+func (s *Snapshot) compareRange(
+	ctx context.Context, request *wire.RangeRequest, expected *wire.RangeResponse, unreachableNodes *sync.Map,
+) ([]ReplicaDifference, error) {
+	var differences []ReplicaDifference
+	checkedNodes := map[uint64]bool{}
+	for retry := (retryState{}); ; {
+		if err := retry.wait(ctx); err != nil {
+			return nil, err
+		}
+		route, err := s.client.findRoute(ctx, request.Group)
+		if err != nil {
+			return nil, err
+		}
+		var failures []ReplicaDifference
+		for _, replica := range route.Range.Replicas {
+			if checkedNodes[replica.NodeId] || replica.Role == wire.ReplicaDescriptor_LEARNER {
+				continue
+			}
+			difference := ReplicaDifference{RangeID: route.Range.RangeId, NodeID: replica.NodeId}
+			response, _, err := s.client.sendAttempt(ctx, replica.NodeId, request, nil)
+			if err == nil && response.LastGroup < expected.LastGroup {
+				return nil, errRangeSplit
+			} else if err == nil && response.LastGroup > expected.LastGroup {
+				err = fmt.Errorf("node %016x has not applied a split", replica.NodeId)
+			}
+			if difference.Err = err; err != nil {
+				failures = append(failures, difference)
+				continue
+			}
+			checkedNodes[replica.NodeId] = true
+			if response.Checksum != expected.Checksum {
+				differences = append(differences, difference)
+			}
+		}
+		hasNewFailure := slices.ContainsFunc(failures, func(failure ReplicaDifference) bool {
+			isUnreachable, _ := unreachableNodes.Load(failure.NodeID)
+			return isUnreachable != true
+		})
+		if !hasNewFailure || retry.attemptCount == replicaAttemptLimit {
+			for _, failure := range failures {
+				unreachableNodes.Store(failure.NodeID, errors.Is(failure.Err, rpc.ErrNotSent))
+			}
+			return append(differences, failures...), nil
+		}
+		retry.record(s.client.refreshRoute(ctx, request.Group))
+	}
+}

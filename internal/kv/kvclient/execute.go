@@ -1,0 +1,237 @@
+package kvclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/base/slowlog"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// errRangeSplit reports that the groups of a call are no longer in one range.
+var errRangeSplit = errors.New("the range has split")
+
+const (
+	// immediateAttemptCount allows for a stale route and a stale leader before any delay.
+	immediateAttemptCount = 3
+	maxRetryDelay         = 50 * time.Millisecond
+	// refreshPeriod is the number of failed attempts between two route refreshes.
+	refreshPeriod = 4
+)
+
+// retryState paces the attempts of one call.
+type retryState struct {
+	attemptCount int
+	lastError    error
+}
+
+// wait delays the next attempt. Once ctx ends, it returns ErrUnavailable with the last cause.
+func (r *retryState) wait(ctx context.Context) error {
+	switch { // Every node would repeat these answers.
+	case errors.Is(r.lastError, ErrReadOnly):
+		return r.lastError
+	case errors.Is(r.lastError, rpc.ErrRevoked):
+		return fmt.Errorf("%w: %w", ErrUnavailable, r.lastError)
+	}
+	r.attemptCount++
+	if r.attemptCount > immediateAttemptCount {
+		delay := min(maxRetryDelay, time.Millisecond<<min(r.attemptCount-immediateAttemptCount, 10))
+		clock.Sleep(ctx, delay/2+rand.N(delay/2))
+	}
+	switch {
+	case ctx.Err() == nil:
+		return nil
+	case r.lastError == nil:
+		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	default:
+		return fmt.Errorf("%w: %w; last error: %w", ErrUnavailable, ctx.Err(), r.lastError)
+	}
+}
+
+// record keeps the cause of a failed attempt, unless it is only the end of the call.
+func (r *retryState) record(err error) {
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, context.Canceled) {
+		r.lastError = err
+	}
+}
+
+// describe returns a suffix that names the failed attempts, if there were any.
+func (r *retryState) describe() string {
+	if r.lastError == nil {
+		return ""
+	}
+	return fmt.Sprintf(" in attempt %d, after %v", r.attemptCount, r.lastError)
+}
+
+// rangeCall is one request to the range that contains request.Group.
+type rangeCall struct {
+	request *wire.RangeRequest
+	// lastGroup, if above request.Group, must be in the same range.
+	lastGroup  uint64
+	attachment *buffer.Buffer
+	// acceptsFollower sends the first attempt to a random replica.
+	acceptsFollower bool
+	// beforeAttempt, if set, runs when the node of an attempt is chosen.
+	beforeAttempt func(route *wire.Route, nodeID uint64)
+}
+
+// executeRequest sends request to the leader of its range, within the client's timeout.
+func (c *Client) executeRequest(ctx context.Context, request *wire.RangeRequest) (*wire.RangeResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	response, _, err := c.executeCall(ctx, rangeCall{request: request})
+	return response, err
+}
+
+// executeCall retries call until it has a final answer or ctx ends.
+func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeResponse, *buffer.Buffer, error) {
+	var failedNodeID, nodeID uint64
+	var retry retryState
+	defer func(step slowlog.Step) {
+		if step.IsSlow() {
+			address, _ := c.getAddress(nodeID)
+			step.End(ctx, fmt.Sprintf("%s of group %#x at %s%s", call.request.GetKindName(), call.request.Group, address, retry.describe()))
+		}
+	}(slowlog.BeginStep())
+	for {
+		if err := retry.wait(ctx); err != nil {
+			return nil, nil, fmt.Errorf("group %#x: %w", call.request.Group, err)
+		}
+		if retry.attemptCount%refreshPeriod == 0 {
+			retry.record(c.refreshRoute(ctx, call.request.Group))
+		}
+		route, err := c.findRoute(ctx, call.request.Group)
+		if err != nil {
+			return nil, nil, err
+		}
+		if call.lastGroup > route.Range.LastGroup {
+			return nil, nil, errRangeSplit
+		}
+		nodeID = c.chooseNode(route, failedNodeID, call.acceptsFollower && retry.attemptCount == 1)
+		if call.beforeAttempt != nil {
+			call.beforeAttempt(route, nodeID)
+		}
+		call.request.UnreachableNodeId = 0
+		if address, isKnown := c.getAddress(route.LeaderNodeId); nodeID != route.LeaderNodeId && isKnown && !c.rpc.IsReachable(address) {
+			call.request.UnreachableNodeId = route.LeaderNodeId
+		}
+		response, attachment, err := c.sendAttempt(ctx, nodeID, call.request, call.attachment)
+		if err == nil {
+			if nodeID != route.LeaderNodeId && !call.acceptsFollower && !response.IsForwarded {
+				// A different leader implies a later term.
+				c.routes.Insert(&wire.Route{Range: route.Range, LeaderNodeId: nodeID, Term: route.Term + min(route.LeaderNodeId, 1)})
+			}
+			return response, attachment, nil
+		}
+		if finalError := finalErrors[response.GetError().GetCode()]; finalError != nil {
+			return nil, nil, fmt.Errorf("%w: %s", finalError, response.Error.Message)
+		}
+		retry.record(err)
+		failedNodeID = nodeID
+		switch correction := response.GetError().GetRoute(); {
+		case response.GetError().GetCode() != wire.RangeError_MISROUTED:
+		case correction == nil:
+			// The replica has moved, and the next one to answer would not say so.
+			c.refreshRouteInBackground(call.request.Group)
+		case correction.LeaderNodeId == nodeID && correction.Range.GetGeneration() > route.Range.Generation:
+			failedNodeID = 0
+		}
+	}
+}
+
+// refreshRouteInBackground is for a route that is usable but out of date.
+func (c *Client) refreshRouteInBackground(group uint64) {
+	c.startBackground(func() { _ = c.refreshRoute(c.lifetime, group) })
+}
+
+// chooseNode prefers the leader, and avoids unreachable nodes and the node of the last failed attempt.
+func (c *Client) chooseNode(route *wire.Route, failedNodeID uint64, ignoresLeader bool) uint64 {
+	isUsable := func(nodeID uint64) bool {
+		address, isKnown := c.getAddress(nodeID)
+		isReachable := isKnown && c.rpc.IsReachable(address)
+		if isKnown && !isReachable {
+			c.markSlow(nodeID) // It will be catching up when it returns.
+		}
+		return nodeID != failedNodeID && isReachable
+	}
+	if !ignoresLeader && isUsable(route.LeaderNodeId) {
+		return route.LeaderNodeId
+	}
+	replicas := route.Range.Replicas
+	var nodeID uint64
+	for _, index := range rand.Perm(len(replicas)) {
+		if nodeID = replicas[index].NodeId; isUsable(nodeID) {
+			if ignoresLeader && c.isSlow(nodeID) && isUsable(route.LeaderNodeId) {
+				return route.LeaderNodeId
+			}
+			return nodeID
+		}
+	}
+	return cmp.Or(failedNodeID, nodeID)
+}
+
+// Forward sends another client's request to nodeID once, and returns that node's answer, which may be a refusal.
+func (c *Client) Forward(ctx context.Context, nodeID uint64, request *wire.RangeRequest, attachment *buffer.Buffer) (*wire.RangeResponse, *buffer.Buffer, error) {
+	if _, isKnown := c.getAddress(nodeID); !isKnown {
+		if err := c.refreshRoute(ctx, request.Group); err != nil {
+			return nil, nil, err
+		}
+	}
+	c.ObserveTimestamp(request.ObservedTimestamp)
+	response, responseAttachment, err := c.sendAttempt(ctx, nodeID, request, attachment)
+	if response.GetError() != nil {
+		return response, nil, nil
+	}
+	return response, responseAttachment, err
+}
+
+// sendAttempt calls one node once. If that node refuses the request, it returns the response with the error.
+func (c *Client) sendAttempt(
+	ctx context.Context, nodeID uint64, request *wire.RangeRequest, attachment *buffer.Buffer,
+) (*wire.RangeResponse, *buffer.Buffer, error) {
+	address, isKnown := c.getAddress(nodeID)
+	if !isKnown {
+		return nil, nil, fmt.Errorf("the address of node %016x is unknown", nodeID)
+	}
+	request.ObservedTimestamp = c.observedTimestamp.Load()
+	response := &wire.RangeResponse{}
+	method := getMethod(request, attachment)
+	if method == MethodExecuteBulk {
+		var stop func()
+		ctx, stop = c.cancelIfSlowFollower(ctx, nodeID, request.Group)
+		defer stop()
+	}
+	responseAttachment, err := c.rpc.Call(ctx, address, method, request, response, attachment)
+	if err != nil {
+		return nil, nil, fmt.Errorf("node %s: %w", address, err)
+	}
+	c.observeResponse(response)
+	switch {
+	case response.Error != nil:
+		c.routes.Insert(response.Error.Route)
+		err = fmt.Errorf("node %s: %s", address, response.Error.Message)
+	case responseAttachment != nil && wire.ComputeChecksum(responseAttachment.Bytes()) != response.Checksum:
+		err = fmt.Errorf("node %s: the response has a wrong checksum", address)
+	default:
+		return response, responseAttachment, nil
+	}
+	responseAttachment.Release()
+	return response, nil, err
+}
+
+func getMethod(request *wire.RangeRequest, attachment *buffer.Buffer) rpc.Method {
+	if attachment != nil || request.GetReadBytes() != nil {
+		return MethodExecuteBulk
+	}
+	if request.GetWatch() != nil {
+		return MethodWatch
+	}
+	return MethodExecute
+}

@@ -1,0 +1,182 @@
+package kvclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// locateRouteLimit is the number of routes that one request fetches.
+	locateRouteLimit = 256
+	// contactLifetime is how long one node answers the requests that any node could.
+	contactLifetime = time.Minute
+)
+
+// contact is the node that callAnyNode tries first. With a random node for each
+// call, a client of a large cluster would make a handshake for most of them.
+type contact struct {
+	address string
+	expiry  time.Time
+}
+
+// GetSpace returns the space counters of the cluster.
+func (c *Client) GetSpace(ctx context.Context) (*wire.SpaceResponse, error) {
+	response := &wire.SpaceResponse{}
+	return response, c.callAnyNode(ctx, MethodGetSpace, &wire.SpaceRequest{}, response)
+}
+
+// ListRoutes returns the routes that a node knows, in group order.
+func (c *Client) ListRoutes(ctx context.Context) ([]*wire.Route, error) {
+	var routes []*wire.Route
+	for firstGroup := uint64(0); ; {
+		response := &wire.LocateResponse{}
+		request := &wire.LocateRequest{FirstGroup: firstGroup, RouteLimit: locateRouteLimit}
+		if err := c.callAnyNode(ctx, MethodLocate, request, response); err != nil {
+			return nil, err
+		}
+		c.cacheLocations(response)
+		if len(response.Routes) == 0 {
+			return routes, nil
+		}
+		routes = append(routes, response.Routes...)
+		lastGroup := routes[len(routes)-1].GetRange().GetLastGroup()
+		if lastGroup == math.MaxUint64 {
+			return routes, nil
+		}
+		firstGroup = lastGroup + 1
+	}
+}
+
+// VisitRanges divides the groups [firstGroup, lastGroup] at the range boundaries that the client
+// knows, and calls visit for up to concurrency intervals at once. An interval holds several
+// ranges if its route is stale. The first error cancels the other calls.
+func (c *Client) VisitRanges(
+	ctx context.Context, firstGroup, lastGroup uint64, concurrency int, visit func(ctx context.Context, firstGroup, lastGroup uint64) error,
+) error {
+	if firstGroup == lastGroup {
+		return visit(ctx, firstGroup, lastGroup)
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(concurrency)
+	for nextGroup, isLast := firstGroup, false; !isLast; {
+		routeContext, cancel := context.WithTimeout(ctx, c.timeout)
+		route, err := c.findRoute(routeContext, nextGroup)
+		if cancel(); err != nil || ctx.Err() != nil {
+			err = cmp.Or(err, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err()))
+			workers.Go(func() error { return err })
+			break
+		}
+		first, last := nextGroup, min(route.Range.LastGroup, lastGroup)
+		workers.Go(func() error { return visit(ctx, first, last) })
+		nextGroup, isLast = last+1, last == lastGroup
+	}
+	return workers.Wait()
+}
+
+// refreshRoute asks one node for the routes from group on. Concurrent calls for a group share the request.
+func (c *Client) refreshRoute(ctx context.Context, group uint64) error {
+	result := c.locateCalls.DoChan(strconv.FormatUint(group, 16), func() (any, error) {
+		ctx, cancel := context.WithTimeout(c.lifetime, c.timeout)
+		defer cancel()
+		response := &wire.LocateResponse{}
+		err := c.callNode(ctx, c.drawAddress(), MethodLocate, &wire.LocateRequest{FirstGroup: group, RouteLimit: locateRouteLimit}, response)
+		if err == nil {
+			c.cacheLocations(response)
+		}
+		return nil, err
+	})
+	select {
+	case finished := <-result:
+		return finished.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *Client) cacheLocations(response *wire.LocateResponse) {
+	for _, node := range response.Addresses {
+		c.addresses.Store(node.NodeId, node.Address)
+	}
+	for _, route := range response.Routes {
+		c.routes.Insert(route)
+	}
+}
+
+// findRoute returns the cached route of group, and fetches it if there is none.
+func (c *Client) findRoute(ctx context.Context, group uint64) (*wire.Route, error) {
+	for retry := (retryState{}); ; {
+		if route := c.routes.Find(group); route != nil {
+			return route, nil
+		}
+		if err := retry.wait(ctx); err != nil {
+			return nil, err
+		}
+		retry.record(c.refreshRoute(ctx, group))
+	}
+}
+
+func (c *Client) getAddress(nodeID uint64) (string, bool) {
+	address, isKnown := c.addresses.Load(nodeID)
+	if !isKnown {
+		return "", false
+	}
+	return address.(string), true
+}
+
+// callAnyNode retries a request that every node can answer.
+func (c *Client) callAnyNode(ctx context.Context, method rpc.Method, request, response rpc.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	for retry := (retryState{}); ; {
+		if err := retry.wait(ctx); err != nil {
+			return err
+		}
+		chosen := c.contact.Load()
+		if chosen == nil || retry.attemptCount > 1 || time.Now().After(chosen.expiry) {
+			chosen = &contact{c.drawAddress(), time.Now().Add(contactLifetime)}
+			c.contact.Store(chosen)
+		}
+		err := c.callNode(ctx, chosen.address, method, request, response)
+		if err == nil {
+			return nil
+		}
+		retry.record(err)
+	}
+}
+
+// drawAddress returns a random node, which is a reachable one if there is any. It is empty if none is configured.
+func (c *Client) drawAddress() string {
+	addresses := slices.Clone(c.seedAddresses)
+	c.addresses.Range(func(_, address any) bool {
+		addresses = append(addresses, address.(string))
+		return true
+	})
+	if len(addresses) == 0 {
+		return ""
+	}
+	slices.Sort(addresses)
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses[max(0, slices.IndexFunc(addresses, c.rpc.IsReachable))]
+}
+
+func (c *Client) callNode(ctx context.Context, address string, method rpc.Method, request, response rpc.Message) error {
+	if address == "" {
+		return errors.New("no node address is configured")
+	}
+	if _, err := c.rpc.Call(ctx, address, method, request, response, nil); err != nil {
+		return fmt.Errorf("node %s: %w", address, err)
+	}
+	return nil
+}

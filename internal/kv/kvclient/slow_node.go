@@ -1,0 +1,47 @@
+package kvclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+)
+
+// routeCheckInterval is the period at which a slow bulk call looks for a new leader.
+const routeCheckInterval = 250 * time.Millisecond
+
+func (c *Client) markSlow(nodeID uint64) {
+	c.slowUntil.Store(nodeID, time.Now().Add(slowPeriod))
+}
+
+func (c *Client) isSlow(nodeID uint64) bool {
+	slowUntil, wasSlow := c.slowUntil.Load(nodeID)
+	return wasSlow && time.Now().Before(slowUntil.(time.Time))
+}
+
+// cancelIfSlowFollower returns a context that ends once followerTimeout has
+// passed and another node than nodeID leads the range of group.
+//
+// A node with a slow disk gives up its leadership, but cannot say so to a bulk
+// call that waits for that disk. A call to the leader is never canceled, so
+// overload causes at most one repetition.
+func (c *Client) cancelIfSlowFollower(ctx context.Context, nodeID, group uint64) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(followerTimeout, func() {
+		for {
+			if route := c.routes.Find(group); route != nil && route.LeaderNodeId != 0 && route.LeaderNodeId != nodeID {
+				c.markSlow(nodeID)
+				cancel()
+			}
+			if !clock.Sleep(ctx, routeCheckInterval) {
+				return
+			}
+			// After a failure the cached route is still the best one.
+			_ = c.refreshRoute(ctx, group)
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
+}

@@ -1,0 +1,178 @@
+package kvserver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// maxParallelParticipants limits the requests that one attempt has in flight.
+	maxParallelParticipants = 64
+	// attemptTimeout makes a coordinator that cannot reach one participant release the others.
+	attemptTimeout = 3 * time.Second
+)
+
+// participant is the part of a transaction in one group of another range.
+type participant struct {
+	group      uint64
+	operations []*wire.Operation
+	// indexes gives the index of each operation in the transaction.
+	indexes []uint32
+}
+
+// participantError carries a participant's false condition through an errgroup.
+type participantError struct {
+	outcome *wire.Outcome
+}
+
+func (participantError) Error() string { return "a participant's condition is false" }
+
+// runAttempt tries once to commit a transaction with groups outside descriptor.
+// It returns machine.ErrAttemptAborted if another attempt may succeed.
+func (r *rangeServer) runAttempt(ctx context.Context, descriptor *wire.RangeDescriptor, transaction *wire.Transaction) (*machine.Result, error) {
+	commit, participants := partitionOperations(descriptor, transaction)
+	// A deposed coordinator cannot commit, and its client may have no other way to learn that.
+	ctx, stop := r.bindToLeadership(ctx)
+	defer stop()
+	attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	running := r.store.attempts.beginAttempt(transaction.Id, max(r.store.clock.getTimestamp(), transaction.Id.Timestamp), cancel)
+	commit.AttemptId = running.id
+
+	var result *machine.Result
+	err := r.store.prepareParticipants(attemptContext, running, transaction.AnchorGroup, participants)
+	if failure, isFailure := errors.AsType[participantError](err); isFailure {
+		commit.Operations, commit.Failure, err = nil, failure.outcome, nil
+	}
+	if err == nil {
+		result, err = r.proposeUntilUnlocked(attemptContext, newCommitCommand(transaction, commit), transaction.Id)
+	}
+	r.store.attempts.finishAttempt(running)
+
+	record := &wire.LockRow{Group: transaction.AnchorGroup, AttemptId: running.id, ParticipantGroups: commit.ParticipantGroups}
+	if err == nil && result.IsAttemptCommitted {
+		record.Timestamp = result.Outcome.Timestamp
+	}
+	isDecided := err == nil
+	released := make(chan struct{})
+	r.store.startTask(func(ctx context.Context) {
+		defer close(released)
+		if err := r.completeAttempt(ctx, record, isDecided); err != nil {
+			r.store.logger.Debug("resolution is left to the sweep", "anchor_group", record.Group, "error", err)
+		}
+	})
+	if err != nil && ctx.Err() == nil && attemptContext.Err() != nil {
+		// The shared locks of the next attempt would coexist with those of this one.
+		// The older transaction that wounded it would then never find its keys unlocked.
+		select {
+		case <-released:
+		case <-ctx.Done():
+		case <-time.After(attemptWaitTimeout):
+		}
+		return nil, machine.ErrAttemptAborted
+	}
+	if err != nil && errors.Is(context.Cause(ctx), replication.ErrNotLeader) {
+		return nil, machine.ErrAttemptAborted
+	}
+	return result, err
+}
+
+// bindToLeadership returns a context that also ends, with the cause replication.ErrNotLeader, once the replica does not lead.
+func (r *rangeServer) bindToLeadership(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	// Most attempts end before the timer, and so start no goroutine.
+	timer := time.AfterFunc(pushDelay, func() {
+		for changed := r.replica.WatchLeadership(); r.replica.IsLeader(); changed = r.replica.WatchLeadership() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return
+			}
+		}
+		cancel(replication.ErrNotLeader)
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+func partitionOperations(descriptor *wire.RangeDescriptor, transaction *wire.Transaction) (*wire.CommitCommand, []*participant) {
+	commit := &wire.CommitCommand{RequestId: transaction.Id}
+	var participants []*participant
+	participantByGroup := map[uint64]*participant{}
+	for index, operation := range transaction.Operations {
+		if descriptor.ContainsGroup(operation.Group) {
+			commit.Operations = append(commit.Operations, operation)
+			commit.OperationIndexes = append(commit.OperationIndexes, uint32(index))
+			continue
+		}
+		part := participantByGroup[operation.Group]
+		if part == nil {
+			part = &participant{group: operation.Group}
+			participantByGroup[part.group] = part
+			participants = append(participants, part)
+			commit.ParticipantGroups = append(commit.ParticipantGroups, part.group)
+		}
+		part.operations = append(part.operations, operation)
+		part.indexes = append(part.indexes, uint32(index))
+	}
+	return commit, participants
+}
+
+// prepareParticipants locks every participant, and raises the node's clock to
+// the timestamp of each lock, so that the commit's timestamp exceeds them.
+func (s *Store) prepareParticipants(ctx context.Context, running *attempt, anchorGroup uint64, participants []*participant) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(maxParallelParticipants)
+	for _, part := range participants {
+		workers.Go(func() error {
+			prepare := &wire.PrepareRequest{AttemptId: running.id, RequestId: running.requestID, AnchorGroup: anchorGroup, Operations: part.operations}
+			outcome, err := s.router.Execute(ctx, &wire.RangeRequest{Group: part.group, Body: &wire.RangeRequest_Prepare{Prepare: prepare}})
+			if err != nil {
+				return err
+			}
+			s.clock.observeTimestamp(outcome.Timestamp)
+			if outcome.Status == wire.Outcome_CONDITION_FAILED {
+				outcome.FailedOperationIndex = part.indexes[outcome.FailedOperationIndex]
+				return participantError{outcome}
+			}
+			return nil
+		})
+	}
+	return workers.Wait()
+}
+
+// completeAttempt resolves the participants of a finished attempt.
+//
+// With isDecided, the anchor's log has decided the request, so the attempt
+// committed at record.Timestamp or never will. Otherwise the attempt is settled first.
+func (r *rangeServer) completeAttempt(ctx context.Context, record *wire.LockRow, isDecided bool) error {
+	commitTimestamp := record.Timestamp
+	if !isDecided {
+		outcome, err := r.store.router.Settle(ctx, record.Group, record.AttemptId, false)
+		if err != nil {
+			return err
+		}
+		commitTimestamp = getCommitTimestamp(outcome)
+	}
+	var workers errgroup.Group
+	workers.SetLimit(maxParallelParticipants)
+	for _, group := range record.ParticipantGroups {
+		workers.Go(func() error { return r.store.resolveGroup(ctx, group, record.AttemptId, commitTimestamp) })
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	if commitTimestamp != 0 {
+		r.maintenance.addResolvedAttempt(record.AttemptId)
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package kvserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/slowlog"
+	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/payload"
+)
+
+var (
+	errClosed         = errors.New("node is stopping")
+	errNoReplica      = errors.New("node has no replica of the range")
+	errInvalidRequest = errors.New("request is malformed")
+	errBytesMissing   = errors.New("no payload holds the requested bytes")
+)
+
+// errorCodes maps each cause to its code. Any other error is UNAVAILABLE.
+var errorCodes = []struct {
+	cause error
+	code  wire.RangeError_Code
+}{
+	{errNoReplica, wire.RangeError_MISROUTED},
+	{replication.ErrNotLeader, wire.RangeError_MISROUTED},
+	{machine.ErrOutOfBounds, wire.RangeError_MISROUTED},
+	{errInvalidRequest, wire.RangeError_INVALID_REQUEST},
+	{machine.ErrNotHeld, wire.RangeError_SNAPSHOT_EXPIRED},
+	{errBytesMissing, wire.RangeError_BYTES_MISSING},
+	{payload.ErrNoSpace, wire.RangeError_NO_SPACE},
+}
+
+func (s *Store) handleRequest(ctx context.Context, request *wire.RangeRequest, attachment *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	if !s.tasks.BeginTask() {
+		return nil, nil, errClosed
+	}
+	defer s.tasks.EndTask()
+	trace := &slowlog.Trace{}
+	trace.Begin(ctx)
+	ctx = trace
+	if request.UnreachableNodeId != 0 {
+		// Serving a payload ends the borrowing of its attachment.
+		defer attachment.Retain().Release()
+	}
+	response := &wire.RangeResponse{}
+	responseAttachment, err := s.serveRequest(ctx, request, attachment, response)
+	if request.UnreachableNodeId != 0 && errors.Is(err, replication.ErrNotLeader) {
+		response, responseAttachment, err = s.forwardRequest(ctx, request, attachment)
+	}
+	if trace.IsSlow() && request.GetWatch() == nil {
+		s.slowLog.Write(trace, "kind", request.GetKindName(), "group", fmt.Sprintf("%#x", request.Group), "error", err)
+	}
+	if err != nil {
+		response = &wire.RangeResponse{Error: s.encodeError(request.Group, err)}
+	}
+	response.Timestamp = max(response.Timestamp, s.clock.getTimestamp())
+	return response, responseAttachment, nil
+}
+
+func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, attachment *buffer.Buffer, response *wire.RangeResponse) (*buffer.Buffer, error) {
+	if err := validateRequest(request); err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvalidRequest, err)
+	}
+	s.clock.observeTimestamp(request.ObservedTimestamp)
+	if request.Body == nil {
+		return nil, nil
+	}
+	group := request.Group
+	replica := s.host.FindReplica(group)
+	if replica == nil {
+		return nil, errNoReplica
+	}
+	r := getRangeServer(replica)
+	r.load.recordRequest(group)
+	var err error
+	switch body := request.Body.(type) {
+	case *wire.RangeRequest_Transaction:
+		if body.Transaction.MayShareCommand {
+			response.Outcome, err = r.commitSharedAppend(ctx, body.Transaction)
+		} else {
+			response.Outcome, err = r.commitTransaction(ctx, body.Transaction, attachment)
+		}
+		if response.Outcome.GetStatus() == wire.Outcome_COMMITTED {
+			response.ReadResults = r.leaseAfterCommit(ctx, body.Transaction.Id, request.LeasedReads)
+		}
+	case *wire.RangeRequest_Read:
+		response.ReadResults, err = r.readKeys(ctx, body.Read)
+	case *wire.RangeRequest_ReadBytes:
+		data, err := r.readBytes(ctx, group, body.ReadBytes)
+		response.Checksum = wire.ComputeChecksum(data.Bytes())
+		return data, err
+	case *wire.RangeRequest_Watch:
+		err = r.watchKey(ctx, group, body.Watch)
+	case *wire.RangeRequest_Settle:
+		response.Outcome, err = r.settleRequest(ctx, group, body.Settle)
+	case *wire.RangeRequest_Heartbeat:
+		response.Outcome, err = r.proposeForOutcome(ctx, &wire.Command{Group: group, Body: &wire.Command_Heartbeat{Heartbeat: body.Heartbeat.Id}})
+	case *wire.RangeRequest_Hold:
+		response.Outcome, response.LastGroup, err = r.changeHold(ctx, group, body.Hold)
+	case *wire.RangeRequest_Prepare:
+		response.Outcome, err = r.prepareGroup(ctx, group, body.Prepare)
+	case *wire.RangeRequest_Resolve:
+		response.Outcome, err = r.proposeForOutcome(ctx, &wire.Command{Group: group, Body: &wire.Command_Resolve{Resolve: body.Resolve}})
+	case *wire.RangeRequest_Checksum:
+		response.Checksum, response.LastGroup, err = r.computeChecksum(ctx, group, body.Checksum.Timestamp)
+	}
+	return nil, err
+}
+
+func (s *Store) encodeError(group uint64, err error) *wire.RangeError {
+	encoded := &wire.RangeError{Message: err.Error()}
+	for _, mapping := range errorCodes {
+		if errors.Is(err, mapping.cause) {
+			encoded.Code = mapping.code
+			break
+		}
+	}
+	if replica := s.host.FindReplica(group); replica != nil {
+		encoded.Route = replica.GetRoute()
+	}
+	return encoded
+}

@@ -1,0 +1,59 @@
+package kvserver
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/kv/mvcc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// holdTimeout is the time without a renewal after which a leader releases a hold.
+const holdTimeout = time.Minute
+
+// changeHold applies request to the groups from firstGroup to lastGroup, which is the end of the range.
+// The outcome of an acquisition gives the first timestamp at which they can be read.
+func (r *rangeServer) changeHold(ctx context.Context, firstGroup uint64, request *wire.HoldRequest) (outcome *wire.Outcome, lastGroup uint64, err error) {
+	result, err := r.proposeCommand(ctx, &wire.Command{Group: firstGroup, Body: &wire.Command_Hold{Hold: request}})
+	if err != nil {
+		return nil, 0, err
+	}
+	if request.Action == wire.HoldRequest_ACQUIRE {
+		span := mvcc.Span{FirstGroup: firstGroup, LastGroup: min(request.LastGroup, result.LastGroup)}
+		result.Outcome.Timestamp, err = r.waitForOlderLocks(ctx, span, result.Outcome.Timestamp)
+	}
+	return result.Outcome, result.LastGroup, err
+}
+
+// waitForOlderLocks returns the range's timestamp once the locks from before a hold are
+// resolved. It covers every commit that was acknowledged before the hold, and every
+// increment that was applied out of timestamp order.
+func (r *rangeServer) waitForOlderLocks(ctx context.Context, span mvcc.Span, holdTimestamp int64) (int64, error) {
+	return r.retryReadUntilUnlocked(ctx, func() (timestamp int64, conflict *machine.Lock, err error) {
+		err = r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) error {
+			if !descriptor.ContainsGroup(span.LastGroup) {
+				return machine.ErrOutOfBounds
+			}
+			timestamp, conflict = r.GetState().Timestamp, r.FindReadConflict(span, holdTimestamp)
+			return nil
+		})
+		return timestamp, conflict, err
+	})
+}
+
+// computeChecksum digests this replica's rows from firstGroup to lastGroup, as
+// of timestamp. Marks are not versioned, so it omits them.
+func (r *rangeServer) computeChecksum(ctx context.Context, firstGroup uint64, timestamp int64) (checksum uint32, lastGroup uint64, err error) {
+	spans := []mvcc.Span{{FirstGroup: firstGroup, LastGroup: math.MaxUint64}}
+	_, err = r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: timestamp, acceptsStale: true}, func(reader *mvcc.Reader) {
+		for row := range reader.Scan(spans[0]) {
+			row.Value.IsMarked = false
+			// Generated marshaling cannot fail.
+			encoded, _ := row.MarshalVT()
+			checksum = wire.UpdateChecksum(checksum, encoded)
+		}
+	})
+	return checksum, spans[0].LastGroup, err
+}

@@ -1,0 +1,109 @@
+package kvserver
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/slowlog"
+	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// pushDelay is how long a waiter expects a lock to be released without its help.
+	pushDelay = 10 * time.Millisecond
+	// pushTimeout makes a waiter that cannot reach the anchor check that its own replica still leads.
+	pushTimeout = 2 * attemptWaitTimeout
+)
+
+// youngestRequestID stands for a waiter that holds no lock, and so need not abort anyone.
+var youngestRequestID = &wire.RequestID{Timestamp: math.MaxInt64}
+
+// lockWaiter is one request that waits for locks. It calls finish when it has its result.
+type lockWaiter struct {
+	server *rangeServer
+	// lockHolderID is the waiter's request if it holds locks, and otherwise nil.
+	lockHolderID *wire.RequestID
+	// queued is nil until the first wait.
+	queued *queuedWaiter
+}
+
+func (w *lockWaiter) finish() {
+	if w.queued != nil {
+		w.server.waiters.removeWaiter(w.queued)
+	}
+}
+
+// waitForLock returns when lock may be gone, or when it is time to look again.
+func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error {
+	defer slowlog.BeginStep().End(ctx, "wait for a lock")
+	queued := w.server.waiters.addWaiter(lock.Group, cmp.Or(w.lockHolderID, lock.Prepare.RequestId), w.lockHolderID != nil)
+	w.finish()
+	w.queued = queued
+	waiterID := cmp.Or(w.lockHolderID, youngestRequestID)
+	select {
+	case <-lock.Released():
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(pushDelay):
+	}
+	pushContext, cancel := context.WithTimeout(ctx, pushTimeout)
+	defer cancel()
+	// A waiter that finished its push first would lose the keys to the next attempt of the transaction that it wounded.
+	go func() {
+		select {
+		case <-lock.Released():
+			cancel()
+		case <-pushContext.Done():
+		}
+	}()
+	if err := w.server.store.pushLock(pushContext, lock, waiterID); pushContext.Err() == nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// pushLock asks the anchor of lock for the outcome, and resolves the lock if there is one.
+func (s *Store) pushLock(ctx context.Context, lock *machine.Lock, waiterID *wire.RequestID) error {
+	settle := &wire.SettleRequest{Id: lock.AttemptId, WaiterId: waiterID}
+	outcome, err := s.router.Execute(ctx, &wire.RangeRequest{Group: lock.Prepare.AnchorGroup, Body: &wire.RangeRequest_Settle{Settle: settle}})
+	if err != nil {
+		return fmt.Errorf("wait for a lock on group %#x: %w", lock.Group, err)
+	}
+	if outcome.Status == wire.Outcome_IN_PROGRESS {
+		return nil
+	}
+	select {
+	case <-lock.Released():
+		return nil
+	default:
+		return s.resolveGroup(ctx, lock.Group, lock.AttemptId, getCommitTimestamp(outcome))
+	}
+}
+
+// getCommitTimestamp returns the argument with which to resolve an attempt that has outcome.
+// An EXPIRED attempt has no commit record, so it never committed or is already resolved.
+func getCommitTimestamp(outcome *wire.Outcome) int64 {
+	if outcome.Status != wire.Outcome_COMMITTED {
+		return 0
+	}
+	return outcome.Timestamp
+}
+
+func (s *Store) resolveGroup(ctx context.Context, group uint64, attemptID *wire.RequestID, commitTimestamp int64) error {
+	resolve := &wire.ResolveRequest{AttemptId: attemptID, CommitTimestamp: commitTimestamp}
+	_, err := s.router.Execute(ctx, &wire.RangeRequest{Group: group, Body: &wire.RangeRequest_Resolve{Resolve: resolve}})
+	return err
+}
+
+func (r *rangeServer) prepareGroup(ctx context.Context, group uint64, prepare *wire.PrepareRequest) (*wire.Outcome, error) {
+	result, err := r.proposeUntilUnlocked(ctx, &wire.Command{Group: group, Body: &wire.Command_Prepare{Prepare: prepare}}, prepare.RequestId)
+	if err != nil {
+		return nil, err
+	}
+	return result.Outcome, nil
+}

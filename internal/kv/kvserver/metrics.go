@@ -1,0 +1,113 @@
+package kvserver
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/metrics"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// RequestKind classifies a wire.RangeRequest for the metrics.
+type RequestKind int
+
+// The kinds of requests.
+const (
+	KindRead RequestKind = iota
+	KindCommit
+	KindReadChunk
+	KindWriteChunk
+	// KindCommitStep is a step of the commit protocol between ranges.
+	KindCommitStep
+	// KindWatch lasts until a key changes, so its duration is not a latency.
+	KindWatch
+	KindOther
+	RequestKindCount
+)
+
+// String returns the value of the label "operation".
+func (k RequestKind) String() string {
+	return [...]string{"read", "commit", "read_chunk", "write_chunk", "commit_step", "watch", "other"}[k]
+}
+
+// RequestMetrics measures the requests that a node serves.
+type RequestMetrics struct {
+	Operations [RequestKindCount]metrics.Operation
+	// ReadBytes and WrittenBytes count the bytes of files, at one replica only.
+	ReadBytes, WrittenBytes atomic.Uint64
+	// misroutedCount counts the requests that the client repeats at another node. They are not in Operations.
+	misroutedCount atomic.Uint64
+	readKeyCount   atomic.Uint64
+}
+
+// GetRequestMetrics returns the live counters of the store.
+func (s *Store) GetRequestMetrics() *RequestMetrics { return &s.requestMetrics }
+
+func (s *Store) handleMeasuredRequest(ctx context.Context, request *wire.RangeRequest, attachment *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	startTime := time.Now()
+	message, responseAttachment, err := s.handleRequest(ctx, request, attachment)
+	if response, hasResponse := message.(*wire.RangeResponse); hasResponse {
+		s.requestMetrics.recordRequest(startTime, request, response, responseAttachment)
+	}
+	return message, responseAttachment, err
+}
+
+func (m *RequestMetrics) recordRequest(startTime time.Time, request *wire.RangeRequest, response *wire.RangeResponse, responseAttachment *buffer.Buffer) {
+	if response.Error != nil && response.Error.Code == wire.RangeError_MISROUTED || response.IsForwarded {
+		m.misroutedCount.Add(1)
+		return
+	}
+	kind, writtenBytes := classifyRequest(request)
+	m.Operations[kind].RecordCall(startTime, response.Error != nil)
+	readBytes := len(responseAttachment.Bytes())
+	for _, result := range response.ReadResults {
+		for _, extent := range result.GetExtents() {
+			readBytes += len(extent.Data)
+		}
+	}
+	if readBytes > 0 {
+		m.ReadBytes.Add(uint64(readBytes))
+	}
+	if writtenBytes > 0 && response.Error == nil {
+		m.WrittenBytes.Add(uint64(writtenBytes))
+	}
+}
+
+func classifyRequest(request *wire.RangeRequest) (kind RequestKind, writtenBytes int) {
+	switch body := request.Body.(type) {
+	case *wire.RangeRequest_Read:
+		return KindRead, 0
+	case *wire.RangeRequest_ReadBytes:
+		return KindReadChunk, 0
+	case *wire.RangeRequest_Watch:
+		return KindWatch, 0
+	case *wire.RangeRequest_Prepare, *wire.RangeRequest_Resolve:
+		return KindCommitStep, 0
+	case *wire.RangeRequest_Transaction:
+		kind = KindCommit
+		for _, operation := range body.Transaction.GetOperations() {
+			writtenBytes += len(operation.GetWriteExtent().GetExtent().GetData())
+			if reference := operation.GetPut().GetPayload(); reference != nil {
+				kind, writtenBytes = KindWriteChunk, writtenBytes+int(reference.Length)
+			}
+		}
+		return kind, writtenBytes
+	default:
+		return KindOther, 0
+	}
+}
+
+// WriteMetrics writes the metrics of the requests.
+func (s *Store) WriteMetrics(w metrics.Writer) {
+	m := &s.requestMetrics
+	for kind := range RequestKindCount {
+		w.WriteOperation("store_request", "store requests", kind.String(), &m.Operations[kind])
+	}
+	w.WriteCounter("store_misrouted_requests_total", "Requests that were redirected or forwarded to another node.", float64(m.misroutedCount.Load()))
+	w.WriteCounter("store_read_keys_total", "Keys that the node has looked up or scanned to answer reads.", float64(m.readKeyCount.Load()))
+	w.WriteCounter("store_read_bytes_total", "File bytes that the node has returned.", float64(m.ReadBytes.Load()))
+	w.WriteCounter("store_written_bytes_total", "File bytes that the node has accepted as a leader.", float64(m.WrittenBytes.Load()))
+}

@@ -1,0 +1,86 @@
+package kvserver
+
+import (
+	"context"
+
+	"github.com/nereidfs/nereid/internal/base/slowlog"
+	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// rangeServer is the state machine of one replica, with the state that is not replicated.
+type rangeServer struct {
+	*machine.Machine
+	store   *Store
+	replica *replication.Replica
+
+	waiters     waiterSet
+	appends     appendTable
+	load        loadMeter
+	maintenance maintenanceState
+}
+
+func getRangeServer(replica *replication.Replica) *rangeServer {
+	return replica.GetStateMachine().(*rangeServer)
+}
+
+// proposeCommand applies command once. A lock conflict is part of the result.
+func (r *rangeServer) proposeCommand(ctx context.Context, command *wire.Command, payloads ...*wire.PayloadReference) (*machine.Result, error) {
+	if keys, writerID := listWrittenKeys(command); len(keys) > 0 {
+		defer r.store.leases.EndWrite(keys)
+		recall := slowlog.BeginStep()
+		err := r.store.leases.BeginWrite(ctx, writerID, keys)
+		recall.End(ctx, "recall read leases")
+		if err != nil {
+			return nil, err
+		}
+		// An abandoned proposal may still apply, and no lease may be granted until it has.
+		ctx = context.WithoutCancel(ctx)
+	}
+	command.Timestamp = r.store.clock.getTimestamp() + 1
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	defer slowlog.BeginStep().End(ctx, "replicate")
+	applied, err := r.replica.Propose(ctx, encoded, payloads)
+	if err != nil {
+		return nil, err
+	}
+	result := applied.(*machine.Result)
+	r.store.clock.observeTimestamp(result.Outcome.GetTimestamp())
+	return result, result.Err
+}
+
+// proposeForOutcome applies a command that meets no lock.
+func (r *rangeServer) proposeForOutcome(ctx context.Context, command *wire.Command) (*wire.Outcome, error) {
+	result, err := r.proposeCommand(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	return result.Outcome, nil
+}
+
+// proposeUntilUnlocked applies command, and waits for each lock that it meets.
+// lockHolderID is the request that holds locks elsewhere meanwhile, if any.
+func (r *rangeServer) proposeUntilUnlocked(
+	ctx context.Context, command *wire.Command, lockHolderID *wire.RequestID, payloads ...*wire.PayloadReference,
+) (*machine.Result, error) {
+	waiter := lockWaiter{server: r, lockHolderID: lockHolderID}
+	defer waiter.finish()
+	for {
+		if command.GetPrepare() != nil {
+			if err := r.waiters.yieldToWaiters(ctx, command.Group, lockHolderID); err != nil {
+				return nil, err
+			}
+		}
+		result, err := r.proposeCommand(ctx, command, payloads...)
+		if err != nil || result.Conflict == nil {
+			return result, err
+		}
+		if err := waiter.waitForLock(ctx, result.Conflict); err != nil {
+			return nil, err
+		}
+	}
+}

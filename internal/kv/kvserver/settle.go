@@ -1,0 +1,90 @@
+package kvserver
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// activityTimeout is the time without a heartbeat after which a request counts as abandoned.
+	activityTimeout = 15 * time.Second
+	// attemptWaitTimeout is how long a waiter's question is held before it is told to ask again.
+	attemptWaitTimeout = time.Second
+)
+
+// attempt is one try at a multi-range transaction that this node coordinates.
+type attempt struct {
+	id        *wire.RequestID
+	requestID *wire.RequestID
+	// cancel stops the coordinator's waits. It decides nothing.
+	cancel context.CancelFunc
+	// finished is closed when the coordinator will propose no more commits for the attempt.
+	finished chan struct{}
+}
+
+// attemptSet holds the running attempts of a node.
+type attemptSet struct {
+	senderID uint64
+	mutex    sync.Mutex
+	sequence uint64
+	running  map[wire.RequestKey]*attempt
+}
+
+func (s *attemptSet) beginAttempt(requestID *wire.RequestID, timestamp int64, cancel context.CancelFunc) *attempt {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sequence++
+	id := &wire.RequestID{Timestamp: timestamp, SenderId: s.senderID, Sequence: s.sequence}
+	started := &attempt{id: id, requestID: requestID, cancel: cancel, finished: make(chan struct{})}
+	s.running[id.GetKey()] = started
+	return started
+}
+
+func (s *attemptSet) finishAttempt(finished *attempt) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.running, finished.id.GetKey())
+	close(finished.finished)
+}
+
+func (s *attemptSet) findAttempt(id *wire.RequestID) *attempt {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.running[id.GetKey()]
+}
+
+// settleRequest returns the outcome of a request or an attempt that is anchored at group.
+func (r *rangeServer) settleRequest(ctx context.Context, group uint64, settle *wire.SettleRequest) (*wire.Outcome, error) {
+	if running := r.store.attempts.findAttempt(settle.Id); running != nil {
+		if !settle.WaiterId.IsYoungerThan(running.requestID) {
+			running.cancel()
+		}
+		select {
+		case <-running.finished:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(attemptWaitTimeout):
+			return &wire.Outcome{Status: wire.Outcome_IN_PROGRESS}, nil
+		}
+	}
+	var outcome *wire.Outcome
+	err := r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) (err error) {
+		if !descriptor.ContainsGroup(group) {
+			return machine.ErrOutOfBounds
+		}
+		outcome, err = r.GetOutcome(group, settle.Id)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.store.clock.observeTimestamp(outcome.Timestamp)
+	if outcome.Status != wire.Outcome_IN_PROGRESS || settle.SparesActive && outcome.Timestamp >= r.store.clock.getPastTimestamp(activityTimeout) {
+		return outcome, nil
+	}
+	return r.proposeForOutcome(ctx, &wire.Command{Group: group, Body: &wire.Command_Abort{Abort: settle.Id}})
+}

@@ -1,0 +1,105 @@
+package kvserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nereidfs/nereid/internal/base/slowlog"
+	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/kv/mvcc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// errReplicaBehind reports a read at a timestamp that the replica's log has not reached.
+var errReplicaBehind = errors.New("replica has not reached the timestamp")
+
+// snapshotRequest describes the state that a read needs.
+type snapshotRequest struct {
+	// spans are trimmed in place to the range and to the hold.
+	spans []mvcc.Span
+	// timestamp is 0 for the latest state.
+	timestamp int64
+	// acceptsStale lets any replica answer without confirming leadership.
+	acceptsStale bool
+}
+
+// readSnapshot calls read on a state in which no transaction on the spans is
+// prepared and unresolved, and returns the timestamp of that state.
+func (r *rangeServer) readSnapshot(ctx context.Context, request snapshotRequest, read func(*mvcc.Reader)) (int64, error) {
+	return r.retryReadUntilUnlocked(ctx, func() (int64, *machine.Lock, error) { return r.tryReadSnapshot(ctx, request, read) })
+}
+
+// retryReadUntilUnlocked waits for each lock that tryRead meets, and returns the timestamp of the call that meets none.
+func (r *rangeServer) retryReadUntilUnlocked(ctx context.Context, tryRead func() (timestamp int64, conflict *machine.Lock, err error)) (int64, error) {
+	waiter := lockWaiter{server: r}
+	defer waiter.finish()
+	for {
+		timestamp, conflict, err := tryRead()
+		if err != nil || conflict == nil {
+			r.store.clock.observeTimestamp(timestamp)
+			return timestamp, err
+		}
+		if err := waiter.waitForLock(ctx, conflict); err != nil {
+			return 0, err
+		}
+	}
+}
+
+func (r *rangeServer) tryReadSnapshot(ctx context.Context, request snapshotRequest, read func(*mvcc.Reader)) (timestamp int64, conflict *machine.Lock, err error) {
+	defer slowlog.BeginStep().End(ctx, "confirm leadership and read keys")
+	var snapshot *pebble.Snapshot
+	closeSnapshot := func() {
+		if snapshot != nil {
+			// Closing a snapshot cannot fail.
+			_ = snapshot.Close()
+		}
+	}
+	defer closeSnapshot()
+	view := func(descriptor *wire.RangeDescriptor) (err error) {
+		closeSnapshot()
+		snapshot, timestamp = r.store.engine.NewSnapshot(), cmp.Or(request.timestamp, r.GetState().Timestamp)
+		conflict, err = r.checkSpans(descriptor, request)
+		return err
+	}
+	if request.acceptsStale {
+		err = r.replica.View(view)
+	} else {
+		err = r.replica.Read(ctx, view)
+	}
+	if err != nil || conflict != nil {
+		return 0, conflict, err
+	}
+	reader := mvcc.NewReader(snapshot, request.timestamp)
+	read(reader)
+	r.store.requestMetrics.readKeyCount.Add(uint64(reader.GetKeyCount()))
+	return timestamp, nil, reader.Err()
+}
+
+// checkSpans runs under the replica's read lock.
+func (r *rangeServer) checkSpans(descriptor *wire.RangeDescriptor, request snapshotRequest) (*machine.Lock, error) {
+	for index := range request.spans {
+		span := &request.spans[index]
+		if !descriptor.ContainsGroup(span.FirstGroup) {
+			return nil, machine.ErrOutOfBounds
+		}
+		span.LastGroup = min(span.LastGroup, descriptor.LastGroup)
+		if request.timestamp > r.GetState().Timestamp {
+			return nil, errReplicaBehind
+		} else if request.timestamp != 0 {
+			lastGroup, isHeld := r.FindHeldGroups(span.FirstGroup, request.timestamp)
+			if !isHeld {
+				return nil, fmt.Errorf("group %#x at timestamp %d: %w", span.FirstGroup, request.timestamp, machine.ErrNotHeld)
+			}
+			span.LastGroup = min(span.LastGroup, lastGroup)
+		}
+		if lock := r.FindReadConflict(*span, cmp.Or(request.timestamp, math.MaxInt64)); lock != nil {
+			return lock, nil
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,166 @@
+package kvserver
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+
+	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/base/slowlog"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/kv/mvcc"
+	"github.com/nereidfs/nereid/internal/kv/readlease"
+	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/storage/payload"
+)
+
+// DefaultSplitBytes is the size at which a range splits, before jitter.
+const DefaultSplitBytes = 96 << 20
+
+// Config configures a Store.
+type Config struct {
+	// Replication is passed to replication.Open. The store sets NewStateMachine.
+	Replication replication.Config
+	// Router sends the commit protocol's requests to other ranges.
+	Router *kvclient.Client
+	// SplitBytes is the size at which a range splits. 0 selects DefaultSplitBytes.
+	SplitBytes int64
+	// IsPeerFull reports whether another node is live and has no available bytes.
+	IsPeerFull func(nodeID uint64) bool
+	// GetClusterSpace returns the sum over the live nodes.
+	GetClusterSpace func() *wire.SpaceResponse
+}
+
+// Store serves the replicas of one node.
+type Store struct {
+	nodeID          uint64
+	host            *replication.Host
+	engine          *engine.Engine
+	payloads        *payload.Store
+	exchange        *payload.Exchange
+	router          *kvclient.Client
+	logger          *slog.Logger
+	slowLog         *slowlog.Log
+	splitBytes      int64
+	isPeerFull      func(nodeID uint64) bool
+	getClusterSpace func() *wire.SpaceResponse
+	clock           *nodeClock
+	attempts        attemptSet
+	leases          *readlease.Table
+
+	requestMetrics RequestMetrics
+
+	// lifetime ends with Close, and tasks counts the work that uses the engine.
+	lifetime context.Context
+	tasks    *concurrent.Group
+}
+
+// Open starts the replicas in the engine and registers the store's handlers.
+func Open(config Config) (*Store, error) {
+	s := &Store{
+		nodeID:          config.Replication.NodeID,
+		engine:          config.Replication.Engine,
+		payloads:        config.Replication.Payloads,
+		exchange:        config.Replication.Exchange,
+		router:          config.Router,
+		logger:          cmp.Or(config.Replication.Logger, slog.Default()),
+		slowLog:         slowlog.New(cmp.Or(config.Replication.Logger, slog.Default())),
+		splitBytes:      cmp.Or(config.SplitBytes, DefaultSplitBytes),
+		isPeerFull:      config.IsPeerFull,
+		getClusterSpace: config.GetClusterSpace,
+		clock:           &nodeClock{source: config.Replication.Clock},
+		leases:          readlease.NewTable(config.Replication.Clock),
+		attempts:        attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},
+	}
+	config.Replication.NewStateMachine = func(replica *replication.Replica) replication.StateMachine {
+		return &rangeServer{Machine: machine.New(s.engine, s.payloads), store: s, replica: replica}
+	}
+	var err error
+	if s.host, err = replication.Open(config.Replication); err != nil {
+		return nil, err
+	}
+	s.tasks, s.lifetime = concurrent.NewGroup()
+	rpc.Handle(config.Replication.Server, kvclient.MethodExecute, s.handleMeasuredRequest)
+	rpc.Handle(config.Replication.Server, kvclient.MethodExecuteBulk, s.handleMeasuredRequest)
+	rpc.Handle(config.Replication.Server, kvclient.MethodWatch, s.handleMeasuredRequest)
+	rpc.Handle(config.Replication.Server, kvclient.MethodPollRecalls, s.handleRecallPoll)
+	s.startTask(s.runSweeps)
+	return s, nil
+}
+
+// Close stops the replicas, and waits for requests and background work.
+func (s *Store) Close() {
+	s.tasks.Cancel()
+	s.host.Close()
+	s.tasks.Wait()
+}
+
+// startTask runs task in the background, unless the store is closed.
+func (s *Store) startTask(task func(ctx context.Context)) {
+	s.tasks.StartTask(func() { task(s.lifetime) })
+}
+
+// GetHost returns the replication layer.
+func (s *Store) GetHost() *replication.Host {
+	return s.host
+}
+
+// RangeStatus describes one replica.
+type RangeStatus struct {
+	Replica   *replication.Replica
+	SizeBytes int64
+	// RequestCount is the number of requests that this replica has received since the node started.
+	RequestCount uint64
+}
+
+// ListRanges describes the replicas of this node.
+func (s *Store) ListRanges() []RangeStatus {
+	var statuses []RangeStatus
+	for _, replica := range s.host.ListReplicas() {
+		server := getRangeServer(replica)
+		status := RangeStatus{Replica: replica, RequestCount: server.load.requestCount.Load()}
+		err := replica.View(func(*wire.RangeDescriptor) error {
+			status.SizeBytes = max(0, server.GetState().SizeBytes)
+			return nil
+		})
+		if err == nil {
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
+}
+
+// ScanMarks visits the marked keys of the ranges that this node leads, in key
+// order, until visit returns false. The rows may be stale.
+func (s *Store) ScanMarks(ctx context.Context, visit func(*wire.Row) bool) error {
+	if !s.tasks.BeginTask() {
+		return errClosed
+	}
+	defer s.tasks.EndTask()
+	reader := mvcc.NewReader(s.engine, 0)
+	var descriptor *wire.RangeDescriptor
+	isLeader := false
+	for engineKey := range reader.ScanEngine([]byte{byte(engine.TableMark)}, []byte{byte(engine.TableMark) + 1}) {
+		group, key := engine.DecodeKey(engineKey)
+		if descriptor == nil || !descriptor.ContainsGroup(group) {
+			replica := s.host.FindReplica(group)
+			if replica == nil {
+				continue
+			}
+			descriptor, isLeader = replica.GetDescriptor(), replica.IsLeader()
+		}
+		if !isLeader {
+			continue
+		}
+		value := reader.Get(group, key)
+		if ctx.Err() != nil || value.GetIsMarked() && !visit(&wire.Row{Group: group, Key: append([]byte(nil), key...), Value: value}) {
+			break
+		}
+	}
+	return cmp.Or(reader.Err(), ctx.Err())
+}

@@ -1,0 +1,173 @@
+package kvserver
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	sweepInterval = 500 * time.Millisecond
+	// recoveryDelay is the age at which the sweep takes over a lock or a commit record from its coordinator.
+	recoveryDelay = 3 * time.Second
+	// maxParallelSweeps limits the ranges that have background work in progress.
+	maxParallelSweeps = 16
+	// maxRecoveryCount limits the locks and commit records of one range in one sweep.
+	maxRecoveryCount = 256
+)
+
+// maintenanceState is what a replica's sweeps remember.
+type maintenanceState struct {
+	// isRunning is true from the planning of a sweep until its tasks end. Whoever sets it owns the next fields.
+	isRunning atomic.Bool
+	// floorCandidate is above the range's timestamp at the time of the sample. It becomes
+	// the floor after wire.OutcomeRetention, so no clock offset can shorten that retention.
+	floorCandidate clockSample
+	// unsplittableBytes is the size at which the range last proved to be a single group.
+	unsplittableBytes int64
+
+	mutex sync.Mutex
+	// resolvedAttempts are the commit records that the next sweep deletes.
+	resolvedAttempts []*wire.RequestID
+}
+
+func (m *maintenanceState) addResolvedAttempt(id *wire.RequestID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.resolvedAttempts = append(m.resolvedAttempts, id)
+}
+
+func (m *maintenanceState) takeResolvedAttempts() []*wire.RequestID {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	ids := m.resolvedAttempts
+	m.resolvedAttempts = nil
+	return ids
+}
+
+// sweepLimits are the thresholds of one sweep over all ranges.
+type sweepLimits struct {
+	// Locks, commit records and holds that are older than these timestamps are abandoned.
+	recoveryTimestamp, holdTimestamp int64
+	dataSplitBytes                   int64
+}
+
+type sweepTask func(ctx context.Context) error
+
+// runSweeps starts the background work of the ranges that this node leads. Finding
+// that a range has none takes a few comparisons, and no engine access or message.
+func (s *Store) runSweeps(ctx context.Context) {
+	slots := semaphore.NewWeighted(maxParallelSweeps)
+	ticker := time.NewTicker(sweepInterval)
+	defer ticker.Stop()
+	for {
+		s.clock.recordSample()
+		s.leases.DropExpired()
+		limits := sweepLimits{
+			recoveryTimestamp: s.clock.getPastTimestamp(recoveryDelay),
+			holdTimestamp:     s.clock.getPastTimestamp(holdTimeout),
+			dataSplitBytes:    s.getDataSplitBytes(),
+		}
+		for _, replica := range s.host.ListReplicas() {
+			if replica.IsLeader() {
+				getRangeServer(replica).startSweep(limits, slots)
+			}
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *rangeServer) startSweep(limits sweepLimits, slots *semaphore.Weighted) {
+	if !r.maintenance.isRunning.CompareAndSwap(false, true) {
+		return
+	}
+	var tasks []sweepTask
+	err := r.replica.View(func(descriptor *wire.RangeDescriptor) error {
+		r.store.clock.observeTimestamp(r.GetState().Timestamp)
+		tasks = append(r.planRecovery(descriptor.FirstGroup, limits), r.planCollection(descriptor.FirstGroup), r.planSplit(descriptor, limits))
+		return nil
+	})
+	if tasks = slices.DeleteFunc(tasks, func(task sweepTask) bool { return task == nil }); err != nil || len(tasks) == 0 {
+		r.maintenance.isRunning.Store(false)
+		return
+	}
+	r.store.startTask(func(ctx context.Context) {
+		defer r.maintenance.isRunning.Store(false)
+		if slots.Acquire(ctx, 1) != nil {
+			return
+		}
+		defer slots.Release(1)
+		var workers errgroup.Group
+		workers.SetLimit(maxParallelParticipants)
+		for _, task := range tasks {
+			workers.Go(func() error { return task(ctx) })
+		}
+		if err := workers.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+			r.store.logger.Debug("range maintenance will be retried", "range_id", r.replica.GetDescriptor().RangeId, "error", err)
+		}
+	})
+}
+
+// planRecovery returns the tasks that finish what coordinators and clients have left behind.
+func (r *rangeServer) planRecovery(firstGroup uint64, limits sweepLimits) []sweepTask {
+	var tasks []sweepTask
+	propose := func(command *wire.Command) {
+		tasks = append(tasks, func(ctx context.Context) error {
+			_, err := r.proposeCommand(ctx, command)
+			return err
+		})
+	}
+	if ids := r.maintenance.takeResolvedAttempts(); len(ids) > 0 {
+		propose(&wire.Command{Group: firstGroup, Body: &wire.Command_Forget{Forget: &wire.ForgetCommand{AttemptIds: ids}}})
+	}
+	for _, hold := range r.GetState().Holds {
+		if hold.RenewalTimestamp < limits.holdTimestamp {
+			release := &wire.HoldRequest{Action: wire.HoldRequest_RELEASE, HoldId: hold.HoldId}
+			propose(&wire.Command{Group: firstGroup, Body: &wire.Command_Hold{Hold: release}})
+		}
+	}
+	for record := range r.ListCommitRecords() {
+		if record.Timestamp < limits.recoveryTimestamp && len(tasks) < maxRecoveryCount {
+			tasks = append(tasks, func(ctx context.Context) error { return r.completeAttempt(ctx, record, true) })
+		}
+	}
+	for lock := range r.ListLocks() {
+		if lock.Timestamp < limits.recoveryTimestamp && len(tasks) < maxRecoveryCount {
+			tasks = append(tasks, func(ctx context.Context) error { return r.store.pushLock(ctx, lock, youngestRequestID) })
+		}
+	}
+	return tasks
+}
+
+// planCollection returns the task that deletes old outcomes and versions, or nil if none is due.
+func (r *rangeServer) planCollection(firstGroup uint64) sweepTask {
+	now, candidate := r.store.clock.source.ReadMonotonic(), r.maintenance.floorCandidate
+	if r.GetState().GarbageTimestamp == 0 || candidate.timestamp != 0 && now-candidate.time < wire.OutcomeRetention {
+		return nil
+	}
+	r.maintenance.floorCandidate = clockSample{timestamp: r.GetState().Timestamp + 1, time: now}
+	if candidate.timestamp == 0 {
+		return nil
+	}
+	return func(ctx context.Context) error {
+		for collect := (&wire.CollectCommand{Floor: candidate.timestamp}); ; {
+			result, err := r.proposeCommand(ctx, &wire.Command{Group: firstGroup, Body: &wire.Command_Collect{Collect: collect}})
+			if err != nil || result.ResumeKey == nil {
+				return err
+			}
+			collect.ResumeKey = result.ResumeKey
+		}
+	}
+}

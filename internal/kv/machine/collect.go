@@ -1,0 +1,64 @@
+package machine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/nereidfs/nereid/internal/kv/mvcc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+)
+
+// collectRowLimit bounds the time for which one command occupies the range.
+const collectRowLimit = 512
+
+func (e *evaluation) noteGarbage(timestamp int64) {
+	e.state.GarbageTimestamp = max(e.state.GarbageTimestamp, timestamp)
+}
+
+// applyCollect continues a pass over the superseded versions and the outcomes.
+// Both tables hold only transient rows, so a pass costs no more than their writes did.
+func (e *evaluation) applyCollect(collect *wire.CollectCommand) *Result {
+	e.state.Floor = max(e.state.Floor, collect.Floor)
+	rowCount := 0
+	for _, table := range []engine.Table{engine.TableHistory, engine.TableRecord} {
+		start, end := engine.GetGroupSpan(table, e.descriptor.FirstGroup, e.descriptor.LastGroup)
+		if bytes.Compare(collect.ResumeKey, start) > 0 {
+			start = collect.ResumeKey
+		}
+		for engineKey, encoded := range e.writer.ScanEngine(start, end) {
+			if rowCount++; rowCount > collectRowLimit {
+				return &Result{ResumeKey: bytes.Clone(engineKey)}
+			}
+			if table == engine.TableHistory && e.isVersionCollectable(engineKey) ||
+				table == engine.TableRecord && e.isOutcomeCollectable(engineKey, encoded) {
+				e.writer.DeleteEngineRow(engineKey)
+			}
+		}
+	}
+	// Otherwise each replica would remember every client that has ever written to it.
+	e.outcomes.dropWindows()
+	if e.state.GarbageTimestamp < collect.Floor {
+		e.state.GarbageTimestamp = 0
+	}
+	return &Result{}
+}
+
+func (e *evaluation) isVersionCollectable(engineKey []byte) bool {
+	group, _, supersededTimestamp := mvcc.DecodeHistoryKey(engineKey)
+	_, isHeld := e.FindHeldGroups(group, supersededTimestamp-1)
+	if isHeld {
+		e.noteGarbage(e.state.Timestamp)
+	}
+	return !isHeld
+}
+
+// isOutcomeCollectable requires that the floor refuses the request, and also that
+// it has passed the decision. An outcome thus lasts wire.OutcomeRetention however old its ID is.
+func (e *evaluation) isOutcomeCollectable(engineKey, encoded []byte) bool {
+	_, requestKey := engine.DecodeKey(engineKey)
+	outcome := &wire.Outcome{}
+	e.err = errors.Join(e.err, outcome.UnmarshalVT(encoded))
+	return max(int64(binary.BigEndian.Uint64(requestKey)), outcome.Timestamp) < e.state.Floor
+}

@@ -1,0 +1,63 @@
+package machine
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// maxHoldCount bounds the state that every applied batch rewrites.
+const maxHoldCount = 4096
+
+// ErrTooManyHolds reports a range that has maxHoldCount holds. The request can be retried.
+var ErrTooManyHolds = errors.New("range has too many holds")
+
+func (e *evaluation) applyHold(request *wire.HoldRequest) *Result {
+	index := slices.IndexFunc(e.state.Holds, func(hold *wire.Hold) bool { return hold.HoldId == request.HoldId })
+	switch {
+	case request.Action == wire.HoldRequest_RELEASE:
+		if index >= 0 {
+			e.state.Holds = slices.Delete(e.state.Holds, index, index+1)
+		}
+	case index >= 0:
+		hold := e.state.Holds[index]
+		hold.RenewalTimestamp, hold.ReadTimestamp = e.state.Timestamp, max(hold.ReadTimestamp, request.ReadTimestamp)
+	case request.Action == wire.HoldRequest_RENEW:
+		return &Result{Err: ErrNotHeld}
+	case len(e.state.Holds) == maxHoldCount:
+		return &Result{Err: ErrTooManyHolds}
+	default:
+		e.state.Holds = append(e.state.Holds, &wire.Hold{
+			HoldId:           request.HoldId,
+			FirstGroup:       e.group,
+			LastGroup:        request.LastGroup,
+			SinceTimestamp:   e.state.Timestamp,
+			RenewalTimestamp: e.state.Timestamp,
+		})
+	}
+	return &Result{Outcome: e.newOutcome(wire.Outcome_COMMITTED), LastGroup: e.descriptor.LastGroup}
+}
+
+// IsHeld reports whether a hold covers group.
+func (m *Machine) IsHeld(group uint64) bool {
+	_, isHeld := m.FindHeldGroups(group, m.state.Timestamp)
+	return isHeld
+}
+
+// maySnapshotObserve reports whether a holder may read at a timestamp that includes the commit of lock.
+func (m *Machine) maySnapshotObserve(lock *Lock) bool {
+	return slices.ContainsFunc(m.state.Holds, func(hold *wire.Hold) bool {
+		return hold.FirstGroup <= lock.Group && lock.Group <= hold.LastGroup && (hold.ReadTimestamp == 0 || lock.Timestamp <= hold.ReadTimestamp)
+	})
+}
+
+// FindHeldGroups returns how far from firstGroup the groups can be read at timestamp.
+func (m *Machine) FindHeldGroups(firstGroup uint64, timestamp int64) (lastGroup uint64, isHeld bool) {
+	for _, hold := range m.state.Holds {
+		if hold.FirstGroup <= firstGroup && firstGroup <= hold.LastGroup && hold.SinceTimestamp <= timestamp {
+			lastGroup, isHeld = max(lastGroup, hold.LastGroup), true
+		}
+	}
+	return lastGroup, isHeld
+}

@@ -1,0 +1,191 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nereidfs/nereid/internal/kv/mvcc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+)
+
+var (
+	// ErrOutOfBounds reports a group that is not in the range, usually because of a split.
+	ErrOutOfBounds = errors.New("group is outside the range")
+	// ErrAttemptAborted reports an attempt that was aborted before its commit. The request is still undecided.
+	ErrAttemptAborted = errors.New("attempt was aborted")
+	// ErrNotHeld reports a hold that has expired or was never acquired.
+	ErrNotHeld = errors.New("no hold covers the request")
+)
+
+// Result is what a command returns to its proposer. If Err or Conflict is set, the command had no effect.
+type Result struct {
+	Err error
+	// Conflict is a lock that must be released before the command can succeed.
+	Conflict *Lock
+	Outcome  *wire.Outcome
+	// IsAttemptCommitted reports that a commit wrote its commit record.
+	IsAttemptCommitted bool
+	// SharedOutcomes has an element for each of CommitCommand.SharedAppends.
+	SharedOutcomes []*wire.Outcome
+	// ResumeKey continues a collection pass. It is nil when the pass is complete.
+	ResumeKey []byte
+	// LastGroup is the upper bound of the range that applied a hold command.
+	LastGroup uint64
+}
+
+// Machine is the state machine of one replica.
+type Machine struct {
+	engine     pebble.Reader
+	references mvcc.ReferenceCounter
+
+	descriptor *wire.RangeDescriptor
+	state      *wire.RangeState
+	// locks and commitRecords mirror the range's rows of storage.TableLock.
+	locks         map[uint64][]*Lock
+	commitRecords map[wire.RequestKey]*wire.LockRow
+	watches       watchSet
+	// cache and outcomes only spare engine lookups during Apply.
+	cache    mvcc.Cache
+	outcomes outcomeFilter
+}
+
+// New returns a machine that is usable after Load.
+func New(engine pebble.Reader, references mvcc.ReferenceCounter) *Machine {
+	return &Machine{engine: engine, references: references}
+}
+
+// Load rebuilds the machine from encodedState and the engine.
+func (m *Machine) Load(descriptor *wire.RangeDescriptor, encodedState []byte) error {
+	m.descriptor, m.state = descriptor, &wire.RangeState{}
+	if err := m.state.UnmarshalVT(encodedState); err != nil {
+		return fmt.Errorf("decode the state of range %016x: %w", descriptor.RangeId, err)
+	}
+	// GarbageTimestamp bounds the IDs of the stored outcomes, until a collection has passed it with Floor.
+	m.cache, m.outcomes = mvcc.Cache{}, outcomeFilter{baseTimestamp: max(m.state.GarbageTimestamp, m.state.Floor)}
+	for lock := range m.ListLocks() {
+		close(lock.released)
+	}
+	m.watches.notifyAll()
+	m.locks, m.commitRecords = map[uint64][]*Lock{}, map[wire.RequestKey]*wire.LockRow{}
+	reader := mvcc.NewReader(m.engine, 0)
+	for engineKey, encoded := range reader.ScanEngine(engine.GetGroupSpan(engine.TableLock, descriptor.FirstGroup, descriptor.LastGroup)) {
+		row := &wire.LockRow{}
+		if err := row.UnmarshalVT(encoded); err != nil {
+			return fmt.Errorf("decode lock row %x: %w", engineKey, err)
+		}
+		m.indexLockRow(row)
+	}
+	return reader.Err()
+}
+
+// Apply evaluates one wire.Command and returns a *Result. An error means that the replica's storage failed.
+func (m *Machine) Apply(batch *pebble.Batch, descriptor *wire.RangeDescriptor, encodedCommand []byte) (any, error) {
+	// The keys and data of command alias the log entry, which is immutable.
+	command := &wire.Command{}
+	if err := command.UnmarshalVTUnsafe(encodedCommand); err != nil {
+		return nil, fmt.Errorf("decode a command of range %016x: %w", descriptor.RangeId, err)
+	}
+	m.descriptor = descriptor
+	if !descriptor.ContainsGroup(command.Group) {
+		return &Result{Err: ErrOutOfBounds}, nil
+	}
+	m.state.Timestamp = max(m.state.Timestamp+1, command.Timestamp)
+	evaluation := &evaluation{Machine: m, batch: batch, group: command.Group}
+	evaluation.writer = mvcc.NewWriter(batch, &m.cache, m.references, evaluation, m.state.Timestamp)
+	result := evaluation.evaluateCommand(command)
+	return result, errors.Join(evaluation.err, evaluation.writer.Err())
+}
+
+// EncodeState returns the state that Load accepts.
+func (m *Machine) EncodeState() []byte {
+	return encodeState(m.state)
+}
+
+// EncodeSplitState returns the state of each half of a split. Measuring the
+// halves would stall the range, so their sizes start as estimates.
+func (m *Machine) EncodeSplitState() []byte {
+	state := m.state.CloneVT()
+	state.SizeBytes, state.IsSizeEstimated = state.SizeBytes/2, true
+	return encodeState(state)
+}
+
+func encodeState(state *wire.RangeState) []byte {
+	// Generated marshaling cannot fail for a message without required fields.
+	encoded, _ := state.MarshalVT()
+	return encoded
+}
+
+// GetState returns the range's state. It is valid while the read lock is held, and must not be modified.
+func (m *Machine) GetState() *wire.RangeState {
+	return m.state
+}
+
+// evaluation is the context of one command.
+type evaluation struct {
+	*Machine
+	batch  *pebble.Batch
+	writer *mvcc.Writer
+	group  uint64
+	err    error
+}
+
+func (e *evaluation) evaluateCommand(command *wire.Command) *Result {
+	switch body := command.Body.(type) {
+	case *wire.Command_Commit:
+		if len(body.Commit.SharedAppends) > 0 {
+			return e.applySharedAppends(body.Commit)
+		}
+		return e.applyCommit(body.Commit)
+	case *wire.Command_Prepare:
+		return e.applyPrepare(body.Prepare)
+	case *wire.Command_Resolve:
+		return e.applyResolve(body.Resolve)
+	case *wire.Command_Abort:
+		return e.updateUndecided(body.Abort, wire.Outcome_ABORTED)
+	case *wire.Command_Heartbeat:
+		return e.updateUndecided(body.Heartbeat, wire.Outcome_IN_PROGRESS)
+	case *wire.Command_Forget:
+		return e.applyForget(body.Forget)
+	case *wire.Command_Hold:
+		return e.applyHold(body.Hold)
+	case *wire.Command_Collect:
+		return e.applyCollect(body.Collect)
+	case *wire.Command_CorrectSize:
+		if e.state.IsSizeEstimated && body.CorrectSize.Generation == e.descriptor.Generation {
+			e.state.SizeBytes += body.CorrectSize.DifferenceBytes
+			e.state.IsSizeEstimated = false
+		}
+		return &Result{}
+	default:
+		// Skipping it would make this replica differ from one that knows the command.
+		e.err = fmt.Errorf("range %016x has a command of a newer version", e.descriptor.RangeId)
+		return &Result{Err: e.err}
+	}
+}
+
+// ObserveWrite implements mvcc.Observer.
+func (e *evaluation) ObserveWrite(group uint64, key []byte, sizeDifference int64) {
+	e.state.SizeBytes += sizeDifference
+	if e.IsHeld(group) {
+		e.noteGarbage(e.state.Timestamp)
+	}
+	e.watches.notifyKey(group, key)
+}
+
+func (e *evaluation) newOutcome(status wire.Outcome_Status) *wire.Outcome {
+	return &wire.Outcome{Status: status, Timestamp: e.state.Timestamp}
+}
+
+// checkConditions returns the outcome of the first false condition, or nil if all hold.
+func (e *evaluation) checkConditions(operations []*wire.Operation) *wire.Outcome {
+	operationIndex, conditionIndex, isFound := e.writer.FindFalseCondition(operations)
+	if !isFound {
+		return nil
+	}
+	outcome := e.newOutcome(wire.Outcome_CONDITION_FAILED)
+	outcome.FailedOperationIndex, outcome.FailedConditionIndex = uint32(operationIndex), uint32(conditionIndex)
+	return outcome
+}

@@ -1,0 +1,249 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// An extent is an ordinary key: wire.ExtentPrefix, a kind and the extent's end
+// offset, so that one seek finds the first extent of a kind that ends after an
+// offset. Value.data holds inline bytes, and the fields are these.
+const (
+	extentFieldLength = iota
+	extentFieldSourceID
+	extentFieldSourceOffset
+	// extentFieldWriteTimestamp is when the newest byte was written. Clipping keeps it.
+	extentFieldWriteTimestamp
+)
+
+// The two kinds have separate keys, because a source extent that replaces many
+// inline ones covers their tombstones. With shared keys, each seek into it
+// would step over them until the engine has compacted them away.
+const (
+	inlineKind = 'i'
+	sourceKind = 's'
+)
+
+const offsetLength = 8
+
+func encodeExtentKey(prefix []byte, kind byte, endOffset int64) []byte {
+	return wire.AppendOffset(append(slices.Clip(prefix), kind), endOffset)
+}
+
+func getExtentKey(prefix []byte, extent *wire.Extent) []byte {
+	if extent.SourceId == 0 {
+		return encodeExtentKey(prefix, inlineKind, extent.GetEndOffset())
+	}
+	return encodeExtentKey(prefix, sourceKind, extent.GetEndOffset())
+}
+
+// storedExtent is an extent with the value that holds it.
+type storedExtent struct {
+	*wire.Extent
+	value *wire.Value
+}
+
+// decodeExtent fails for a key under the prefix that WriteExtent did not write.
+func decodeExtent(endOffset int64, value *wire.Value) (storedExtent, bool) {
+	extent := &wire.Extent{
+		Length:       value.GetField(extentFieldLength),
+		Data:         value.GetData(),
+		SourceId:     uint64(value.GetField(extentFieldSourceID)),
+		SourceOffset: value.GetField(extentFieldSourceOffset),
+	}
+	extent.Offset = endOffset - extent.Length
+	return storedExtent{extent, value}, validateExtent(extent) == nil
+}
+
+// scanExtents yields the extents that overlap [offset, endOffset), unclipped. It
+// looks for inline extents only in the gaps between source extents. In a Writer, the
+// data of an extent is valid only until the next, so a fold copies nothing that it replaces.
+func (r *Reader) scanExtents(group uint64, prefix []byte, offset, endOffset int64) iter.Seq[storedExtent] {
+	return func(yield func(storedExtent) bool) {
+		gapOffset := offset
+		yieldGap := func(gapEndOffset, maxEndOffset int64) bool {
+			for extent := range r.scanKind(group, prefix, inlineKind, gapOffset, gapEndOffset, maxEndOffset) {
+				if !yield(extent) {
+					return false
+				}
+			}
+			return true
+		}
+		for extent := range r.scanKind(group, prefix, sourceKind, offset, endOffset, math.MaxInt64) {
+			if !yieldGap(extent.Offset, extent.Offset) || !yield(extent) {
+				return
+			}
+			gapOffset = extent.GetEndOffset()
+		}
+		yieldGap(endOffset, min(endOffset, math.MaxInt64-wire.MaxDataSize)+wire.MaxDataSize)
+	}
+}
+
+// scanKind yields the extents of kind that overlap [offset, endOffset) and end at or before maxEndOffset.
+func (r *Reader) scanKind(group uint64, prefix []byte, kind byte, offset, endOffset, maxEndOffset int64) iter.Seq[storedExtent] {
+	return func(yield func(storedExtent) bool) {
+		if offset >= endOffset {
+			return
+		}
+		firstKey := encodeExtentKey(prefix, kind, offset+1)
+		for row := range r.scanWithoutCopies(NewSpan(group, firstKey, append(encodeExtentKey(prefix, kind, maxEndOffset), 0))) {
+			if len(row.Key) != len(firstKey) {
+				continue
+			}
+			extent, isValid := decodeExtent(int64(binary.BigEndian.Uint64(row.Key[len(row.Key)-offsetLength:])), row.Value)
+			// Stopping at the last extent spares a walk over the tombstones after it.
+			if isValid && (extent.Offset >= endOffset || !yield(extent) || extent.GetEndOffset() >= endOffset) {
+				return
+			}
+		}
+	}
+}
+
+// ScanExtents yields the extents of headerKey, clipped to [offset, endOffset).
+func (r *Reader) ScanExtents(group uint64, headerKey []byte, offset, endOffset int64) iter.Seq[*wire.Extent] {
+	return func(yield func(*wire.Extent) bool) {
+		for extent := range r.scanExtents(group, wire.ExtentPrefix(headerKey), offset, endOffset) {
+			if !yield(extent.Slice(offset, endOffset)) {
+				return
+			}
+		}
+	}
+}
+
+// extentMap changes the extents of one header. No extent ends after the header's length.
+type extentMap struct {
+	writer    *Writer
+	group     uint64
+	headerKey []byte
+	prefix    []byte
+	// fields are those of the header's new version, which the caller writes.
+	fields []int64
+}
+
+func (w *Writer) openExtentMap(group uint64, headerKey []byte, header *wire.Value) *extentMap {
+	extendFields(header, wire.ExtentFieldCount)
+	return &extentMap{writer: w, group: group, headerKey: headerKey, prefix: wire.ExtentPrefix(headerKey), fields: header.Fields}
+}
+
+func (m *extentMap) write(write *wire.WriteExtent) {
+	extent := write.Extent.Slice(0, math.MaxInt64)
+	switch write.Mode {
+	case wire.WriteExtent_REPLACE:
+		m.replace(extent, write.ReadTimestamp)
+		return
+	case wire.WriteExtent_APPEND:
+		// A writer excludes this with a condition on the length.
+		if extent.Offset = m.fields[wire.ExtentFieldLength]; validateExtent(extent) != nil {
+			m.release(write.Extent)
+			return
+		}
+	case wire.WriteExtent_AT_OFFSET:
+		m.clip(extent.Offset, min(extent.GetEndOffset(), m.fields[wire.ExtentFieldLength]))
+	}
+	m.insert(extent)
+	m.fields[wire.ExtentFieldLength] = max(m.fields[wire.ExtentFieldLength], extent.GetEndOffset())
+}
+
+func (m *extentMap) clip(offset, endOffset int64) {
+	for extent := range m.writer.scanExtents(m.group, m.prefix, offset, endOffset) {
+		m.removePart(extent, offset, endOffset)
+	}
+}
+
+// replace puts the parts of replacement over the extents that were written by readTimestamp.
+func (m *extentMap) replace(replacement *wire.Extent, readTimestamp int64) {
+	offset, endOffset := replacement.Offset, replacement.GetEndOffset()
+	// Each run is a maximal interval that was removed.
+	type run struct{ offset, endOffset int64 }
+	var runs []run
+	for extent := range m.writer.scanExtents(m.group, m.prefix, offset, endOffset) {
+		if extent.value.GetField(extentFieldWriteTimestamp) > readTimestamp {
+			continue
+		}
+		removed := m.removePart(extent, offset, endOffset)
+		if last := len(runs) - 1; last >= 0 && runs[last].endOffset == removed.Offset {
+			runs[last].endOffset = removed.GetEndOffset()
+		} else {
+			runs = append(runs, run{removed.Offset, removed.GetEndOffset()})
+		}
+	}
+	for _, run := range runs {
+		if offset < run.offset {
+			m.release(replacement.Slice(offset, run.offset))
+		}
+		m.insert(replacement.Slice(run.offset, run.endOffset))
+		offset = run.endOffset
+	}
+	if offset < endOffset {
+		m.release(replacement.Slice(offset, endOffset))
+	}
+}
+
+// removePart removes and releases the part of extent within [offset, endOffset), and returns it.
+func (m *extentMap) removePart(extent storedExtent, offset, endOffset int64) *wire.Extent {
+	writeTimestamp := extent.value.GetField(extentFieldWriteTimestamp)
+	m.deleteExtent(extent)
+	if extent.Offset < offset {
+		m.putExtent(extent.Slice(extent.Offset, offset), writeTimestamp)
+	}
+	if endOffset < extent.GetEndOffset() {
+		m.putExtent(extent.Slice(endOffset, extent.GetEndOffset()), writeTimestamp)
+	}
+	removed := extent.Slice(offset, endOffset)
+	m.release(removed)
+	return removed
+}
+
+// insert adds extent, which overlaps no other, and joins it to its predecessor if it continues it.
+func (m *extentMap) insert(extent *wire.Extent) {
+	if extent.SourceId != 0 {
+		predecessor, isValid := decodeExtent(extent.Offset, m.writer.Get(m.group, encodeExtentKey(m.prefix, sourceKind, extent.Offset)))
+		if isValid && predecessor.SourceId == extent.SourceId && predecessor.SourceOffset+predecessor.Length == extent.SourceOffset {
+			m.deleteExtent(predecessor)
+			predecessor.Length += extent.Length
+			extent = predecessor.Extent
+		}
+	}
+	m.putExtent(extent, m.writer.Timestamp)
+}
+
+func (m *extentMap) putExtent(extent *wire.Extent, writeTimestamp int64) {
+	value := &wire.Value{Data: extent.Data, Fields: []int64{
+		extentFieldLength:         extent.Length,
+		extentFieldSourceID:       int64(extent.SourceId),
+		extentFieldSourceOffset:   extent.SourceOffset,
+		extentFieldWriteTimestamp: writeTimestamp,
+	}}
+	m.writer.writeVersion(m.group, getExtentKey(m.prefix, extent), nil, value)
+	m.countExtent(extent, 1)
+}
+
+func (m *extentMap) deleteExtent(extent storedExtent) {
+	m.writer.writeVersion(m.group, getExtentKey(m.prefix, extent.Extent), extent.value, nil)
+	m.countExtent(extent.Extent, -1)
+}
+
+func (m *extentMap) countExtent(extent *wire.Extent, sign int64) {
+	m.fields[wire.ExtentFieldCoveredBytes] += sign * extent.Length
+	if extent.SourceId == 0 {
+		m.fields[wire.ExtentFieldInlineBytes] += sign * extent.Length
+		m.fields[wire.ExtentFieldInlineCount] += sign
+	}
+}
+
+// release records that the map no longer refers to the source bytes of extent.
+func (m *extentMap) release(extent *wire.Extent) {
+	if extent.SourceId == 0 {
+		return
+	}
+	data, err := extent.MarshalVT()
+	m.writer.recordError(err)
+	m.writer.releaseCount++
+	key := wire.AppendOffset(wire.ReleasedExtentPrefix(m.headerKey), m.writer.Timestamp)
+	key = binary.BigEndian.AppendUint32(slices.Clip(key), m.writer.releaseCount)
+	m.writer.writeVersion(m.group, key, nil, &wire.Value{Data: data, IsMarked: true})
+}

@@ -1,0 +1,106 @@
+package mvcc
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+)
+
+// ReferenceCounter is the part of the payload store that keeps payloads alive.
+type ReferenceCounter interface {
+	AddReference(batch *pebble.Batch, reference *wire.PayloadReference, holder []byte) error
+	RemoveReference(batch *pebble.Batch, reference *wire.PayloadReference, holder []byte) error
+}
+
+// Observer connects a Writer to the range that it writes.
+type Observer interface {
+	// IsHeld reports whether superseded versions of group must be kept.
+	IsHeld(group uint64) bool
+	// ObserveWrite reports that key has a new version, and by how much the size of the range changed.
+	ObserveWrite(group uint64, key []byte, sizeDifference int64)
+}
+
+// Writer applies the mutations of one transaction to an indexed batch, and reads its own writes.
+type Writer struct {
+	Reader
+	batch      *pebble.Batch
+	references ReferenceCounter
+	observer   Observer
+	// Timestamp is given to each new version. It must exceed that of the version before the transaction.
+	Timestamp int64
+	// releaseCount makes the keys of this transaction's released extents distinct.
+	releaseCount uint32
+}
+
+// NewWriter returns a writer at timestamp.
+func NewWriter(batch *pebble.Batch, cache *Cache, references ReferenceCounter, observer Observer, timestamp int64) *Writer {
+	return &Writer{Reader: Reader{source: batch, cache: cache}, batch: batch, references: references, observer: observer, Timestamp: timestamp}
+}
+
+// Message is a protobuf message that the engine can store.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// SetEngineRow writes message at engineKey.
+func (w *Writer) SetEngineRow(engineKey []byte, message Message) {
+	if w.err != nil {
+		return
+	}
+	deferred := w.batch.SetDeferred(len(engineKey), message.SizeVT())
+	copy(deferred.Key, engineKey)
+	_, err := message.MarshalToSizedBufferVT(deferred.Value)
+	w.recordError(err)
+	w.recordError(deferred.Finish())
+}
+
+// DeleteEngineRow removes engineKey.
+func (w *Writer) DeleteEngineRow(engineKey []byte) {
+	w.recordError(w.batch.Delete(engineKey, nil))
+}
+
+// writeVersion replaces previous, the current value of key, with value. Either is nil for an absent key.
+func (w *Writer) writeVersion(group uint64, key []byte, previous, value *wire.Value) {
+	if previous == nil && value == nil {
+		return
+	}
+	if previous != nil && previous.Timestamp != w.Timestamp && w.observer.IsHeld(group) {
+		w.SetEngineRow(encodeHistoryKey(group, key, w.Timestamp), previous)
+	}
+	if value != nil {
+		value.Timestamp = w.Timestamp
+	}
+	if previous.GetPayload() != value.GetPayload() {
+		w.replaceReference(engine.EncodeKey(engine.TableReference, group, key), previous.GetPayload(), value.GetPayload())
+	}
+	w.writeRow(group, key, previous, value)
+}
+
+// writeRow stores value as it is, and keeps the work index in step with it.
+func (w *Writer) writeRow(group uint64, key []byte, previous, value *wire.Value) {
+	if engineKey := engine.EncodeKey(engine.TableLatest, group, key); value == nil {
+		w.DeleteEngineRow(engineKey)
+	} else {
+		w.SetEngineRow(engineKey, value)
+	}
+	w.cache.storeValue(group, key, value)
+	if value.GetIsMarked() && !previous.GetIsMarked() {
+		w.recordError(w.batch.Set(engine.EncodeKey(engine.TableMark, group, key), nil, nil))
+	} else if previous.GetIsMarked() && !value.GetIsMarked() {
+		w.DeleteEngineRow(engine.EncodeKey(engine.TableMark, group, key))
+	}
+	w.observer.ObserveWrite(group, key, GetRowSize(key, value)-GetRowSize(key, previous))
+}
+
+func (w *Writer) replaceReference(holder []byte, previous, reference *wire.PayloadReference) {
+	if previous != nil {
+		w.recordError(w.references.RemoveReference(w.batch, previous, holder))
+		w.DeleteEngineRow(holder)
+	}
+	if reference != nil {
+		w.recordError(w.references.AddReference(w.batch, reference, holder))
+		w.SetEngineRow(holder, reference)
+	}
+}

@@ -1,0 +1,186 @@
+package readlease
+
+import (
+	"context"
+	"hash/maphash"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+)
+
+const (
+	shardCount = 64
+	// maxKeysPerShard bounds the memory of the table. Further keys get no grant.
+	maxKeysPerShard = 2048
+	// coolingPeriod is how long a key that needed a recall must stay unwritten before its next grant.
+	coolingPeriod = time.Second
+)
+
+// Key is the comparable form of a key. The lease on the header of an extent map covers its extents.
+type Key struct {
+	Group uint64
+	Key   string
+	// IsPrefix selects the lease of a wire.KeyHashScan, which covers the keys that extend Key.
+	IsPrefix bool
+}
+
+// Table holds the grants of one node. It is safe for concurrent use.
+type Table struct {
+	clock  clock.Clock
+	seed   maphash.Seed
+	shards [shardCount]shard
+
+	holderMutex sync.Mutex
+	holders     map[uint64]*holder
+}
+
+type shard struct {
+	mutex sync.Mutex
+	keys  map[Key]*keyState
+}
+
+type keyState struct {
+	grants []grant
+	// writerCount is the number of writes between BeginWrite and EndWrite.
+	writerCount int
+	coolUntil   time.Duration
+}
+
+type grant struct {
+	clientID uint64
+	expiry   time.Duration
+	// recall is the batch that recalls this grant, or nil.
+	recall *recallBatch
+}
+
+func (g grant) isOver(now time.Duration) bool {
+	return g.expiry <= now || g.recall != nil && g.recall.isAcknowledged()
+}
+
+// NewTable returns an empty table. Its times are those of source.ReadMonotonic.
+func NewTable(source clock.Clock) *Table {
+	t := &Table{clock: source, seed: maphash.MakeSeed(), holders: map[uint64]*holder{}}
+	for index := range t.shards {
+		t.shards[index].keys = map[Key]*keyState{}
+	}
+	return t
+}
+
+func (t *Table) lockShard(key Key) *shard {
+	// The whole key selects the shard, because one group can have more leased keys than a shard holds.
+	s := &t.shards[maphash.Comparable(t.seed, key)%shardCount]
+	s.mutex.Lock()
+	return s
+}
+
+// Grant lets clientID cache key until expiry, and reports whether it may.
+func (t *Table) Grant(clientID uint64, key Key, expiry time.Duration) bool {
+	s := t.lockShard(key)
+	defer s.mutex.Unlock()
+	state := s.keys[key]
+	switch {
+	case state == nil && len(s.keys) >= maxKeysPerShard:
+		return false
+	case state == nil:
+		state = &keyState{}
+		s.keys[key] = state
+	case state.writerCount > 0 || t.clock.ReadMonotonic() < state.coolUntil:
+		return false
+	}
+	if index := slices.IndexFunc(state.grants, func(g grant) bool { return g.clientID == clientID }); index >= 0 {
+		state.grants[index] = grant{clientID: clientID, expiry: max(expiry, state.grants[index].expiry)}
+	} else {
+		state.grants = append(state.grants, grant{clientID: clientID, expiry: expiry})
+	}
+	return true
+}
+
+// BeginWrite stops grants on keys, and returns once no client but writerID may
+// use one. Whatever it returns, the caller calls EndWrite when the write can no longer apply.
+//
+// writerID must itself not use the keys until it knows the outcome of the write.
+// Its grants stay, because this may be a late duplicate of that write.
+func (t *Table) BeginWrite(ctx context.Context, writerID uint64, keys []Key) error {
+	var recalled []grant
+	now := t.clock.ReadMonotonic()
+	for _, key := range keys {
+		recalled = t.recallKey(writerID, key, now, recalled)
+	}
+	for _, g := range recalled {
+		// Timers need not follow the injected clock, so the expiry is checked on that clock.
+		for ; !g.isOver(now); now = t.clock.ReadMonotonic() {
+			select {
+			case <-g.recall.acknowledged:
+			case <-time.After(g.expiry - now):
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
+// recallKey appends the grants for which the writer must wait to recalled.
+func (t *Table) recallKey(writerID uint64, key Key, now time.Duration, recalled []grant) []grant {
+	s := t.lockShard(key)
+	defer s.mutex.Unlock()
+	state := s.keys[key]
+	if state == nil {
+		state = &keyState{}
+		s.keys[key] = state
+	}
+	state.writerCount++
+	isContended := now < state.coolUntil
+	state.dropFinishedGrants(now)
+	for index := range state.grants {
+		if g := &state.grants[index]; g.clientID != writerID {
+			if g.recall == nil {
+				g.recall = t.queueRecall(g.clientID, key, g.expiry)
+			}
+			recalled, isContended = append(recalled, *g), true
+		}
+	}
+	if isContended {
+		state.coolUntil = now + coolingPeriod
+	}
+	return recalled
+}
+
+// EndWrite undoes BeginWrite.
+func (t *Table) EndWrite(keys []Key) {
+	now := t.clock.ReadMonotonic()
+	for _, key := range keys {
+		s := t.lockShard(key)
+		state := s.keys[key]
+		if state.writerCount--; state.isUnused(now) {
+			delete(s.keys, key)
+		}
+		s.mutex.Unlock()
+	}
+}
+
+func (s *keyState) dropFinishedGrants(now time.Duration) {
+	s.grants = slices.DeleteFunc(s.grants, func(g grant) bool { return g.isOver(now) })
+}
+
+func (s *keyState) isUnused(now time.Duration) bool {
+	return s.writerCount == 0 && len(s.grants) == 0 && s.coolUntil <= now
+}
+
+// DropExpired frees the memory of finished grants and recalls.
+func (t *Table) DropExpired() {
+	now := t.clock.ReadMonotonic()
+	for index := range t.shards {
+		s := &t.shards[index]
+		s.mutex.Lock()
+		for key, state := range s.keys {
+			if state.dropFinishedGrants(now); state.isUnused(now) {
+				delete(s.keys, key)
+			}
+		}
+		s.mutex.Unlock()
+	}
+	t.dropExpiredRecalls(now)
+}

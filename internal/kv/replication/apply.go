@@ -1,0 +1,126 @@
+package replication
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+)
+
+// applyOverheadBytes is about what a command writes beyond its own size.
+const applyOverheadBytes = 256
+
+// applyEntries handles a MsgStorageApply. The entries are durable in the log, so
+// their effects are not synced: a restart applies them again.
+func (r *Replica) applyEntries(message *raftpb.Message) error {
+	for entries := message.Entries; len(entries) > 0; {
+		commandCount, change, err := r.applyCommands(entries)
+		if err == nil && change != nil {
+			err = r.applyChange(entries[commandCount], change)
+			commandCount++
+		}
+		if err != nil || r.isShutDown {
+			return err
+		}
+		entries = entries[commandCount:]
+	}
+	for _, response := range message.Responses {
+		r.step(response)
+	}
+	if l := r.leader; l != nil && !l.isReady && message.Entries[len(message.Entries)-1].GetTerm() == l.term {
+		l.isReady = true
+		r.publishLeadership()
+	}
+	return nil
+}
+
+// applyCommands applies, in one batch, the entries before the first that changes
+// the descriptor. It returns their number, and the header of that entry or nil.
+func (r *Replica) applyCommands(entries []*raftpb.Entry) (int, *wire.RaftEntryHeader, error) {
+	results, change, err := r.writeCommands(entries)
+	if err != nil {
+		return 0, nil, err
+	}
+	for i, result := range results {
+		if p := r.takeProposal(entries[i]); p != nil {
+			r.completeProposal(p, result, nil)
+		}
+	}
+	return len(results), change, nil
+}
+
+func (r *Replica) writeCommands(entries []*raftpb.Entry) (results []any, change *wire.RaftEntryHeader, err error) {
+	// A batch that grows is copied each time. A power of two lets the next one reuse the memory.
+	var estimatedBytes uint
+	for _, entry := range entries {
+		estimatedBytes += uint(len(entry.Data)) + applyOverheadBytes
+	}
+	batch := r.host.config.Engine.NewIndexedBatchWithSize(1 << bits.Len(estimatedBytes))
+	defer batch.Close()
+	r.stateMutex.Lock()
+	defer r.stateMutex.Unlock()
+	results = make([]any, 0, len(entries))
+	var sources []engine.Source
+	for _, entry := range entries {
+		header, command, err := raftlog.DecodeEntry(entry)
+		if err != nil {
+			return nil, nil, err
+		}
+		if header.GetRange() != nil {
+			change = header
+			break
+		}
+		var result any
+		if command != nil {
+			batchStart := batch.Len()
+			if result, err = r.stateMachine.Apply(batch, r.GetDescriptor(), command); err != nil {
+				return nil, nil, fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+			}
+			if attachment := r.log.GetAttachment(entry.GetIndex()); attachment.Position != 0 {
+				sources = append(sources, engine.Source{Attachment: attachment, Data: entry.Data, BatchStart: batchStart, BatchEnd: batch.Len()})
+			}
+		}
+		results = append(results, result)
+	}
+	if len(results) == 0 {
+		return nil, change, nil
+	}
+	r.appliedIndex, r.encodedState = entries[len(results)-1].GetIndex(), r.stateMachine.EncodeState()
+	if err := writeAppliedState(batch, r.rangeID, r.appliedIndex, r.encodedState); err != nil {
+		return nil, nil, err
+	}
+	return results, change, r.host.config.Engine.ApplyDerived(batch, sources)
+}
+
+// applyChange applies a split or a membership change if it is based on the current generation.
+func (r *Replica) applyChange(entry *raftpb.Entry, change *wire.RaftEntryHeader) (err error) {
+	p := r.takeProposal(entry)
+	var outcome error
+	switch {
+	case change.Range.Generation != r.GetDescriptor().Generation+1:
+		outcome = ErrDescriptorChanged
+		r.appliedIndex = entry.GetIndex()
+		err = r.host.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+			return writeAppliedState(batch, r.rangeID, r.appliedIndex, r.encodedState)
+		})
+	case change.RightRange != nil:
+		err = r.applySplit(entry.GetIndex(), change.Range, change.RightRange)
+	default:
+		err = r.applyMembershipChange(entry.GetIndex(), change.Range)
+	}
+	if err != nil {
+		outcome = ErrUnknownOutcome
+	} else if r.leader != nil {
+		r.leader.hasPendingChange = false
+	}
+	r.publishLeadership()
+	if p != nil {
+		r.completeProposal(p, nil, outcome)
+	}
+	return err
+}

@@ -1,0 +1,204 @@
+package replication
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+)
+
+const requestTimeout = 3 * time.Second
+
+func newRequestContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), requestTimeout)
+}
+
+func proposeCommand(replica *Replica, command []byte, payloads ...*wire.PayloadReference) (string, error) {
+	ctx, cancel := newRequestContext()
+	defer cancel()
+	result, err := replica.Propose(ctx, command, payloads)
+	if resultErr, isError := result.(error); isError || err != nil {
+		return "", errors.Join(err, resultErr)
+	}
+	return result.(string), nil
+}
+
+func swapValue(replica *Replica, group uint64, value string) (string, error) {
+	return proposeCommand(replica, encodeCommand(codeSwap, group, []byte(value)))
+}
+
+func readValue(replica *Replica, group uint64) (value string, err error) {
+	ctx, cancel := newRequestContext()
+	defer cancel()
+	err = replica.Read(ctx, func(descriptor *wire.RangeDescriptor) (err error) {
+		if !descriptor.ContainsGroup(group) {
+			return errWrongRange
+		}
+		value, err = readRegister(replica.host.config.Engine, group)
+		return err
+	})
+	return value, err
+}
+
+func encodePayloadCommand(code byte, group uint64, reference *wire.PayloadReference) []byte {
+	argument, _ := reference.MarshalVT()
+	return encodeCommand(code, group, argument)
+}
+
+// stagePayload stores new random bytes on hosts.
+func stagePayload(length int, hosts ...*Host) (*wire.PayloadReference, error) {
+	data := buffer.Allocate(length)
+	defer data.Release()
+	rand.Read(data.Bytes())
+	reference := wire.NewPayloadReference(data.Bytes())
+	var err error
+	for _, host := range hosts {
+		err = errors.Join(err, host.config.Payloads.Stage(context.Background(), reference, data))
+	}
+	return reference, err
+}
+
+func hasPayload(host *Host, reference *wire.PayloadReference) bool {
+	data, err := host.config.Payloads.Read(context.Background(), reference, 0, int(reference.Length))
+	data.Release()
+	return err == nil
+}
+
+func hasLease(replica *Replica) bool {
+	return replica.leadership.Load().lease.isValid(replica.host.readClock())
+}
+
+// findLeader returns the replica of group that holds a lease, on a node other than excludedIndexes, or nil.
+func (c *testCluster) findLeader(group uint64, excludedIndexes ...int) *Replica {
+	for index := range c.nodes {
+		replica := c.findReplica(index, group)
+		if replica != nil && !slices.Contains(excludedIndexes, index) && hasLease(replica) {
+			return replica
+		}
+	}
+	return nil
+}
+
+func (c *testCluster) waitForLeader(group uint64, excludedIndexes ...int) (leader *Replica) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprintf("group %d has a leader", group), func() bool {
+		leader = c.findLeader(group, excludedIndexes...)
+		return leader != nil
+	})
+	return leader
+}
+
+func getNodeIndex(replica *Replica) int {
+	return int(replica.host.config.NodeID - 1)
+}
+
+func (c *testCluster) writeValue(group uint64, value string) {
+	c.t.Helper()
+	_, err := swapValue(c.waitForLeader(group), group, value)
+	require.NoError(c.t, err)
+}
+
+func (c *testCluster) requireValue(group uint64, expected string) {
+	c.t.Helper()
+	value, err := readValue(c.waitForLeader(group), group)
+	require.NoError(c.t, err)
+	require.Equal(c.t, expected, value)
+}
+
+// writePayload stages a payload on the leader alone, and commits it.
+func (c *testCluster) writePayload(group uint64) *wire.PayloadReference {
+	c.t.Helper()
+	leader := c.waitForLeader(group)
+	reference, err := stagePayload(8<<10, leader.host)
+	require.NoError(c.t, err)
+	_, err = proposeCommand(leader, encodePayloadCommand(codePutPayload, group, reference), reference)
+	require.NoError(c.t, err)
+	return reference
+}
+
+func (c *testCluster) deletePayload(group uint64, reference *wire.PayloadReference) {
+	c.t.Helper()
+	_, err := proposeCommand(c.waitForLeader(group), encodePayloadCommand(codeDeletePayload, group, reference))
+	require.NoError(c.t, err)
+}
+
+func (c *testCluster) waitForEmptyLog(replica *Replica) time.Duration {
+	c.t.Helper()
+	return c.waitUntil("the log is empty", func() bool {
+		status := replica.GetStatus()
+		return status.FirstIndex == status.AppliedIndex+1
+	})
+}
+
+// digestRows summarizes the rows in [firstGroup, lastGroup] on host.
+func (c *testCluster) digestRows(host *Host, firstGroup, lastGroup uint64) (rowCount int, checksum uint32) {
+	for _, table := range engine.GroupTables {
+		start, end := engine.GetGroupSpan(table, firstGroup, lastGroup)
+		require.NoError(c.t, raftlog.ScanRows(host.config.Engine, start, end, func(key, value []byte) (bool, error) {
+			rowCount++
+			checksum += wire.ComputeChecksum(slices.Concat(key, value))
+			return true, nil
+		}))
+	}
+	return rowCount, checksum
+}
+
+func (c *testCluster) digestReplica(replica *Replica) string {
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	descriptor := replica.GetDescriptor()
+	rowCount, checksum := c.digestRows(replica.host, descriptor.FirstGroup, descriptor.LastGroup)
+	return fmt.Sprintf("%v %d %x %d %x", descriptor, replica.appliedIndex, replica.encodedState, rowCount, checksum)
+}
+
+// isRangeConverged reports whether exactly the members of leader's range have a replica, and all are equal.
+func (c *testCluster) isRangeConverged(leader *Replica) bool {
+	descriptor := leader.GetDescriptor()
+	for index := range c.nodes {
+		replica := c.findReplica(index, descriptor.FirstGroup)
+		if descriptor.FindReplica(getNodeID(index)) == nil {
+			if rowCount, _ := c.digestRows(c.getProcess(index).Host, descriptor.FirstGroup, descriptor.LastGroup); replica != nil || rowCount > 0 {
+				return false
+			}
+		} else if replica == nil || c.digestReplica(replica) != c.digestReplica(leader) {
+			return false
+		}
+	}
+	return true
+}
+
+// requireConvergence needs every node to be up. It also checks that each replica can read its payloads.
+func (c *testCluster) requireConvergence() {
+	c.t.Helper()
+	for group := uint64(0); ; {
+		var leader *Replica
+		c.waitUntil(fmt.Sprintf("the replicas of group %d agree", group), func() bool {
+			leader = c.findLeader(group)
+			return leader != nil && c.isRangeConverged(leader)
+		})
+		descriptor := leader.GetDescriptor()
+		for _, member := range descriptor.Replicas {
+			host := c.getProcess(int(member.NodeId - 1)).Host
+			require.NoError(c.t, scanReferences(host.config.Engine, descriptor, func(key []byte, reference *wire.PayloadReference) error {
+				if !hasPayload(host, reference) {
+					return fmt.Errorf("node %d lacks the payload of key %x", member.NodeId-1, key)
+				}
+				return nil
+			}))
+		}
+		if descriptor.LastGroup == math.MaxUint64 {
+			return
+		}
+		group = descriptor.LastGroup + 1
+	}
+}

@@ -1,0 +1,36 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
+)
+
+// observeEntries receives the new entries of a Ready. Followers serve reads of
+// payloads and take part in splits and membership changes, so those entries are urgent.
+func (l *leaderState) observeEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if !raftlog.IsPlainCommand(entry) {
+			l.urgentIndex = entry.GetIndex()
+		}
+	}
+}
+
+// withholdCommitIndex reports whether to drop message, because it only announces
+// the commit of entries that are not urgent. The next append or the next tick
+// carries that index. Such messages would be a third of all, and would precede the
+// reply to the proposer.
+//
+// Raft also probes with empty appends. A commit index is withheld only once, so
+// the repetition of a probe is sent.
+func (l *leaderState) withholdCommitIndex(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgApp {
+		return false
+	}
+	member := l.getMember(message.GetTo())
+	previousIndex := member.offeredCommitIndex
+	member.offeredCommitIndex = message.GetCommit()
+	isWithheld := len(message.Entries) == 0 && l.isReady && l.urgentIndex <= previousIndex && previousIndex < message.GetCommit()
+	l.hasWithheldCommit = l.hasWithheldCommit || isWithheld
+	return isWithheld
+}

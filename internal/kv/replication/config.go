@@ -1,0 +1,62 @@
+package replication
+
+import (
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/storage/payload"
+)
+
+// Config holds the dependencies of a Host.
+type Config struct {
+	NodeID   uint64
+	Engine   *engine.Engine
+	Payloads *payload.Store
+	Exchange *payload.Exchange
+	Client   *rpc.Client
+	// Server receives the handlers of the host.
+	Server *rpc.Server
+	Clock  clock.Clock
+	Logger *slog.Logger
+	// RequiresAllPeers keeps the replicas stopped until every node that shares a
+	// range has confirmed the write counter, not only the reachable ones. It suits
+	// a data directory that is known to be a copy.
+	RequiresAllPeers bool
+	// ResolveAddress must not block.
+	ResolveAddress func(nodeID uint64) (string, bool)
+	// IsDrained, if not nil, reports whether the node must give up its leadership. It must not block.
+	IsDrained func() bool
+	// NewStateMachine is called once for each replica, before its first Load.
+	NewStateMachine func(*Replica) StateMachine
+	// OnRouteChange, if not nil, is called when the descriptor, the term or the
+	// leader of a local replica changes. It must not block.
+	OnRouteChange func(*wire.Route)
+	// OnFailure, if not nil, is called at most once, when the host stops itself:
+	// with ErrStaleDisk, or with an error of the engine or of a state machine. It
+	// must not block. The owner must still call Close, from another goroutine.
+	OnFailure func(error)
+}
+
+// StateMachine is the replicated state of one range: its rows in
+// storage.GroupTables, and a small encoded state. Every method runs under the
+// replica's write lock, which is held from the first Apply of a batch until that
+// batch is committed. An error stops the host.
+//
+// Each row of storage.TableReference holds a wire.PayloadReference, and its key
+// is a holder of that payload.
+type StateMachine interface {
+	// Load is called after a start, a snapshot and a split (on both halves), once
+	// the engine holds the rows. state is nil for a new range.
+	Load(descriptor *wire.RangeDescriptor, state []byte) error
+	// Apply must be deterministic. batch is indexed. command must not be modified.
+	Apply(batch *pebble.Batch, descriptor *wire.RangeDescriptor, command []byte) (result any, err error)
+	// EncodeState returns a new slice, which is stored with the applied index and carried in snapshots.
+	EncodeState() []byte
+	// EncodeSplitState returns the state with which both halves of a split begin.
+	EncodeSplitState() []byte
+}

@@ -1,0 +1,165 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// campaignStagger separates the first campaigns of consecutive voters.
+	campaignStagger = 150 * time.Millisecond
+	// electionTimeout is the time that the first attempt gets. It doubles with each
+	// further attempt, at most maxBackoffCount times.
+	electionTimeout = 400 * time.Millisecond
+	maxBackoffCount = 4
+	// yieldDelay is how long a replica leaves an election to others, in a new range.
+	yieldDelay = time.Second
+	// transferContext marks the vote requests of a transfer of leadership in the Raft library.
+	transferContext = "CampaignTransfer"
+)
+
+// campaignState schedules the campaigns of a replica without a leader.
+type campaignState struct {
+	// The next attempt is at the later of scheduledTime and earliestTime. A change
+	// of a peer resets only the former, so it interrupts no election.
+	isScheduled   bool
+	scheduledTime time.Duration
+	earliestTime  time.Duration
+	attemptCount  int
+	// startTime is the time of the last campaign.
+	startTime time.Duration
+	// Before abstentionEndTime, each attempt only probes.
+	abstentionEndTime time.Duration
+	// isPreferred skips the stagger. yieldsFirstAttempt adds yieldDelay.
+	isPreferred        bool
+	yieldsFirstAttempt bool
+	// deferredRequest is the last vote request that arrived while votes were
+	// withheld. Nodes notice a failure up to a tick apart, and the later one answers it then.
+	deferredRequest *wire.RaftMessage
+}
+
+// admitVoteRequest reports whether Raft may see a MsgVote or a MsgPreVote.
+func (r *Replica) admitVoteRequest(request *wire.RaftMessage) bool {
+	f := &r.follower
+	isTransfer := string(request.Context) == transferContext
+	if (isTransfer || request.FromReplicaId == f.promise.leaderID) && request.Term > f.promise.term {
+		r.releasePromise()
+	}
+	now := r.host.readClock()
+	switch {
+	case isTransfer && !r.isBound():
+		return true
+	case r.leader != nil:
+		r.leader.isProbed = true
+		return false
+	case r.isBound() || now < r.getReleaseTime():
+		f.campaign.deferredRequest, f.isLeaderSuspected = request, true
+		return false
+	}
+	// Two pre-candidates that grant each other's request split the vote.
+	isCompeting := getMessageType(request) == raftpb.MsgPreVote && r.raftStatus.RaftState == raft.StatePreCandidate && now < f.campaign.startTime+electionTimeout
+	return !isCompeting || !r.precedesCandidate(request)
+}
+
+// precedesCandidate reports whether the replica is listed before the sender of request and has as long a log.
+func (r *Replica) precedesCandidate(request *wire.RaftMessage) bool {
+	members := r.GetDescriptor().Replicas
+	first := slices.IndexFunc(members, func(member *wire.ReplicaDescriptor) bool {
+		return member.ReplicaId == r.replicaID || member.ReplicaId == request.FromReplicaId
+	})
+	lastIndex := r.log.GetLastIndex()
+	lastTerm, _ := r.log.Term(lastIndex) // The last index always has a term.
+	return members[first].ReplicaId == r.replicaID && request.Term <= r.raftStatus.GetTerm()+1 &&
+		(lastTerm > request.LogTerm || lastTerm == request.LogTerm && lastIndex >= request.Index)
+}
+
+// observeResponse leaves time to a candidate that the replica supports.
+func (r *Replica) observeResponse(response *raftpb.Message) {
+	if (response.GetType() == raftpb.MsgVoteResp || response.GetType() == raftpb.MsgPreVoteResp) && !response.GetReject() {
+		r.postponeCampaign()
+	}
+}
+
+func (r *Replica) postponeCampaign() {
+	r.follower.campaign.earliestTime = r.host.readClock() + electionTimeout
+}
+
+// computeCampaignDelay orders the live voters as the descriptor does, without the
+// last leader. Those that avoid leadership follow the others, but wait for no
+// voter that is absent, because they may be the only candidates.
+func (r *Replica) computeCampaignDelay() (delay time.Duration) {
+	avoidsLeadership := r.host.avoidsLeadership.Load()
+	if r.follower.campaign.isPreferred && !avoidsLeadership {
+		return 0
+	}
+	isListedEarlier := true
+	for _, member := range r.GetDescriptor().Replicas {
+		if member.ReplicaId == r.replicaID {
+			isListedEarlier = false
+			continue
+		}
+		if !isVoter(member) || !r.host.isMemberLive(member) {
+			continue
+		}
+		precedes := isListedEarlier && member.ReplicaId != r.follower.lastLeaderID
+		if r.host.getPeer(member.NodeId).avoidsLeadership.Load() != avoidsLeadership {
+			precedes = avoidsLeadership
+		}
+		if precedes {
+			delay += campaignStagger
+		}
+	}
+	return delay
+}
+
+// maintainElection is maintainFollower for a replica that is not bound.
+func (r *Replica) maintainElection(now time.Duration, hasPeerChange bool) (time.Duration, error) {
+	c := &r.follower.campaign
+	if releaseTime := r.getReleaseTime(); now < releaseTime {
+		return releaseTime, nil
+	}
+	if request := c.deferredRequest; request != nil {
+		c.deferredRequest = nil
+		r.step(convertFromWire(request))
+		if err := r.drainReady(); err != nil || r.isShutDown {
+			return noDeadline, err
+		}
+	}
+	descriptor := r.GetDescriptor()
+	if descriptor == nil {
+		return noDeadline, nil
+	}
+	if c.yieldsFirstAttempt {
+		c.yieldsFirstAttempt, c.earliestTime = false, now+yieldDelay
+	}
+	if !c.isScheduled || hasPeerChange {
+		c.isScheduled, c.scheduledTime, c.attemptCount = true, max(now, c.earliestTime)+r.computeCampaignDelay(), 0
+	}
+	if now < max(c.scheduledTime, c.earliestTime) {
+		return max(c.scheduledTime, c.earliestTime), nil
+	}
+	c.scheduledTime = now + electionTimeout<<min(c.attemptCount, maxBackoffCount) + r.computeCampaignDelay()
+	c.attemptCount++
+	nextTime := c.scheduledTime
+	if isVoter(findMember(descriptor, r.replicaID)) && HasQuorum(descriptor, r.host.isMemberLive) && now >= c.abstentionEndTime {
+		if r.follower.lastLeaderID != raft.None {
+			r.host.failoverCampaignCount.Add(1)
+		}
+		c.startTime = now
+		r.postponeCampaign()
+		r.stepTimerMessage(raftpb.MsgHup)
+		return nextTime, nil
+	}
+	// The probes find a leader or the news of a removal, and release the replicas that are bound to this one.
+	for _, member := range descriptor.Replicas {
+		if member.ReplicaId != r.replicaID {
+			r.sendResignation(wire.RaftMessage_PROBE, member.ReplicaId)
+		}
+	}
+	return nextTime, nil
+}

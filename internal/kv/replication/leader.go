@@ -1,0 +1,225 @@
+package replication
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/nereidfs/nereid/internal/kv/replication/truncation"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// leaderTickInterval is the period in which a leader that is not idle repeats lost messages and truncates its log.
+	leaderTickInterval = 200 * time.Millisecond
+	// truncationStepBytes of new entries cause a truncation before the next tick.
+	truncationStepBytes = 1 << 20
+)
+
+// leaderState lasts for one term of leadership.
+type leaderState struct {
+	term uint64
+	// isReady is true once an entry of term is applied, and so every earlier entry.
+	isReady bool
+	members map[uint64]*memberState
+	// nextTickTime is noDeadline while the leader is idle.
+	nextTickTime time.Duration
+	// isProbed asks for a heartbeat in this round.
+	isProbed bool
+	// evaluatedIndex is the applied index at the last choice of a truncation.
+	evaluatedIndex uint64
+	// urgentIndex is the last entry whose commit the followers must learn at once.
+	urgentIndex uint64
+	// hasWithheldCommit asks for a heartbeat at the next tick.
+	hasWithheldCommit bool
+
+	// waiting proposals have not been stepped. appended proposals are in log order,
+	// and the last unassignedCount of them get their index from the next Ready.
+	waiting         []*proposal
+	appended        []*proposal
+	unassignedCount int
+	// hasPendingChange is true from the proposal of a descriptor until its apply.
+	// There is no lease meanwhile: followers may apply a split first, and its right
+	// half may then accept writes.
+	hasPendingChange bool
+	// deferredChange is a proposal of a descriptor that waits for the end of the delegated leases.
+	deferredChange *proposal
+
+	// reads is in order of arrival.
+	reads      []*readBatch
+	lastReadID uint64
+
+	// transfer is nil unless leadership is being transferred.
+	transfer *transferState
+	audit    payloadAudit
+}
+
+// memberState is what a leader knows of another member beyond Raft's progress.
+type memberState struct {
+	// supportEpoch is the last epoch in which the member reported a promise for this term.
+	supportEpoch uint64
+	// offeredCommitIndex is the highest commit index of an append to the member, whether sent or withheld.
+	offeredCommitIndex uint64
+	// If isBehind, the member has been at matchIndex since progressTime.
+	isBehind     bool
+	matchIndex   uint64
+	progressTime time.Duration
+	// cancelSnapshot is nil unless a snapshot is queued or in flight. snapshotIndex is 0 unless one is in flight.
+	cancelSnapshot func()
+	snapshotIndex  uint64
+}
+
+func (l *leaderState) isIdle() bool {
+	return l.nextTickTime == noDeadline
+}
+
+func (l *leaderState) getMember(replicaID uint64) *memberState {
+	if l.members[replicaID] == nil {
+		l.members[replicaID] = &memberState{}
+	}
+	return l.members[replicaID]
+}
+
+func (r *Replica) beginLeadership() {
+	r.host.wonElectionCount.Add(1)
+	r.leader = &leaderState{term: r.raftStatus.GetTerm(), members: map[uint64]*memberState{}, nextTickTime: r.host.readClock() + leaderTickInterval}
+	r.follower = followerState{lastLeaderID: r.replicaID, campaign: campaignState{isPreferred: true}}
+	r.clearGate()
+	r.scheduleRound()
+}
+
+// endLeadership fails the requests of the term. It reports whether the replica led.
+func (r *Replica) endLeadership() bool {
+	l := r.leader
+	if l == nil {
+		return false
+	}
+	r.leader = nil
+	r.publishLeadership()
+	if l.deferredChange != nil {
+		l.waiting = append(l.waiting, l.deferredChange)
+	}
+	r.rejectRequests(l.waiting, nil)
+	for _, p := range l.appended {
+		r.completeProposal(p, nil, ErrUnknownOutcome)
+	}
+	for _, read := range l.reads {
+		read.complete(ErrNotLeader)
+	}
+	for _, member := range l.members {
+		if member.cancelSnapshot != nil {
+			member.cancelSnapshot()
+		}
+	}
+	return true
+}
+
+// stepDown makes a leader a follower in the same term. The first quorum check
+// marks every follower inactive, and the second therefore fails.
+func (r *Replica) stepDown() {
+	r.stepTimerMessage(raftpb.MsgCheckQuorum)
+	r.stepTimerMessage(raftpb.MsgCheckQuorum)
+}
+
+// visitMembers calls visit for each member other than the leader.
+func (r *Replica) visitMembers(visit func(*wire.ReplicaDescriptor, *memberState, tracker.Progress)) {
+	descriptor := r.GetDescriptor()
+	r.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if replicaID != r.replicaID {
+			visit(findMember(descriptor, replicaID), r.leader.getMember(replicaID), progress)
+		}
+	})
+}
+
+// maintainLeader returns the time of the next round that no message causes.
+func (r *Replica) maintainLeader(now time.Duration, hasPeerChange bool) (time.Duration, error) {
+	l := r.leader
+	isTickDue := now >= l.nextTickTime || hasPeerChange || l.isProbed
+	if isTickDue && !HasQuorum(r.GetDescriptor(), r.host.isMemberLive) {
+		r.stepDown()
+		return noDeadline, nil
+	}
+	if isTickDue {
+		if r.auditPayloads(now); r.leader == nil {
+			return noDeadline, nil
+		}
+	}
+	if r.maintainTransfer(now); r.leader == nil {
+		return noDeadline, nil
+	}
+	if err := r.leaveJointConsensus(); err != nil {
+		return 0, err
+	}
+	r.submitRequests()
+	err := r.tickLeader(now, isTickDue)
+	if expiry := r.getDelegationExpiry(); now < expiry && (l.deferredChange != nil || l.transfer != nil) {
+		return min(l.nextTickTime, expiry), err
+	}
+	return l.nextTickTime, err
+}
+
+// tickLeader truncates the log, repeats lost messages and sets nextTickTime.
+func (r *Replica) tickLeader(now time.Duration, isTickDue bool) error {
+	l := r.leader
+	if !isTickDue {
+		if l.isIdle() && (r.hasPendingRequests() || r.appliedIndex != l.evaluatedIndex || r.hasLaggingMember()) {
+			l.nextTickTime = now + leaderTickInterval
+		}
+		if entryBytes, _ := r.log.MeasureSuffix(l.evaluatedIndex); entryBytes < truncationStepBytes {
+			return nil
+		}
+		_, err := r.truncateLeaderLog(now)
+		return err
+	}
+	isLogFinal, err := r.truncateLeaderLog(now)
+	needsHeartbeat := r.hasPendingRequests() || r.hasLaggingMember()
+	l.nextTickTime = now + leaderTickInterval
+	if isLogFinal && !needsHeartbeat {
+		l.nextTickTime = noDeadline
+	}
+	if needsHeartbeat || l.isIdle() || l.isProbed || l.hasWithheldCommit {
+		r.stepTimerMessage(raftpb.MsgBeat)
+	}
+	l.isProbed, l.hasWithheldCommit = false, false
+	return err
+}
+
+func (r *Replica) hasPendingRequests() bool {
+	l := r.leader
+	return !l.isReady || r.appliedIndex < r.log.GetLastIndex() || len(l.appended) > 0 || len(l.reads) > 0 || l.transfer != nil || l.deferredChange != nil
+}
+
+// hasLaggingMember reports whether a live member lacks an entry or is not bound in its current epoch.
+func (r *Replica) hasLaggingMember() (isLagging bool) {
+	r.visitMembers(func(member *wire.ReplicaDescriptor, state *memberState, progress tracker.Progress) {
+		if support := r.host.getPeer(member.NodeId).state.Load(); support.IsLive() {
+			isLagging = isLagging || progress.Match < r.log.GetLastIndex() || state.supportEpoch != support.Grant.Epoch
+		}
+	})
+	return isLagging
+}
+
+// truncateLeaderLog reports whether the log stays as it is until the next entry.
+// Followers learn the truncated index from the leader's next message.
+func (r *Replica) truncateLeaderLog(now time.Duration) (isFinal bool, err error) {
+	var members []truncation.Member
+	addMember := func(index uint64, stallDuration time.Duration) {
+		entryBytes, payloadBytes := r.log.MeasureSuffix(index)
+		members = append(members, truncation.Member{Index: index, SuffixBytes: entryBytes, SuffixPayloadBytes: payloadBytes, StallDuration: stallDuration})
+	}
+	r.visitMembers(func(_ *wire.ReplicaDescriptor, state *memberState, progress tracker.Progress) {
+		if !state.isBehind || progress.Match != state.matchIndex {
+			state.matchIndex, state.progressTime = progress.Match, now
+		}
+		state.isBehind = progress.Match < r.appliedIndex
+		addMember(progress.Match, now-state.progressTime)
+		if state.snapshotIndex != 0 {
+			addMember(state.snapshotIndex, 0)
+		}
+	})
+	index, isFinal := truncation.ChooseIndex(r.appliedIndex, members)
+	r.leader.evaluatedIndex = r.appliedIndex
+	return isFinal, r.truncateLog(index)
+}

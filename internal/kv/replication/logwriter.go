@@ -1,0 +1,94 @@
+package replication
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/wal"
+)
+
+const (
+	maxPendingWriteCount = 1024
+	// diskStallTimeout is how long one sync may take before the node stops its
+	// heartbeats, so that its ranges elect other leaders.
+	diskStallTimeout = 10 * time.Second
+)
+
+// logWrite is a write of one replica, and the responses that wait for it.
+type logWrite struct {
+	replica *Replica
+	// logEnd follows the write. It is 0 if the responses wait only for earlier writes.
+	logEnd          wal.Position
+	counterValue    uint64
+	localResponses  []*raftpb.Message
+	remoteResponses []*wire.RaftMessage
+}
+
+// logWriter is the group commit of a node. A worker commits its batch without
+// waiting for the sync, and one goroutine covers all waiting batches with one
+// sync and releases the responses of each replica in order.
+//
+// A batch is in the engine's log before the worker continues, so everything that
+// the replica writes later (applies, truncations, splits) is ordered after it.
+type logWriter struct {
+	host *Host
+	// counterValue is the last value that a write has drawn. Each write stores its
+	// value in its replica's hard state, and the disk's value is the maximum. With
+	// one key for the node, the workers would have to commit one at a time.
+	counterValue atomic.Uint64
+	queue        chan logWrite
+	stopped      chan struct{}
+
+	durableCounter atomic.Pointer[wire.WriteCounter]
+}
+
+func startLogWriter(host *Host) *logWriter {
+	first := host.history.first
+	w := &logWriter{host: host, queue: make(chan logWrite, maxPendingWriteCount), stopped: make(chan struct{})}
+	w.counterValue.Store(first.Value)
+	w.durableCounter.Store(first)
+	go w.run()
+	return w
+}
+
+func (w *logWriter) run() {
+	defer close(w.stopped)
+	for write := range w.queue {
+		if write.logEnd != 0 {
+			w.waitForSync(write)
+		}
+		if w.host.ctx.Err() != nil {
+			continue
+		}
+		for _, response := range write.remoteResponses {
+			w.host.sendMessage(response)
+		}
+		write.replica.post(func(inbox *inbox) {
+			inbox.completedWriteCount++
+			inbox.localResponses = append(inbox.localResponses, write.localResponses...)
+		})
+	}
+}
+
+func (w *logWriter) waitForSync(write logWrite) {
+	w.host.syncMonitor.BeginSync(w.host.readClock())
+	err := w.host.config.Engine.SyncTo(write.logEnd)
+	w.host.syncMonitor.EndSync(w.host.readClock())
+	if err != nil {
+		w.host.stop(fmt.Errorf("sync the log: %w", err))
+		return
+	}
+	if durable := w.durableCounter.Load(); write.counterValue > durable.Value {
+		w.durableCounter.Store(&wire.WriteCounter{Incarnation: durable.Incarnation, Value: write.counterValue})
+	}
+}
+
+// close waits for the queued writes. No write may be queued concurrently or later.
+func (w *logWriter) close() {
+	close(w.queue)
+	<-w.stopped
+}

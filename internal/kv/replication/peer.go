@@ -1,0 +1,240 @@
+package replication
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// recoveryDuration is about how long a node that has returned spends its CPU on catching up in all of its ranges.
+const recoveryDuration = 3 * time.Second
+
+// peer is this node's knowledge of another node.
+type peer struct {
+	nodeID uint64
+	// state is a copy of link.GetState(), for readers that take no lock.
+	state atomic.Pointer[support.State]
+	// hasConfirmedDisk is true once the peer has reported a counter that this disk
+	// has had. Before that, the peer is sent only heartbeats without a counter.
+	hasConfirmedDisk atomic.Bool
+	avoidsLeadership atomic.Bool
+	// recoveryEndTime is recoveryDuration after the peer's last outage, and 0 before the first.
+	recoveryEndTime atomic.Int64
+	// storedCounter belongs to runCounterWriter.
+	storedCounter *wire.WriteCounter
+
+	mutex       sync.Mutex
+	link        support.Link
+	hasBeenLive bool
+	// replicas holds the local replicas whose descriptor lists the peer.
+	replicas map[*Replica]struct{}
+	// counter is the highest write counter received from the peer.
+	counter *wire.WriteCounter
+	// requestExpiry is when the peer's last request for heartbeats expires.
+	requestExpiry     time.Duration
+	nextHeartbeatTime time.Duration
+	clockOffset       time.Duration
+	syncLatency       time.Duration
+}
+
+// getPeer returns the peer nodeID, which it creates if necessary.
+func (h *Host) getPeer(nodeID uint64) *peer {
+	h.peerMutex.RLock()
+	p := h.peers[nodeID]
+	h.peerMutex.RUnlock()
+	if p != nil {
+		return p
+	}
+	h.peerMutex.Lock()
+	defer h.peerMutex.Unlock()
+	if h.peers[nodeID] == nil {
+		p = &peer{nodeID: nodeID, link: support.NewLink(h.history.first.Incarnation), replicas: map[*Replica]struct{}{}}
+		p.state.Store(&support.State{})
+		h.peers[nodeID] = p
+	}
+	return h.peers[nodeID]
+}
+
+func (h *Host) listPeers() []*peer {
+	h.peerMutex.RLock()
+	defer h.peerMutex.RUnlock()
+	return slices.Collect(maps.Values(h.peers))
+}
+
+// isMemberLive reports whether member is on this node or on one that exchanges heartbeats with it.
+func (h *Host) isMemberLive(member *wire.ReplicaDescriptor) bool {
+	return member.NodeId == h.config.NodeID || h.getPeer(member.NodeId).state.Load().IsLive()
+}
+
+// updatePeers moves replica from the peers of previous to those of next. Either may be nil.
+func (h *Host) updatePeers(replica *Replica, previous, next *wire.RangeDescriptor) {
+	for _, member := range slices.Concat(previous.GetReplicas(), next.GetReplicas()) {
+		if member.NodeId == h.config.NodeID {
+			continue
+		}
+		p := h.getPeer(member.NodeId)
+		p.mutex.Lock()
+		if next != nil && next.FindReplica(member.NodeId) != nil {
+			p.replicas[replica] = struct{}{}
+		} else {
+			delete(p.replicas, replica)
+		}
+		p.mutex.Unlock()
+	}
+}
+
+func (p *peer) sharesRanges() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.replicas) > 0
+}
+
+func (p *peer) getCounter() *wire.WriteCounter {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.counter
+}
+
+func (p *peer) observeCounter(counter *wire.WriteCounter) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if counter.GetValue() > p.counter.GetValue() {
+		p.counter = counter
+	}
+}
+
+// publishState wakes the replicas that the peer shares if an epoch began or
+// ended, or if mustWake. It requires p.mutex.
+func (p *peer) publishState(now time.Duration, mustWake bool) {
+	previous, state := p.state.Load(), p.link.GetState()
+	if state.IsLive() {
+		p.hasBeenLive = true
+	} else if p.hasBeenLive {
+		p.recoveryEndTime.Store(int64(now + recoveryDuration))
+	}
+	if state != *previous {
+		p.state.Store(new(state))
+	}
+	if mustWake || state.Epoch != previous.Epoch || state.Grant.Epoch != previous.Grant.Epoch {
+		for replica := range p.replicas {
+			replica.post(func(inbox *inbox) { inbox.hasPeerChange = true })
+		}
+	}
+}
+
+// runHeartbeats takes no replica's lock and never waits for the disk or the
+// network, so overload does not look like a failure.
+func (h *Host) runHeartbeats() {
+	ticker := time.NewTicker(support.TickInterval)
+	defer ticker.Stop()
+	for {
+		h.tickPeers()
+		select {
+		case <-ticker.C:
+		case <-h.ctx.Done():
+			return
+		}
+	}
+}
+
+func (h *Host) tickPeers() {
+	h.syncMonitor.Tick()
+	for _, p := range h.listPeers() {
+		now := h.readClock()
+		p.mutex.Lock()
+		p.link.Tick(now)
+		if (len(p.replicas) > 0 || now < p.requestExpiry) && now >= p.nextHeartbeatTime {
+			h.sendHeartbeat(p, now)
+		}
+		p.publishState(now, false)
+		p.mutex.Unlock()
+	}
+	fitness := h.GetFitness()
+	isUnfit := fitness.IsClockSkewed || fitness.IsDiskSlow
+	avoidsLeadership := isUnfit || h.config.IsDrained != nil && h.config.IsDrained()
+	if wasAvoiding := h.avoidsLeadership.Swap(avoidsLeadership); avoidsLeadership && !wasAvoiding {
+		if isUnfit {
+			h.logger.Warn("wall clock or sync latency is far from that of the peers; transferring leadership",
+				"clock_offset", fitness.ClockOffset, "sync_latency", fitness.SyncLatency)
+		}
+		for _, replica := range h.ListReplicas() {
+			replica.post(func(inbox *inbox) { inbox.hasPeerChange = true })
+		}
+	}
+}
+
+// announceStart tells the peers at once that the replicas run.
+func (h *Host) announceStart() {
+	for _, p := range h.listPeers() {
+		p.mutex.Lock()
+		if p.hasConfirmedDisk.Load() {
+			h.sendHeartbeat(p, h.readClock())
+		}
+		p.mutex.Unlock()
+	}
+}
+
+// sendHeartbeat requires p.mutex.
+func (h *Host) sendHeartbeat(p *peer, now time.Duration) {
+	address, isKnown := h.config.ResolveAddress(p.nodeID)
+	if !isKnown || h.syncMonitor.GetCurrentLatency(now) >= diskStallTimeout {
+		return
+	}
+	heartbeat := &wire.NodeHeartbeat{
+		FromNodeId:         h.config.NodeID,
+		ToNodeId:           p.nodeID,
+		RequestsHeartbeats: len(p.replicas) > 0,
+		ReceiverCounter:    p.counter,
+		SyncLatency:        int64(h.syncMonitor.GetLatency(now)),
+		WallTime:           h.config.Clock.ReadWall(),
+		AvoidsLeadership:   h.avoidsLeadership.Load(),
+	}
+	if p.hasConfirmedDisk.Load() {
+		heartbeat.SenderCounter = h.logWriter.durableCounter.Load()
+	}
+	p.link.FillHeartbeat(heartbeat, now)
+	if !h.isRunning() {
+		heartbeat.SupportEpoch = 0 // Stopped replicas must not count toward a live quorum.
+	}
+	if h.config.Client.Send(address, methodHeartbeat, heartbeat) {
+		p.nextHeartbeatTime = now + support.HeartbeatInterval - support.TickInterval/2
+	}
+}
+
+func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
+	if heartbeat.ToNodeId != h.config.NodeID || h.ctx.Err() != nil {
+		return
+	}
+	if counter := heartbeat.ReceiverCounter; !h.history.contains(counter) {
+		h.stop(fmt.Errorf("%w: node %x has seen write counter %d of incarnation %x, and the disk has %d",
+			ErrStaleDisk, heartbeat.FromNodeId, counter.Value, counter.Incarnation, h.history.previous[counter.Incarnation].GetValue()))
+		return
+	}
+	p := h.getPeer(heartbeat.FromNodeId)
+	p.observeCounter(heartbeat.SenderCounter)
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := h.readClock()
+	isFirstContact := !p.hasConfirmedDisk.Swap(true)
+	needsReply := p.link.ReceiveHeartbeat(heartbeat, now)
+	// An expired grant echoes an old heartbeat, so this one may have waited through a pause.
+	if now < p.link.GetState().Grant.Expiry {
+		p.clockOffset = time.Duration(heartbeat.WallTime - h.config.Clock.ReadWall())
+	}
+	p.syncLatency = time.Duration(heartbeat.SyncLatency)
+	hasAvoidanceChanged := p.avoidsLeadership.Swap(heartbeat.AvoidsLeadership) != heartbeat.AvoidsLeadership
+	if heartbeat.RequestsHeartbeats {
+		p.requestExpiry = now + support.Duration
+	}
+	if isFirstContact || needsReply {
+		h.sendHeartbeat(p, now)
+	}
+	p.publishState(now, hasAvoidanceChanged)
+}

@@ -1,0 +1,176 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+)
+
+const (
+	// MaxCommandBytes limits the command of one proposal.
+	MaxCommandBytes = 16 << 20
+	// proposalOverheadBytes is added to the size of a proposal, so that the budget also bounds their number.
+	proposalOverheadBytes = 1 << 10
+)
+
+// proposal is an entry on its way from a caller to the state machine. It is completed exactly once.
+type proposal struct {
+	ctx   context.Context
+	entry *raftpb.Entry
+	// descriptor is the descriptor that the entry proposes, or nil.
+	descriptor *wire.RangeDescriptor
+	// pinnedPayloads stay pinned until the entry is in the engine or rejected.
+	pinnedPayloads []*wire.PayloadReference
+	budgetBytes    int64
+	index          uint64
+
+	result any
+	err    error
+	done   chan struct{}
+}
+
+// Propose replicates command, and returns what Apply returned for it on this
+// replica. Every replica appends the entry only when it has payloads.
+//
+// After ErrNotLeader the command is certainly not applied. After any other error
+// it may be. Propose never repeats a proposal, and fails as soon as the replica
+// loses leadership.
+func (r *Replica) Propose(ctx context.Context, command []byte, payloads []*wire.PayloadReference) (any, error) {
+	if len(command) > MaxCommandBytes {
+		return nil, fmt.Errorf("command of %d bytes exceeds the limit of %d", len(command), MaxCommandBytes)
+	}
+	for _, reference := range payloads {
+		if err := reference.Validate(); err != nil {
+			return nil, err
+		}
+	}
+	entry, err := raftlog.NewEntry(&wire.RaftEntryHeader{Payloads: payloads}, command)
+	if err != nil {
+		return nil, err
+	}
+	return r.propose(&proposal{ctx: ctx, entry: entry, pinnedPayloads: payloads})
+}
+
+func (r *Replica) propose(p *proposal) (any, error) {
+	h := r.host
+	if !r.IsLeader() {
+		return nil, ErrNotLeader
+	}
+	if err := h.config.Engine.Admit(p.ctx, engine.Foreground, len(p.entry.Data)); err != nil {
+		return nil, err
+	}
+	if len(p.pinnedPayloads) > 0 {
+		if err := h.acquirePayloads(p.ctx, p.pinnedPayloads, r.GetPeerAddresses(), h.config.Exchange.Acquire); err != nil {
+			return nil, err
+		}
+	}
+	p.budgetBytes, p.done = min(int64(len(p.entry.Data))+proposalOverheadBytes, maxProposalBytes), make(chan struct{})
+	if err := h.proposalBudget.Acquire(p.ctx, p.budgetBytes); err != nil {
+		h.unpinPayloads(p.pinnedPayloads)
+		return nil, err
+	}
+	if !r.post(func(inbox *inbox) { inbox.proposals = append(inbox.proposals, p) }) {
+		r.rejectRequests([]*proposal{p}, nil)
+	}
+	select {
+	case <-p.done:
+		return p.result, p.err
+	case <-p.ctx.Done():
+		return nil, p.ctx.Err()
+	}
+}
+
+func (r *Replica) completeProposal(p *proposal, result any, err error) {
+	r.host.unpinPayloads(p.pinnedPayloads)
+	r.host.proposalBudget.Release(p.budgetBytes)
+	p.result, p.err = result, err
+	close(p.done)
+}
+
+// rejectRequests fails requests that Raft has not seen. read may be nil.
+func (r *Replica) rejectRequests(proposals []*proposal, read *readBatch) {
+	for _, p := range proposals {
+		r.completeProposal(p, nil, ErrNotLeader)
+	}
+	if read != nil {
+		read.complete(ErrNotLeader)
+	}
+}
+
+// admitRequests hands the requests of a round to the leader. read may be nil.
+func (r *Replica) admitRequests(proposals []*proposal, read *readBatch) {
+	if r.leader == nil {
+		r.rejectRequests(proposals, read)
+		return
+	}
+	l := r.leader
+	for _, p := range proposals {
+		switch {
+		case p.descriptor == nil:
+			l.waiting = append(l.waiting, p)
+		case !l.isReady || l.hasPendingChange || l.deferredChange != nil || p.descriptor.Generation != r.GetDescriptor().Generation+1:
+			r.completeProposal(p, nil, ErrDescriptorChanged)
+		default:
+			l.deferredChange = p
+			r.publishLeadership()
+		}
+	}
+	if read != nil {
+		l.reads = append(l.reads, read)
+	}
+	r.submitRequests()
+}
+
+// submitRequests steps the waiting proposals as one message, so they share an append and a sync.
+func (r *Replica) submitRequests() {
+	l := r.leader
+	r.submitReads()
+	if l.transfer != nil && l.transfer.holdsProposals {
+		return
+	}
+	if l.deferredChange != nil && r.host.readClock() >= r.getDelegationExpiry() {
+		l.waiting, l.deferredChange, l.hasPendingChange = append(l.waiting, l.deferredChange), nil, true
+		r.publishLeadership()
+	}
+	entries := make([]*raftpb.Entry, 0, len(l.waiting))
+	for _, p := range l.waiting {
+		if err := p.ctx.Err(); err != nil && p.descriptor == nil {
+			r.completeProposal(p, nil, err)
+			continue
+		}
+		if payloads := p.pinnedPayloads; len(payloads) > 0 {
+			r.roundCleanups = append(r.roundCleanups, func() { r.host.unpinPayloads(payloads) })
+		}
+		entries, l.appended = append(entries, p.entry), append(l.appended, p)
+		p.entry, p.pinnedPayloads = nil, nil
+	}
+	l.waiting = nil
+	l.unassignedCount += len(entries)
+	if len(entries) > 0 {
+		// Raft drops no proposal here: the replica leads, is a voter, transfers nothing and sets no limit.
+		r.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.replicaID), Entries: entries})
+	}
+}
+
+// assignIndexes receives the new entries of a Ready, which end with the stepped proposals.
+func (l *leaderState) assignIndexes(entries []*raftpb.Entry) {
+	for ; l.unassignedCount > 0; l.unassignedCount-- {
+		l.appended[len(l.appended)-l.unassignedCount].index = entries[len(entries)-l.unassignedCount].GetIndex()
+	}
+}
+
+// takeProposal returns the proposal of the committed entry, or nil.
+func (r *Replica) takeProposal(entry *raftpb.Entry) *proposal {
+	l := r.leader
+	if l == nil || len(l.appended) == 0 || l.appended[0].index != entry.GetIndex() {
+		return nil
+	}
+	p := l.appended[0]
+	l.appended[0], l.appended = nil, l.appended[1:]
+	return p
+}

@@ -1,0 +1,42 @@
+package raftlog
+
+import (
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/storage/wal"
+)
+
+// maxDetachBytes ends the batch of one call of DetachEntries.
+const maxDetachBytes = 1 << 20
+
+// GetAttachment returns the attachment of the retained entry at index, or the zero value.
+func (l *Log) GetAttachment(index uint64) engine.Attachment {
+	return l.getSummary(index).attachment
+}
+
+// DetachEntries moves the data of the oldest entries that are attached before
+// position into their rows. It returns the position of the oldest remaining
+// attachment, which is the highest possible one if there is none.
+func (l *Log) DetachEntries(batch *pebble.Batch, position wal.Position) (wal.Position, error) {
+	for index := l.truncatedIndex + 1; index <= l.GetLastIndex(); index++ {
+		summary := l.getSummary(index)
+		if summary.attachment.Position == 0 {
+			continue
+		}
+		if summary.attachment.Position >= position || batch.Len() >= maxDetachBytes {
+			return summary.attachment.Position, nil
+		}
+		entries, err := l.Entries(index, index+1, 0)
+		if err == nil {
+			err = WriteMessage(batch, encodeKey(l.rangeID, index), ConvertToWire(entries[0]))
+		}
+		if err != nil {
+			return 0, err
+		}
+		summary.attachment = engine.Attachment{}
+	}
+	return math.MaxUint64, nil
+}

@@ -1,0 +1,186 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// soleReplicaID is the ID of the only member of a recovered range.
+const soleReplicaID = 1
+
+// recoveredRange is a range that Recover is about to create.
+type recoveredRange struct {
+	descriptor *wire.RangeDescriptor
+	log        *raftlog.Log
+	entries    []*raftpb.Entry
+}
+
+// GetPosition waits for the replica's current round, so a state machine must not call it.
+func (r *Replica) GetPosition() *wire.ReplicaPosition {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	lastIndex := r.log.GetLastIndex()
+	lastTerm, _ := r.log.Term(lastIndex) // The last index always has a term.
+	return &wire.ReplicaPosition{NodeId: r.host.config.NodeID, Range: r.GetDescriptor(), LastTerm: lastTerm, LastIndex: lastIndex}
+}
+
+// Recover performs step durably and without consensus. The caller guarantees that no
+// other range will ever serve the groups of step.Ranges. The log of each new range
+// begins with the commands that listCommands returns for it.
+//
+// The new ranges get new IDs, so that no message of a former member can reach them.
+func (h *Host) Recover(step *wire.RecoveryStep, listCommands func(*wire.RangeDescriptor) ([][]byte, error)) error {
+	if !h.isRunning() || !h.tasks.BeginTask() {
+		return errHostNotRunning
+	}
+	defer h.tasks.EndTask()
+	ranges, err := h.buildRecoveredRanges(step, listCommands)
+	if err != nil {
+		return err
+	}
+	if step.Source == nil {
+		return h.createEmptyRange(ranges)
+	}
+	r, _ := h.replicas.find(step.Source.RangeId, 0)
+	if r != nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+	}
+	if r == nil || r.isShutDown || !proto.Equal(r.GetDescriptor(), step.Source) {
+		return fmt.Errorf("%w: the node has no replica of range %x with generation %d", ErrDescriptorChanged, step.Source.RangeId, step.Source.Generation)
+	}
+	return h.stopOnError(r.replaceWithRanges(ranges))
+}
+
+func (h *Host) stopOnError(err error) error {
+	if err != nil {
+		h.stop(fmt.Errorf("recover a range: %w", err))
+	}
+	return err
+}
+
+func (h *Host) buildRecoveredRanges(step *wire.RecoveryStep, listCommands func(*wire.RangeDescriptor) ([][]byte, error)) (ranges []recoveredRange, err error) {
+	for index, bounds := range step.Ranges {
+		descriptor := &wire.RangeDescriptor{
+			RangeId: generateID(), FirstGroup: bounds.FirstGroup, LastGroup: bounds.LastGroup, Generation: bounds.Generation,
+			Replicas: []*wire.ReplicaDescriptor{{ReplicaId: soleReplicaID, NodeId: h.config.NodeID}}, NextReplicaId: soleReplicaID + 1,
+		}
+		if bounds.FirstGroup > bounds.LastGroup || index > 0 && bounds.FirstGroup <= step.Ranges[index-1].LastGroup ||
+			step.Source != nil && (!step.Source.ContainsGroup(bounds.FirstGroup) || !step.Source.ContainsGroup(bounds.LastGroup)) {
+			return nil, fmt.Errorf("groups [%#x, %#x] are out of order or outside the source {%v}", bounds.FirstGroup, bounds.LastGroup, step.Source)
+		}
+		commands, err := listCommands(descriptor)
+		if err != nil {
+			return nil, err
+		}
+		recovered := recoveredRange{descriptor: descriptor, log: h.logs.NewLog(descriptor.RangeId)}
+		for offset, command := range commands {
+			entry, err := raftlog.NewEntry(&wire.RaftEntryHeader{}, command)
+			if err != nil {
+				return nil, err
+			}
+			entry.Term, entry.Index = new(uint64(initialTerm)), new(uint64(initialIndex+1+offset))
+			recovered.entries = append(recovered.entries, entry)
+		}
+		ranges = append(ranges, recovered)
+	}
+	return ranges, nil
+}
+
+func (h *Host) createEmptyRange(ranges []recoveredRange) error {
+	if len(ranges) != 1 {
+		return fmt.Errorf("a step without a source has %d ranges, expected 1", len(ranges))
+	}
+	if err := h.replicas.reserve(ranges[0].descriptor); err != nil {
+		return err
+	}
+	defer h.replicas.release(ranges[0].descriptor.RangeId)
+	err := h.config.Engine.WriteBatch(pebble.Sync, func(batch *pebble.Batch) error { return ranges[0].writeRecords(batch, nil) })
+	if err == nil {
+		err = h.startRecoveredRange(ranges[0], nil)
+	}
+	return h.stopOnError(err)
+}
+
+// replaceWithRanges syncs before it publishes a route, because a route that names a live voter prevents another recovery.
+func (r *Replica) replaceWithRanges(ranges []recoveredRange) error {
+	if err := r.applyRemainingCommands(); err != nil {
+		return err
+	}
+	discarded, state := listUncoveredBounds(r.GetDescriptor(), ranges), r.stateMachine.EncodeState()
+	if len(ranges) > 1 || len(discarded) > 0 {
+		state = r.stateMachine.EncodeSplitState()
+	}
+	err := r.replaceWithTombstone(pebble.Sync, func(batch *pebble.Batch) (err error) {
+		for _, bounds := range discarded {
+			err = errors.Join(err, r.host.deleteRows(batch, bounds))
+		}
+		for _, recovered := range ranges {
+			err = errors.Join(err, recovered.writeRecords(batch, state))
+		}
+		return err
+	})
+	for _, recovered := range ranges {
+		if err == nil {
+			err = r.host.startRecoveredRange(recovered, state)
+		}
+	}
+	return err
+}
+
+// applyRemainingCommands applies the whole log, because a lost leader may have acknowledged
+// any entry of it. It skips splits and membership changes, which the new ranges supersede.
+func (r *Replica) applyRemainingCommands() error {
+	for index, endIndex := r.appliedIndex+1, r.log.GetLastIndex()+1; index < endIndex; {
+		entries, err := r.log.Entries(index, endIndex, maxApplyBatchBytes)
+		if err != nil {
+			return err
+		}
+		results, change, err := r.writeCommands(entries)
+		if err != nil {
+			return err
+		}
+		if index += uint64(len(results)); change != nil {
+			index++
+		}
+	}
+	return nil
+}
+
+// listUncoveredBounds returns the intervals of source that are in none of ranges.
+func listUncoveredBounds(source *wire.RangeDescriptor, ranges []recoveredRange) (uncovered []*wire.RangeDescriptor) {
+	nextGroup := source.FirstGroup
+	for _, recovered := range ranges {
+		if firstGroup := recovered.descriptor.FirstGroup; firstGroup > nextGroup {
+			uncovered = append(uncovered, &wire.RangeDescriptor{FirstGroup: nextGroup, LastGroup: firstGroup - 1})
+		}
+		if recovered.descriptor.LastGroup == math.MaxUint64 {
+			return uncovered
+		}
+		nextGroup = recovered.descriptor.LastGroup + 1
+	}
+	if nextGroup <= source.LastGroup {
+		uncovered = append(uncovered, &wire.RangeDescriptor{FirstGroup: nextGroup, LastGroup: source.LastGroup})
+	}
+	return uncovered
+}
+
+func (r recoveredRange) writeRecords(batch *pebble.Batch, state []byte) error {
+	return errors.Join(
+		writeRangeState(batch, r.descriptor, initialIndex, state),
+		r.log.Reset(batch, initialIndex, initialTerm),
+		r.log.Append(batch, r.entries))
+}
+
+func (h *Host) startRecoveredRange(recovered recoveredRange, state []byte) error {
+	stored := &storedReplica{descriptor: recovered.descriptor, applied: wire.RaftAppliedState{Index: initialIndex, State: state}}
+	return h.loadReplica(recovered.descriptor.RangeId, stored, recovered.log)
+}

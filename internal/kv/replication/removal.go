@@ -1,0 +1,103 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+)
+
+// ObserveDescriptor removes the local replica of a range if descriptor, which
+// must have been committed, excludes it. A replica normally learns of its removal
+// from another member; this covers one whose known members have all left too.
+func (h *Host) ObserveDescriptor(descriptor *wire.RangeDescriptor) {
+	if r, _ := h.replicas.find(descriptor.RangeId, 0); r != nil && provesRemoval(descriptor, r.replicaID) {
+		r.post(func(inbox *inbox) { inbox.isRemoved = true })
+	}
+}
+
+// announceRemoval tells the member replicaID that descriptor excludes it, and stops its snapshot.
+func (r *Replica) announceRemoval(replicaID uint64, descriptor *wire.RangeDescriptor) {
+	message := r.newMessage(wire.RaftMessage_REMOVAL, replicaID)
+	message.Range = descriptor
+	r.host.sendMessage(message)
+	if r.leader != nil {
+		if cancel := r.leader.getMember(replicaID).cancelSnapshot; cancel != nil {
+			cancel()
+		}
+		delete(r.leader.members, replicaID)
+	}
+}
+
+// destroy replaces the replica, in one batch, by a tombstone that refuses its ID and
+// all lower ones. No higher ID may be refused: the descriptor that proves the
+// removal may already list this node again.
+func (r *Replica) destroy() error {
+	return r.replaceWithTombstone(pebble.NoSync, func(batch *pebble.Batch) error { return r.host.deleteRows(batch, r.GetDescriptor()) })
+}
+
+// replaceWithTombstone is destroy with disposeRows in charge of the replica's rows.
+func (r *Replica) replaceWithTombstone(options *pebble.WriteOptions, disposeRows func(*pebble.Batch) error) error {
+	tombstone := &wire.RaftTombstone{NextReplicaId: r.replicaID + 1, WriteCounter: r.host.logWriter.counterValue.Load()}
+	r.shutDown()
+	descriptor := r.GetDescriptor()
+	err := r.host.config.Engine.WriteBatch(options, func(batch *pebble.Batch) error {
+		return errors.Join(
+			disposeRows(batch),
+			r.log.Destroy(batch),
+			batch.Delete(encodeRecordKey(recordApplied, r.rangeID), nil),
+			batch.Delete(encodeRecordKey(recordDescriptor, r.rangeID), nil),
+			batch.Delete(encodeRecordKey(recordHardState, r.rangeID), nil),
+			raftlog.WriteMessage(batch, encodeRecordKey(recordTombstone, r.rangeID), tombstone))
+	})
+	if err != nil {
+		return fmt.Errorf("remove replica %d: %w", r.replicaID, err)
+	}
+	r.host.updatePeers(r, descriptor, nil)
+	r.host.replicas.remove(r, tombstone.NextReplicaId)
+	r.host.logger.Debug("removed replica", "range_id", r.rangeID, "replica_id", r.replicaID)
+	return nil
+}
+
+// deleteRows deletes the rows of descriptor, which may be nil, and their references to payloads.
+func (h *Host) deleteRows(batch *pebble.Batch, descriptor *wire.RangeDescriptor) error {
+	if descriptor == nil {
+		return nil
+	}
+	err := scanReferences(h.config.Engine, descriptor, func(holder []byte, reference *wire.PayloadReference) error {
+		return h.config.Payloads.RemoveReference(batch, reference, holder)
+	})
+	for _, table := range engine.GroupTables {
+		start, end := engine.GetGroupSpan(table, descriptor.FirstGroup, descriptor.LastGroup)
+		err = errors.Join(err, batch.DeleteRange(start, end, nil))
+	}
+	return err
+}
+
+// scanReferences visits the rows of storage.TableReference within descriptor.
+func scanReferences(reader pebble.Reader, descriptor *wire.RangeDescriptor, visit func(holder []byte, reference *wire.PayloadReference) error) error {
+	start, end := engine.GetGroupSpan(engine.TableReference, descriptor.FirstGroup, descriptor.LastGroup)
+	return raftlog.ScanRows(reader, start, end, func(key, value []byte) (bool, error) {
+		reference, err := decodeReference(key, value)
+		if err != nil {
+			return false, err
+		}
+		return true, visit(key, reference)
+	})
+}
+
+// decodeReference returns the payload of a row, or nil if key is not in storage.TableReference.
+func decodeReference(key, value []byte) (*wire.PayloadReference, error) {
+	if engine.Table(key[0]) != engine.TableReference {
+		return nil, nil
+	}
+	reference := &wire.PayloadReference{}
+	if err := reference.UnmarshalVT(value); err != nil {
+		return nil, fmt.Errorf("decode the payload reference at key %x: %w", key, err)
+	}
+	return reference, reference.Validate()
+}

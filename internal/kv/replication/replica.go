@@ -1,0 +1,253 @@
+package replication
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// Replica is this node's member of one range.
+//
+// A replica is uninitialized from its first message until a split or a snapshot
+// gives it a descriptor. Until then it has an empty log, and can only vote.
+type Replica struct {
+	host      *Host
+	rangeID   uint64
+	replicaID uint64
+	mailbox   mailbox
+	// descriptor is nil while the replica is uninitialized. It changes under mutex and stateMutex.
+	descriptor atomic.Pointer[wire.RangeDescriptor]
+	leadership atomic.Pointer[leadership]
+	// delegationExpiry is the latest monotonic time that DelegateLease has promised.
+	delegationExpiry atomic.Int64
+
+	// stateMutex excludes views while the rows, the descriptor or the state machine change.
+	stateMutex sync.RWMutex
+	// stateMachine is set once, before the replica can be found.
+	stateMachine StateMachine
+	// isShutDown changes under mutex and stateMutex.
+	isShutDown bool
+
+	// mutex guards the remaining fields. A worker holds it for a round.
+	mutex sync.Mutex
+	// raft is nil until the first round after the replica is created or initialized from the disk.
+	raft *raft.RawNode
+	// raftStatus is current after every call of observeRole.
+	raftStatus raft.BasicStatus
+	log        *raftlog.Log
+	hardState  wire.RaftHardState
+	// encodedState is the state machine's state at appliedIndex.
+	appliedIndex uint64
+	encodedState []byte
+	// pendingWriteCount is the number of submitted log writes whose responses have not been stepped.
+	pendingWriteCount int
+	// needsSync is true from a split or a snapshot until the next log write, which
+	// must sync: the replica may not acknowledge a state that a crash would lose.
+	needsSync bool
+	// senderNodeIDs holds the nodes of the senders that the descriptor does not list.
+	senderNodeIDs map[uint64]uint64
+	// roundCleanups release payloads once the entries of this round are in the engine.
+	roundCleanups []func()
+	// gate holds the appends that wait for payloads, in arrival order.
+	gate         []*gatedAppend
+	spaceRefusal spaceRefusal
+	// leader is nil unless the replica leads.
+	leader   *leaderState
+	follower followerState
+	// timer schedules a round at timerDeadline, which is 0 if the timer is not running.
+	timer         *time.Timer
+	timerDeadline time.Duration
+}
+
+// leadership is an immutable copy of what requests need from a replica's Raft state.
+type leadership struct {
+	route    *wire.Route
+	isLeader bool
+	// lease is nil if reads need ReadIndex.
+	lease *lease
+	// superseded is closed when a newer leadership is published.
+	superseded chan struct{}
+}
+
+func newReplica(host *Host, rangeID, replicaID uint64) *Replica {
+	r := &Replica{host: host, rangeID: rangeID, replicaID: replicaID, log: host.logs.NewLog(rangeID)}
+	r.hardState.ReplicaId = replicaID
+	r.leadership.Store(&leadership{route: &wire.Route{}, superseded: make(chan struct{})})
+	return r
+}
+
+// GetDescriptor returns the applied descriptor, which is immutable.
+func (r *Replica) GetDescriptor() *wire.RangeDescriptor {
+	return r.descriptor.Load()
+}
+
+// GetRoute returns the descriptor, and the leader as far as the replica knows it.
+func (r *Replica) GetRoute() *wire.Route {
+	route := r.leadership.Load().route
+	return &wire.Route{Range: r.GetDescriptor(), LeaderNodeId: route.LeaderNodeId, Term: route.Term}
+}
+
+// IsLeader reports whether the replica believes that it leads. It is a hint.
+func (r *Replica) IsLeader() bool {
+	return r.leadership.Load().isLeader && r.host.ctx.Err() == nil
+}
+
+// WatchLeadership returns a channel that is closed at the next change of the role,
+// the lease or the descriptor. Even an idle leader steps down once it loses its quorum.
+func (r *Replica) WatchLeadership() <-chan struct{} {
+	return r.leadership.Load().superseded
+}
+
+// GetStateMachine returns what Config.NewStateMachine returned for the replica.
+func (r *Replica) GetStateMachine() StateMachine {
+	return r.stateMachine
+}
+
+// GetPeerAddresses returns the known addresses of the other members, the leader first.
+func (r *Replica) GetPeerAddresses() []string {
+	return r.host.listAddresses(r.GetDescriptor(), r.leadership.Load().route.LeaderNodeId)
+}
+
+// listAddresses returns the addresses of firstNodeID, which may be 0, and of the other remote members of descriptor.
+func (h *Host) listAddresses(descriptor *wire.RangeDescriptor, firstNodeID uint64) []string {
+	var addresses []string
+	addNode := func(nodeID uint64) {
+		if nodeID == 0 || nodeID == h.config.NodeID {
+			return
+		}
+		if address, isKnown := h.config.ResolveAddress(nodeID); isKnown {
+			addresses = append(addresses, address)
+		}
+	}
+	addNode(firstNodeID)
+	for _, member := range descriptor.GetReplicas() {
+		if member.NodeId != firstNodeID {
+			addNode(member.NodeId)
+		}
+	}
+	return addresses
+}
+
+// findNodeID returns the node of the replica replicaID, or 0 if it is unknown.
+func (r *Replica) findNodeID(replicaID uint64) uint64 {
+	if member := findMember(r.GetDescriptor(), replicaID); member != nil {
+		return member.NodeId
+	}
+	return r.senderNodeIDs[replicaID]
+}
+
+// publishLeadership must follow each change of the role, the leader, the lease
+// or the descriptor, before any message that depends on it is sent.
+func (r *Replica) publishLeadership() {
+	next := &leadership{
+		route:      &wire.Route{Range: r.GetDescriptor(), LeaderNodeId: r.findNodeID(r.raftStatus.Lead), Term: r.raftStatus.GetTerm()},
+		isLeader:   r.leader != nil,
+		lease:      r.buildLease(),
+		superseded: make(chan struct{}),
+	}
+	previous := r.leadership.Swap(next)
+	close(previous.superseded)
+	hasChanged := next.route.Range != previous.route.Range || next.route.LeaderNodeId != previous.route.LeaderNodeId || next.route.Term != previous.route.Term
+	if hasChanged && next.route.Range != nil && !r.isShutDown && r.host.config.OnRouteChange != nil {
+		r.host.config.OnRouteChange(next.route)
+	}
+}
+
+// waitForLeadership returns once isDone holds for the published leadership.
+func (r *Replica) waitForLeadership(ctx context.Context, isDone func(*leadership) bool) error {
+	for current := r.leadership.Load(); !isDone(current); current = r.leadership.Load() {
+		select {
+		case <-current.superseded:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-r.host.ctx.Done():
+			return ErrReplicaRemoved
+		}
+	}
+	return nil
+}
+
+// setDescriptor requires mutex and stateMutex.
+func (r *Replica) setDescriptor(descriptor *wire.RangeDescriptor) {
+	r.host.updatePeers(r, r.descriptor.Swap(descriptor), descriptor)
+	r.senderNodeIDs = nil
+	if leaderID := r.follower.promise.leaderID; leaderID != raft.None {
+		r.rememberSender(leaderID, r.follower.promise.peer.nodeID)
+	}
+}
+
+func (r *Replica) rememberSender(replicaID, nodeID uint64) {
+	if r.findNodeID(replicaID) == 0 {
+		if r.senderNodeIDs == nil {
+			r.senderNodeIDs = map[uint64]uint64{}
+		}
+		r.senderNodeIDs[replicaID] = nodeID
+	}
+}
+
+// loadState adopts a state whose rows and records the engine holds. It requires mutex and stateMutex.
+func (r *Replica) loadState(descriptor *wire.RangeDescriptor, appliedIndex uint64, state []byte) error {
+	r.setDescriptor(descriptor)
+	r.appliedIndex, r.encodedState = appliedIndex, state
+	if r.stateMachine == nil {
+		r.stateMachine = r.host.config.NewStateMachine(r)
+	}
+	if err := r.stateMachine.Load(descriptor, state); err != nil {
+		return err
+	}
+	r.host.replicas.addToIndex(r)
+	r.publishLeadership()
+	return nil
+}
+
+// initialize is loadState for a start or a split, where Raft reads its state
+// from r.log. Only a replica that campaignsFirst campaigns at once.
+func (r *Replica) initialize(descriptor *wire.RangeDescriptor, appliedIndex uint64, state []byte, campaignsFirst bool) error {
+	r.raft = nil
+	r.hardState.Term = max(r.hardState.Term, initialTerm)
+	r.hardState.Commit = max(r.hardState.Commit, appliedIndex)
+	r.follower.campaign.yieldsFirstAttempt = !campaignsFirst && r.hardState.Term == initialTerm
+	r.follower.campaign.isPreferred = campaignsFirst
+	r.scheduleRound()
+	return r.loadState(descriptor, appliedIndex, state)
+}
+
+// shutDown fails the requests of the replica and releases what it holds. It requires mutex.
+func (r *Replica) shutDown() {
+	r.stateMutex.Lock()
+	r.isShutDown = true
+	r.stateMutex.Unlock()
+	r.endLeadership()
+	r.raftStatus.Lead = raft.None
+	r.publishLeadership()
+	inbox := r.takeInbox(true)
+	r.rejectRequests(inbox.proposals, inbox.read)
+	r.clearGate()
+	r.runRoundCleanups()
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+}
+
+// raftStorage implements raft.Storage. Its methods run under the replica's mutex.
+type raftStorage struct {
+	*raftlog.Log
+	replica *Replica
+}
+
+func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	state := &s.replica.hardState
+	return &raftpb.HardState{Term: new(state.Term), Vote: new(state.Vote), Commit: new(state.Commit)}, buildConfState(s.replica.GetDescriptor()), nil
+}
+
+// Snapshot returns only an index. The sender captures the state later, at that index or a higher one.
+func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(s.replica.appliedIndex)}}, nil
+}

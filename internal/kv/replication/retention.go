@@ -1,0 +1,66 @@
+package replication
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/storage/wal"
+)
+
+const (
+	retentionInterval = 100 * time.Millisecond
+	// idleRetentionInterval applies while the write-ahead log stays in one segment.
+	idleRetentionInterval = 5 * time.Second
+)
+
+// runRetention tells the engine which part of its write-ahead log still holds entries.
+func (h *Host) runRetention() {
+	var lastEnd, released wal.Position
+	var lastTime time.Duration
+	for clock.Sleep(h.ctx, retentionInterval) {
+		end, now := h.config.Engine.GetLogEnd(), h.readClock()
+		if segment := end.GetSegmentNumber(); segment == released.GetSegmentNumber() ||
+			segment == lastEnd.GetSegmentNumber() && now < lastTime+idleRetentionInterval {
+			continue
+		}
+		// An entry that is appended from now on is attached after end.
+		lastEnd, lastTime, released = end, now, end
+		for _, r := range h.replicas.listAll() {
+			oldest, err := r.detachOldEntries()
+			if err != nil {
+				h.stop(fmt.Errorf("range %x: %w", r.rangeID, err))
+				return
+			}
+			released = min(released, oldest)
+		}
+		if h.ctx.Err() == nil { // A replica that has shut down with the host keeps its log.
+			h.config.Engine.ReleaseAttachments(released)
+		}
+	}
+}
+
+// detachOldEntries returns the position of the oldest attachment that the log keeps.
+func (r *Replica) detachOldEntries() (oldest wal.Position, err error) {
+	db := r.host.config.Engine
+	for retentionStart := db.GetRetentionStart(); ; {
+		var byteCount int
+		r.mutex.Lock()
+		if oldest = math.MaxUint64; !r.isShutDown {
+			err = db.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) (err error) {
+				oldest, err = r.log.DetachEntries(batch, retentionStart)
+				byteCount = batch.Len()
+				return err
+			})
+		}
+		r.mutex.Unlock()
+		// The log grows at the rate of the foreground, so this must keep up with it.
+		if err != nil || db.Admit(r.host.ctx, engine.Foreground, byteCount) != nil || oldest >= retentionStart {
+			return oldest, err
+		}
+	}
+}

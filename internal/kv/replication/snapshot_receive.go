@@ -1,0 +1,145 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+var errHostNotRunning = errors.New("replication is not running on this node")
+
+// handleSnapshotOffer stages a snapshot beside the replica's state, which stays
+// intact and keeps voting, and then lets Raft decide whether to install it.
+func (h *Host) handleSnapshotOffer(ctx context.Context, offer *wire.RaftSnapshotOffer, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	if err := h.validateOffer(offer.Message); err != nil {
+		return nil, nil, err
+	}
+	if !h.isRunning() || !h.tasks.BeginTask() {
+		return nil, nil, errHostNotRunning
+	}
+	defer h.tasks.EndTask()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(h.ctx, cancel)()
+	return nil, nil, h.receiveSnapshot(ctx, offer)
+}
+
+func (h *Host) validateOffer(message *wire.RaftMessage) error {
+	if err := errors.Join(validateAddressing(message), validateDescriptor(message.GetRange())); err != nil {
+		return err
+	}
+	member := message.Range.FindReplica(h.config.NodeID)
+	if message.ToNodeId != h.config.NodeID || message.Range.RangeId != message.RangeId || member.GetReplicaId() != message.ToReplicaId {
+		return fmt.Errorf("snapshot for replica %d of range %x on node %x reached node %x with the descriptor {%v}",
+			message.ToReplicaId, message.RangeId, message.ToNodeId, h.config.NodeID, message.Range)
+	}
+	if message.Index < initialIndex || message.LogTerm < initialTerm || message.Term < message.LogTerm {
+		return fmt.Errorf("snapshot has the invalid index %d, log_term %d or term %d", message.Index, message.LogTerm, message.Term)
+	}
+	return nil
+}
+
+func (h *Host) receiveSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer) error {
+	message := offer.Message
+	if err := h.snapshots.receiveSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer h.snapshots.receiveSlots.Release(1)
+	if err := h.replicas.reserve(message.Range); err != nil {
+		return err
+	}
+	defer h.replicas.release(message.RangeId)
+
+	var isNeeded bool
+	err := h.runWithReplica(message, func(r *Replica) error {
+		// A split or an earlier snapshot may have brought the log within the leader's.
+		if isNeeded = r.raftStatus.GetCommit() < message.TruncatedIndex; !isNeeded {
+			r.observeLeader(message)
+			r.acknowledgeCommitIndex(message.FromReplicaId, message.Term)
+		}
+		return nil
+	})
+	if err != nil || !isNeeded {
+		return err
+	}
+	if err = h.stageSnapshot(ctx, offer); err == nil {
+		err = h.runWithReplica(message, func(r *Replica) error { return r.stepSnapshot(offer) })
+	}
+	if h.ctx.Err() != nil {
+		return errHostNotRunning // The next start completes or discards the staged rows.
+	}
+	if drainErr := h.drainStagedRows(message.RangeId, false); drainErr != nil {
+		h.stop(fmt.Errorf("discard the staged snapshot of range %x: %w", message.RangeId, drainErr))
+	}
+	return err
+}
+
+// runWithReplica calls action with the receiver of message locked. An error of action stops the host.
+func (h *Host) runWithReplica(message *wire.RaftMessage, action func(*Replica) error) error {
+	r := h.lockReplica(message.RangeId, message.ToReplicaId)
+	if r == nil {
+		return fmt.Errorf("%w: replica %d of range %x", ErrReplicaRemoved, message.ToReplicaId, message.RangeId)
+	}
+	defer r.mutex.Unlock()
+	defer r.scheduleRound()
+	if message.Term < r.hardState.Term {
+		return fmt.Errorf("snapshot of term %d reached a replica in term %d", message.Term, r.hardState.Term)
+	}
+	r.rememberSender(message.FromReplicaId, message.FromNodeId)
+	err := r.startRaft()
+	if err == nil {
+		err = catchCorruption(func() error { return action(r) })
+	}
+	if err != nil {
+		h.stop(fmt.Errorf("range %x: %w", r.rangeID, err))
+	}
+	return err
+}
+
+func (r *Replica) stepSnapshot(offer *wire.RaftSnapshotOffer) error {
+	if err := r.drainReady(); err != nil || r.isShutDown {
+		return err
+	}
+	r.observeLeader(offer.Message)
+	message := convertFromWire(offer.Message)
+	message.Type = raftpb.MsgSnap.Enum()
+	message.Snapshot = &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		ConfState: buildConfState(offer.Message.Range),
+		Index:     message.Index,
+		Term:      message.LogTerm,
+	}}
+	r.step(message)
+	return r.handleReady(offer)
+}
+
+// installSnapshot replaces the state by the staged rows. The first batch is the
+// commit point: after a crash, the next start moves the remaining rows.
+func (r *Replica) installSnapshot(offer *wire.RaftSnapshotOffer) error {
+	h, message := r.host, offer.Message
+	r.stateMutex.Lock()
+	defer r.stateMutex.Unlock()
+	err := h.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+		return errors.Join(
+			h.deleteRows(batch, r.GetDescriptor()),
+			r.log.Reset(batch, message.Index, message.LogTerm),
+			r.writeHardState(batch),
+			writeRangeState(batch, message.Range, message.Index, offer.State),
+			batch.Set(encodeRecordKey(recordInstalling, r.rangeID), nil, nil))
+	})
+	if err != nil {
+		return err
+	}
+	if err := h.drainStagedRows(r.rangeID, true); err != nil {
+		return err
+	}
+	r.needsSync = true
+	h.logger.Debug("installed snapshot", "range_id", r.rangeID, "index", message.Index)
+	return r.loadState(message.Range, message.Index, offer.State)
+}

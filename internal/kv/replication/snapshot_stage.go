@@ -1,0 +1,164 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+)
+
+// stageSnapshot copies the rows of offer under recordStagedRow, a page at a time.
+// A staged row of storage.TableReference is a holder of its payload.
+//
+// A failed transfer leaves its payloads staged, so the next one, from any leader, repeats only the rows.
+func (h *Host) stageSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer) (err error) {
+	var payloads []*wire.PayloadReference
+	defer func() {
+		if err != nil {
+			for _, reference := range payloads {
+				h.config.Payloads.Restage(reference)
+			}
+		}
+	}()
+	request := &wire.RaftSnapshotPageRequest{SnapshotId: offer.SnapshotId}
+	for {
+		page := &wire.RaftSnapshotPage{}
+		if err := h.callNode(ctx, offer.Message.FromNodeId, methodFetchSnapshotPage, request, page); err != nil {
+			return err
+		}
+		references, err := decodePage(page, offer.Message.Range)
+		if err != nil {
+			return err
+		}
+		payloads = append(payloads, listPayloads(references)...)
+		if err := h.stagePage(ctx, offer.Message, page, references); err != nil || len(page.NextKey) == 0 {
+			return err
+		}
+		request = &wire.RaftSnapshotPageRequest{SnapshotId: offer.SnapshotId, StartKey: page.NextKey}
+	}
+}
+
+// decodePage returns the payload of each row, or nil for a row without one.
+func decodePage(page *wire.RaftSnapshotPage, descriptor *wire.RangeDescriptor) (references []*wire.PayloadReference, err error) {
+	if len(page.Keys) != len(page.Values) {
+		return nil, fmt.Errorf("snapshot page has %d keys and %d values", len(page.Keys), len(page.Values))
+	}
+	references = make([]*wire.PayloadReference, len(page.Keys))
+	for i, key := range page.Keys {
+		if len(key) < engine.GroupPrefixLength || !slices.Contains(engine.GroupTables, engine.Table(key[0])) {
+			return nil, fmt.Errorf("snapshot key %x is not in a group table", key)
+		}
+		if group, _ := engine.DecodeKey(key); !descriptor.ContainsGroup(group) {
+			return nil, fmt.Errorf("snapshot key %x is outside range %x", key, descriptor.RangeId)
+		}
+		if references[i], err = decodeReference(key, page.Values[i]); err != nil {
+			return nil, err
+		}
+	}
+	return references, nil
+}
+
+func listPayloads(references []*wire.PayloadReference) []*wire.PayloadReference {
+	return slices.DeleteFunc(slices.Clone(references), func(reference *wire.PayloadReference) bool { return reference == nil })
+}
+
+// stagePage takes the references that decodePage returned for page.
+func (h *Host) stagePage(ctx context.Context, message *wire.RaftMessage, page *wire.RaftSnapshotPage, references []*wire.PayloadReference) error {
+	if err := h.config.Payloads.CheckReplicationSpace(page.SizeVT()); err != nil && page.SizeVT() > maxReserveWriteBytes {
+		return err
+	}
+	if err := h.snapshots.receiveRate.WaitN(ctx, page.SizeVT()); err != nil {
+		return err
+	}
+	payloads := listPayloads(references)
+	if err := h.acquirePayloads(ctx, payloads, h.listAddresses(message.Range, message.FromNodeId), h.pullSnapshotPayload); err != nil {
+		return err
+	}
+	defer h.unpinPayloads(payloads)
+	if err := h.config.Engine.Admit(ctx, engine.Background, page.SizeVT()); err != nil {
+		return err
+	}
+	prefix := encodeRecordKey(recordStagedRow, message.RangeId)
+	return h.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+		for i, key := range page.Keys {
+			if err := h.writeRow(batch, slices.Concat(prefix, key), page.Values[i], references[i]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// pullSnapshotPayload charges the rate limit only for a payload that is missing.
+func (h *Host) pullSnapshotPayload(ctx context.Context, reference *wire.PayloadReference, peerAddresses []string) error {
+	if h.config.Payloads.Pin(reference) {
+		return nil
+	}
+	if err := h.snapshots.receiveRate.WaitN(ctx, int(reference.Length)); err != nil {
+		return err
+	}
+	if err := h.config.Exchange.Pull(ctx, reference, peerAddresses); err != nil {
+		return err
+	}
+	// If another pull of the page fails, this pin ends before stageSnapshot restages the payload.
+	h.config.Payloads.Restage(reference)
+	return nil
+}
+
+// writeRow makes key a holder of reference, unless that is nil.
+func (h *Host) writeRow(batch *pebble.Batch, key, value []byte, reference *wire.PayloadReference) error {
+	if err := batch.Set(key, value, nil); err != nil || reference == nil {
+		return err
+	}
+	return h.config.Payloads.AddReference(batch, reference, key)
+}
+
+// drainStagedRows deletes the staged rows of rangeID in bounded batches. If
+// installs, each batch also writes its rows under their own keys, so an
+// interrupted call can be repeated.
+func (h *Host) drainStagedRows(rangeID uint64, installs bool) error {
+	start := encodeRecordKey(recordStagedRow, rangeID)
+	end := append(slices.Clone(start), 0xff) // Every table byte is lower.
+	for start != nil {
+		var byteCount int
+		err := h.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+			pageStart := start
+			start = nil
+			err := raftlog.ScanRows(h.config.Engine, pageStart, end, func(stagedKey, value []byte) (bool, error) {
+				if batch.Len() >= snapshotPageBytes {
+					start = slices.Clone(stagedKey)
+					return false, nil
+				}
+				return true, h.drainStagedRow(batch, stagedKey, value, installs)
+			})
+			if byteCount = batch.Len(); start == nil && installs {
+				err = errors.Join(err, batch.Delete(encodeRecordKey(recordInstalling, rangeID), nil))
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		// This fails only when the host stops, and the rows must be drained even then.
+		_ = h.config.Engine.Admit(h.ctx, engine.Burst, byteCount)
+	}
+	return nil
+}
+
+func (h *Host) drainStagedRow(batch *pebble.Batch, stagedKey, value []byte, installs bool) error {
+	key := stagedKey[recordKeyLength:]
+	reference, err := decodeReference(key, value)
+	if err == nil && installs {
+		err = h.writeRow(batch, key, value, reference)
+	}
+	if err == nil && reference != nil {
+		err = h.config.Payloads.RemoveReference(batch, reference, stagedKey)
+	}
+	return errors.Join(err, batch.Delete(stagedKey, nil))
+}

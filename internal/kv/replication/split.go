@@ -1,0 +1,82 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// Split moves the groups from firstGroupOfRight on to a new range with the same
+// members. On return both halves are on this node, and the right one is campaigning.
+func (r *Replica) Split(ctx context.Context, firstGroupOfRight uint64) error {
+	current, err := r.readDescriptor(ctx)
+	if err != nil {
+		return err
+	}
+	if firstGroupOfRight <= current.FirstGroup || firstGroupOfRight > current.LastGroup {
+		return fmt.Errorf("split group %#x is outside (%#x, %#x] of range %x", firstGroupOfRight, current.FirstGroup, current.LastGroup, r.rangeID)
+	}
+	left, right := cloneForChange(current), cloneForChange(current)
+	left.LastGroup = firstGroupOfRight - 1
+	right.RangeId, right.FirstGroup = generateID(), firstGroupOfRight
+	entry, err := raftlog.NewEntry(&wire.RaftEntryHeader{Range: left, RightRange: right}, nil)
+	if err != nil {
+		return err
+	}
+	_, err = r.propose(&proposal{ctx: ctx, entry: entry, descriptor: left})
+	return err
+}
+
+// applySplit commits both halves in one batch. The rows stay where they are.
+func (r *Replica) applySplit(index uint64, left, right *wire.RangeDescriptor) error {
+	rightReplica := r.host.lockReplica(right.RangeId, r.replicaID)
+	if rightReplica != nil {
+		defer rightReplica.mutex.Unlock()
+	}
+	r.stateMutex.Lock()
+	defer r.stateMutex.Unlock()
+	state := r.stateMachine.EncodeSplitState()
+	err := r.host.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+		if err := writeRangeState(batch, left, index, state); err != nil {
+			return err
+		}
+		if rightReplica == nil {
+			// This node was removed from the right half before it applied the split.
+			return r.host.deleteRows(batch, right)
+		}
+		return errors.Join(writeRangeState(batch, right, initialIndex, state), rightReplica.log.Reset(batch, initialIndex, initialTerm))
+	})
+	if err != nil {
+		return err
+	}
+	// The right half enters the index first, so its groups are never free for a snapshot.
+	if rightReplica != nil {
+		rightReplica.stateMutex.Lock()
+		defer rightReplica.stateMutex.Unlock()
+		rightReplica.needsSync = true
+		if err := rightReplica.initialize(right, initialIndex, state, r.leader != nil); err != nil {
+			return err
+		}
+	}
+	return r.loadState(left, index, state)
+}
+
+// lockReplica returns the replica replicaID of rangeID with its mutex held, and
+// creates it if necessary. It returns nil if the node has or had another replica of the range.
+func (h *Host) lockReplica(rangeID, replicaID uint64) *Replica {
+	r := h.replicas.findOrCreate(h, rangeID, replicaID)
+	if r == nil || r.replicaID != replicaID {
+		return nil
+	}
+	r.mutex.Lock()
+	if r.isShutDown {
+		r.mutex.Unlock()
+		return nil
+	}
+	return r
+}

@@ -1,0 +1,134 @@
+package support
+
+import (
+	"time"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// Duration is the length of the support that one heartbeat earns, and so of a failover.
+	// It tolerates as long a silence as package rpc does. See journal/write-stalls.md.
+	Duration = 700 * time.Millisecond
+	// GrantDuration is the part of Duration that the supported node relies on.
+	// Leases are safe while no clock runs over 11% faster than another.
+	GrantDuration = Duration * 9 / 10
+	// TickInterval is the period of Link.Tick.
+	TickInterval = 50 * time.Millisecond
+	// HeartbeatInterval is the period of heartbeats. An echo is up to one
+	// interval old when it is sent and is used for one more, so a grant has a
+	// margin of GrantDuration - 2*HeartbeatInterval.
+	HeartbeatInterval = 2 * TickInterval
+	// overdueTickCount ticks without a heartbeat make it overdue.
+	overdueTickCount = 4
+)
+
+// Grant is the peer's promise that Epoch lasts at least until Expiry on this
+// node's monotonic clock. The zero value promises nothing.
+type Grant struct {
+	Epoch  uint64
+	Expiry time.Duration
+}
+
+// Covers reports whether a follower that bound itself in epoch is still bound at now.
+func (g Grant) Covers(epoch uint64, now time.Duration) bool {
+	return epoch != 0 && epoch == g.Epoch && now < g.Expiry
+}
+
+// State is the support in both directions.
+type State struct {
+	// Epoch is this node's epoch of support for the peer, or 0 between epochs.
+	Epoch uint64
+	Grant Grant
+}
+
+// IsLive reports whether heartbeats arrive in both directions.
+func (s State) IsLive() bool {
+	return s.Epoch != 0 && s.Grant.Epoch != 0
+}
+
+// Link is one node's end of a pair.
+type Link struct {
+	incarnation uint64
+	// lastEpoch starts at the random incarnation, so a restart reuses no epoch.
+	lastEpoch uint64
+	state     State
+
+	// These fields describe the last heartbeat that extended the support.
+	peerIncarnation     uint64
+	peerSendTime        int64
+	extensionTime       time.Duration
+	ticksSinceExtension int
+
+	ticksSinceHeartbeat int
+}
+
+// NewLink returns a link without support. incarnation is random and below 1<<63.
+func NewLink(incarnation uint64) Link {
+	return Link{incarnation: incarnation, lastEpoch: incarnation}
+}
+
+// GetState returns the current support.
+func (l *Link) GetState() State {
+	return l.state
+}
+
+func (l *Link) isHeartbeatOverdue() bool {
+	return l.ticksSinceHeartbeat >= overdueTickCount
+}
+
+// FillHeartbeat sets the support fields of a heartbeat that is sent at now or later.
+//
+// A node that can send but not receive cannot lead. It declines support as soon
+// as it misses a heartbeat, so its followers are released about as early as if
+// it had stopped. It keeps declining after its own epoch has ended.
+func (l *Link) FillHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration) {
+	heartbeat.Incarnation = l.incarnation
+	heartbeat.SendTime = int64(now)
+	heartbeat.SupportEpoch = l.state.Epoch
+	heartbeat.EchoIncarnation = l.peerIncarnation
+	heartbeat.EchoSendTime = l.peerSendTime
+	heartbeat.DeclinesSupport = l.isHeartbeatOverdue()
+}
+
+// ReceiveHeartbeat begins or extends the support for the peer. It reports whether
+// the peer should get a heartbeat at once.
+//
+// An epoch belongs to one incarnation of the peer. Heartbeats from another are
+// ignored, so a peer that restarts loses its followers like one that stays down.
+// Ending the epoch at once would be unsafe, because the heartbeat may be a
+// delayed one from the previous incarnation.
+func (l *Link) ReceiveHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration) (needsReply bool) {
+	beginsEpoch := l.state.Epoch == 0
+	if beginsEpoch {
+		l.lastEpoch++
+		l.state.Epoch = l.lastEpoch
+	} else if heartbeat.Incarnation != l.peerIncarnation || heartbeat.SendTime < l.peerSendTime {
+		return false
+	}
+	needsReply = beginsEpoch || l.isHeartbeatOverdue()
+	l.ticksSinceHeartbeat = 0
+	if beginsEpoch || !heartbeat.DeclinesSupport {
+		l.peerIncarnation, l.peerSendTime = heartbeat.Incarnation, heartbeat.SendTime
+		l.extensionTime, l.ticksSinceExtension = now, 0
+	}
+
+	l.state.Grant = Grant{}
+	if heartbeat.SupportEpoch != 0 && heartbeat.EchoIncarnation == l.incarnation {
+		l.state.Grant = Grant{Epoch: heartbeat.SupportEpoch, Expiry: time.Duration(heartbeat.EchoSendTime) + GrantDuration}
+	}
+	return needsReply
+}
+
+// Tick ends the epoch after Duration without an extension.
+//
+// Safety needs only the clock. The tick count discounts time in which this
+// process did not run, so that a node that was paused or starved of CPU reads
+// its pending heartbeats before it suspects their senders.
+func (l *Link) Tick(now time.Duration) {
+	l.ticksSinceHeartbeat++
+	l.ticksSinceExtension++
+	if now-l.extensionTime >= Duration && l.ticksSinceExtension >= int(Duration/TickInterval) {
+		l.state = State{}
+	}
+}

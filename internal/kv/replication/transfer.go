@@ -1,0 +1,106 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// transferTimeout limits each phase of a transfer, during which proposals wait.
+const transferTimeout = 500 * time.Millisecond
+
+// transferState is a transfer of leadership. It waits for the end of the delegated
+// leases. It then holds new proposals until every entry is applied here and
+// appended at the target, so no proposal gets an unknown outcome. A node that
+// avoids leadership does not wait for its own applies, which need its disk.
+type transferState struct {
+	targetID       uint64
+	holdsProposals bool
+	// deadline ends the current phase, as does the failure of the target. It is set once holdsProposals.
+	deadline time.Duration
+	// hasSentTimeoutNow ends the lease for the term: followers grant the target's
+	// vote requests despite their promises, however late these arrive.
+	hasSentTimeoutNow bool
+}
+
+// TransferLeadership returns once the voter on nodeID leads, or the attempt has failed.
+func (r *Replica) TransferLeadership(ctx context.Context, nodeID uint64) error {
+	if err := r.beginTransfer(nodeID); err != nil {
+		return err
+	}
+	timeoutCtx, cancel := context.WithTimeout(ctx, max(r.getDelegationExpiry()-r.host.readClock(), 0)+2*transferTimeout)
+	defer cancel()
+	if err := r.waitForLeadership(timeoutCtx, func(l *leadership) bool { return l.route.LeaderNodeId == nodeID }); err != nil {
+		return fmt.Errorf("transfer leadership of range %x to node %x: %w", r.rangeID, nodeID, err)
+	}
+	return nil
+}
+
+func (r *Replica) beginTransfer(nodeID uint64) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leader == nil {
+		return ErrNotLeader
+	}
+	if nodeID == r.host.config.NodeID {
+		return nil
+	}
+	target := r.GetDescriptor().FindReplica(nodeID)
+	if !r.canLead(target) {
+		return fmt.Errorf("node %x is not a live voter of range %x with a correct clock and a fast disk", nodeID, r.rangeID)
+	}
+	if r.leader.transfer != nil {
+		return fmt.Errorf("range %x is already transferring leadership to replica %d", r.rangeID, r.leader.transfer.targetID)
+	}
+	r.leader.transfer = &transferState{targetID: target.ReplicaId}
+	r.publishLeadership()
+	r.scheduleRound()
+	return nil
+}
+
+func (r *Replica) canLead(member *wire.ReplicaDescriptor) bool {
+	return member != nil && member.Role == roleVoter && r.host.isMemberLive(member) && !r.host.getPeer(member.NodeId).avoidsLeadership.Load()
+}
+
+// maintainTransfer may make the replica step down.
+func (r *Replica) maintainTransfer(now time.Duration) {
+	l := r.leader
+	if l.transfer == nil && r.host.avoidsLeadership.Load() {
+		r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
+			if r.canLead(member) && progress.Match >= r.appliedIndex {
+				l.transfer = &transferState{targetID: member.ReplicaId}
+				r.publishLeadership()
+			}
+		})
+	}
+	transfer := l.transfer
+	if transfer == nil {
+		return
+	}
+	if !transfer.holdsProposals && now >= r.getDelegationExpiry() {
+		transfer.holdsProposals, transfer.deadline = true, now+transferTimeout
+	}
+	// Waiting for a target that has failed would add the timeouts to the failover of its own ranges.
+	target := findMember(r.GetDescriptor(), transfer.targetID)
+	hasFailed := target == nil || !r.host.isMemberLive(target) || transfer.holdsProposals && now >= transfer.deadline
+	switch {
+	case hasFailed && transfer.hasSentTimeoutNow:
+		r.stepDown() // Only a new term can have a lease.
+	case hasFailed:
+		l.transfer = nil
+		r.publishLeadership()
+	case transfer.holdsProposals && !transfer.hasSentTimeoutNow && l.isReady && (r.appliedIndex == r.log.GetLastIndex() || r.host.avoidsLeadership.Load()):
+		r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
+			transfer.hasSentTimeoutNow = transfer.hasSentTimeoutNow || member.ReplicaId == transfer.targetID && progress.Match == r.log.GetLastIndex()
+		})
+		if transfer.hasSentTimeoutNow {
+			transfer.deadline = now + transferTimeout
+			r.publishLeadership()
+			r.raft.TransferLeader(transfer.targetID)
+		}
+	}
+}

@@ -1,0 +1,233 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+)
+
+// ClientConfig configures a Client.
+type ClientConfig struct {
+	Network Network
+	// TLS is nil only for an in-memory network.
+	TLS *tls.Config
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Client calls any number of servers, and connects to each on demand. It is safe for concurrent use.
+type Client struct {
+	network       Network
+	tlsConfig     *tls.Config
+	logger        *slog.Logger
+	faultInjector FaultInjector // nil outside simulations
+	name          string        // empty unless SetName was called
+
+	// revocation is set once a server has answered with ErrRevoked. Every later call fails with it.
+	revocation atomic.Pointer[error]
+
+	lastCallID atomic.Uint64
+	goroutines sync.WaitGroup
+
+	// mutex orders Close against additions to peers and against transmitLater.
+	mutex  sync.Mutex
+	ctx    context.Context // ends in Close
+	cancel context.CancelFunc
+	peers  sync.Map // address to *peer
+}
+
+// NewClient returns a Client with no connections.
+func NewClient(config ClientConfig) *Client {
+	client := &Client{
+		network:       config.Network,
+		tlsConfig:     prepareTLSConfig(config.TLS),
+		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		faultInjector: findFaultInjector(config.Network),
+	}
+	client.ctx, client.cancel = context.WithCancel(context.Background())
+	return client
+}
+
+// Close fails the outstanding calls, discards the queued messages and waits for the Client's goroutines.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.cancel()
+	c.mutex.Unlock()
+	for _, value := range c.peers.Range {
+		value.(*peer).close()
+	}
+	c.goroutines.Wait()
+}
+
+// Call sends request and attachment to the handler of method at address, and
+// decodes the result into response. Each of the three may be nil.
+//
+// Call borrows attachment, and retains it if a write outlasts the call. The
+// caller releases the returned buffer, which is nil if the handler returned none.
+//
+// The error is ctx.Err(), a *RemoteError, or wraps ErrNotSent or ErrUnreachable.
+// Call never retries.
+func (c *Client) Call(ctx context.Context, address string, method Method, request, response Message, attachment *buffer.Buffer) (*buffer.Buffer, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	header := frameHeader{kind: kindRequest, methodID: method.ID, callID: c.lastCallID.Add(1)}
+	frame, err := encodeFrame(header, request, attachment)
+	if err != nil {
+		return nil, wrapCallError(address, method, ErrNotSent, err)
+	}
+	exchange := c.exchangeFrames
+	if c.faultInjector != nil {
+		exchange = c.exchangeFramesWithFault
+	}
+	body, err := exchange(ctx, address, method, frame)
+	if err != nil {
+		return nil, err
+	}
+	defer body.message.Release()
+	if response != nil {
+		if err := response.UnmarshalVT(body.message.Bytes()); err != nil {
+			body.attachment.Release()
+			return nil, &RemoteError{Address: address, Method: method, Text: fmt.Sprintf("malformed response: %v", err)}
+		}
+	}
+	return body.attachment, nil
+}
+
+// exchangeFrames takes the ownership of request, and returns the body of its response.
+func (c *Client) exchangeFrames(ctx context.Context, address string, method Method, request outgoingFrame) (frameBody, error) {
+	peer, err := c.lockReachablePeer(address)
+	if err != nil {
+		request.release()
+		return frameBody{}, wrapCallError(address, method, ErrNotSent, err)
+	}
+	results := make(chan callResult, 1)
+	connection := peer.useLaneLocked(peer.selectLaneLocked(method.Class, request.attachment != nil))
+	connection.calls[request.callID] = outstandingCall{results: results, isLongPoll: method.IsLongPoll}
+	connection.writer.enqueue(request)
+	peer.mutex.Unlock()
+	connection.writer.flush()
+
+	var result callResult
+	select {
+	case result = <-results:
+	case <-ctx.Done():
+		if connection.cancelCall(request.callID) {
+			return frameBody{}, ctx.Err()
+		}
+		result = <-results
+	}
+	switch {
+	case result.outcome != nil:
+		return frameBody{}, wrapCallError(address, method, result.outcome, result.cause)
+	case result.isRemoteError:
+		defer result.body.release()
+		return frameBody{}, &RemoteError{Address: address, Method: method, Text: string(result.body.message.Bytes())}
+	default:
+		return result.body, nil
+	}
+}
+
+// Send queues message for the one-way handler of method at address, and never
+// waits for the network. It returns false if it dropped the message because the
+// peer is unreachable, the queue is full or the message is too large.
+//
+// Messages of one class arrive in order while their connection lasts. Those of
+// a failed connection may be lost, or arrive after those of its successor.
+func (c *Client) Send(address string, method Method, message Message) bool {
+	return c.sendMessage(address, method, message, (*frameWriter).flush)
+}
+
+// SendInBackground is Send for a caller that has other work. Another goroutine
+// encrypts and writes the message, which costs a wakeup.
+func (c *Client) SendInBackground(address string, method Method, message Message) bool {
+	return c.sendMessage(address, method, message, (*frameWriter).flushInBackground)
+}
+
+func (c *Client) sendMessage(address string, method Method, message Message, flush func(*frameWriter)) bool {
+	frame, err := encodeFrame(frameHeader{kind: kindOneWay, methodID: method.ID}, message, nil)
+	if err != nil {
+		c.logger.Error("dropped a one-way message", "method", method.Name, "address", address, "error", err)
+		return false
+	}
+	if c.faultInjector != nil {
+		return c.sendFrameWithFault(address, method, frame)
+	}
+	return c.sendFrame(address, method, frame, flush)
+}
+
+// sendFrame takes the ownership of frame.
+func (c *Client) sendFrame(address string, method Method, frame outgoingFrame, flush func(*frameWriter)) bool {
+	peer, err := c.lockReachablePeer(address)
+	if err != nil {
+		frame.release()
+		return false
+	}
+	// The first lane of each class has the index of that class.
+	writer := peer.useLaneLocked(int(method.Class)).writer
+	if writer.isFull() {
+		peer.mutex.Unlock()
+		frame.release()
+		return false
+	}
+	writer.enqueue(frame)
+	peer.mutex.Unlock()
+	flush(writer)
+	return true
+}
+
+// IsReachable returns false from a detected failure of address until it answers
+// a probe. It returns true for an address that the Client has not used recently.
+func (c *Client) IsReachable(address string) bool {
+	value, exists := c.peers.Load(address)
+	if !exists {
+		return true
+	}
+	peer := value.(*peer)
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	peer.wasUsed = true
+	return peer.failure == nil
+}
+
+// lockReachablePeer returns the peer of address with its mutex locked, or the cause of its failure.
+func (c *Client) lockReachablePeer(address string) (*peer, error) {
+	if cause := c.revocation.Load(); cause != nil {
+		return nil, *cause
+	}
+	for {
+		peer, err := c.getOrCreatePeer(address)
+		if err != nil {
+			return nil, err
+		}
+		peer.mutex.Lock()
+		peer.wasUsed = true
+		if !peer.isRemoved && peer.failure == nil {
+			return peer, nil
+		}
+		isRemoved, failure := peer.isRemoved, peer.failure
+		peer.mutex.Unlock()
+		if !isRemoved {
+			return nil, failure
+		}
+	}
+}
+
+func (c *Client) getOrCreatePeer(address string) (*peer, error) {
+	value, exists := c.peers.Load(address)
+	if !exists {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.ctx.Err() != nil {
+			return nil, ErrClosed
+		}
+		value, _ = c.peers.LoadOrStore(address, &peer{client: c, address: address})
+	}
+	return value.(*peer), nil
+}

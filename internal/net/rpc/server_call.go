@@ -1,0 +1,87 @@
+package rpc
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/net/certificate"
+)
+
+// serverCall is an admitted request. It is also the context of its handler.
+type serverCall struct {
+	context.Context
+	connection *serverConnection
+	handler    *methodHandler
+	budget     *classBudget
+	header     frameHeader
+	body       frameBody
+
+	isAttachmentReleased atomic.Bool
+	// responseBytes is the length that the handler has reserved for its response.
+	responseBytes int64
+}
+
+type serverCallKey struct{}
+
+// Value implements context.Context.
+func (c *serverCall) Value(key any) any {
+	if key == (serverCallKey{}) {
+		return c
+	}
+	return c.Context.Value(key)
+}
+
+// GetPeerIdentity returns the identity in the caller's certificate, given the ctx
+// of a handler. It returns false if the caller has no certificate or the server has no TLS.
+func GetPeerIdentity(ctx context.Context) (certificate.Identity, bool) {
+	if call, isHandler := ctx.Value(serverCallKey{}).(*serverCall); isHandler {
+		if peer := call.connection.peer.Load(); peer != nil {
+			return peer.Identity, peer.Role != ""
+		}
+	}
+	return certificate.Identity{}, false
+}
+
+// ReleaseAttachment ends the borrowing of the request's attachment before the
+// handler of ctx returns, and frees its share of the server's memory budget. The
+// handler must not use the attachment afterwards. It is idempotent, and does
+// nothing if ctx is not derived from that of a handler.
+func ReleaseAttachment(ctx context.Context) {
+	if call, isHandler := ctx.Value(serverCallKey{}).(*serverCall); isHandler {
+		call.releaseAttachment()
+	}
+}
+
+func (c *serverCall) releaseAttachment() {
+	if c.header.attachmentBytes > 0 && !c.isAttachmentReleased.Swap(true) {
+		c.body.attachment.Release()
+		c.budget.attachmentBytes.Release(int64(c.header.attachmentBytes))
+	}
+}
+
+func (c *serverCall) releaseReservations() {
+	c.releaseAttachment()
+	c.budget.releaseCall(c.header)
+}
+
+func (c *serverCall) execute() {
+	callID, startTime := c.header.callID, time.Now()
+	response, attachment, err := c.handler.handleCall(c, c.body.message, c.body.attachment)
+	var frame outgoingFrame
+	if err == nil {
+		frame, err = encodeFrame(frameHeader{kind: kindResponse, callID: callID}, response, attachment)
+	}
+	if err != nil {
+		frame = encodeErrorFrame(kindError, callID, err)
+	}
+	c.handler.metrics.calls.RecordCall(startTime, err != nil)
+	c.recordBytes(frame)
+	if c.responseBytes > 0 {
+		frame.onRelease = c.releaseResponse
+	}
+	attachment.Release()
+	c.releaseReservations()
+	c.connection.unregisterCall(callID)
+	c.connection.sendFrame(frame)
+}

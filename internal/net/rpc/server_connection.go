@@ -1,0 +1,221 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/certificate"
+)
+
+// serverConnection reads the frames of one client and dispatches them.
+type serverConnection struct {
+	server *Server
+	ctx    context.Context // ends when the connection must close
+	cancel context.CancelCauseFunc
+	socket socket
+	writer *frameWriter
+	// responseBytes is acquired before that of the server.
+	responseBytes *semaphore.Weighted
+
+	// peer is set once, in the handshake. It stays nil without TLS.
+	peer atomic.Pointer[certificate.Peer]
+
+	// These fields belong to the reading goroutine.
+	reader           frameReader
+	hasLoggedDiscard bool
+
+	serverLiveness
+	traffic trafficMeter
+
+	mutex sync.Mutex
+	calls map[uint64]context.CancelFunc
+}
+
+func newServerConnection(server *Server, networkConnection net.Conn) *serverConnection {
+	connection := &serverConnection{
+		server:        server,
+		socket:        socket{Conn: networkConnection},
+		writer:        newFrameWriter(),
+		responseBytes: semaphore.NewWeighted(connectionResponseBytes),
+		calls:         map[uint64]context.CancelFunc{},
+	}
+	connection.ctx, connection.cancel = context.WithCancelCause(server.ctx)
+	return connection
+}
+
+func (c *serverConnection) run() {
+	context.AfterFunc(c.ctx, func() { _ = c.socket.Close() })
+	err := c.serveFrames()
+	if errors.Is(err, errMalformedFrame) {
+		c.sendFrame(encodeErrorFrame(kindAbort, 0, err))
+	}
+	c.writer.stop()
+	c.cancel(err)
+	_ = c.socket.Close()
+	c.mutex.Lock()
+	for _, cancelCall := range c.calls {
+		cancelCall()
+	}
+	c.mutex.Unlock()
+	if cause := context.Cause(c.ctx); !errors.Is(cause, errTransport) && c.server.ctx.Err() == nil {
+		c.server.logger.Warn("closed a client connection", "client", c.socket.RemoteAddr().String(), "error", cause)
+	}
+}
+
+func (c *serverConnection) serveFrames() error {
+	stream, err := performServerHandshake(&c.socket, c.server.tlsConfig, c.admitClient)
+	if err != nil {
+		return err
+	}
+	c.reader = frameReader{stream: stream, socket: &c.socket}
+	c.server.goroutines.Go(func() { c.cancel(c.writer.run(c.ctx)) })
+	c.writer.attach(stream, &c.socket)
+	c.socket.onReceive = c.acknowledgeProgress
+	c.isEstablished.Store(true)
+	for err == nil {
+		err = c.receiveFrame()
+	}
+	return err
+}
+
+func (c *serverConnection) receiveFrame() error {
+	// This wait depends only on the client reading its responses, never on a handler.
+	for c.writer.isFull() {
+		select {
+		case <-c.writer.drained:
+		case <-c.ctx.Done():
+			return context.Cause(c.ctx)
+		}
+	}
+	header, err := c.reader.readHeader()
+	if err != nil {
+		return err
+	}
+	if err := c.checkFrameSize(header); err != nil {
+		return err
+	}
+	c.isReadingBody.Store(true)
+	defer c.isReadingBody.Store(false)
+	switch header.kind {
+	case kindRequest:
+		return c.receiveRequest(header)
+	case kindOneWay:
+		return c.receiveOneWay(header)
+	case kindClientName:
+		return c.receiveClientName(header)
+	case kindCancel:
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if cancelCall := c.calls[header.callID]; cancelCall != nil {
+			cancelCall()
+		}
+		return nil
+	case kindPing:
+		c.sendPong()
+		return nil
+	default:
+		return fmt.Errorf("%w: a client cannot send kind %d", errMalformedFrame, header.kind)
+	}
+}
+
+func (c *serverConnection) receiveOneWay(header frameHeader) error {
+	handler, err := c.server.findHandler(header, c.peer.Load())
+	if err != nil {
+		c.logDiscard(err)
+		return c.reader.discardBody(header)
+	}
+	body, err := c.reader.readBody(header)
+	if err != nil {
+		return err
+	}
+	if err := handler.handleOneWay(body.message); err != nil {
+		c.logDiscard(err)
+	}
+	return nil
+}
+
+// logDiscard logs only once for each connection, because the sender gets no error and will repeat the message.
+func (c *serverConnection) logDiscard(cause error) {
+	if !c.hasLoggedDiscard {
+		c.hasLoggedDiscard = true
+		c.server.logger.Warn("discarded a one-way message", "client", c.socket.RemoteAddr().String(), "error", cause)
+	}
+}
+
+func (c *serverConnection) receiveRequest(header frameHeader) error {
+	handler, err := c.server.findHandler(header, c.peer.Load())
+	if err != nil {
+		c.sendFrame(encodeErrorFrame(kindError, header.callID, err))
+		return c.reader.discardBody(header)
+	}
+	budget := c.server.budgets[handler.method.Class]
+	if !budget.admitCall(header) {
+		c.sendFrame(allocateFrame(frameHeader{kind: kindOverloaded, callID: header.callID}))
+		return c.reader.discardBody(header)
+	}
+	if err := c.reserveAttachment(budget, int64(header.attachmentBytes)); err != nil {
+		budget.releaseCall(header)
+		return err
+	}
+	call := &serverCall{connection: c, handler: handler, budget: budget, header: header}
+	if call.body, err = c.reader.readBody(header); err == nil {
+		call.Context, err = c.registerCall(header.callID)
+	}
+	if err != nil {
+		call.body.message.Release()
+		call.releaseReservations()
+		return err
+	}
+	c.server.startCall(call)
+	return nil
+}
+
+// reserveAttachment waits for attachment memory. The client's pings are unread meanwhile, so it sends pongs itself.
+func (c *serverConnection) reserveAttachment(budget *classBudget, attachmentBytes int64) error {
+	if attachmentBytes == 0 || budget.attachmentBytes.TryAcquire(attachmentBytes) {
+		return nil
+	}
+	waitContext, endWait := context.WithCancel(c.ctx)
+	defer endWait()
+	c.sendPong()
+	c.server.goroutines.Go(func() {
+		for clock.Sleep(waitContext, tickInterval) {
+			c.sendPong()
+		}
+	})
+	return budget.attachmentBytes.Acquire(c.ctx, attachmentBytes)
+}
+
+// registerCall returns a context that is not derived from c.ctx. The handlers
+// are canceled only after the writer stops, so that a client never receives the
+// cancellation of a closing server as the result of its call.
+func (c *serverConnection) registerCall(callID uint64) (context.Context, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.calls[callID] != nil {
+		return nil, fmt.Errorf("%w: call ID %d is already in progress", errMalformedFrame, callID)
+	}
+	ctx, cancelCall := context.WithCancel(context.Background())
+	c.calls[callID] = cancelCall
+	return ctx, nil
+}
+
+func (c *serverConnection) unregisterCall(callID uint64) {
+	c.mutex.Lock()
+	cancelCall := c.calls[callID]
+	delete(c.calls, callID)
+	c.mutex.Unlock()
+	cancelCall()
+}
+
+func (c *serverConnection) sendFrame(frame outgoingFrame) {
+	c.writer.enqueue(frame)
+	c.writer.flush()
+}

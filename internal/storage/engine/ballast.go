@@ -1,0 +1,122 @@
+package engine
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	ballastFileName = "BALLAST"
+	maxBallastBytes = 16 << 20
+	// A write that the engine cannot survive the failure of waits for space this long.
+	spaceTimeout       = 10 * time.Minute
+	spaceRetryInterval = 100 * time.Millisecond
+)
+
+// ballastFS keeps the engine running when another program fills its disk.
+//
+// The engine stops after a failed write to the log or the manifest. Such a write
+// instead deletes a file of zeros, whose space lets the node apply
+// deletions, and then waits until there is space. Tables get neither, because
+// Pebble repeats a failed flush or compaction by itself.
+type ballastFS struct {
+	vfs.FS
+	path   string
+	length int64
+	logger *slog.Logger
+}
+
+// restoreBallast creates the ballast file if it is absent and the disk has ample space for it.
+func (b ballastFS) restoreBallast() error {
+	if _, err := b.Stat(b.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if disk, err := b.GetDiskUsage(b.PathDir(b.path)); err != nil || int64(disk.AvailBytes) < 4*b.length {
+		return nil //nolint:nilerr // An in-memory disk reports no usage, and needs no ballast.
+	}
+	file, err := b.FS.Create(b.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(make([]byte, b.length))
+	return errors.Join(err, file.Close())
+}
+
+func (b ballastFS) retryWithoutSpace(operation func() error) error {
+	err := operation()
+	for waitTime := time.Duration(0); errors.Is(err, syscall.ENOSPC) && waitTime < spaceTimeout; err = operation() {
+		if b.Remove(b.path) == nil {
+			b.logger.Warn("the disk is full: deleted the ballast file", "path", b.path)
+			continue
+		}
+		if waitTime == 0 {
+			b.logger.Error("the disk is full: waiting for space", "error", err)
+		}
+		time.Sleep(spaceRetryInterval)
+		waitTime += spaceRetryInterval
+	}
+	return err
+}
+
+func (b ballastFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" || category == flushCategory {
+		return b.FS.Create(name, category)
+	}
+	return b.openFile(func() (vfs.File, error) { return b.FS.Create(name, category) })
+}
+
+func (b ballastFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return b.openFile(func() (vfs.File, error) { return b.FS.OpenReadWrite(name, category, options...) })
+}
+
+func (b ballastFS) Rename(oldName, newName string) error {
+	return b.retryWithoutSpace(func() error { return b.FS.Rename(oldName, newName) })
+}
+
+func (b ballastFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
+	file := &retryingFile{fileSystem: b}
+	if err := b.retryWithoutSpace(func() (err error) {
+		file.File, err = open()
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (b ballastFS) Unwrap() vfs.FS {
+	return b.FS
+}
+
+// retryingFile continues a write that failed for lack of space.
+type retryingFile struct {
+	vfs.File
+	fileSystem ballastFS
+}
+
+func (f *retryingFile) Write(data []byte) (writtenBytes int, err error) {
+	err = f.fileSystem.retryWithoutSpace(func() error {
+		length, err := f.File.Write(data[writtenBytes:])
+		writtenBytes += length
+		return err
+	})
+	return writtenBytes, err
+}
+
+func (f *retryingFile) WriteAt(data []byte, offset int64) (writtenBytes int, err error) {
+	err = f.fileSystem.retryWithoutSpace(func() (err error) {
+		writtenBytes, err = f.File.WriteAt(data, offset)
+		return err
+	})
+	return writtenBytes, err
+}
+
+// RestoreBallast creates the ballast file again after a full disk has consumed it.
+func (e *Engine) RestoreBallast() error {
+	return e.ballast.restoreBallast()
+}

@@ -1,0 +1,121 @@
+package engine
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nereidfs/nereid/internal/storage/wal"
+)
+
+const (
+	segmentsPerMemTable = 4
+	// maxReleasableSegmentCount segments that wait only for a flush cause one. It bounds the time of a recovery.
+	maxReleasableSegmentCount = 3 * segmentsPerMemTable
+	// retainedSegmentCount is the age at which attachments become rows.
+	retainedSegmentCount = 12 * segmentsPerMemTable
+
+	noAttachment = math.MaxUint64
+
+	flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+)
+
+var checkpointKey = []byte{byte(TableEngine), 'c'}
+
+// checkpoint is a row that is not logged. Once it is flushed, so are all batches
+// before replayStart, and no row or later batch uses an attachment before firstAttachment.
+type checkpoint struct {
+	replayStart, firstAttachment wal.Position
+}
+
+func (c checkpoint) getLogStart() wal.Position {
+	return min(c.replayStart, c.firstAttachment)
+}
+
+func (e *Engine) readFlushedCheckpoint() (checkpoint, error) {
+	flushed := checkpoint{firstAttachment: noAttachment}
+	err := e.readFlushedPositions(checkpointKey, &flushed.replayStart, &flushed.firstAttachment)
+	return flushed, err
+}
+
+// checkpointer bounds the write-ahead log.
+type checkpointer struct {
+	engine *Engine
+	// last is the newest checkpoint. nextSequenceNumber follows its row, and is 0 before the first.
+	last               checkpoint
+	nextSequenceNumber pebble.SeqNum
+	// forcedSegment is the start of the log at the last flush that the checkpointer caused.
+	forcedSegment uint64
+}
+
+// releaseSegments runs after each segment, each flush and each advance of the first attachment.
+func (c *checkpointer) releaseSegments() error {
+	e := c.engine
+	if e.GetLogEnd().GetSegmentNumber() != c.last.replayStart.GetSegmentNumber() || wal.Position(e.firstAttachment.Load()) != c.last.firstAttachment {
+		if err := c.writeCheckpoint(); err != nil {
+			return err
+		}
+	}
+	flushed, err := e.readFlushedCheckpoint()
+	if err != nil {
+		return err
+	}
+	if start := c.last.getLogStart().GetSegmentNumber(); start >= max(flushed.getLogStart().GetSegmentNumber(), c.forcedSegment)+maxReleasableSegmentCount {
+		c.forcedSegment = start
+		if _, err := e.AsyncFlush(); err != nil {
+			return err
+		}
+	}
+	return e.log.Release(flushed.getLogStart())
+}
+
+// writeCheckpoint holds every lane, so that no batch is between the log and Pebble.
+func (c *checkpointer) writeCheckpoint() error {
+	e := c.engine
+	var operationCount uint64
+	for range laneCount {
+		held := <-e.lanes
+		defer func() { e.lanes <- held }()
+		operationCount, held.operationCount = operationCount+held.operationCount, 0
+	}
+	// An attachment that this misses is after replayStart.
+	c.last.replayStart = e.GetLogEnd()
+	c.last.firstAttachment = wal.Position(e.firstAttachment.Load())
+	batch := e.NewBatch()
+	defer batch.Close()
+	value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(c.last.replayStart)), uint64(c.last.firstAttachment))
+	if err := batch.Set(checkpointKey, value, nil); err != nil {
+		return err
+	}
+	if err := e.DB.Apply(batch, pebble.NoSync); err != nil {
+		return err
+	}
+	if expected := c.nextSequenceNumber + pebble.SeqNum(operationCount); c.nextSequenceNumber != 0 && batch.SeqNum() != expected {
+		e.Fail(fmt.Errorf("%d operations bypassed the write-ahead log: use Engine.Apply, not Batch.Commit", batch.SeqNum()-expected))
+	}
+	c.nextSequenceNumber = batch.SeqNum() + 1
+	return nil
+}
+
+// flushOrderFS syncs the write-ahead log before each flush. A table would
+// otherwise keep rows whose attachments or whose position a crash loses.
+type flushOrderFS struct {
+	vfs.FS
+	engine *Engine
+}
+
+func (f flushOrderFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == flushCategory {
+		if err := f.engine.Sync(); err != nil {
+			return nil, err
+		}
+	}
+	return f.FS.Create(name, category)
+}
+
+func (f flushOrderFS) Unwrap() vfs.FS {
+	return f.FS
+}

@@ -1,0 +1,172 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nereidfs/nereid/internal/storage/wal"
+)
+
+// The first byte of a record in the write-ahead log is attachmentTag, or the lane of a batch.
+const (
+	laneCount     = 16
+	attachmentTag = 0xff
+)
+
+// lane lets one batch at a time enter the log and then Pebble. The batch stores its
+// position under the lane's key, so recovery knows which batches of the lane were
+// flushed. One lane would suffice, and would serialize all insertions into the memtable.
+type lane struct {
+	index byte
+	// operationCount is the number of operations that the lane has committed since the last checkpoint.
+	operationCount uint64
+}
+
+func encodeLaneKey(laneIndex byte) []byte {
+	return []byte{byte(TableEngine), 'l', laneIndex}
+}
+
+// Apply commits batch. It replaces batch.Commit, which would bypass the write-ahead log.
+func (e *Engine) Apply(batch *pebble.Batch, options *pebble.WriteOptions) error {
+	mustSync := options.GetSync() && !batch.Empty()
+	if err := e.ApplyDerived(batch, nil); err != nil || !mustSync {
+		return err
+	}
+	return e.Sync()
+}
+
+// ApplyDerived commits batch without a sync. Values that repeat the data of
+// sources, which are in the order of batch, are not written to the log again.
+func (e *Engine) ApplyDerived(batch *pebble.Batch, sources []Source) error {
+	if batch.Empty() {
+		return nil
+	}
+	tag := []byte{0}
+	parts := encodeDelta([][]byte{tag}, batch.Repr(), sources)
+	current := <-e.lanes
+	defer func() { e.lanes <- current }()
+	tag[0] = current.index
+	position, err := e.appendRecord(parts...)
+	if err != nil {
+		return err
+	}
+	if err := e.applyLogged(batch, current.index, position); err != nil {
+		e.Fail(fmt.Errorf("commit a logged batch: %w", err))
+	}
+	current.operationCount += uint64(batch.Count())
+	return nil
+}
+
+func (e *Engine) appendRecord(parts ...[]byte) (wal.Position, error) {
+	var length int
+	for _, part := range parts {
+		length += len(part)
+	}
+	e.loggedBytes.Add(uint64(length))
+	return e.log.Append(parts...)
+}
+
+func (e *Engine) applyLogged(batch *pebble.Batch, laneIndex byte, position wal.Position) error {
+	if err := batch.Set(encodeLaneKey(laneIndex), binary.BigEndian.AppendUint64(nil, uint64(position)), nil); err != nil {
+		return err
+	}
+	return e.DB.Apply(batch, pebble.NoSync)
+}
+
+// Set commits a batch that sets key.
+func (e *Engine) Set(key, value []byte, options *pebble.WriteOptions) error {
+	return e.WriteBatch(options, func(batch *pebble.Batch) error { return batch.Set(key, value, nil) })
+}
+
+// Delete commits a batch that deletes key.
+func (e *Engine) Delete(key []byte, options *pebble.WriteOptions) error {
+	return e.WriteBatch(options, func(batch *pebble.Batch) error { return batch.Delete(key, nil) })
+}
+
+// WriteBatch commits what write adds to a new batch.
+func (e *Engine) WriteBatch(options *pebble.WriteOptions, write func(*pebble.Batch) error) error {
+	batch := e.NewBatch()
+	defer batch.Close()
+	if err := write(batch); err != nil {
+		return err
+	}
+	return e.Apply(batch, options)
+}
+
+// GetLogEnd returns the position after everything that has been committed or attached.
+func (e *Engine) GetLogEnd() wal.Position {
+	return e.log.GetEnd()
+}
+
+// SyncTo makes everything before end durable. After an error the caller must stop the node.
+func (e *Engine) SyncTo(end wal.Position) error {
+	return e.log.SyncTo(end)
+}
+
+// Sync makes every batch that was committed before the call durable. A failure calls Fail.
+func (e *Engine) Sync() error {
+	if err := e.SyncTo(e.GetLogEnd()); err != nil {
+		e.Fail(err)
+	}
+	return nil
+}
+
+// replayLog commits the logged batches that Pebble had not flushed.
+func (e *Engine) replayLog(flushed checkpoint) error {
+	e.firstAttachment.Store(uint64(flushed.firstAttachment))
+	var flushedPositions [laneCount]wal.Position
+	for index := range byte(laneCount) {
+		if err := e.readFlushedPositions(encodeLaneKey(index), &flushedPositions[index]); err != nil {
+			return err
+		}
+	}
+	err := e.log.Recover(flushed.replayStart, func(position wal.Position, record []byte) error {
+		if len(record) == 0 || record[0] >= laneCount && record[0] != attachmentTag {
+			return fmt.Errorf("%w: the record at position %#x has no valid tag", wal.ErrCorrupt, position)
+		}
+		if record[0] == attachmentTag {
+			e.firstAttachment.Store(min(e.firstAttachment.Load(), uint64(position)))
+			return nil
+		}
+		if position <= flushedPositions[record[0]] {
+			return nil
+		}
+		representation, err := decodeDelta(record[1:], e.readAttachment)
+		if err != nil {
+			return err
+		}
+		batch := e.NewBatch()
+		defer batch.Close()
+		if err := batch.SetRepr(representation); err != nil {
+			return err
+		}
+		return e.applyLogged(batch, record[0], position)
+	})
+	for _, position := range flushedPositions {
+		if err == nil && position > e.GetLogEnd() {
+			err = fmt.Errorf("%w: it ends at position %#x, before the flushed batch at %#x", wal.ErrCorrupt, e.GetLogEnd(), position)
+		}
+	}
+	return err
+}
+
+// readFlushedPositions decodes the value that key has in the tables. It changes nothing if key is absent there.
+func (e *Engine) readFlushedPositions(key []byte, positions ...*wal.Position) error {
+	iterator, err := e.NewIter(&pebble.IterOptions{LowerBound: key, UpperBound: append(key[:len(key):len(key)], 0), OnlyReadGuaranteedDurable: true})
+	if err != nil {
+		return err
+	}
+	if iterator.First() {
+		value := iterator.Value()
+		if len(value) != 8*len(positions) {
+			return errors.Join(fmt.Errorf("engine record %x has %d bytes, expected %d", key, len(value), 8*len(positions)), iterator.Close())
+		}
+		for index, position := range positions {
+			*position = wal.Position(binary.BigEndian.Uint64(value[8*index:]))
+		}
+	}
+	return iterator.Close()
+}

@@ -1,0 +1,51 @@
+package engine
+
+import (
+	"context"
+	"math"
+	"slices"
+)
+
+// minGarbageDivisor spares a pass that would free less than the tables' size divided by it.
+const minGarbageDivisor = 50
+
+// CompactDeletions flushes the memtable and, if the tables hold enough deleted
+// data, rewrites them. It advances one table at a time, because a compaction
+// frees its input only when it ends.
+func (e *Engine) CompactDeletions(ctx context.Context) error {
+	flushed, err := e.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-ctx.Done():
+		return nil
+	}
+	metrics := e.Metrics()
+	garbageBytes := metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate
+	if garbageBytes <= metrics.Table.Local.LiveSize/minGarbageDivisor {
+		return nil
+	}
+	levels, err := e.SSTables()
+	if err != nil {
+		return err
+	}
+	boundaries := [][]byte{{0}}
+	for _, table := range levels[len(levels)-1] {
+		boundaries = append(boundaries, table.Largest.UserKey)
+	}
+	boundaries = slices.CompactFunc(append(boundaries, []byte{math.MaxUint8}), slices.Equal)
+	for index := 1; index < len(boundaries) && ctx.Err() == nil; index++ {
+		// A canceled compaction would outlast the call, and so the engine's Close.
+		if err := e.Compact(context.WithoutCancel(ctx), boundaries[index-1], boundaries[index], false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RemoveSpareSegments frees the log files that only a later burst of writes would reuse.
+func (e *Engine) RemoveSpareSegments() error {
+	return e.log.RemoveSpares()
+}

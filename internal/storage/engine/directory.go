@@ -1,0 +1,115 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// FormatVersion identifies the layout of the engine's keys and of the payload files.
+const FormatVersion = 1
+
+// formatFileName is a plain file, so that the version is checked before Pebble
+// replays or rewrites anything.
+const formatFileName = "NEREID-FORMAT"
+
+// CreateDirectory durably creates directory and its missing ancestors.
+func CreateDirectory(fileSystem vfs.FS, directory string) error {
+	parent := fileSystem.PathDir(directory)
+	if _, err := fileSystem.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != directory {
+		if err := CreateDirectory(fileSystem, parent); err != nil {
+			return err
+		}
+	}
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return fmt.Errorf("create directory %s: %w", directory, err)
+	}
+	return SyncDirectory(fileSystem, parent)
+}
+
+// SyncDirectory makes the entries of directory durable.
+func SyncDirectory(fileSystem vfs.FS, directory string) error {
+	file, err := fileSystem.OpenDir(directory)
+	if err == nil {
+		err = errors.Join(file.Sync(), file.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("sync directory %s: %w", directory, err)
+	}
+	return nil
+}
+
+func lockDirectory(fileSystem vfs.FS, directory string) (*pebble.Lock, error) {
+	lock, err := pebble.LockDirectory(directory, fileSystem)
+	if err == nil {
+		return lock, nil
+	}
+	// Pebble reports a failure to create the lock file as a path error, and a
+	// held lock as an errno or as untyped text.
+	if _, isPathError := errors.AsType[*fs.PathError](err); isPathError {
+		return nil, fmt.Errorf("lock directory %s: %w", directory, err)
+	}
+	return nil, fmt.Errorf("%s: %w (%w)", directory, ErrDirectoryInUse, err)
+}
+
+// checkFormatVersion refuses an unsupported version, and records FormatVersion in a new directory.
+func checkFormatVersion(fileSystem vfs.FS, directory string) error {
+	path := fileSystem.PathJoin(directory, formatFileName)
+	file, err := fileSystem.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return writeFormatVersion(fileSystem, directory, FormatVersion)
+	}
+	if err != nil {
+		return fmt.Errorf("read disk format version: %w", err)
+	}
+	content, err := io.ReadAll(io.LimitReader(file, 64))
+	if err = errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("read disk format version: %w", err)
+	}
+	version, err := strconv.ParseUint(strings.TrimSpace(string(content)), 10, 32)
+	if err != nil {
+		return fmt.Errorf("%s contains %q, expected a disk format version", path, content)
+	}
+	if version > FormatVersion {
+		return fmt.Errorf("%s has disk format version %d, and this binary supports versions up to %d: upgrade the binary",
+			directory, version, FormatVersion)
+	}
+	return nil
+}
+
+func writeFormatVersion(fileSystem vfs.FS, directory string, version int) error {
+	return ReplaceFile(fileSystem, fileSystem.PathJoin(directory, formatFileName), fmt.Appendln(nil, version))
+}
+
+// ReadFile returns the content of the file at path.
+func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	return content, errors.Join(err, file.Close())
+}
+
+// ReplaceFile atomically and durably sets the content of the file at path.
+func ReplaceFile(fileSystem vfs.FS, path string, content []byte) error {
+	temporaryPath := path + ".tmp"
+	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = file.Write(content)
+		err = errors.Join(err, file.Sync(), file.Close())
+	}
+	if err == nil {
+		err = fileSystem.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
+}

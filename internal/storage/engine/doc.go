@@ -1,0 +1,33 @@
+// Package engine opens a node's engine and defines its keyspace.
+//
+// One Pebble instance holds the replicated state, the rows of the Raft logs and the
+// payload index of every range on the node. One write-ahead log (package wal)
+// replaces Pebble's own, and gives the rule that the layers above rely on: a crash
+// keeps a prefix of the committed batches, and a sync makes all earlier ones
+// durable. A batch is readable before it is durable. Every batch must be committed
+// through the Engine (commit.go), never by its own Commit.
+//
+// # Large values are logged once
+//
+// The data of a large Raft entry is an Attachment: it is only in the log, and its
+// row names it. The batch that applies the entry is logged as a delta against that
+// data (delta.go). Recovery therefore replays batches and needs no state machine.
+// A segment is reused once its batches are flushed and its attachments are
+// released (checkpoint.go).
+//
+// # Admission
+//
+// Pebble stops every write when too many memtables await a flush. Large writes
+// are paced by the measured flush rate long before that (admission.go).
+//
+// # Keys and failures
+//
+// The first byte of a key is its Table (see layout.go). Large values are in
+// package payload.
+//
+// A failed sync or a failed commit stops the node through Engine.Fail. Damage to
+// a table, a log or the manifest is reported as ErrCorrupt, after which the engine
+// must be replaced. The other replicas serve the node's ranges meanwhile.
+//
+// A write to a log that finds the disk full waits for space (ballast.go).
+package engine

@@ -1,0 +1,96 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A manifest has LevelDB's log format. A chunk starts with a checksum, a length and a type.
+const (
+	chunkLengthOffset = 4
+	chunkTypeOffset   = 6
+	chunkHeaderBytes  = 7
+	// wholeChunkType marks a chunk that is a whole record.
+	wholeChunkType = 1
+	sectorBytes    = 512
+)
+
+// checkManifest returns ErrCorrupt if the manifest has damage that a power loss cannot cause.
+//
+// Pebble takes any damage in its manifest for an interrupted last write. It would
+// forget the later tables, delete them and replay the newest logs, which leaves a
+// state with a gap that the write counter does not reveal.
+func checkManifest(fileSystem vfs.FS, directory string) error {
+	description, err := pebble.Peek(directory, fileSystem)
+	if err != nil || !description.Exists {
+		return err
+	}
+	content, err := ReadFile(fileSystem, description.ManifestFilename)
+	if err != nil {
+		return err
+	}
+	for records := record.NewReader(bytes.NewReader(content), 0); ; {
+		offset := int(records.Offset())
+		reader, err := records.Next()
+		if err == nil {
+			_, err = io.Copy(io.Discard, reader)
+		}
+		if errors.Is(err, io.EOF) && offset >= len(content) {
+			return nil
+		}
+		if err == nil {
+			continue
+		}
+		if isPartialWrite(content, offset) && !containsRecord(content[min(offset+chunkHeaderBytes, len(content)):]) {
+			return nil
+		}
+		return fmt.Errorf("%w: the record at offset %d of %s is invalid", ErrCorrupt, offset, description.ManifestFilename)
+	}
+}
+
+// isPartialWrite reports whether the invalid record at offset may lack its end or one of its sectors.
+func isPartialWrite(content []byte, offset int) bool {
+	if getWholeChunk(content[offset:]) == nil {
+		return true
+	}
+	for offset < len(content) {
+		end := min(offset-offset%sectorBytes+sectorBytes, len(content))
+		if bytes.Count(content[offset:end], []byte{0}) == end-offset {
+			return true
+		}
+		offset = end
+	}
+	return false
+}
+
+// containsRecord reports whether a valid record starts anywhere in content. Pebble
+// syncs each record before it writes the next, so none can follow a partial write.
+func containsRecord(content []byte) bool {
+	for offset := range content {
+		if chunk := getWholeChunk(content[offset:]); chunk != nil {
+			if _, err := record.NewReader(bytes.NewReader(chunk), 0).Next(); err == nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// getWholeChunk returns the unverified chunk that starts content, or nil unless it is a complete record.
+func getWholeChunk(content []byte) []byte {
+	if len(content) < chunkHeaderBytes || content[chunkTypeOffset] != wholeChunkType {
+		return nil
+	}
+	length := chunkHeaderBytes + int(binary.LittleEndian.Uint16(content[chunkLengthOffset:]))
+	if length > len(content) {
+		return nil
+	}
+	return content[:length]
+}

@@ -1,0 +1,52 @@
+package acceptance
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// extractPackage builds the Debian package, and returns the directory that holds its files.
+func extractPackage(t *testing.T) string {
+	outputDirectory, root := t.TempDir(), t.TempDir()
+	requireSuccess(t, exec.Command("../../../packaging/build.sh", binaryPath, outputDirectory))
+	packages, err := filepath.Glob(filepath.Join(outputDirectory, "nereid_*.deb"))
+	require.NoError(t, err)
+	require.Len(t, packages, 1)
+	requireSuccess(t, exec.Command("dpkg-deb", "--extract", packages[0], root))
+	return root
+}
+
+func TestPackagedMountHelper(t *testing.T) {
+	t.Parallel()
+	root := extractPackage(t)
+	for _, path := range []string{"lib/systemd/system/nereid-node.service", "lib/systemd/system/nereid-mount@.service", "share/bash-completion/completions/nereid"} {
+		assert.NotEmpty(t, readFile(t, filepath.Join(root, "usr", path)))
+	}
+	c := startCluster(t, 3, 1)
+	writeFile(t, c.getMountPath(0, "file"), []byte("content"))
+	newHelperCommand := func(source, mountPoint, options string) *exec.Cmd {
+		t.Cleanup(func() { _ = unix.Unmount(mountPoint, unix.MNT_DETACH) })
+		return exec.Command(filepath.Join(root, "usr/sbin/mount.nereid"), source, mountPoint, "-n", "-o", options+",log_file="+filepath.Join(root, "log"))
+	}
+
+	writable, readOnly := t.TempDir(), t.TempDir()
+	assertFailure(t, newHelperCommand("nereid", writable, "rw,size=1"), `unknown mount option "size=1"`)
+	assertFailure(t, newHelperCommand("nereid", writable, "memory-target=much"), "expected a non-negative size")
+	assertFailure(t, newHelperCommand("absent.toml", writable, "rw"), "absent.toml")
+	assertFailure(t, newHelperCommand("host:/export", writable, "rw"), `the source must be "nereid"`)
+
+	requireSuccess(t, newHelperCommand(c.getPath("client.toml"), writable, "rw,_netdev,x-systemd.automount,log_level=warn"))
+	writeFile(t, filepath.Join(writable, "other"), []byte("other"))
+	assertContent(t, []byte("other"), c.getMountPath(0, "other"))
+	assertFailure(t, newHelperCommand(c.getPath("client.toml"), writable, "rw"), "is busy")
+
+	requireSuccess(t, newHelperCommand("nereid", readOnly, "ro,config="+c.getPath("client.toml")))
+	assertContent(t, []byte("content"), filepath.Join(readOnly, "file"))
+	assert.ErrorIs(t, os.Remove(filepath.Join(readOnly, "file")), unix.EROFS)
+}

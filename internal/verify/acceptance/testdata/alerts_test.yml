@@ -1,0 +1,24 @@
+# No alert fires in the first hour, which is healthy. Every alert fires at the end of the second.
+rule_files: [../../../../examples/monitoring/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'nereid_replicas_unavailable{job="nereid-node"}', values: 0x60 3x60}
+      - {series: 'up{job="nereid-node"}', values: 1x60 0x60}
+      - {series: 'nereid_ranges_under_replicated{job="nereid-node"}', values: 0x60 3x60}
+      - {series: 'nereid_elections_won_total{job="nereid-node"}', values: 40x60 40+20x60}
+      - {series: 'nereid_ranges_led{job="nereid-node"}', values: 40x121}
+      - {series: 'nereid_mount_faults_total{job="nereid-node"}', values: 0x60 0+1x60}
+      - {series: 'nereid_sessions_expired_total{job="nereid-node"}', values: 0x60 0+1x60}
+      - {series: 'nereid_disk_available_bytes{job="nereid-node"}', values: 500x60 0x60}
+      - {series: 'nereid_disk_capacity_bytes{job="nereid-node"}', values: 1000x121}
+      - {series: 'nereid_disk_slow{job="nereid-node"}', values: 0x60 1x60}
+      - {series: 'nereid_engine_stall_duration_seconds_sum{job="nereid-node"}', values: 0x60 0+1x60}
+      - {series: 'nereid_payload_checksum_failures_total{job="nereid-node"}', values: 0x100 1x20}
+      - {series: 'nereid_clock_offset_seconds{job="nereid-node"}', values: 0.001x60 -0.7x60}
+      - {series: 'nereid_maintenance_backlog{job="nereid-node"}', values: 500x60 200000x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 60m, exp_samples: []}
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 120m
+        exp_samples: [{labels: "{}", value: 13}]

@@ -1,0 +1,249 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+)
+
+const (
+	maxOutageDuration = 8 * time.Second
+	// maxLongOutageDuration exceeds the timeout of a session, and that of a stalled disk.
+	maxLongOutageDuration = 25 * time.Second
+	maxStallDuration      = 3 * time.Second
+	// maxClockDrift keeps any two clocks within the 11% that leases assume.
+	maxClockDrift = 0.05
+)
+
+// faultKind is a fault whose function returns when it has ended.
+type faultKind struct {
+	name   string
+	inject func(*simulation)
+}
+
+// injectors run concurrently, and each injects the faults of its list one at a time.
+var injectors = [][]faultKind{
+	{{"partition", (*simulation).partitionNetwork}, {"one-way-partition", (*simulation).blockLinks}, {"isolate-leader", (*simulation).isolateLeader},
+		{"isolate-client", (*simulation).isolateClient}, {"reset-connections", (*simulation).resetConnections}},
+	{{"lose-messages", (*simulation).loseMessages}, {"delay-messages", (*simulation).delayMessages},
+		{"duplicate-messages", (*simulation).duplicateMessages}, {"mixed-message-faults", (*simulation).mixMessageFaults}},
+	{{"crash-one", (*simulation).crashOneNode}, {"crash-several", (*simulation).crashSeveralNodes}, {"crash-all", (*simulation).crashAllNodes},
+		{"restart-last-follower", (*simulation).restartLastFollower}, restartFault,
+		{"wipe-disk", (*simulation).wipeDisk}, {"restore-disk", (*simulation).restoreDisk}, {"corrupt-payload", (*simulation).corruptPayloads}},
+	{{"stall-disk", (*simulation).stallDisk}, {"stall-goroutines", (*simulation).stallGoroutines}, {"stall-leader", (*simulation).stallLeader},
+		{"pause-node", (*simulation).pauseNode}, {"pause-client", (*simulation).pauseClient}},
+	{{"clock-jump", (*simulation).stepClock}},
+	{{"clock-drift", (*simulation).driftClocks}},
+	{{"crash-client", (*simulation).crashClient}},
+	rangeFaults,
+	modeFaults,
+	{repairFault},
+	{fullDiskFault},
+}
+
+type faultState struct {
+	count int
+	// quietLock is held for reading during each fault that can keep nodes from
+	// hearing each other, and for writing while a node returns with an old disk.
+	quietLock sync.RWMutex
+	// stalledDisk is nil unless the syncs of a node are blocked.
+	stalledDisk *diskStall
+	// fullUsages holds, by node index, what each full disk reports.
+	fullUsages map[int]*vfs.DiskUsage
+	// lastDeliveryTime is when every late or duplicated message has been sent.
+	lastDeliveryTime time.Time
+	// victimIndex is the only node whose disk is damaged, because a range survives the loss of one replica.
+	victimIndex int
+	// lostNodeID is the ID that the victim had when it last lost writes.
+	lostNodeID uint64
+	// restartRequested holds, by node index, the channel of the last restart command.
+	restartRequested map[int]chan struct{}
+}
+
+// injectFaults returns when the fault phase and every fault have ended.
+func (s *simulation) injectFaults() {
+	s.faults.victimIndex, s.faults.restartRequested = rand.IntN(s.scenario.NodeCount), map[int]chan struct{}{}
+	var running sync.WaitGroup
+	for _, kinds := range injectors {
+		kinds = slices.DeleteFunc(slices.Clone(kinds), func(kind faultKind) bool { return !slices.Contains(s.scenario.Faults, kind.name) })
+		running.Go(func() {
+			for len(kinds) > 0 && clock.Sleep(s.faultPhase, drawDuration(s.scenario.FaultInterval)) && s.waitForBurst(6*s.getCommitLatency()) {
+				kind := drawElement(kinds...)
+				s.faults.count++
+				kind.inject(s)
+				s.recordEvent("fault %s has ended", kind.name)
+			}
+		})
+	}
+	running.Wait()
+}
+
+// waitForOutage lets an outage last. Only a long one continues after the fault phase.
+func (s *simulation) waitForOutage() {
+	if drawBool(0.1) {
+		time.Sleep(rand.N(maxLongOutageDuration))
+	} else {
+		clock.Sleep(s.faultPhase, drawDuration(maxOutageDuration))
+	}
+}
+
+// runOutage calls begin, waits, and calls end.
+func (s *simulation) runOutage(begin, end func()) {
+	s.faults.quietLock.RLock()
+	defer s.faults.quietLock.RUnlock()
+	begin()
+	s.waitForOutage()
+	end()
+}
+
+func (s *simulation) listClientNames() (names []string) {
+	for _, c := range s.clients {
+		names = append(names, c.Name)
+	}
+	return names
+}
+
+func (s *simulation) listEndpointNames() []string {
+	return append(s.cluster.ListAddresses(), s.listClientNames()...)
+}
+
+// separateEndpoints cuts side off from the other nodes, and from the other clients unless those reach both sides.
+func (s *simulation) separateEndpoints(side []string) {
+	others := drawElement(s.cluster.ListAddresses(), s.listEndpointNames())
+	s.runOutage(func() { s.partitionEndpoints(side, others) }, s.cluster.Heal)
+}
+
+func (s *simulation) partitionEndpoints(side, others []string) {
+	others = slices.DeleteFunc(others, func(name string) bool { return slices.Contains(side, name) })
+	s.recordEvent("fault: partition %v from %v", side, others)
+	s.cluster.Network.Partition(side, others)
+}
+
+func (s *simulation) partitionNetwork() {
+	s.separateEndpoints(drawSubset(0.4, s.listEndpointNames()...))
+}
+
+// isolateLeader leaves a client with the deposed leader, which must not answer it from stale state.
+func (s *simulation) isolateLeader() {
+	_, leaderIndex := s.cluster.FindLeader(s.drawInode())
+	s.separateEndpoints([]string{s.cluster.GetNodeName(leaderIndex), drawElement(s.listClientNames()...)})
+}
+
+func (s *simulation) blockLinks() {
+	s.runOutage(func() {
+		for _, source := range drawSubset(0.3, s.listEndpointNames()...) {
+			for _, destination := range drawSubset(0.5, s.listEndpointNames()...) {
+				s.cluster.Network.Block(source, destination)
+				s.recordEvent("fault: block %s to %s", source, destination)
+			}
+		}
+	}, s.cluster.Heal)
+}
+
+// drawClient prefers the holder of a lock.
+func (s *simulation) drawClient() *client {
+	if slices.Contains(s.clients, s.lockHolder) && drawBool(0.7) {
+		return s.lockHolder
+	}
+	return drawElement(s.clients...)
+}
+
+func (s *simulation) isolateClient() {
+	name := s.drawClient().Name
+	s.recordEvent("fault: isolate %s", name)
+	s.cluster.Network.Isolate(name)
+	clock.Sleep(s.faultPhase, drawElement(rand.N(maxOutageDuration), rand.N(maxLongOutageDuration)))
+	s.cluster.Heal()
+}
+
+func (s *simulation) resetConnections() {
+	s.faults.quietLock.RLock()
+	defer s.faults.quietLock.RUnlock()
+	name := drawElement(s.listEndpointNames()...)
+	s.recordEvent("fault: reset the connections of %s", name)
+	s.cluster.Network.ResetConnections(name)
+}
+
+// stallGoroutines delays random goroutines of all processes, as an overloaded machine does.
+func (s *simulation) stallGoroutines() {
+	period := drawElement[uint64](300, 3000)
+	s.runOutage(func() {
+		s.recordEvent("fault: one in %d mutex acquisitions stalls", period)
+		s.scheduler.SetStalls(0, period, maxStallDuration.Nanoseconds())
+	}, s.endStalls)
+}
+
+func (s *simulation) endStalls() {
+	s.scheduler.SetStalls(0, 0, 0)
+	time.Sleep(maxStallDuration)
+}
+
+// stallLeader cuts a leader off from the other nodes, and makes it slow to notice.
+func (s *simulation) stallLeader() {
+	s.faults.quietLock.RLock()
+	defer s.faults.quietLock.RUnlock()
+	_, index := s.cluster.FindLeader(s.drawInode())
+	s.recordEvent("fault: stall and isolate node%d", index)
+	s.scheduler.SetStalls(getNodeProcess(index), drawElement[uint64](30, 100, 300), maxStallDuration.Nanoseconds())
+	s.partitionEndpoints([]string{s.cluster.GetNodeName(index), drawElement(s.listClientNames()...)}, s.listEndpointNames())
+	clock.Sleep(s.faultPhase, maxStallDuration)
+	s.cluster.Heal()
+	s.endStalls()
+}
+
+func (s *simulation) pauseNode() {
+	s.faults.quietLock.RLock()
+	defer s.faults.quietLock.RUnlock()
+	index := rand.IntN(s.cluster.CountNodes())
+	s.pauseProcess(s.cluster.GetNodeName(index), getNodeProcess(index), drawDuration(maxOutageDuration))
+}
+
+func (s *simulation) pauseClient() {
+	paused := s.drawClient()
+	s.pauseProcess(paused.Name, paused.process, drawElement(rand.N(maxOutageDuration), rand.N(maxLongOutageDuration)))
+}
+
+// pauseProcess acts like SIGSTOP and SIGCONT.
+func (s *simulation) pauseProcess(name string, process int, duration time.Duration) {
+	s.recordEvent("fault: pause %s for %v", name, duration)
+	s.scheduler.PauseProcess(process, duration.Nanoseconds())
+	time.Sleep(duration)
+}
+
+func (s *simulation) stepClock() {
+	index := rand.IntN(s.cluster.CountNodes())
+	offset := time.Duration(drawElement(1, -1)*drawElement(1, 5, 100, 100_000)) * time.Second
+	s.recordEvent("fault: step the wall clock of node%d by %v", index, offset)
+	s.cluster.GetClock(index).StepWall(offset)
+	s.waitForOutage()
+	s.cluster.GetClock(index).StepWall(-offset)
+}
+
+// driftClocks leaves the clocks with the offsets that they have accumulated.
+func (s *simulation) driftClocks() {
+	for index := range s.cluster.CountNodes() {
+		rate := 1 + maxClockDrift*drawElement(-1, 1, 2*rand.Float64()-1)
+		s.recordEvent("fault: the clock of node%d runs at rate %.3f", index, rate)
+		s.cluster.GetClock(index).SetRate(rate)
+	}
+	<-s.faultPhase.Done()
+	for index := range s.cluster.CountNodes() {
+		s.cluster.GetClock(index).SetRate(1)
+	}
+}
+
+// crashClient replaces a client with a new process.
+func (s *simulation) crashClient() {
+	crashed := s.drawClient()
+	s.recordEvent("fault: crash %s", crashed.Name)
+	crashed.Crash()
+	s.startClient()
+	s.clients = slices.DeleteFunc(s.clients, func(c *client) bool { return c == crashed })
+	s.workers.Go(crashed.close)
+	clock.Sleep(s.faultPhase, rand.N(maxOutageDuration))
+}

@@ -1,0 +1,88 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const operationTimeout = 10 * time.Second
+
+// modeFaults are commands of an administrator, which other faults may interrupt at any step.
+var modeFaults = []faultKind{{"drain", (*simulation).drainNode}, {"decommission", (*simulation).decommissionNode}}
+
+// restartFault belongs to the injector that stops nodes.
+var restartFault = faultKind{"restart", (*simulation).restartGracefully}
+
+type nodeOperation func(*lifecycle.Operator, context.Context, *wire.NodeRecord) error
+
+func (s *simulation) drainNode() { s.changeMode("drain", (*lifecycle.Operator).Drain) }
+
+func (s *simulation) decommissionNode() {
+	s.changeMode("decommission", (*lifecycle.Operator).Decommission)
+}
+
+func (s *simulation) changeMode(name string, operate nodeOperation) {
+	index := rand.IntN(s.cluster.CountNodes())
+	if subject := s.cluster.GetNode(index); subject != nil && subject.GetDirectory() != nil {
+		record := &wire.NodeRecord{NodeId: subject.GetID()}
+		s.recordEvent("fault: %s node%d: %v", name, index, s.runOperation(operate, record))
+		s.waitForOutage()
+		s.resumeNode(index, record)
+	}
+}
+
+func (s *simulation) runOperation(operate nodeOperation, record *wire.NodeRecord) error {
+	ctx, cancel := context.WithTimeout(context.Background(), operationTimeout)
+	defer cancel()
+	operator, err := lifecycle.NewOperator(ctx, s.cluster.Admin, s.cluster.ListAddresses(), func(*wire.NodeRecord, string) {})
+	if err != nil {
+		return err
+	}
+	return operate(operator, ctx, record)
+}
+
+// resumeNode returns once the node of record serves again, or has been replaced by one with a new ID.
+func (s *simulation) resumeNode(index int, record *wire.NodeRecord) {
+	s.retryUntilSuccess("resumption", repairTimeout, func() error {
+		if subject := s.cluster.GetNode(index); subject != nil && subject.GetID() != record.NodeId {
+			return nil
+		}
+		return s.runOperation((*lifecycle.Operator).Resume, record)
+	})
+}
+
+// restartGracefully runs the restart command, and acts as the service manager of the node.
+func (s *simulation) restartGracefully() {
+	index := rand.IntN(s.cluster.CountNodes())
+	record := &wire.NodeRecord{NodeId: s.cluster.GetNode(index).GetID()}
+	restartRequested, result := make(chan struct{}, 1), make(chan error, 1)
+	s.faults.restartRequested[index] = restartRequested
+	go func() { result <- s.runOperation((*lifecycle.Operator).Restart, record) }()
+	var err error
+	select {
+	case <-restartRequested:
+		s.recordEvent("fault: stop node%d on request", index)
+		s.cluster.StopNode(index)
+		s.waitForOutage()
+		s.restartNode(index)
+		err = <-result
+	case err = <-result:
+	}
+	s.recordEvent("fault: restart node%d: %v", index, err)
+	if err != nil && !errors.Is(err, lifecycle.ErrRefused) {
+		s.resumeNode(index, record)
+	}
+}
+
+// requestRestart is node.Config.OnRestartRequest. It ignores a request whose command has ended.
+func (s *simulation) requestRestart(index int) {
+	select {
+	case s.faults.restartRequested[index] <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,67 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/cluster/placement"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const rangeChangeTimeout = 5 * time.Second
+
+// rangeFaults are attempts, which other faults may interrupt at any step.
+var rangeFaults = []faultKind{
+	{"split", (*simulation).splitRange}, {"move", (*simulation).moveReplica}, {"transfer", (*simulation).transferLeadership},
+}
+
+// drawInode prefers the inodes that the workloads created first and use throughout.
+func (s *simulation) drawInode() uint64 {
+	return drawElement(s.inodes[:drawElement(min(len(s.inodes), 6), len(s.inodes))]...)
+}
+
+// drawGroup prefers the groups that calls use.
+func (s *simulation) drawGroup() uint64 {
+	return drawElement(s.drawInode(), s.drawInode(), s.inodes[len(s.inodes)-1],
+		wire.FirstDataGroup|rand.Uint64(), schema.GetSessionGroup(rand.Uint64()))
+}
+
+func (s *simulation) splitRange() {
+	group := s.drawGroup() + rand.Uint64N(2)
+	if leader, _ := s.cluster.FindLeader(group); leader != nil {
+		ctx, cancel := context.WithTimeout(s.faultPhase, rangeChangeTimeout)
+		defer cancel()
+		s.recordEvent("fault: split at group %#x: %v", group, leader.Split(ctx, group))
+	}
+}
+
+func (s *simulation) moveReplica() {
+	if target := s.cluster.GetNode(rand.IntN(s.cluster.CountNodes())); target != nil {
+		s.sendAction(func(memberID uint64) *wire.PlacementAction {
+			return &wire.PlacementAction{Kind: wire.PlacementAction_MOVE_REPLICA, SourceNodeId: memberID, TargetNodeId: target.GetID()}
+		})
+	}
+}
+
+func (s *simulation) transferLeadership() {
+	s.sendAction(func(memberID uint64) *wire.PlacementAction {
+		return &wire.PlacementAction{Kind: wire.PlacementAction_TRANSFER_LEADERSHIP, TargetNodeId: memberID}
+	})
+}
+
+// sendAction sends the leader of a random range the action that buildAction returns for one of its members.
+func (s *simulation) sendAction(buildAction func(memberID uint64) *wire.PlacementAction) {
+	leader, leaderIndex := s.cluster.FindLeader(s.drawGroup())
+	if leader == nil {
+		return
+	}
+	descriptor := leader.GetDescriptor()
+	action := buildAction(drawElement(descriptor.Replicas...).NodeId)
+	action.Range = descriptor
+	ctx, cancel := context.WithTimeout(s.faultPhase, rangeChangeTimeout)
+	defer cancel()
+	_, err := placement.SendAction(ctx, s.cluster.Admin, s.cluster.GetNodeName(leaderIndex), action)
+	s.recordEvent("fault: %s of range %x from %x to %x: %v", action.Kind, descriptor.RangeId, action.SourceNodeId, action.TargetNodeId, err)
+}

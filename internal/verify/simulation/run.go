@@ -1,0 +1,218 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+	"sync"
+	"testing"
+	"testing/cryptotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+// Scheduler controls the patched Go runtime.
+type Scheduler interface {
+	SetSeed(seed uint64)
+	// SetYieldPeriod makes one in period mutex acquisitions yield first. 0 disables.
+	SetYieldPeriod(period uint64)
+	// SetProcess assigns the calling goroutine, and those that it starts later, to a simulated process.
+	SetProcess(process int)
+	// SetStalls makes one in period mutex acquisitions of process, or of all if it is 0, sleep first. A period of 0 disables.
+	SetStalls(process int, period uint64, maxNanoseconds int64)
+	// PauseProcess stops each goroutine of process at its next mutex acquisition, until nanoseconds from now.
+	PauseProcess(process int, nanoseconds int64)
+}
+
+// simulation is the state of one run.
+type simulation struct {
+	t         *testing.T
+	scheduler Scheduler
+	scenario  scenario
+	logger    *slog.Logger
+	cluster   *testcluster.Cluster
+	history   *history
+	workloads []workload
+	faults    faultState
+	// clients holds the clients that have not crashed.
+	clients            []*client
+	startedClientCount int
+	// lockHolder is the last client that took a lock, for faults to aim at.
+	lockHolder *client
+	// inodes holds the inodes that workloads have created, for range faults to aim at.
+	inodes []uint64
+
+	// faultPhase ends when no more faults and bursts may start.
+	faultPhase context.Context
+	// workers counts the goroutines that make calls.
+	workers sync.WaitGroup
+}
+
+// Run simulates one seed, and prints each violation and a summary. It must be the only test of its process.
+func Run(t *testing.T, seed uint64, scheduler Scheduler, logOutput io.Writer) {
+	cryptotest.SetGlobalRandom(t, seed)
+	s := &simulation{scheduler: scheduler, history: newHistory()}
+	var lastRandom uint64
+	synctest.Test(t, func(t *testing.T) {
+		scheduler.SetSeed(seed)
+		s.t, s.logger = t, newLogger(corruptionDetector{logOutput, s})
+		startCollector(t)
+		s.runScenario(seed)
+		lastRandom = rand.Uint64()
+	})
+	s.t = t
+	debug.SetGCPercent(200)
+	undecidedCount := s.history.checkLinearizability(s.reportViolation)
+	// lastRandom depends on the number of scheduling decisions, so it reveals a divergence that no call saw.
+	fmt.Printf("summary: digest=%x-%x calls=%d unknown=%d faults=%d undecided=%d\n",
+		s.history.digest.Sum(nil)[:8], lastRandom, s.history.callCount, s.history.unknownCount, s.faults.count, undecidedCount)
+}
+
+// newLogger formats every record even if output discards it, so that printing does not change the run.
+func newLogger(output io.Writer) *slog.Logger {
+	startTime := time.Now()
+	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey && attribute.Value.Kind() == slog.KindTime {
+				return slog.Float64(slog.TimeKey, float64(attribute.Value.Time().Sub(startTime).Microseconds())/1e6)
+			}
+			return attribute
+		},
+	}))
+}
+
+// corruptionDetector reads the log. No fault damages an engine, and a node that
+// found damage after a crash would hide that by rebuilding itself from its peers.
+type corruptionDetector struct {
+	output     io.Writer
+	simulation *simulation
+}
+
+func (d corruptionDetector) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte(engine.ErrCorrupt.Error())) {
+		d.simulation.reportViolation("recovery", "%s", bytes.TrimSpace(line))
+	}
+	return d.output.Write(line)
+}
+
+// startCollector collects garbage while every other goroutine is blocked, where it cannot change their order.
+func startCollector(t *testing.T) {
+	const minGrowthBytes = 24 << 20
+	ctx, cancel := context.WithCancel(context.Background())
+	var collector sync.WaitGroup
+	t.Cleanup(func() {
+		cancel()
+		collector.Wait()
+	})
+	collector.Go(func() {
+		samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
+		for clock.Sleep(ctx, 250*time.Millisecond) {
+			synctest.Wait()
+			if metrics.Read(samples); samples[0].Value.Uint64() > samples[1].Value.Uint64()*3/2+minGrowthBytes {
+				runtime.GC()
+			}
+		}
+	})
+}
+
+func (s *simulation) reportViolation(property, format string, arguments ...any) {
+	fmt.Printf("violation of %s: %s\n", property, fmt.Sprintf(format, arguments...))
+	s.t.Fail()
+}
+
+func (s *simulation) runScenario(seed uint64) {
+	s.scenario = drawScenario()
+	s.logger.Info("scenario", "seed", seed, "settings", fmt.Sprintf("%+v", s.scenario))
+	s.scheduler.SetYieldPeriod(s.scenario.YieldPeriod)
+	s.startCluster(seed)
+	s.createWorkloads()
+	s.runFaultPhase()
+	for _, check := range []func(){s.checkLiveness, s.checkSessions, s.checkFilesystem, s.checkLeaks} {
+		if !s.t.Failed() {
+			check()
+		}
+	}
+	for _, c := range s.clients {
+		c.close()
+	}
+}
+
+func (s *simulation) startCluster(seed uint64) {
+	s.cluster = testcluster.Start(s.t, testcluster.Config{
+		NodeCount: s.scenario.NodeCount, MetadataRangeCount: s.scenario.MetadataRangeCount, DataRangeCount: s.scenario.DataRangeCount,
+		Seed: seed, RunsPlacement: true, RunsMaintenance: true, Logger: s.logger,
+		ConfigureNode: func(index int, config *node.Config) {
+			// The node starts on this goroutine, whose caller leaves the process again.
+			s.scheduler.SetProcess(getNodeProcess(index))
+			config.SplitBytes, config.RepairDelay = s.scenario.SplitBytes, s.scenario.RepairDelay
+			config.OnRestartRequest = func() { s.requestRestart(index) }
+			config.FS = slowFS{
+				FS: config.FS, waitForDisk: func() { s.waitForDisk(index) },
+				getFullUsage: func() *vfs.DiskUsage { return s.faults.fullUsages[index] },
+			}
+		},
+		ConfigureClient: func(config *kvclient.Config) {
+			config.Timeout, config.UsesLeases = s.scenario.CallTimeout, drawBool(s.scenario.LeaseProbability)
+		},
+	})
+	s.scheduler.SetProcess(0)
+	s.cluster.Network.SetLatency(s.scenario.NetworkLatency/2, s.scenario.NetworkLatency)
+}
+
+func (s *simulation) createWorkloads() {
+	creator := s.newClient()
+	defer creator.close()
+	for _, kind := range workloadKinds {
+		if slices.Contains(s.scenario.Workloads, kind.name) {
+			s.workloads = append(s.workloads, kind.create(s, creator))
+		}
+	}
+}
+
+// runFaultPhase returns when every fault has ended. Calls may still be in progress.
+func (s *simulation) runFaultPhase() {
+	if s.scenario.AddsNode {
+		s.cluster.AddNode()
+		s.scheduler.SetProcess(0)
+	}
+	var cancel context.CancelFunc
+	s.faultPhase, cancel = context.WithTimeout(context.Background(), time.Duration(s.scenario.BurstCount)*s.scenario.BurstInterval)
+	defer cancel()
+	for range s.scenario.ClientCount {
+		s.startClient()
+	}
+	s.injectFaults()
+	<-s.faultPhase.Done()
+	time.Sleep(time.Until(s.faults.lastDeliveryTime))
+	s.logger.Info("all faults have ended")
+}
+
+// waitForBurst returns shortly after the next burst begins, or false if the fault phase is over.
+func (s *simulation) waitForBurst(maxOffset time.Duration) bool {
+	burstTime := time.Now().Truncate(s.scenario.BurstInterval).Add(s.scenario.BurstInterval)
+	return clock.Sleep(s.faultPhase, time.Until(burstTime)+rand.N(maxOffset))
+}
+
+// getCommitLatency estimates the duration of one commit without faults.
+func (s *simulation) getCommitLatency() time.Duration {
+	return 4*s.scenario.NetworkLatency + s.scenario.SyncLatency
+}
+
+// Nodes are the positive processes of the Scheduler, and clients the negative ones.
+func getNodeProcess(index int) int { return index + 1 }

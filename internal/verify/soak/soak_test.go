@@ -1,0 +1,62 @@
+package soak
+
+import (
+	"flag"
+	"log/slog"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	durationFlag = flag.Duration("soak.duration", 45*time.Second, "time under load")
+	seedFlag     = flag.Uint64("soak.seed", 1, "seed of the faults and the workloads")
+	binaryFlag   = flag.String("soak.binary", "", "`path` of the nereid binary (default: build it)")
+	isStrictFlag = flag.Bool("soak.strict", false, "also fail on availability and resource findings, which need an idle machine")
+)
+
+func TestSoak(t *testing.T) {
+	directory, err := os.MkdirTemp("", "nereid-soak") //nolint:usetesting // a failed run keeps its logs and disks
+	require.NoError(t, err)
+	t.Logf("the logs, the disks and the details of findings are in %s, which only a passing run removes", directory)
+	t.Cleanup(func() {
+		if !t.Failed() {
+			assert.NoError(t, os.RemoveAll(directory))
+		}
+	})
+	binaryPath := *binaryFlag
+	if binaryPath == "" {
+		binaryPath = filepath.Join(directory, "nereid")
+		output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, "../../../cmd/nereid").CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+
+	ctx, stop := signal.NotifyContext(t.Context(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	report, err := Run(ctx, Config{
+		BinaryPath:  binaryPath,
+		Directory:   directory,
+		Duration:    *durationFlag,
+		Seed:        *seedFlag,
+		ChecksSpace: *isStrictFlag,
+		Logger:      slog.New(slog.NewTextHandler(t.Output(), nil)),
+	})
+	t.Logf("seed %d:\n%v", *seedFlag, report)
+	assert.NoError(t, err)
+	for _, category := range []Category{Safety, Availability, Resources} {
+		findings := report.ListFindings(category)
+		if len(findings) > 0 && (category == Safety || *isStrictFlag) {
+			t.Errorf("%d %s findings; the first is: %s", report.GetCount("findings: "+string(category)), category, findings[0])
+		}
+	}
+	for _, workload := range workloads {
+		assert.Positive(t, report.GetCount("rounds: "+workload.name), "verified rounds of %s", workload.name)
+	}
+}
