@@ -43,11 +43,11 @@ func (a *inodeAllocator) allocateInode(ctx context.Context, parent uint64, mode 
 		}
 	}
 	a.usedCounter++
-	home := schema.GetHome(parent)
+	localityPrefix := schema.GetLocalityPrefix(parent)
 	if mode&syscall.S_IFMT == syscall.S_IFDIR {
-		home = uint16(rand.Uint32())
+		localityPrefix = uint16(rand.Uint32())
 	}
-	return schema.MakeInode(home, a.usedCounter), nil
+	return schema.MakeInode(localityPrefix, a.usedCounter), nil
 }
 
 func (a *inodeAllocator) reserveBlock(ctx context.Context) error {

@@ -24,12 +24,12 @@ const (
 // transactor runs optimistic transactions.
 type transactor struct {
 	kv             *kvclient.Client
-	guesses        *guessCache
+	guesses        *speculativeReadCache
 	subdirectories subdirectoryCache
 }
 
 func newTransactor(client *kvclient.Client) *transactor {
-	return &transactor{kv: client, guesses: newGuessCache(client)}
+	return &transactor{kv: client, guesses: newSpeculativeReadCache(client)}
 }
 
 // attempt is one try of an optimistic transaction. Every value that its plan
@@ -37,10 +37,10 @@ func newTransactor(client *kvclient.Client) *transactor {
 type attempt struct {
 	ctx context.Context
 	*transactor
-	// allowsGuesses is true only in the first attempt of a call.
-	allowsGuesses bool
-	values        map[storeKey]*loadedValue
-	readCount     int
+	// allowsSpeculation is true only in the first attempt of a call.
+	allowsSpeculation bool
+	values            map[storeKey]*loadedValue
+	readCount         int
 	// snapshots holds the source of the value behind each of checks.
 	snapshots []snapshotID
 	checks    []*wire.Operation
@@ -73,7 +73,7 @@ func (t *transactor) runTransaction(ctx context.Context, anchorGroup uint64, pla
 			return nil, err
 		}
 		current := &attempt{
-			ctx: ctx, transactor: t, allowsGuesses: attemptIndex == 0,
+			ctx: ctx, transactor: t, allowsSpeculation: attemptIndex == 0,
 			values: map[storeKey]*loadedValue{},
 		}
 		planError := plan(current)
@@ -160,19 +160,19 @@ func (a *attempt) addCheck(snapshot snapshotID, check *wire.Operation) {
 // loadValues makes keys available in at most one round trip. It adds no condition.
 func (a *attempt) loadValues(keys ...storeKey) error {
 	var missingKeys []storeKey
-	isGuessable := a.allowsGuesses
+	isSpeculativeKey := a.allowsSpeculation
 	for _, key := range keys {
 		if a.values[key] != nil {
 			continue
 		}
 		missingKeys = append(missingKeys, key)
-		if isGuessable {
+		if isSpeculativeKey {
 			var value *wire.Value
-			value, isGuessable = a.guesses.findValue(key)
+			value, isSpeculativeKey = a.guesses.findValue(key)
 			a.values[key] = &loadedValue{value: value}
 		}
 	}
-	if isGuessable || len(missingKeys) == 0 {
+	if isSpeculativeKey || len(missingKeys) == 0 {
 		return nil
 	}
 	// One key needs the round trip, so it refreshes the others too.
@@ -211,7 +211,7 @@ func (a *attempt) getValue(key storeKey) (*wire.Value, error) {
 func (a *attempt) isStatFieldWithin(inode uint64, fieldIndex uint32, minimum, maximum int64) (bool, error) {
 	check := kvclient.Check(inode, schema.StatKey())
 	snapshot, field := snapshotID{}, minimum
-	if !a.allowsGuesses {
+	if !a.allowsSpeculation {
 		stat, err := a.kv.Get(a.ctx, inode, schema.StatKey())
 		if err != nil {
 			return false, err

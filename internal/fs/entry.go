@@ -169,7 +169,7 @@ func (a *attempt) dropLink(entry locatedEntry) error {
 // isDirectoryEmpty reads a stat key for which it has no guess. Programs remove directories
 // with entries routinely, and a failed commit would hold the kernel's lock of the parent much longer.
 func (a *attempt) isDirectoryEmpty(inode uint64) (bool, error) {
-	if a.allowsGuesses {
+	if a.allowsSpeculation {
 		if err := a.loadValues(makeStoreKey(inode, schema.StatKey())); err != nil {
 			return false, err
 		}

@@ -65,7 +65,7 @@ func TestNewInodeReportsItsStoredAttributes(t *testing.T) {
 			_, file, err := client.Create(ctx, user, directory.Inode, "\xff\x01 name", syscall.O_WRONLY, 0o640)
 			require.NoError(t, err)
 			assert.Equal(t, client.statPath(fmt.Sprint(index, "/\xff\x01 name")), file)
-			assert.Equal(t, schema.GetHome(directory.Inode), schema.GetHome(file.Inode))
+			assert.Equal(t, schema.GetLocalityPrefix(directory.Inode), schema.GetLocalityPrefix(file.Inode))
 			assert.Equal(t, file.BirthTime, client.statPath(fmt.Sprint(index)).ModifyTime)
 		}
 		device, err := client.MakeNode(ctx, superuser, fs.RootInode, "device", syscall.S_IFCHR|0o600, 0x103)

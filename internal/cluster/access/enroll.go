@@ -14,8 +14,8 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// Applicant describes a machine that obtains a credential.
-type Applicant struct {
+// EnrollmentRequest describes a machine that obtains a credential.
+type EnrollmentRequest struct {
 	Name string
 	// Address is where a node will be reached. It is empty for the other roles.
 	Address string
@@ -23,7 +23,7 @@ type Applicant struct {
 
 // CreateAuthority generates the CA of a new cluster and writes its registry to
 // dataDirectory. It returns the credential of the first node, and a token for the others.
-func CreateAuthority(dataDirectory string, first Applicant, tokenLifetime time.Duration) (*certificate.Credential, Token, error) {
+func CreateAuthority(dataDirectory string, first EnrollmentRequest, tokenLifetime time.Duration) (*certificate.Credential, Token, error) {
 	authority, err := certificate.GenerateAuthority()
 	if err := errors.Join(err, validateName(first.Name)); err != nil {
 		return nil, Token{}, err
@@ -43,14 +43,14 @@ func CreateAuthority(dataDirectory string, first Applicant, tokenLifetime time.D
 }
 
 // Join presents token to one of addresses. It returns a new credential and the addresses of some nodes.
-func Join(ctx context.Context, network rpc.Network, addresses []string, token Token, applicant Applicant) (*certificate.Credential, []string, error) {
-	if err := validateName(applicant.Name); err != nil {
+func Join(ctx context.Context, network rpc.Network, addresses []string, token Token, enrollment EnrollmentRequest) (*certificate.Credential, []string, error) {
+	if err := validateName(enrollment.Name); err != nil {
 		return nil, nil, err
 	}
 	return enroll(ctx, network, certificate.NewJoinTLS(token.GetFingerprint()), addresses, methodJoin, func(publicKey []byte) rpc.Message {
 		return &wire.JoinRequest{
 			TokenId: token.content.Id, TokenSecret: token.content.Secret,
-			Name: applicant.Name, Address: applicant.Address, PublicKey: publicKey, ApplicantTime: time.Now().Unix(),
+			Name: enrollment.Name, Address: enrollment.Address, PublicKey: publicKey, RequestTime: time.Now().Unix(),
 		}
 	})
 }
@@ -83,10 +83,10 @@ func enroll(
 	return credential, response.Addresses, nil
 }
 
-func checkClockOffset(applicantTime, nodeTime time.Time) error {
-	if applicantTime.Sub(nodeTime).Abs() > certificate.MaxClockOffset {
+func checkClockOffset(requestTime, nodeTime time.Time) error {
+	if requestTime.Sub(nodeTime).Abs() > certificate.MaxClockOffset {
 		return fmt.Errorf("clock skew: the clock of this machine shows %s, and that of the node %s: synchronize the clocks",
-			certificate.FormatTime(applicantTime), certificate.FormatTime(nodeTime))
+			certificate.FormatTime(requestTime), certificate.FormatTime(nodeTime))
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ import (
 // the CA, a wire.AccessRecords, and the SHA-256 digest of both.
 const registryFileName = "access"
 
-var errRegistryDamaged = errors.New("the checksum is incorrect")
+var errRegistryCorrupt = errors.New("the checksum is incorrect")
 
 // registry is one node's copy of the records.
 type registry struct {
@@ -67,7 +67,7 @@ func (r *registry) load() error {
 	}
 	length := len(content) - sha256.Size
 	if length < len(r.fingerprint) || sha256.Sum256(content[:length]) != [sha256.Size]byte(content[length:]) {
-		return fmt.Errorf("%s: %w", r.path, errRegistryDamaged)
+		return fmt.Errorf("%s: %w", r.path, errRegistryCorrupt)
 	}
 	if fingerprint := certificate.Fingerprint(content); fingerprint != r.fingerprint {
 		return fmt.Errorf("data directory %s belongs to another cluster: it has %v, and the credential %v; use an empty directory",

@@ -57,7 +57,7 @@ func TestOnlyRevokedCredentialsAreKeptForever(t *testing.T) {
 
 func TestTokenNeedsItsSecret(t *testing.T) {
 	directory := t.TempDir()
-	credential, token, err := CreateAuthority(directory, Applicant{Name: "first", Address: "10.0.0.1:7400"}, time.Hour)
+	credential, token, err := CreateAuthority(directory, EnrollmentRequest{Name: "first", Address: "10.0.0.1:7400"}, time.Hour)
 	require.NoError(t, err)
 	r := newRegistry(directory, credential.GetAuthority())
 	require.NoError(t, r.load())
@@ -78,7 +78,7 @@ func TestTokenNeedsItsSecret(t *testing.T) {
 }
 
 func TestTruncatedTokenIsRejected(t *testing.T) {
-	_, token, err := CreateAuthority(t.TempDir(), Applicant{Name: "first", Address: "10.0.0.1:7400"}, time.Hour)
+	_, token, err := CreateAuthority(t.TempDir(), EnrollmentRequest{Name: "first", Address: "10.0.0.1:7400"}, time.Hour)
 	require.NoError(t, err)
 	text := token.Encode()
 	parsed, err := ParseToken(text)
@@ -92,7 +92,7 @@ func TestTruncatedTokenIsRejected(t *testing.T) {
 
 func TestDamagedRegistryIsReplaced(t *testing.T) {
 	directory := t.TempDir()
-	credential, _, err := CreateAuthority(directory, Applicant{Name: "first", Address: "10.0.0.1:7400"}, time.Hour)
+	credential, _, err := CreateAuthority(directory, EnrollmentRequest{Name: "first", Address: "10.0.0.1:7400"}, time.Hour)
 	require.NoError(t, err)
 	path := newRegistry(directory, credential.GetAuthority()).path
 	content, err := os.ReadFile(path)
@@ -108,7 +108,7 @@ func TestDamagedRegistryIsReplaced(t *testing.T) {
 
 func TestJoinWithSkewedClockLeavesNoCredential(t *testing.T) {
 	directory := t.TempDir()
-	credential, token, err := CreateAuthority(directory, Applicant{Name: "first", Address: "10.0.0.1:7400"}, time.Hour)
+	credential, token, err := CreateAuthority(directory, EnrollmentRequest{Name: "first", Address: "10.0.0.1:7400"}, time.Hour)
 	require.NoError(t, err)
 	service, err := OpenService(ServiceConfig{Credential: credential, DataDirectory: directory, CertificateLifetime: time.Hour, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
@@ -118,13 +118,13 @@ func TestJoinWithSkewedClockLeavesNoCredential(t *testing.T) {
 	request.PublicKey, err = x509.MarshalPKIXPublicKey(key.Public())
 	require.NoError(t, err)
 	for _, offset := range []time.Duration{-25 * time.Hour, 25 * time.Hour} {
-		request.ApplicantTime = time.Now().Add(offset).Unix()
+		request.RequestTime = time.Now().Add(offset).Unix()
 		_, _, err = service.handleJoin(t.Context(), request, nil)
 		assert.ErrorContains(t, err, "clock skew")
 	}
 	assert.Empty(t, service.ListNodeAddresses())
 
-	request.ApplicantTime = time.Now().Add(23 * time.Hour).Unix()
+	request.RequestTime = time.Now().Add(23 * time.Hour).Unix()
 	_, _, err = service.handleJoin(t.Context(), request, nil)
 	require.NoError(t, err)
 	assert.Equal(t, []string{request.Address}, service.ListNodeAddresses())

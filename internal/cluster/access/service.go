@@ -63,7 +63,7 @@ type Service struct {
 // AdmitNode to its client, and then calls Attach and Run.
 func OpenService(config ServiceConfig) (*Service, error) {
 	s := &Service{config: config, registry: newRegistry(config.DataDirectory, config.Credential.GetAuthority()), synchronized: make(chan struct{})}
-	if err := s.registry.load(); errors.Is(err, errRegistryDamaged) {
+	if err := s.registry.load(); errors.Is(err, errRegistryCorrupt) {
 		config.Logger.Warn("restoring the tokens and revocations from the peers", "error", err)
 	} else if err != nil {
 		return nil, err

@@ -50,7 +50,7 @@ func (s *Service) handleJoin(_ context.Context, request *wire.JoinRequest, _ *bu
 		return nil, nil, err
 	}
 	// A join that failed afterwards would leave a credential in the registry that no machine holds.
-	if err := cmp.Or(validateName(request.Name), checkClockOffset(time.Unix(request.ApplicantTime, 0), time.Now())); err != nil {
+	if err := cmp.Or(validateName(request.Name), checkClockOffset(time.Unix(request.RequestTime, 0), time.Now())); err != nil {
 		return nil, nil, err
 	}
 	identity := setLifetime(certificate.Identity{ID: generateID(), Name: request.Name, Role: certificate.Role(token.Role)}, s.config.CertificateLifetime)

@@ -49,7 +49,7 @@ func (m Machine) GetCredentialPath() string {
 // Initialize makes machine the first node of a new cluster, and returns a token for
 // the other nodes. The cluster forms when nodeCount nodes run.
 func Initialize(machine Machine, nodeCount int, tokenLifetime time.Duration) (access.Token, error) {
-	applicant, err := machine.buildApplicant(certificate.RoleNode)
+	enrollment, err := machine.buildEnrollmentRequest(certificate.RoleNode)
 	if err != nil {
 		return access.Token{}, err
 	}
@@ -60,11 +60,11 @@ func Initialize(machine Machine, nodeCount int, tokenLifetime time.Duration) (ac
 	if err := node.RequestFormation(machine.DataDirectory, nodeCount); err != nil {
 		return access.Token{}, err
 	}
-	credential, token, err := access.CreateAuthority(machine.DataDirectory, applicant, tokenLifetime)
+	credential, token, err := access.CreateAuthority(machine.DataDirectory, enrollment, tokenLifetime)
 	if err != nil {
 		return access.Token{}, err
 	}
-	return token, machine.writeFiles(credential, []string{applicant.Address})
+	return token, machine.writeFiles(credential, []string{enrollment.Address})
 }
 
 // Join obtains a credential with token from one of addresses, or by default from the
@@ -73,7 +73,7 @@ func Join(ctx context.Context, machine Machine, token access.Token, addresses []
 	if addresses == nil {
 		addresses = token.GetAddresses()
 	}
-	applicant, err := machine.buildApplicant(token.GetRole())
+	enrollment, err := machine.buildEnrollmentRequest(token.GetRole())
 	if err := cmp.Or(err, config.ValidateAddresses(addresses...)); err != nil {
 		return certificate.Identity{}, err
 	}
@@ -82,7 +82,7 @@ func Join(ctx context.Context, machine Machine, token access.Token, addresses []
 	}
 	credential, err := machine.findUsableCredential(ctx, token, addresses)
 	if err == nil && credential == nil {
-		credential, addresses, err = access.Join(ctx, rpc.TCPNetwork{}, addresses, token, applicant)
+		credential, addresses, err = access.Join(ctx, rpc.TCPNetwork{}, addresses, token, enrollment)
 	}
 	if err != nil {
 		return certificate.Identity{}, err
@@ -90,18 +90,18 @@ func Join(ctx context.Context, machine Machine, token access.Token, addresses []
 	return credential.GetIdentity(), machine.writeFiles(credential, addresses)
 }
 
-func (m Machine) buildApplicant(role certificate.Role) (access.Applicant, error) {
-	applicant := access.Applicant{Name: m.Name}
+func (m Machine) buildEnrollmentRequest(role certificate.Role) (access.EnrollmentRequest, error) {
+	enrollment := access.EnrollmentRequest{Name: m.Name}
 	switch {
 	case role != certificate.RoleNode && m.ListenAddress != "":
-		return applicant, fmt.Errorf("--listen-address applies to a node, and the token has the %s role: use a token of the node role", role)
+		return enrollment, fmt.Errorf("--listen-address applies to a node, and the token has the %s role: use a token of the node role", role)
 	case role != certificate.RoleNode:
-		return applicant, nil
+		return enrollment, nil
 	case m.ListenAddress == "":
-		return applicant, errors.New("a node needs --listen-address, such as 10.0.0.2:7400; for a worker, use a token from 'nereid token create --role worker'")
+		return enrollment, errors.New("a node needs --listen-address, such as 10.0.0.2:7400; for a worker, use a token from 'nereid token create --role worker'")
 	}
-	applicant.Address = cmp.Or(m.AdvertiseAddress, m.ListenAddress)
-	return applicant, cmp.Or(config.ValidateNodeAddresses(m.ListenAddress, m.AdvertiseAddress), config.ValidateAddresses(applicant.Address), checkListenAddress(m.ListenAddress))
+	enrollment.Address = cmp.Or(m.AdvertiseAddress, m.ListenAddress)
+	return enrollment, cmp.Or(config.ValidateNodeAddresses(m.ListenAddress, m.AdvertiseAddress), config.ValidateAddresses(enrollment.Address), checkListenAddress(m.ListenAddress))
 }
 
 // checkListenAddress finds a wrong address before it is in a token or the registry. The node may already run on it.

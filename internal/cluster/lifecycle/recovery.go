@@ -21,8 +21,8 @@ type RecoveryPlan struct {
 	Steps     []*wire.RecoveryStep
 }
 
-// survey is the state of the nodes that answer.
-type survey struct {
+// replicaInventory is the state of the nodes that answer.
+type replicaInventory struct {
 	nodes       map[uint64]*wire.NodeRecord
 	routes      []*wire.RangeDescriptor
 	inventories map[uint64]*wire.Inventory
@@ -30,7 +30,7 @@ type survey struct {
 
 // PlanRecovery changes nothing. lostNames must name every node that does not answer and may hold a replica.
 func (o *Operator) PlanRecovery(ctx context.Context, lostNames []string) (*RecoveryPlan, error) {
-	s, err := o.surveyNodes(ctx)
+	s, err := o.collectInventory(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -74,13 +74,13 @@ func (o *Operator) Recover(ctx context.Context, plan *RecoveryPlan) error {
 	return nil
 }
 
-// surveyNodes asks every node that any answering node knows.
-func (o *Operator) surveyNodes(ctx context.Context) (*survey, error) {
+// collectInventory asks every node that any answering node knows.
+func (o *Operator) collectInventory(ctx context.Context) (*replicaInventory, error) {
 	first := &wire.Inventory{}
 	if err := o.callAnyNode(ctx, methodGetInventory, &wire.InventoryRequest{IncludesRoutes: true}, first); err != nil {
 		return nil, err
 	}
-	s := &survey{nodes: map[uint64]*wire.NodeRecord{}, routes: first.Routes, inventories: map[uint64]*wire.Inventory{first.NodeId: first}}
+	s := &replicaInventory{nodes: map[uint64]*wire.NodeRecord{}, routes: first.Routes, inventories: map[uint64]*wire.Inventory{first.NodeId: first}}
 	for {
 		var unasked []*wire.NodeRecord
 		for _, inventory := range s.inventories {
@@ -109,7 +109,7 @@ func (o *Operator) surveyNodes(ctx context.Context) (*survey, error) {
 }
 
 // isAnswering reports whether the node has answered the operator or any of its peers.
-func (s *survey) isAnswering(node *wire.NodeRecord) bool {
+func (s *replicaInventory) isAnswering(node *wire.NodeRecord) bool {
 	for _, inventory := range s.inventories {
 		if slices.Contains(inventory.LiveNodeIds, node.NodeId) {
 			return true
@@ -118,14 +118,14 @@ func (s *survey) isAnswering(node *wire.NodeRecord) bool {
 	return false
 }
 
-func (s *survey) listNodes() []*wire.NodeRecord {
+func (s *replicaInventory) listNodes() []*wire.NodeRecord {
 	return slices.SortedFunc(maps.Values(s.nodes), func(a, b *wire.NodeRecord) int {
 		return cmp.Or(cmp.Compare(a.Address, b.Address), cmp.Compare(a.NodeId, b.NodeId))
 	})
 }
 
 // selectLostNodes skips a node that answers at the address of a lost one, because that has replaced the disk.
-func (s *survey) selectLostNodes(names []string) (lostNodes []*wire.NodeRecord, err error) {
+func (s *replicaInventory) selectLostNodes(names []string) (lostNodes []*wire.NodeRecord, err error) {
 	for _, name := range names {
 		matches := slices.DeleteFunc(s.listNodes(), func(node *wire.NodeRecord) bool { return !hasName(node, name) })
 		if len(matches) == 0 {
@@ -145,7 +145,7 @@ func newAnsweringError(node *wire.NodeRecord) error {
 }
 
 // checkSilentNodes refuses a recovery that a node outside lostNodes could make unnecessary, or improve.
-func (s *survey) checkSilentNodes(lostNodes []*wire.NodeRecord, replicas []*wire.ReplicaPosition) error {
+func (s *replicaInventory) checkSilentNodes(lostNodes []*wire.NodeRecord, replicas []*wire.ReplicaPosition) error {
 	var addresses []string
 	for _, node := range s.listNodes() {
 		if s.inventories[node.NodeId] != nil || slices.Contains(lostNodes, node) || gossip.IsDeclaredLost(node) {

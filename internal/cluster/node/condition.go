@@ -25,13 +25,13 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 	if m == nil {
 		return nil, nil, errNotMember
 	}
-	fitness, statistics := m.store.GetHost().GetFitness(), m.exchange.GetStatistics()
+	health, statistics := m.store.GetHost().GetNodeHealth(), m.exchange.GetStatistics()
 	response := &wire.ConditionResponse{
 		SeesMajority:           hasLiveMajority(m.directory.ListMembers()),
-		ClockOffsetNanoseconds: int64(fitness.ClockOffset),
-		SyncLatencyNanoseconds: int64(fitness.SyncLatency),
-		IsClockSkewed:          fitness.IsClockSkewed,
-		IsDiskSlow:             fitness.IsDiskSlow,
+		ClockOffsetNanoseconds: int64(health.ClockOffset),
+		SyncLatencyNanoseconds: int64(health.SyncLatency),
+		IsClockSkewed:          health.IsClockSkewed,
+		IsDiskSlow:             health.IsDiskSlow,
 		ChecksumFailureCount:   statistics.CorruptCount,
 		PayloadRepairCount:     statistics.RepairCount,
 		SessionCount:           m.maintenanceMetrics.GetSessionCount(),

@@ -13,7 +13,7 @@ const (
 	// SystemReplicaCount is the number of voters of a system range in a cluster with that many nodes.
 	SystemReplicaCount = 5
 	// MaxInitialRangeCount is the number of units into which a space is cut. In
-	// the metadata space a unit is one home, so no initial range divides a home.
+	// the metadata space a unit is one locality prefix, so no initial range divides a locality prefix.
 	MaxInitialRangeCount = 1 << 16
 	// permutationCount limits the copysets: each permutation gives a node at most four peers.
 	permutationCount = 4

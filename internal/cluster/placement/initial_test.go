@@ -53,9 +53,9 @@ func TestInitialRangesAreBalancedOverFewCopysets(t *testing.T) {
 	}
 }
 
-func TestInitialRangesDivideNoHome(t *testing.T) {
+func TestInitialRangesDivideNoLocalityPrefix(t *testing.T) {
 	routes := newSimulation(t, makeDefaultDomains(3), 24, 1).Routes
 	for _, route := range routes[2 : len(routes)-1] {
-		assert.NotEqual(t, schema.GetHome(route.Range.FirstGroup-1), schema.GetHome(route.Range.FirstGroup))
+		assert.NotEqual(t, schema.GetLocalityPrefix(route.Range.FirstGroup-1), schema.GetLocalityPrefix(route.Range.FirstGroup))
 	}
 }

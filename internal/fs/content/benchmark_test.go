@@ -98,18 +98,18 @@ func (f *fixture) appendInline(data []byte, extentLength int) {
 	}
 }
 
-// BenchmarkFold measures the rate above which one file's backlog grows.
-func BenchmarkFold(b *testing.B) {
+// BenchmarkCompaction measures the rate above which one file's backlog grows.
+func BenchmarkCompaction(b *testing.B) {
 	for extentLength, extentCount := range map[int]int{100: 50_000, 16 * kibibyte: 1024} {
 		b.Run(fmt.Sprint(extentLength), func(b *testing.B) {
 			f := newBenchmarkFixture(b, false)
-			foldFile := f.store.NewFoldFunc(f.inode)
+			compactInlineExtents := f.store.NewCompactionFunc(f.inode)
 			b.SetBytes(int64(extentLength * extentCount))
 			for b.Loop() {
 				b.StopTimer()
 				f.appendInline(f.generateBytes(extentLength*extentCount), extentLength)
 				b.StartTimer()
-				require.NoError(b, foldFile(f.ctx))
+				require.NoError(b, compactInlineExtents(f.ctx))
 			}
 			b.ReportMetric(float64(b.N*extentCount)/b.Elapsed().Seconds(), "extents/s")
 		})

@@ -14,18 +14,18 @@ import (
 )
 
 const (
-	// A write that leaves more than foldBytes or foldCount inline marks the header for a fold.
-	foldBytes = 256 << 10
-	foldCount = 512
+	// A write that leaves more than compactionBytes or compactionCount inline marks the header for a compaction.
+	compactionBytes = 256 << 10
+	compactionCount = 512
 	// A file with more than backlogBytes or backlogCount inline accepts no inline write.
 	backlogBytes = 32 << 20
 	backlogCount = 64 << 10
-	// A write waits backlogTimeout for a fold, and is then staged instead.
+	// A write waits backlogTimeout for a compaction, and is then staged instead.
 	backlogTimeout      = time.Second
 	backlogPollInterval = 20 * time.Millisecond
 )
 
-// errBacklog means that an inline write did not commit, because folding is behind.
+// errBacklog means that an inline write did not commit, because compaction is behind.
 var errBacklog = errors.New("inline extents exceed the backlog limit")
 
 // Result is the outcome of a committed write.
@@ -58,7 +58,7 @@ func (s *Store) commitInline(ctx context.Context, write change) (*Result, error)
 		if !errors.Is(err, errBacklog) {
 			return result, err
 		}
-		if err := s.waitForFold(ctx, write.inode, deadline); err != nil {
+		if err := s.waitForCompaction(ctx, write.inode, deadline); err != nil {
 			return nil, err
 		}
 	}
@@ -67,14 +67,14 @@ func (s *Store) commitInline(ctx context.Context, write change) (*Result, error)
 // attemptInline returns errBacklog at once if the file has no room. id may be nil.
 func (s *Store) attemptInline(ctx context.Context, id *wire.RequestID, write change) (*Result, error) {
 	write.mutations = append(slices.Clip(write.mutations),
-		kvclient.Check(write.inode, schema.StatKey()).WithGuards(kvclient.FieldAtLeast(wire.ExtentFieldInlineBytes, foldBytes+1)).WithMark(),
-		kvclient.Check(write.inode, schema.StatKey()).WithGuards(kvclient.FieldAtLeast(wire.ExtentFieldInlineCount, foldCount+1)).WithMark())
+		kvclient.Check(write.inode, schema.StatKey()).WithGuards(kvclient.FieldAtLeast(wire.ExtentFieldInlineBytes, compactionBytes+1)).WithMark(),
+		kvclient.Check(write.inode, schema.StatKey()).WithGuards(kvclient.FieldAtLeast(wire.ExtentFieldInlineCount, compactionCount+1)).WithMark())
 	return s.commitChange(ctx, id, write,
 		kvclient.FieldAtMost(wire.ExtentFieldInlineBytes, backlogBytes), kvclient.FieldAtMost(wire.ExtentFieldInlineCount, backlogCount))
 }
 
-// waitForFold polls with reads, so that waiting writers add no log entries.
-func (s *Store) waitForFold(ctx context.Context, inode uint64, deadline time.Time) error {
+// waitForCompaction polls with reads, so that waiting writers add no log entries.
+func (s *Store) waitForCompaction(ctx context.Context, inode uint64, deadline time.Time) error {
 	for time.Now().Before(deadline) {
 		if !clock.Sleep(ctx, backlogPollInterval) {
 			return ctx.Err()

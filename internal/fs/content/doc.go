@@ -47,7 +47,7 @@
 //	                 and then delete the released key
 //	garbage record   collect: after the retention time and after older views,
 //	                 delete the dead intents and rewrite the sparse ones
-//	header           fold: rewrite inline extents as intents
+//	header           compact: rewrite inline extents as intents
 //	view lease       delete it if it is no longer renewed
 //
 // Settle never deletes a committed intent. It reads the record after the
@@ -72,7 +72,7 @@
 //
 // # Rewrites
 //
-// A fold or a merge reads the map at a timestamp, stages the same bytes under a
+// A compaction or a merge reads the map at a timestamp, stages the same bytes under a
 // new source, and commits with wire.WriteExtent_REPLACE, which skips whatever
 // was written or clipped since. It never fails a writer, and changes neither
 // size nor mtime. Once maintenance is idle, a file has at most 256 KiB and 512

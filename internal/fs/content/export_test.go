@@ -6,16 +6,16 @@ import "context"
 const (
 	PieceSize                   = pieceSize
 	MaxInlineLength             = maxInlineLength
-	FoldBytes                   = foldBytes
-	FoldCount                   = foldCount
+	CompactionBytes             = compactionBytes
+	CompactionCount             = compactionCount
 	BacklogBytes                = backlogBytes
 	MaxFragmentCount            = maxFragmentCount
 	MaxTransactionIntervalCount = maxTransactionIntervalCount
 	RetentionTime               = retentionTime
 )
 
-// NewFoldFunc returns a function that runs the next fold of inode.
-func (s *Store) NewFoldFunc(inode uint64) func(context.Context) error {
-	var state foldState
-	return func(ctx context.Context) error { return s.foldFile(ctx, inode, &state) }
+// NewCompactionFunc returns a function that runs the next compaction of inode.
+func (s *Store) NewCompactionFunc(inode uint64) func(context.Context) error {
+	var state compactionState
+	return func(ctx context.Context) error { return s.compactInlineExtents(ctx, inode, &state) }
 }

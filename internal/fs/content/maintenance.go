@@ -29,8 +29,8 @@ const (
 
 	// maxTrackedAges bounds the rows that wait to become due. Further rows wait for their turn.
 	maxTrackedAges = 256 << 10
-	// foldStateTimeout is how long the source and the cursor of an idle file are remembered.
-	foldStateTimeout = time.Minute
+	// compactionStateTimeout is how long the source and the cursor of an idle file are remembered.
+	compactionStateTimeout = time.Minute
 )
 
 // ScanMarksFunc visits the marked rows of the ranges that a node leads, until visit returns false.
@@ -74,9 +74,9 @@ type maintainer struct {
 	waitingSince map[ageKey]time.Time
 	tasks        sync.WaitGroup
 
-	mutex       sync.Mutex
-	queuedTasks map[taskKey]bool
-	foldStates  map[uint64]*foldState
+	mutex            sync.Mutex
+	queuedTasks      map[taskKey]bool
+	compactionStates map[uint64]*compactionState
 }
 
 // RunMaintenance handles the marked rows of this package until ctx ends, and ignores all others.
@@ -93,14 +93,14 @@ func (s *Store) RunMaintenance(ctx context.Context, scanMarks ScanMarksFunc) {
 }
 
 func newMaintainer(s *Store) *maintainer {
-	m := &maintainer{store: s, queuedTasks: map[taskKey]bool{}, foldStates: map[uint64]*foldState{}}
+	m := &maintainer{store: s, queuedTasks: map[taskKey]bool{}, compactionStates: map[uint64]*compactionState{}}
 	m.commits = newHandler("resolve commits", resolveDelay, s.resolveCommits)
 	m.intents = newHandler("settle intents", intentDelay, s.settleIntents)
 	m.releases = newHandler("classify released extents", 0, s.classifyReleases)
 	m.garbage = newHandler("collect garbage", retentionTime, s.collectGarbage)
 	m.leases = newHandler("expire view leases", leaseTimeout, s.deleteUnchangedRows)
 	m.folds = newHandler("fold inline extents", 0, func(ctx context.Context, inode uint64, _ []*wire.Row) error {
-		return s.foldFile(ctx, inode, m.getFoldState(inode))
+		return s.compactInlineExtents(ctx, inode, m.getCompactionState(inode))
 	})
 	return m
 }
@@ -172,7 +172,9 @@ func (m *maintainer) startDueTasks(ctx context.Context, scanMarks ScanMarksFunc)
 		m.queuedTasks[key] = true
 		m.tasks.Go(func() { m.runTask(ctx, key, rows) })
 	}
-	maps.DeleteFunc(m.foldStates, func(_ uint64, state *foldState) bool { return time.Since(state.lastUsed) > foldStateTimeout })
+	maps.DeleteFunc(m.compactionStates, func(_ uint64, state *compactionState) bool {
+		return time.Since(state.lastUsed) > compactionStateTimeout
+	})
 }
 
 // admitRow adds row to its batch, and reports false if a limit defers it to a later scan.
@@ -208,12 +210,12 @@ func (m *maintainer) runTask(ctx context.Context, key taskKey, rows []*wire.Row)
 	key.handler.queuedCost -= taskCost + len(rows)
 }
 
-func (m *maintainer) getFoldState(inode uint64) *foldState {
+func (m *maintainer) getCompactionState(inode uint64) *compactionState {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.foldStates[inode] == nil {
-		m.foldStates[inode] = &foldState{}
+	if m.compactionStates[inode] == nil {
+		m.compactionStates[inode] = &compactionState{}
 	}
-	m.foldStates[inode].lastUsed = time.Now()
-	return m.foldStates[inode]
+	m.compactionStates[inode].lastUsed = time.Now()
+	return m.compactionStates[inode]
 }

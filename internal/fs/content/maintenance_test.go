@@ -105,7 +105,7 @@ func TestIntentIsRetainedAfterItsLastRelease(t *testing.T) {
 	})
 }
 
-func TestFoldTurnsStreamIntoFullPieces(t *testing.T) {
+func TestCompactionTurnsStreamIntoFullPieces(t *testing.T) {
 	for name, writeLength := range map[string]int{"16 KiB writes": 16 * kibibyte, "1000-byte writes": 1000} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 1, func(t *testing.T, f *fixture) {
@@ -128,10 +128,10 @@ func TestFoldTurnsStreamIntoFullPieces(t *testing.T) {
 	}
 }
 
-func TestFoldJoinsTinyExtentsInline(t *testing.T) {
+func TestCompactionJoinsTinyExtentsInline(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 		var expected []byte
-		for range content.FoldCount + 1 {
+		for range content.CompactionCount + 1 {
 			expected = append(expected, f.writeRandom(len(expected), 10)...)
 		}
 		f.startMaintenance(f.scanMarks)
@@ -154,7 +154,7 @@ func TestBacklogBoundsInlineBytes(t *testing.T) {
 		f.startMaintenance(f.scanMarks)
 		f.waitUntilIdle()
 		header, _ = f.readExtentMap()
-		require.LessOrEqual(t, header.GetField(wire.ExtentFieldInlineBytes), int64(content.FoldBytes))
+		require.LessOrEqual(t, header.GetField(wire.ExtentFieldInlineBytes), int64(content.CompactionBytes))
 		f.requireContent(expected)
 	})
 }

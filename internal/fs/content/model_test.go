@@ -65,7 +65,7 @@ func TestRandomCallsMatchByteSlice(t *testing.T) {
 				f.waitUntilIdle()
 				f.requireContent(run.expected)
 				header, _ := f.readExtentMap()
-				require.LessOrEqual(t, header.GetField(wire.ExtentFieldInlineBytes), int64(content.FoldBytes))
+				require.LessOrEqual(t, header.GetField(wire.ExtentFieldInlineBytes), int64(content.CompactionBytes))
 				require.LessOrEqual(t, int64(f.countStoredBytes()), 2*header.GetField(wire.ExtentFieldCoveredBytes)+int64(len(f.listIntents())))
 				f.requireCompleteReclamation()
 			})

@@ -21,8 +21,8 @@ const maxTransactionIntervalCount = 16384
 type Transaction struct {
 	store *Store
 	inode uint64
-	// turn is held by the running method. It is a channel because its holder waits for the network.
-	turn chan struct{}
+	// semaphore is held by the running method. It is a channel because its holder waits for the network.
+	semaphore chan struct{}
 
 	// failure is returned by every later call.
 	failure error
@@ -47,13 +47,13 @@ type layer struct {
 
 // Begin returns a Transaction on inode. The caller must call Commit or Abort.
 func (s *Store) Begin(inode uint64) *Transaction {
-	return &Transaction{store: s, inode: inode, turn: make(chan struct{}, 1)}
+	return &Transaction{store: s, inode: inode, semaphore: make(chan struct{}, 1)}
 }
 
 // runStep runs step exclusively, and makes its error permanent.
 func (t *Transaction) runStep(step func() error) error {
-	t.turn <- struct{}{}
-	defer func() { <-t.turn }()
+	t.semaphore <- struct{}{}
+	defer func() { <-t.semaphore }()
 	if t.failure != nil {
 		return t.failure
 	}

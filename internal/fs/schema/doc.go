@@ -26,8 +26,8 @@
 //	                 x name               extended attribute
 //	data group       see chunk.go         chunks
 //
-// The group of an inode is its number: 1<<62 | home<<46 | counter. Inodes with
-// one home are adjacent, and so usually in one range.
+// The group of an inode is its number: 1<<62 | localityPrefix<<46 | counter. Inodes with
+// one locality prefix are adjacent, and so usually in one range.
 //
 // The access key changes rarely and the stat key changes with every write. A
 // transaction can therefore depend on a directory's permissions without a

@@ -14,13 +14,13 @@ const counterBitCount = 46
 // MaxInodeCounter is the highest counter that fits in an inode number.
 const MaxInodeCounter = 1<<counterBitCount - 1
 
-// MakeInode returns the inode number with the given home and counter.
-func MakeInode(home uint16, counter uint64) uint64 {
-	return wire.FirstMetadataGroup | uint64(home)<<counterBitCount | counter
+// MakeInode returns the inode number with the given locality prefix and counter.
+func MakeInode(localityPrefix uint16, counter uint64) uint64 {
+	return wire.FirstMetadataGroup | uint64(localityPrefix)<<counterBitCount | counter
 }
 
-// GetHome returns the bits of inode that decide its range.
-func GetHome(inode uint64) uint16 {
+// GetLocalityPrefix returns the bits of inode that decide its range.
+func GetLocalityPrefix(inode uint64) uint16 {
 	return uint16(inode >> counterBitCount)
 }
 

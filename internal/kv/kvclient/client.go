@@ -58,9 +58,9 @@ type Client struct {
 
 	routes *routing.Table
 	// addresses maps a node ID to its address.
-	addresses   sync.Map
-	locateCalls singleflight.Group
-	contact     atomic.Pointer[contact]
+	addresses     sync.Map
+	locateCalls   singleflight.Group
+	preferredNode atomic.Pointer[preferredNode]
 
 	ownerID uint64
 	// senderID is never 0.

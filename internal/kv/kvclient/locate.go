@@ -20,13 +20,13 @@ import (
 const (
 	// locateRouteLimit is the number of routes that one request fetches.
 	locateRouteLimit = 256
-	// contactLifetime is how long one node answers the requests that any node could.
-	contactLifetime = time.Minute
+	// preferredNodeLifetime is how long one node answers the requests that any node could.
+	preferredNodeLifetime = time.Minute
 )
 
-// contact is the node that callAnyNode tries first. With a random node for each
+// preferredNode is the node that callAnyNode tries first. With a random node for each
 // call, a client of a large cluster would make a handshake for most of them.
-type contact struct {
+type preferredNode struct {
 	address string
 	expiry  time.Time
 }
@@ -143,10 +143,10 @@ func (c *Client) callAnyNode(ctx context.Context, method rpc.Method, request, re
 		if err := retry.wait(ctx); err != nil {
 			return err
 		}
-		chosen := c.contact.Load()
+		chosen := c.preferredNode.Load()
 		if chosen == nil || retry.attemptCount > 1 || time.Now().After(chosen.expiry) {
-			chosen = &contact{c.drawAddress(), time.Now().Add(contactLifetime)}
-			c.contact.Store(chosen)
+			chosen = &preferredNode{c.drawAddress(), time.Now().Add(preferredNodeLifetime)}
+			c.preferredNode.Store(chosen)
 		}
 		err := c.callNode(ctx, chosen.address, method, request, response)
 		if err == nil {

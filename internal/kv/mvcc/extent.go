@@ -61,7 +61,7 @@ func decodeExtent(endOffset int64, value *wire.Value) (storedExtent, bool) {
 
 // scanExtents yields the extents that overlap [offset, endOffset), unclipped. It
 // looks for inline extents only in the gaps between source extents. In a Writer, the
-// data of an extent is valid only until the next, so a fold copies nothing that it replaces.
+// data of an extent is valid only until the next, so a compaction copies nothing that it replaces.
 func (r *Reader) scanExtents(group uint64, prefix []byte, offset, endOffset int64) iter.Seq[storedExtent] {
 	return func(yield func(storedExtent) bool) {
 		gapOffset := offset

@@ -12,8 +12,8 @@ import (
 const (
 	// auditDelay is how long the commit index may stand still before the leader verifies its payloads.
 	auditDelay = 3 * time.Second
-	// abstentionDuration is how long a leader that has lost a payload leaves the election to the others.
-	abstentionDuration = 3 * time.Second
+	// campaignBackoff is how long a leader that has lost a payload leaves the election to the others.
+	campaignBackoff = 3 * time.Second
 )
 
 // payloadAudit finds an uncommitted entry whose only copy of a payload is corrupt.
@@ -42,7 +42,7 @@ func (r *Replica) auditPayloads(now time.Duration) {
 	case audit.failedIndex.Load() == commitIndex+1:
 		r.host.logger.Warn("giving up the leadership, because the only copy of an uncommitted payload is corrupt", "range_id", r.rangeID)
 		r.stepDown()
-		r.follower.campaign.abstentionEndTime = now + abstentionDuration
+		r.follower.campaign.campaignBackoffEndTime = now + campaignBackoff
 	case now-audit.startTime >= auditDelay && !audit.isRunning.Swap(true):
 		audit.startTime = now
 		// A follower accepts or drops that many bytes as a whole.

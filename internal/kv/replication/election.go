@@ -33,8 +33,8 @@ type campaignState struct {
 	attemptCount  int
 	// startTime is the time of the last campaign.
 	startTime time.Duration
-	// Before abstentionEndTime, each attempt only probes.
-	abstentionEndTime time.Duration
+	// Before campaignBackoffEndTime, each attempt only probes.
+	campaignBackoffEndTime time.Duration
 	// isPreferred skips the stagger. yieldsFirstAttempt adds yieldDelay.
 	isPreferred        bool
 	yieldsFirstAttempt bool
@@ -146,7 +146,7 @@ func (r *Replica) maintainElection(now time.Duration, hasPeerChange bool) (time.
 	c.scheduledTime = now + electionTimeout<<min(c.attemptCount, maxBackoffCount) + r.computeCampaignDelay()
 	c.attemptCount++
 	nextTime := c.scheduledTime
-	if isVoter(findMember(descriptor, r.replicaID)) && HasQuorum(descriptor, r.host.isMemberLive) && now >= c.abstentionEndTime {
+	if isVoter(findMember(descriptor, r.replicaID)) && HasQuorum(descriptor, r.host.isMemberLive) && now >= c.campaignBackoffEndTime {
 		if r.follower.lastLeaderID != raft.None {
 			r.host.failoverCampaignCount.Add(1)
 		}

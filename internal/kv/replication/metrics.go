@@ -8,8 +8,8 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/replication/support"
 )
 
-// Fitness compares a node with the live peers with which it shares ranges.
-type Fitness struct {
+// NodeHealth compares a node with the live peers with which it shares ranges.
+type NodeHealth struct {
 	// ClockOffset is how far the wall clock is ahead of the median of the node and its peers.
 	ClockOffset time.Duration
 	// SyncLatency is the longest recent sync of the log.
@@ -17,15 +17,15 @@ type Fitness struct {
 	IsClockSkewed, IsDiskSlow bool
 }
 
-// GetFitness uses the latest heartbeats.
-func (h *Host) GetFitness() Fitness {
+// GetNodeHealth uses the latest heartbeats.
+func (h *Host) GetNodeHealth() NodeHealth {
 	clockOffsets, syncLatencies := h.listPeerMeasurements()
 	syncLatency := h.syncMonitor.GetLatency(h.readClock())
-	fitness := Fitness{SyncLatency: syncLatency, IsClockSkewed: support.IsClockSkewed(clockOffsets), IsDiskSlow: support.IsDiskSlow(syncLatency, syncLatencies)}
+	health := NodeHealth{SyncLatency: syncLatency, IsClockSkewed: support.IsClockSkewed(clockOffsets), IsDiskSlow: support.IsDiskSlow(syncLatency, syncLatencies)}
 	clockOffsets = append(clockOffsets, 0)
 	slices.Sort(clockOffsets)
-	fitness.ClockOffset = -clockOffsets[len(clockOffsets)/2]
-	return fitness
+	health.ClockOffset = -clockOffsets[len(clockOffsets)/2]
+	return health
 }
 
 func (h *Host) listPeerMeasurements() (clockOffsets, syncLatencies []time.Duration) {
@@ -41,10 +41,10 @@ func (h *Host) listPeerMeasurements() (clockOffsets, syncLatencies []time.Durati
 
 // WriteMetrics writes the metrics of the Raft groups, the log and the clock.
 func (h *Host) WriteMetrics(w metrics.Writer) {
-	fitness := h.GetFitness()
-	w.WriteGauge("clock_offset_seconds", "Offset of the wall clock from the median of the peers, including the delay of a heartbeat.", fitness.ClockOffset.Seconds())
-	w.WriteCondition("clock_skewed", "Whether the node avoids leadership because of its clock.", fitness.IsClockSkewed)
-	w.WriteCondition("disk_slow", "Whether the node avoids leadership because of its sync latency.", fitness.IsDiskSlow)
+	health := h.GetNodeHealth()
+	w.WriteGauge("clock_offset_seconds", "Offset of the wall clock from the median of the peers, including the delay of a heartbeat.", health.ClockOffset.Seconds())
+	w.WriteCondition("clock_skewed", "Whether the node avoids leadership because of its clock.", health.IsClockSkewed)
+	w.WriteCondition("disk_slow", "Whether the node avoids leadership because of its sync latency.", health.IsDiskSlow)
 	w.WriteHistogram("log_sync_duration_seconds", "Time for which the Raft log waited for the disk.", &h.syncMonitor.Durations)
 	w.WriteCounter("failover_campaigns_total", "Campaigns that replicas began because they had lost their leader.", float64(h.failoverCampaignCount.Load()))
 	w.WriteCounter("elections_won_total", "Terms of leadership that began on the node, also by a transfer or a split.", float64(h.wonElectionCount.Load()))

@@ -155,13 +155,13 @@ func (h *Host) tickPeers() {
 		p.publishState(now, false)
 		p.mutex.Unlock()
 	}
-	fitness := h.GetFitness()
-	isUnfit := fitness.IsClockSkewed || fitness.IsDiskSlow
-	avoidsLeadership := isUnfit || h.config.IsDrained != nil && h.config.IsDrained()
+	health := h.GetNodeHealth()
+	isUnhealthy := health.IsClockSkewed || health.IsDiskSlow
+	avoidsLeadership := isUnhealthy || h.config.IsDrained != nil && h.config.IsDrained()
 	if wasAvoiding := h.avoidsLeadership.Swap(avoidsLeadership); avoidsLeadership && !wasAvoiding {
-		if isUnfit {
+		if isUnhealthy {
 			h.logger.Warn("wall clock or sync latency is far from that of the peers; transferring leadership",
-				"clock_offset", fitness.ClockOffset, "sync_latency", fitness.SyncLatency)
+				"clock_offset", health.ClockOffset, "sync_latency", health.SyncLatency)
 		}
 		for _, replica := range h.ListReplicas() {
 			replica.post(func(inbox *inbox) { inbox.hasPeerChange = true })

@@ -108,7 +108,7 @@ func (c *Client) exchangeFrames(ctx context.Context, address string, method Meth
 		return frameBody{}, wrapCallError(address, method, ErrNotSent, err)
 	}
 	results := make(chan callResult, 1)
-	connection := peer.useLaneLocked(peer.selectLaneLocked(method.Class, request.attachment != nil))
+	connection := peer.useSlotLocked(peer.selectSlotLocked(method.Class, request.attachment != nil))
 	connection.calls[request.callID] = outstandingCall{results: results, isLongPoll: method.IsLongPoll}
 	connection.writer.enqueue(request)
 	peer.mutex.Unlock()
@@ -169,8 +169,8 @@ func (c *Client) sendFrame(address string, method Method, frame outgoingFrame, f
 		frame.release()
 		return false
 	}
-	// The first lane of each class has the index of that class.
-	writer := peer.useLaneLocked(int(method.Class)).writer
+	// The first slot of each class has the index of that class.
+	writer := peer.useSlotLocked(int(method.Class)).writer
 	if writer.isFull() {
 		peer.mutex.Unlock()
 		frame.release()

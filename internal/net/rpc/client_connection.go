@@ -27,7 +27,7 @@ type outstandingCall struct {
 // clientConnection is one attempt to connect, and then one connection. It is never reopened.
 type clientConnection struct {
 	peer   *peer
-	lane   int
+	slot   int
 	ctx    context.Context // ends in closeLocked
 	cancel context.CancelFunc
 	socket socket
@@ -124,7 +124,7 @@ func (c *clientConnection) cancelCall(callID uint64) bool {
 	_, isOutstanding := c.calls[callID]
 	delete(c.calls, callID)
 	if isOutstanding && !c.writer.withdraw(callID) {
-		c.peer.useLaneLocked(c.lane).writer.enqueue(allocateFrame(frameHeader{kind: kindCancel, callID: callID}))
+		c.peer.useSlotLocked(c.slot).writer.enqueue(allocateFrame(frameHeader{kind: kindCancel, callID: callID}))
 	}
 	c.peer.mutex.Unlock()
 	c.writer.flush()
@@ -146,7 +146,7 @@ func (c *clientConnection) fail(cause error) {
 }
 
 func (c *clientConnection) closeLocked(cause error) {
-	c.peer.lanes[c.lane] = nil
+	c.peer.slots[c.slot] = nil
 	c.cancel()
 	for _, callID := range c.writer.stop() {
 		// A faulty server can answer a request that is still in the queue.

@@ -88,14 +88,14 @@ func (p *peer) handleTick() {
 		p.wasUsed, p.lastUseTime = false, now
 	}
 	isBusy := p.checkConnectionsLocked(now)
-	hasConnection := p.lanes != [laneCount]*clientConnection{}
+	hasConnection := p.slots != [slotCount]*clientConnection{}
 	if !hasConnection && now.Sub(p.lastUseTime) >= idleTimeout {
 		p.removeLocked()
 		return
 	}
 	if !hasConnection && p.failure != nil {
 		if p.probeDelayTicks--; p.probeDelayTicks < 0 {
-			p.useLaneLocked(int(ClassRequest))
+			p.useSlotLocked(int(ClassRequest))
 		}
 	}
 	if p.isMonitored = isBusy || p.failure != nil; p.isMonitored {
@@ -108,7 +108,7 @@ func (p *peer) handleTick() {
 // getIdleDelayLocked returns the time until the next tick while no connection is busy, so that every call is a long poll.
 func (p *peer) getIdleDelayLocked(now time.Time) time.Duration {
 	delay := idleTimeout
-	for _, connection := range p.lanes {
+	for _, connection := range p.slots {
 		if connection != nil && len(connection.calls) > 0 {
 			delay = min(delay, longPollPingInterval-now.Sub(connection.lastBusyTime))
 		}
@@ -119,7 +119,7 @@ func (p *peer) getIdleDelayLocked(now time.Time) time.Duration {
 // checkConnectionsLocked reports whether any connection expects bytes from the peer.
 func (p *peer) checkConnectionsLocked(now time.Time) (isBusy bool) {
 	hasReceived := false
-	for _, connection := range p.lanes {
+	for _, connection := range p.slots {
 		if connection != nil {
 			connectionIsBusy, connectionHasReceived := connection.checkLivenessLocked(now)
 			isBusy, hasReceived = isBusy || connectionIsBusy, hasReceived || connectionHasReceived

@@ -7,18 +7,18 @@ import (
 	"time"
 )
 
-// A lane is the position of a connection in its peer. Control and request have
-// one lane each. Bulk has several, because one TLS connection is limited to one
+// A slot is the position of a connection in its peer. Control and request have
+// one slot each. Bulk has several, because one TLS connection is limited to one
 // core in each direction.
 //
-// Bulk calls with a request attachment have their own lanes. A server that is
+// Bulk calls with a request attachment have their own slots. A server that is
 // out of attachment memory stops reading those, and the handlers that hold that
 // memory may be waiting for a download.
 const (
-	bulkLaneCount     = 4
-	firstDownloadLane = int(ClassBulk)
-	firstUploadLane   = firstDownloadLane + bulkLaneCount
-	laneCount         = firstUploadLane + bulkLaneCount
+	bulkSlotCount     = 4
+	firstDownloadSlot = int(ClassBulk)
+	firstUploadSlot   = firstDownloadSlot + bulkSlotCount
+	slotCount         = firstUploadSlot + bulkSlotCount
 )
 
 // peer is a Client's state for one address.
@@ -28,8 +28,8 @@ type peer struct {
 
 	// mutex guards the fields below, and those of the connections that say so.
 	mutex sync.Mutex
-	// lanes holds the open and the opening connections.
-	lanes [laneCount]*clientConnection
+	// slots holds the open and the opening connections.
+	slots [slotCount]*clientConnection
 	// failure is non-nil while the peer is unreachable. The only connection is then the probe.
 	failure error
 	// isRemoved is true once the peer has left client.peers. It then has no connection and no timer.
@@ -37,42 +37,42 @@ type peer struct {
 	livenessState
 }
 
-// selectLaneLocked returns the lane with the fewest calls. It prefers low
+// selectSlotLocked returns the slot with the fewest calls. It prefers low
 // indexes, so that a sequential caller uses only one connection.
-func (p *peer) selectLaneLocked(class Class, hasAttachment bool) int {
+func (p *peer) selectSlotLocked(class Class, hasAttachment bool) int {
 	if class != ClassBulk {
 		return int(class)
 	}
-	firstLane := firstDownloadLane
+	firstSlot := firstDownloadSlot
 	if hasAttachment {
-		firstLane = firstUploadLane
+		firstSlot = firstUploadSlot
 	}
-	bestLane := firstLane
-	for lane := firstLane; lane < firstLane+bulkLaneCount; lane++ {
-		if p.countCallsLocked(lane) < p.countCallsLocked(bestLane) {
-			bestLane = lane
+	bestSlot := firstSlot
+	for slot := firstSlot; slot < firstSlot+bulkSlotCount; slot++ {
+		if p.countCallsLocked(slot) < p.countCallsLocked(bestSlot) {
+			bestSlot = slot
 		}
 	}
-	return bestLane
+	return bestSlot
 }
 
-func (p *peer) countCallsLocked(lane int) int {
-	if p.lanes[lane] == nil {
+func (p *peer) countCallsLocked(slot int) int {
+	if p.slots[slot] == nil {
 		return 0
 	}
-	return len(p.lanes[lane].calls)
+	return len(p.slots[slot].calls)
 }
 
-// useLaneLocked returns the connection of lane for the caller to write to, and starts to open it if necessary.
-func (p *peer) useLaneLocked(lane int) *clientConnection {
-	connection := p.lanes[lane]
+// useSlotLocked returns the connection of slot for the caller to write to, and starts to open it if necessary.
+func (p *peer) useSlotLocked(slot int) *clientConnection {
+	connection := p.slots[slot]
 	if connection == nil {
-		connection = &clientConnection{peer: p, lane: lane, writer: newFrameWriter(), calls: map[uint64]outstandingCall{}}
+		connection = &clientConnection{peer: p, slot: slot, writer: newFrameWriter(), calls: map[uint64]outstandingCall{}}
 		connection.ctx, connection.cancel = context.WithCancel(context.Background())
 		if name := p.client.name; name != "" {
 			connection.writer.enqueue(encodeTextFrame(kindClientName, 0, name))
 		}
-		p.lanes[lane] = connection
+		p.slots[slot] = connection
 		p.client.goroutines.Go(connection.run)
 	}
 	connection.hasUnansweredFrame = true
@@ -107,7 +107,7 @@ func (p *peer) markUnreachableLocked(cause error) {
 }
 
 func (p *peer) closeConnectionsLocked(cause error) {
-	for _, connection := range p.lanes {
+	for _, connection := range p.slots {
 		if connection != nil {
 			connection.closeLocked(cause)
 		}

@@ -388,8 +388,8 @@ type JoinRequest struct {
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	// public_key is in PKIX form.
 	PublicKey []byte `protobuf:"bytes,5,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	// applicant_time is the clock of the joining machine, in seconds since the Unix epoch.
-	ApplicantTime int64 `protobuf:"varint,6,opt,name=applicant_time,json=applicantTime,proto3" json:"applicant_time,omitempty"`
+	// request_time is the clock of the joining machine, in seconds since the Unix epoch.
+	RequestTime   int64 `protobuf:"varint,6,opt,name=request_time,json=requestTime,proto3" json:"request_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,9 +459,9 @@ func (x *JoinRequest) GetPublicKey() []byte {
 	return nil
 }
 
-func (x *JoinRequest) GetApplicantTime() int64 {
+func (x *JoinRequest) GetRequestTime() int64 {
 	if x != nil {
-		return x.ApplicantTime
+		return x.RequestTime
 	}
 	return 0
 }
@@ -825,15 +825,15 @@ const file_internal_net_wire_access_proto_rawDesc = "" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x123\n" +
 	"\x15authority_fingerprint\x18\x03 \x01(\fR\x14authorityFingerprint\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12\x1c\n" +
-	"\taddresses\x18\x05 \x03(\tR\taddresses\"\xbf\x01\n" +
+	"\taddresses\x18\x05 \x03(\tR\taddresses\"\xbb\x01\n" +
 	"\vJoinRequest\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\x06R\atokenId\x12!\n" +
 	"\ftoken_secret\x18\x02 \x01(\fR\vtokenSecret\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x05 \x01(\fR\tpublicKey\x12%\n" +
-	"\x0eapplicant_time\x18\x06 \x01(\x03R\rapplicantTime\"<\n" +
+	"public_key\x18\x05 \x01(\fR\tpublicKey\x12!\n" +
+	"\frequest_time\x18\x06 \x01(\x03R\vrequestTime\"<\n" +
 	"\x13CheckAccessResponse\x12%\n" +
 	"\x0elive_addresses\x18\x01 \x03(\tR\rliveAddresses\"-\n" +
 	"\fRenewRequest\x12\x1d\n" +

@@ -171,7 +171,7 @@ func (m *JoinRequest) CloneVT() *JoinRequest {
 	r.TokenId = m.TokenId
 	r.Name = m.Name
 	r.Address = m.Address
-	r.ApplicantTime = m.ApplicantTime
+	r.RequestTime = m.RequestTime
 	if rhs := m.TokenSecret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -677,8 +677,8 @@ func (m *JoinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ApplicantTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApplicantTime))
+	if m.RequestTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestTime))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -1179,8 +1179,8 @@ func (m *JoinRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ApplicantTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ApplicantTime))
+	if m.RequestTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2277,9 +2277,9 @@ func (m *JoinRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ApplicantTime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestTime", wireType)
 			}
-			m.ApplicantTime = 0
+			m.RequestTime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2289,7 +2289,7 @@ func (m *JoinRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ApplicantTime |= int64(b&0x7F) << shift
+				m.RequestTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -70,7 +70,7 @@ type ConditionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// sees_majority is false on a node that reaches at most half of the nodes that have not left.
 	SeesMajority bool `protobuf:"varint,1,opt,name=sees_majority,json=seesMajority,proto3" json:"sees_majority,omitempty"`
-	// The following four fields are a replication.Fitness.
+	// The following four fields are a replication.NodeHealth.
 	ClockOffsetNanoseconds int64 `protobuf:"varint,2,opt,name=clock_offset_nanoseconds,json=clockOffsetNanoseconds,proto3" json:"clock_offset_nanoseconds,omitempty"`
 	SyncLatencyNanoseconds int64 `protobuf:"varint,3,opt,name=sync_latency_nanoseconds,json=syncLatencyNanoseconds,proto3" json:"sync_latency_nanoseconds,omitempty"`
 	IsClockSkewed          bool  `protobuf:"varint,4,opt,name=is_clock_skewed,json=isClockSkewed,proto3" json:"is_clock_skewed,omitempty"`

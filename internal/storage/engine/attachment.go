@@ -59,7 +59,7 @@ func (e *Engine) Attach(data []byte) (Attachment, error) {
 // ReadAttachment returns the verified bytes of attachment. It reports damage to Config.OnCorruption.
 func (e *Engine) ReadAttachment(attachment Attachment) ([]byte, error) {
 	data, err := e.readAttachment(attachment)
-	if isDamage(err) {
+	if isCorruption(err) {
 		e.reportCorruption(e.config.Directory, err)
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}

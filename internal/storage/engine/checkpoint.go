@@ -72,13 +72,13 @@ func (c *checkpointer) releaseSegments() error {
 	return e.log.Release(flushed.getLogStart())
 }
 
-// writeCheckpoint holds every lane, so that no batch is between the log and Pebble.
+// writeCheckpoint holds every commit slot, so that no batch is between the log and Pebble.
 func (c *checkpointer) writeCheckpoint() error {
 	e := c.engine
 	var operationCount uint64
-	for range laneCount {
-		held := <-e.lanes
-		defer func() { e.lanes <- held }()
+	for range commitSlotCount {
+		held := <-e.commitSlots
+		defer func() { e.commitSlots <- held }()
 		operationCount, held.operationCount = operationCount+held.operationCount, 0
 	}
 	// An attachment that this misses is after replayStart.

@@ -10,23 +10,23 @@ import (
 	"github.com/nereidfs/nereid/internal/storage/wal"
 )
 
-// The first byte of a record in the write-ahead log is attachmentTag, or the lane of a batch.
+// The first byte of a record in the write-ahead log is attachmentTag, or the commit slot of a batch.
 const (
-	laneCount     = 16
-	attachmentTag = 0xff
+	commitSlotCount = 16
+	attachmentTag   = 0xff
 )
 
-// lane lets one batch at a time enter the log and then Pebble. The batch stores its
-// position under the lane's key, so recovery knows which batches of the lane were
-// flushed. One lane would suffice, and would serialize all insertions into the memtable.
-type lane struct {
+// commitSlot lets one batch at a time enter the log and then Pebble. The batch stores its
+// position under the commit slot's key, so recovery knows which batches of the commit slot were
+// flushed. One commit slot would suffice, and would serialize all insertions into the memtable.
+type commitSlot struct {
 	index byte
-	// operationCount is the number of operations that the lane has committed since the last checkpoint.
+	// operationCount is the number of operations that the commit slot has committed since the last checkpoint.
 	operationCount uint64
 }
 
-func encodeLaneKey(laneIndex byte) []byte {
-	return []byte{byte(TableEngine), 'l', laneIndex}
+func encodeCommitSlotKey(slotIndex byte) []byte {
+	return []byte{byte(TableEngine), 'l', slotIndex}
 }
 
 // Apply commits batch. It replaces batch.Commit, which would bypass the write-ahead log.
@@ -46,8 +46,8 @@ func (e *Engine) ApplyDerived(batch *pebble.Batch, sources []Source) error {
 	}
 	tag := []byte{0}
 	parts := encodeDelta([][]byte{tag}, batch.Repr(), sources)
-	current := <-e.lanes
-	defer func() { e.lanes <- current }()
+	current := <-e.commitSlots
+	defer func() { e.commitSlots <- current }()
 	tag[0] = current.index
 	position, err := e.appendRecord(parts...)
 	if err != nil {
@@ -69,8 +69,8 @@ func (e *Engine) appendRecord(parts ...[]byte) (wal.Position, error) {
 	return e.log.Append(parts...)
 }
 
-func (e *Engine) applyLogged(batch *pebble.Batch, laneIndex byte, position wal.Position) error {
-	if err := batch.Set(encodeLaneKey(laneIndex), binary.BigEndian.AppendUint64(nil, uint64(position)), nil); err != nil {
+func (e *Engine) applyLogged(batch *pebble.Batch, slotIndex byte, position wal.Position) error {
+	if err := batch.Set(encodeCommitSlotKey(slotIndex), binary.BigEndian.AppendUint64(nil, uint64(position)), nil); err != nil {
 		return err
 	}
 	return e.DB.Apply(batch, pebble.NoSync)
@@ -117,14 +117,14 @@ func (e *Engine) Sync() error {
 // replayLog commits the logged batches that Pebble had not flushed.
 func (e *Engine) replayLog(flushed checkpoint) error {
 	e.firstAttachment.Store(uint64(flushed.firstAttachment))
-	var flushedPositions [laneCount]wal.Position
-	for index := range byte(laneCount) {
-		if err := e.readFlushedPositions(encodeLaneKey(index), &flushedPositions[index]); err != nil {
+	var flushedPositions [commitSlotCount]wal.Position
+	for index := range byte(commitSlotCount) {
+		if err := e.readFlushedPositions(encodeCommitSlotKey(index), &flushedPositions[index]); err != nil {
 			return err
 		}
 	}
 	err := e.log.Recover(flushed.replayStart, func(position wal.Position, record []byte) error {
-		if len(record) == 0 || record[0] >= laneCount && record[0] != attachmentTag {
+		if len(record) == 0 || record[0] >= commitSlotCount && record[0] != attachmentTag {
 			return fmt.Errorf("%w: the record at position %#x has no valid tag", wal.ErrCorrupt, position)
 		}
 		if record[0] == attachmentTag {

@@ -65,8 +65,8 @@ type Engine struct {
 	stalls  stallMeter
 
 	log *wal.Log
-	// lanes holds the lanes that no commit is using.
-	lanes       chan *lane
+	// commitSlots holds the commit slots that no commit is using.
+	commitSlots chan *commitSlot
 	loggedBytes atomic.Uint64
 	// firstAttachment is a wal.Position at or before every attachment in use, or noAttachment.
 	firstAttachment atomic.Uint64
@@ -97,7 +97,7 @@ func Open(config Config) (*Engine, error) {
 	engine := &Engine{
 		config:           config,
 		lock:             lock,
-		lanes:            make(chan *lane, laneCount),
+		commitSlots:      make(chan *commitSlot, commitSlotCount),
 		admission:        newAdmission(memTableBytes),
 		syncSignal:       newSignal(),
 		checkpointSignal: newSignal(),
@@ -115,7 +115,7 @@ func Open(config Config) (*Engine, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	if err := engine.recoverState(); err != nil {
-		if isDamage(err) {
+		if isCorruption(err) {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 		return nil, errors.Join(fmt.Errorf("open engine in %s: %w", config.Directory, err), lock.Close())
@@ -148,8 +148,8 @@ func (e *Engine) recoverState() (err error) {
 	if err == nil {
 		err = e.replayLog(flushed)
 	}
-	for index := range byte(laneCount) {
-		e.lanes <- &lane{index: index}
+	for index := range byte(commitSlotCount) {
+		e.commitSlots <- &commitSlot{index: index}
 	}
 	checkpoints := &checkpointer{engine: e}
 	if err == nil {
@@ -168,8 +168,8 @@ func (e *Engine) recoverState() (err error) {
 	return nil
 }
 
-// isDamage reports whether err is caused by the content or the absence of a file, and not by the environment.
-func isDamage(err error) bool {
+// isCorruption reports whether err is caused by the content or the absence of a file, and not by the environment.
+func isCorruption(err error) bool {
 	return pebble.IsCorruptionError(err) || record.IsInvalidRecord(err) || errors.Is(err, wal.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
 }
 

@@ -27,7 +27,7 @@ func (e *Engine) VerifyTables(pace func(tableBytes int64) error) error {
 		if err == nil || errors.Is(err, fs.ErrNotExist) {
 			continue // A compaction may have deleted the table.
 		}
-		if isDamage(err) {
+		if isCorruption(err) {
 			e.reportCorruption(path, err)
 		}
 		return fmt.Errorf("verify %s: %w", path, err)

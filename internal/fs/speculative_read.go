@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	guessCapacity      = 1 << 15
-	maxGuessDataLength = 256
+	speculativeReadCapacity  = 1 << 15
+	maxSpeculativeDataLength = 256
 )
 
 // storeKey is the comparable form of a key.
@@ -29,19 +29,19 @@ func makeEntryKey(directory uint64, name string) storeKey {
 
 func (k storeKey) buildRead() *wire.Read { return kvclient.ReadKey(k.group, []byte(k.key)) }
 
-// guessCache holds recently seen values, nil for an absent key. Any of them may
+// speculativeReadCache holds recently seen values, nil for an absent key. Any of them may
 // be stale, so none reaches a caller before a condition or a read has confirmed it.
-type guessCache struct {
+type speculativeReadCache struct {
 	values *lru.Cache[storeKey, *wire.Value]
 	kv     *kvclient.Client
 }
 
-func newGuessCache(client *kvclient.Client) *guessCache {
-	values, _ := lru.New[storeKey, *wire.Value](guessCapacity) // Only a non-positive capacity fails.
-	return &guessCache{values: values, kv: client}
+func newSpeculativeReadCache(client *kvclient.Client) *speculativeReadCache {
+	values, _ := lru.New[storeKey, *wire.Value](speculativeReadCapacity) // Only a non-positive capacity fails.
+	return &speculativeReadCache{values: values, kv: client}
 }
 
-func (c *guessCache) findValue(key storeKey) (value *wire.Value, isKnown bool) {
+func (c *speculativeReadCache) findValue(key storeKey) (value *wire.Value, isKnown bool) {
 	var leased [1]*wire.Value
 	if c.kv.GetLeased(key.group, leased[:], []byte(key.key)) {
 		return leased[0], true
@@ -50,8 +50,8 @@ func (c *guessCache) findValue(key storeKey) (value *wire.Value, isKnown bool) {
 }
 
 // recordValue keeps value, which must not change afterwards.
-func (c *guessCache) recordValue(key storeKey, value *wire.Value) {
-	if len(value.GetData()) > maxGuessDataLength {
+func (c *speculativeReadCache) recordValue(key storeKey, value *wire.Value) {
+	if len(value.GetData()) > maxSpeculativeDataLength {
 		c.values.Remove(key)
 		return
 	}
@@ -59,7 +59,7 @@ func (c *guessCache) recordValue(key storeKey, value *wire.Value) {
 }
 
 // recordMutations keeps the results of unguarded puts and deletes that committed at timestamp.
-func (c *guessCache) recordMutations(mutations []*wire.Operation, timestamp int64) {
+func (c *speculativeReadCache) recordMutations(mutations []*wire.Operation, timestamp int64) {
 	for _, operation := range mutations {
 		key := makeStoreKey(operation.Group, operation.Key)
 		switch put := operation.GetPut(); {

@@ -11,41 +11,41 @@ import (
 )
 
 const (
-	// A fold reads one window and the start of the next, so that the syncs of
-	// writers wait behind few payloads. It reads foldPageBytes while the file has over foldBacklogBytes inline.
-	smallFoldPageBytes = pieceSize + pieceSize/8
-	foldPageBytes      = 4 << 20
-	foldBacklogBytes   = 4 * foldPageBytes
-	// maxFoldPageCount limits one fold, so that a busy file yields its slot to others.
-	maxFoldPageCount = 64
+	// A compaction reads one window and the start of the next, so that the syncs of
+	// writers wait behind few payloads. It reads compactionPageBytes while the file has over compactionBacklogBytes inline.
+	smallCompactionPageBytes = pieceSize + pieceSize/8
+	compactionPageBytes      = 4 << 20
+	compactionBacklogBytes   = 4 * compactionPageBytes
+	// maxCompactionPageCount limits one compaction, so that a busy file yields its slot to others.
+	maxCompactionPageCount = 64
 	// A tail that stays inline is joined into one extent once it has more than maxTailCount.
 	maxTailCount = 64
 )
 
-// foldState carries one file's progress from a fold to the next. Losing it costs only time.
-type foldState struct {
+// compactionState carries one file's progress from a compaction to the next. Losing it costs only time.
+type compactionState struct {
 	// sources makes consecutive folds of a growing file join into one extent.
 	sources sourceAllocator
-	// cursor is the offset at which the next fold looks for inline extents.
+	// cursor is the offset at which the next compaction looks for inline extents.
 	cursor int64
 	// lastUsed is guarded by maintainer.mutex.
 	lastUsed time.Time
 }
 
-// foldFile moves the inline extents from state.cursor to the end of the file into intents.
-func (s *Store) foldFile(ctx context.Context, inode uint64, state *foldState) error {
-	pageBytes := uint32(smallFoldPageBytes)
-	for range maxFoldPageCount {
+// compactInlineExtents moves the inline extents from state.cursor to the end of the file into intents.
+func (s *Store) compactInlineExtents(ctx context.Context, inode uint64, state *compactionState) error {
+	pageBytes := uint32(smallCompactionPageBytes)
+	for range maxCompactionPageCount {
 		results, err := s.kv.Read(ctx, buildExtentRead(inode, &wire.ExtentScan{Offset: state.cursor, EndOffset: MaxFileSize, ByteLimit: pageBytes}))
 		if err != nil || !isAlive(results[0].Value) {
 			return err
 		}
 		page := results[0]
-		if page.Value.GetField(wire.ExtentFieldInlineBytes) > foldBacklogBytes {
-			pageBytes = foldPageBytes
+		if page.Value.GetField(wire.ExtentFieldInlineBytes) > compactionBacklogBytes {
+			pageBytes = compactionPageBytes
 		}
-		spans, tail := planFold(page.Extents)
-		operations, err := s.buildFoldEpilogue(ctx, inode, page, tail)
+		spans, tail := planCompaction(page.Extents)
+		operations, err := s.buildCompactionEpilogue(ctx, inode, page, tail)
 		if err != nil {
 			return err
 		}
@@ -65,10 +65,10 @@ func (s *Store) foldFile(ctx context.Context, inode uint64, state *foldState) er
 	return nil
 }
 
-// planFold returns the spans to stage, and the possibly empty tail of extents
+// planCompaction returns the spans to stage, and the possibly empty tail of extents
 // that stays inline. The tail is the inline end of the last window. It waits
-// for the writer to fill that window, unless it is large and nothing else is to fold.
-func planFold(extents []*wire.Extent) (spans []span, tail span) {
+// for the writer to fill that window, unless it is large and nothing else is to compact.
+func planCompaction(extents []*wire.Extent) (spans []span, tail span) {
 	if len(extents) == 0 {
 		return nil, span{}
 	}
@@ -86,17 +86,17 @@ func planFold(extents []*wire.Extent) (spans []span, tail span) {
 		body[lastIndex] = body[lastIndex].Slice(0, tail.offset)
 	}
 	spans = planRewrite(body, isInline)
-	if len(spans) == 0 && tail.endOffset-tail.offset > foldBytes {
+	if len(spans) == 0 && tail.endOffset-tail.offset > compactionBytes {
 		return []span{tail}, span{endOffset, endOffset}
 	}
 	return spans, tail
 }
 
-// buildFoldEpilogue returns the operations that join a fragmented tail and,
+// buildCompactionEpilogue returns the operations that join a fragmented tail and,
 // after the last page, unmark the header.
-func (s *Store) buildFoldEpilogue(ctx context.Context, inode uint64, page *wire.ReadResult, tail span) ([]*wire.Operation, error) {
+func (s *Store) buildCompactionEpilogue(ctx context.Context, inode uint64, page *wire.ReadResult, tail span) ([]*wire.Operation, error) {
 	var operations []*wire.Operation
-	if length := tail.endOffset - tail.offset; length <= foldBytes && len(findOverlapping(page.Extents, tail.offset, tail.endOffset)) > maxTailCount {
+	if length := tail.endOffset - tail.offset; length <= compactionBytes && len(findOverlapping(page.Extents, tail.offset, tail.endOffset)) > maxTailCount {
 		joined := &wire.Extent{Offset: tail.offset, Length: length, Data: make([]byte, length)}
 		if err := s.readExtents(ctx, inode, page.Extents, joined.Data, tail.offset); err != nil {
 			return nil, err
@@ -107,7 +107,7 @@ func (s *Store) buildFoldEpilogue(ctx context.Context, inode uint64, page *wire.
 		// The guards are the negation of those with which writers set the mark, and
 		// the log orders both, so a header above a threshold is always marked.
 		operations = append(operations, kvclient.Check(inode, schema.StatKey()).WithoutMark().
-			WithGuards(kvclient.FieldAtMost(wire.ExtentFieldInlineBytes, foldBytes), kvclient.FieldAtMost(wire.ExtentFieldInlineCount, foldCount)))
+			WithGuards(kvclient.FieldAtMost(wire.ExtentFieldInlineBytes, compactionBytes), kvclient.FieldAtMost(wire.ExtentFieldInlineCount, compactionCount)))
 	}
 	return operations, nil
 }
