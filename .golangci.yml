@@ -132,6 +132,10 @@ linters:
             - github.com/nereidfs/nereid/internal/net/rpc
             - github.com/nereidfs/nereid/internal/fs
             - github.com/nereidfs/nereid/internal/cluster/connection
+        pebble:
+          files: ["$all", "!**/internal/storage/**"]
+          deny:
+            - { pkg: github.com/cockroachdb/pebble, desc: use internal/storage/engine or internal/storage/vfs }
         # The order within each group.
         net-level-1:
           files: ["**/internal/net/wire/**", "**/internal/net/certificate/**", "!$test"]

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/storage/vfs"
 )
 
 // copyWarningInterval is the period of the warning that a copied directory is unconfirmed.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
@@ -15,11 +13,11 @@ import (
 const identityKey = string(engine.TableNode) + "identity"
 
 // loadOrCreateIdentity draws a node ID if the engine has none.
-func loadOrCreateIdentity(engine *engine.Engine, fingerprint string) (*wire.NodeIdentity, error) {
-	value, closer, err := engine.Get([]byte(identityKey))
-	if errors.Is(err, pebble.ErrNotFound) {
+func loadOrCreateIdentity(db *engine.Engine, fingerprint string) (*wire.NodeIdentity, error) {
+	value, closer, err := db.Get([]byte(identityKey))
+	if errors.Is(err, engine.ErrNotFound) {
 		identity := &wire.NodeIdentity{NodeId: max(rand.Uint64(), 1), DirectoryFingerprint: fingerprint}
-		return identity, saveIdentity(engine, identity)
+		return identity, saveIdentity(db, identity)
 	}
 	identity := &wire.NodeIdentity{}
 	if err == nil {
@@ -31,10 +29,10 @@ func loadOrCreateIdentity(engine *engine.Engine, fingerprint string) (*wire.Node
 	return identity, nil
 }
 
-func saveIdentity(engine *engine.Engine, identity *wire.NodeIdentity) error {
+func saveIdentity(db *engine.Engine, identity *wire.NodeIdentity) error {
 	value, err := identity.MarshalVT()
 	if err == nil {
-		err = engine.Set([]byte(identityKey), value, pebble.Sync)
+		err = db.Set([]byte(identityKey), value, engine.Sync)
 	}
 	if err != nil {
 		return fmt.Errorf("save the node's identity: %w", err)

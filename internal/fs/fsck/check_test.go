@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -225,7 +224,7 @@ func TestReplicasAreCompared(t *testing.T) {
 		disk := f.cluster.GetDisk(followerIndex)
 		db, err := engine.Open(engine.Config{FS: disk.FS, Directory: disk.FS.PathJoin(disk.Directory, "store", "engine"), Logger: f.cluster.GetLogger()})
 		require.NoError(t, err)
-		require.NoError(t, db.Delete(engine.EncodeKey(engine.TableLatest, f.small, f.findExtentKey(f.small)), pebble.Sync))
+		require.NoError(t, db.Delete(engine.EncodeKey(engine.TableLatest, f.small, f.findExtentKey(f.small)), engine.Sync))
 		require.NoError(t, db.Close())
 		f.cluster.RestartNode(followerIndex)
 		f.cluster.WaitUntil("every replica answers", func() bool {

@@ -7,12 +7,11 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // errReplicaBehind reports a read at a timestamp that the replica's log has not reached.
@@ -52,7 +51,7 @@ func (r *rangeServer) retryReadUntilUnlocked(ctx context.Context, tryRead func()
 
 func (r *rangeServer) tryReadSnapshot(ctx context.Context, request snapshotRequest, read func(*mvcc.Reader)) (timestamp int64, conflict *machine.Lock, err error) {
 	defer slowlog.BeginStep().End(ctx, "confirm leadership and read keys")
-	var snapshot *pebble.Snapshot
+	var snapshot *engine.Snapshot
 	closeSnapshot := func() {
 		if snapshot != nil {
 			// Closing a snapshot cannot fail.

@@ -5,10 +5,9 @@ import (
 	"errors"
 	"math/bits"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // The split size of data ranges grows with the data until it reaches maxDataSplitBytes, so that a node
@@ -50,7 +49,7 @@ func (r *rangeServer) planSplit(descriptor *wire.RangeDescriptor, limits sweepLi
 func (r *rangeServer) measureAndSplit(ctx context.Context) error {
 	var descriptor *wire.RangeDescriptor
 	var state *wire.RangeState
-	var snapshot *pebble.Snapshot
+	var snapshot *engine.Snapshot
 	err := r.replica.View(func(current *wire.RangeDescriptor) error {
 		descriptor, state, snapshot = current, r.GetState().CloneVT(), r.store.engine.NewSnapshot()
 		return nil

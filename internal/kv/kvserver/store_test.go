@@ -369,7 +369,7 @@ func TestCompareReplicasFindsDivergentRow(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, differences)
 
-		require.NoError(t, cluster.GetStore(1).GetEngine().Delete(engine.EncodeKey(engine.TableLatest, getGroup(1), testKey), nil))
+		require.NoError(t, cluster.GetStore(1).GetEngine().Delete(engine.EncodeKey(engine.TableLatest, getGroup(1), testKey), engine.Sync))
 		differences, err = snapshot.CompareReplicas(t.Context(), 4)
 		require.NoError(t, err)
 		require.NotEmpty(t, differences)

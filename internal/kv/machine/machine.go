@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -38,7 +36,7 @@ type Result struct {
 
 // Machine is the state machine of one replica.
 type Machine struct {
-	engine     pebble.Reader
+	engine     engine.Reader
 	references mvcc.ReferenceCounter
 
 	descriptor *wire.RangeDescriptor
@@ -53,7 +51,7 @@ type Machine struct {
 }
 
 // New returns a machine that is usable after Load.
-func New(engine pebble.Reader, references mvcc.ReferenceCounter) *Machine {
+func New(engine engine.Reader, references mvcc.ReferenceCounter) *Machine {
 	return &Machine{engine: engine, references: references}
 }
 
@@ -82,7 +80,7 @@ func (m *Machine) Load(descriptor *wire.RangeDescriptor, encodedState []byte) er
 }
 
 // Apply evaluates one wire.Command and returns a *Result. An error means that the replica's storage failed.
-func (m *Machine) Apply(batch *pebble.Batch, descriptor *wire.RangeDescriptor, encodedCommand []byte) (any, error) {
+func (m *Machine) Apply(batch *engine.Batch, descriptor *wire.RangeDescriptor, encodedCommand []byte) (any, error) {
 	// The keys and data of command alias the log entry, which is immutable.
 	command := &wire.Command{}
 	if err := command.UnmarshalVTUnsafe(encodedCommand); err != nil {
@@ -126,7 +124,7 @@ func (m *Machine) GetState() *wire.RangeState {
 // evaluation is the context of one command.
 type evaluation struct {
 	*Machine
-	batch  *pebble.Batch
+	batch  *engine.Batch
 	writer *mvcc.Writer
 	group  uint64
 	err    error

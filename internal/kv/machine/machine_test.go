@@ -2,17 +2,17 @@ package machine
 
 import (
 	"bytes"
+	"log/slog"
 	"math"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/storage/vfs"
 )
 
 const (
@@ -26,18 +26,18 @@ var counterKey = []byte("counter")
 type testRange struct {
 	*Machine
 	t      *testing.T
-	engine *pebble.DB
+	engine *engine.Engine
 }
 
 func newTestRange(t *testing.T) *testRange {
-	engine, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	db, err := engine.Open(engine.Config{FS: vfs.NewMem(), Directory: "/engine", CacheBytes: engine.MinCacheBytes, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, engine.Close()) })
-	return loadRange(t, engine, &wire.RangeDescriptor{LastGroup: 99}, nil)
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	return loadRange(t, db, &wire.RangeDescriptor{LastGroup: 99}, nil)
 }
 
-func loadRange(t *testing.T, engine *pebble.DB, descriptor *wire.RangeDescriptor, state []byte) *testRange {
-	r := &testRange{Machine: New(engine, nil), t: t, engine: engine}
+func loadRange(t *testing.T, db *engine.Engine, descriptor *wire.RangeDescriptor, state []byte) *testRange {
+	r := &testRange{Machine: New(db, nil), t: t, engine: db}
 	require.NoError(t, r.Load(descriptor, state))
 	return r
 }
@@ -50,12 +50,12 @@ func (r *testRange) apply(command *wire.Command) *Result {
 	command.Group = group
 	encoded, err := command.MarshalVT()
 	require.NoError(r.t, err)
-	batch := r.engine.NewIndexedBatch()
+	batch := r.engine.NewIndexedBatch(0)
 	original := bytes.Clone(encoded)
 	result, err := r.Apply(batch, r.descriptor, encoded)
 	require.NoError(r.t, err)
 	require.Equal(r.t, original, encoded, "Apply modified the log entry")
-	require.NoError(r.t, r.engine.Apply(batch, pebble.NoSync))
+	require.NoError(r.t, r.engine.Apply(batch, engine.NoSync))
 	require.NoError(r.t, r.Load(r.descriptor, r.EncodeState()))
 	return result.(*Result)
 }
@@ -266,7 +266,7 @@ func TestCollectionAfterSplitSparesRowsOfOtherHalf(t *testing.T) {
 	r := newTestRange(t)
 	r.commitOperations(newID(1), newIncrement())
 	outcomeKey := encodeRequestKey(engine.TableRecord, group+1, newID(2))
-	require.NoError(t, r.engine.Set(outcomeKey, nil, pebble.NoSync))
+	require.NoError(t, r.engine.Set(outcomeKey, nil, engine.NoSync))
 	left := loadRange(t, r.engine, &wire.RangeDescriptor{LastGroup: group, Generation: 1}, r.EncodeSplitState())
 	left.collectAll()
 	require.Equal(t, 1, r.countRows(engine.TableRecord))

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
@@ -21,7 +19,7 @@ func (m *Machine) GetOutcome(group uint64, id *wire.RequestID) (*wire.Outcome, e
 	return m.readOutcome(m.engine, group, id)
 }
 
-func (m *Machine) readOutcome(source pebble.Reader, group uint64, id *wire.RequestID) (*wire.Outcome, error) {
+func (m *Machine) readOutcome(source engine.Reader, group uint64, id *wire.RequestID) (*wire.Outcome, error) {
 	if record := m.commitRecords[id.GetKey()]; record != nil {
 		return &wire.Outcome{Status: wire.Outcome_COMMITTED, Timestamp: record.Timestamp}, nil
 	}
@@ -29,7 +27,7 @@ func (m *Machine) readOutcome(source pebble.Reader, group uint64, id *wire.Reque
 		return m.inferOutcome(id), nil
 	}
 	encoded, closer, err := source.Get(encodeRequestKey(engine.TableRecord, group, id))
-	if errors.Is(err, pebble.ErrNotFound) {
+	if errors.Is(err, engine.ErrNotFound) {
 		return m.inferOutcome(id), nil
 	} else if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"log/slog"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -9,13 +10,12 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/storage/vfs"
 )
 
 const testGroup = 7
@@ -24,17 +24,17 @@ const testGroup = 7
 type testStore struct {
 	cache     Cache
 	t         *testing.T
-	engine    *pebble.DB
+	engine    *engine.Engine
 	timestamp int64
 	sizeBytes int64
 	holders   map[string]wire.PayloadID
 }
 
 func newTestStore(t *testing.T) *testStore {
-	engine, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	db, err := engine.Open(engine.Config{FS: vfs.NewMem(), Directory: "/engine", CacheBytes: engine.MinCacheBytes, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, engine.Close()) })
-	return &testStore{t: t, engine: engine, holders: map[string]wire.PayloadID{}}
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	return &testStore{t: t, engine: db, holders: map[string]wire.PayloadID{}}
 }
 
 func (s *testStore) IsHeld(uint64) bool { return true }
@@ -43,12 +43,12 @@ func (s *testStore) ObserveWrite(_ uint64, _ []byte, sizeDifference int64) {
 	s.sizeBytes += sizeDifference
 }
 
-func (s *testStore) AddReference(_ *pebble.Batch, reference *wire.PayloadReference, holder []byte) error {
+func (s *testStore) AddReference(_ *engine.Batch, reference *wire.PayloadReference, holder []byte) error {
 	s.holders[string(holder)] = reference.GetID()
 	return nil
 }
 
-func (s *testStore) RemoveReference(_ *pebble.Batch, reference *wire.PayloadReference, holder []byte) error {
+func (s *testStore) RemoveReference(_ *engine.Batch, reference *wire.PayloadReference, holder []byte) error {
 	require.Equal(s.t, reference.GetID(), s.holders[string(holder)])
 	delete(s.holders, string(holder))
 	return nil
@@ -59,11 +59,11 @@ func (s *testStore) mutate(operations ...*wire.Operation) []*wire.Value {
 		require.NoError(s.t, ValidateOperation(operation))
 	}
 	s.timestamp++
-	batch := s.engine.NewIndexedBatch()
+	batch := s.engine.NewIndexedBatch(0)
 	writer := NewWriter(batch, &s.cache, s, s, s.timestamp)
 	values := writer.Mutate(operations)
 	require.NoError(s.t, writer.Err())
-	require.NoError(s.t, s.engine.Apply(batch, pebble.NoSync))
+	require.NoError(s.t, s.engine.Apply(batch, engine.NoSync))
 	return values
 }
 

@@ -9,8 +9,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
@@ -39,7 +37,7 @@ func compareKeys(group uint64, key []byte, otherGroup uint64, otherKey []byte) i
 
 // Reader reads the versions that were current at one timestamp.
 type Reader struct {
-	source pebble.Reader
+	source engine.Reader
 	// timestamp is 0 for the latest versions.
 	timestamp int64
 	// cache is nil except in a Writer.
@@ -50,7 +48,7 @@ type Reader struct {
 }
 
 // NewReader returns a reader of source at timestamp, which is 0 for the latest versions.
-func NewReader(source pebble.Reader, timestamp int64) *Reader {
+func NewReader(source engine.Reader, timestamp int64) *Reader {
 	return &Reader{source: source, timestamp: timestamp}
 }
 
@@ -89,7 +87,7 @@ func (r *Reader) readLatest(group uint64, key []byte) *wire.Value {
 	r.keyCount++
 	encoded, closer, err := r.source.Get(engine.EncodeKey(engine.TableLatest, group, key))
 	if err != nil {
-		if !errors.Is(err, pebble.ErrNotFound) {
+		if !errors.Is(err, engine.ErrNotFound) {
 			r.recordError(err)
 		}
 		return nil
@@ -182,7 +180,7 @@ func (r *Reader) scanSuperseded(span Span) iter.Seq[*wire.Row] {
 		if len(span.EndKey) > 0 {
 			end = encodeHistoryKey(span.LastGroup, span.EndKey, 0)
 		}
-		r.useIterator(encodeHistoryKey(span.FirstGroup, span.FirstKey, 0), end, func(iterator *pebble.Iterator) {
+		r.useIterator(encodeHistoryKey(span.FirstGroup, span.FirstKey, 0), end, func(iterator *engine.Iterator) {
 			for isValid := iterator.First(); isValid; {
 				r.keyCount++
 				group, key, supersededTimestamp := DecodeHistoryKey(iterator.Key())
@@ -200,7 +198,7 @@ func (r *Reader) scanSuperseded(span Span) iter.Seq[*wire.Row] {
 // ScanEngine yields the engine rows in [start, end). Both slices are valid only until the next row.
 func (r *Reader) ScanEngine(start, end []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(engineKey, encoded []byte) bool) {
-		r.useIterator(start, end, func(iterator *pebble.Iterator) {
+		r.useIterator(start, end, func(iterator *engine.Iterator) {
 			for isValid := iterator.First(); isValid && r.err == nil; {
 				r.keyCount++
 				isValid = yield(iterator.Key(), iterator.Value()) && iterator.Next()
@@ -209,11 +207,11 @@ func (r *Reader) ScanEngine(start, end []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-func (r *Reader) useIterator(start, end []byte, use func(*pebble.Iterator)) {
+func (r *Reader) useIterator(start, end []byte, use func(*engine.Iterator)) {
 	if r.err != nil || bytes.Compare(start, end) >= 0 {
 		return
 	}
-	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	iterator, err := r.source.NewIterator(engine.Span{Start: start, End: end})
 	if err != nil {
 		r.recordError(err)
 		return

@@ -1,16 +1,14 @@
 package mvcc
 
 import (
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // ReferenceCounter is the part of the payload store that keeps payloads alive.
 type ReferenceCounter interface {
-	AddReference(batch *pebble.Batch, reference *wire.PayloadReference, holder []byte) error
-	RemoveReference(batch *pebble.Batch, reference *wire.PayloadReference, holder []byte) error
+	AddReference(batch *engine.Batch, reference *wire.PayloadReference, holder []byte) error
+	RemoveReference(batch *engine.Batch, reference *wire.PayloadReference, holder []byte) error
 }
 
 // Observer connects a Writer to the range that it writes.
@@ -24,7 +22,7 @@ type Observer interface {
 // Writer applies the mutations of one transaction to an indexed batch, and reads its own writes.
 type Writer struct {
 	Reader
-	batch      *pebble.Batch
+	batch      *engine.Batch
 	references ReferenceCounter
 	observer   Observer
 	// Timestamp is given to each new version. It must exceed that of the version before the transaction.
@@ -34,7 +32,7 @@ type Writer struct {
 }
 
 // NewWriter returns a writer at timestamp.
-func NewWriter(batch *pebble.Batch, cache *Cache, references ReferenceCounter, observer Observer, timestamp int64) *Writer {
+func NewWriter(batch *engine.Batch, cache *Cache, references ReferenceCounter, observer Observer, timestamp int64) *Writer {
 	return &Writer{Reader: Reader{source: batch, cache: cache}, batch: batch, references: references, observer: observer, Timestamp: timestamp}
 }
 
@@ -49,16 +47,12 @@ func (w *Writer) SetEngineRow(engineKey []byte, message Message) {
 	if w.err != nil {
 		return
 	}
-	deferred := w.batch.SetDeferred(len(engineKey), message.SizeVT())
-	copy(deferred.Key, engineKey)
-	_, err := message.MarshalToSizedBufferVT(deferred.Value)
-	w.recordError(err)
-	w.recordError(deferred.Finish())
+	w.recordError(w.batch.SetEncoded(engineKey, message.SizeVT(), message.MarshalToSizedBufferVT))
 }
 
 // DeleteEngineRow removes engineKey.
 func (w *Writer) DeleteEngineRow(engineKey []byte) {
-	w.recordError(w.batch.Delete(engineKey, nil))
+	w.recordError(w.batch.Delete(engineKey))
 }
 
 // writeVersion replaces previous, the current value of key, with value. Either is nil for an absent key.
@@ -87,7 +81,7 @@ func (w *Writer) writeRow(group uint64, key []byte, previous, value *wire.Value)
 	}
 	w.cache.storeValue(group, key, value)
 	if value.GetIsMarked() && !previous.GetIsMarked() {
-		w.recordError(w.batch.Set(engine.EncodeKey(engine.TableMark, group, key), nil, nil))
+		w.recordError(w.batch.Set(engine.EncodeKey(engine.TableMark, group, key), nil))
 	} else if previous.GetIsMarked() && !value.GetIsMarked() {
 		w.DeleteEngineRow(engine.EncodeKey(engine.TableMark, group, key))
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/bits"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
@@ -60,7 +59,7 @@ func (r *Replica) writeCommands(entries []*raftpb.Entry) (results []any, change 
 	for _, entry := range entries {
 		estimatedBytes += uint(len(entry.Data)) + applyOverheadBytes
 	}
-	batch := r.host.config.Engine.NewIndexedBatchWithSize(1 << bits.Len(estimatedBytes))
+	batch := r.host.config.Engine.NewIndexedBatch(1 << bits.Len(estimatedBytes))
 	defer batch.Close()
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
@@ -105,7 +104,7 @@ func (r *Replica) applyChange(entry *raftpb.Entry, change *wire.RaftEntryHeader)
 	case change.Range.Generation != r.GetDescriptor().Generation+1:
 		outcome = ErrDescriptorChanged
 		r.appliedIndex = entry.GetIndex()
-		err = r.host.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+		err = r.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
 			return writeAppliedState(batch, r.rangeID, r.appliedIndex, r.encodedState)
 		})
 	case change.RightRange != nil:

@@ -3,8 +3,6 @@ package replication
 import (
 	"log/slog"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -54,7 +52,7 @@ type StateMachine interface {
 	// the engine holds the rows. state is nil for a new range.
 	Load(descriptor *wire.RangeDescriptor, state []byte) error
 	// Apply must be deterministic. batch is indexed. command must not be modified.
-	Apply(batch *pebble.Batch, descriptor *wire.RangeDescriptor, command []byte) (result any, err error)
+	Apply(batch *engine.Batch, descriptor *wire.RangeDescriptor, command []byte) (result any, err error)
 	// EncodeState returns a new slice, which is stored with the applied index and carried in snapshots.
 	EncodeState() []byte
 	// EncodeSplitState returns the state with which both halves of a split begin.

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -40,11 +38,11 @@ func encodeCounterKey(prefix string, id uint64) []byte {
 }
 
 // readCounters returns the counters under prefix by the ID in their key.
-func readCounters(engine *engine.Engine, prefix string) (map[uint64]*wire.WriteCounter, error) {
+func readCounters(db *engine.Engine, prefix string) (map[uint64]*wire.WriteCounter, error) {
 	counters := map[uint64]*wire.WriteCounter{}
 	end := []byte(prefix)
 	end[len(end)-1]++
-	return counters, raftlog.ScanRows(engine, []byte(prefix), end, func(key, value []byte) (bool, error) {
+	return counters, raftlog.ScanRows(db, []byte(prefix), end, func(key, value []byte) (bool, error) {
 		if len(key) != len(prefix)+8 {
 			return false, fmt.Errorf("counter key %q does not end in an 8-byte ID", key)
 		}
@@ -67,8 +65,8 @@ type writeHistory struct {
 
 // beginIncarnation durably records the last counter of the previous incarnation,
 // which is the highest one in records, and draws a new incarnation.
-func beginIncarnation(engine *engine.Engine, records map[uint64]*storedReplica) (*writeHistory, error) {
-	previous, err := readCounters(engine, incarnationKeyPrefix)
+func beginIncarnation(db *engine.Engine, records map[uint64]*storedReplica) (*writeHistory, error) {
+	previous, err := readCounters(db, incarnationKeyPrefix)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +80,7 @@ func beginIncarnation(engine *engine.Engine, records map[uint64]*storedReplica) 
 		last.Value = max(last.Value, stored.hardState.WriteCounter, stored.tombstone.WriteCounter)
 	}
 	history := &writeHistory{previous: previous, first: &wire.WriteCounter{Incarnation: generateID(), Value: last.Value + 1}}
-	return history, engine.WriteBatch(pebble.Sync, func(batch *pebble.Batch) error {
+	return history, db.WriteBatch(engine.Sync, func(batch *engine.Batch) error {
 		for _, counter := range []*wire.WriteCounter{last, history.first} {
 			if counter.Incarnation == 0 {
 				continue
@@ -131,13 +129,13 @@ func (h *Host) loadPeerCounters() error {
 func (h *Host) runCounterWriter() {
 	for isLast := false; !isLast; {
 		isLast = !clock.Sleep(h.ctx, counterWriteInterval)
-		if err := h.config.Engine.WriteBatch(pebble.Sync, h.writePeerCounters); err != nil {
+		if err := h.config.Engine.WriteBatch(engine.Sync, h.writePeerCounters); err != nil {
 			h.stop(fmt.Errorf("store the write counters of peers: %w", err))
 		}
 	}
 }
 
-func (h *Host) writePeerCounters(batch *pebble.Batch) error {
+func (h *Host) writePeerCounters(batch *engine.Batch) error {
 	for _, p := range h.listPeers() {
 		if counter := p.getCounter(); counter != p.storedCounter {
 			if err := raftlog.WriteMessage(batch, encodeCounterKey(peerKeyPrefix, p.nodeID), counter); err != nil {

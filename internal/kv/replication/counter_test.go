@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/storage/vfs"
 )
 
 // loseAcknowledgedWrite commits a write on nodes 0 and 1, stops both, and gives node 0 a disk from before the write.

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/payload"
@@ -46,7 +44,7 @@ func (m *registerMachine) Load(_ *wire.RangeDescriptor, state []byte) error {
 func (m *registerMachine) EncodeState() []byte      { return binary.BigEndian.AppendUint32(nil, m.checksum) }
 func (m *registerMachine) EncodeSplitState() []byte { return m.EncodeState() }
 
-func (m *registerMachine) Apply(batch *pebble.Batch, descriptor *wire.RangeDescriptor, command []byte) (any, error) {
+func (m *registerMachine) Apply(batch *engine.Batch, descriptor *wire.RangeDescriptor, command []byte) (any, error) {
 	m.checksum = wire.ComputeChecksum(slices.Concat(m.EncodeState(), command))
 	code, group, argument := command[0], binary.BigEndian.Uint64(command[1:]), command[9:]
 	if !descriptor.ContainsGroup(group) {
@@ -54,7 +52,7 @@ func (m *registerMachine) Apply(batch *pebble.Batch, descriptor *wire.RangeDescr
 	}
 	if code == codeSwap {
 		previous, err := readRegister(batch, group)
-		return previous, errors.Join(err, batch.Set(engine.EncodeKey(engine.TableLatest, group, nil), argument, nil))
+		return previous, errors.Join(err, batch.Set(engine.EncodeKey(engine.TableLatest, group, nil), argument))
 	}
 	reference := &wire.PayloadReference{}
 	if err := reference.UnmarshalVT(argument); err != nil {
@@ -63,14 +61,14 @@ func (m *registerMachine) Apply(batch *pebble.Batch, descriptor *wire.RangeDescr
 	id := reference.GetID()
 	key := engine.EncodeKey(engine.TableReference, group, id[:])
 	if code == codePutPayload {
-		return "", errors.Join(batch.Set(key, argument, nil), m.payloads.AddReference(batch, reference, key))
+		return "", errors.Join(batch.Set(key, argument), m.payloads.AddReference(batch, reference, key))
 	}
-	return "", errors.Join(batch.Delete(key, nil), m.payloads.RemoveReference(batch, reference, key))
+	return "", errors.Join(batch.Delete(key), m.payloads.RemoveReference(batch, reference, key))
 }
 
-func readRegister(reader pebble.Reader, group uint64) (string, error) {
+func readRegister(reader engine.Reader, group uint64) (string, error) {
 	value, closer, err := reader.Get(engine.EncodeKey(engine.TableLatest, group, nil))
-	if errors.Is(err, pebble.ErrNotFound) {
+	if errors.Is(err, engine.ErrNotFound) {
 		return "", nil
 	} else if err != nil {
 		return "", err

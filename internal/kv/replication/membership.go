@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // AddLearner adds a replica without a vote on nodeID, if the descriptor has
@@ -164,7 +163,7 @@ func (r *Replica) applyMembershipChange(index uint64, next *wire.RangeDescriptor
 		return r.destroy()
 	}
 	current := r.GetDescriptor()
-	err := r.host.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+	err := r.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
 		return writeRangeState(batch, next, index, r.encodedState)
 	})
 	if err != nil {

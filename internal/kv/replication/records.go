@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -46,20 +44,20 @@ func encodeRecordKey(kind recordKind, rangeID uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, recordKeyLength), byte(engine.TableReplica), byte(kind)), rangeID)
 }
 
-func writeAppliedState(batch *pebble.Batch, rangeID, index uint64, state []byte) error {
+func writeAppliedState(batch *engine.Batch, rangeID, index uint64, state []byte) error {
 	return raftlog.WriteMessage(batch, encodeRecordKey(recordApplied, rangeID), &wire.RaftAppliedState{Index: index, State: state})
 }
 
 // writeRangeState stores descriptor and state as the result of the entry at index.
-func writeRangeState(batch *pebble.Batch, descriptor *wire.RangeDescriptor, index uint64, state []byte) error {
+func writeRangeState(batch *engine.Batch, descriptor *wire.RangeDescriptor, index uint64, state []byte) error {
 	return errors.Join(
 		raftlog.WriteMessage(batch, encodeRecordKey(recordDescriptor, descriptor.RangeId), descriptor),
 		writeAppliedState(batch, descriptor.RangeId, index, state))
 }
 
-func hasKey(engine *engine.Engine, key []byte) (bool, error) {
-	_, closer, err := engine.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
+func hasKey(db *engine.Engine, key []byte) (bool, error) {
+	_, closer, err := db.Get(key)
+	if errors.Is(err, engine.ErrNotFound) {
 		return false, nil
 	} else if err != nil {
 		return false, err
@@ -69,11 +67,11 @@ func hasKey(engine *engine.Engine, key []byte) (bool, error) {
 
 // Bootstrap durably creates the replicas that descriptors assign to nodeID. It
 // runs before Open. Only the first successful call on an engine has an effect.
-func Bootstrap(engine *engine.Engine, nodeID uint64, descriptors []*wire.RangeDescriptor) error {
-	if isDone, err := hasKey(engine, []byte(bootstrapKey)); isDone || err != nil {
+func Bootstrap(db *engine.Engine, nodeID uint64, descriptors []*wire.RangeDescriptor) error {
+	if isDone, err := hasKey(db, []byte(bootstrapKey)); isDone || err != nil {
 		return err
 	}
-	return engine.WriteBatch(pebble.Sync, func(batch *pebble.Batch) error {
+	return db.WriteBatch(engine.Sync, func(batch *engine.Batch) error {
 		for _, descriptor := range descriptors {
 			if err := validateDescriptor(descriptor); err != nil {
 				return err
@@ -88,7 +86,7 @@ func Bootstrap(engine *engine.Engine, nodeID uint64, descriptors []*wire.RangeDe
 				return err
 			}
 		}
-		return batch.Set([]byte(bootstrapKey), nil, nil)
+		return batch.Set([]byte(bootstrapKey), nil)
 	})
 }
 

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // soleReplicaID is the ID of the only member of a recovered range.
@@ -103,7 +103,7 @@ func (h *Host) createEmptyRange(ranges []recoveredRange) error {
 		return err
 	}
 	defer h.replicas.release(ranges[0].descriptor.RangeId)
-	err := h.config.Engine.WriteBatch(pebble.Sync, func(batch *pebble.Batch) error { return ranges[0].writeRecords(batch, nil) })
+	err := h.config.Engine.WriteBatch(engine.Sync, func(batch *engine.Batch) error { return ranges[0].writeRecords(batch, nil) })
 	if err == nil {
 		err = h.startRecoveredRange(ranges[0], nil)
 	}
@@ -119,7 +119,7 @@ func (r *Replica) replaceWithRanges(ranges []recoveredRange) error {
 	if len(ranges) > 1 || len(discarded) > 0 {
 		state = r.stateMachine.EncodeSplitState()
 	}
-	err := r.replaceWithTombstone(pebble.Sync, func(batch *pebble.Batch) (err error) {
+	err := r.replaceWithTombstone(engine.Sync, func(batch *engine.Batch) (err error) {
 		for _, bounds := range discarded {
 			err = errors.Join(err, r.host.deleteRows(batch, bounds))
 		}
@@ -173,7 +173,7 @@ func listUncoveredBounds(source *wire.RangeDescriptor, ranges []recoveredRange) 
 	return uncovered
 }
 
-func (r recoveredRange) writeRecords(batch *pebble.Batch, state []byte) error {
+func (r recoveredRange) writeRecords(batch *engine.Batch, state []byte) error {
 	return errors.Join(
 		writeRangeState(batch, r.descriptor, initialIndex, state),
 		r.log.Reset(batch, initialIndex, initialTerm),

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -37,21 +35,21 @@ func (r *Replica) announceRemoval(replicaID uint64, descriptor *wire.RangeDescri
 // all lower ones. No higher ID may be refused: the descriptor that proves the
 // removal may already list this node again.
 func (r *Replica) destroy() error {
-	return r.replaceWithTombstone(pebble.NoSync, func(batch *pebble.Batch) error { return r.host.deleteRows(batch, r.GetDescriptor()) })
+	return r.replaceWithTombstone(engine.NoSync, func(batch *engine.Batch) error { return r.host.deleteRows(batch, r.GetDescriptor()) })
 }
 
 // replaceWithTombstone is destroy with disposeRows in charge of the replica's rows.
-func (r *Replica) replaceWithTombstone(options *pebble.WriteOptions, disposeRows func(*pebble.Batch) error) error {
+func (r *Replica) replaceWithTombstone(durability engine.Durability, disposeRows func(*engine.Batch) error) error {
 	tombstone := &wire.RaftTombstone{NextReplicaId: r.replicaID + 1, WriteCounter: r.host.logWriter.counterValue.Load()}
 	r.shutDown()
 	descriptor := r.GetDescriptor()
-	err := r.host.config.Engine.WriteBatch(options, func(batch *pebble.Batch) error {
+	err := r.host.config.Engine.WriteBatch(durability, func(batch *engine.Batch) error {
 		return errors.Join(
 			disposeRows(batch),
 			r.log.Destroy(batch),
-			batch.Delete(encodeRecordKey(recordApplied, r.rangeID), nil),
-			batch.Delete(encodeRecordKey(recordDescriptor, r.rangeID), nil),
-			batch.Delete(encodeRecordKey(recordHardState, r.rangeID), nil),
+			batch.Delete(encodeRecordKey(recordApplied, r.rangeID)),
+			batch.Delete(encodeRecordKey(recordDescriptor, r.rangeID)),
+			batch.Delete(encodeRecordKey(recordHardState, r.rangeID)),
 			raftlog.WriteMessage(batch, encodeRecordKey(recordTombstone, r.rangeID), tombstone))
 	})
 	if err != nil {
@@ -64,7 +62,7 @@ func (r *Replica) replaceWithTombstone(options *pebble.WriteOptions, disposeRows
 }
 
 // deleteRows deletes the rows of descriptor, which may be nil, and their references to payloads.
-func (h *Host) deleteRows(batch *pebble.Batch, descriptor *wire.RangeDescriptor) error {
+func (h *Host) deleteRows(batch *engine.Batch, descriptor *wire.RangeDescriptor) error {
 	if descriptor == nil {
 		return nil
 	}
@@ -73,13 +71,13 @@ func (h *Host) deleteRows(batch *pebble.Batch, descriptor *wire.RangeDescriptor)
 	})
 	for _, table := range engine.GroupTables {
 		start, end := engine.GetGroupSpan(table, descriptor.FirstGroup, descriptor.LastGroup)
-		err = errors.Join(err, batch.DeleteRange(start, end, nil))
+		err = errors.Join(err, batch.DeleteRange(start, end))
 	}
 	return err
 }
 
 // scanReferences visits the rows of storage.TableReference within descriptor.
-func scanReferences(reader pebble.Reader, descriptor *wire.RangeDescriptor, visit func(holder []byte, reference *wire.PayloadReference) error) error {
+func scanReferences(reader engine.Reader, descriptor *wire.RangeDescriptor, visit func(holder []byte, reference *wire.PayloadReference) error) error {
 	start, end := engine.GetGroupSpan(engine.TableReference, descriptor.FirstGroup, descriptor.LastGroup)
 	return raftlog.ScanRows(reader, start, end, func(key, value []byte) (bool, error) {
 		reference, err := decodeReference(key, value)

@@ -5,8 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/wal"
@@ -51,7 +49,7 @@ func (r *Replica) detachOldEntries() (oldest wal.Position, err error) {
 		var byteCount int
 		r.mutex.Lock()
 		if oldest = math.MaxUint64; !r.isShutDown {
-			err = db.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) (err error) {
+			err = db.WriteBatch(engine.NoSync, func(batch *engine.Batch) (err error) {
 				oldest, err = r.log.DetachEntries(batch, retentionStart)
 				byteCount = batch.Len()
 				return err

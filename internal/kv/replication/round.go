@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -283,7 +282,7 @@ func (r *Replica) writeLog(message *raftpb.Message, offer *wire.RaftSnapshotOffe
 		r.needsSync = false
 		write.counterValue = r.host.logWriter.counterValue.Add(1)
 		r.hardState.WriteCounter = write.counterValue
-		err := r.host.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+		err := r.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
 			return errors.Join(r.log.Append(batch, message.Entries), r.writeHardState(batch))
 		})
 		if err != nil {
@@ -306,7 +305,7 @@ func (r *Replica) writeLog(message *raftpb.Message, offer *wire.RaftSnapshotOffe
 	return nil
 }
 
-func (r *Replica) writeHardState(batch *pebble.Batch) error {
+func (r *Replica) writeHardState(batch *engine.Batch) error {
 	return raftlog.WriteMessage(batch, encodeRecordKey(recordHardState, r.rangeID), &r.hardState)
 }
 
@@ -314,7 +313,7 @@ func (r *Replica) writeHardState(batch *pebble.Batch) error {
 func (r *Replica) truncateLog(index uint64) error {
 	var err error
 	if index > r.log.GetTruncatedIndex() {
-		err = r.host.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error { return r.log.Truncate(batch, index) })
+		err = r.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error { return r.log.Truncate(batch, index) })
 	}
 	r.log.EvictEntries(r.appliedIndex)
 	return err

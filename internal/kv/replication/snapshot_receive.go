@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 var errHostNotRunning = errors.New("replication is not running on this node")
@@ -125,13 +125,13 @@ func (r *Replica) installSnapshot(offer *wire.RaftSnapshotOffer) error {
 	h, message := r.host, offer.Message
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
-	err := h.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+	err := h.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
 		return errors.Join(
 			h.deleteRows(batch, r.GetDescriptor()),
 			r.log.Reset(batch, message.Index, message.LogTerm),
 			r.writeHardState(batch),
 			writeRangeState(batch, message.Range, message.Index, offer.State),
-			batch.Set(encodeRecordKey(recordInstalling, r.rangeID), nil, nil))
+			batch.Set(encodeRecordKey(recordInstalling, r.rangeID), nil))
 	})
 	if err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -53,7 +52,7 @@ func newSnapshotTransfers() *snapshotTransfers {
 // snapshotSource is a range's state at one applied index.
 type snapshotSource struct {
 	offer *wire.RaftSnapshotOffer
-	rows  *pebble.Snapshot
+	rows  *engine.Snapshot
 }
 
 // startSnapshot answers Raft's request for a snapshot to the member replicaID.

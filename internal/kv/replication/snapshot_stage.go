@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -85,7 +83,7 @@ func (h *Host) stagePage(ctx context.Context, message *wire.RaftMessage, page *w
 		return err
 	}
 	prefix := encodeRecordKey(recordStagedRow, message.RangeId)
-	return h.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+	return h.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
 		for i, key := range page.Keys {
 			if err := h.writeRow(batch, slices.Concat(prefix, key), page.Values[i], references[i]); err != nil {
 				return err
@@ -112,8 +110,8 @@ func (h *Host) pullSnapshotPayload(ctx context.Context, reference *wire.PayloadR
 }
 
 // writeRow makes key a holder of reference, unless that is nil.
-func (h *Host) writeRow(batch *pebble.Batch, key, value []byte, reference *wire.PayloadReference) error {
-	if err := batch.Set(key, value, nil); err != nil || reference == nil {
+func (h *Host) writeRow(batch *engine.Batch, key, value []byte, reference *wire.PayloadReference) error {
+	if err := batch.Set(key, value); err != nil || reference == nil {
 		return err
 	}
 	return h.config.Payloads.AddReference(batch, reference, key)
@@ -127,7 +125,7 @@ func (h *Host) drainStagedRows(rangeID uint64, installs bool) error {
 	end := append(slices.Clone(start), 0xff) // Every table byte is lower.
 	for start != nil {
 		var byteCount int
-		err := h.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+		err := h.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
 			pageStart := start
 			start = nil
 			err := raftlog.ScanRows(h.config.Engine, pageStart, end, func(stagedKey, value []byte) (bool, error) {
@@ -138,7 +136,7 @@ func (h *Host) drainStagedRows(rangeID uint64, installs bool) error {
 				return true, h.drainStagedRow(batch, stagedKey, value, installs)
 			})
 			if byteCount = batch.Len(); start == nil && installs {
-				err = errors.Join(err, batch.Delete(encodeRecordKey(recordInstalling, rangeID), nil))
+				err = errors.Join(err, batch.Delete(encodeRecordKey(recordInstalling, rangeID)))
 			}
 			return err
 		})
@@ -151,7 +149,7 @@ func (h *Host) drainStagedRows(rangeID uint64, installs bool) error {
 	return nil
 }
 
-func (h *Host) drainStagedRow(batch *pebble.Batch, stagedKey, value []byte, installs bool) error {
+func (h *Host) drainStagedRow(batch *engine.Batch, stagedKey, value []byte, installs bool) error {
 	key := stagedKey[recordKeyLength:]
 	reference, err := decodeReference(key, value)
 	if err == nil && installs {
@@ -160,5 +158,5 @@ func (h *Host) drainStagedRow(batch *pebble.Batch, stagedKey, value []byte, inst
 	if err == nil && reference != nil {
 		err = h.config.Payloads.RemoveReference(batch, reference, stagedKey)
 	}
-	return errors.Join(err, batch.Delete(stagedKey, nil))
+	return errors.Join(err, batch.Delete(stagedKey))
 }

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -16,6 +14,8 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/replication/truncation"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/storage/vfs"
 )
 
 // countSnapshotPages replaces the message faults by a count of the pages that are requested.
@@ -158,10 +158,10 @@ func TestRestartCompletesInstallation(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		reference, replica := stageRowsWithoutInstalling(t, c)
 		status := c.waitForLeader(0).GetStatus()
-		require.NoError(t, replica.host.config.Engine.WriteBatch(pebble.Sync, func(batch *pebble.Batch) error {
+		require.NoError(t, replica.host.config.Engine.WriteBatch(engine.Sync, func(batch *engine.Batch) error {
 			return errors.Join(
 				replica.host.deleteRows(batch, status.Route.Range),
-				batch.Set(encodeRecordKey(recordInstalling, replica.rangeID), nil, nil))
+				batch.Set(encodeRecordKey(recordInstalling, replica.rangeID), nil))
 		}))
 		c.crashNode(2)
 		c.isolateNode(2)

@@ -5,10 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // Split moves the groups from firstGroupOfRight on to a new range with the same
@@ -41,7 +40,7 @@ func (r *Replica) applySplit(index uint64, left, right *wire.RangeDescriptor) er
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
 	state := r.stateMachine.EncodeSplitState()
-	err := r.host.config.Engine.WriteBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+	err := r.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
 		if err := writeRangeState(batch, left, index, state); err != nil {
 			return err
 		}

@@ -87,7 +87,7 @@ func (a *admission) observeFlush(info pebble.FlushInfo) {
 
 func (e *Engine) measureBacklog() error {
 	a := e.admission
-	a.backlog.Store(min((int64(e.DB.Metrics().MemTable.Size)-1)/a.memTableBytes, maxMemTableCount-1))
+	a.backlog.Store(min((int64(e.db.Metrics().MemTable.Size)-1)/a.memTableBytes, maxMemTableCount-1))
 	close(*a.backlogMeasured.Swap(new(make(chan struct{}))))
 	return nil
 }

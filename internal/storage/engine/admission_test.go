@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -28,7 +27,7 @@ func (f slowFlushFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 }
 
 func writeRandomRow(t *testing.T, engine *Engine, valueBytes int) {
-	assert.NoError(t, engine.Set(binary.BigEndian.AppendUint64(nil, rand.Uint64()), make([]byte, valueBytes), pebble.NoSync))
+	assert.NoError(t, engine.Set(binary.BigEndian.AppendUint64(nil, rand.Uint64()), make([]byte, valueBytes), NoSync))
 }
 
 // blockedFlushFS delays the creation of each table until unblocked is closed.

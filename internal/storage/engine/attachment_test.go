@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -34,12 +33,12 @@ func writeLikeReplica(engine *Engine, writerIndex, index uint64) (Attachment, er
 	if err != nil {
 		return attachment, err
 	}
-	batch := engine.NewIndexedBatch()
+	batch := engine.NewIndexedBatch(0)
 	defer batch.Close()
 	source := Source{Attachment: attachment, Data: data, BatchStart: batch.Len()}
 	err = errors.Join(
-		batch.Set(EncodeKey(TableLog, writerIndex, nil), attachment.Encode(), nil),
-		batch.Set(EncodeKey(TableLatest, writerIndex<<32+index, nil), generateValue(writerIndex, index), nil),
+		batch.Set(EncodeKey(TableLog, writerIndex, nil), attachment.Encode()),
+		batch.Set(EncodeKey(TableLatest, writerIndex<<32+index, nil), generateValue(writerIndex, index)),
 		AddToCounter(batch, EncodeKey(TableNode, writerIndex, nil), 1))
 	source.BatchEnd = batch.Len()
 	return attachment, errors.Join(err, engine.ApplyDerived(batch, []Source{source}))
@@ -130,23 +129,6 @@ func TestDamagedAttachmentIsReported(t *testing.T) {
 	assert.ErrorIs(t, err, ErrCorrupt)
 	assert.ErrorIs(t, reported, ErrCorrupt)
 	require.NoError(t, engine.Close())
-}
-
-func TestBatchThatBypassesTheLogStopsTheEngine(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		config, failure := newTestConfig(vfs.NewMem()), make(chan error, 1)
-		config.OnFatal = func(err error) {
-			failure <- err
-			runtime.Goexit()
-		}
-		engine := openEngine(t, config)
-		writeRandomRow(t, engine, 100<<10)
-		synctest.Wait()
-		require.NoError(t, engine.DB.Set([]byte("key"), nil, pebble.NoSync))
-		writeRandomRow(t, engine, 100<<10)
-		require.ErrorContains(t, <-failure, "1 operations bypassed")
-		require.NoError(t, engine.Close())
-	})
 }
 
 func FuzzDelta(f *testing.F) {

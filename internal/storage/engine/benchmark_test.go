@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -46,20 +45,20 @@ func BenchmarkInlineWrites(b *testing.B) {
 				for range test.entriesPerSync {
 					value := content[index*test.valueBytes%len(content):][:test.valueBytes]
 					entry, source := value, Source{Data: value, BatchStart: stateBatch.Len()}
-					require.NoError(b, stateBatch.Set(encodeKey(TableLatest, index), value, nil))
+					require.NoError(b, stateBatch.Set(encodeKey(TableLatest, index), value))
 					if len(value) >= MinAttachmentBytes {
 						attachment, err := engine.Attach(value)
 						require.NoError(b, err)
 						entry, source.Attachment, source.BatchEnd = attachment.Encode(), attachment, stateBatch.Len()
 						sources = append(sources, source)
 					}
-					require.NoError(b, logBatch.Set(encodeKey(TableLog, index), entry, nil))
+					require.NoError(b, logBatch.Set(encodeKey(TableLog, index), entry))
 					if old := index - retainedCount; old >= 0 {
-						require.NoError(b, errors.Join(stateBatch.Delete(encodeKey(TableLog, old), nil), stateBatch.Delete(encodeKey(TableLatest, old), nil)))
+						require.NoError(b, errors.Join(stateBatch.Delete(encodeKey(TableLog, old)), stateBatch.Delete(encodeKey(TableLatest, old))))
 					}
 					index++
 				}
-				require.NoError(b, errors.Join(engine.Apply(logBatch, pebble.Sync), engine.ApplyDerived(stateBatch, sources), logBatch.Close(), stateBatch.Close()))
+				require.NoError(b, errors.Join(engine.Apply(logBatch, Sync), engine.ApplyDerived(stateBatch, sources), logBatch.Close(), stateBatch.Close()))
 				engine.ReleaseAttachments(wal.GetSegmentStart(engine.GetLogEnd().GetSegmentNumber()))
 				latencies = append(latencies, time.Since(start))
 			}

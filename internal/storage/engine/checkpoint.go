@@ -2,7 +2,6 @@ package engine
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -44,9 +43,8 @@ func (e *Engine) readFlushedCheckpoint() (checkpoint, error) {
 // checkpointer bounds the write-ahead log.
 type checkpointer struct {
 	engine *Engine
-	// last is the newest checkpoint. nextSequenceNumber follows its row, and is 0 before the first.
-	last               checkpoint
-	nextSequenceNumber pebble.SeqNum
+	// last is the newest checkpoint.
+	last checkpoint
 	// forcedSegment is the start of the log at the last flush that the checkpointer caused.
 	forcedSegment uint64
 }
@@ -65,7 +63,7 @@ func (c *checkpointer) releaseSegments() error {
 	}
 	if start := c.last.getLogStart().GetSegmentNumber(); start >= max(flushed.getLogStart().GetSegmentNumber(), c.forcedSegment)+maxReleasableSegmentCount {
 		c.forcedSegment = start
-		if _, err := e.AsyncFlush(); err != nil {
+		if _, err := e.db.AsyncFlush(); err != nil {
 			return err
 		}
 	}
@@ -75,29 +73,15 @@ func (c *checkpointer) releaseSegments() error {
 // writeCheckpoint holds every commit slot, so that no batch is between the log and Pebble.
 func (c *checkpointer) writeCheckpoint() error {
 	e := c.engine
-	var operationCount uint64
 	for range commitSlotCount {
 		held := <-e.commitSlots
 		defer func() { e.commitSlots <- held }()
-		operationCount, held.operationCount = operationCount+held.operationCount, 0
 	}
 	// An attachment that this misses is after replayStart.
 	c.last.replayStart = e.GetLogEnd()
 	c.last.firstAttachment = wal.Position(e.firstAttachment.Load())
-	batch := e.NewBatch()
-	defer batch.Close()
 	value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(c.last.replayStart)), uint64(c.last.firstAttachment))
-	if err := batch.Set(checkpointKey, value, nil); err != nil {
-		return err
-	}
-	if err := e.DB.Apply(batch, pebble.NoSync); err != nil {
-		return err
-	}
-	if expected := c.nextSequenceNumber + pebble.SeqNum(operationCount); c.nextSequenceNumber != 0 && batch.SeqNum() != expected {
-		e.Fail(fmt.Errorf("%d operations bypassed the write-ahead log: use Engine.Apply, not Batch.Commit", batch.SeqNum()-expected))
-	}
-	c.nextSequenceNumber = batch.SeqNum() + 1
-	return nil
+	return e.db.Set(checkpointKey, value, pebble.NoSync)
 }
 
 // flushOrderFS syncs the write-ahead log before each flush. A table would

@@ -21,17 +21,25 @@ const (
 // flushed. One commit slot would suffice, and would serialize all insertions into the memtable.
 type commitSlot struct {
 	index byte
-	// operationCount is the number of operations that the commit slot has committed since the last checkpoint.
-	operationCount uint64
 }
 
 func encodeCommitSlotKey(slotIndex byte) []byte {
 	return []byte{byte(TableEngine), 'l', slotIndex}
 }
 
-// Apply commits batch. It replaces batch.Commit, which would bypass the write-ahead log.
-func (e *Engine) Apply(batch *pebble.Batch, options *pebble.WriteOptions) error {
-	mustSync := options.GetSync() && !batch.Empty()
+// Durability selects whether a commit waits for the disk.
+type Durability bool
+
+const (
+	// Sync makes the batch and all earlier ones durable before the commit returns.
+	Sync Durability = true
+	// NoSync leaves the batch to a later sync.
+	NoSync Durability = false
+)
+
+// Apply commits batch.
+func (e *Engine) Apply(batch *Batch, durability Durability) error {
+	mustSync := durability == Sync && !batch.inner.Empty()
 	if err := e.ApplyDerived(batch, nil); err != nil || !mustSync {
 		return err
 	}
@@ -40,12 +48,12 @@ func (e *Engine) Apply(batch *pebble.Batch, options *pebble.WriteOptions) error 
 
 // ApplyDerived commits batch without a sync. Values that repeat the data of
 // sources, which are in the order of batch, are not written to the log again.
-func (e *Engine) ApplyDerived(batch *pebble.Batch, sources []Source) error {
-	if batch.Empty() {
+func (e *Engine) ApplyDerived(batch *Batch, sources []Source) error {
+	if batch.inner.Empty() {
 		return nil
 	}
 	tag := []byte{0}
-	parts := encodeDelta([][]byte{tag}, batch.Repr(), sources)
+	parts := encodeDelta([][]byte{tag}, batch.inner.Repr(), sources)
 	current := <-e.commitSlots
 	defer func() { e.commitSlots <- current }()
 	tag[0] = current.index
@@ -56,7 +64,6 @@ func (e *Engine) ApplyDerived(batch *pebble.Batch, sources []Source) error {
 	if err := e.applyLogged(batch, current.index, position); err != nil {
 		e.Fail(fmt.Errorf("commit a logged batch: %w", err))
 	}
-	current.operationCount += uint64(batch.Count())
 	return nil
 }
 
@@ -69,31 +76,31 @@ func (e *Engine) appendRecord(parts ...[]byte) (wal.Position, error) {
 	return e.log.Append(parts...)
 }
 
-func (e *Engine) applyLogged(batch *pebble.Batch, slotIndex byte, position wal.Position) error {
-	if err := batch.Set(encodeCommitSlotKey(slotIndex), binary.BigEndian.AppendUint64(nil, uint64(position)), nil); err != nil {
+func (e *Engine) applyLogged(batch *Batch, slotIndex byte, position wal.Position) error {
+	if err := batch.Set(encodeCommitSlotKey(slotIndex), binary.BigEndian.AppendUint64(nil, uint64(position))); err != nil {
 		return err
 	}
-	return e.DB.Apply(batch, pebble.NoSync)
+	return e.db.Apply(batch.inner, pebble.NoSync)
 }
 
 // Set commits a batch that sets key.
-func (e *Engine) Set(key, value []byte, options *pebble.WriteOptions) error {
-	return e.WriteBatch(options, func(batch *pebble.Batch) error { return batch.Set(key, value, nil) })
+func (e *Engine) Set(key, value []byte, durability Durability) error {
+	return e.WriteBatch(durability, func(batch *Batch) error { return batch.Set(key, value) })
 }
 
 // Delete commits a batch that deletes key.
-func (e *Engine) Delete(key []byte, options *pebble.WriteOptions) error {
-	return e.WriteBatch(options, func(batch *pebble.Batch) error { return batch.Delete(key, nil) })
+func (e *Engine) Delete(key []byte, durability Durability) error {
+	return e.WriteBatch(durability, func(batch *Batch) error { return batch.Delete(key) })
 }
 
 // WriteBatch commits what write adds to a new batch.
-func (e *Engine) WriteBatch(options *pebble.WriteOptions, write func(*pebble.Batch) error) error {
+func (e *Engine) WriteBatch(durability Durability, write func(*Batch) error) error {
 	batch := e.NewBatch()
 	defer batch.Close()
 	if err := write(batch); err != nil {
 		return err
 	}
-	return e.Apply(batch, options)
+	return e.Apply(batch, durability)
 }
 
 // GetLogEnd returns the position after everything that has been committed or attached.
@@ -140,7 +147,7 @@ func (e *Engine) replayLog(flushed checkpoint) error {
 		}
 		batch := e.NewBatch()
 		defer batch.Close()
-		if err := batch.SetRepr(representation); err != nil {
+		if err := batch.inner.SetRepr(representation); err != nil {
 			return err
 		}
 		return e.applyLogged(batch, record[0], position)
@@ -155,7 +162,7 @@ func (e *Engine) replayLog(flushed checkpoint) error {
 
 // readFlushedPositions decodes the value that key has in the tables. It changes nothing if key is absent there.
 func (e *Engine) readFlushedPositions(key []byte, positions ...*wal.Position) error {
-	iterator, err := e.NewIter(&pebble.IterOptions{LowerBound: key, UpperBound: append(key[:len(key):len(key)], 0), OnlyReadGuaranteedDurable: true})
+	iterator, err := e.db.NewIter(&pebble.IterOptions{LowerBound: key, UpperBound: append(key[:len(key):len(key)], 0), OnlyReadGuaranteedDurable: true})
 	if err != nil {
 		return err
 	}

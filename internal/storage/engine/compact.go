@@ -9,11 +9,21 @@ import (
 // minGarbageDivisor spares a pass that would free less than the tables' size divided by it.
 const minGarbageDivisor = 50
 
+// Flush writes the memtables to tables.
+func (e *Engine) Flush() error {
+	return e.db.Flush()
+}
+
+// Compact moves the rows of span, which must be bounded, to the lowest level.
+func (e *Engine) Compact(ctx context.Context, span Span) error {
+	return e.db.Compact(ctx, span.Start, span.End, false)
+}
+
 // CompactDeletions flushes the memtable and, if the tables hold enough deleted
 // data, rewrites them. It advances one table at a time, because a compaction
 // frees its input only when it ends.
 func (e *Engine) CompactDeletions(ctx context.Context) error {
-	flushed, err := e.AsyncFlush()
+	flushed, err := e.db.AsyncFlush()
 	if err != nil {
 		return err
 	}
@@ -27,7 +37,7 @@ func (e *Engine) CompactDeletions(ctx context.Context) error {
 	if garbageBytes <= metrics.Table.Local.LiveSize/minGarbageDivisor {
 		return nil
 	}
-	levels, err := e.SSTables()
+	levels, err := e.db.SSTables()
 	if err != nil {
 		return err
 	}
@@ -38,7 +48,7 @@ func (e *Engine) CompactDeletions(ctx context.Context) error {
 	boundaries = slices.CompactFunc(append(boundaries, []byte{math.MaxUint8}), slices.Equal)
 	for index := 1; index < len(boundaries) && ctx.Err() == nil; index++ {
 		// A canceled compaction would outlast the call, and so the engine's Close.
-		if err := e.Compact(context.WithoutCancel(ctx), boundaries[index-1], boundaries[index], false); err != nil {
+		if err := e.Compact(context.WithoutCancel(ctx), Span{Start: boundaries[index-1], End: boundaries[index]}); err != nil {
 			return err
 		}
 	}

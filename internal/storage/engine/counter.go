@@ -10,8 +10,8 @@ import (
 
 // AddToCounter adds delta to the counter at key, which is zero if absent.
 // Additions commute, so concurrent batches may commit in any order.
-func AddToCounter(batch *pebble.Batch, key []byte, delta int64) error {
-	return batch.Merge(key, binary.AppendVarint(nil, delta), nil)
+func AddToCounter(batch *Batch, key []byte, delta int64) error {
+	return batch.inner.Merge(key, binary.AppendVarint(nil, delta), nil)
 }
 
 // DecodeCounter decodes the value of a key that AddToCounter wrote.

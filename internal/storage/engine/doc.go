@@ -4,8 +4,9 @@
 // payload index of every range on the node. One write-ahead log (package wal)
 // replaces Pebble's own, and gives the rule that the layers above rely on: a crash
 // keeps a prefix of the committed batches, and a sync makes all earlier ones
-// durable. A batch is readable before it is durable. Every batch must be committed
-// through the Engine (commit.go), never by its own Commit.
+// durable. A batch is readable before it is durable. Pebble's types stay inside
+// this package: a Batch commits only through the Engine (commit.go), and every read
+// passes through a Reader (reader.go).
 //
 // # Large values are logged once
 //

@@ -57,7 +57,9 @@ type Config struct {
 
 // Engine is the one Pebble instance of a node.
 type Engine struct {
-	*pebble.DB
+	reader
+	// db has no write-ahead log of its own, so only applyLogged and the checkpointer may write to it.
+	db      *pebble.DB
 	config  Config
 	options *pebble.Options
 	ballast ballastFS
@@ -141,9 +143,10 @@ func (e *Engine) recoverState() (err error) {
 	if err != nil {
 		return err
 	}
-	if e.DB, err = pebble.Open(e.config.Directory, e.options); err != nil {
+	if e.db, err = pebble.Open(e.config.Directory, e.options); err != nil {
 		return err
 	}
+	e.reader = reader{engine: e, source: e.db}
 	flushed, err := e.readFlushedCheckpoint()
 	if err == nil {
 		err = e.replayLog(flushed)
@@ -156,10 +159,10 @@ func (e *Engine) recoverState() (err error) {
 		err = checkpoints.writeCheckpoint()
 	}
 	if err == nil && e.GetLogEnd() != flushed.replayStart {
-		_, err = e.AsyncFlush() // The next start need not repeat the replay.
+		_, err = e.db.AsyncFlush() // The next start need not repeat the replay.
 	}
 	if err != nil {
-		return errors.Join(err, e.DB.Close(), e.log.Close())
+		return errors.Join(err, e.db.Close(), e.log.Close())
 	}
 	e.startWorker("sync the log", e.syncSignal, e.Sync)
 	e.startWorker("release log segments", e.checkpointSignal, checkpoints.releaseSegments)
@@ -259,12 +262,12 @@ func (e *Engine) Fail(err error) {
 func (e *Engine) Close() error {
 	close(e.closing)
 	e.workers.Wait()
-	return errors.Join(e.DB.Close(), e.log.Close(), e.lock.Close())
+	return errors.Join(e.db.Close(), e.log.Close(), e.lock.Close())
 }
 
 // Metrics returns Pebble's metrics, with the input and the size of the write-ahead log.
 func (e *Engine) Metrics() *pebble.Metrics {
-	measured := e.DB.Metrics()
+	measured := e.db.Metrics()
 	measured.WAL.BytesIn, measured.WAL.PhysicalSize = e.loggedBytes.Load(), e.log.GetDiskBytes()
 	return measured
 }

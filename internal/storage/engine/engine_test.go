@@ -9,7 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -46,14 +45,14 @@ func TestCrashKeepsPrefixOfBatches(t *testing.T) {
 				fileSystem := vfs.NewCrashableMem()
 				engine := openEngine(t, newTestConfig(fileSystem))
 				counterKey := []byte("counter")
-				require.NoError(t, engine.Set(counterKey, []byte{0}, pebble.Sync))
+				require.NoError(t, engine.Set(counterKey, []byte{0}, Sync))
 				var batchCount, syncedCount int64
 				for range 4 {
 					for range random.IntN(1500) {
 						batch := engine.NewBatch()
-						require.NoError(t, batch.Set(EncodeKey(TableLatest, uint64(batchCount), nil), make([]byte, random.IntN(4096)), nil))
+						require.NoError(t, batch.Set(EncodeKey(TableLatest, uint64(batchCount), nil), make([]byte, random.IntN(4096))))
 						require.NoError(t, AddToCounter(batch, counterKey, 1))
-						require.NoError(t, engine.Apply(batch, pebble.NoSync))
+						require.NoError(t, engine.Apply(batch, NoSync))
 						require.NoError(t, batch.Close())
 						if batchCount++; random.IntN(100) == 0 {
 							require.NoError(t, engine.Sync())
@@ -72,7 +71,7 @@ func TestCrashKeepsPrefixOfBatches(t *testing.T) {
 						readValue(t, engine, EncodeKey(TableLatest, group, nil))
 					}
 					_, _, err = engine.Get(EncodeKey(TableLatest, uint64(batchCount), nil))
-					require.ErrorIs(t, err, pebble.ErrNotFound)
+					require.ErrorIs(t, err, ErrNotFound)
 				}
 				require.NoError(t, engine.Close())
 			})
@@ -123,8 +122,8 @@ func TestFailedSyncStopsNode(t *testing.T) {
 		runtime.Goexit()
 	}
 	engine := openEngine(t, config)
-	require.NoError(t, engine.Set([]byte("key"), nil, pebble.Sync))
-	require.NoError(t, engine.Set([]byte("key"), nil, pebble.NoSync))
+	require.NoError(t, engine.Set([]byte("key"), nil, Sync))
+	require.NoError(t, engine.Set([]byte("key"), nil, NoSync))
 	isFailing.Store(true)
 	hasReturned, done := false, make(chan struct{})
 	go func() {

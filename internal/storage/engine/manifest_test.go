@@ -13,7 +13,7 @@ func TestDamagedManifestNeverLosesKeysSilently(t *testing.T) {
 	original := vfs.NewCrashableMem()
 	for index := range byte(keyCount) {
 		engine := openEngine(t, newTestConfig(original))
-		require.NoError(t, engine.Set([]byte{index}, []byte{index}, pebble.Sync))
+		require.NoError(t, engine.Set([]byte{index}, []byte{index}, Sync))
 		if index%2 == 0 {
 			require.NoError(t, engine.Flush())
 		}

@@ -14,7 +14,7 @@ import (
 // the block cache, and reports damage to Config.OnCorruption. It calls pace
 // before each table, and stops if that returns an error.
 func (e *Engine) VerifyTables(pace func(tableBytes int64) error) error {
-	levels, err := e.SSTables()
+	levels, err := e.db.SSTables()
 	if err != nil {
 		return err
 	}

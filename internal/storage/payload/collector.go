@@ -7,9 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 const (
@@ -77,7 +76,7 @@ func (s *Store) evictExpiredEntries(isUnderPressure bool) {
 
 // readCandidates returns the first batch of sequence numbers in [first, last].
 func (s *Store) readCandidates(first, last uint64) (candidates []candidate, err error) {
-	bounds := &pebble.IterOptions{LowerBound: encodeNumericKey(kindCandidate, first), UpperBound: encodeNumericKey(kindCandidate, last+1)}
+	bounds := engine.Span{Start: encodeNumericKey(kindCandidate, first), End: encodeNumericKey(kindCandidate, last+1)}
 	var decodeErr error
 	err = scanRecords(s.engine, bounds, func(key, value []byte) bool {
 		if decodeErr = checkRecordLength(key, value, len(wire.PayloadID{})); decodeErr != nil {
@@ -109,7 +108,7 @@ func (s *Store) collectCandidates(candidates []candidate) error {
 				deletedLocations = append(deletedLocations, location)
 			}
 		}
-		buildErr = errors.Join(buildErr, batch.SingleDelete(encodeNumericKey(kindCandidate, next.sequenceNumber), nil))
+		buildErr = errors.Join(buildErr, batch.SingleDelete(encodeNumericKey(kindCandidate, next.sequenceNumber)))
 	}
 	s.commitBatch(batch, buildErr)
 

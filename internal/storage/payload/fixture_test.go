@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -131,14 +130,14 @@ func (f *fixture) holdPayload(payload testPayload, holder string) {
 	defer f.Unpin(payload.PayloadReference)
 	batch := f.engine.NewBatch()
 	require.NoError(f.t, f.AddReference(batch, payload.PayloadReference, []byte(holder)))
-	require.NoError(f.t, f.engine.Apply(batch, pebble.Sync))
+	require.NoError(f.t, f.engine.Apply(batch, engine.Sync))
 }
 
 // removeHolder does not sync.
 func (f *fixture) removeHolder(payload testPayload, holder string) {
 	batch := f.engine.NewBatch()
 	require.NoError(f.t, f.RemoveReference(batch, payload.PayloadReference, []byte(holder)))
-	require.NoError(f.t, f.engine.Apply(batch, pebble.NoSync))
+	require.NoError(f.t, f.engine.Apply(batch, engine.NoSync))
 }
 
 func (f *fixture) requireContent(payload testPayload) {

@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -17,18 +16,18 @@ func TestIdleEngineFreesDeletedKeys(t *testing.T) {
 		f := newFixture(t, 0)
 		getKey := func(index uint64) []byte { return engine.EncodeKey(engine.TableLatest, index, nil) }
 		for index := range uint64(keyCount) {
-			require.NoError(t, f.engine.Set(getKey(index), generatePayload(index, valueLength).data.Bytes(), pebble.NoSync))
+			require.NoError(t, f.engine.Set(getKey(index), generatePayload(index, valueLength).data.Bytes(), engine.NoSync))
 		}
-		require.NoError(t, f.engine.Compact(t.Context(), getKey(0), getKey(keyCount), false))
+		require.NoError(t, f.engine.Compact(t.Context(), engine.Span{Start: getKey(0), End: getKey(keyCount)}))
 		for index := range uint64(keyCount) {
-			require.NoError(t, f.engine.Delete(getKey(index), pebble.NoSync))
+			require.NoError(t, f.engine.Delete(getKey(index), engine.NoSync))
 		}
 
 		time.Sleep(4 * idleInterval)
 		require.Less(t, f.engine.Metrics().Table.Local.LiveSize, uint64(valueLength))
 		require.LessOrEqual(t, f.engine.Metrics().WAL.PhysicalSize, uint64(3*64<<10), "the segments of the last checkpoint, of new writes and the prepared one")
 		flushCount := f.engine.Metrics().Flush.Count
-		require.NoError(t, f.engine.Set(getKey(0), nil, pebble.NoSync))
+		require.NoError(t, f.engine.Set(getKey(0), nil, engine.NoSync))
 		time.Sleep(3 * idleInterval)
 		require.Equal(t, flushCount, f.engine.Metrics().Flush.Count, "one small write starts no pass")
 	})

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
@@ -53,18 +51,18 @@ func encodeHolderKey(id wire.PayloadID, holder []byte) []byte {
 }
 
 // getPrefixBounds returns the bounds of the keys that start with prefix.
-func getPrefixBounds(prefix []byte) *pebble.IterOptions {
+func getPrefixBounds(prefix []byte) engine.Span {
 	end := bytes.Clone(prefix)
 	for end[len(end)-1] == 0xff {
 		end = end[:len(end)-1]
 	}
 	end[len(end)-1]++
-	return &pebble.IterOptions{LowerBound: prefix, UpperBound: end}
+	return engine.Span{Start: prefix, End: end}
 }
 
 // scanRecords calls visit for the records within bounds until it returns false.
-func scanRecords(reader pebble.Reader, bounds *pebble.IterOptions, visit func(key, value []byte) bool) error {
-	iterator, err := reader.NewIter(bounds)
+func scanRecords(reader engine.Reader, bounds engine.Span, visit func(key, value []byte) bool) error {
+	iterator, err := reader.NewIterator(bounds)
 	if err != nil {
 		return err
 	}
@@ -77,12 +75,12 @@ func scanRecords(reader pebble.Reader, bounds *pebble.IterOptions, visit func(ke
 }
 
 // scanHolders calls visit for the holders of id until it returns false.
-func scanHolders(reader pebble.Reader, id wire.PayloadID, visit func(holder []byte) bool) error {
+func scanHolders(reader engine.Reader, id wire.PayloadID, visit func(holder []byte) bool) error {
 	prefix := encodeHolderKey(id, nil)
 	return scanRecords(reader, getPrefixBounds(prefix), func(key, _ []byte) bool { return visit(key[len(prefix):]) })
 }
 
-func hasHolder(reader pebble.Reader, id wire.PayloadID) (isHeld bool, err error) {
+func hasHolder(reader engine.Reader, id wire.PayloadID) (isHeld bool, err error) {
 	err = scanHolders(reader, id, func([]byte) bool {
 		isHeld = true
 		return false
@@ -106,9 +104,9 @@ func checkRecordLength(key, value []byte, expectedLength int) error {
 }
 
 // readLocation returns nil if the payload is absent.
-func readLocation(reader pebble.Reader, id wire.PayloadID) (*wire.PayloadLocation, error) {
+func readLocation(reader engine.Reader, id wire.PayloadID) (*wire.PayloadLocation, error) {
 	value, closer, err := reader.Get(encodeLocationKey(id))
-	if errors.Is(err, pebble.ErrNotFound) {
+	if errors.Is(err, engine.ErrNotFound) {
 		return nil, nil
 	}
 	location := new(wire.PayloadLocation)
@@ -122,28 +120,28 @@ func readLocation(reader pebble.Reader, id wire.PayloadID) (*wire.PayloadLocatio
 }
 
 // putLocation writes the location, extent and segment records of a payload.
-func putLocation(batch *pebble.Batch, location *wire.PayloadLocation) error {
+func putLocation(batch *engine.Batch, location *wire.PayloadLocation) error {
 	value, err := location.MarshalVT()
 	if err != nil {
 		return err
 	}
 	length := getExtent(location).length
 	return errors.Join(
-		batch.Set(encodeLocationKey(location.Reference.GetID()), value, nil),
-		batch.Set(encodeNumericKey(kindExtent, location.SegmentId, uint64(location.Offset)), binary.BigEndian.AppendUint32(nil, uint32(length)), nil),
+		batch.Set(encodeLocationKey(location.Reference.GetID()), value),
+		batch.Set(encodeNumericKey(kindExtent, location.SegmentId, uint64(location.Offset)), binary.BigEndian.AppendUint32(nil, uint32(length))),
 		engine.AddToCounter(batch, encodeNumericKey(kindSegment, location.SegmentId), length))
 }
 
 // deleteLocation is the inverse of putLocation.
-func deleteLocation(batch *pebble.Batch, location *wire.PayloadLocation) error {
+func deleteLocation(batch *engine.Batch, location *wire.PayloadLocation) error {
 	return errors.Join(
-		batch.Delete(encodeLocationKey(location.Reference.GetID()), nil),
-		batch.Delete(encodeNumericKey(kindExtent, location.SegmentId, uint64(location.Offset)), nil),
+		batch.Delete(encodeLocationKey(location.Reference.GetID())),
+		batch.Delete(encodeNumericKey(kindExtent, location.SegmentId, uint64(location.Offset))),
 		engine.AddToCounter(batch, encodeNumericKey(kindSegment, location.SegmentId), -getExtent(location).length))
 }
 
 // readExtents returns the recorded extents of a segment.
-func readExtents(reader pebble.Reader, segmentID uint64) (extents []extent, err error) {
+func readExtents(reader engine.Reader, segmentID uint64) (extents []extent, err error) {
 	var decodeErr error
 	err = scanRecords(reader, getPrefixBounds(encodeNumericKey(kindExtent, segmentID)), func(key, value []byte) bool {
 		if decodeErr = checkRecordLength(key, value, 4); decodeErr != nil {
@@ -156,7 +154,7 @@ func readExtents(reader pebble.Reader, segmentID uint64) (extents []extent, err 
 }
 
 // readSegmentCounters returns the recorded bytes of each segment.
-func readSegmentCounters(reader pebble.Reader) (map[uint64]int64, error) {
+func readSegmentCounters(reader engine.Reader) (map[uint64]int64, error) {
 	counters := make(map[uint64]int64)
 	var decodeErr error
 	err := scanRecords(reader, getPrefixBounds(encodeNumericKey(kindSegment)), func(key, value []byte) bool {
@@ -167,8 +165,8 @@ func readSegmentCounters(reader pebble.Reader) (map[uint64]int64, error) {
 }
 
 // readLastSequenceNumber returns that of the newest candidate, or zero.
-func readLastSequenceNumber(reader pebble.Reader) (sequenceNumber uint64, err error) {
-	iterator, err := reader.NewIter(getPrefixBounds(encodeNumericKey(kindCandidate)))
+func readLastSequenceNumber(reader engine.Reader) (sequenceNumber uint64, err error) {
+	iterator, err := reader.NewIterator(getPrefixBounds(encodeNumericKey(kindCandidate)))
 	if err != nil {
 		return 0, err
 	}
@@ -179,7 +177,7 @@ func readLastSequenceNumber(reader pebble.Reader) (sequenceNumber uint64, err er
 }
 
 // readReferences returns up to limit references from the location records within bounds.
-func readReferences(reader pebble.Reader, bounds *pebble.IterOptions, limit int) (references []*wire.PayloadReference, err error) {
+func readReferences(reader engine.Reader, bounds engine.Span, limit int) (references []*wire.PayloadReference, err error) {
 	var decodeErr error
 	err = scanRecords(reader, bounds, func(_, value []byte) bool {
 		var location wire.PayloadLocation

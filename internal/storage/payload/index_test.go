@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -15,9 +14,9 @@ import (
 
 // FuzzIndexRecords stores one value as each kind of record.
 func FuzzIndexRecords(f *testing.F) {
-	engine, err := engine.Open(engine.Config{FS: vfs.NewMem(), Directory: "/engine", CacheBytes: engine.MinCacheBytes, Logger: slog.New(slog.DiscardHandler)})
+	db, err := engine.Open(engine.Config{FS: vfs.NewMem(), Directory: "/engine", CacheBytes: engine.MinCacheBytes, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(f, err)
-	defer func() { require.NoError(f, engine.Close()) }()
+	defer func() { require.NoError(f, db.Close()) }()
 	seed, err := (&wire.PayloadLocation{Reference: wire.NewPayloadReference([]byte("data")), SegmentId: 1}).MarshalVT()
 	require.NoError(f, err)
 	f.Add(seed)
@@ -26,16 +25,16 @@ func FuzzIndexRecords(f *testing.F) {
 	f.Fuzz(func(t *testing.T, value []byte) {
 		var id wire.PayloadID
 		for _, key := range [][]byte{encodeLocationKey(id), encodeNumericKey(kindExtent, 1, 0), encodeNumericKey(kindSegment, 1), encodeNumericKey(kindCandidate, 1)} {
-			require.NoError(t, engine.Set(key, value, pebble.NoSync))
+			require.NoError(t, db.Set(key, value, engine.NoSync))
 		}
-		if location, err := readLocation(engine, id); err == nil {
+		if location, err := readLocation(db, id); err == nil {
 			require.Positive(t, getExtent(location).length)
 		}
-		_, err := readExtents(engine, 1)
+		_, err := readExtents(db, 1)
 		require.Equal(t, len(value) == 4, err == nil)
-		_, err = (&Store{engine: engine}).readCandidates(1, 1)
+		_, err = (&Store{engine: db}).readCandidates(1, 1)
 		require.Equal(t, len(value) == len(id), err == nil)
-		if counters, err := readSegmentCounters(engine); err == nil {
+		if counters, err := readSegmentCounters(db); err == nil {
 			expected, _ := binary.Varint(value)
 			require.Equal(t, expected, counters[1])
 		}

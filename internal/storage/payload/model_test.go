@@ -9,10 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 const (
@@ -69,10 +70,10 @@ func (w *modelWorker) commitRandomBatch(choosePayload func() int) {
 		holders[holderIndex] = next
 	}
 	w.sleepRandomly()
-	options := &pebble.WriteOptions{Sync: w.random.IntN(8) == 0}
-	require.NoError(t, batch.Set(w.getCountKey(), binary.BigEndian.AppendUint64(nil, uint64(len(w.history))), nil))
-	require.NoError(t, f.engine.Apply(batch, options))
-	if options.Sync {
+	durability := engine.Durability(w.random.IntN(8) == 0)
+	require.NoError(t, batch.Set(w.getCountKey(), binary.BigEndian.AppendUint64(nil, uint64(len(w.history)))))
+	require.NoError(t, f.engine.Apply(batch, durability))
+	if durability == engine.Sync {
 		w.syncedCount.Store(int64(len(w.history)))
 	}
 	w.history = append(w.history, holders)

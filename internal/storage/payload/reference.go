@@ -6,9 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // entry is the volatile state of a payload, which may be absent.
@@ -162,7 +161,7 @@ func (s *Store) Unpin(reference *wire.PayloadReference) {
 // committed reference. Adding a holder twice equals adding it once.
 //
 // The location record precedes batch in the engine's log, so it is durable no later.
-func (s *Store) AddReference(batch *pebble.Batch, reference *wire.PayloadReference, holder []byte) error {
+func (s *Store) AddReference(batch *engine.Batch, reference *wire.PayloadReference, holder []byte) error {
 	id := reference.GetID()
 	s.mutex.Lock()
 	if staged := s.entries[id]; staged != nil {
@@ -170,18 +169,18 @@ func (s *Store) AddReference(batch *pebble.Batch, reference *wire.PayloadReferen
 		s.evictEntry(staged)
 	}
 	s.mutex.Unlock()
-	return batch.Set(encodeHolderKey(id, holder), nil, nil)
+	return batch.Set(encodeHolderKey(id, holder), nil)
 }
 
 // RemoveReference records in batch that holder, which may be absent, no longer
 // needs the payload. The collector frees a payload with no holder and no pin.
-func (s *Store) RemoveReference(batch *pebble.Batch, reference *wire.PayloadReference, holder []byte) error {
+func (s *Store) RemoveReference(batch *engine.Batch, reference *wire.PayloadReference, holder []byte) error {
 	id := reference.GetID()
-	return errors.Join(batch.Delete(encodeHolderKey(id, holder), nil), s.putCandidate(batch, id))
+	return errors.Join(batch.Delete(encodeHolderKey(id, holder)), s.putCandidate(batch, id))
 }
 
 // putCandidate uses a new key each time, so that the collector cannot delete a
 // candidate that it has not examined.
-func (s *Store) putCandidate(batch *pebble.Batch, id wire.PayloadID) error {
-	return batch.Set(encodeNumericKey(kindCandidate, s.lastSequenceNumber.Add(1)), id[:], nil)
+func (s *Store) putCandidate(batch *engine.Batch, id wire.PayloadID) error {
+	return batch.Set(encodeNumericKey(kindCandidate, s.lastSequenceNumber.Add(1)), id[:])
 }

@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 const (
@@ -80,7 +80,7 @@ func (a *allocator) beginRelease(target *segment, deadline time.Time) (usedBytes
 
 // removeSegment needs no sync: after a crash, an empty segment is removed again.
 func (a *allocator) removeSegment(target *segment) error {
-	if err := errors.Join(a.files.removeFile(target.id), a.engine.Delete(encodeNumericKey(kindSegment, target.id), pebble.NoSync)); err != nil {
+	if err := errors.Join(a.files.removeFile(target.id), a.engine.Delete(encodeNumericKey(kindSegment, target.id), engine.NoSync)); err != nil {
 		return err
 	}
 	a.mutex.Lock()

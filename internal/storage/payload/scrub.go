@@ -8,10 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 const (
@@ -63,7 +62,7 @@ func (e *Exchange) scrubPayloads(ctx context.Context, resolvePeers PeerResolver)
 	var firstID wire.PayloadID
 	rand.Read(firstID[:])
 	all, firstKey := getPrefixBounds(encodeNumericKey(kindLocation)), encodeLocationKey(firstID)
-	for _, bounds := range []*pebble.IterOptions{{LowerBound: firstKey, UpperBound: all.UpperBound}, {LowerBound: all.LowerBound, UpperBound: firstKey}} {
+	for _, bounds := range []engine.Span{{Start: firstKey, End: all.End}, {Start: all.Start, End: firstKey}} {
 		for {
 			references, err := readReferences(e.store.engine, bounds, scrubBatchSize)
 			if err != nil {
@@ -77,7 +76,7 @@ func (e *Exchange) scrubPayloads(ctx context.Context, resolvePeers PeerResolver)
 			if len(references) < scrubBatchSize {
 				break
 			}
-			bounds.LowerBound = append(encodeLocationKey(references[len(references)-1].GetID()), 0)
+			bounds.Start = append(encodeLocationKey(references[len(references)-1].GetID()), 0)
 		}
 	}
 	return result, nil

@@ -10,13 +10,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 func runStoreTest(t *testing.T, test func(t *testing.T, f *fixture)) {
@@ -159,7 +159,7 @@ func TestDelayedBatchIsCollected(t *testing.T) {
 		require.NoError(t, f.RemoveReference(batch, payload.PayloadReference, []byte("a")))
 		advanceTime(2 * StagingTimeout)
 		f.requireContent(payload)
-		require.NoError(t, f.engine.Apply(batch, pebble.NoSync))
+		require.NoError(t, f.engine.Apply(batch, engine.NoSync))
 		f.requireEmpty()
 	})
 }

@@ -7,10 +7,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // Stage verifies data against reference and makes it durable. It borrows data
@@ -84,10 +83,10 @@ func (s *Store) writePayload(ctx context.Context, reference *wire.PayloadReferen
 
 // commitBatch commits and closes batch, without a sync. The allocator has
 // already acted on its content, so buildErr or a failed commit stops the node.
-func (s *Store) commitBatch(batch *pebble.Batch, buildErr error) {
+func (s *Store) commitBatch(batch *engine.Batch, buildErr error) {
 	err := buildErr
 	if err == nil {
-		err = errors.Join(s.engine.Apply(batch, pebble.NoSync), batch.Close())
+		err = errors.Join(s.engine.Apply(batch, engine.NoSync), batch.Close())
 	}
 	if err != nil {
 		s.engine.Fail(fmt.Errorf("update payload index: %w", err))

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/nereidfs/nereid/internal/storage/vfs"
 )
 
 // slowFS makes each sync take virtual time, during which a crash loses the writes that it covers.

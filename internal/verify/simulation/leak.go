@@ -52,13 +52,13 @@ func (c *client) removeEntries(directory uint64) error {
 	return err
 }
 
-func findLeakedRow(engine *engine.Engine) (err error) {
-	iterator, err := engine.NewIter(nil)
+func findLeakedRow(db *engine.Engine) (err error) {
+	iterator, err := db.NewIterator(engine.Span{})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
-	for iterator.First(); iterator.Valid(); iterator.Next() {
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		if !isPermanentRow(iterator.Key()) {
 			return fmt.Errorf("table %c still has the row %x", iterator.Key()[0], iterator.Key()[1:])
 		}

@@ -4,8 +4,9 @@ import (
 	"math/rand/v2"
 	"os"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/storage/vfs"
 )
 
 // Disk is the data directory of a node, or a copy of one.

@@ -3,8 +3,6 @@ package raftlog
 import (
 	"math"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/wal"
 )
@@ -20,7 +18,7 @@ func (l *Log) GetAttachment(index uint64) engine.Attachment {
 // DetachEntries moves the data of the oldest entries that are attached before
 // position into their rows. It returns the position of the oldest remaining
 // attachment, which is the highest possible one if there is none.
-func (l *Log) DetachEntries(batch *pebble.Batch, position wal.Position) (wal.Position, error) {
+func (l *Log) DetachEntries(batch *engine.Batch, position wal.Position) (wal.Position, error) {
 	for index := l.truncatedIndex + 1; index <= l.GetLastIndex(); index++ {
 		summary := l.getSummary(index)
 		if summary.attachment.Position == 0 {

@@ -3,7 +3,6 @@ package raftlog
 import (
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -134,7 +133,7 @@ func (l *Log) readEntry(index uint64) (*raftpb.Entry, error) {
 
 // Append replaces the suffix that begins at the first of entries. The caller
 // pins their payloads until batch is committed.
-func (l *Log) Append(batch *pebble.Batch, entries []*raftpb.Entry) error {
+func (l *Log) Append(batch *engine.Batch, entries []*raftpb.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
@@ -194,7 +193,7 @@ func (l *Log) addSummary(entry *raftpb.Entry) (*summary, error) {
 }
 
 // Truncate deletes the entries up to index, which is in (GetTruncatedIndex(), GetLastIndex()].
-func (l *Log) Truncate(batch *pebble.Batch, index uint64) error {
+func (l *Log) Truncate(batch *engine.Batch, index uint64) error {
 	if err := l.deleteEntries(batch, l.truncatedIndex+1, index); err != nil {
 		return err
 	}
@@ -208,7 +207,7 @@ func (l *Log) Truncate(batch *pebble.Batch, index uint64) error {
 }
 
 // Reset deletes every entry, and lets the log continue after index, which has term.
-func (l *Log) Reset(batch *pebble.Batch, index, term uint64) error {
+func (l *Log) Reset(batch *engine.Batch, index, term uint64) error {
 	if err := l.deleteSuffix(batch, l.truncatedIndex); err != nil {
 		return err
 	}
@@ -217,11 +216,11 @@ func (l *Log) Reset(batch *pebble.Batch, index, term uint64) error {
 }
 
 // Destroy deletes every row of the log.
-func (l *Log) Destroy(batch *pebble.Batch) error {
+func (l *Log) Destroy(batch *engine.Batch) error {
 	if err := l.deleteSuffix(batch, l.truncatedIndex); err != nil {
 		return err
 	}
-	return batch.Delete(encodeKey(l.rangeID, truncatedStateIndex), nil)
+	return batch.Delete(encodeKey(l.rangeID, truncatedStateIndex))
 }
 
 // EvictEntries removes the entries up to index from the cache if the node has
@@ -243,7 +242,7 @@ func (l *Log) evictEntry(summary *summary) {
 }
 
 // deleteSuffix deletes the entries after index.
-func (l *Log) deleteSuffix(batch *pebble.Batch, index uint64) error {
+func (l *Log) deleteSuffix(batch *engine.Batch, index uint64) error {
 	err := l.deleteEntries(batch, index+1, l.GetLastIndex())
 	l.summaries = l.summaries[:index-l.truncatedIndex]
 	return err
@@ -251,7 +250,7 @@ func (l *Log) deleteSuffix(batch *pebble.Batch, index uint64) error {
 
 // deleteEntries uses point deletions: each range deletion in a memtable makes
 // the next reader of that memtable rebuild its fragments.
-func (l *Log) deleteEntries(batch *pebble.Batch, firstIndex, lastIndex uint64) error {
+func (l *Log) deleteEntries(batch *engine.Batch, firstIndex, lastIndex uint64) error {
 	for index := firstIndex; index <= lastIndex; index++ {
 		summary := l.getSummary(index)
 		for _, reference := range summary.payloads {
@@ -261,7 +260,7 @@ func (l *Log) deleteEntries(batch *pebble.Batch, firstIndex, lastIndex uint64) e
 		}
 		summary.payloads = nil
 		l.evictEntry(summary)
-		if err := batch.Delete(encodeKey(l.rangeID, index), nil); err != nil {
+		if err := batch.Delete(encodeKey(l.rangeID, index)); err != nil {
 			return err
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
@@ -15,6 +13,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/storage/vfs"
 )
 
 const (
@@ -45,23 +44,23 @@ func requireEqualLogs(t *rapid.T, expected *raft.MemoryStorage, actual *Log) {
 }
 
 func TestLogMatchesMemoryStorage(t *testing.T) {
-	engine, err := engine.Open(engine.Config{FS: vfs.NewMem(), Directory: "/engine", CacheBytes: engine.MinCacheBytes, Logger: slog.New(slog.DiscardHandler)})
+	db, err := engine.Open(engine.Config{FS: vfs.NewMem(), Directory: "/engine", CacheBytes: engine.MinCacheBytes, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
-	defer engine.Close()
+	defer db.Close()
 	rapid.Check(t, func(t *rapid.T) {
-		store := NewStore(engine, nil, testCacheBytes)
+		store := NewStore(db, nil, testCacheBytes)
 		log, model := store.NewLog(testRangeID), raft.NewMemoryStorage()
 		term := uint64(1)
-		commitBatch := func(write func(*pebble.Batch) error) {
-			batch := engine.NewBatch()
+		commitBatch := func(write func(*engine.Batch) error) {
+			batch := db.NewBatch()
 			defer batch.Close()
 			require.NoError(t, write(batch))
-			require.NoError(t, engine.Apply(batch, pebble.NoSync))
+			require.NoError(t, db.Apply(batch, engine.NoSync))
 		}
 		resetLog := func(*rapid.T) {
 			index := log.GetLastIndex() + 1
 			require.NoError(t, model.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: new(term)}}))
-			commitBatch(func(batch *pebble.Batch) error { return log.Reset(batch, index, term) })
+			commitBatch(func(batch *engine.Batch) error { return log.Reset(batch, index, term) })
 		}
 		resetLog(t)
 		t.Repeat(map[string]func(*rapid.T){
@@ -75,18 +74,18 @@ func TestLogMatchesMemoryStorage(t *testing.T) {
 					entries[i].Index, entries[i].Term = new(previousIndex+1+uint64(i)), new(term)
 				}
 				require.NoError(t, model.Append(entries))
-				commitBatch(func(batch *pebble.Batch) error { return log.Append(batch, entries) })
+				commitBatch(func(batch *engine.Batch) error { return log.Append(batch, entries) })
 			},
 			"truncate": func(t *rapid.T) {
 				if index := rapid.Uint64Range(0, log.GetLastIndex()).Draw(t, "index"); index > log.GetTruncatedIndex() {
 					require.NoError(t, model.Compact(index))
-					commitBatch(func(batch *pebble.Batch) error { return log.Truncate(batch, index) })
+					commitBatch(func(batch *engine.Batch) error { return log.Truncate(batch, index) })
 				}
 			},
 			"reset": resetLog,
 			"evict": func(*rapid.T) { log.EvictEntries(log.GetLastIndex()) },
 			"reload": func(t *rapid.T) {
-				store = NewStore(engine, nil, testCacheBytes)
+				store = NewStore(db, nil, testCacheBytes)
 				logs, err := store.LoadLogs()
 				require.NoError(t, err)
 				log = logs[testRangeID]

@@ -3,7 +3,7 @@ package raftlog
 import (
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // Message is a protobuf message with the methods that vtprotobuf generates.
@@ -13,28 +13,19 @@ type Message interface {
 }
 
 // WriteMessage encodes message directly into batch, as the value of key.
-func WriteMessage(batch *pebble.Batch, key []byte, message Message) error {
-	operation := batch.SetDeferred(len(key), message.SizeVT())
-	copy(operation.Key, key)
-	if _, err := message.MarshalToSizedBufferVT(operation.Value); err != nil {
-		return err
-	}
-	return operation.Finish()
+func WriteMessage(batch *engine.Batch, key []byte, message Message) error {
+	return batch.SetEncoded(key, message.SizeVT(), message.MarshalToSizedBufferVT)
 }
 
 // ScanRows visits the rows in [start, end) until visit returns false or an
 // error. key and value are valid only during the call.
-func ScanRows(reader pebble.Reader, start, end []byte, visit func(key, value []byte) (bool, error)) error {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+func ScanRows(reader engine.Reader, start, end []byte, visit func(key, value []byte) (bool, error)) error {
+	iterator, err := reader.NewIterator(engine.Span{Start: start, End: end})
 	if err != nil {
 		return err
 	}
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err != nil {
-			break
-		}
-		if isValid, err = visit(iterator.Key(), value); !isValid || err != nil {
+		if isValid, err = visit(iterator.Key(), iterator.Value()); !isValid || err != nil {
 			break
 		}
 	}

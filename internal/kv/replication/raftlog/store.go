@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -75,7 +74,7 @@ func (l *Log) loadRow(index uint64, value []byte) error {
 }
 
 // WriteTruncatedState stores the index and term of the entry before the log of rangeID.
-func WriteTruncatedState(batch *pebble.Batch, rangeID, index, term uint64) error {
+func WriteTruncatedState(batch *engine.Batch, rangeID, index, term uint64) error {
 	return WriteMessage(batch, encodeKey(rangeID, truncatedStateIndex), &wire.RaftTruncatedState{Index: index, Term: term})
 }
 
