@@ -16,20 +16,19 @@ import (
 const (
 	// callTimeout bounds a call with all of its attempts.
 	callTimeout = 28 * time.Second
-	// immediateAttemptCount covers a wrong guess and one lost race. Later attempts back off.
+	// immediateAttemptCount covers a stale cached value and one lost race. Later attempts back off.
 	immediateAttemptCount = 3
 	maxRetryDelay         = 50 * time.Millisecond
 )
 
 // transactor runs optimistic transactions.
 type transactor struct {
-	kv             *kvclient.Client
-	guesses        *speculativeReadCache
-	subdirectories subdirectoryCache
+	kv    *kvclient.Client
+	cache *metadataCache
 }
 
 func newTransactor(client *kvclient.Client) *transactor {
-	return &transactor{kv: client, guesses: newSpeculativeReadCache(client)}
+	return &transactor{kv: client, cache: newMetadataCache(client)}
 }
 
 // attempt is one try of an optimistic transaction. Every value that its plan
@@ -49,7 +48,7 @@ type attempt struct {
 	leasedMutations []*wire.Operation
 }
 
-// snapshotID identifies values that were read at one instant. The zero value stands for guesses.
+// snapshotID identifies values that were read at one instant. The zero value stands for the cache.
 type snapshotID struct {
 	readNumber int
 	group      uint64
@@ -110,7 +109,7 @@ func (a *attempt) commitMutations(anchorGroup uint64) (*wire.Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	a.guesses.recordMutations(a.mutations, outcome.Timestamp)
+	a.cache.recordMutations(a.mutations, outcome.Timestamp)
 	return outcome, nil
 }
 
@@ -160,19 +159,18 @@ func (a *attempt) addCheck(snapshot snapshotID, check *wire.Operation) {
 // loadValues makes keys available in at most one round trip. It adds no condition.
 func (a *attempt) loadValues(keys ...storeKey) error {
 	var missingKeys []storeKey
-	isSpeculativeKey := a.allowsSpeculation
+	isEveryKeyCached := a.allowsSpeculation
 	for _, key := range keys {
 		if a.values[key] != nil {
 			continue
 		}
 		missingKeys = append(missingKeys, key)
-		if isSpeculativeKey {
-			var value *wire.Value
-			value, isSpeculativeKey = a.guesses.findValue(key)
-			a.values[key] = &loadedValue{value: value}
+		if isEveryKeyCached {
+			cached := a.cache.findValue(key.group, []byte(key.key))
+			a.values[key], isEveryKeyCached = &loadedValue{value: cached.value}, cached.isKnown
 		}
 	}
-	if isSpeculativeKey || len(missingKeys) == 0 {
+	if isEveryKeyCached || len(missingKeys) == 0 {
 		return nil
 	}
 	// One key needs the round trip, so it refreshes the others too.
@@ -187,7 +185,7 @@ func (a *attempt) loadValues(keys ...storeKey) error {
 	a.readCount++
 	for index, key := range missingKeys {
 		a.values[key] = &loadedValue{value: results[index].Value, snapshot: snapshotID{a.readCount, key.group}}
-		a.guesses.recordValue(key, results[index].Value)
+		a.cache.recordValue(key, results[index].Value)
 	}
 	return nil
 }
@@ -207,7 +205,7 @@ func (a *attempt) getValue(key storeKey) (*wire.Value, error) {
 
 // isStatFieldWithin reports whether a field of inode's stat key is in [minimum, maximum].
 // The commit depends only on that answer, because the key changes with every write.
-// Without a lease on it, the guess is true.
+// Without a lease on it, the first attempt assumes true.
 func (a *attempt) isStatFieldWithin(inode uint64, fieldIndex uint32, minimum, maximum int64) (bool, error) {
 	check := kvclient.Check(inode, schema.StatKey())
 	snapshot, field := snapshotID{}, minimum
@@ -222,7 +220,7 @@ func (a *attempt) isStatFieldWithin(inode uint64, fieldIndex uint32, minimum, ma
 			a.addCheck(snapshot, check.WithConditions(kvclient.IsAbsent()))
 			return false, newStaleError(inode)
 		}
-	} else if stat, _ := a.guesses.findValue(makeStoreKey(inode, schema.StatKey())); stat != nil {
+	} else if stat := a.cache.findValue(inode, schema.StatKey()).value; stat != nil {
 		field = stat.GetField(fieldIndex)
 	}
 	switch {

@@ -132,7 +132,7 @@ func (d *Directory) readPage(ctx context.Context, read readFunction, pageIndex i
 	for _, row := range rows {
 		page = append(page, decodeEntry(schema.ParseName(row.Key), row.Value))
 		// A lookup of the name often follows, and can then read the inode in the same round trip.
-		d.file.fileSystem.guesses.recordValue(makeStoreKey(inode, row.Key), row.Value)
+		d.file.fileSystem.cache.recordValue(makeStoreKey(inode, row.Key), row.Value)
 	}
 	d.page, d.pageIndex = page, pageIndex
 	if pageIndex == 0 && len(rows) <= prefetchLength {

@@ -10,12 +10,12 @@
 //
 // A call that changes the namespace is an optimistic transaction (see attempt).
 // It decides from values that it read, and commits on condition that they are
-// unchanged. The values first come from a cache of guesses, so the usual call is
+// unchanged. The values first come from metadataCache, so the usual call is
 // one round trip. Counters and times change by commuting updates, so calls on
 // different names in one directory never conflict.
 //
 // Lookups are answered under the read leases of package kvclient, which prefetch.go and
-// prefetch_listing.go acquire in advance. A path walk also uses subdirectoryCache.
+// prefetch_listing.go acquire in advance.
 //
 // # Sessions, pins and reclamation
 //

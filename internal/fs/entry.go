@@ -166,7 +166,7 @@ func (a *attempt) dropLink(entry locatedEntry) error {
 	return nil
 }
 
-// isDirectoryEmpty reads a stat key for which it has no guess. Programs remove directories
+// isDirectoryEmpty reads a stat key that is not cached. Programs remove directories
 // with entries routinely, and a failed commit would hold the kernel's lock of the parent much longer.
 func (a *attempt) isDirectoryEmpty(inode uint64) (bool, error) {
 	if a.allowsSpeculation {

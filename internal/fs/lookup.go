@@ -43,27 +43,27 @@ func (f *FileSystem) RepeatLookup(ctx context.Context, credentials Credentials, 
 // lookUpLeased returns the result of a lookup that succeeds under read leases, or
 // nil. It runs for each component of each path, so it avoids a walk's allocations.
 func (f *FileSystem) lookUpLeased(credentials Credentials, parent uint64, name string, previous *Attributes) *Attributes {
-	var values [2]*wire.Value
-	if !f.kv.GetLeased(parent, values[:], schema.AccessKey(), schema.EntryKey(name)) {
-		entry, version := f.subdirectories.findEntry(parent, name)
-		if entry == nil || !f.kv.GetLeased(parent, values[:], schema.AccessKey(), schema.StatKey()) || values[1].GetTimestamp() != version {
-			return nil
-		}
-		values[1] = entry
-	} else if values[1] == nil {
+	parentAccess, _ := f.cache.findLeasedValue(parent, schema.AccessKey())
+	entry := f.cache.findValue(parent, schema.EntryKey(name))
+	if parentAccess == nil || !entry.isCurrent || entry.value == nil {
 		return nil
 	}
-	if _, err := decodeSearchableDirectory(credentials, parent, values[0]); err != nil {
+	// The permissions are the same before and after, so they held together with the entry.
+	if laterAccess, _ := f.cache.findLeasedValue(parent, schema.AccessKey()); laterAccess.GetTimestamp() != parentAccess.Timestamp {
 		return nil
 	}
-	inode := decodeEntry(name, values[1]).Inode
+	if _, err := decodeSearchableDirectory(credentials, parent, parentAccess); err != nil {
+		return nil
+	}
+	inode := decodeEntry(name, entry.value).Inode
 	if previous == nil || previous.Inode != inode {
 		return f.getLeasedAttributes(inode)
 	}
-	if !f.kv.GetLeased(inode, values[:], schema.AccessKey()) || values[0] == nil {
+	access, _ := f.cache.findLeasedValue(inode, schema.AccessKey())
+	if access == nil {
 		return nil
 	}
-	return previous.withAccess(decodeAccess(inode, values[0]))
+	return previous.withAccess(decodeAccess(inode, access))
 }
 
 // getLeasedAttributes returns nil unless read leases show that inode is alive.

@@ -22,7 +22,7 @@ var modelSeedCount = flag.Uint64("model-seeds", 6, "number of seeds for TestRand
 
 // TestRandomCallsMatchLinux makes each call on one of two clients and on a local
 // directory, and compares the errno and the resulting trees. Alternating between
-// the clients makes their guesses stale.
+// the clients makes their cached values stale.
 func TestRandomCallsMatchLinux(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("making system calls as several users needs root")

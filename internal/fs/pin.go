@@ -116,7 +116,7 @@ func (t *transactor) addPin(ctx context.Context, sessionID, inode uint64) (isLiv
 		buildPinChangeNotice(inode),
 	}})
 	if isWritten = err == nil; isWritten {
-		t.guesses.recordValue(makeStoreKey(inode, schema.PinKey(sessionID)), &wire.Value{Timestamp: outcome.Timestamp})
+		t.cache.recordValue(makeStoreKey(inode, schema.PinKey(sessionID)), &wire.Value{Timestamp: outcome.Timestamp})
 	} else if !isConditionError(err) {
 		return false, false, err
 	}

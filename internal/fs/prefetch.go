@@ -181,7 +181,7 @@ func (f *FileSystem) PrefetchNames(ctx context.Context, directory uint64, names 
 	reads := []*wire.Read{kvclient.ReadKey(directory, schema.AccessKey())}
 	for _, name := range names {
 		if validateName(name) == nil {
-			entry, _ := f.guesses.findValue(makeEntryKey(directory, name))
+			entry := f.cache.findValue(directory, schema.EntryKey(name)).value
 			reads = appendLookupReads(reads, directory, decodeEntry(name, entry))
 		}
 	}

@@ -43,7 +43,7 @@ func (f *FileSystem) ListAttributes(ctx context.Context, inodes []uint64) ([]*At
 		for index, inode := range batch {
 			var element *Attributes
 			if access := results[2*index].Value; access != nil {
-				f.guesses.recordValue(makeAccessKey(inode), access)
+				f.cache.recordValue(makeAccessKey(inode), access)
 				element = makeAttributes(decodeAccess(inode, access), results[2*index+1].Value)
 			}
 			attributes = append(attributes, element)
@@ -62,7 +62,7 @@ func (f *FileSystem) readWithAccess(ctx context.Context, inode uint64, reads ...
 	if value == nil {
 		return accessRecord{}, nil, newStaleError(inode)
 	}
-	f.guesses.recordValue(makeAccessKey(inode), value)
+	f.cache.recordValue(makeAccessKey(inode), value)
 	return decodeAccess(inode, value), results, nil
 }
 

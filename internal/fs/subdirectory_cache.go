@@ -1,10 +1,10 @@
 package fs
 
 import (
-	"strings"
 	"sync"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -40,12 +40,12 @@ type cachedDirectory struct {
 	missStartTime time.Time
 }
 
-// findEntry returns the entry of name as of version, or nil.
-func (c *subdirectoryCache) findEntry(directory uint64, name string) (entry *wire.Value, version int64) {
+// findEntry returns the entry with key as of version, or nil.
+func (c *subdirectoryCache) findEntry(directory uint64, key []byte) (entry *wire.Value, version int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if cached := c.directories[directory]; cached != nil {
-		return cached.entries[name], cached.version
+		return cached.entries[string(key)], cached.version
 	}
 	return nil, 0
 }
@@ -78,16 +78,16 @@ func (c *subdirectoryCache) recordMiss(directory uint64) bool {
 func (c *subdirectoryCache) recordEntry(directory uint64, name string, entry, stat *wire.Value) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	cached := c.directories[directory]
+	cached, key := c.directories[directory], string(schema.EntryKey(name))
 	switch {
 	case cached == nil || time.Now().Before(cached.missStartTime):
 	case stat == nil || cached.entries != nil && cached.version != stat.Timestamp:
 		c.count -= len(cached.entries)
 		*cached = cachedDirectory{missStartTime: time.Now().Add(changedDirectoryDelay)}
-	case decodeEntry(name, entry).isDirectory() && cached.entries[name] == nil:
+	case decodeEntry(name, entry).isDirectory() && cached.entries[key] == nil:
 		if cached.entries == nil {
 			cached.entries, cached.version = map[string]*wire.Value{}, stat.Timestamp
 		}
-		cached.entries[strings.Clone(name)], c.count = entry, c.count+1
+		cached.entries[key], c.count = entry, c.count+1
 	}
 }

@@ -83,31 +83,31 @@ type plannedStep struct {
 	// name is empty in the last step of a path.
 	name                  string
 	readsEntry, readsStat bool
-	// guess is what the plan of the following steps assumes.
-	guess pathStep
-	// cachedVersion is the version of the stat key with which guess.next is current, if the entry is not read.
+	// cached is what the plan of the following steps assumes.
+	cached pathStep
+	// cachedVersion is the version of the stat key with which cached.next is current, if the entry is not read.
 	cachedVersion int64
 }
 
 // planEntryStep plans the lookup of names[0] in directory.
 func (t *transactor) planEntryStep(directory uint64, names []string) plannedStep {
-	step := plannedStep{inode: directory, name: names[0]}
-	step.guess.access, _ = t.guesses.findValue(makeAccessKey(directory))
-	if step.guess.next, step.cachedVersion = t.subdirectories.findEntry(directory, step.name); step.guess.next != nil {
+	entry := t.cache.findValue(directory, schema.EntryKey(names[0]))
+	step := plannedStep{
+		inode: directory, name: names[0], cachedVersion: entry.directoryVersion,
+		cached: pathStep{access: t.cache.findValue(directory, schema.AccessKey()).value, next: entry.value},
+	}
+	if entry.directoryVersion != 0 {
 		step.readsStat = true
 		return step
 	}
-	entryKey := makeEntryKey(directory, step.name)
 	step.readsEntry = true
-	step.guess.next, _ = t.guesses.findValue(entryKey)
-	if isSubdirectory := len(names) > 1 || decodeEntry(step.name, step.guess.next).isDirectory(); isSubdirectory && t.kv.UsesLeases() {
-		var leased [1]*wire.Value
-		step.readsStat = !t.kv.GetLeased(directory, leased[:], []byte(entryKey.key)) && t.subdirectories.recordMiss(directory)
+	if isSubdirectory := len(names) > 1 || decodeEntry(step.name, entry.value).isDirectory(); isSubdirectory && t.kv.UsesLeases() {
+		step.readsStat = !entry.isCurrent && t.cache.subdirectories.recordMiss(directory)
 	}
 	return step
 }
 
-// planSteps goes as far along the path as the guesses lead.
+// planSteps goes as far along the path as the cached values lead.
 func (w *pathWalk) planSteps() (plan []plannedStep, reads []*wire.Read) {
 	for inode, names := w.inode, w.names; ; names = names[1:] {
 		step := plannedStep{inode: inode, readsStat: inode != w.inodeWithoutStat}
@@ -121,17 +121,17 @@ func (w *pathWalk) planSteps() (plan []plannedStep, reads []*wire.Read) {
 		if step.readsStat {
 			reads = append(reads, kvclient.ReadKey(inode, schema.StatKey()))
 		}
-		if step.guess.access == nil || step.guess.next == nil || w.stopsAtParent && len(names) == 1 {
+		if step.cached.access == nil || step.cached.next == nil || w.stopsAtParent && len(names) == 1 {
 			return plan, reads
 		}
-		inode = decodeEntry(step.name, step.guess.next).Inode
+		inode = decodeEntry(step.name, step.cached.next).Inode
 	}
 }
 
 // readSteps returns the next steps from one round trip. It keeps the planned steps up to
-// the first wrong guess. There may be none, if a cached entry has proved outdated.
+// the first stale cached value. There may be none, if a cached entry has proved outdated.
 //
-// The guesses that proved right were unchanged from before the call, so the
+// The cached values that proved current were unchanged from before the call, so the
 // result is that of a walk that made these reads one after another.
 func (w *pathWalk) readSteps(ctx context.Context) (steps []pathStep, err error) {
 	t := w.transactor
@@ -148,21 +148,21 @@ func (w *pathWalk) readSteps(ctx context.Context) (steps []pathStep, err error) 
 	}
 	for _, planned := range plan {
 		access, entry, stat := takeValue(true), takeValue(planned.readsEntry), takeValue(planned.readsStat)
-		t.guesses.recordValue(makeAccessKey(planned.inode), access)
+		t.cache.recordValue(makeAccessKey(planned.inode), access)
 		if planned.name == "" {
 			return append(steps, pathStep{access, stat}), nil
 		}
 		if planned.readsStat {
-			t.subdirectories.recordEntry(planned.inode, planned.name, entry, stat)
+			t.cache.subdirectories.recordEntry(planned.inode, planned.name, entry, stat)
 		}
 		if !planned.readsEntry {
-			if entry = planned.guess.next; stat.GetTimestamp() != planned.cachedVersion {
+			if entry = planned.cached.next; stat.GetTimestamp() != planned.cachedVersion {
 				break
 			}
 		}
-		t.guesses.recordValue(makeEntryKey(planned.inode, planned.name), entry)
+		t.cache.recordValue(makeEntryKey(planned.inode, planned.name), entry)
 		steps = append(steps, pathStep{access, entry})
-		if access.GetTimestamp() != planned.guess.access.GetTimestamp() || entry.GetTimestamp() != planned.guess.next.GetTimestamp() {
+		if access.GetTimestamp() != planned.cached.access.GetTimestamp() || entry.GetTimestamp() != planned.cached.next.GetTimestamp() {
 			break
 		}
 	}
