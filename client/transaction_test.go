@@ -59,3 +59,40 @@ func TestReplacementLeavesOpenFileUnchanged(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "first version", string(content))
 }
+
+func TestEmptyWriteKeepsModificationTime(t *testing.T) {
+	writer, reader, directory := setUpTest(t)
+	path := directory + "/file"
+	file, err := writer.Create(t.Context(), path)
+	require.NoError(t, err)
+	defer file.Close()
+	expected, err := file.Stat()
+	require.NoError(t, err)
+	_, err = file.Write(nil)
+	require.NoError(t, err)
+	_, err = file.WriteAt(nil, 100)
+	require.NoError(t, err)
+	transaction, err := file.Begin()
+	require.NoError(t, err)
+	_, err = transaction.WriteAt(nil, 100)
+	require.NoError(t, err)
+	require.NoError(t, transaction.Commit())
+
+	actual, err := reader.Stat(t.Context(), path)
+	require.NoError(t, err)
+	assert.Equal(t, expected.ModTime(), actual.ModTime())
+	assert.Zero(t, actual.Size())
+}
+
+func TestTransactionCannotCommitAfterFailedWrite(t *testing.T) {
+	writer, reader, directory := setUpTest(t)
+	transaction, err := writer.BeginReplace(t.Context(), directory+"/file", 0o644)
+	require.NoError(t, err)
+	_, err = transaction.Write([]byte("first"))
+	require.NoError(t, err)
+	_, err = transaction.WriteAt([]byte("second"), -1)
+	require.Error(t, err)
+	assert.Error(t, transaction.Commit())
+	_, err = reader.Stat(t.Context(), directory+"/file")
+	assert.ErrorIs(t, err, fs.ErrNotExist)
+}

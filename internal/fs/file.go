@@ -155,6 +155,8 @@ func (file *File) write(ctx context.Context, credentials Credentials, request co
 	fenceIndex := len(request.Operations)
 	if request.Length > 0 {
 		request.Operations = append(request.Operations, file.buildWriteOperations(credentials)...)
+	} else if err := file.checkFence(ctx); err != nil {
+		return 0, err
 	}
 	result, err := file.writer.Write(ctx, request)
 	if err != nil {

@@ -270,6 +270,19 @@ func (a *attempt) checkPinned(inode, sessionID uint64) error {
 	return err
 }
 
+// checkFence is the fence of a write that has nothing to commit.
+func (file *File) checkFence(ctx context.Context) error {
+	sessionID := file.getLockSession()
+	if sessionID == 0 {
+		return nil
+	}
+	pin, err := file.fileSystem.kv.Get(ctx, file.GetInode(), schema.PinKey(sessionID))
+	if err == nil && pin == nil {
+		return ErrSessionExpired
+	}
+	return err
+}
+
 // getLockSession returns the session in which the file set a lock that it has not released, or 0.
 func (file *File) getLockSession() uint64 {
 	return file.fileSystem.openTable.findLockSession(file)

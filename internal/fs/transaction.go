@@ -105,15 +105,23 @@ func (t *Transaction) Commit(ctx context.Context) error {
 	if t.destination != nil {
 		credentials = Credentials{}
 	}
-	if _, err := t.content.Commit(ctx, t.file.buildWriteOperations(credentials)...); err != nil || t.destination == nil {
+	result, err := t.content.Commit(ctx, t.file.buildWriteOperations(credentials)...)
+	if err == nil && result == nil {
+		err = t.file.checkFence(ctx)
+	}
+	if err != nil || t.destination == nil {
 		return convertFenceError(err, 0)
 	}
-	_, err := t.file.fileSystem.linkInode(ctx, t.credentials, t.file.GetInode(), t.destination.parent, t.destination.name, t.destination.replaces)
+	_, err = t.file.fileSystem.linkInode(ctx, t.credentials, t.file.GetInode(), t.destination.parent, t.destination.name, t.destination.replaces)
 	if errors.Is(err, syscall.EEXIST) {
 		return t.replayOnDestination(ctx)
 	}
 	return err
 }
+
+// Fail records that a write or a truncation failed before it reached the
+// transaction. Every later call, Commit included, returns cause.
+func (t *Transaction) Fail(cause error) { t.content.Fail(cause) }
 
 // Abort discards the transaction, unless it has committed.
 func (t *Transaction) Abort() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
@@ -114,7 +115,11 @@ func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.
 	defer slowlog.BeginStep().End(ctx, "start to stage the pieces")
 	s.recordExtent(extent)
 	var reads sync.WaitGroup
+	var hasSlowRead atomic.Bool
 	for position := int64(0); position < extent.Length; {
+		if hasSlowRead.Swap(false) {
+			reads.Wait() // The memory of a slow read is outside the budget.
+		}
 		sourceOffset := extent.SourceOffset + position
 		length := min(extent.Length-position, getNextBoundary(sourceOffset, pieceSize)-sourceOffset)
 		if !s.reservePiece(length) {
@@ -124,7 +129,7 @@ func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.
 		reads.Add(1)
 		s.pieces.Go(func() {
 			defer s.releasePiece(piece)
-			err := readFull(data, piece.Bytes(), piecePosition)
+			err := readWithinBudget(s.store.stagingBudget, data, piece.Bytes(), piecePosition, func() { hasSlowRead.Store(true) })
 			if err != nil {
 				s.cancel(err)
 			}
@@ -175,17 +180,6 @@ func (s *staging) waitForPieces(ctx context.Context) error {
 	defer slowlog.BeginStep().End(ctx, "wait for the staged pieces")
 	s.pieces.Wait()
 	return context.Cause(s.ctx)
-}
-
-func readFull(data io.ReaderAt, destination []byte, position int64) error {
-	count, err := data.ReadAt(destination, position)
-	if count == len(destination) {
-		return nil
-	}
-	if err == nil || errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
-	}
-	return fmt.Errorf("read %d bytes at position %d of the data to write: %w", len(destination), position, err)
 }
 
 // maxSourceAllocationCount limits the writes that join into one extent. Each

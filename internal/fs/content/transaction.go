@@ -16,8 +16,8 @@ import (
 const maxTransactionIntervalCount = 16384
 
 // Transaction is a sequence of writes and truncations of one file that takes
-// effect atomically at Commit. It holds no lock and has no size limit. After a
-// failure to stage, it can only abort. It is safe for concurrent use.
+// effect atomically at Commit. It holds no lock and has no size limit. After any
+// of its calls has failed, it can only abort. It is safe for concurrent use.
 type Transaction struct {
 	store *Store
 	inode uint64
@@ -73,10 +73,10 @@ func (t *Transaction) end(failure error) {
 
 // WriteAt adds a write, which may overlap earlier ones. It does not retain data.
 func (t *Transaction) WriteAt(ctx context.Context, data []byte, offset int64) error {
-	if err := ValidateSpan(offset, int64(len(data))); err != nil {
-		return err
-	}
 	return t.runStep(func() error {
+		if err := ValidateSpan(offset, int64(len(data))); err != nil {
+			return err
+		}
 		for len(data) > 0 {
 			if offset != t.pendingOffset+int64(len(t.pending)) || offset%pieceSize == 0 {
 				if err := t.stagePending(ctx); err != nil {
@@ -101,10 +101,10 @@ func (t *Transaction) WriteAt(ctx context.Context, data []byte, offset int64) er
 
 // Truncate adds a change of the size, which applies to the file and to the earlier writes.
 func (t *Transaction) Truncate(ctx context.Context, size int64) error {
-	if err := ValidateSpan(size, 0); err != nil {
-		return err
-	}
 	return t.runStep(func() error {
+		if err := ValidateSpan(size, 0); err != nil {
+			return err
+		}
 		if err := t.stagePending(ctx); err != nil {
 			return err
 		}
@@ -115,7 +115,8 @@ func (t *Transaction) Truncate(ctx context.Context, size int64) error {
 
 // Commit applies the writes and truncations, sets mtime and ctime, and then
 // runs operations, all atomically. A *kv.ConditionError indexes operations. The
-// transaction has ended when Commit returns, whatever the result.
+// transaction has ended when Commit returns, whatever the result. An empty
+// transaction changes nothing, does not run operations, and has a nil result.
 func (t *Transaction) Commit(ctx context.Context, operations ...*wire.Operation) (result *Result, err error) {
 	err = t.runStep(func() error {
 		if result, err = t.commitLayers(ctx, operations); err == nil {
@@ -127,11 +128,17 @@ func (t *Transaction) Commit(ctx context.Context, operations ...*wire.Operation)
 }
 
 // Abort discards the transaction, unless it has committed.
-func (t *Transaction) Abort() {
-	_ = t.runStep(func() error { return ErrTransactionEnded })
+func (t *Transaction) Abort() { t.Fail(ErrTransactionEnded) }
+
+// Fail discards the transaction, unless it has ended. Later calls return cause.
+func (t *Transaction) Fail(cause error) {
+	_ = t.runStep(func() error { return cause })
 }
 
 func (t *Transaction) commitLayers(ctx context.Context, operations []*wire.Operation) (*Result, error) {
+	if len(t.layers) == 0 && len(t.pending) == 0 {
+		return nil, nil
+	}
 	if t.stage == nil && len(t.pending) <= maxInlineLength {
 		write := t.buildChange(operations)
 		if len(t.pending) == 0 {

@@ -43,6 +43,7 @@ func (s *Store) NewWriter(inode uint64) *Writer {
 
 // Write applies request atomically and durably, and sets mtime and ctime. After
 // an append, the length in Result.Header is the end offset of the appended bytes.
+// An empty request changes nothing, and does not run its operations.
 func (w *Writer) Write(ctx context.Context, request WriteRequest) (*Result, error) {
 	if request.IsAppend {
 		request.Offset = 0
@@ -60,7 +61,8 @@ func (w *Writer) Write(ctx context.Context, request WriteRequest) (*Result, erro
 
 func (w *Writer) attemptWrite(ctx context.Context, request WriteRequest) (*Result, error) {
 	if request.Length == 0 {
-		return w.store.commitChange(ctx, nil, change{inode: w.inode, callerOperations: request.Operations})
+		header, err := w.store.kv.Get(ctx, w.inode, schema.StatKey())
+		return &Result{Header: header}, err
 	}
 	if request.Length <= maxInlineLength {
 		if result, err := w.writeInline(ctx, request); !errors.Is(err, errBacklog) {
@@ -76,7 +78,7 @@ func (w *Writer) writeInline(ctx context.Context, request WriteRequest) (*Result
 	}
 	defer w.store.inlineBudget.Release(request.Length)
 	extent := &wire.Extent{Offset: request.Offset, Length: request.Length, Data: make([]byte, request.Length)}
-	if err := readFull(request.Data, extent.Data, 0); err != nil {
+	if err := readWithinBudget(w.store.inlineBudget, request.Data, extent.Data, 0, func() {}); err != nil {
 		return nil, err
 	}
 	if request.IsAppend && request.MayShareCommit && request.Length <= maxSharedAppendLength {

@@ -55,7 +55,7 @@ func beginTransaction(ctx context.Context, credentials fs.Credentials, handle *f
 // writeInTransaction stages one request. The commit makes the requests of a call atomic, so none is inspected.
 func writeInTransaction(ctx context.Context, transaction *fs.Transaction, input *fuse.WriteIn, data []byte) error {
 	if input.Flags&unix.O_APPEND != 0 {
-		return syscall.EINVAL // The end of the file is unknown until the commit.
+		transaction.Fail(syscall.EINVAL) // The end of the file is unknown until the commit.
 	}
 	return transaction.WriteAt(ctx, data, int64(input.Offset))
 }
@@ -64,7 +64,7 @@ func writeInTransaction(ctx context.Context, transaction *fs.Transaction, input 
 func (s *server) truncateInTransaction(ctx context.Context, transaction *fs.Transaction, target *node, size int64) (*fs.Attributes, error) {
 	attributes, err := s.fileSystem.GetAttributes(ctx, target.inode)
 	if err != nil {
-		return nil, err
+		transaction.Fail(err)
 	}
 	return attributes, transaction.Truncate(ctx, size)
 }

@@ -66,3 +66,32 @@ func TestTransactionRejectsMisuse(t *testing.T) {
 		require.ErrorIs(t, unix.Fallocate(appender, 0, 0, 1), unix.EOPNOTSUPP)
 	})
 }
+
+func TestTransactionCannotCommitAfterFailedCall(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		const excessiveSize = 1<<62 + 1
+		for name, makeFailingCall := range map[string]func(descriptor int) error{
+			"write past the size limit": func(descriptor int) error {
+				_, err := unix.Pwrite(descriptor, []byte("x"), excessiveSize)
+				return err
+			},
+			"truncation past the size limit": func(descriptor int) error { return unix.Ftruncate(descriptor, excessiveSize) },
+			"O_APPEND": func(descriptor int) error {
+				_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_APPEND)
+				require.NoError(t, err)
+				_, err = unix.Write(descriptor, []byte("x"))
+				return err
+			},
+		} {
+			writerPath, readerPath := mounts.getPaths(name)
+			writeFile(t, writerPath, []byte("old"))
+			writer := openFile(t, writerPath, unix.O_WRONLY)
+			require.NoError(t, sendIoctl(writer, mount.IoctlBegin))
+			writeAt(t, writer, []byte("new"), 0)
+			failure := makeFailingCall(writer)
+			require.Error(t, failure, name)
+			require.ErrorIs(t, sendIoctl(writer, mount.IoctlCommit), failure, name)
+			requireContent(t, readerPath, []byte("old"))
+		}
+	})
+}
