@@ -172,17 +172,20 @@ linters:
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/fs/content, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs$, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/maintenance, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/fsck, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/mount, desc: it is at a higher level }
         fs-level-2:
           files: ["**/internal/fs/content/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/fs$, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/maintenance, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/fsck, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/mount, desc: it is at a higher level }
         fs-level-3:
           files: ["**/internal/fs/*.go", "!$test"]
           deny:
+            - { pkg: github.com/nereidfs/nereid/internal/fs/maintenance, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/fsck, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/mount, desc: it is at a higher level }
         cluster-level-1:

@@ -148,17 +148,3 @@ func (d *Directory) readPage(ctx context.Context, read readFunction, pageIndex i
 func getKeyAfter(rows []*wire.Row) []byte {
 	return append(rows[len(rows)-1].Key, 0)
 }
-
-// scanPrefix calls visit for each page of the latest keys that begin with prefix.
-func scanPrefix(ctx context.Context, client *kvclient.Client, group uint64, prefix []byte, visit func([]*wire.Row) error) error {
-	for key := prefix; ; {
-		results, err := client.Read(ctx, kvclient.ScanKeys(group, key, wire.GetPrefixEnd(prefix), listingPageLength))
-		if err != nil {
-			return err
-		}
-		if err := visit(results[0].Rows); err != nil || !results[0].IsTruncated {
-			return err
-		}
-		key = getKeyAfter(results[0].Rows)
-	}
-}

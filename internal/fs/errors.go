@@ -62,11 +62,3 @@ func newInodeError(inode uint64, errno syscall.Errno) error {
 func newRemovedError(directory uint64) error {
 	return fmt.Errorf("directory %#x has been removed: %w", directory, syscall.ENOENT)
 }
-
-// ignoreConditionError suits background work, which a later scan of the work index repeats if it is still due.
-func ignoreConditionError(err error) error {
-	if isConditionError(err) {
-		return nil
-	}
-	return err
-}

@@ -47,7 +47,7 @@ func Open(ctx context.Context, config Config) (*FileSystem, error) {
 	fileSystem := &FileSystem{
 		transactor: newTransactor(config.KV),
 		content: content.New(content.Config{
-			KV: config.KV, Logger: logger, CacheBytes: config.CacheBytes, StagingBytes: config.StagingBytes,
+			KV: config.KV, CacheBytes: config.CacheBytes, StagingBytes: config.StagingBytes,
 		}),
 		logger:         logger,
 		allocator:      newInodeAllocator(config.KV),

@@ -107,7 +107,7 @@ func (t *transactor) addPin(ctx context.Context, sessionID, inode uint64) (isLiv
 		kvclient.Check(group, schema.HeartbeatKey(sessionID), kvclient.Exists()),
 		kvclient.Put(group, schema.PinIndexKey(sessionID, inode), &wire.Value{}),
 	}}); err != nil {
-		return false, false, ignoreConditionError(err)
+		return false, false, kvclient.IgnoreConditionError(err)
 	}
 	// An inode that does not exist gets no pin, because no reclaimer would visit it.
 	outcome, err := t.kv.Commit(ctx, &wire.Transaction{AnchorGroup: inode, Operations: []*wire.Operation{

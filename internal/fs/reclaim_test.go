@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/maintenance"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -238,7 +239,7 @@ func TestWaitForAnEarlierUnlinkDoesNotCoverALaterOne(t *testing.T) {
 		earlierOrphan := cluster.getValue(inode, schema.OrphanKey())
 		file := client.openFile("second")
 		client.unlinkPath("second")
-		require.NoError(t, fs.ReclaimOrphan(t.Context(), cluster.kv, inode, earlierOrphan))
+		require.NoError(t, kvclient.IgnoreConditionError(maintenance.NewReclaimer(cluster.kv).ReclaimOrphan(t.Context(), inode, earlierOrphan)))
 		assert.Equal(t, "data", string(readAll(t, file)))
 	})
 }

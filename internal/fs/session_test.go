@@ -2,6 +2,7 @@ package fs_test
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/maintenance"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/replication/support"
@@ -149,7 +151,8 @@ func (c *testCluster) listHeartbeats() (rows []*wire.Row) {
 
 // expireAll asks for the expiry of the sessions in heartbeats, as if they were far behind.
 func (c *testCluster) expireAll(heartbeats []*wire.Row) {
-	require.NoError(c.t, fs.ExpireSessions(c.t.Context(), c.kv, heartbeats, 1<<40))
+	_, err := maintenance.NewSessionMonitor(c.kv, &maintenance.Metrics{}, slog.New(slog.DiscardHandler)).ExpireSessions(c.t.Context(), heartbeats, 1<<40)
+	require.NoError(c.t, err)
 }
 
 func TestExpiryFromAStaleHeartbeatHasNoEffect(t *testing.T) {

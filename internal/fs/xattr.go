@@ -103,7 +103,7 @@ func (f *FileSystem) ListXattrs(ctx context.Context, credentials Credentials, in
 		return nil, nil
 	}
 	var names []string
-	err := scanPrefix(ctx, f.kv, inode, schema.XattrPrefix(), func(rows []*wire.Row) error {
+	err := f.kv.VisitPrefix(ctx, inode, schema.XattrPrefix(), func(rows []*wire.Row) error {
 		for _, row := range rows {
 			if name := schema.ParseName(row.Key); credentials.isSuperuser() || !strings.HasPrefix(name, trustedXattrPrefix) {
 				names = append(names, name)

@@ -11,7 +11,7 @@ import (
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/cluster/placement"
-	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/maintenance"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/kvserver"
 	"github.com/nereidfs/nereid/internal/kv/replication"
@@ -34,7 +34,7 @@ type member struct {
 	exchange  *payload.Exchange
 
 	placementMetrics   *placement.Metrics
-	maintenanceMetrics fs.MaintenanceMetrics
+	maintenanceMetrics maintenance.Metrics
 }
 
 func (m *member) close() {
@@ -179,8 +179,8 @@ func (i *instance) startBackgroundTasks(m *member) {
 		i.tasks.Go(func() { placement.RunCoordinator(i.lifetime, config) })
 	}
 	if !i.config.DisablesMaintenance {
-		config := fs.MaintenanceConfig{KV: m.router, ScanMarks: m.store.ScanMarks, Metrics: &m.maintenanceMetrics, Logger: i.config.Logger}
-		i.tasks.Go(func() { fs.RunMaintenance(i.lifetime, config) })
+		config := maintenance.Config{KV: m.router, ScanMarks: m.store.ScanMarks, Metrics: &m.maintenanceMetrics, Logger: i.config.Logger}
+		i.tasks.Go(func() { maintenance.Run(i.lifetime, config) })
 		i.tasks.Go(func() { m.exchange.RunScrub(i.lifetime, i.config.ScrubInterval, m.listHolderPeers) })
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/maintenance"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -103,13 +104,13 @@ func BenchmarkCompaction(b *testing.B) {
 	for extentLength, extentCount := range map[int]int{100: 50_000, 16 * kibibyte: 1024} {
 		b.Run(fmt.Sprint(extentLength), func(b *testing.B) {
 			f := newBenchmarkFixture(b, false)
-			compactInlineExtents := f.store.NewCompactionFunc(f.inode)
+			collector := maintenance.NewCollector(f.kv, f.store)
 			b.SetBytes(int64(extentLength * extentCount))
 			for b.Loop() {
 				b.StopTimer()
 				f.appendInline(f.generateBytes(extentLength*extentCount), extentLength)
 				b.StartTimer()
-				require.NoError(b, compactInlineExtents(f.ctx))
+				require.NoError(b, collector.CompactInlineExtents(f.ctx, f.inode))
 			}
 			b.ReportMetric(float64(b.N*extentCount)/b.Elapsed().Seconds(), "extents/s")
 		})

@@ -59,12 +59,12 @@ func newCache(capacityBytes int64) *cache {
 }
 
 func makeCacheKey(inode uint64, piece *wire.Extent) cacheKey {
-	return cacheKey{inode: inode, sourceID: piece.SourceId, pieceIndex: piece.SourceOffset / pieceSize}
+	return cacheKey{inode: inode, sourceID: piece.SourceId, pieceIndex: piece.SourceOffset / PieceSize}
 }
 
 // getChargedBytes is the capacity of the buffer that holds extent, and an allowance for its entry.
 func getChargedBytes(extent *wire.Extent) int64 {
-	return min(int64(buffer.GetCapacity(int(extent.Length)))+entryOverheadBytes, pieceSize)
+	return min(int64(buffer.GetCapacity(int(extent.Length)))+entryOverheadBytes, PieceSize)
 }
 
 // reserveEntry adds an entry for the part of piece after its cached prefix,
@@ -75,7 +75,7 @@ func (c *cache) reserveEntry(inode uint64, piece *wire.Extent) (entry *cacheEntr
 	defer c.mutex.Unlock()
 	for cached := c.findEntry(key, piece.SourceOffset); cached != nil; cached = c.findEntry(key, piece.SourceOffset) {
 		c.moveEntry(cached, &c.unconsumed)
-		cachedLength := getSourceEndOffset(cached.extent) - piece.SourceOffset
+		cachedLength := cached.extent.GetSourceEndOffset() - piece.SourceOffset
 		if cachedLength >= piece.Length {
 			return nil, true
 		}
@@ -136,7 +136,7 @@ func (c *cache) copyPrefix(ctx context.Context, inode uint64, piece *wire.Extent
 		if entry == nil || !entry.waitForFetch(ctx) {
 			break
 		}
-		data := c.useEntry(entry, getSourceEndOffset(piece))
+		data := c.useEntry(entry, piece.GetSourceEndOffset())
 		if data == nil {
 			break
 		}
@@ -169,7 +169,7 @@ func (c *cache) useEntry(entry *cacheEntry, sourceEndOffset int64) *buffer.Buffe
 	defer c.mutex.Unlock()
 	switch {
 	case entry.data == nil:
-	case sourceEndOffset >= getSourceEndOffset(entry.extent):
+	case sourceEndOffset >= entry.extent.GetSourceEndOffset():
 		c.moveEntry(entry, &c.consumed)
 	default:
 		c.moveEntry(entry, entry.queue)
@@ -179,7 +179,7 @@ func (c *cache) useEntry(entry *cacheEntry, sourceEndOffset int64) *buffer.Buffe
 
 func (c *cache) findEntry(key cacheKey, sourceOffset int64) *cacheEntry {
 	for _, entry := range c.entries[key] {
-		if entry.extent.SourceOffset <= sourceOffset && sourceOffset < getSourceEndOffset(entry.extent) {
+		if entry.extent.SourceOffset <= sourceOffset && sourceOffset < entry.extent.GetSourceEndOffset() {
 			return entry
 		}
 	}

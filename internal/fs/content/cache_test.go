@@ -28,27 +28,27 @@ func fillEntry(c *cache, piece *wire.Extent, fill byte) (hasRoom bool) {
 
 func TestCacheEvictsOnlyConsumedOrAbandonedEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCache(2 * pieceSize)
-		destination := make([]byte, pieceSize)
-		require.True(t, fillEntry(c, makePiece(0, pieceSize), 0))
-		require.True(t, fillEntry(c, makePiece(pieceSize, pieceSize), 0))
+		c := newCache(2 * PieceSize)
+		destination := make([]byte, PieceSize)
+		require.True(t, fillEntry(c, makePiece(0, PieceSize), 0))
+		require.True(t, fillEntry(c, makePiece(PieceSize, PieceSize), 0))
 		require.EqualValues(t, 10, c.copyPrefix(t.Context(), 1, makePiece(0, 10), destination[:10]))
-		require.False(t, fillEntry(c, makePiece(2*pieceSize, pieceSize), 0))
+		require.False(t, fillEntry(c, makePiece(2*PieceSize, PieceSize), 0))
 
-		require.EqualValues(t, pieceSize, c.copyPrefix(t.Context(), 1, makePiece(0, pieceSize), destination))
-		require.True(t, fillEntry(c, makePiece(2*pieceSize, pieceSize), 0))
-		require.Zero(t, c.copyPrefix(t.Context(), 1, makePiece(0, pieceSize), destination))
+		require.EqualValues(t, PieceSize, c.copyPrefix(t.Context(), 1, makePiece(0, PieceSize), destination))
+		require.True(t, fillEntry(c, makePiece(2*PieceSize, PieceSize), 0))
+		require.Zero(t, c.copyPrefix(t.Context(), 1, makePiece(0, PieceSize), destination))
 
-		require.False(t, fillEntry(c, makePiece(3*pieceSize, pieceSize), 0))
+		require.False(t, fillEntry(c, makePiece(3*PieceSize, PieceSize), 0))
 		time.Sleep(abandonedEntryAge)
-		require.True(t, fillEntry(c, makePiece(3*pieceSize, pieceSize), 0))
-		require.EqualValues(t, 2*pieceSize, c.usedBytes)
+		require.True(t, fillEntry(c, makePiece(3*PieceSize, PieceSize), 0))
+		require.EqualValues(t, 2*PieceSize, c.usedBytes)
 	})
 }
 
 func TestCacheCopiesAcrossEntriesUpToFailedFetch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCache(pieceSize)
+		c := newCache(PieceSize)
 		fillEntry(c, makePiece(0, 3), 'a')
 		fillEntry(c, makePiece(0, 5), 'b')
 		failing, _ := c.reserveEntry(1, makePiece(0, 8))

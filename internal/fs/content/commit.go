@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// A write that leaves more than compactionBytes or compactionCount inline marks the header for a compaction.
-	compactionBytes = 256 << 10
-	compactionCount = 512
+	// A write that leaves more than CompactionBytes or CompactionCount inline marks the header for a compaction.
+	CompactionBytes = 256 << 10
+	CompactionCount = 512
 	// A file with more than backlogBytes or backlogCount inline accepts no inline write.
 	backlogBytes = 32 << 20
 	backlogCount = 64 << 10
@@ -67,8 +67,8 @@ func (s *Store) commitInline(ctx context.Context, write change) (*Result, error)
 // attemptInline returns errBacklog at once if the file has no room. id may be nil.
 func (s *Store) attemptInline(ctx context.Context, id *wire.RequestID, write change) (*Result, error) {
 	write.mutations = append(slices.Clip(write.mutations),
-		kvclient.Check(write.inode, schema.StatKey()).WithGuards(kvclient.FieldAtLeast(wire.ExtentFieldInlineBytes, compactionBytes+1)).WithMark(),
-		kvclient.Check(write.inode, schema.StatKey()).WithGuards(kvclient.FieldAtLeast(wire.ExtentFieldInlineCount, compactionCount+1)).WithMark())
+		kvclient.Check(write.inode, schema.StatKey()).WithGuards(kvclient.FieldAtLeast(wire.ExtentFieldInlineBytes, CompactionBytes+1)).WithMark(),
+		kvclient.Check(write.inode, schema.StatKey()).WithGuards(kvclient.FieldAtLeast(wire.ExtentFieldInlineCount, CompactionCount+1)).WithMark())
 	return s.commitChange(ctx, id, write,
 		kvclient.FieldAtMost(wire.ExtentFieldInlineBytes, backlogBytes), kvclient.FieldAtMost(wire.ExtentFieldInlineCount, backlogCount))
 }

@@ -32,7 +32,7 @@
 //
 // # Maintenance
 //
-// The leader of a range finds its work among the range's marked keys. Each step
+// Package maintenance finds this work among the marked keys of a range. Each step
 // may run twice, concurrently, or late on a deposed leader, from a stale row.
 //
 //	marked key       step
@@ -81,7 +81,7 @@
 //
 // # Long reads
 //
-// Dead intents outlive the snapshots that reference them by retentionTime (5 s),
+// Dead intents outlive the snapshots that reference them by RetentionTime (5 s),
 // on the monotonic clock of the collecting node. A View that is open for
 // leaseDelay (1 s) writes a lease into the inode's group and renews it, and
 // collect skips the garbage records that are newer than a lease's snapshot. A

@@ -14,7 +14,7 @@ import (
 // ReadFunc is the Read method of a kv.Client or of a kv.Snapshot.
 type ReadFunc func(ctx context.Context, reads ...*wire.Read) ([]*wire.ReadResult, error)
 
-func buildExtentRead(inode uint64, scan *wire.ExtentScan) *wire.Read {
+func BuildExtentRead(inode uint64, scan *wire.ExtentScan) *wire.Read {
 	return kvclient.ScanExtents(inode, schema.StatKey(), scan)
 }
 
@@ -23,7 +23,7 @@ func buildExtentRead(inode uint64, scan *wire.ExtentScan) *wire.Read {
 func ScanExtents(ctx context.Context, read ReadFunc, inode uint64, scan *wire.ExtentScan) iter.Seq2[*wire.ReadResult, error] {
 	return func(yield func(*wire.ReadResult, error) bool) {
 		for remaining := scan; ; {
-			results, err := read(ctx, buildExtentRead(inode, remaining))
+			results, err := read(ctx, BuildExtentRead(inode, remaining))
 			if err != nil {
 				yield(nil, err)
 				return
@@ -39,14 +39,14 @@ func ScanExtents(ctx context.Context, read ReadFunc, inode uint64, scan *wire.Ex
 }
 
 func checkAlive(inode uint64, header *wire.Value) error {
-	if !isAlive(header) {
+	if !IsAlive(header) {
 		return fmt.Errorf("read inode %#x: %w", inode, ErrInodeGone)
 	}
 	return nil
 }
 
-// findOverlapping returns the part of the sorted, disjoint extents that overlaps [offset, endOffset).
-func findOverlapping(extents []*wire.Extent, offset, endOffset int64) []*wire.Extent {
+// FindOverlapping returns the part of the sorted, disjoint extents that overlaps [offset, endOffset).
+func FindOverlapping(extents []*wire.Extent, offset, endOffset int64) []*wire.Extent {
 	if offset >= endOffset {
 		return nil
 	}
@@ -58,26 +58,11 @@ func findOverlapping(extents []*wire.Extent, offset, endOffset int64) []*wire.Ex
 func splitSource(extent *wire.Extent, alignment int64) iter.Seq[*wire.Extent] {
 	return func(yield func(*wire.Extent) bool) {
 		for position := int64(0); position < extent.Length; {
-			endPosition := getNextBoundary(extent.SourceOffset+position, alignment) - extent.SourceOffset
+			endPosition := GetNextBoundary(extent.SourceOffset+position, alignment) - extent.SourceOffset
 			if !yield(extent.Slice(extent.Offset+position, extent.Offset+endPosition)) {
 				return
 			}
 			position = endPosition
 		}
 	}
-}
-
-func getSourceEndOffset(extent *wire.Extent) int64 {
-	return extent.SourceOffset + extent.Length
-}
-
-func collectExtents(pages iter.Seq2[*wire.ReadResult, error]) ([]*wire.Extent, error) {
-	var extents []*wire.Extent
-	for page, err := range pages {
-		if err != nil {
-			return nil, err
-		}
-		extents = append(extents, page.Extents...)
-	}
-	return extents, nil
 }

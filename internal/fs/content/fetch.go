@@ -18,13 +18,13 @@ const (
 	maxCachedReadLength = 256 << 10
 )
 
-// readExtents fills destination with the bytes from offset on, as given by the
+// ReadExtents fills destination with the bytes from offset on, as given by the
 // sorted extents of inode. Bytes outside every extent are zeros. It returns
 // kv.ErrBytesMissing if no replica has some source bytes.
-func (s *Store) readExtents(ctx context.Context, inode uint64, extents []*wire.Extent, destination []byte, offset int64) error {
+func (s *Store) ReadExtents(ctx context.Context, inode uint64, extents []*wire.Extent, destination []byte, offset int64) error {
 	var pieces []*wire.Extent
 	endOffset, filledOffset := offset+int64(len(destination)), offset
-	for _, extent := range findOverlapping(extents, offset, endOffset) {
+	for _, extent := range FindOverlapping(extents, offset, endOffset) {
 		part := extent.Slice(offset, endOffset)
 		clear(destination[filledOffset-offset : part.Offset-offset])
 		filledOffset = part.GetEndOffset()
@@ -32,7 +32,7 @@ func (s *Store) readExtents(ctx context.Context, inode uint64, extents []*wire.E
 			copy(destination[part.Offset-offset:], part.Data)
 			continue
 		}
-		for piece := range splitSource(part, pieceSize) {
+		for piece := range splitSource(part, PieceSize) {
 			pieces = append(pieces, piece)
 		}
 	}
@@ -84,11 +84,11 @@ func (s *Store) fetchPiece(ctx context.Context, inode uint64, piece *wire.Extent
 // prefetchExtents starts to fetch the source bytes in [offset, endOffset) into
 // the cache. It returns the offset at which the cache had no more room, or endOffset.
 func (s *Store) prefetchExtents(inode uint64, extents []*wire.Extent, offset, endOffset int64) int64 {
-	for _, extent := range findOverlapping(extents, offset, endOffset) {
+	for _, extent := range FindOverlapping(extents, offset, endOffset) {
 		if extent.SourceId == 0 {
 			continue
 		}
-		for piece := range splitSource(extent.Slice(offset, endOffset), pieceSize) {
+		for piece := range splitSource(extent.Slice(offset, endOffset), PieceSize) {
 			entry, hasRoom := s.cache.reserveEntry(inode, piece)
 			if !hasRoom {
 				return piece.Offset

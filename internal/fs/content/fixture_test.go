@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/maintenance"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -56,7 +57,7 @@ func runWithFixture(t *testing.T, seed uint64, test func(*testing.T, *fixture)) 
 
 func (f *fixture) startClient() (*content.Store, *testcluster.Client) {
 	client := f.cluster.StartClient()
-	store := content.New(content.Config{KV: client.KV, Logger: f.cluster.GetLogger()})
+	store := content.New(content.Config{KV: client.KV})
 	f.t.Cleanup(store.Close)
 	return store, client
 }
@@ -83,15 +84,15 @@ func (f *fixture) listMarks() (rows []*wire.Row) {
 }
 
 // startMaintenance runs maintenance until the test ends.
-func (f *fixture) startMaintenance(scanMarks content.ScanMarksFunc) {
-	store, _ := f.startClient()
-	var maintenance sync.WaitGroup
-	maintenance.Go(func() { store.RunMaintenance(f.ctx, scanMarks) })
-	f.t.Cleanup(maintenance.Wait)
+func (f *fixture) startMaintenance(scanMarks maintenance.ScanMarksFunc) {
+	config := maintenance.Config{KV: f.cluster.NewClient(), ScanMarks: scanMarks, Logger: f.cluster.GetLogger()}
+	var tasks sync.WaitGroup
+	tasks.Go(func() { maintenance.Run(f.ctx, config) })
+	f.t.Cleanup(tasks.Wait)
 }
 
 // scanMarksExcept hides the inode's rows under prefix, as if their handler were stalled.
-func (f *fixture) scanMarksExcept(prefix []byte) content.ScanMarksFunc {
+func (f *fixture) scanMarksExcept(prefix []byte) maintenance.ScanMarksFunc {
 	return func(ctx context.Context, visit func(*wire.Row) bool) error {
 		return f.scanMarks(ctx, func(row *wire.Row) bool {
 			return row.Group == f.inode && bytes.HasPrefix(row.Key, prefix) || visit(row)
@@ -100,7 +101,7 @@ func (f *fixture) scanMarksExcept(prefix []byte) content.ScanMarksFunc {
 }
 
 // replayRows returns a scan that is stuck at rows, like that of a deposed leader.
-func replayRows(rows []*wire.Row) content.ScanMarksFunc {
+func replayRows(rows []*wire.Row) maintenance.ScanMarksFunc {
 	return func(_ context.Context, visit func(*wire.Row) bool) error {
 		for _, row := range rows {
 			visit(row)

@@ -11,17 +11,17 @@ import (
 )
 
 const (
-	// retentionTime is how long maintenance keeps bytes that no extent references.
-	retentionTime = 5 * time.Second
+	// RetentionTime is how long maintenance keeps bytes that no extent references.
+	RetentionTime = 5 * time.Second
 	// leaseDelay is the age at which a View writes its lease. The write has the
-	// rest of retentionTime to commit.
+	// rest of RetentionTime to commit.
 	leaseDelay = time.Second
-	// A lease that is not renewed for leaseTimeout expires.
+	// A lease that is not renewed for LeaseTimeout expires.
 	leaseRenewalInterval = 5 * time.Second
-	leaseTimeout         = 30 * time.Second
+	LeaseTimeout         = 30 * time.Second
 )
 
-// viewLease keeps the bytes of one snapshot past retentionTime. It costs one
+// viewLease keeps the bytes of one snapshot past RetentionTime. It costs one
 // timer if it is released within leaseDelay.
 type viewLease struct {
 	timer       *time.Timer

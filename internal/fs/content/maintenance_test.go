@@ -8,6 +8,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/maintenance"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
@@ -180,7 +181,7 @@ func TestOverwritesLeaveBoundedFragmentationAndWaste(t *testing.T) {
 				f.waitUntilIdle()
 				header, extents := f.readExtentMap()
 				// Each extent that is still inline may have split another.
-				require.LessOrEqual(t, len(extents), fileSize/content.PieceSize*(content.MaxFragmentCount+1)+2*int(header.GetField(wire.ExtentFieldInlineCount)))
+				require.LessOrEqual(t, len(extents), fileSize/content.PieceSize*(maintenance.MaxFragmentCount+1)+2*int(header.GetField(wire.ExtentFieldInlineCount)))
 				require.LessOrEqual(t, f.countStoredBytes(), 2*fileSize)
 				f.requireContent(expected)
 				f.requireCompleteReclamation()

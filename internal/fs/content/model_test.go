@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/maintenance"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -75,7 +76,7 @@ func TestRandomCallsMatchByteSlice(t *testing.T) {
 
 // scanMarksRarely repeats each scan for longer than the delays of the handlers,
 // so that every step also runs late and more than once.
-func (f *fixture) scanMarksRarely() content.ScanMarksFunc {
+func (f *fixture) scanMarksRarely() maintenance.ScanMarksFunc {
 	var (
 		staleRows []*wire.Row
 		scanTime  time.Time

@@ -27,8 +27,8 @@ func BuildReclaim(inode uint64) *wire.Operation {
 	return kvclient.ClipExtents(inode, schema.StatKey(), 0, math.MaxInt64).WithGuards(kvclient.Exists())
 }
 
-// isAlive is the test of requireAlive, for a header that was read.
-func isAlive(header *wire.Value) bool {
+// IsAlive is the test of requireAlive, for a header that was read.
+func IsAlive(header *wire.Value) bool {
 	return header != nil && header.GetField(schema.StatFieldLinkCount) >= 0
 }
 

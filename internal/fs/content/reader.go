@@ -78,7 +78,7 @@ func (r *Reader) planReadahead(offset, endOffset int64) *wire.ExtentScan {
 	}
 	return &wire.ExtentScan{
 		Offset:      max(offset, r.prefetchedOffset),
-		EndOffset:   getNextBoundary(endOffset+window-1, pieceSize),
+		EndOffset:   GetNextBoundary(endOffset+window-1, PieceSize),
 		ExtentLimit: readaheadExtentLimit,
 		OmitsData:   true,
 	}

@@ -13,7 +13,7 @@ const seekPageSize = 256
 // SeekData returns the first offset at or after offset that is not in a hole, or ErrPastEnd.
 func (s *Store) SeekData(ctx context.Context, inode uint64, offset int64) (int64, error) {
 	if offset >= 0 && offset < MaxFileSize {
-		results, err := s.kv.Read(ctx, buildExtentRead(inode, &wire.ExtentScan{Offset: offset, EndOffset: MaxFileSize, ExtentLimit: 1, OmitsData: true}))
+		results, err := s.kv.Read(ctx, BuildExtentRead(inode, &wire.ExtentScan{Offset: offset, EndOffset: MaxFileSize, ExtentLimit: 1, OmitsData: true}))
 		if err != nil {
 			return 0, err
 		}

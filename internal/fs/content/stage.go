@@ -68,7 +68,7 @@ func (s *staging) end() {
 	if errors.Is(context.Cause(s.ctx), kvclient.ErrNoSpace) {
 		ctx, cancel := context.WithTimeout(s.store.lifetime, discardTimeout)
 		defer cancel()
-		_ = s.store.deleteIntents(ctx, s.inode, s.sourceExtents) // Maintenance deletes what remains.
+		_ = s.store.DeleteIntents(ctx, s.inode, s.sourceExtents) // Maintenance deletes what remains.
 	}
 }
 
@@ -83,7 +83,7 @@ func (s *staging) endPieces() {
 // recordExtent joins extent to the last of sourceExtents if it continues that source.
 func (s *staging) recordExtent(extent *wire.Extent) {
 	if count := len(s.sourceExtents); count > 0 {
-		if last := s.sourceExtents[count-1]; last.SourceId == extent.SourceId && getSourceEndOffset(last) == extent.SourceOffset {
+		if last := s.sourceExtents[count-1]; last.SourceId == extent.SourceId && last.GetSourceEndOffset() == extent.SourceOffset {
 			last.Length += extent.Length
 			return
 		}
@@ -121,7 +121,7 @@ func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.
 			reads.Wait() // The memory of a slow read is outside the budget.
 		}
 		sourceOffset := extent.SourceOffset + position
-		length := min(extent.Length-position, getNextBoundary(sourceOffset, pieceSize)-sourceOffset)
+		length := min(extent.Length-position, GetNextBoundary(sourceOffset, PieceSize)-sourceOffset)
 		if !s.reservePiece(length) {
 			break
 		}
@@ -187,9 +187,9 @@ func (s *staging) waitForPieces(ctx context.Context) error {
 // it is compacted (journal/extent-tombstones.md).
 const maxSourceAllocationCount = 64
 
-// sourceAllocator continues one source while its offsets ascend, so that the
+// SourceAllocator continues one source while its offsets ascend, so that the
 // store joins the extents of sequential writes. It is safe for concurrent use.
-type sourceAllocator struct {
+type SourceAllocator struct {
 	mutex    sync.Mutex
 	sourceID uint64
 	// endOffset is above every offset allocated under sourceID, whether or not its write succeeded.
@@ -198,7 +198,7 @@ type sourceAllocator struct {
 }
 
 // allocateAt returns an extent whose source offset is offset, and whose source interval is unused.
-func (a *sourceAllocator) allocateAt(offset, length int64) *wire.Extent {
+func (a *SourceAllocator) allocateAt(offset, length int64) *wire.Extent {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.sourceID == 0 || offset < a.endOffset || a.allocationCount == maxSourceAllocationCount {
@@ -210,7 +210,7 @@ func (a *sourceAllocator) allocateAt(offset, length int64) *wire.Extent {
 }
 
 // getEndOffset returns 0 before the first allocation.
-func (a *sourceAllocator) getEndOffset() int64 {
+func (a *SourceAllocator) getEndOffset() int64 {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.endOffset

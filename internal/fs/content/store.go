@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"syscall"
 
@@ -12,6 +11,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // NoCache is the Config.CacheBytes of a Store that reads no byte twice.
@@ -21,8 +21,8 @@ const NoCache = -1
 const MaxFileSize = 1 << 62
 
 const (
-	// pieceSize is the size and alignment, in source offsets, of a full intent.
-	pieceSize = 1 << 20
+	// PieceSize is the size and alignment, in source offsets, of a full intent.
+	PieceSize = 1 << 20
 	// maxInlineLength is the longest write that is committed as an inline extent.
 	maxInlineLength = 128 << 10
 
@@ -51,8 +51,6 @@ var (
 // Config holds the dependencies and memory limits of a Store.
 type Config struct {
 	KV *kvclient.Client
-	// Logger may be nil.
-	Logger *slog.Logger
 	// StagingBytes limits the bytes that all writes have in flight. 0 selects 48 MiB.
 	StagingBytes int64
 	// CacheBytes limits the cache of prefetched bytes and small reads. 0 selects 48 MiB.
@@ -62,12 +60,11 @@ type Config struct {
 // Store reads and writes the bytes of files. It is safe for concurrent use.
 type Store struct {
 	kv            *kvclient.Client
-	logger        *slog.Logger
 	stagingBudget *semaphore.Weighted
 	inlineBudget  *semaphore.Weighted
 	fetchBudget   *semaphore.Weighted
 	cache         *cache
-	appends       appendTable
+	appends       appendBatcher
 
 	// lifetime ends at Close.
 	lifetime context.Context
@@ -78,9 +75,8 @@ type Store struct {
 func New(config Config) *Store {
 	store := &Store{
 		kv:            config.KV,
-		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		stagingBudget: semaphore.NewWeighted(max(cmp.Or(config.StagingBytes, defaultStagingBytes), pieceSize)),
-		appends:       appendTable{queues: map[appendKey]*appendQueue{}},
+		stagingBudget: semaphore.NewWeighted(max(cmp.Or(config.StagingBytes, defaultStagingBytes), PieceSize)),
+		appends:       appendBatcher{MaxSlotCount: 1, MaxBatchLength: wire.MaxSharedAppendLength},
 		inlineBudget:  semaphore.NewWeighted(inlineBytes),
 		fetchBudget:   semaphore.NewWeighted(fetchBytes),
 		cache:         newCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
@@ -111,7 +107,7 @@ func ValidateSpan(offset, length int64) error {
 	return nil
 }
 
-// getNextBoundary returns the lowest multiple of alignment above offset.
-func getNextBoundary(offset, alignment int64) int64 {
+// GetNextBoundary returns the lowest multiple of alignment above offset.
+func GetNextBoundary(offset, alignment int64) int64 {
 	return offset - offset%alignment + alignment
 }

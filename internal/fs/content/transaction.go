@@ -78,17 +78,17 @@ func (t *Transaction) WriteAt(ctx context.Context, data []byte, offset int64) er
 			return err
 		}
 		for len(data) > 0 {
-			if offset != t.pendingOffset+int64(len(t.pending)) || offset%pieceSize == 0 {
+			if offset != t.pendingOffset+int64(len(t.pending)) || offset%PieceSize == 0 {
 				if err := t.stagePending(ctx); err != nil {
 					return err
 				}
 				t.pendingOffset = offset
 			}
-			length := min(int64(len(data)), getNextBoundary(offset, pieceSize)-offset)
-			if length < pieceSize {
+			length := min(int64(len(data)), GetNextBoundary(offset, PieceSize)-offset)
+			if length < PieceSize {
 				t.pending = append(t.pending, data[:length]...)
 			} else {
-				length = int64(len(data) - len(data)%pieceSize)
+				length = int64(len(data) - len(data)%PieceSize)
 				if err := t.stageBytes(ctx, data[:length], offset); err != nil {
 					return err
 				}
@@ -199,7 +199,7 @@ func (t *Transaction) stageBytes(ctx context.Context, data []byte, offset int64)
 // overlapping write. That layer's source has not staged [offset, endOffset).
 func (t *Transaction) chooseLayer(offset, endOffset int64) *layer {
 	index := len(t.layers)
-	for index > 0 && t.layers[index-1].sourceID != 0 && len(findOverlapping(t.layers[index-1].extents, offset, endOffset)) == 0 {
+	for index > 0 && t.layers[index-1].sourceID != 0 && len(FindOverlapping(t.layers[index-1].extents, offset, endOffset)) == 0 {
 		index--
 	}
 	if index == len(t.layers) {

@@ -40,9 +40,9 @@ type snapshot struct {
 func (v *View) readSnapshot(ctx context.Context, readahead *wire.ExtentScan) (_ *snapshot, upcoming *wire.ReadResult, _ error) {
 	startTime := time.Now()
 	scan := &wire.ExtentScan{Offset: v.offset, EndOffset: v.endOffset}
-	reads := []*wire.Read{buildExtentRead(v.inode, scan)}
+	reads := []*wire.Read{BuildExtentRead(v.inode, scan)}
 	if readahead != nil {
-		reads = append(reads, buildExtentRead(v.inode, readahead))
+		reads = append(reads, BuildExtentRead(v.inode, readahead))
 	}
 	results, err := v.store.kv.ReadCached(ctx, reads...)
 	if err != nil {
@@ -106,7 +106,7 @@ func (v *View) ReadAt(ctx context.Context, destination []byte, offset int64) (in
 		if offset+length < endOffset {
 			v.prefetchSpan(state, offset+length)
 		}
-		err := v.store.readExtents(ctx, v.inode, state.extents, destination[:length], offset)
+		err := v.store.ReadExtents(ctx, v.inode, state.extents, destination[:length], offset)
 		switch {
 		case errors.Is(err, kvclient.ErrBytesMissing):
 			if err := v.replaceSnapshot(ctx, state, err); err != nil {
@@ -124,7 +124,7 @@ func (v *View) ReadAt(ctx context.Context, destination []byte, offset int64) (in
 func (v *View) prefetchSpan(state *snapshot, offset int64) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	endOffset := min(v.endOffset, getNextBoundary(offset+maxReadaheadBytes-1, pieceSize))
+	endOffset := min(v.endOffset, GetNextBoundary(offset+maxReadaheadBytes-1, PieceSize))
 	v.prefetchedOffset = v.store.prefetchExtents(v.inode, state.extents, max(offset, v.prefetchedOffset), endOffset)
 }
 
@@ -151,17 +151,13 @@ func (v *View) replaceSnapshot(ctx context.Context, stale *snapshot, cause error
 	case v.snapshot != stale:
 		fresh.lease.release()
 		return nil
-	case v.isDelivered || slices.EqualFunc(fresh.extents, stale.extents, hasSameLocation):
+	case v.isDelivered || slices.EqualFunc(fresh.extents, stale.extents, (*wire.Extent).HasSameLocation):
 		fresh.lease.release()
 		return cause
 	}
 	stale.lease.release()
 	v.snapshot = fresh
 	return nil
-}
-
-func hasSameLocation(left, right *wire.Extent) bool {
-	return left.Offset == right.Offset && left.Length == right.Length && left.SourceId == right.SourceId && left.SourceOffset == right.SourceOffset
 }
 
 // Close lets maintenance free the superseded bytes of the snapshot. No ReadAt may be running.

@@ -33,7 +33,7 @@ type WriteRequest struct {
 type Writer struct {
 	store   *Store
 	inode   uint64
-	sources sourceAllocator
+	sources SourceAllocator
 }
 
 // NewWriter returns a Writer for inode.

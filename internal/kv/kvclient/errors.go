@@ -56,3 +56,11 @@ func getOutcomeError(outcome *wire.Outcome) error {
 		return fmt.Errorf("%w: the outcome is %v", ErrUnavailable, outcome.GetStatus())
 	}
 }
+
+// IgnoreConditionError returns nil for a *ConditionError, and otherwise err.
+func IgnoreConditionError(err error) error {
+	if _, isConditionError := errors.AsType[*ConditionError](err); isConditionError {
+		return nil
+	}
+	return err
+}

@@ -16,7 +16,7 @@ type rangeServer struct {
 	replica *replication.Replica
 
 	waiters     waiterSet
-	appends     appendTable
+	appends     *appendBatcher
 	load        loadMeter
 	maintenance maintenanceState
 }

@@ -78,7 +78,7 @@ func Open(config Config) (*Store, error) {
 		attempts:        attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},
 	}
 	config.Replication.NewStateMachine = func(replica *replication.Replica) replication.StateMachine {
-		return &rangeServer{Machine: machine.New(s.engine, s.payloads), store: s, replica: replica}
+		return &rangeServer{Machine: machine.New(s.engine, s.payloads), store: s, replica: replica, appends: newAppendBatcher()}
 	}
 	var err error
 	if s.host, err = replication.Open(config.Replication); err != nil {

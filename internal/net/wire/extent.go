@@ -51,6 +51,26 @@ func (e *Extent) GetEndOffset() int64 {
 	return e.Offset + e.Length
 }
 
+// GetSourceEndOffset returns the source offset after the last byte of the extent.
+func (e *Extent) GetSourceEndOffset() int64 {
+	return e.SourceOffset + e.Length
+}
+
+// IsInline reports whether the extent holds its bytes itself.
+func (e *Extent) IsInline() bool {
+	return e.SourceId == 0
+}
+
+// ContainsSource reports whether the source interval of the extent contains that of inner, which has the same source.
+func (e *Extent) ContainsSource(inner *Extent) bool {
+	return e.SourceOffset <= inner.SourceOffset && inner.GetSourceEndOffset() <= e.GetSourceEndOffset()
+}
+
+// HasSameLocation compares two extents apart from their data.
+func (e *Extent) HasSameLocation(other *Extent) bool {
+	return e.Offset == other.Offset && e.Length == other.Length && e.SourceId == other.SourceId && e.SourceOffset == other.SourceOffset
+}
+
 // Slice returns the part of the extent within [offset, endOffset), which must
 // overlap it. The result shares Data.
 func (e *Extent) Slice(offset, endOffset int64) *Extent {

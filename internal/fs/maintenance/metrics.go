@@ -1,11 +1,10 @@
-package fs
+package maintenance
 
 import (
 	"context"
 	"sync/atomic"
 
 	"github.com/nereidfs/nereid/internal/base/metrics"
-	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -21,8 +20,8 @@ var backlogKinds = [...]struct {
 	{"ended_sessions", isEndedSessionRow},
 }
 
-// MaintenanceMetrics measures the background work of one node.
-type MaintenanceMetrics struct {
+// Metrics measures the background work of one node.
+type Metrics struct {
 	backlogLengths [len(backlogKinds)]atomic.Int64
 	// sessionCount is 0 unless the node advances the epoch.
 	sessionCount        atomic.Int64
@@ -30,10 +29,12 @@ type MaintenanceMetrics struct {
 }
 
 // measureBacklog wraps the scans of a caller that visits every mark.
-func (m *MaintenanceMetrics) measureBacklog(scanMarks content.ScanMarksFunc) content.ScanMarksFunc {
+func (m *Metrics) measureBacklog(scanMarks ScanMarksFunc) ScanMarksFunc {
 	return func(ctx context.Context, visit func(*wire.Row) bool) error {
 		var lengths [len(backlogKinds)]int64
+		leadsEpoch := false
 		err := scanMarks(ctx, func(row *wire.Row) bool {
+			leadsEpoch = leadsEpoch || isEpochRow(row)
 			for index, kind := range backlogKinds {
 				if kind.acceptsRow(row) {
 					lengths[index]++
@@ -45,15 +46,18 @@ func (m *MaintenanceMetrics) measureBacklog(scanMarks content.ScanMarksFunc) con
 		for index, length := range lengths {
 			m.backlogLengths[index].Store(length)
 		}
+		if !leadsEpoch {
+			m.sessionCount.Store(0)
+		}
 		return err
 	}
 }
 
 // GetSessionCount returns the live sessions of the cluster on the node that advances the epoch, and 0 on the others.
-func (m *MaintenanceMetrics) GetSessionCount() int64 { return m.sessionCount.Load() }
+func (m *Metrics) GetSessionCount() int64 { return m.sessionCount.Load() }
 
 // WriteMetrics writes the backlogs and the sessions.
-func (m *MaintenanceMetrics) WriteMetrics(w metrics.Writer) {
+func (m *Metrics) WriteMetrics(w metrics.Writer) {
 	for index, kind := range backlogKinds {
 		w.WriteGauge("maintenance_backlog", "Keys that await background work in the ranges that the node leads.", float64(m.backlogLengths[index].Load()), "kind", kind.name)
 	}

@@ -1,10 +1,11 @@
-package fs
+package maintenance
 
 import (
 	"context"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -22,9 +23,10 @@ const (
 	deadLinkCount = -1
 )
 
-// reclaimer deletes the inodes that have no link and are open nowhere.
-type reclaimer struct {
-	*transactor
+// Reclaimer deletes the inodes that have no link and are open nowhere.
+type Reclaimer struct {
+	kv       *kvclient.Client
+	sessions *fs.SessionTable
 	// dueEpochs holds, for each orphan record of the last scan, the safe epoch that it waits for.
 	dueEpochs map[orphanVersion]int64
 }
@@ -34,13 +36,14 @@ type orphanVersion struct {
 	timestamp int64
 }
 
-func (r *reclaimer) reclaimOrphans(ctx context.Context, rows []*wire.Row) error {
-	if len(rows) == 0 {
-		r.dueEpochs = nil
-		return nil
-	}
+// NewReclaimer returns a Reclaimer.
+func NewReclaimer(client *kvclient.Client) *Reclaimer {
+	return &Reclaimer{kv: client, sessions: fs.NewSessionTable(client)}
+}
+
+func (r *Reclaimer) reclaimOrphans(ctx context.Context, rows []*wire.Row) error {
 	// The epoch is read after the records, so every later epoch begins after their unlinks.
-	epoch, err := readEpoch(ctx, r.kv)
+	epoch, err := r.sessions.ReadEpoch(ctx)
 	if err != nil {
 		return err
 	}
@@ -56,17 +59,17 @@ func (r *reclaimer) reclaimOrphans(ctx context.Context, rows []*wire.Row) error 
 		dueEpochs[version] = dueEpoch
 		isPassed := row.Value.GetField(schema.OrphanFieldIsPassed) == 1 || dueEpoch <= epoch.GetField(schema.EpochFieldSafe)
 		if isPassed && ctx.Err() == nil {
-			workers.Go(func() error { return ignoreConditionError(r.reclaimOrphan(ctx, row.Group, row.Value)) })
+			workers.Go(func() error { return kvclient.IgnoreConditionError(r.ReclaimOrphan(ctx, row.Group, row.Value)) })
 		}
 	}
 	r.dueEpochs = dueEpochs
 	return workers.Wait()
 }
 
-// reclaimOrphan acts on an orphan record that every session has passed. Each
+// ReclaimOrphan acts on an orphan record that every session has passed. Each
 // unlink and each change of a pin gives the record a new version, so a condition
 // on that version validates the read of the pins.
-func (r *reclaimer) reclaimOrphan(ctx context.Context, inode uint64, orphan *wire.Value) error {
+func (r *Reclaimer) ReclaimOrphan(ctx context.Context, inode uint64, orphan *wire.Value) error {
 	results, err := r.kv.Read(ctx,
 		buildExtentPageRead(inode),
 		kvclient.ScanKeys(inode, schema.PinPrefix(), wire.GetPrefixEnd(schema.PinPrefix()), 1))
@@ -85,10 +88,10 @@ func (r *reclaimer) reclaimOrphan(ctx context.Context, inode uint64, orphan *wir
 		err = r.deleteDeadInode(ctx, inode)
 	case isPinned:
 		sessionID := schema.ParseTrailingID(results[1].Rows[0].Key)
-		if isLive, err := isSessionLive(ctx, r.kv, sessionID); err != nil {
+		if isLive, err := r.sessions.IsSessionLive(ctx, sessionID); err != nil {
 			return err
 		} else if !isLive {
-			return r.releasePin(ctx, sessionID, inode) // The index of the session may lack it; see addPin.
+			return r.sessions.ReleasePin(ctx, sessionID, inode) // The index of the session may lack it; see addPin in package fs.
 		}
 		// The release of that pin marks the record again.
 		_, err = r.kv.CommitIdempotent(ctx, isOrphanUnchanged, recordPassed.WithoutMark())
@@ -107,7 +110,7 @@ func (r *reclaimer) reclaimOrphan(ctx context.Context, inode uint64, orphan *wir
 
 // deleteDeadInode removes the keys of a dead inode in bounded steps. Its orphan
 // record goes last, so another node can finish the work.
-func (r *reclaimer) deleteDeadInode(ctx context.Context, inode uint64) error {
+func (r *Reclaimer) deleteDeadInode(ctx context.Context, inode uint64) error {
 	for {
 		results, err := r.kv.Read(ctx, buildExtentPageRead(inode))
 		if err != nil {
@@ -122,7 +125,7 @@ func (r *reclaimer) deleteDeadInode(ctx context.Context, inode uint64) error {
 		}
 	}
 	operations := buildInodeDeletion(inode)
-	err := scanPrefix(ctx, r.kv, inode, schema.XattrPrefix(), func(rows []*wire.Row) error {
+	err := r.kv.VisitPrefix(ctx, inode, schema.XattrPrefix(), func(rows []*wire.Row) error {
 		for _, row := range rows {
 			operations = append(operations, kvclient.Delete(inode, row.Key))
 		}
@@ -135,7 +138,7 @@ func (r *reclaimer) deleteDeadInode(ctx context.Context, inode uint64) error {
 }
 
 func buildExtentPageRead(inode uint64) *wire.Read {
-	return kvclient.ScanExtents(inode, schema.StatKey(), &wire.ExtentScan{EndOffset: MaxFileSize, ExtentLimit: reclaimStepLength, OmitsData: true})
+	return kvclient.ScanExtents(inode, schema.StatKey(), &wire.ExtentScan{EndOffset: content.MaxFileSize, ExtentLimit: reclaimStepLength, OmitsData: true})
 }
 
 // buildInodeDeletion leaves the released extents and the other records of package content, which removes them itself.

@@ -1,4 +1,4 @@
-package fs
+package maintenance
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -22,20 +23,22 @@ const (
 	endedSessionConcurrency = 16
 )
 
-// sessionMonitor advances the epoch, expires silent sessions and removes ended ones.
-type sessionMonitor struct {
-	*transactor
-	logger  *slog.Logger
-	metrics *MaintenanceMetrics
+// SessionMonitor advances the epoch, expires silent sessions and removes ended ones.
+type SessionMonitor struct {
+	kv       *kvclient.Client
+	sessions *fs.SessionTable
+	logger   *slog.Logger
+	metrics  *Metrics
+}
+
+// NewSessionMonitor returns a SessionMonitor.
+func NewSessionMonitor(client *kvclient.Client, metrics *Metrics, logger *slog.Logger) *SessionMonitor {
+	return &SessionMonitor{kv: client, sessions: fs.NewSessionTable(client), metrics: metrics, logger: logger}
 }
 
 // advanceEpoch costs one read of every heartbeat, whatever the number of nodes that reclaim.
-func (m *sessionMonitor) advanceEpoch(ctx context.Context, rows []*wire.Row) error {
-	if len(rows) == 0 {
-		m.metrics.sessionCount.Store(0)
-		return nil
-	}
-	epoch, err := readEpoch(ctx, m.kv)
+func (m *SessionMonitor) advanceEpoch(ctx context.Context, _ []*wire.Row) error {
+	epoch, err := m.sessions.ReadEpoch(ctx)
 	if err != nil {
 		return err
 	}
@@ -46,8 +49,8 @@ func (m *sessionMonitor) advanceEpoch(ctx context.Context, rows []*wire.Row) err
 	var workers errgroup.Group
 	for index := range schema.SessionGroupCount {
 		workers.Go(func() error {
-			return scanPrefix(ctx, m.kv, schema.FirstSessionGroup+index, schema.HeartbeatPrefix(), func(rows []*wire.Row) error {
-				passedEpoch, err := m.expireSessions(ctx, rows, currentEpoch)
+			return m.kv.VisitPrefix(ctx, schema.FirstSessionGroup+index, schema.HeartbeatPrefix(), func(rows []*wire.Row) error {
+				passedEpoch, err := m.ExpireSessions(ctx, rows, currentEpoch)
 				mutex.Lock()
 				defer mutex.Unlock()
 				safeEpoch, sessionCount = min(safeEpoch, passedEpoch), sessionCount+len(rows)
@@ -62,22 +65,22 @@ func (m *sessionMonitor) advanceEpoch(ctx context.Context, rows []*wire.Row) err
 	advance := kvclient.Update(schema.EpochGroup, schema.EpochKey(),
 		kvclient.AddToField(schema.EpochFieldCurrent, 1), kvclient.RaiseField(schema.EpochFieldSafe, safeEpoch))
 	_, err = m.kv.CommitIdempotent(ctx, advance.WithConditions(kvclient.IsUnchanged(epoch)))
-	return ignoreConditionError(err)
+	return kvclient.IgnoreConditionError(err)
 }
 
-// expireSessions ends the silent sessions among heartbeats, and returns the lowest epoch that the others have passed.
-func (m *sessionMonitor) expireSessions(ctx context.Context, heartbeats []*wire.Row, currentEpoch int64) (int64, error) {
+// ExpireSessions ends the silent sessions among heartbeats, and returns the lowest epoch that the others have passed.
+func (m *SessionMonitor) ExpireSessions(ctx context.Context, heartbeats []*wire.Row, currentEpoch int64) (int64, error) {
 	passedEpoch := currentEpoch
 	for _, row := range heartbeats {
 		if currentEpoch-row.Value.GetField(schema.HeartbeatFieldObservedEpoch) >= sessionTimeoutEpochs {
 			sessionID := schema.ParseTrailingID(row.Key)
-			err := endSession(ctx, m.kv, sessionID, kvclient.IsUnchanged(row.Value))
+			err := m.sessions.EndSession(ctx, sessionID, kvclient.IsUnchanged(row.Value))
 			if err == nil {
 				m.metrics.expiredSessionCount.Add(1)
 				m.logger.Info("session expired", "session", sessionID)
 				continue
 			}
-			if !isConditionError(err) {
+			if kvclient.IgnoreConditionError(err) != nil {
 				return 0, err
 			}
 		}
@@ -86,28 +89,11 @@ func (m *sessionMonitor) expireSessions(ctx context.Context, heartbeats []*wire.
 	return passedEpoch, nil
 }
 
-func (m *sessionMonitor) removeEndedSessions(ctx context.Context, rows []*wire.Row) error {
+func (m *SessionMonitor) removeEndedSessions(ctx context.Context, rows []*wire.Row) error {
 	var workers errgroup.Group
 	workers.SetLimit(endedSessionConcurrency)
 	for _, row := range rows {
-		workers.Go(func() error { return m.removeEndedSession(ctx, schema.ParseTrailingID(row.Key)) })
+		workers.Go(func() error { return m.sessions.RemoveEndedSession(ctx, schema.ParseTrailingID(row.Key)) })
 	}
 	return workers.Wait()
-}
-
-func (m *sessionMonitor) removeEndedSession(ctx context.Context, sessionID uint64) error {
-	group := schema.GetSessionGroup(sessionID)
-	err := scanPrefix(ctx, m.kv, group, schema.PinIndexPrefix(sessionID), func(rows []*wire.Row) error {
-		var workers errgroup.Group
-		workers.SetLimit(pinConcurrency)
-		for _, row := range rows {
-			workers.Go(func() error { return m.releasePin(ctx, sessionID, schema.ParseTrailingID(row.Key)) })
-		}
-		return workers.Wait()
-	})
-	if err != nil {
-		return err
-	}
-	_, err = m.kv.CommitIdempotent(ctx, kvclient.Delete(group, schema.EndedSessionKey(sessionID)))
-	return err
 }

@@ -1,0 +1,100 @@
+package content
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// BuildUnmarkOperations returns the idempotent operations that unmark the intents of extent that are older than timestamp.
+func BuildUnmarkOperations(inode uint64, extent *wire.Extent, timestamp int64) []*wire.Operation {
+	var operations []*wire.Operation
+	for part := range splitSource(extent, schema.ChunkSize) {
+		group, key, endKey := getIntentBounds(inode, part)
+		operations = append(operations, kvclient.ClearMarks(group, key, endKey, timestamp))
+	}
+	return operations
+}
+
+// DeleteIntents deletes the intents that lie wholly within one of the dead extents.
+func (s *Store) DeleteIntents(ctx context.Context, inode uint64, deadExtents []*wire.Extent) error {
+	parts := func(yield func(*wire.Extent) bool) {
+		for _, extent := range deadExtents {
+			for part := range splitSource(extent, schema.ChunkSize) {
+				if !yield(part) {
+					return
+				}
+			}
+		}
+	}
+	for batch := range slices.Chunk(slices.Collect(parts), kvclient.MaxBatchLength) {
+		scans := make([]*wire.Read, len(batch))
+		for index, part := range batch {
+			group, key, endKey := getIntentBounds(inode, part)
+			scans[index] = kvclient.ScanKeys(group, key, endKey, 0)
+		}
+		var deletions []*wire.Operation
+		err := s.kv.VisitPages(ctx, scans, func(index int, rows []*wire.Row) error {
+			for _, row := range rows {
+				if batch[index].ContainsSource(locateIntent(row, batch[index])) {
+					deletions = append(deletions, kvclient.Delete(row.Group, row.Key))
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if err := s.kv.CommitByGroup(ctx, deletions); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadBoundaryIntents returns, for each extent, the distinct intents that hold
+// its first and its last byte, unless they were already deleted.
+func (s *Store) ReadBoundaryIntents(ctx context.Context, inode uint64, extents []*wire.Extent) ([][]*wire.Extent, error) {
+	var reads []*wire.Read
+	for _, extent := range extents {
+		for _, sourceOffset := range []int64{extent.SourceOffset, extent.GetSourceEndOffset() - 1} {
+			prefix := schema.IntentPrefix(inode, extent.SourceId, sourceOffset)
+			reads = append(reads, kvclient.ScanKeys(schema.GetDataGroup(inode, sourceOffset), wire.AppendOffset(prefix, sourceOffset+1), wire.GetPrefixEnd(prefix), 1))
+		}
+	}
+	results, err := s.kv.Read(ctx, reads...)
+	if err != nil {
+		return nil, err
+	}
+	intents := make([][]*wire.Extent, len(extents))
+	for readIndex, result := range results {
+		index := readIndex / 2
+		for _, row := range result.Rows {
+			intent := locateIntent(row, extents[index])
+			isDuplicate := len(intents[index]) > 0 && intents[index][0].SourceOffset == intent.SourceOffset
+			if !isDuplicate && intent.SourceOffset < extents[index].GetSourceEndOffset() {
+				intents[index] = append(intents[index], intent)
+			}
+		}
+	}
+	return intents, nil
+}
+
+// locateIntent returns the extent that a commit inserted for the intent in row,
+// given an extent that overlaps the intent. Bytes never move within a file.
+func locateIntent(row *wire.Row, overlapping *wire.Extent) *wire.Extent {
+	_, sourceEndOffset, _ := schema.ParseIntentKey(row.Key)
+	length := int64(row.Value.GetPayload().GetLength())
+	sourceOffset := sourceEndOffset - length
+	return &wire.Extent{Offset: overlapping.Offset + sourceOffset - overlapping.SourceOffset, Length: length, SourceId: overlapping.SourceId, SourceOffset: sourceOffset}
+}
+
+// getIntentBounds returns the keys [key, endKey) of the intents that end within
+// a source extent, which must not cross a chunk boundary.
+func getIntentBounds(inode uint64, part *wire.Extent) (group uint64, key, endKey []byte) {
+	prefix := schema.IntentPrefix(inode, part.SourceId, part.SourceOffset)
+	return schema.GetDataGroup(inode, part.SourceOffset), wire.AppendOffset(prefix, part.SourceOffset+1), wire.AppendOffset(prefix, part.GetSourceEndOffset()+1)
+}

@@ -1,0 +1,123 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// collectGarbage acts on the garbage records that are older than content.RetentionTime
+// and than the snapshot of every view lease.
+func (c *Collector) collectGarbage(ctx context.Context, inode uint64, rows []*wire.Row) error {
+	oldestViewTimestamp, err := c.findOldestView(ctx, inode)
+	if err != nil {
+		return err
+	}
+	var (
+		dueRows []*wire.Row
+		// Unmarshaling appends to the repeated fields, so garbage collects all due records.
+		garbage wire.GarbageRecord
+	)
+	for _, row := range rows {
+		if row.Value.Timestamp <= oldestViewTimestamp {
+			if err := garbage.UnmarshalVT(row.Value.Data); err != nil {
+				return fmt.Errorf("decode garbage record %x: %w", row.Key, err)
+			}
+			dueRows = append(dueRows, row)
+		}
+	}
+	if err := c.store.DeleteIntents(ctx, inode, garbage.DeadExtents); err != nil {
+		return err
+	}
+	// A merge only saves space, so a full disk must not keep the records from going.
+	if err := c.mergeIntents(ctx, inode, garbage.SparseExtents); err != nil && !errors.Is(err, kvclient.ErrNoSpace) {
+		return err
+	}
+	return c.deleteUnchangedRows(ctx, inode, dueRows)
+}
+
+// findOldestView returns the lowest snapshot timestamp of the inode's view leases, or math.MaxInt64.
+func (c *Collector) findOldestView(ctx context.Context, inode uint64) (int64, error) {
+	oldestTimestamp := int64(math.MaxInt64)
+	err := c.kv.VisitPrefix(ctx, inode, schema.ViewLeasePrefix(), func(rows []*wire.Row) error {
+		for _, row := range rows {
+			oldestTimestamp = min(oldestTimestamp, row.Value.GetField(schema.ViewLeaseFieldTimestamp))
+		}
+		return nil
+	})
+	return oldestTimestamp, err
+}
+
+// mergeIntents rewrites what remains of the intents that are still sparse, which releases them.
+func (c *Collector) mergeIntents(ctx context.Context, inode uint64, intents []*wire.Extent) error {
+	slices.SortFunc(intents, func(left, right *wire.Extent) int {
+		return cmp.Or(cmp.Compare(left.Offset, right.Offset), cmp.Compare(left.SourceId, right.SourceId))
+	})
+	merges, ctx := errgroup.WithContext(ctx)
+	merges.SetLimit(kvclient.MaxParallelBatches)
+	// The intents of one window are merged together, because a rewrite may cover the whole window.
+	for len(intents) > 0 {
+		windowEndOffset := content.GetNextBoundary(intents[0].Offset, content.PieceSize)
+		count := sort.Search(len(intents), func(index int) bool { return intents[index].Offset >= windowEndOffset })
+		batch := slices.CompactFunc(intents[:count], (*wire.Extent).HasSameLocation)
+		merges.Go(func() error { return c.mergeWindow(ctx, inode, windowEndOffset-content.PieceSize, batch) })
+		intents = intents[count:]
+	}
+	return merges.Wait()
+}
+
+// mergeWindow merges the intents that begin in the window at offset.
+func (c *Collector) mergeWindow(ctx context.Context, inode uint64, offset int64, intents []*wire.Extent) error {
+	scan := &wire.ExtentScan{Offset: offset}
+	for _, intent := range intents {
+		scan.EndOffset = max(scan.EndOffset, content.GetNextBoundary(intent.GetEndOffset()-1, content.PieceSize))
+	}
+	var sources content.SourceAllocator
+	for page, err := range content.ScanExtents(ctx, c.kv.Read, inode, scan) {
+		if err != nil || !content.IsAlive(page.Value) {
+			return err
+		}
+		sparse := slices.DeleteFunc(slices.Clone(intents), func(intent *wire.Extent) bool {
+			return countLiveBytes(intent, page.Extents) >= intent.Length/2
+		})
+		// A source extent may span several intents, and only the sparse ones are worth copying.
+		var extents []*wire.Extent
+		for _, extent := range page.Extents {
+			extents = append(extents, splitAtIntents(extent, sparse)...)
+		}
+		spans := planRewrite(extents, func(extent *wire.Extent) bool {
+			return slices.ContainsFunc(sparse, func(intent *wire.Extent) bool {
+				return intent.SourceId == extent.SourceId && intent.ContainsSource(extent)
+			})
+		})
+		if err := c.store.RewriteSpans(ctx, inode, page, spans, &sources); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// splitAtIntents cuts extent at the bounds of those intents, sorted by offset, that share its source.
+func splitAtIntents(extent *wire.Extent, intents []*wire.Extent) []*wire.Extent {
+	var parts []*wire.Extent
+	for _, intent := range intents {
+		for _, offset := range []int64{intent.Offset, intent.GetEndOffset()} {
+			if intent.SourceId == extent.SourceId && extent.Offset < offset && offset < extent.GetEndOffset() {
+				parts = append(parts, extent.Slice(extent.Offset, offset))
+				extent = extent.Slice(offset, extent.GetEndOffset())
+			}
+		}
+	}
+	return append(parts, extent)
+}

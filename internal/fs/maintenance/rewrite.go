@@ -1,0 +1,56 @@
+package maintenance
+
+import (
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// MaxFragmentCount is the most extents that a rewrite leaves in a run. A run is
+// a sequence of extents without a hole, within one aligned window of content.PieceSize file bytes.
+const MaxFragmentCount = 32
+
+// planRewrite returns the sorted spans to copy into new intents: the selected
+// extents, and every run that would otherwise exceed MaxFragmentCount. No span
+// includes a hole.
+func planRewrite(extents []*wire.Extent, isSelected func(*wire.Extent) bool) []content.Span {
+	var spans []content.Span
+	for len(extents) > 0 {
+		windowEndOffset := content.GetNextBoundary(extents[0].Offset, content.PieceSize)
+		count := 1
+		for count < len(extents) && extents[count].Offset == extents[count-1].GetEndOffset() && extents[count].Offset < windowEndOffset {
+			count++
+		}
+		run := extents[:count]
+		extents = extents[count:]
+
+		var runSpans []content.Span
+		keptCount := 0
+		for _, extent := range run {
+			if isSelected(extent) {
+				runSpans = appendSpan(runSpans, content.Span{Offset: extent.Offset, EndOffset: extent.GetEndOffset()})
+			} else {
+				keptCount++
+			}
+		}
+		if keptCount+len(runSpans) > MaxFragmentCount {
+			runSpans = []content.Span{{Offset: run[0].Offset, EndOffset: run[count-1].GetEndOffset()}}
+			// The last extent may continue far beyond the window.
+			if !isSelected(run[count-1]) {
+				runSpans[0].EndOffset = min(runSpans[0].EndOffset, windowEndOffset)
+			}
+		}
+		for _, runSpan := range runSpans {
+			spans = appendSpan(spans, runSpan)
+		}
+	}
+	return spans
+}
+
+// appendSpan joins next to the last span if they touch.
+func appendSpan(spans []content.Span, next content.Span) []content.Span {
+	if lastIndex := len(spans) - 1; lastIndex >= 0 && spans[lastIndex].EndOffset == next.Offset {
+		spans[lastIndex].EndOffset = next.EndOffset
+		return spans
+	}
+	return append(spans, next)
+}

@@ -1,0 +1,81 @@
+package maintenance
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"log/slog"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	contentScanInterval = 100 * time.Millisecond
+	batchScanInterval   = 500 * time.Millisecond
+	// maxBatchRows bounds the rows that a batch handler keeps in memory.
+	maxBatchRows = 1 << 17
+	// batchTimeout keeps an unavailable range from delaying the work of the others for long.
+	batchTimeout = 5 * time.Second
+)
+
+// Config configures Run.
+type Config struct {
+	KV        *kvclient.Client
+	ScanMarks ScanMarksFunc
+	// Metrics and Logger may be nil.
+	Metrics *Metrics
+	Logger  *slog.Logger
+}
+
+// Run does the background work of the ranges that this node leads, until ctx ends.
+func Run(ctx context.Context, config Config) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Metrics = cmp.Or(config.Metrics, &Metrics{})
+	store := content.New(content.Config{KV: config.KV, CacheBytes: content.NoCache})
+	defer store.Close()
+	sessions := NewSessionMonitor(config.KV, config.Metrics, config.Logger)
+	measuredConfig := config
+	measuredConfig.ScanMarks = config.Metrics.measureBacklog(config.ScanMarks)
+
+	// Each has its own scans, so that a backlog of one kind does not delay the expiry of sessions.
+	var schedulers sync.WaitGroup
+	for _, s := range []*scheduler{
+		newBatchScheduler(config, "advance the epoch", epochDuration, schema.EpochGroup, isEpochRow, sessions.advanceEpoch),
+		newBatchScheduler(config, "remove ended sessions", batchScanInterval, wire.FirstMetadataGroup-1, isEndedSessionRow, sessions.removeEndedSessions),
+		newBatchScheduler(config, "reclaim orphans", batchScanInterval, wire.FirstDataGroup-1, isOrphanRow, NewReclaimer(config.KV).reclaimOrphans),
+		{config: measuredConfig, interval: contentScanInterval, lastGroup: math.MaxUint64, handlers: NewCollector(config.KV, store).listHandlers()},
+	} {
+		schedulers.Go(func() { s.run(ctx) })
+	}
+	schedulers.Wait()
+}
+
+// newBatchScheduler returns a scheduler with one task, for all rows up to lastGroup that acceptsRow selects.
+func newBatchScheduler(
+	config Config, name string, interval time.Duration, lastGroup uint64,
+	acceptsRow func(*wire.Row) bool, handleBatch func(context.Context, []*wire.Row) error,
+) *scheduler {
+	return &scheduler{config: config, interval: interval, lastGroup: lastGroup, maxScanRows: maxBatchRows, handlers: []*handler{{
+		name: name, maxTaskRows: maxBatchRows,
+		matchRow: func(row *wire.Row) (subject, bool) { return subject{}, acceptsRow(row) },
+		handleRows: func(ctx context.Context, _ uint64, rows []*wire.Row) error {
+			ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+			defer cancel()
+			return handleBatch(ctx, rows)
+		},
+	}}}
+}
+
+func isEpochRow(row *wire.Row) bool { return row.Group == schema.EpochGroup }
+
+func isEndedSessionRow(row *wire.Row) bool { return schema.IsSessionGroup(row.Group) }
+
+func isOrphanRow(row *wire.Row) bool {
+	return schema.IsInode(row.Group) && bytes.Equal(row.Key, schema.OrphanKey())
+}
