@@ -12,31 +12,31 @@ import (
 )
 
 // startInBackground runs nereid with arguments, and returns when it has reported its readiness as it would to systemd.
-func startInBackground(arguments []string, logPath string) (*os.Process, error) {
+func startInBackground(arguments []string, logPath string) error {
 	executable, err := os.Executable()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := os.MkdirAll(filepath.Dir(logPath), 0o755); err != nil {
-		return nil, err
+		return err
 	}
 	log, err := os.OpenFile(logPath, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o640)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer log.Close()
 	logOffset, err := log.Seek(0, io.SeekEnd)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	socketDirectory, err := os.MkdirTemp("", "nereid-mount")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer os.RemoveAll(socketDirectory)
 	socket, err := net.ListenUnixgram("unixgram", &net.UnixAddr{Name: filepath.Join(socketDirectory, "notify")})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer socket.Close()
 
@@ -47,7 +47,7 @@ func startInBackground(arguments []string, logPath string) (*os.Process, error) 
 	command.Dir = "/"
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {
-		return nil, err
+		return err
 	}
 	go func() {
 		_ = command.Wait() // The log gives the cause.
@@ -55,7 +55,7 @@ func startInBackground(arguments []string, logPath string) (*os.Process, error) 
 	}()
 	if _, err := socket.Read(make([]byte, 1)); err != nil {
 		output, _ := io.ReadAll(io.NewSectionReader(log, logOffset, 1<<16))
-		return nil, fmt.Errorf("the process ended; %s has:\n%s", logPath, strings.TrimSpace(string(output)))
+		return fmt.Errorf("the process ended; %s has:\n%s", logPath, strings.TrimSpace(string(output)))
 	}
-	return command.Process, nil
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 type mountOptions struct {
 	daemon          daemonOptions
 	connection      connectionOptions
+	flags           mount.Flags
 	allowSplitCalls bool
 }
 
@@ -25,6 +26,8 @@ the process receives SIGINT or SIGTERM.`,
 		Args: cobra.ExactArgs(1),
 		RunE: bindRun(func(ctx context.Context, arguments []string) error { return runMount(ctx, options, arguments[0]) }),
 	}
+	command.Flags().BoolVar(&options.flags.IsReadOnly, "read-only", false, "refuse every change through this mount")
+	command.Flags().BoolVar(&options.flags.ForbidsExecution, "no-exec", false, "refuse to execute programs from this mount")
 	command.Flags().BoolVar(&options.allowSplitCalls, "allow-split-calls", false,
 		"mount even if callers cannot be inspected; a read or write is then atomic only per kernel request (1 MiB at most)")
 	options.connection.addFlags(command.Flags())
@@ -51,6 +54,7 @@ func runMount(ctx context.Context, options mountOptions, mountPoint string) erro
 	mounted, err := mount.Start(ctx, mount.Config{
 		FileSystem:      session.FileSystem,
 		MountPoint:      mountPoint,
+		Flags:           options.flags,
 		AllowSplitCalls: options.allowSplitCalls,
 		Logger:          daemon.logger,
 	})

@@ -2,15 +2,14 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/coreos/go-systemd/v22/unit"
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -19,11 +18,12 @@ const (
 	mountLogDirectory = "/var/log/nereid"
 )
 
-// genericMountFlags maps the options of mount(8) to their flags. A mount is always nosuid and nodev, and keeps no access times.
-var genericMountFlags = map[string]uintptr{
-	"ro": unix.MS_RDONLY, "noexec": unix.MS_NOEXEC,
-	"rw": 0, "exec": 0, "nosuid": 0, "nodev": 0, "sync": 0, "async": 0, "dirsync": 0, "noatime": 0, "nodiratime": 0, "relatime": 0,
-	"defaults": 0, "auto": 0, "noauto": 0, "nofail": 0, "_netdev": 0,
+// genericMountFlags maps the options of mount(8) to the flags of `nereid mount`.
+var genericMountFlags = map[string]string{"ro": "--read-only", "rw": "--read-only=false", "noexec": "--no-exec", "exec": "--no-exec=false"}
+
+// ignoredMountOptions have no effect. A mount is always nosuid, nodev and synchronous, and keeps no access times.
+var ignoredMountOptions = []string{
+	"nosuid", "nodev", "sync", "async", "dirsync", "noatime", "nodiratime", "relatime", "defaults", "auto", "noauto", "nofail", "_netdev",
 }
 
 type mountHelperOptions struct {
@@ -34,9 +34,8 @@ type mountHelperOptions struct {
 // mountPlan is the meaning of the arguments of mount(8).
 type mountPlan struct {
 	// arguments are the flags of `nereid mount`.
-	arguments   []string
-	kernelFlags uintptr
-	logPath     string
+	arguments []string
+	logPath   string
 }
 
 func newMountHelperCommand() *cobra.Command {
@@ -81,10 +80,10 @@ func planMount(source, mountPoint string, mountOptions []string) (mountPlan, err
 	for _, option := range mountOptions {
 		name, value, _ := strings.Cut(option, "=")
 		name = strings.ReplaceAll(name, "_", "-")
-		kernelFlag, isGeneric := genericMountFlags[option]
 		switch {
-		case isGeneric || strings.HasPrefix(name, "x-"):
-			plan.kernelFlags |= kernelFlag
+		case slices.Contains(ignoredMountOptions, option) || strings.HasPrefix(name, "x-"):
+		case genericMountFlags[option] != "":
+			plan.arguments = append(plan.arguments, genericMountFlags[option])
 		case name == "log-file":
 			plan.logPath = value
 		case mountFlags.Lookup(name) != nil:
@@ -105,12 +104,5 @@ func runMountHelper(options mountHelperOptions, source, mountPoint string) error
 	if err != nil || options.isFake {
 		return err
 	}
-	process, err := startInBackground(append([]string{"mount", mountPoint}, plan.arguments...), plan.logPath)
-	if err != nil || plan.kernelFlags == 0 {
-		return err
-	}
-	if err := unix.Mount("", mountPoint, "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_NOSUID|unix.MS_NODEV|plan.kernelFlags, ""); err != nil {
-		return errors.Join(fmt.Errorf("apply ro or noexec to %q: %w", mountPoint, err), process.Signal(unix.SIGTERM))
-	}
-	return nil
+	return startInBackground(append([]string{"mount", mountPoint}, plan.arguments...), plan.logPath)
 }

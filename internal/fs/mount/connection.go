@@ -35,8 +35,8 @@ type connection struct {
 }
 
 // openConnection mounts a connection, on which calls block until it is served.
-func openConnection(mountPoint, subtype string, isReadOnly bool) (*connection, error) {
-	descriptor, err := attach(mountPoint, subtype, isReadOnly)
+func openConnection(mountPoint, subtype string, flags Flags) (*connection, error) {
+	descriptor, err := attach(mountPoint, subtype, flags)
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ import (
 // StartIntercepted mounts fileSystem, with every size correction, behind the handler that intercept returns.
 func StartIntercepted(t *testing.T, fileSystem *fs.FileSystem, intercept func(fuse.RawFileSystem) fuse.RawFileSystem) string {
 	logger, mountPoint := slog.New(slog.NewTextHandler(t.Output(), nil)), t.TempDir()
-	connection, err := openConnection(mountPoint, filesystemSubtype, false)
+	connection, err := openConnection(mountPoint, filesystemSubtype, Flags{})
 	require.NoError(t, err)
 	server := newServer(fileSystem, connection, true, logger)
 	started := startServing(server, intercept(server))

@@ -18,6 +18,8 @@ type Config struct {
 	FileSystem *fs.FileSystem
 	// MountPoint is an existing directory. A stale Nereid mount on it is replaced.
 	MountPoint string
+	// Flags are those of the kernel's mount. A read-only FileSystem implies IsReadOnly.
+	Flags Flags
 	// AllowSplitCalls permits a mount whose self-test shows that callers cannot
 	// be inspected, as in a container without CAP_SYS_PTRACE. It is off by default
 	// because such a mount makes a read or write atomic only in pieces of up to
@@ -62,7 +64,8 @@ func Start(ctx context.Context, config Config) (*Mount, error) {
 		logger.Warn("this kernel ignores corrections of its cached file sizes: a size can be stale while calls on one file race")
 	}
 
-	connection, err := openConnection(mountPoint, filesystemSubtype, config.FileSystem.IsReadOnly())
+	config.Flags.IsReadOnly = config.Flags.IsReadOnly || config.FileSystem.IsReadOnly()
+	connection, err := openConnection(mountPoint, filesystemSubtype, config.Flags)
 	if err != nil {
 		return nil, err
 	}

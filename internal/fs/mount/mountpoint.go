@@ -25,6 +25,25 @@ const (
 	staleProbeTimeout = 2 * time.Second
 )
 
+// Flags restrict a mount. They are passed to the call that creates it, because a
+// remount does not reach the copies that have propagated to other mount namespaces.
+type Flags struct {
+	IsReadOnly       bool
+	ForbidsExecution bool
+}
+
+// encode returns the flags for mount(2), and the same as options for mountHelper.
+func (f Flags) encode() (bits uintptr, options string) {
+	bits, options = unix.MS_NOSUID|unix.MS_NODEV, "nosuid,nodev"
+	if f.IsReadOnly {
+		bits, options = bits|unix.MS_RDONLY, options+",ro"
+	}
+	if f.ForbidsExecution {
+		bits, options = bits|unix.MS_NOEXEC, options+",noexec"
+	}
+	return bits, options
+}
+
 // canMountDirectly reports whether this process calls mount(2) itself, and then serves every user.
 func canMountDirectly() bool {
 	return caller.HasCapability(unix.CAP_SYS_ADMIN)
@@ -79,12 +98,12 @@ func isStale(mountPoint string) bool {
 }
 
 // attach mounts a new FUSE connection on mountPoint and returns its descriptor.
-func attach(mountPoint, subtype string, isReadOnly bool) (int, error) {
+func attach(mountPoint, subtype string, flags Flags) (int, error) {
 	if _, err := os.Stat(fuseDevicePath); err != nil {
 		return 0, fmt.Errorf("FUSE is unavailable (load the fuse module, or pass %s to the container): %w", fuseDevicePath, err)
 	}
 	if !canMountDirectly() {
-		return attachWithHelper(mountPoint, subtype, isReadOnly)
+		return attachWithHelper(mountPoint, subtype, flags)
 	}
 	descriptor, err := unix.Open(fuseDevicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
@@ -92,11 +111,8 @@ func attach(mountPoint, subtype string, isReadOnly bool) (int, error) {
 	}
 	options := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,max_read=%d,allow_other",
 		descriptor, unix.S_IFDIR, os.Geteuid(), os.Getegid(), maxRequestLength)
-	flags := uintptr(unix.MS_NOSUID | unix.MS_NODEV)
-	if isReadOnly {
-		flags |= unix.MS_RDONLY
-	}
-	if err := unix.Mount(subtype, mountPoint, "fuse."+subtype, flags, options); err != nil {
+	flagBits, _ := flags.encode()
+	if err := unix.Mount(subtype, mountPoint, "fuse."+subtype, flagBits, options); err != nil {
 		_ = unix.Close(descriptor)
 		return 0, fmt.Errorf("mount on %q: %w", mountPoint, err)
 	}
@@ -105,17 +121,15 @@ func attach(mountPoint, subtype string, isReadOnly bool) (int, error) {
 
 // attachWithHelper has mountHelper mount the connection and pass its descriptor
 // over a socket. go-fuse can do the same, but does not reveal the descriptor.
-func attachWithHelper(mountPoint, subtype string, isReadOnly bool) (int, error) {
+func attachWithHelper(mountPoint, subtype string, flags Flags) (int, error) {
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return 0, fmt.Errorf("create a socket for %s: %w", mountHelper, err)
 	}
 	defer unix.Close(sockets[0])
 	helperSocket := os.NewFile(uintptr(sockets[1]), mountHelper)
-	options := fmt.Sprintf("fsname=%s,subtype=%s,max_read=%d", subtype, subtype, maxRequestLength)
-	if isReadOnly {
-		options += ",ro"
-	}
+	_, flagOptions := flags.encode()
+	options := fmt.Sprintf("fsname=%s,subtype=%s,max_read=%d,%s", subtype, subtype, maxRequestLength, flagOptions)
 	command := exec.Command(mountHelper, "-o", options, "--", mountPoint)
 	command.Env = []string{"_FUSE_COMMFD=3"}
 	command.ExtraFiles = []*os.File{helperSocket}

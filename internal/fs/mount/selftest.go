@@ -62,7 +62,7 @@ func runSelfTest(logger *slog.Logger) (selfTestResult, error) {
 		return selfTestResult{}, fmt.Errorf("create a directory for the self-test: %w", err)
 	}
 	defer os.Remove(directory)
-	connection, err := openConnection(directory, filesystemSubtype+"-self-test", false)
+	connection, err := openConnection(directory, filesystemSubtype+"-self-test", Flags{})
 	if err != nil {
 		return selfTestResult{}, err
 	}

@@ -50,7 +50,7 @@ func runOnEmptyMount(b *testing.B, run func(mountPoint string) error) {
 	if _, err := os.Stat(fuseDevicePath); err != nil || !canMountDirectly() {
 		b.Skip("needs CAP_SYS_ADMIN and /dev/fuse")
 	}
-	connection, err := openConnection(b.TempDir(), filesystemSubtype, false)
+	connection, err := openConnection(b.TempDir(), filesystemSubtype, Flags{})
 	require.NoError(b, err)
 	var serving sync.WaitGroup
 	serving.Go(func() {

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -35,7 +36,7 @@ func TestPackagedMountHelper(t *testing.T) {
 		return exec.Command(filepath.Join(root, "usr/sbin/mount.nereid"), source, mountPoint, "-n", "-o", options+",log_file="+filepath.Join(root, "log"))
 	}
 
-	writable, readOnly := t.TempDir(), t.TempDir()
+	writable := t.TempDir()
 	assertFailure(t, newHelperCommand("nereid", writable, "rw,size=1"), `unknown mount option "size=1"`)
 	assertFailure(t, newHelperCommand("nereid", writable, "memory-target=much"), "expected a non-negative size")
 	assertFailure(t, newHelperCommand("absent.toml", writable, "rw"), "absent.toml")
@@ -46,7 +47,30 @@ func TestPackagedMountHelper(t *testing.T) {
 	assertContent(t, []byte("other"), c.getMountPath(0, "other"))
 	assertFailure(t, newHelperCommand(c.getPath("client.toml"), writable, "rw"), "is busy")
 
-	requireSuccess(t, newHelperCommand("nereid", readOnly, "ro,config="+c.getPath("client.toml")))
-	assertContent(t, []byte("content"), filepath.Join(readOnly, "file"))
-	assert.ErrorIs(t, os.Remove(filepath.Join(readOnly, "file")), unix.EROFS)
+	require.NoError(t, os.WriteFile(filepath.Join(writable, "program"), []byte("#!/bin/sh\n"), 0o755))
+	readOnly, propagatedPath := createSharedMountPoint(t)
+	requireSuccess(t, newHelperCommand("nereid", readOnly, "ro,noexec,config="+c.getPath("client.toml")))
+	for _, directory := range []string{readOnly, propagatedPath} {
+		assertContent(t, []byte("content"), filepath.Join(directory, "file"))
+		assert.ErrorIs(t, os.Remove(filepath.Join(directory, "file")), unix.EROFS)
+		assert.ErrorIs(t, unix.Access(filepath.Join(directory, "program"), unix.X_OK), unix.EACCES)
+	}
+}
+
+// createSharedMountPoint returns a directory whose mounts propagate to another mount namespace, and its path in that namespace.
+func createSharedMountPoint(t *testing.T) (mountPoint, propagatedPath string) {
+	parent := t.TempDir()
+	require.NoError(t, unix.Mount("test", parent, "tmpfs", 0, ""))
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(parent, unix.MNT_DETACH)) })
+	require.NoError(t, unix.Mount("", parent, "", unix.MS_SHARED, ""))
+	mountPoint = filepath.Join(parent, "mount")
+	require.NoError(t, os.Mkdir(mountPoint, 0o755))
+	process := exec.Command("sleep", "infinity")
+	process.SysProcAttr = &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWNS}
+	require.NoError(t, process.Start())
+	t.Cleanup(func() {
+		assert.NoError(t, process.Process.Kill())
+		_ = process.Wait()
+	})
+	return mountPoint, fmt.Sprintf("/proc/%d/root%s", process.Process.Pid, mountPoint)
 }
