@@ -123,7 +123,7 @@ a000332 had no failed call, and 0 of 2,091 stale results, 0 of 209 torn reads, 0
 
 ## Targets
 
-Each target is computed from the medians of the second series. No missed path reaches 85% of [its limit](../docs/performance.md#limits-and-bottlenecks).
+Each target is computed from the medians of the second series. No missed path reaches 85% of [its limit](first-release-figures.md#limits-and-bottlenecks).
 
 | Case | Target | Needs | a000332 | Result |
 |---|---|---|---|---|

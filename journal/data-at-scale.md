@@ -1,6 +1,6 @@
 # What limits the data paths on 60 nodes
 
-[Scaling](../docs/scaling.md#data-and-faults) has the figures. These bottlenecks were found and not removed.
+[The first runs](first-scale-runs.md#data-and-faults) has the figures. These bottlenecks were found and not removed.
 
 ## Large handoffs: the workers' links and cores
 

@@ -41,7 +41,7 @@ The size of the cluster, with three partners:
 | 20 | 90,000 | 273 | 297 | 10 ms | 2.1 s |
 
 The last run peaked at 1.4 GB, or 70 MB per node with garbage. 1,000 nodes with 90,000 routes each were
-not run in one process: by extrapolation that takes 70 GB. [A later simulation](../docs/scaling.md#a-simulation-of-1000-nodes-and-90000-ranges)
+not run in one process: by extrapolation that takes 70 GB. [A later simulation](first-scale-runs.md#a-simulation-of-1000-nodes-and-90000-ranges)
 reached that size by sharing the routes' memory. The routes in these runs have one replica,
 so real ones are about 30 bytes larger per copy.
 

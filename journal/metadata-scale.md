@@ -1,6 +1,6 @@
 # What stopped metadata from scaling
 
-[Scaling](../docs/scaling.md#metadata) has the final figures and the machines. The work went from 4 nodes with 300 mounts to 10 nodes and then 60. Each section is one bottleneck, in the order found. Figures are single runs unless several are listed.
+[The first runs](first-scale-runs.md#metadata) has the final figures and the machines. The work went from 4 nodes with 300 mounts to 10 nodes and then 60. Each section is one bottleneck, in the order found. Figures are single runs unless several are listed.
 
 ## Pins of one file queued
 
