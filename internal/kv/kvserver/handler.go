@@ -1,6 +1,7 @@
 package kvserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,7 +64,7 @@ func (s *Store) handleRequest(ctx context.Context, request *wire.RangeRequest, a
 }
 
 func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, attachment *buffer.Buffer, response *wire.RangeResponse) (*buffer.Buffer, error) {
-	if err := validateRequest(request); err != nil {
+	if err := cmp.Or(validateRequest(request), wire.CheckKnown(request)); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidRequest, err)
 	}
 	s.clock.observeTimestamp(request.ObservedTimestamp)

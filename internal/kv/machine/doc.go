@@ -2,6 +2,10 @@
 // evaluates each command at apply, in log order, so a deposed leader can do no
 // harm and commands on one key need no latch. Each command has its own file.
 //
+// A command with a field or an enum value of a later version stops the node, because
+// a replica that skipped it would differ from one that knows it. A leader refuses
+// such a request, so only a node of a later version can propose one.
+//
 // Besides its keys, a range stores:
 //
 //   - Outcomes (storage.TableRecord), by anchor group and request ID. They make

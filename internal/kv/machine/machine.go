@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -58,7 +59,7 @@ func New(engine engine.Reader, references mvcc.ReferenceCounter) *Machine {
 // Load rebuilds the machine from encodedState and the engine.
 func (m *Machine) Load(descriptor *wire.RangeDescriptor, encodedState []byte) error {
 	m.descriptor, m.state = descriptor, &wire.RangeState{}
-	if err := m.state.UnmarshalVT(encodedState); err != nil {
+	if err := cmp.Or(m.state.UnmarshalVT(encodedState), wire.CheckKnown(m.state)); err != nil {
 		return fmt.Errorf("decode the state of range %016x: %w", descriptor.RangeId, err)
 	}
 	// GarbageTimestamp bounds the IDs of the stored outcomes, until a collection has passed it with Floor.
@@ -71,7 +72,7 @@ func (m *Machine) Load(descriptor *wire.RangeDescriptor, encodedState []byte) er
 	reader := mvcc.NewReader(m.engine, 0)
 	for engineKey, encoded := range reader.ScanEngine(engine.GetGroupSpan(engine.TableLock, descriptor.FirstGroup, descriptor.LastGroup)) {
 		row := &wire.LockRow{}
-		if err := row.UnmarshalVT(encoded); err != nil {
+		if err := cmp.Or(row.UnmarshalVT(encoded), wire.CheckKnown(row)); err != nil {
 			return fmt.Errorf("decode lock row %x: %w", engineKey, err)
 		}
 		m.indexLockRow(row)
@@ -79,11 +80,12 @@ func (m *Machine) Load(descriptor *wire.RangeDescriptor, encodedState []byte) er
 	return reader.Err()
 }
 
-// Apply evaluates one wire.Command and returns a *Result. An error means that the replica's storage failed.
+// Apply evaluates one wire.Command and returns a *Result. An error stops the node. It means that
+// the replica's storage failed, or that the command is of a later version and has had no effect here.
 func (m *Machine) Apply(batch *engine.Batch, descriptor *wire.RangeDescriptor, encodedCommand []byte) (any, error) {
 	// The keys and data of command alias the log entry, which is immutable.
 	command := &wire.Command{}
-	if err := command.UnmarshalVTUnsafe(encodedCommand); err != nil {
+	if err := cmp.Or(command.UnmarshalVTUnsafe(encodedCommand), wire.CheckKnown(command)); err != nil {
 		return nil, fmt.Errorf("decode a command of range %016x: %w", descriptor.RangeId, err)
 	}
 	m.descriptor = descriptor
@@ -158,8 +160,7 @@ func (e *evaluation) evaluateCommand(command *wire.Command) *Result {
 		}
 		return &Result{}
 	default:
-		// Skipping it would make this replica differ from one that knows the command.
-		e.err = fmt.Errorf("range %016x has a command of a newer version", e.descriptor.RangeId)
+		e.err = fmt.Errorf("command %T of range %016x is %w", body, e.descriptor.RangeId, wire.ErrUnknownContent)
 		return &Result{Err: e.err}
 	}
 }

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -8,7 +9,7 @@ import (
 )
 
 // Mutate runs the mutations of operations, which must have passed
-// ValidateOperation. It returns the values that they request.
+// ValidateOperation and wire.CheckKnown. It returns the values that they request.
 func (w *Writer) Mutate(operations []*wire.Operation) (returnedValues []*wire.Value) {
 	for _, operation := range operations {
 		if !operation.IsMutation() && !operation.ReturnsValue {
@@ -49,8 +50,11 @@ func (w *Writer) mutateKey(operation *wire.Operation, previous *wire.Value) *wir
 	case *wire.Operation_ClearMarks:
 		w.clearMarks(NewSpan(group, key, mutation.ClearMarks.EndKey), mutation.ClearMarks.BeforeTimestamp)
 		return w.Get(group, key)
-	default:
+	case nil:
 		return w.changeMark(group, key, previous, operation.MarkChange)
+	default:
+		w.recordError(fmt.Errorf("mutation %T is %w", mutation, wire.ErrUnknownContent))
+		return previous
 	}
 	value.IsMarked = isMarkedAfter(previous, operation.MarkChange)
 	w.writeVersion(group, key, previous, value)

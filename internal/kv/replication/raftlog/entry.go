@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -52,7 +53,7 @@ func DecodeEntry(entry *raftpb.Entry) (header *wire.RaftEntryHeader, command []b
 		return nil, command, nil
 	}
 	header = &wire.RaftEntryHeader{}
-	if err := header.UnmarshalVT(encodedHeader); err != nil {
+	if err := cmp.Or(header.UnmarshalVT(encodedHeader), wire.CheckKnown(header)); err != nil {
 		return nil, nil, fmt.Errorf("decode header of entry at index %d: %w", entry.GetIndex(), err)
 	}
 	return header, command, nil
