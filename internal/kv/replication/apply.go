@@ -31,9 +31,8 @@ func (r *Replica) applyEntries(message *raftpb.Message) error {
 	for _, response := range message.Responses {
 		r.step(response)
 	}
-	if l := r.leader; l != nil && !l.isReady && message.Entries[len(message.Entries)-1].GetTerm() == l.term {
-		l.isReady = true
-		r.publishLeadership()
+	if l := r.leader; l != nil && !r.lease.getLeadership().isReady && message.Entries[len(message.Entries)-1].GetTerm() == l.term {
+		r.lease.updateLeadership(func(next *leadership) { next.isReady = true })
 	}
 	return nil
 }
@@ -115,9 +114,8 @@ func (r *Replica) applyChange(entry *raftpb.Entry, change *wire.RaftEntryHeader)
 	if err != nil {
 		outcome = ErrUnknownOutcome
 	} else if r.leader != nil {
-		r.leader.hasPendingChange = false
+		r.lease.updateLeadership(func(next *leadership) { next.hasPendingChange = false })
 	}
-	r.publishLeadership()
 	if p != nil {
 		r.completeProposal(p, nil, outcome)
 	}

@@ -42,7 +42,7 @@ func (r *Replica) auditPayloads(now time.Duration) {
 	case audit.failedIndex.Load() == commitIndex+1:
 		r.host.logger.Warn("giving up the leadership, because the only copy of an uncommitted payload is corrupt", "range_id", r.rangeID)
 		r.stepDown()
-		r.follower.campaign.campaignBackoffEndTime = now + campaignBackoff
+		r.election.campaignBackoffEndTime = now + campaignBackoff
 	case now-audit.startTime >= auditDelay && !audit.isRunning.Swap(true):
 		audit.startTime = now
 		// A follower accepts or drops that many bytes as a whole.

@@ -75,7 +75,7 @@ func hasPayload(host *Host, reference *wire.PayloadReference) bool {
 }
 
 func hasLease(replica *Replica) bool {
-	return replica.leadership.Load().lease.isValid(replica.host.readClock())
+	return replica.lease.getLeadership().isLeaseValid(replica.host.readClock())
 }
 
 // findLeader returns the replica of group that holds a lease, on a node other than excludedIndexes, or nil.

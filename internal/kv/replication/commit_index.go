@@ -23,14 +23,14 @@ func (l *leaderState) observeEntries(entries []*raftpb.Entry) {
 //
 // Raft also probes with empty appends. A commit index is withheld only once, so
 // the repetition of a probe is sent.
-func (l *leaderState) withholdCommitIndex(message *raftpb.Message) bool {
+func (l *leaderState) withholdCommitIndex(message *raftpb.Message, isLeaderReady bool) bool {
 	if message.GetType() != raftpb.MsgApp {
 		return false
 	}
 	member := l.getMember(message.GetTo())
 	previousIndex := member.offeredCommitIndex
 	member.offeredCommitIndex = message.GetCommit()
-	isWithheld := len(message.Entries) == 0 && l.isReady && l.urgentIndex <= previousIndex && previousIndex < message.GetCommit()
+	isWithheld := len(message.Entries) == 0 && isLeaderReady && l.urgentIndex <= previousIndex && previousIndex < message.GetCommit()
 	l.hasWithheldCommit = l.hasWithheldCommit || isWithheld
 	return isWithheld
 }

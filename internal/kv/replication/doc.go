@@ -31,7 +31,8 @@
 // package support), and a follower is bound to its leader for as long as its node
 // supports the leader's node (follower.go). The leader serves reads while a quorum
 // is certainly bound (lease.go), and may lend the rest of that lease to its callers.
-// When support ends, the followers campaign in the
+// Whatever the lease depends on exists only in the published leadership, which one
+// function replaces. When support ends, the followers campaign in the
 // order of the descriptor (election.go). A range with nothing to do has no
 // goroutine, and its only message is one probe per follower in idleProbeInterval.
 //

@@ -23,7 +23,13 @@ const (
 	transferContext = "CampaignTransfer"
 )
 
-// campaignState schedules the campaigns of a replica without a leader.
+// election decides when a replica campaigns, and which vote requests Raft sees. It requires Replica.mutex.
+type election struct {
+	replica *Replica
+	campaignState
+}
+
+// campaignState is reset whenever the replica has a leader.
 type campaignState struct {
 	// The next attempt is at the later of scheduledTime and earliestTime. A change
 	// of a peer resets only the former, so it interrupts no election.
@@ -44,7 +50,8 @@ type campaignState struct {
 }
 
 // admitVoteRequest reports whether Raft may see a MsgVote or a MsgPreVote.
-func (r *Replica) admitVoteRequest(request *wire.RaftMessage) bool {
+func (e *election) admitVoteRequest(request *wire.RaftMessage) bool {
+	r := e.replica
 	f := &r.follower
 	isTransfer := string(request.Context) == transferContext
 	if (isTransfer || request.FromReplicaId == f.promise.leaderID) && request.Term > f.promise.term {
@@ -57,17 +64,18 @@ func (r *Replica) admitVoteRequest(request *wire.RaftMessage) bool {
 	case r.leader != nil:
 		r.leader.isProbed = true
 		return false
-	case r.isBound() || now < r.getReleaseTime():
-		f.campaign.deferredRequest, f.isLeaderSuspected = request, true
+	case r.isBound() || now < r.lease.getReleaseTime():
+		e.deferredRequest, f.isLeaderSuspected = request, true
 		return false
 	}
 	// Two pre-candidates that grant each other's request split the vote.
-	isCompeting := getMessageType(request) == raftpb.MsgPreVote && r.raftStatus.RaftState == raft.StatePreCandidate && now < f.campaign.startTime+electionTimeout
-	return !isCompeting || !r.precedesCandidate(request)
+	isCompeting := getMessageType(request) == raftpb.MsgPreVote && r.raftStatus.RaftState == raft.StatePreCandidate && now < e.startTime+electionTimeout
+	return !isCompeting || !e.precedesCandidate(request)
 }
 
 // precedesCandidate reports whether the replica is listed before the sender of request and has as long a log.
-func (r *Replica) precedesCandidate(request *wire.RaftMessage) bool {
+func (e *election) precedesCandidate(request *wire.RaftMessage) bool {
+	r := e.replica
 	members := r.GetDescriptor().Replicas
 	first := slices.IndexFunc(members, func(member *wire.ReplicaDescriptor) bool {
 		return member.ReplicaId == r.replicaID || member.ReplicaId == request.FromReplicaId
@@ -79,22 +87,23 @@ func (r *Replica) precedesCandidate(request *wire.RaftMessage) bool {
 }
 
 // observeResponse leaves time to a candidate that the replica supports.
-func (r *Replica) observeResponse(response *raftpb.Message) {
+func (e *election) observeResponse(response *raftpb.Message) {
 	if (response.GetType() == raftpb.MsgVoteResp || response.GetType() == raftpb.MsgPreVoteResp) && !response.GetReject() {
-		r.postponeCampaign()
+		e.postponeCampaign()
 	}
 }
 
-func (r *Replica) postponeCampaign() {
-	r.follower.campaign.earliestTime = r.host.readClock() + electionTimeout
+func (e *election) postponeCampaign() {
+	e.earliestTime = e.replica.host.readClock() + electionTimeout
 }
 
 // computeCampaignDelay orders the live voters as the descriptor does, without the
 // last leader. Those that avoid leadership follow the others, but wait for no
 // voter that is absent, because they may be the only candidates.
-func (r *Replica) computeCampaignDelay() (delay time.Duration) {
+func (e *election) computeCampaignDelay() (delay time.Duration) {
+	r := e.replica
 	avoidsLeadership := r.host.avoidsLeadership.Load()
-	if r.follower.campaign.isPreferred && !avoidsLeadership {
+	if e.isPreferred && !avoidsLeadership {
 		return 0
 	}
 	isListedEarlier := true
@@ -118,13 +127,13 @@ func (r *Replica) computeCampaignDelay() (delay time.Duration) {
 }
 
 // maintainElection is maintainFollower for a replica that is not bound.
-func (r *Replica) maintainElection(now time.Duration, hasPeerChange bool) (time.Duration, error) {
-	c := &r.follower.campaign
-	if releaseTime := r.getReleaseTime(); now < releaseTime {
+func (e *election) maintainElection(now time.Duration, hasPeerChange bool) (time.Duration, error) {
+	r := e.replica
+	if releaseTime := r.lease.getReleaseTime(); now < releaseTime {
 		return releaseTime, nil
 	}
-	if request := c.deferredRequest; request != nil {
-		c.deferredRequest = nil
+	if request := e.deferredRequest; request != nil {
+		e.deferredRequest = nil
 		r.step(convertFromWire(request))
 		if err := r.drainReady(); err != nil || r.isShutDown {
 			return noDeadline, err
@@ -134,24 +143,24 @@ func (r *Replica) maintainElection(now time.Duration, hasPeerChange bool) (time.
 	if descriptor == nil {
 		return noDeadline, nil
 	}
-	if c.yieldsFirstAttempt {
-		c.yieldsFirstAttempt, c.earliestTime = false, now+yieldDelay
+	if e.yieldsFirstAttempt {
+		e.yieldsFirstAttempt, e.earliestTime = false, now+yieldDelay
 	}
-	if !c.isScheduled || hasPeerChange {
-		c.isScheduled, c.scheduledTime, c.attemptCount = true, max(now, c.earliestTime)+r.computeCampaignDelay(), 0
+	if !e.isScheduled || hasPeerChange {
+		e.isScheduled, e.scheduledTime, e.attemptCount = true, max(now, e.earliestTime)+e.computeCampaignDelay(), 0
 	}
-	if now < max(c.scheduledTime, c.earliestTime) {
-		return max(c.scheduledTime, c.earliestTime), nil
+	if now < max(e.scheduledTime, e.earliestTime) {
+		return max(e.scheduledTime, e.earliestTime), nil
 	}
-	c.scheduledTime = now + electionTimeout<<min(c.attemptCount, maxBackoffCount) + r.computeCampaignDelay()
-	c.attemptCount++
-	nextTime := c.scheduledTime
-	if isVoter(findMember(descriptor, r.replicaID)) && HasQuorum(descriptor, r.host.isMemberLive) && now >= c.campaignBackoffEndTime {
+	e.scheduledTime = now + electionTimeout<<min(e.attemptCount, maxBackoffCount) + e.computeCampaignDelay()
+	e.attemptCount++
+	nextTime := e.scheduledTime
+	if isVoter(findMember(descriptor, r.replicaID)) && HasQuorum(descriptor, r.host.isMemberLive) && now >= e.campaignBackoffEndTime {
 		if r.follower.lastLeaderID != raft.None {
 			r.host.failoverCampaignCount.Add(1)
 		}
-		c.startTime = now
-		r.postponeCampaign()
+		e.startTime = now
+		e.postponeCampaign()
 		r.stepTimerMessage(raftpb.MsgHup)
 		return nextTime, nil
 	}

@@ -46,8 +46,6 @@ type followerState struct {
 
 	// acknowledged is the last append that was acknowledged since the leader's last heartbeat.
 	acknowledged struct{ term, index uint64 }
-
-	campaign campaignState
 }
 
 // isRepeatedAcknowledgement records response, and reports whether it tells the
@@ -85,10 +83,10 @@ func (r *Replica) observeLeader(message *wire.RaftMessage) {
 	if getMessageType(message) == raftpb.MsgApp {
 		f.acknowledged = previous.acknowledged
 	}
+	// A leader without support postpones no election.
 	if epoch := p.state.Load().Epoch; epoch != 0 {
 		f.promise = promise{leaderID: message.FromReplicaId, term: message.Term, peer: p, epoch: epoch}
-	} else {
-		f.campaign = previous.campaign // A leader without support postpones no election.
+		r.election.campaignState = campaignState{}
 	}
 }
 
@@ -111,7 +109,7 @@ func (r *Replica) releasePromise() {
 func (r *Replica) sendResignation(kind wire.RaftMessage_Kind, replicaID uint64) {
 	message := r.newMessage(kind, replicaID)
 	message.Term = r.raftStatus.GetTerm()
-	if r.host.readClock() < r.getReleaseTime() {
+	if r.host.readClock() < r.lease.getReleaseTime() {
 		message.Term = 0
 	} else if r.raftStatus.RaftState == raft.StateCandidate {
 		message.Term--
@@ -132,7 +130,7 @@ func (r *Replica) maintainFollower(now time.Duration, hasPeerChange bool) (time.
 		return 0, err
 	}
 	if !r.isBound() {
-		return r.maintainElection(now, hasPeerChange)
+		return r.election.maintainElection(now, hasPeerChange)
 	}
 	// A leader's node keeps its followers bound even if the leader has stepped
 	// down and its resignation is lost. Such a follower is not idle, or is

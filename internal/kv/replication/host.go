@@ -39,8 +39,10 @@ type Host struct {
 	logs      *raftlog.Store
 	logWriter *logWriter
 	scheduler *scheduler
-	snapshots *snapshotTransfers
 	history   *writeHistory
+
+	snapshotSender   *snapshotSender
+	snapshotReceiver *snapshotReceiver
 
 	peerMutex sync.RWMutex
 	peers     map[uint64]*peer
@@ -79,7 +81,6 @@ func Open(config Config) (*Host, error) {
 		replicas:       newReplicaTable(),
 		logs:           raftlog.NewStore(config.Engine, config.Payloads, maxEntryCacheBytes),
 		scheduler:      newScheduler(),
-		snapshots:      newSnapshotTransfers(),
 		history:        history,
 		peers:          map[uint64]*peer{},
 		diskConfirmed:  make(chan struct{}),
@@ -88,6 +89,7 @@ func Open(config Config) (*Host, error) {
 	if history.hasPreviousIncarnation() {
 		h.firstVoteTime = h.readClock() + support.Duration
 	}
+	h.snapshotSender, h.snapshotReceiver = newSnapshotSender(h), newSnapshotReceiver(h)
 	h.tasks, h.ctx = concurrent.NewGroup()
 	h.logWriter = startLogWriter(h)
 	if err := h.loadRecords(records); err != nil {
@@ -97,8 +99,8 @@ func Open(config Config) (*Host, error) {
 	rpc.HandleOneWay(config.Server, methodHeartbeat, h.receiveHeartbeat)
 	rpc.HandleOneWay(config.Server, methodControlMessage, h.receiveMessage)
 	rpc.HandleOneWay(config.Server, methodLogMessage, h.receiveMessage)
-	rpc.Handle(config.Server, methodOfferSnapshot, h.handleSnapshotOffer)
-	rpc.Handle(config.Server, methodFetchSnapshotPage, h.handleSnapshotPage)
+	rpc.Handle(config.Server, methodOfferSnapshot, h.snapshotReceiver.handleSnapshotOffer)
+	rpc.Handle(config.Server, methodFetchSnapshotPage, h.snapshotSender.handleSnapshotPage)
 	h.tasks.StartTask(h.runHeartbeats)
 	h.tasks.StartTask(h.runCounterWriter)
 	h.tasks.StartTask(h.runRetention)

@@ -18,11 +18,9 @@ const (
 	truncationStepBytes = 1 << 20
 )
 
-// leaderState lasts for one term of leadership.
+// leaderState lasts for one term of leadership. What the lease depends on is in leaseConditions.
 type leaderState struct {
-	term uint64
-	// isReady is true once an entry of term is applied, and so every earlier entry.
-	isReady bool
+	term    uint64
 	members map[uint64]*memberState
 	// nextTickTime is noDeadline while the leader is idle.
 	nextTickTime time.Duration
@@ -40,26 +38,16 @@ type leaderState struct {
 	waiting         []*proposal
 	appended        []*proposal
 	unassignedCount int
-	// hasPendingChange is true from the proposal of a descriptor until its apply.
-	// There is no lease meanwhile: followers may apply a split first, and its right
-	// half may then accept writes.
-	hasPendingChange bool
-	// deferredChange is a proposal of a descriptor that waits for the end of the delegated leases.
-	deferredChange *proposal
 
 	// reads is in order of arrival.
 	reads      []*readBatch
 	lastReadID uint64
 
-	// transfer is nil unless leadership is being transferred.
-	transfer *transferState
-	audit    payloadAudit
+	audit payloadAudit
 }
 
 // memberState is what a leader knows of another member beyond Raft's progress.
 type memberState struct {
-	// supportEpoch is the last epoch in which the member reported a promise for this term.
-	supportEpoch uint64
 	// offeredCommitIndex is the highest commit index of an append to the member, whether sent or withheld.
 	offeredCommitIndex uint64
 	// If isBehind, the member has been at matchIndex since progressTime.
@@ -85,7 +73,9 @@ func (l *leaderState) getMember(replicaID uint64) *memberState {
 func (r *Replica) beginLeadership() {
 	r.host.wonElectionCount.Add(1)
 	r.leader = &leaderState{term: r.raftStatus.GetTerm(), members: map[uint64]*memberState{}, nextTickTime: r.host.readClock() + leaderTickInterval}
-	r.follower = followerState{lastLeaderID: r.replicaID, campaign: campaignState{isPreferred: true}}
+	r.follower = followerState{lastLeaderID: r.replicaID}
+	r.election.campaignState = campaignState{isPreferred: true}
+	r.lease.updateLeadership(func(next *leadership) { next.leaderID = r.replicaID })
 	r.clearGate()
 	r.scheduleRound()
 }
@@ -97,10 +87,10 @@ func (r *Replica) endLeadership() bool {
 		return false
 	}
 	r.leader = nil
-	r.publishLeadership()
-	if l.deferredChange != nil {
-		l.waiting = append(l.waiting, l.deferredChange)
+	if change := r.lease.getLeadership().deferredChange; change != nil {
+		l.waiting = append(l.waiting, change)
 	}
+	r.lease.updateLeadership(func(next *leadership) { next.leaseConditions = leaseConditions{} })
 	r.rejectRequests(l.waiting, nil)
 	for _, p := range l.appended {
 		r.completeProposal(p, nil, ErrUnknownOutcome)
@@ -154,7 +144,7 @@ func (r *Replica) maintainLeader(now time.Duration, hasPeerChange bool) (time.Du
 	}
 	r.submitRequests()
 	err := r.tickLeader(now, isTickDue)
-	if expiry := r.getDelegationExpiry(); now < expiry && (l.deferredChange != nil || l.transfer != nil) {
+	if expiry, current := r.lease.getDelegationExpiry(), r.lease.getLeadership(); now < expiry && (current.deferredChange != nil || current.transfer != nil) {
 		return min(l.nextTickTime, expiry), err
 	}
 	return l.nextTickTime, err
@@ -187,15 +177,15 @@ func (r *Replica) tickLeader(now time.Duration, isTickDue bool) error {
 }
 
 func (r *Replica) hasPendingRequests() bool {
-	l := r.leader
-	return !l.isReady || r.appliedIndex < r.log.GetLastIndex() || len(l.appended) > 0 || len(l.reads) > 0 || l.transfer != nil || l.deferredChange != nil
+	l, current := r.leader, r.lease.getLeadership()
+	return !current.isReady || r.appliedIndex < r.log.GetLastIndex() || len(l.appended) > 0 || len(l.reads) > 0 || current.transfer != nil || current.deferredChange != nil
 }
 
 // hasLaggingMember reports whether a live member lacks an entry or is not bound in its current epoch.
 func (r *Replica) hasLaggingMember() (isLagging bool) {
-	r.visitMembers(func(member *wire.ReplicaDescriptor, state *memberState, progress tracker.Progress) {
+	r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
 		if support := r.host.getPeer(member.NodeId).state.Load(); support.IsLive() {
-			isLagging = isLagging || progress.Match < r.log.GetLastIndex() || state.supportEpoch != support.Grant.Epoch
+			isLagging = isLagging || progress.Match < r.log.GetLastIndex() || r.lease.getLeadership().findPromise(member.ReplicaId).epoch != support.Grant.Epoch
 		}
 	})
 	return isLagging

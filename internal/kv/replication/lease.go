@@ -1,98 +1,187 @@
 package replication
 
 import (
+	"context"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/kv/replication/support"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// lease lists the promises that a leader has received in its term. It is immutable.
-type lease struct {
-	descriptor *wire.RangeDescriptor
-	leaderID   uint64
-	promises   []promise
-	// isDelegable is false while a transfer or a change of the descriptor waits.
-	isDelegable bool
+// leadership is what requests need from a replica's Raft state. It is immutable.
+type leadership struct {
+	// route.Range is the applied descriptor, or nil while the replica is uninitialized.
+	route *wire.Route
+	leaseConditions
+	// superseded is closed when a newer leadership is published.
+	superseded chan struct{}
 }
 
-// isValid reports whether a quorum is certainly still bound at now. l may be nil.
-func (l *lease) isValid(now time.Duration) bool {
-	return l != nil && HasQuorum(l.descriptor, func(member *wire.ReplicaDescriptor) bool {
-		for _, promise := range l.promises {
-			if promise.peer.nodeID == member.NodeId {
-				return promise.peer.state.Load().Grant.Covers(promise.epoch, now)
-			}
+// leaseConditions holds the only copy of each fact on which the lease depends, so
+// none can change without being published. It is zero unless the replica leads.
+type leaseConditions struct {
+	// leaderID is the replica's own ID.
+	leaderID uint64
+	// isReady is true once an entry of the term is applied, and so every earlier entry.
+	isReady bool
+	// deferredChange is a proposal of a descriptor that waits for the end of the delegated leases.
+	deferredChange *proposal
+	// hasPendingChange is true from the proposal of a descriptor until its apply.
+	// There is no lease meanwhile: followers may apply a split first, and its right
+	// half may then accept writes.
+	hasPendingChange bool
+	// transfer is nil unless leadership is being transferred. Its fields require Replica.mutex.
+	transfer *transferState
+	// hasSentTimeoutNow ends the lease for the term: followers grant the vote requests
+	// of a transfer's target despite their promises, however late these arrive.
+	hasSentTimeoutNow bool
+	// promises holds the last promise that each member has reported in the term.
+	promises []memberPromise
+}
+
+// memberPromise binds the member replicaID to the leader while the support of peer is in epoch.
+type memberPromise struct {
+	replicaID uint64
+	peer      *peer
+	epoch     uint64
+}
+
+func (l *leadership) isLeader() bool {
+	return l.leaderID != 0
+}
+
+// hasLease is false if reads need ReadIndex whatever the promises.
+func (l *leadership) hasLease() bool {
+	return l.isReady && !l.hasPendingChange && !l.hasSentTimeoutNow
+}
+
+// isDelegable is false while a transfer or a change of the descriptor waits.
+func (l *leadership) isDelegable() bool {
+	return l.hasLease() && l.transfer == nil && l.deferredChange == nil && !isJoint(l.route.Range)
+}
+
+// acceptsChange reports whether a descriptor may be proposed.
+func (l *leadership) acceptsChange() bool {
+	return l.isReady && !l.hasPendingChange && l.deferredChange == nil
+}
+
+// findPromise returns the zero value if the member replicaID has reported none.
+func (l *leadership) findPromise(replicaID uint64) memberPromise {
+	for _, promise := range l.promises {
+		if promise.replicaID == replicaID {
+			return promise
+		}
+	}
+	return memberPromise{}
+}
+
+// isLeaseValid reports whether a quorum is certainly still bound at now.
+func (l *leadership) isLeaseValid(now time.Duration) bool {
+	return l.hasLease() && HasQuorum(l.route.Range, func(member *wire.ReplicaDescriptor) bool {
+		if promise := l.findPromise(member.ReplicaId); promise.peer != nil {
+			return promise.peer.state.Load().Grant.Covers(promise.epoch, now)
 		}
 		return member.ReplicaId == l.leaderID
 	})
 }
 
-// computeExpiry returns the end of the lease, or now if it has ended. Only the lease of a sole voter is cut to GrantDuration.
-func (l *lease) computeExpiry(now time.Duration) time.Duration {
-	if limit := now + support.GrantDuration; l.isValid(limit) {
+// computeLeaseExpiry returns the end of the lease, or now if it has ended. Only the lease of a sole voter is cut to GrantDuration.
+func (l *leadership) computeLeaseExpiry(now time.Duration) time.Duration {
+	if limit := now + support.GrantDuration; l.isLeaseValid(limit) {
 		return limit
 	}
 	expiry := now
 	for _, promise := range l.promises {
-		if candidate := promise.peer.state.Load().Grant.Expiry; candidate > expiry && l.isValid(candidate-1) {
+		if candidate := promise.peer.state.Load().Grant.Expiry; candidate > expiry && l.isLeaseValid(candidate-1) {
 			expiry = candidate
 		}
 	}
 	return expiry
 }
 
-func (r *Replica) buildLease() *lease {
-	l := r.leader
-	if l == nil || !l.isReady || l.hasPendingChange || l.transfer != nil && l.transfer.hasSentTimeoutNow {
-		return nil
-	}
-	descriptor := r.GetDescriptor()
-	built := &lease{descriptor: descriptor, leaderID: r.replicaID, isDelegable: l.transfer == nil && l.deferredChange == nil && !isJoint(descriptor)}
-	for _, member := range descriptor.Replicas {
-		if state := l.members[member.ReplicaId]; state != nil {
-			built.promises = append(built.promises, promise{peer: r.host.getPeer(member.NodeId), epoch: state.supportEpoch})
-		}
-	}
-	return built
+// leaderLease publishes the leadership of one replica to readers that take no lock.
+type leaderLease struct {
+	host    *Host
+	current atomic.Pointer[leadership]
+	// delegationExpiry is the latest monotonic time that delegateRemainder has promised.
+	delegationExpiry atomic.Int64
+}
+
+func newLeaderLease(host *Host) *leaderLease {
+	lease := &leaderLease{host: host}
+	lease.current.Store(&leadership{route: &wire.Route{}, superseded: make(chan struct{})})
+	return lease
+}
+
+func (l *leaderLease) getLeadership() *leadership {
+	return l.current.Load()
+}
+
+// updateLeadership publishes the copy that edit has changed. It is the only writer, and requires Replica.mutex.
+func (l *leaderLease) updateLeadership(edit func(*leadership)) {
+	previous := l.current.Load()
+	next := *previous
+	next.superseded = make(chan struct{})
+	edit(&next)
+	l.current.Store(&next)
+	close(previous.superseded)
 }
 
 // observeSupport records the promise in a response of the leader's term.
-func (r *Replica) observeSupport(response *wire.RaftMessage) {
-	if member := r.leader.getMember(response.FromReplicaId); response.SupportEpoch != 0 && response.SupportEpoch != member.supportEpoch {
-		member.supportEpoch = response.SupportEpoch
-		r.publishLeadership()
+func (l *leaderLease) observeSupport(response *wire.RaftMessage) {
+	replicaID := response.FromReplicaId
+	if response.SupportEpoch == 0 || response.SupportEpoch == l.getLeadership().findPromise(replicaID).epoch {
+		return
 	}
+	l.updateLeadership(func(next *leadership) {
+		others := slices.DeleteFunc(slices.Clone(next.promises), func(promise memberPromise) bool {
+			return promise.replicaID == replicaID || provesRemoval(next.route.Range, promise.replicaID)
+		})
+		next.promises = slices.Insert(others, 0, memberPromise{replicaID, l.host.getPeer(response.FromNodeId), response.SupportEpoch})
+	})
 }
 
-// DelegateLease returns the rest of the leader's lease, or 0. For that long from
-// the call, on this node's monotonic clock, no other replica leads and the
-// descriptor does not change, even if this replica steps down or its node
-// restarts. Transfers, splits and membership changes wait meanwhile. It takes no lock.
-func (r *Replica) DelegateLease() time.Duration {
-	published := r.leadership.Load()
-	if published.lease == nil || !published.lease.isDelegable || r.host.ctx.Err() != nil {
+// delegateRemainder implements Replica.DelegateLease.
+func (l *leaderLease) delegateRemainder() time.Duration {
+	published := l.getLeadership()
+	if !published.isDelegable() || l.host.ctx.Err() != nil {
 		return 0
 	}
-	now := r.host.readClock()
-	expiry := published.lease.computeExpiry(now)
-	for recorded := r.getDelegationExpiry(); expiry > max(recorded, now); recorded = r.getDelegationExpiry() {
-		r.delegationExpiry.CompareAndSwap(int64(recorded), int64(expiry))
+	now := l.host.readClock()
+	expiry := published.computeLeaseExpiry(now)
+	for recorded := l.getDelegationExpiry(); expiry > max(recorded, now); recorded = l.getDelegationExpiry() {
+		l.delegationExpiry.CompareAndSwap(int64(recorded), int64(expiry))
 	}
 	// A round publishes the end of delegation before it reads delegationExpiry, so
 	// either it sees this expiry or this call sees its leadership.
-	if r.leadership.Load() != published {
+	if l.getLeadership() != published {
 		return 0
 	}
 	return expiry - now
 }
 
-func (r *Replica) getDelegationExpiry() time.Duration {
-	return time.Duration(r.delegationExpiry.Load())
+func (l *leaderLease) getDelegationExpiry() time.Duration {
+	return time.Duration(l.delegationExpiry.Load())
 }
 
 // getReleaseTime returns the time before which the replica neither votes, campaigns
 // nor resigns, because of a delegation or of what the previous incarnation promised.
-func (r *Replica) getReleaseTime() time.Duration {
-	return max(r.host.firstVoteTime, r.getDelegationExpiry())
+func (l *leaderLease) getReleaseTime() time.Duration {
+	return max(l.host.firstVoteTime, l.getDelegationExpiry())
+}
+
+// waitForLeadership returns once isDone holds for the published leadership.
+func (l *leaderLease) waitForLeadership(ctx context.Context, isDone func(*leadership) bool) error {
+	for current := l.getLeadership(); !isDone(current); current = l.getLeadership() {
+		select {
+		case <-current.superseded:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-l.host.ctx.Done():
+			return ErrReplicaRemoved
+		}
+	}
+	return nil
 }

@@ -113,7 +113,7 @@ func (r *Replica) changeMembers(ctx context.Context, generation uint64, edit fun
 	if _, err := r.propose(p); err != nil || !isJoint(next) {
 		return next.Generation, err
 	}
-	err = r.waitForLeadership(ctx, func(l *leadership) bool { return !l.isLeader || l.route.Range.Generation > next.Generation })
+	err = r.lease.waitForLeadership(ctx, func(l *leadership) bool { return !l.isLeader() || l.route.Range.Generation > next.Generation })
 	if err == nil && r.GetDescriptor().Generation == next.Generation {
 		err = ErrUnknownOutcome
 	}
@@ -140,8 +140,8 @@ func newMembershipProposal(ctx context.Context, current, next *wire.RangeDescrip
 
 // leaveJointConsensus lets any leader finish a joint change, whoever began it.
 func (r *Replica) leaveJointConsensus() error {
-	l, current := r.leader, r.GetDescriptor()
-	if !l.isReady || l.hasPendingChange || l.deferredChange != nil || l.transfer != nil || !isJoint(current) {
+	current := r.GetDescriptor()
+	if published := r.lease.getLeadership(); !published.acceptsChange() || published.transfer != nil || !isJoint(current) {
 		return nil
 	}
 	next := cloneForChange(current)
@@ -154,7 +154,7 @@ func (r *Replica) leaveJointConsensus() error {
 		}
 	}
 	p, err := newMembershipProposal(r.host.ctx, current, next)
-	l.deferredChange = p
+	r.lease.updateLeadership(func(published *leadership) { published.deferredChange = p })
 	return err
 }
 

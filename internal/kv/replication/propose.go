@@ -113,11 +113,10 @@ func (r *Replica) admitRequests(proposals []*proposal, read *readBatch) {
 		switch {
 		case p.descriptor == nil:
 			l.waiting = append(l.waiting, p)
-		case !l.isReady || l.hasPendingChange || l.deferredChange != nil || p.descriptor.Generation != r.GetDescriptor().Generation+1:
+		case !r.lease.getLeadership().acceptsChange() || p.descriptor.Generation != r.GetDescriptor().Generation+1:
 			r.completeProposal(p, nil, ErrDescriptorChanged)
 		default:
-			l.deferredChange = p
-			r.publishLeadership()
+			r.lease.updateLeadership(func(next *leadership) { next.deferredChange = p })
 		}
 	}
 	if read != nil {
@@ -130,12 +129,13 @@ func (r *Replica) admitRequests(proposals []*proposal, read *readBatch) {
 func (r *Replica) submitRequests() {
 	l := r.leader
 	r.submitReads()
-	if l.transfer != nil && l.transfer.holdsProposals {
+	current := r.lease.getLeadership()
+	if current.transfer != nil && current.transfer.holdsProposals {
 		return
 	}
-	if l.deferredChange != nil && r.host.readClock() >= r.getDelegationExpiry() {
-		l.waiting, l.deferredChange, l.hasPendingChange = append(l.waiting, l.deferredChange), nil, true
-		r.publishLeadership()
+	if current.deferredChange != nil && r.host.readClock() >= r.lease.getDelegationExpiry() {
+		l.waiting = append(l.waiting, current.deferredChange)
+		r.lease.updateLeadership(func(next *leadership) { next.deferredChange, next.hasPendingChange = nil, true })
 	}
 	entries := make([]*raftpb.Entry, 0, len(l.waiting))
 	for _, p := range l.waiting {

@@ -23,14 +23,14 @@ func (r *Replica) View(view func(*wire.RangeDescriptor) error) error {
 // Read is a linearizable View on the leader, and fails with ErrNotLeader on any
 // other replica. view may run twice; only its last run counts.
 func (r *Replica) Read(ctx context.Context, view func(*wire.RangeDescriptor) error) error {
-	before := r.leadership.Load()
-	if !before.isLeader || r.host.ctx.Err() != nil {
+	before := r.lease.getLeadership()
+	if !before.isLeader() || r.host.ctx.Err() != nil {
 		return ErrNotLeader
 	}
-	if before.lease != nil {
+	if before.hasLease() {
 		err := r.View(view)
 		// The lease is checked afterwards, because the process may pause at any instruction.
-		if after := r.leadership.Load(); after.route.Term == before.route.Term && after.lease.isValid(r.host.readClock()) {
+		if after := r.lease.getLeadership(); after.route.Term == before.route.Term && after.isLeaseValid(r.host.readClock()) {
 			return err
 		}
 	}
@@ -79,7 +79,7 @@ func (r *Replica) waitForReadIndex(ctx context.Context) error {
 func (r *Replica) submitReads() {
 	l := r.leader
 	for _, batch := range l.reads {
-		if l.isReady && batch.id == 0 {
+		if r.lease.getLeadership().isReady && batch.id == 0 {
 			l.lastReadID++
 			batch.id = l.lastReadID
 			r.raft.ReadIndex(encodeReadID(l.term, batch.id))

@@ -64,10 +64,10 @@ func (r *Replica) receiveRaftMessage(message *wire.RaftMessage) error {
 			if !message.Reject && message.Index > r.log.GetLastIndex() {
 				return nil
 			}
-			r.observeSupport(message)
+			r.lease.observeSupport(message)
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if !r.admitVoteRequest(message) {
+		if !r.election.admitVoteRequest(message) {
 			return nil
 		}
 	case raftpb.MsgTimeoutNow:
@@ -77,7 +77,7 @@ func (r *Replica) receiveRaftMessage(message *wire.RaftMessage) error {
 		}
 		if isCurrent && r.raftStatus.RaftState == raft.StateFollower {
 			r.releasePromise()
-			r.postponeCampaign()
+			r.election.postponeCampaign()
 		}
 	}
 	r.step(convertFromWire(message))

@@ -154,7 +154,7 @@ func (h *Host) loadReplica(rangeID uint64, stored *storedReplica, log *raftlog.L
 		h.replicas.tombstones[rangeID] = nextReplicaID
 	}
 	if stored.isInstalling || stored.hasStagedRows {
-		if err := h.drainStagedRows(rangeID, stored.isInstalling); err != nil {
+		if err := h.snapshotReceiver.drainStagedRows(rangeID, stored.isInstalling); err != nil {
 			return err
 		}
 	}

@@ -1,9 +1,8 @@
 package replication
 
 import (
-	"context"
+	"cmp"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -22,11 +21,8 @@ type Replica struct {
 	rangeID   uint64
 	replicaID uint64
 	mailbox   mailbox
-	// descriptor is nil while the replica is uninitialized. It changes under mutex and stateMutex.
-	descriptor atomic.Pointer[wire.RangeDescriptor]
-	leadership atomic.Pointer[leadership]
-	// delegationExpiry is the latest monotonic time that DelegateLease has promised.
-	delegationExpiry atomic.Int64
+	// lease also publishes the descriptor, which changes under mutex and stateMutex.
+	lease *leaderLease
 
 	// stateMutex excludes views while the rows, the descriptor or the state machine change.
 	stateMutex sync.RWMutex
@@ -61,48 +57,47 @@ type Replica struct {
 	// leader is nil unless the replica leads.
 	leader   *leaderState
 	follower followerState
+	election election
 	// timer schedules a round at timerDeadline, which is 0 if the timer is not running.
 	timer         *time.Timer
 	timerDeadline time.Duration
 }
 
-// leadership is an immutable copy of what requests need from a replica's Raft state.
-type leadership struct {
-	route    *wire.Route
-	isLeader bool
-	// lease is nil if reads need ReadIndex.
-	lease *lease
-	// superseded is closed when a newer leadership is published.
-	superseded chan struct{}
-}
-
 func newReplica(host *Host, rangeID, replicaID uint64) *Replica {
-	r := &Replica{host: host, rangeID: rangeID, replicaID: replicaID, log: host.logs.NewLog(rangeID)}
+	r := &Replica{host: host, rangeID: rangeID, replicaID: replicaID, lease: newLeaderLease(host), log: host.logs.NewLog(rangeID)}
 	r.hardState.ReplicaId = replicaID
-	r.leadership.Store(&leadership{route: &wire.Route{}, superseded: make(chan struct{})})
+	r.election.replica = r
 	return r
 }
 
 // GetDescriptor returns the applied descriptor, which is immutable.
 func (r *Replica) GetDescriptor() *wire.RangeDescriptor {
-	return r.descriptor.Load()
+	return r.lease.getLeadership().route.Range
 }
 
 // GetRoute returns the descriptor, and the leader as far as the replica knows it.
 func (r *Replica) GetRoute() *wire.Route {
-	route := r.leadership.Load().route
-	return &wire.Route{Range: r.GetDescriptor(), LeaderNodeId: route.LeaderNodeId, Term: route.Term}
+	route := r.lease.getLeadership().route
+	return &wire.Route{Range: route.Range, LeaderNodeId: route.LeaderNodeId, Term: route.Term}
 }
 
 // IsLeader reports whether the replica believes that it leads. It is a hint.
 func (r *Replica) IsLeader() bool {
-	return r.leadership.Load().isLeader && r.host.ctx.Err() == nil
+	return r.lease.getLeadership().isLeader() && r.host.ctx.Err() == nil
 }
 
 // WatchLeadership returns a channel that is closed at the next change of the role,
 // the lease or the descriptor. Even an idle leader steps down once it loses its quorum.
 func (r *Replica) WatchLeadership() <-chan struct{} {
-	return r.leadership.Load().superseded
+	return r.lease.getLeadership().superseded
+}
+
+// DelegateLease returns the rest of the leader's lease, or 0. For that long from
+// the call, on this node's monotonic clock, no other replica leads and the
+// descriptor does not change, even if this replica steps down or its node
+// restarts. Transfers, splits and membership changes wait meanwhile. It takes no lock.
+func (r *Replica) DelegateLease() time.Duration {
+	return r.lease.delegateRemainder()
 }
 
 // GetStateMachine returns what Config.NewStateMachine returned for the replica.
@@ -112,7 +107,7 @@ func (r *Replica) GetStateMachine() StateMachine {
 
 // GetPeerAddresses returns the known addresses of the other members, the leader first.
 func (r *Replica) GetPeerAddresses() []string {
-	return r.host.listAddresses(r.GetDescriptor(), r.leadership.Load().route.LeaderNodeId)
+	return r.host.listAddresses(r.GetDescriptor(), r.lease.getLeadership().route.LeaderNodeId)
 }
 
 // listAddresses returns the addresses of firstNodeID, which may be 0, and of the other remote members of descriptor.
@@ -143,44 +138,26 @@ func (r *Replica) findNodeID(replicaID uint64) uint64 {
 	return r.senderNodeIDs[replicaID]
 }
 
-// publishLeadership must follow each change of the role, the leader, the lease
-// or the descriptor, before any message that depends on it is sent.
-func (r *Replica) publishLeadership() {
-	next := &leadership{
-		route:      &wire.Route{Range: r.GetDescriptor(), LeaderNodeId: r.findNodeID(r.raftStatus.Lead), Term: r.raftStatus.GetTerm()},
-		isLeader:   r.leader != nil,
-		lease:      r.buildLease(),
-		superseded: make(chan struct{}),
+// setRoute publishes descriptor with the current term and leader. It requires mutex.
+func (r *Replica) setRoute(descriptor *wire.RangeDescriptor) {
+	leaderID, previous := r.raftStatus.Lead, r.lease.getLeadership().route
+	leaderNodeID := cmp.Or(findMember(descriptor, leaderID).GetNodeId(), r.senderNodeIDs[leaderID])
+	route := &wire.Route{Range: descriptor, LeaderNodeId: leaderNodeID, Term: r.raftStatus.GetTerm()}
+	r.lease.updateLeadership(func(next *leadership) { next.route = route })
+	hasChanged := route.Range != previous.Range || route.LeaderNodeId != previous.LeaderNodeId || route.Term != previous.Term
+	if hasChanged && route.Range != nil && !r.isShutDown && r.host.config.OnRouteChange != nil {
+		r.host.config.OnRouteChange(route)
 	}
-	previous := r.leadership.Swap(next)
-	close(previous.superseded)
-	hasChanged := next.route.Range != previous.route.Range || next.route.LeaderNodeId != previous.route.LeaderNodeId || next.route.Term != previous.route.Term
-	if hasChanged && next.route.Range != nil && !r.isShutDown && r.host.config.OnRouteChange != nil {
-		r.host.config.OnRouteChange(next.route)
-	}
-}
-
-// waitForLeadership returns once isDone holds for the published leadership.
-func (r *Replica) waitForLeadership(ctx context.Context, isDone func(*leadership) bool) error {
-	for current := r.leadership.Load(); !isDone(current); current = r.leadership.Load() {
-		select {
-		case <-current.superseded:
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-r.host.ctx.Done():
-			return ErrReplicaRemoved
-		}
-	}
-	return nil
 }
 
 // setDescriptor requires mutex and stateMutex.
 func (r *Replica) setDescriptor(descriptor *wire.RangeDescriptor) {
-	r.host.updatePeers(r, r.descriptor.Swap(descriptor), descriptor)
+	r.host.updatePeers(r, r.GetDescriptor(), descriptor)
 	r.senderNodeIDs = nil
-	if leaderID := r.follower.promise.leaderID; leaderID != raft.None {
-		r.rememberSender(leaderID, r.follower.promise.peer.nodeID)
+	if promise := r.follower.promise; promise.leaderID != raft.None && findMember(descriptor, promise.leaderID) == nil {
+		r.senderNodeIDs = map[uint64]uint64{promise.leaderID: promise.peer.nodeID}
 	}
+	r.setRoute(descriptor)
 }
 
 func (r *Replica) rememberSender(replicaID, nodeID uint64) {
@@ -203,7 +180,6 @@ func (r *Replica) loadState(descriptor *wire.RangeDescriptor, appliedIndex uint6
 		return err
 	}
 	r.host.replicas.addToIndex(r)
-	r.publishLeadership()
 	return nil
 }
 
@@ -213,8 +189,8 @@ func (r *Replica) initialize(descriptor *wire.RangeDescriptor, appliedIndex uint
 	r.raft = nil
 	r.hardState.Term = max(r.hardState.Term, initialTerm)
 	r.hardState.Commit = max(r.hardState.Commit, appliedIndex)
-	r.follower.campaign.yieldsFirstAttempt = !campaignsFirst && r.hardState.Term == initialTerm
-	r.follower.campaign.isPreferred = campaignsFirst
+	r.election.yieldsFirstAttempt = !campaignsFirst && r.hardState.Term == initialTerm
+	r.election.isPreferred = campaignsFirst
 	r.scheduleRound()
 	return r.loadState(descriptor, appliedIndex, state)
 }
@@ -226,7 +202,7 @@ func (r *Replica) shutDown() {
 	r.stateMutex.Unlock()
 	r.endLeadership()
 	r.raftStatus.Lead = raft.None
-	r.publishLeadership()
+	r.setRoute(r.GetDescriptor())
 	inbox := r.takeInbox(true)
 	r.rejectRequests(inbox.proposals, inbox.read)
 	r.clearGate()

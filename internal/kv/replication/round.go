@@ -162,7 +162,7 @@ func (r *Replica) observeRole() {
 	if r.raftStatus.RaftState == raft.StateLeader {
 		r.beginLeadership()
 	}
-	r.publishLeadership()
+	r.setRoute(r.GetDescriptor())
 	if wasLeader {
 		r.scheduleRound()
 	}
@@ -238,9 +238,9 @@ func (r *Replica) handleReady(offer *wire.RaftSnapshotOffer) error {
 		case raftpb.MsgStorageApply:
 			err = r.applyEntries(message)
 		case raftpb.MsgSnap:
-			r.startSnapshot(message.GetTo())
+			r.host.snapshotSender.startSnapshot(r, message.GetTo())
 		default:
-			if r.leader != nil && r.leader.withholdCommitIndex(message) {
+			if r.leader != nil && r.leader.withholdCommitIndex(message, r.lease.getLeadership().isReady) {
 				continue
 			}
 			if !r.sendRaftMessage(message) && message.GetType() == raftpb.MsgApp {
@@ -264,7 +264,7 @@ func (r *Replica) writeLog(message *raftpb.Message, offer *wire.RaftSnapshotOffe
 		r.hardState.Term, r.hardState.Vote, r.hardState.Commit = message.GetTerm(), message.GetVote(), message.GetCommit()
 	}
 	if message.Snapshot != nil {
-		if err := r.installSnapshot(offer); err != nil {
+		if err := r.host.snapshotReceiver.installSnapshot(r, offer); err != nil {
 			return fmt.Errorf("install snapshot: %w", err)
 		}
 	}
@@ -273,7 +273,7 @@ func (r *Replica) writeLog(message *raftpb.Message, offer *wire.RaftSnapshotOffe
 		if response.GetTo() == r.replicaID {
 			write.localResponses = append(write.localResponses, response)
 		} else if !r.follower.isRepeatedAcknowledgement(response) {
-			r.observeResponse(response)
+			r.election.observeResponse(response)
 			write.remoteResponses = append(write.remoteResponses, r.convertToWire(response))
 		}
 	}

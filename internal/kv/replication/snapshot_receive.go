@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -15,30 +17,44 @@ import (
 
 var errHostNotRunning = errors.New("replication is not running on this node")
 
-// handleSnapshotOffer stages a snapshot beside the replica's state, which stays
-// intact and keeps voting, and then lets Raft decide whether to install it.
-func (h *Host) handleSnapshotOffer(ctx context.Context, offer *wire.RaftSnapshotOffer, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	if err := h.validateOffer(offer.Message); err != nil {
-		return nil, nil, err
-	}
-	if !h.isRunning() || !h.tasks.BeginTask() {
-		return nil, nil, errHostNotRunning
-	}
-	defer h.tasks.EndTask()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(h.ctx, cancel)()
-	return nil, nil, h.receiveSnapshot(ctx, offer)
+// snapshotBytesPerSecond limits the rows and payloads that a node receives through snapshots.
+const snapshotBytesPerSecond = 256 << 20
+
+// snapshotReceiver stages and installs the snapshots of all replicas of a node.
+type snapshotReceiver struct {
+	host    *Host
+	slots   *semaphore.Weighted
+	limiter *rate.Limiter
 }
 
-func (h *Host) validateOffer(message *wire.RaftMessage) error {
+func newSnapshotReceiver(host *Host) *snapshotReceiver {
+	return &snapshotReceiver{host: host, slots: semaphore.NewWeighted(maxSnapshotCount), limiter: rate.NewLimiter(snapshotBytesPerSecond, rpc.MaxMessageBytes)}
+}
+
+// handleSnapshotOffer stages a snapshot beside the replica's state, which stays
+// intact and keeps voting, and then lets Raft decide whether to install it.
+func (s *snapshotReceiver) handleSnapshotOffer(ctx context.Context, offer *wire.RaftSnapshotOffer, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	if err := s.validateOffer(offer.Message); err != nil {
+		return nil, nil, err
+	}
+	if !s.host.isRunning() || !s.host.tasks.BeginTask() {
+		return nil, nil, errHostNotRunning
+	}
+	defer s.host.tasks.EndTask()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.host.ctx, cancel)()
+	return nil, nil, s.receiveSnapshot(ctx, offer)
+}
+
+func (s *snapshotReceiver) validateOffer(message *wire.RaftMessage) error {
 	if err := errors.Join(validateAddressing(message), validateDescriptor(message.GetRange())); err != nil {
 		return err
 	}
-	member := message.Range.FindReplica(h.config.NodeID)
-	if message.ToNodeId != h.config.NodeID || message.Range.RangeId != message.RangeId || member.GetReplicaId() != message.ToReplicaId {
+	member := message.Range.FindReplica(s.host.config.NodeID)
+	if message.ToNodeId != s.host.config.NodeID || message.Range.RangeId != message.RangeId || member.GetReplicaId() != message.ToReplicaId {
 		return fmt.Errorf("snapshot for replica %d of range %x on node %x reached node %x with the descriptor {%v}",
-			message.ToReplicaId, message.RangeId, message.ToNodeId, h.config.NodeID, message.Range)
+			message.ToReplicaId, message.RangeId, message.ToNodeId, s.host.config.NodeID, message.Range)
 	}
 	if message.Index < initialIndex || message.LogTerm < initialTerm || message.Term < message.LogTerm {
 		return fmt.Errorf("snapshot has the invalid index %d, log_term %d or term %d", message.Index, message.LogTerm, message.Term)
@@ -46,19 +62,19 @@ func (h *Host) validateOffer(message *wire.RaftMessage) error {
 	return nil
 }
 
-func (h *Host) receiveSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer) error {
+func (s *snapshotReceiver) receiveSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer) error {
 	message := offer.Message
-	if err := h.snapshots.receiveSlots.Acquire(ctx, 1); err != nil {
+	if err := s.slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer h.snapshots.receiveSlots.Release(1)
-	if err := h.replicas.reserve(message.Range); err != nil {
+	defer s.slots.Release(1)
+	if err := s.host.replicas.reserve(message.Range); err != nil {
 		return err
 	}
-	defer h.replicas.release(message.RangeId)
+	defer s.host.replicas.release(message.RangeId)
 
 	var isNeeded bool
-	err := h.runWithReplica(message, func(r *Replica) error {
+	err := s.runWithReplica(message, func(r *Replica) error {
 		// A split or an earlier snapshot may have brought the log within the leader's.
 		if isNeeded = r.raftStatus.GetCommit() < message.TruncatedIndex; !isNeeded {
 			r.observeLeader(message)
@@ -69,21 +85,21 @@ func (h *Host) receiveSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffe
 	if err != nil || !isNeeded {
 		return err
 	}
-	if err = h.stageSnapshot(ctx, offer); err == nil {
-		err = h.runWithReplica(message, func(r *Replica) error { return r.stepSnapshot(offer) })
+	if err = s.stageSnapshot(ctx, offer); err == nil {
+		err = s.runWithReplica(message, func(r *Replica) error { return stepSnapshot(r, offer) })
 	}
-	if h.ctx.Err() != nil {
+	if s.host.ctx.Err() != nil {
 		return errHostNotRunning // The next start completes or discards the staged rows.
 	}
-	if drainErr := h.drainStagedRows(message.RangeId, false); drainErr != nil {
-		h.stop(fmt.Errorf("discard the staged snapshot of range %x: %w", message.RangeId, drainErr))
+	if drainErr := s.drainStagedRows(message.RangeId, false); drainErr != nil {
+		s.host.stop(fmt.Errorf("discard the staged snapshot of range %x: %w", message.RangeId, drainErr))
 	}
 	return err
 }
 
 // runWithReplica calls action with the receiver of message locked. An error of action stops the host.
-func (h *Host) runWithReplica(message *wire.RaftMessage, action func(*Replica) error) error {
-	r := h.lockReplica(message.RangeId, message.ToReplicaId)
+func (s *snapshotReceiver) runWithReplica(message *wire.RaftMessage, action func(*Replica) error) error {
+	r := s.host.lockReplica(message.RangeId, message.ToReplicaId)
 	if r == nil {
 		return fmt.Errorf("%w: replica %d of range %x", ErrReplicaRemoved, message.ToReplicaId, message.RangeId)
 	}
@@ -98,12 +114,12 @@ func (h *Host) runWithReplica(message *wire.RaftMessage, action func(*Replica) e
 		err = catchCorruption(func() error { return action(r) })
 	}
 	if err != nil {
-		h.stop(fmt.Errorf("range %x: %w", r.rangeID, err))
+		s.host.stop(fmt.Errorf("range %x: %w", r.rangeID, err))
 	}
 	return err
 }
 
-func (r *Replica) stepSnapshot(offer *wire.RaftSnapshotOffer) error {
+func stepSnapshot(r *Replica, offer *wire.RaftSnapshotOffer) error {
 	if err := r.drainReady(); err != nil || r.isShutDown {
 		return err
 	}
@@ -121,13 +137,13 @@ func (r *Replica) stepSnapshot(offer *wire.RaftSnapshotOffer) error {
 
 // installSnapshot replaces the state by the staged rows. The first batch is the
 // commit point: after a crash, the next start moves the remaining rows.
-func (r *Replica) installSnapshot(offer *wire.RaftSnapshotOffer) error {
-	h, message := r.host, offer.Message
+func (s *snapshotReceiver) installSnapshot(r *Replica, offer *wire.RaftSnapshotOffer) error {
+	message := offer.Message
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
-	err := h.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
+	err := s.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
 		return errors.Join(
-			h.deleteRows(batch, r.GetDescriptor()),
+			s.host.deleteRows(batch, r.GetDescriptor()),
 			r.log.Reset(batch, message.Index, message.LogTerm),
 			r.writeHardState(batch),
 			writeRangeState(batch, message.Range, message.Index, offer.State),
@@ -136,10 +152,10 @@ func (r *Replica) installSnapshot(offer *wire.RaftSnapshotOffer) error {
 	if err != nil {
 		return err
 	}
-	if err := h.drainStagedRows(r.rangeID, true); err != nil {
+	if err := s.drainStagedRows(r.rangeID, true); err != nil {
 		return err
 	}
 	r.needsSync = true
-	h.logger.Debug("installed snapshot", "range_id", r.rangeID, "index", message.Index)
+	s.host.logger.Debug("installed snapshot", "range_id", r.rangeID, "index", message.Index)
 	return r.loadState(message.Range, message.Index, offer.State)
 }

@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -22,31 +21,23 @@ import (
 
 const (
 	// maxSnapshotCount limits the snapshots that a node sends at once, and those that it receives.
-	maxSnapshotCount = 4
-	// snapshotBytesPerSecond limits the rows and payloads that a node receives through snapshots.
-	snapshotBytesPerSecond = 256 << 20
-	snapshotPageBytes      = 1 << 20
-	snapshotRetryDelay     = 200 * time.Millisecond
+	maxSnapshotCount   = 4
+	snapshotPageBytes  = 1 << 20
+	snapshotRetryDelay = 200 * time.Millisecond
 )
 
-// snapshotTransfers is the node-wide state of snapshots.
-type snapshotTransfers struct {
-	sendSlots    *semaphore.Weighted
-	receiveSlots *semaphore.Weighted
-	receiveRate  *rate.Limiter
+// snapshotSender offers the snapshots of all ranges that a node leads, and serves their pages.
+type snapshotSender struct {
+	host  *Host
+	slots *semaphore.Weighted
 
 	// mutex is held for reading while a page is read from a source.
 	mutex   sync.RWMutex
 	sources map[uint64]*snapshotSource
 }
 
-func newSnapshotTransfers() *snapshotTransfers {
-	return &snapshotTransfers{
-		sendSlots:    semaphore.NewWeighted(maxSnapshotCount),
-		receiveSlots: semaphore.NewWeighted(maxSnapshotCount),
-		receiveRate:  rate.NewLimiter(snapshotBytesPerSecond, rpc.MaxMessageBytes),
-		sources:      map[uint64]*snapshotSource{},
-	}
+func newSnapshotSender(host *Host) *snapshotSender {
+	return &snapshotSender{host: host, slots: semaphore.NewWeighted(maxSnapshotCount), sources: map[uint64]*snapshotSource{}}
 }
 
 // snapshotSource is a range's state at one applied index.
@@ -56,7 +47,7 @@ type snapshotSource struct {
 }
 
 // startSnapshot answers Raft's request for a snapshot to the member replicaID.
-func (r *Replica) startSnapshot(replicaID uint64) {
+func (s *snapshotSender) startSnapshot(r *Replica, replicaID uint64) {
 	l := r.leader
 	if l == nil || l.getMember(replicaID).cancelSnapshot != nil {
 		return
@@ -67,7 +58,7 @@ func (r *Replica) startSnapshot(replicaID uint64) {
 	r.host.tasks.StartTask(func() {
 		defer cancel()
 		status := raft.SnapshotFinish
-		if err := r.sendSnapshot(ctx, l, replicaID); err != nil {
+		if err := s.sendSnapshot(ctx, r, l, replicaID); err != nil {
 			status = raft.SnapshotFailure
 			r.host.logger.Debug("snapshot failed", "range_id", r.rangeID, "replica_id", replicaID, "error", err)
 			clock.Sleep(ctx, snapshotRetryDelay)
@@ -86,18 +77,18 @@ func (r *Replica) startSnapshot(replicaID uint64) {
 	})
 }
 
-func (r *Replica) sendSnapshot(ctx context.Context, l *leaderState, replicaID uint64) error {
-	h := r.host
-	if err := h.snapshots.sendSlots.Acquire(ctx, 1); err != nil {
+func (s *snapshotSender) sendSnapshot(ctx context.Context, r *Replica, l *leaderState, replicaID uint64) error {
+	h := s.host
+	if err := s.slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer h.snapshots.sendSlots.Release(1)
-	source, err := r.captureSnapshot(l, replicaID)
+	defer s.slots.Release(1)
+	source, err := captureSnapshot(r, l, replicaID)
 	if err != nil {
 		return err
 	}
-	h.snapshots.addSource(source)
-	defer h.snapshots.closeSource(source)
+	s.addSource(source)
+	defer s.closeSource(source)
 
 	// Later entries may delete rows of the snapshot, and the receiver still needs their payloads.
 	var pinned []*wire.PayloadReference
@@ -114,17 +105,7 @@ func (r *Replica) sendSnapshot(ctx context.Context, l *leaderState, replicaID ui
 	return h.callNode(ctx, source.offer.Message.ToNodeId, methodOfferSnapshot, source.offer, nil)
 }
 
-func (h *Host) callNode(ctx context.Context, nodeID uint64, method rpc.Method, request, response rpc.Message) error {
-	address, isKnown := h.config.ResolveAddress(nodeID)
-	if !isKnown {
-		return fmt.Errorf("node %x has no known address", nodeID)
-	}
-	attachment, err := h.config.Client.Call(ctx, address, method, request, response, nil)
-	attachment.Release()
-	return err
-}
-
-func (r *Replica) captureSnapshot(l *leaderState, replicaID uint64) (*snapshotSource, error) {
+func captureSnapshot(r *Replica, l *leaderState, replicaID uint64) (*snapshotSource, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.leader != l || findMember(r.GetDescriptor(), replicaID) == nil {
@@ -144,23 +125,23 @@ func (r *Replica) captureSnapshot(l *leaderState, replicaID uint64) (*snapshotSo
 	}, nil
 }
 
-func (t *snapshotTransfers) addSource(source *snapshotSource) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.sources[source.offer.SnapshotId] = source
+func (s *snapshotSender) addSource(source *snapshotSource) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sources[source.offer.SnapshotId] = source
 }
 
-func (t *snapshotTransfers) closeSource(source *snapshotSource) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	delete(t.sources, source.offer.SnapshotId)
+func (s *snapshotSender) closeSource(source *snapshotSource) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.sources, source.offer.SnapshotId)
 	source.rows.Close()
 }
 
-func (h *Host) handleSnapshotPage(_ context.Context, request *wire.RaftSnapshotPageRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	h.snapshots.mutex.RLock()
-	defer h.snapshots.mutex.RUnlock()
-	source := h.snapshots.sources[request.SnapshotId]
+func (s *snapshotSender) handleSnapshotPage(_ context.Context, request *wire.RaftSnapshotPageRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	source := s.sources[request.SnapshotId]
 	if source == nil {
 		return nil, nil, fmt.Errorf("snapshot %x is not being offered", request.SnapshotId)
 	}

@@ -15,19 +15,19 @@ import (
 // A staged row of storage.TableReference is a holder of its payload.
 //
 // A failed transfer leaves its payloads staged, so the next one, from any leader, repeats only the rows.
-func (h *Host) stageSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer) (err error) {
+func (s *snapshotReceiver) stageSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer) (err error) {
 	var payloads []*wire.PayloadReference
 	defer func() {
 		if err != nil {
 			for _, reference := range payloads {
-				h.config.Payloads.Restage(reference)
+				s.host.config.Payloads.Restage(reference)
 			}
 		}
 	}()
 	request := &wire.RaftSnapshotPageRequest{SnapshotId: offer.SnapshotId}
 	for {
 		page := &wire.RaftSnapshotPage{}
-		if err := h.callNode(ctx, offer.Message.FromNodeId, methodFetchSnapshotPage, request, page); err != nil {
+		if err := s.host.callNode(ctx, offer.Message.FromNodeId, methodFetchSnapshotPage, request, page); err != nil {
 			return err
 		}
 		references, err := decodePage(page, offer.Message.Range)
@@ -35,7 +35,7 @@ func (h *Host) stageSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer)
 			return err
 		}
 		payloads = append(payloads, listPayloads(references)...)
-		if err := h.stagePage(ctx, offer.Message, page, references); err != nil || len(page.NextKey) == 0 {
+		if err := s.stagePage(ctx, offer.Message, page, references); err != nil || len(page.NextKey) == 0 {
 			return err
 		}
 		request = &wire.RaftSnapshotPageRequest{SnapshotId: offer.SnapshotId, StartKey: page.NextKey}
@@ -67,25 +67,25 @@ func listPayloads(references []*wire.PayloadReference) []*wire.PayloadReference 
 }
 
 // stagePage takes the references that decodePage returned for page.
-func (h *Host) stagePage(ctx context.Context, message *wire.RaftMessage, page *wire.RaftSnapshotPage, references []*wire.PayloadReference) error {
-	if err := h.config.Payloads.CheckReplicationSpace(page.SizeVT()); err != nil && page.SizeVT() > maxReserveWriteBytes {
+func (s *snapshotReceiver) stagePage(ctx context.Context, message *wire.RaftMessage, page *wire.RaftSnapshotPage, references []*wire.PayloadReference) error {
+	if err := s.host.config.Payloads.CheckReplicationSpace(page.SizeVT()); err != nil && page.SizeVT() > maxReserveWriteBytes {
 		return err
 	}
-	if err := h.snapshots.receiveRate.WaitN(ctx, page.SizeVT()); err != nil {
+	if err := s.limiter.WaitN(ctx, page.SizeVT()); err != nil {
 		return err
 	}
 	payloads := listPayloads(references)
-	if err := h.acquirePayloads(ctx, payloads, h.listAddresses(message.Range, message.FromNodeId), h.pullSnapshotPayload); err != nil {
+	if err := s.host.acquirePayloads(ctx, payloads, s.host.listAddresses(message.Range, message.FromNodeId), s.pullSnapshotPayload); err != nil {
 		return err
 	}
-	defer h.unpinPayloads(payloads)
-	if err := h.config.Engine.Admit(ctx, engine.Background, page.SizeVT()); err != nil {
+	defer s.host.unpinPayloads(payloads)
+	if err := s.host.config.Engine.Admit(ctx, engine.Background, page.SizeVT()); err != nil {
 		return err
 	}
 	prefix := encodeRecordKey(recordStagedRow, message.RangeId)
-	return h.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
+	return s.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
 		for i, key := range page.Keys {
-			if err := h.writeRow(batch, slices.Concat(prefix, key), page.Values[i], references[i]); err != nil {
+			if err := s.writeRow(batch, slices.Concat(prefix, key), page.Values[i], references[i]); err != nil {
 				return err
 			}
 		}
@@ -94,46 +94,46 @@ func (h *Host) stagePage(ctx context.Context, message *wire.RaftMessage, page *w
 }
 
 // pullSnapshotPayload charges the rate limit only for a payload that is missing.
-func (h *Host) pullSnapshotPayload(ctx context.Context, reference *wire.PayloadReference, peerAddresses []string) error {
-	if h.config.Payloads.Pin(reference) {
+func (s *snapshotReceiver) pullSnapshotPayload(ctx context.Context, reference *wire.PayloadReference, peerAddresses []string) error {
+	if s.host.config.Payloads.Pin(reference) {
 		return nil
 	}
-	if err := h.snapshots.receiveRate.WaitN(ctx, int(reference.Length)); err != nil {
+	if err := s.limiter.WaitN(ctx, int(reference.Length)); err != nil {
 		return err
 	}
-	if err := h.config.Exchange.Pull(ctx, reference, peerAddresses); err != nil {
+	if err := s.host.config.Exchange.Pull(ctx, reference, peerAddresses); err != nil {
 		return err
 	}
 	// If another pull of the page fails, this pin ends before stageSnapshot restages the payload.
-	h.config.Payloads.Restage(reference)
+	s.host.config.Payloads.Restage(reference)
 	return nil
 }
 
 // writeRow makes key a holder of reference, unless that is nil.
-func (h *Host) writeRow(batch *engine.Batch, key, value []byte, reference *wire.PayloadReference) error {
+func (s *snapshotReceiver) writeRow(batch *engine.Batch, key, value []byte, reference *wire.PayloadReference) error {
 	if err := batch.Set(key, value); err != nil || reference == nil {
 		return err
 	}
-	return h.config.Payloads.AddReference(batch, reference, key)
+	return s.host.config.Payloads.AddReference(batch, reference, key)
 }
 
 // drainStagedRows deletes the staged rows of rangeID in bounded batches. If
 // installs, each batch also writes its rows under their own keys, so an
 // interrupted call can be repeated.
-func (h *Host) drainStagedRows(rangeID uint64, installs bool) error {
+func (s *snapshotReceiver) drainStagedRows(rangeID uint64, installs bool) error {
 	start := encodeRecordKey(recordStagedRow, rangeID)
 	end := append(slices.Clone(start), 0xff) // Every table byte is lower.
 	for start != nil {
 		var byteCount int
-		err := h.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
+		err := s.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
 			pageStart := start
 			start = nil
-			err := raftlog.ScanRows(h.config.Engine, pageStart, end, func(stagedKey, value []byte) (bool, error) {
+			err := raftlog.ScanRows(s.host.config.Engine, pageStart, end, func(stagedKey, value []byte) (bool, error) {
 				if batch.Len() >= snapshotPageBytes {
 					start = slices.Clone(stagedKey)
 					return false, nil
 				}
-				return true, h.drainStagedRow(batch, stagedKey, value, installs)
+				return true, s.drainStagedRow(batch, stagedKey, value, installs)
 			})
 			if byteCount = batch.Len(); start == nil && installs {
 				err = errors.Join(err, batch.Delete(encodeRecordKey(recordInstalling, rangeID)))
@@ -144,19 +144,19 @@ func (h *Host) drainStagedRows(rangeID uint64, installs bool) error {
 			return err
 		}
 		// This fails only when the host stops, and the rows must be drained even then.
-		_ = h.config.Engine.Admit(h.ctx, engine.Burst, byteCount)
+		_ = s.host.config.Engine.Admit(s.host.ctx, engine.Burst, byteCount)
 	}
 	return nil
 }
 
-func (h *Host) drainStagedRow(batch *engine.Batch, stagedKey, value []byte, installs bool) error {
+func (s *snapshotReceiver) drainStagedRow(batch *engine.Batch, stagedKey, value []byte, installs bool) error {
 	key := stagedKey[recordKeyLength:]
 	reference, err := decodeReference(key, value)
 	if err == nil && installs {
-		err = h.writeRow(batch, key, value, reference)
+		err = s.writeRow(batch, key, value, reference)
 	}
 	if err == nil && reference != nil {
-		err = h.config.Payloads.RemoveReference(batch, reference, stagedKey)
+		err = s.host.config.Payloads.RemoveReference(batch, reference, stagedKey)
 	}
 	return errors.Join(err, batch.Delete(stagedKey))
 }

@@ -82,7 +82,7 @@ func TestSlowSnapshotIsFollowedByLog(t *testing.T) {
 		pageCount := c.countSnapshotPages()
 		c.startNode(2)
 		// The receiver is throttled for longer than the log waits for a stalled member.
-		limiter := c.getProcess(2).snapshots.receiveRate
+		limiter := c.getProcess(2).snapshotReceiver.limiter
 		limiter.SetLimit(snapshotPageBytes / 10)
 		limiter.ReserveN(time.Now(), limiter.Burst())
 		c.waitUntil("the snapshot has begun", func() bool { return pageCount.Load() > 0 })
@@ -105,7 +105,7 @@ func TestInterruptedSnapshotPullsNoPayloadTwice(t *testing.T) {
 		c.startNode(2)
 		receiver := c.getProcess(2)
 		getPullCount := func() uint64 { return receiver.config.Exchange.GetStatistics().PullCount }
-		limiter := receiver.snapshots.receiveRate
+		limiter := receiver.snapshotReceiver.limiter
 		limiter.SetLimit(snapshotPageBytes / 10)
 		limiter.ReserveN(time.Now(), limiter.Burst())
 		c.waitUntil("some payloads are pulled", func() bool { return getPullCount() > payloadCount/4 })
@@ -127,7 +127,7 @@ func stageRowsWithoutInstalling(t *testing.T, c *testCluster) (*wire.PayloadRefe
 	reference := c.writePayload(1)
 	c.writeValue(1, "new")
 	leader := c.waitForLeader(0)
-	source, err := leader.captureSnapshot(leader.leader, replica.replicaID)
+	source, err := captureSnapshot(leader, leader.leader, replica.replicaID)
 	require.NoError(t, err)
 	defer source.rows.Close()
 	page, err := source.readPage(nil)
@@ -136,7 +136,7 @@ func stageRowsWithoutInstalling(t *testing.T, c *testCluster) (*wire.PayloadRefe
 	c.dropMessages(func(_, _ string, method rpc.Method) bool { return method == methodLogMessage })
 	references, err := decodePage(page, source.offer.Message.Range)
 	require.NoError(t, err)
-	require.NoError(t, replica.host.stagePage(t.Context(), source.offer.Message, page, references))
+	require.NoError(t, replica.host.snapshotReceiver.stagePage(t.Context(), source.offer.Message, page, references))
 	return reference, replica
 }
 

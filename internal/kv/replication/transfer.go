@@ -22,9 +22,6 @@ type transferState struct {
 	holdsProposals bool
 	// deadline ends the current phase, as does the failure of the target. It is set once holdsProposals.
 	deadline time.Duration
-	// hasSentTimeoutNow ends the lease for the term: followers grant the target's
-	// vote requests despite their promises, however late these arrive.
-	hasSentTimeoutNow bool
 }
 
 // TransferLeadership returns once the voter on nodeID leads, or the attempt has failed.
@@ -32,9 +29,9 @@ func (r *Replica) TransferLeadership(ctx context.Context, nodeID uint64) error {
 	if err := r.beginTransfer(nodeID); err != nil {
 		return err
 	}
-	timeoutCtx, cancel := context.WithTimeout(ctx, max(r.getDelegationExpiry()-r.host.readClock(), 0)+2*transferTimeout)
+	timeoutCtx, cancel := context.WithTimeout(ctx, max(r.lease.getDelegationExpiry()-r.host.readClock(), 0)+2*transferTimeout)
 	defer cancel()
-	if err := r.waitForLeadership(timeoutCtx, func(l *leadership) bool { return l.route.LeaderNodeId == nodeID }); err != nil {
+	if err := r.lease.waitForLeadership(timeoutCtx, func(l *leadership) bool { return l.route.LeaderNodeId == nodeID }); err != nil {
 		return fmt.Errorf("transfer leadership of range %x to node %x: %w", r.rangeID, nodeID, err)
 	}
 	return nil
@@ -53,11 +50,10 @@ func (r *Replica) beginTransfer(nodeID uint64) error {
 	if !r.canLead(target) {
 		return fmt.Errorf("node %x is not a live voter of range %x with a correct clock and a fast disk", nodeID, r.rangeID)
 	}
-	if r.leader.transfer != nil {
-		return fmt.Errorf("range %x is already transferring leadership to replica %d", r.rangeID, r.leader.transfer.targetID)
+	if transfer := r.lease.getLeadership().transfer; transfer != nil {
+		return fmt.Errorf("range %x is already transferring leadership to replica %d", r.rangeID, transfer.targetID)
 	}
-	r.leader.transfer = &transferState{targetID: target.ReplicaId}
-	r.publishLeadership()
+	r.lease.updateLeadership(func(next *leadership) { next.transfer = &transferState{targetID: target.ReplicaId} })
 	r.scheduleRound()
 	return nil
 }
@@ -68,38 +64,37 @@ func (r *Replica) canLead(member *wire.ReplicaDescriptor) bool {
 
 // maintainTransfer may make the replica step down.
 func (r *Replica) maintainTransfer(now time.Duration) {
-	l := r.leader
-	if l.transfer == nil && r.host.avoidsLeadership.Load() {
+	if r.lease.getLeadership().transfer == nil && r.host.avoidsLeadership.Load() {
 		r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
 			if r.canLead(member) && progress.Match >= r.appliedIndex {
-				l.transfer = &transferState{targetID: member.ReplicaId}
-				r.publishLeadership()
+				r.lease.updateLeadership(func(next *leadership) { next.transfer = &transferState{targetID: member.ReplicaId} })
 			}
 		})
 	}
-	transfer := l.transfer
+	current := r.lease.getLeadership()
+	transfer := current.transfer
 	if transfer == nil {
 		return
 	}
-	if !transfer.holdsProposals && now >= r.getDelegationExpiry() {
+	if !transfer.holdsProposals && now >= r.lease.getDelegationExpiry() {
 		transfer.holdsProposals, transfer.deadline = true, now+transferTimeout
 	}
 	// Waiting for a target that has failed would add the timeouts to the failover of its own ranges.
 	target := findMember(r.GetDescriptor(), transfer.targetID)
 	hasFailed := target == nil || !r.host.isMemberLive(target) || transfer.holdsProposals && now >= transfer.deadline
 	switch {
-	case hasFailed && transfer.hasSentTimeoutNow:
+	case hasFailed && current.hasSentTimeoutNow:
 		r.stepDown() // Only a new term can have a lease.
 	case hasFailed:
-		l.transfer = nil
-		r.publishLeadership()
-	case transfer.holdsProposals && !transfer.hasSentTimeoutNow && l.isReady && (r.appliedIndex == r.log.GetLastIndex() || r.host.avoidsLeadership.Load()):
+		r.lease.updateLeadership(func(next *leadership) { next.transfer = nil })
+	case transfer.holdsProposals && !current.hasSentTimeoutNow && current.isReady && (r.appliedIndex == r.log.GetLastIndex() || r.host.avoidsLeadership.Load()):
+		var isTargetCurrent bool
 		r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
-			transfer.hasSentTimeoutNow = transfer.hasSentTimeoutNow || member.ReplicaId == transfer.targetID && progress.Match == r.log.GetLastIndex()
+			isTargetCurrent = isTargetCurrent || member.ReplicaId == transfer.targetID && progress.Match == r.log.GetLastIndex()
 		})
-		if transfer.hasSentTimeoutNow {
+		if isTargetCurrent {
 			transfer.deadline = now + transferTimeout
-			r.publishLeadership()
+			r.lease.updateLeadership(func(next *leadership) { next.hasSentTimeoutNow = true })
 			r.raft.TransferLeader(transfer.targetID)
 		}
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"fmt"
 	"math"
 
@@ -178,4 +179,14 @@ func (r *Replica) convertToWire(message *raftpb.Message) *wire.RaftMessage {
 		converted.SupportEpoch = promise.epoch
 	}
 	return converted
+}
+
+func (h *Host) callNode(ctx context.Context, nodeID uint64, method rpc.Method, request, response rpc.Message) error {
+	address, isKnown := h.config.ResolveAddress(nodeID)
+	if !isKnown {
+		return fmt.Errorf("node %x has no known address", nodeID)
+	}
+	attachment, err := h.config.Client.Call(ctx, address, method, request, response, nil)
+	attachment.Release()
+	return err
 }
