@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
-	"github.com/nereidfs/nereid/internal/storage/payload"
 )
 
 // Flow control for followers. A commit needs only a majority, so the copy to
@@ -67,7 +67,7 @@ func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, d
 	for _, transfer := range copies {
 		if err != nil {
 			transfer.cancel()
-		} else if errors.Is(c.finishCopy(transfer, int64(reference.Length)), payload.ErrNoSpace) {
+		} else if errors.Is(c.finishCopy(transfer, int64(reference.Length)), payloadclient.ErrNoSpace) {
 			err = fmt.Errorf("%w: the disk of node %016x is full", ErrNoSpace, transfer.nodeID)
 		}
 	}
@@ -81,7 +81,7 @@ func (c *Client) startCopy(nodeID uint64, address string, reference *wire.Payloa
 	c.startBackground(func() {
 		defer cancel()
 		defer data.Release()
-		transfer.err = payload.Send(ctx, c.rpc, address, reference, data)
+		transfer.err = payloadclient.Send(ctx, c.rpc, address, reference, data)
 		close(transfer.finished)
 	})
 	return transfer

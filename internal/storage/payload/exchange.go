@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -58,9 +59,9 @@ func NewExchange(store *Store, client *rpc.Client, server *rpc.Server) *Exchange
 		pullBudget:    semaphore.NewWeighted(maxPullBytes),
 		pulls:         make(map[wire.PayloadID]chan struct{}),
 	}
-	rpc.Handle(server, methodStage, e.handleStage)
-	rpc.Handle(server, methodFetch, e.handleFetch)
-	rpc.HandleOneWay(server, methodAnnounce, e.announcements.recordAnnouncement)
+	rpc.Handle(server, payloadclient.MethodStage, e.handleStage)
+	rpc.Handle(server, payloadclient.MethodFetch, e.handleFetch)
+	rpc.HandleOneWay(server, payloadclient.MethodAnnounce, e.announcements.recordAnnouncement)
 	return e
 }
 
@@ -195,7 +196,7 @@ func (e *Exchange) fetchPayload(ctx context.Context, reference *wire.PayloadRefe
 	var failures []string
 	for _, address := range peerAddresses {
 		callCtx, cancel := context.WithTimeout(ctx, fetchTimeout)
-		data, err := e.client.Call(callCtx, address, methodFetch, reference, nil, nil)
+		data, err := e.client.Call(callCtx, address, payloadclient.MethodFetch, reference, nil, nil)
 		cancel()
 		if err == nil {
 			err = verifyPayload(reference, data)

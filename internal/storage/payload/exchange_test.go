@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -62,7 +63,7 @@ func runExchangeTest(t *testing.T, test func(t *testing.T, c *testCluster)) {
 }
 
 func (c *testCluster) sendPayload(ctx context.Context, payload testPayload) error {
-	return Send(ctx, c.writer, c.local.address, payload.PayloadReference, payload.data)
+	return payloadclient.Send(ctx, c.writer, c.local.address, payload.PayloadReference, payload.data)
 }
 
 // measureAcquire returns the virtual duration of Acquire or Pull.
@@ -152,8 +153,8 @@ func TestAnnouncedCopyIsPulledAfterWriterFails(t *testing.T) {
 			runExchangeTest(t, func(t *testing.T, c *testCluster) {
 				payload := generatePayload(1, 5000)
 				c.peers[0].holdPayload(payload, "a")
-				time.AfterFunc(test.announcingDuration, startAnnouncements(c.writer, c.local.address, payload.PayloadReference))
-				require.InDelta(t, test.expectedWait, c.measureAcquire(c.local.exchange.Acquire, payload), float64(announcementInterval))
+				time.AfterFunc(test.announcingDuration, payloadclient.StartAnnouncements(c.writer, c.local.address, payload.PayloadReference))
+				require.InDelta(t, test.expectedWait, c.measureAcquire(c.local.exchange.Acquire, payload), float64(payloadclient.AnnouncementInterval))
 				advanceTime(test.announcingDuration)
 			})
 		})
@@ -188,7 +189,7 @@ func TestPullUsesHalfOfReserve(t *testing.T) {
 		pullCount := 0
 		for ; err == nil; pullCount++ {
 			payload := generatePayload(uint64(pullCount), length)
-			require.ErrorIs(t, c.sendPayload(t.Context(), payload), ErrNoSpace)
+			require.ErrorIs(t, c.sendPayload(t.Context(), payload), payloadclient.ErrNoSpace)
 			c.peers[0].holdPayload(payload, "a")
 			err = c.local.exchange.Pull(t.Context(), payload.PayloadReference, c.peerAddresses)
 		}

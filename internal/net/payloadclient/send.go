@@ -1,7 +1,9 @@
-package payload
+// Package payloadclient is the half of the payload layer that runs in every client. It links no storage code.
+package payloadclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -14,15 +16,18 @@ import (
 
 // The request of each method is a wire.PayloadReference.
 var (
-	methodStage    = rpc.Method{ID: 32, Name: "StagePayload", Class: rpc.ClassBulk, MinimumRole: certificate.RoleWorker}
-	methodFetch    = rpc.Method{ID: 33, Name: "FetchPayload", Class: rpc.ClassBulk, MinimumRole: certificate.RoleNode}
-	methodAnnounce = rpc.Method{ID: 34, Name: "AnnouncePayload", Class: rpc.ClassRequest, MinimumRole: certificate.RoleWorker}
+	MethodStage    = rpc.Method{ID: 32, Name: "StagePayload", Class: rpc.ClassBulk, MinimumRole: certificate.RoleWorker}
+	MethodFetch    = rpc.Method{ID: 33, Name: "FetchPayload", Class: rpc.ClassBulk, MinimumRole: certificate.RoleNode}
+	MethodAnnounce = rpc.Method{ID: 34, Name: "AnnouncePayload", Class: rpc.ClassRequest, MinimumRole: certificate.RoleWorker}
 )
+
+// ErrNoSpace reports that a node refused a payload because its disk is full.
+var ErrNoSpace = errors.New("no space for the payload")
 
 const (
 	// firstAnnouncementDelay spares a prompt transfer the extra message.
 	firstAnnouncementDelay = 20 * time.Millisecond
-	announcementInterval   = 50 * time.Millisecond
+	AnnouncementInterval   = 50 * time.Millisecond
 )
 
 // Send stages a payload on the node at address, and borrows data. It returns
@@ -31,9 +36,9 @@ const (
 // While the transfer is outstanding, Send announces it on another connection,
 // so that the node waits for this copy instead of pulling a second one.
 func Send(ctx context.Context, client *rpc.Client, address string, reference *wire.PayloadReference, data *buffer.Buffer) error {
-	defer startAnnouncements(client, address, reference)()
+	defer StartAnnouncements(client, address, reference)()
 	var response wire.StagePayloadResponse
-	attachment, err := client.Call(ctx, address, methodStage, reference, &response, data)
+	attachment, err := client.Call(ctx, address, MethodStage, reference, &response, data)
 	attachment.Release()
 	if err == nil && response.IsFull {
 		return fmt.Errorf("node %s: %w", address, ErrNoSpace)
@@ -41,7 +46,7 @@ func Send(ctx context.Context, client *rpc.Client, address string, reference *wi
 	return err
 }
 
-func startAnnouncements(client *rpc.Client, address string, reference *wire.PayloadReference) (stop func()) {
+func StartAnnouncements(client *rpc.Client, address string, reference *wire.PayloadReference) (stop func()) {
 	var mutex sync.Mutex
 	var timer *time.Timer // It is nil after stop.
 	mutex.Lock()
@@ -50,8 +55,8 @@ func startAnnouncements(client *rpc.Client, address string, reference *wire.Payl
 		mutex.Lock()
 		defer mutex.Unlock()
 		if timer != nil {
-			client.Send(address, methodAnnounce, &wire.PayloadReference{IdHigh: reference.IdHigh, IdLow: reference.IdLow})
-			timer.Reset(announcementInterval)
+			client.Send(address, MethodAnnounce, &wire.PayloadReference{IdHigh: reference.IdHigh, IdLow: reference.IdLow})
+			timer.Reset(AnnouncementInterval)
 		}
 	})
 	return func() {
