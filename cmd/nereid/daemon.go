@@ -36,7 +36,7 @@ type daemonOptions struct {
 }
 
 func (o *daemonOptions) addFlags(flags *pflag.FlagSet, defaultMemoryTarget int64) {
-	addSizeFlag(flags, &o.memoryTarget, "memory-target", defaultMemoryTarget, "memory above which garbage is collected more often; not a hard limit")
+	addSizeFlagWithMinimum(flags, &o.memoryTarget, "memory-target", defaultMemoryTarget, minMemoryTarget, "memory above which garbage is collected more often; not a hard limit")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.BoolVar(&o.logsJSON, "log-json", false, "log one JSON object per line, instead of key=value pairs")
 	flags.StringVar(&o.metricsAddress, "metrics-address", "", "`HOST:PORT` on which to serve Prometheus metrics at /metrics, without authentication")

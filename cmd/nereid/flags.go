@@ -3,14 +3,10 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"math"
 	"os"
-	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -18,54 +14,6 @@ import (
 	"github.com/nereidfs/nereid/internal/base/config"
 	"github.com/nereidfs/nereid/internal/cluster/connection"
 )
-
-// byteSize is a flag value such as 4096, 16KiB or 1.5GB.
-type byteSize int64
-
-func (s *byteSize) Set(text string) error {
-	value, err := humanize.ParseBytes(text)
-	// ParseBytes ignores commas, so it would read the decimal comma of 1,5GB as 15GB.
-	if err != nil || value > math.MaxInt64 || strings.Contains(text, ",") {
-		return errors.New("expected a non-negative size such as 4096, 16KiB or 1.5GB")
-	}
-	*s = byteSize(value)
-	return nil
-}
-
-func (s *byteSize) String() string {
-	if *s == 0 {
-		return "0"
-	}
-	return humanize.IBytes(uint64(*s))
-}
-
-func (*byteSize) Type() string { return "size" }
-
-func addSizeFlag(flags *pflag.FlagSet, target *int64, name string, defaultSize int64, usage string) {
-	*target = defaultSize
-	flags.Var((*byteSize)(target), name, usage)
-}
-
-// duration is a flag value that must not be negative.
-type duration time.Duration
-
-func (d *duration) Set(text string) error {
-	value, err := time.ParseDuration(text)
-	if err != nil || value < 0 {
-		return errors.New("expected a non-negative duration such as 500ms, 30s or 2h")
-	}
-	*d = duration(value)
-	return nil
-}
-
-func (d *duration) String() string { return time.Duration(*d).String() }
-
-func (*duration) Type() string { return "duration" }
-
-func addDurationFlag(flags *pflag.FlagSet, target *time.Duration, name string, defaultDuration time.Duration, usage string) {
-	*target = defaultDuration
-	flags.Var((*duration)(target), name, usage)
-}
 
 // limitDuration applies the value of a --timeout flag, in which 0 means no limit.
 func limitDuration(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {

@@ -15,6 +15,7 @@ import (
 const (
 	defaultNodeMemoryTarget  = 896 << 20
 	defaultMountMemoryTarget = 176 << 20
+	minMemoryTarget          = 1 << 20
 
 	// gcPercent trades memory below the target for fewer cycles, each of which also evicts pooled buffers.
 	gcPercent = 200

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -15,6 +16,13 @@ import (
 	"github.com/nereidfs/nereid/internal/cluster/access"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+)
+
+const (
+	// minCapacityBytes leaves an empty node more than the space below which it is full.
+	minCapacityBytes = 32 << 20
+	minSplitBytes    = 1 << 20
 )
 
 var errRestartRequested = errors.New("an administrator requested a restart")
@@ -48,12 +56,13 @@ overrides that key. A node with an empty data directory joins as a new member.`,
 	addNodeLocationFlags(flags, &options.node.DataDirectory, &options.node.ListenAddress, &options.node.AdvertiseAddress, &options.node.FailureDomain)
 	flags.StringSliceVar(&options.node.JoinAddresses, "join", nil, "comma-separated `HOST:PORT` of members of an existing cluster")
 	flags.BoolVar(&options.node.TrustsCopiedDirectory, "trust-copied-directory", false, "serve from a copied data directory without waiting for every peer; an outdated copy can then lose writes")
-	addDurationFlag(flags, &options.node.RepairDelay, "repair-delay", node.DefaultRepairDelay, "time after which the replicas of an unreachable node are rebuilt elsewhere")
-	addDurationFlag(flags, &options.node.ScrubInterval, "scrub-interval", node.DefaultScrubInterval, "time between two verifications of all checksums on the disk")
-	addDurationFlag(flags, &options.node.CertificateLifetime, "certificate-lifetime", access.DefaultCertificateLifetime, "validity of the certificates that this node issues; each is renewed after a third of it")
-	addSizeFlag(flags, &options.node.CapacityBytes, "capacity", 0, "disk space that the node may use (default: the whole filesystem)")
-	addSizeFlag(flags, &options.node.CacheBytes, "cache-size", 0, "memory for cached keys (default: automatic)")
-	addSizeFlag(flags, &options.node.SplitBytes, "split-size", 0, "size at which a range splits (default: automatic)")
+	addDurationFlagWithMinimum(flags, &options.node.RepairDelay, "repair-delay", node.DefaultRepairDelay, time.Second, "time after which the replicas of an unreachable node are rebuilt elsewhere")
+	addDurationFlagWithMinimum(flags, &options.node.ScrubInterval, "scrub-interval", node.DefaultScrubInterval, time.Second, "time between two verifications of all checksums on the disk")
+	addDurationFlagWithMinimum(flags, &options.node.CertificateLifetime, "certificate-lifetime", access.DefaultCertificateLifetime, access.MinCertificateLifetime,
+		"validity of the certificates that this node issues; each is renewed after a third of it")
+	addSizeFlagWithMinimum(flags, &options.node.CapacityBytes, "capacity", 0, minCapacityBytes, "disk space that the node may use (default: the whole filesystem)")
+	addSizeFlagWithMinimum(flags, &options.node.CacheBytes, "cache-size", 0, engine.MinCacheBytes, "memory for cached keys (default: automatic)")
+	addSizeFlagWithMinimum(flags, &options.node.SplitBytes, "split-size", 0, minSplitBytes, "size at which a range splits (default: automatic)")
 	options.daemon.addFlags(flags, defaultNodeMemoryTarget)
 	command.AddCommand(newNodeOperationCommands()...)
 	return command
@@ -64,7 +73,7 @@ func addNodeLocationFlags(flags *pflag.FlagSet, dataDirectory, listenAddress, ad
 	flags.StringVar(dataDirectory, "data-directory", config.DefaultDataDirectory, "`directory` that holds the data of the node")
 	flags.StringVar(listenAddress, "listen-address", "", "`HOST:PORT` on which the node listens")
 	flags.StringVar(advertiseAddress, "advertise-address", "", "`HOST:PORT` that peers and clients dial (default --listen-address)")
-	flags.StringVar(failureDomain, "failure-domain", "", "`name` shared by nodes that fail together, such as a rack")
+	flags.StringVar(failureDomain, "failure-domain", "", "`name` shared by nodes that fail together, such as a rack (default: the host of the advertised address)")
 }
 
 func (o *nodeOptions) validate() error {
@@ -73,9 +82,6 @@ func (o *nodeOptions) validate() error {
 	}
 	if err := config.ValidateAddresses(o.node.JoinAddresses...); err != nil {
 		return fmt.Errorf("--join: %w", err)
-	}
-	if o.node.CertificateLifetime < access.MinCertificateLifetime {
-		return fmt.Errorf("--certificate-lifetime must be at least %v, got %v", access.MinCertificateLifetime, o.node.CertificateLifetime)
 	}
 	return config.ValidateNodeAddresses(o.node.ListenAddress, o.node.AdvertiseAddress)
 }

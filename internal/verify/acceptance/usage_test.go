@@ -16,6 +16,7 @@ func TestInvalidCommandLineNamesItsCause(t *testing.T) {
 	writeFile(t, filepath.Join(directory, "typo.toml"), []byte("adresses = []\n"))
 	writeFile(t, filepath.Join(directory, "valid.toml"), []byte("addresses = [\"127.0.0.1:1\"]\ncredential = \"absent\"\n"))
 	writeFile(t, filepath.Join(directory, "node.toml"), []byte("data_directory = \"data\"\r\n"))
+	writeFile(t, filepath.Join(directory, "size.toml"), []byte("split_size = 96\n"))
 	const node = "node --config node.toml "
 	const initialize = "init --config-directory etc --data-directory data "
 	for commandLine, expectedMessage := range map[string]string{
@@ -43,6 +44,12 @@ func TestInvalidCommandLineNamesItsCause(t *testing.T) {
 		node + "--listen-address :7400":                       "--advertise-address is required",
 		node + "--listen-address 127.0.0.1:0":                 "credential.pem: no such file",
 		node + "--capacity lots":                              `invalid argument "lots" for "--capacity"`,
+		node + "--capacity 500":                               "500 bytes is below the minimum of 32 MiB",
+		node + "--cache-size 256":                             "256 bytes is below the minimum",
+		node + "--memory-target 896":                          "896 bytes is below the minimum",
+		node + "--repair-delay 0":                             "must be at least 1s",
+		node + "--scrub-interval 0":                           "must be at least 1s",
+		"node --config size.toml":                             `key "split_size" has the invalid value 96: 96 bytes is below the minimum`,
 		node + "--log-level loud":                             `"loud"`,
 		"status --palette":                                    "unknown flag: --palette",
 		"status --config absent.toml":                         "absent.toml: no such file or directory; run 'nereid join'",
@@ -67,7 +74,7 @@ func TestInvalidCommandLineNamesItsCause(t *testing.T) {
 	}
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
-	assert.Len(t, entries, 3, "a rejected command must create nothing")
+	assert.Len(t, entries, 4, "a rejected command must create nothing")
 }
 
 func TestVersionIsPrinted(t *testing.T) {
