@@ -93,11 +93,12 @@ func printSummary(table io.Writer, status *monitor.Status) {
 	liveNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(member node.MemberStatus) bool { return !member.IsLive() })
 	fmt.Fprintf(table, "Health:\t%s\n", status.Health)
 	fmt.Fprintf(table, "Cluster:\t%s\n", status.ClusterID)
-	fmt.Fprintf(table, "Nodes:\t%d of %d live\n", len(liveNodes), len(status.Nodes))
+	fmt.Fprintf(table, "Nodes:\t%d of %d live\n", len(liveNodes), len(status.Nodes)+len(status.LostAddresses))
 	fmt.Fprintf(table, "Version:\t%s\n", formatVersions(status.Nodes))
 	fmt.Fprintf(table, "Ranges:\t%d (%d unavailable, %d under-replicated, %d being copied)\n",
 		len(status.Ranges), status.UnavailableRangeCount, status.UnderReplicatedRangeCount, status.Repair.CopyCount)
-	fmt.Fprintf(table, "Space:\t%s used, %s available, %s capacity (all replicas)\n",
+	fmt.Fprintf(table, "Space:\t%s used, %s available for files\n", formatBytes(status.FileSpace.UsedBytes), formatBytes(status.FileSpace.AvailableBytes))
+	fmt.Fprintf(table, "Disks:\t%s used, %s available, %s capacity (all replicas)\n",
 		formatBytes(status.UsedBytes), formatBytes(status.AvailableBytes), formatBytes(status.CapacityBytes))
 	if status.SessionCount != nil {
 		fmt.Fprintf(table, "Clients:\t%d\n", *status.SessionCount)

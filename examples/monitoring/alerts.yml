@@ -49,10 +49,10 @@ groups:
   - name: nereid-nodes
     rules:
       - alert: NereidNodeFull
-        expr: nereid_disk_available_bytes == 0
+        expr: nereid_disk_available_bytes < 16 * 2^20
         labels: {severity: critical}
         annotations:
-          summary: "Node {{ $labels.instance }} is full, so writes to its ranges fail with ENOSPC."
+          summary: "Node {{ $labels.instance }} is full, so large writes to its ranges fail with ENOSPC."
           action: Delete files, free space on its disk, or add a node.
       - alert: NereidNodeNearlyFull
         expr: nereid_disk_available_bytes / nereid_disk_capacity_bytes < 0.1

@@ -83,10 +83,11 @@ func (f *FileSystem) Close() {
 	})
 }
 
-// GetSpace returns the capacity and the free space of the cluster.
+// GetSpace returns the capacity and the free space of the cluster, in bytes of files.
 func (f *FileSystem) GetSpace(ctx context.Context) (*Space, error) {
-	return f.kv.GetSpace(ctx)
+	space, err := f.kv.GetSpace(ctx)
+	return space.GetFiles(), err
 }
 
 // Space is the result of GetSpace.
-type Space = wire.SpaceResponse
+type Space = wire.FileSpace

@@ -34,5 +34,11 @@
 // clock. The ring predecessor of a suspected node probes it, which joins the
 // sides of a healed partition.
 //
+// # Space
+//
+// ComputeShares gives each node's part of the ranges, from the capacities and the
+// failure domains. Package placement moves replicas toward those shares, and
+// ComputeFileSpace derives from them how many bytes of files fit.
+//
 // Directory.saveMutex precedes Directory.mutex, which is never held during a call or a callback.
 package gossip

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -80,6 +81,14 @@ func (d *Directory) FindMember(nodeID uint64) (Member, bool) {
 		return Member{}, false
 	}
 	return Member{Record: entry.record, Liveness: d.getLivenessLocked(entry)}, true
+}
+
+// HasLiveMajority reports whether enough voters of a range are live to elect a leader.
+func (d *Directory) HasLiveMajority(descriptor *wire.RangeDescriptor) bool {
+	return replication.HasQuorum(descriptor, func(replica *wire.ReplicaDescriptor) bool {
+		member, isKnown := d.FindMember(replica.NodeId)
+		return isKnown && member.Liveness == Live
+	})
 }
 
 // ResolveAddress returns the last known address of the node nodeID.

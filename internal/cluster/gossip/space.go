@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"context"
-	"net"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -28,26 +27,26 @@ const (
 	urgentThresholdDivisor = 16
 )
 
-// GetSpace returns the sum of the counters of the live nodes that are not
-// decommissioned. It counts the capacity and the available bytes of a shared filesystem once.
+// GetSpace returns the space of the live nodes that are not decommissioned.
+// It counts the capacity and the available bytes of a shared filesystem once.
 func (d *Directory) GetSpace() *wire.SpaceResponse {
-	space := &wire.SpaceResponse{ReplicaCount: ReplicaCount}
-	type fileSystemID struct {
-		host   string
-		device uint64
-	}
-	isCounted := map[fileSystemID]bool{}
-	for _, member := range d.listUnorderedMembers() {
-		if member.Liveness != Live || member.GetMode() == wire.NodeMode_DECOMMISSIONED {
-			continue
+	var nodes, returningNodes []*wire.NodeRecord
+	for _, member := range d.ListMembers() {
+		switch {
+		case member.GetMode() == wire.NodeMode_DECOMMISSIONED:
+		case member.Liveness == Live:
+			nodes = append(nodes, member.Record)
+		case member.Liveness == Unreachable && member.Record.CapacityBytes > 0:
+			returningNodes = append(returningNodes, member.Record)
 		}
-		record := member.Record
-		space.UsedBytes += record.UsedBytes
-		host, _, err := net.SplitHostPort(record.Address)
-		if id := (fileSystemID{host, record.Device}); err != nil || id.device == 0 || !isCounted[id] {
-			isCounted[id] = true
-			space.CapacityBytes += record.CapacityBytes
-			space.AvailableBytes += record.AvailableBytes
+	}
+	// A node that restarts keeps its part of the files, and must store its part of what is written meanwhile.
+	space := &wire.SpaceResponse{Files: ComputeFileSpace(append(returningNodes, nodes...), Replication)}
+	for _, indexes := range groupIndexes(nodes, getDiskID) {
+		space.CapacityBytes += nodes[indexes[0]].CapacityBytes
+		space.AvailableBytes += nodes[indexes[0]].AvailableBytes
+		for _, index := range indexes {
+			space.UsedBytes += nodes[index].UsedBytes
 		}
 	}
 	return space

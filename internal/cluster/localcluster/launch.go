@@ -66,6 +66,8 @@ func (m Member) getArguments() []string {
 	arguments = append(arguments,
 		"--config", filepath.Join(m.getMachine().ConfigDirectory, config.NodeFileName),
 		"--listen-address", state.NodeAddresses[m.index],
+		// The nodes share a host, and each stands for a machine.
+		"--failure-domain", m.String(),
 		"--join", strings.Join(joinAddresses, ","))
 	return append(arguments, state.NodeFlags...)
 }

@@ -1,7 +1,9 @@
 package monitor_test
 
 import (
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/cluster/monitor"
+	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
@@ -97,5 +100,82 @@ func TestSilentNodesDelayMeasurementOnce(t *testing.T) {
 		assert.Less(t, time.Since(startTime), 3*time.Second)
 		_, problem := waitForProblem(t, cluster, "node_silent")
 		assert.Len(t, problem.Addresses, 15)
+	})
+}
+
+func TestNodesOfOneHostAreOneFailureDomain(t *testing.T) {
+	for name, beginsWithNodeDomains := range map[string]bool{"new cluster": false, "layout with one domain per node": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const nodeCount, nodesPerHost = 9, 3
+				usesNodeDomains := beginsWithNodeDomains
+				cluster := testcluster.Start(t, testcluster.Config{
+					NodeCount: nodeCount, DataRangeCount: 36, RunsPlacement: true,
+					ConfigureNode: func(index int, config *node.Config) {
+						config.ListenAddress = fmt.Sprintf("host%d:%d", index/nodesPerHost, 7400+index)
+						if usesNodeDomains {
+							config.FailureDomain = config.ListenAddress
+						}
+					},
+				})
+				require.Empty(t, getStatus(t, cluster).Problems)
+				if usesNodeDomains = false; beginsWithNodeDomains {
+					for index := range nodeCount {
+						cluster.StopNode(index)
+						cluster.RestartNode(index)
+					}
+					cluster.WaitUntil("the shared hosts are an error", func() bool {
+						return slices.ContainsFunc(getStatus(t, cluster).Problems, func(problem monitor.Problem) bool {
+							return problem.Kind == "failure_domain_shared" && problem.Severity == monitor.SeverityError
+						})
+					})
+					cluster.WaitUntil("the replicas have moved apart", func() bool { return len(getStatus(t, cluster).Problems) == 0 })
+				}
+				for firstIndex := 0; firstIndex < nodeCount; firstIndex += nodesPerHost {
+					for offset := range nodesPerHost {
+						cluster.CrashNode(firstIndex + offset)
+					}
+					_, problem := waitForProblem(t, cluster, "failure_domain_down")
+					assert.Contains(t, problem.Summary, fmt.Sprint("host", firstIndex/nodesPerHost))
+					cluster.WaitUntilUsable()
+					for offset := range nodesPerHost {
+						cluster.RestartNode(firstIndex + offset)
+					}
+					cluster.WaitUntil("the host has returned", func() bool { return len(getStatus(t, cluster).Problems) == 0 })
+				}
+			})
+		})
+	}
+}
+
+func TestRequestsToRangeWithoutMajorityAreErrors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{})
+		client := cluster.NewClient()
+		cluster.CrashNode(0)
+		cluster.CrashNode(1)
+		waitForProblem(t, cluster, "ranges_unavailable")
+		var reader sync.WaitGroup
+		defer reader.Wait()
+		reader.Go(func() {
+			_, err := client.Get(t.Context(), wire.FirstMetadataGroup, []byte("key"))
+			assert.Error(t, err)
+		})
+		for range 5 {
+			activity, err := monitor.MeasureActivity(t.Context(), cluster.Admin, cluster.ListAddresses()[2:], 2*time.Second, 10)
+			require.NoError(t, err)
+			assert.Positive(t, activity.ErrorsPerSecond)
+		}
+	})
+}
+
+func TestFileSpaceShrinksOnlyWhenNodeIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{NodeCount: 4, RunsPlacement: true})
+		cluster.CrashNode(3)
+		status, _ := waitForProblem(t, cluster, "node_down")
+		assert.InDelta(t, 4*status.Nodes[0].CapacityBytes/3, status.FileSpace.CapacityBytes, 1)
+		status, _ = waitForProblem(t, cluster, "node_lost")
+		assert.Equal(t, status.Nodes[0].CapacityBytes, status.FileSpace.CapacityBytes)
 	})
 }

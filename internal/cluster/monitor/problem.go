@@ -2,18 +2,19 @@ package monitor
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 )
 
 const (
+	// A node is full when less than fullThresholdBytes, one stripe, is available. It refuses a chunk
+	// that does not fit and a failed write frees its other chunks, so large writes never reach zero.
+	fullThresholdBytes = 16 << 20
 	// A node is nearly full when less than 1/nearlyFullDivisor of its capacity is available.
 	nearlyFullDivisor = 10
 	// maxSummaryNameCount bounds the addresses or domains in the text of a Problem.
@@ -50,7 +51,7 @@ type Problem struct {
 	Addresses []string `json:"addresses"`
 }
 
-// nodeCheck finds one kind of problem. Its action may contain the placeholder ADDRESS.
+// nodeCheck finds one kind of problem. Its action may contain the placeholders ADDRESS and REPAIR_DELAY.
 type nodeCheck struct {
 	kind                string
 	severity            Severity
@@ -61,7 +62,7 @@ type nodeCheck struct {
 var nodeChecks = []nodeCheck{
 	{
 		"node_down", SeverityError, "down",
-		"Start the node process, or check the machine and its network. After --repair-delay its replicas are rebuilt on other nodes.",
+		"Start the node process, or check the machine and its network. After REPAIR_DELAY its replicas are rebuilt on other nodes.",
 		func(m node.MemberStatus) bool { return !m.IsLive() && m.Mode == "serving" },
 	},
 	{
@@ -71,8 +72,10 @@ var nodeChecks = []nodeCheck{
 	},
 	{
 		"node_full", SeverityError, "full",
-		"Writes to its ranges fail with ENOSPC. Delete files, free space on its disk, or add a node.",
-		func(m node.MemberStatus) bool { return m.IsLive() && m.CapacityBytes > 0 && m.AvailableBytes == 0 },
+		"Large writes to its ranges fail with ENOSPC. Delete files, free space on its disk, or add a node.",
+		func(m node.MemberStatus) bool {
+			return m.IsLive() && m.CapacityBytes > 0 && m.AvailableBytes < fullThresholdBytes
+		},
 	},
 	{
 		"disk_slow", SeverityError, "with a slow disk",
@@ -88,7 +91,7 @@ var nodeChecks = []nodeCheck{
 		"node_nearly_full", SeverityWarning, "with under 10% of the space available",
 		"Delete files, free space on its disk, or add a node.",
 		func(m node.MemberStatus) bool {
-			return m.IsLive() && m.AvailableBytes > 0 && m.AvailableBytes < m.CapacityBytes/nearlyFullDivisor
+			return m.IsLive() && m.AvailableBytes >= fullThresholdBytes && m.AvailableBytes < m.CapacityBytes/nearlyFullDivisor
 		},
 	},
 	{
@@ -119,11 +122,11 @@ var lostNodeCheck = nodeCheck{
 	action: "Start it again to restore the capacity, or remove it with 'nereid node decommission ADDRESS'.",
 }
 
-func (c nodeCheck) buildProblems(addresses []string) []Problem {
+func (c nodeCheck) buildProblems(status *Status, addresses []string) []Problem {
 	if len(addresses) == 0 {
 		return nil
 	}
-	action := c.action
+	action := strings.ReplaceAll(c.action, "REPAIR_DELAY", status.formatRepairDelay())
 	if len(addresses) == 1 {
 		action = strings.ReplaceAll(action, "ADDRESS", addresses[0])
 	}
@@ -134,11 +137,11 @@ func (c nodeCheck) buildProblems(addresses []string) []Problem {
 func findProblems(status *Status) []Problem {
 	problems := append(findUnavailableRanges(status), findFailedDomains(status)...)
 	for _, check := range nodeChecks {
-		problems = append(problems, check.buildProblems(listAddresses(status, check.isAffected))...)
+		problems = append(problems, check.buildProblems(status, listAddresses(status, check.isAffected))...)
 	}
 	problems = append(problems, findUnderReplicatedRanges(status)...)
 	problems = append(problems, findSharedDomains(status)...)
-	problems = append(problems, lostNodeCheck.buildProblems(status.LostAddresses)...)
+	problems = append(problems, lostNodeCheck.buildProblems(status, status.LostAddresses)...)
 	slices.SortStableFunc(problems, func(a, b Problem) int {
 		return slices.Index(severityOrder, a.Severity) - slices.Index(severityOrder, b.Severity)
 	})
@@ -164,76 +167,6 @@ func findUnavailableRanges(status *Status) []Problem {
 	}
 	summary := FormatCount(status.UnavailableRangeCount, "range") + " without a leader or a majority: calls that need them fail with EIO"
 	return []Problem{{"ranges_unavailable", SeverityCritical, summary, action, addresses}}
-}
-
-func findUnderReplicatedRanges(status *Status) []Problem {
-	members, rangeCount, blockedCount := status.indexNodes(), 0, 0
-	canReceive := func(m node.MemberStatus) bool { return m.IsLive() && m.Mode == "serving" && m.AvailableBytes > 0 }
-	receiverCount := len(listAddresses(status, canReceive))
-	for _, r := range status.Ranges {
-		if !r.IsUnderReplicated || r.Leader == 0 {
-			continue
-		}
-		rangeCount++
-		if countVoters(r, members, canReceive) == receiverCount {
-			blockedCount++
-		}
-	}
-	if rangeCount == 0 {
-		return nil
-	}
-	action := "Start the nodes that are down, or wait for the repair, which begins after --repair-delay."
-	isLost := func(m node.MemberStatus) bool { return m.Liveness == gossip.Lost.String() }
-	isDown := func(m node.MemberStatus) bool { return !m.IsLive() }
-	if blockedCount > 0 {
-		action = fmt.Sprintf("No node can take a new replica of %s. Start the nodes that are down, or add a node.", FormatCount(blockedCount, "range"))
-	} else if slices.ContainsFunc(status.Nodes, isLost) || !slices.ContainsFunc(status.Nodes, isDown) {
-		action = "The repair is in progress and needs no action. Stop no other node until it has ended."
-	}
-	summary := fmt.Sprintf("%s under-replicated (%s)", FormatCount(rangeCount, "range"), humanize.IBytes(uint64(status.Repair.UnderReplicatedBytes)))
-	return []Problem{{"ranges_under_replicated", SeverityError, summary, action, []string{}}}
-}
-
-// findFailedDomains reports the named domains of several nodes in which no node is live, because that points to one cause.
-func findFailedDomains(status *Status) []Problem {
-	downCounts, hasLiveNode := map[string]int{}, map[string]bool{}
-	for _, member := range status.Nodes {
-		if member.IsLive() {
-			hasLiveNode[member.FailureDomain] = true
-		} else if member.Mode == "serving" {
-			downCounts[member.FailureDomain]++
-		}
-	}
-	maps.DeleteFunc(downCounts, func(domain string, downCount int) bool { return domain == "" || downCount < 2 || hasLiveNode[domain] })
-	if len(downCounts) == 0 {
-		return nil
-	}
-	return []Problem{{
-		"failure_domain_down", SeverityError,
-		fmt.Sprintf("%s with no live node: %s", FormatCount(len(downCounts), "failure domain"), formatNames(slices.Sorted(maps.Keys(downCounts)))),
-		"Check what its nodes share, such as power or a switch.",
-		listAddresses(status, func(m node.MemberStatus) bool { return downCounts[m.FailureDomain] > 0 }),
-	}}
-}
-
-// findSharedDomains reports the ranges that the failure of one named domain would stop.
-func findSharedDomains(status *Status) []Problem {
-	members, rangeCount := status.indexNodes(), 0
-	for _, r := range status.Ranges {
-		if slices.ContainsFunc(r.Voters, func(voter node.ID) bool {
-			domain := members[voter].FailureDomain
-			return domain != "" && 2*countVoters(r, members, func(m node.MemberStatus) bool { return m.FailureDomain == domain }) > len(r.Voters)
-		}) {
-			rangeCount++
-		}
-	}
-	if rangeCount == 0 {
-		return nil
-	}
-	return []Problem{{
-		"failure_domain_shared", SeverityWarning, FormatCount(rangeCount, "range") + " with a majority in one failure domain",
-		"Run nodes with free space in at least three values of --failure-domain. The replicas then move apart by themselves.", []string{},
-	}}
 }
 
 func countVoters(r node.RangeStatus, members map[node.ID]node.MemberStatus, isCounted func(node.MemberStatus) bool) (count int) {

@@ -15,11 +15,11 @@ import (
 
 // buildCluster returns a healthy cluster. Node N has the ID N+1, and range R is on the nodes R, R+1 and R+2.
 func buildCluster(nodeCount, rangeCount int) node.Status {
-	var status node.Status
+	status := node.Status{RepairDelaySeconds: 90}
 	for index := range nodeCount {
 		status.Nodes = append(status.Nodes, node.MemberStatus{
 			ID: node.ID(index + 1), Address: fmt.Sprintf("host%d:7400", index), Liveness: "live", Mode: "serving",
-			ReplicaCount: 1, CapacityBytes: 1000, AvailableBytes: 500, HasAnswered: true,
+			ReplicaCount: 1, FailureDomain: fmt.Sprint("host", index), CapacityBytes: 1000 << 20, AvailableBytes: 500 << 20, HasAnswered: true,
 		})
 	}
 	width := ^uint64(0) / uint64(rangeCount)
@@ -65,7 +65,7 @@ func TestDiagnosisNamesProblemsAndActions(t *testing.T) {
 	}{
 		"no problem": {3, func(*node.Status) {}, Healthy, nil, ""},
 		"down with a spare node": {
-			4, func(s *node.Status) { stopNodes(s, 1) }, Degraded, []string{"node_down", "ranges_under_replicated"}, "wait for the repair",
+			4, func(s *node.Status) { stopNodes(s, 1) }, Degraded, []string{"node_down", "ranges_under_replicated"}, "wait for the repair, which begins after 1m30s",
 		},
 		"down without a spare node": {
 			3, func(s *node.Status) { stopNodes(s, 1) }, Degraded, []string{"node_down", "ranges_under_replicated"}, "No node can take a new replica of 12 ranges",
@@ -86,7 +86,7 @@ func TestDiagnosisNamesProblemsAndActions(t *testing.T) {
 		},
 		"silent":      {3, func(s *node.Status) { s.Nodes[1].HasAnswered = false }, Degraded, []string{"node_silent"}, "host1:7400"},
 		"slow":        {3, func(s *node.Status) { s.Nodes[1].IsDiskSlow = true }, Degraded, []string{"disk_slow"}, "'nereid node decommission host1:7400'"},
-		"nearly full": {3, func(s *node.Status) { s.Nodes[1].AvailableBytes = 99 }, Healthy, []string{"node_nearly_full"}, "add a node"},
+		"nearly full": {3, func(s *node.Status) { s.Nodes[1].AvailableBytes = 99 << 20 }, Healthy, []string{"node_nearly_full"}, "add a node"},
 		"corrupt":     {3, func(s *node.Status) { s.Nodes[1].ChecksumFailureCount = 1 }, Healthy, []string{"checksum_failures"}, "nereid fsck"},
 		"drained and down": {
 			4, func(s *node.Status) { stopNodes(s, 1); s.Nodes[0].Mode = "drained" },
@@ -110,8 +110,35 @@ func TestDiagnosisNamesProblemsAndActions(t *testing.T) {
 		},
 		"shared domain": {
 			4, func(s *node.Status) { s.Nodes[0].FailureDomain, s.Nodes[1].FailureDomain = "rack", "rack" },
-			Healthy, []string{"failure_domain_shared"}, "6 ranges with a majority in one failure domain",
+			Degraded, []string{"failure_domain_shared"}, "6 ranges with a majority in one failure domain: rack",
 		},
+		"two domains": {
+			3, func(s *node.Status) { s.Nodes[1].FailureDomain = "host0" }, Healthy, []string{"failure_domain_shared"}, "run in 2 failure domains",
+		},
+		"move within a domain": {
+			20, func(s *node.Status) {
+				s.Nodes[19].FailureDomain = "host1"
+				s.Ranges[0].Voters, s.Ranges[0].OutgoingVoters = []node.ID{1, 2, 3, 20}, []node.ID{2}
+			},
+			Healthy, nil, "",
+		},
+		"repair in joint consensus": {
+			4, func(s *node.Status) {
+				s.Ranges = s.Ranges[:1]
+				stopNodes(s, 1)
+				s.Ranges[0].Voters, s.Ranges[0].OutgoingVoters = []node.ID{1, 2, 3, 4}, []node.ID{1}
+			},
+			Degraded, []string{"node_down", "ranges_under_replicated"}, "The repair is in progress",
+		},
+		"range larger than the spare node": {
+			4, func(s *node.Status) {
+				s.Ranges = s.Ranges[:1]
+				stopNodes(s, 1)
+				s.Nodes[0].Liveness, s.Ranges[0].SizeBytes = "lost", 1<<30
+			},
+			Degraded, []string{"node_down", "ranges_under_replicated"}, "or add a node",
+		},
+		"no space for a chunk": {3, func(s *node.Status) { s.Nodes[1].AvailableBytes = 3 << 20 }, Degraded, []string{"node_full"}, "ENOSPC"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			observed := buildCluster(testCase.nodeCount, 12)

@@ -36,6 +36,7 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 		PayloadRepairCount:     statistics.RepairCount,
 		SessionCount:           m.maintenanceMetrics.GetSessionCount(),
 		Version:                i.config.Version,
+		RepairDelayNanoseconds: int64(i.config.RepairDelay),
 	}
 	if request.IncludesRangeSizes {
 		response.RangeSizeBytes = placement.ListLeaderSizes(m.store)

@@ -25,7 +25,7 @@ type Config struct {
 	// JoinAddresses names members of the cluster. A node with an empty disk joins through
 	// the first of them that is a member. A restarted node needs them only if all its peers have new addresses.
 	JoinAddresses []string
-	// FailureDomain names the machines that fail together. By default the node is a domain of its own.
+	// FailureDomain names the machines that fail together. The default is the host of the advertised address.
 	FailureDomain string
 	// Version is that of the program. It is only reported.
 	Version string

@@ -142,6 +142,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 		Router:          m.router,
 		SplitBytes:      config.SplitBytes,
 		IsPeerFull:      m.directory.IsFull,
+		HasLiveMajority: m.directory.HasLiveMajority,
 		GetClusterSpace: m.directory.GetSpace,
 	})
 	if err != nil {

@@ -31,8 +31,9 @@ type Status struct {
 	// LostAddresses names the omitted nodes that are neither decommissioned nor replaced at their address.
 	LostAddresses []string `json:"lost_addresses"`
 	// Ranges is ordered by group.
-	Ranges []RangeStatus `json:"ranges,omitempty"`
-	// The space counters are sums over the live nodes, so a stored byte counts once per replica.
+	Ranges    []RangeStatus `json:"ranges,omitempty"`
+	FileSpace FileSpace     `json:"file_space"`
+	// These three counters are sums over the live nodes, so a stored byte counts once per replica.
 	CapacityBytes  uint64 `json:"capacity_bytes"`
 	UsedBytes      uint64 `json:"used_bytes"`
 	AvailableBytes uint64 `json:"available_bytes"`
@@ -43,6 +44,15 @@ type Status struct {
 	UnderReplicatedRangeCount int `json:"under_replicated_range_count"`
 	// SessionCount is the number of connected clients. It is nil while the system range is unavailable.
 	SessionCount *int64 `json:"session_count"`
+	// RepairDelaySeconds is the setting of the node that plans the repairs.
+	RepairDelaySeconds float64 `json:"repair_delay_seconds"`
+}
+
+// FileSpace is a wire.FileSpace: what df shows.
+type FileSpace struct {
+	CapacityBytes  uint64 `json:"capacity_bytes"`
+	UsedBytes      uint64 `json:"used_bytes"`
+	AvailableBytes uint64 `json:"available_bytes"`
 }
 
 // MemberStatus describes one node.
@@ -88,6 +98,8 @@ type RangeStatus struct {
 	Leader   ID   `json:"leader"`
 	Voters   []ID `json:"voters"`
 	Learners []ID `json:"learners"`
+	// OutgoingVoters names those of Voters whose replacement has caught up and is already one of Voters.
+	OutgoingVoters []ID `json:"outgoing_voters,omitempty"`
 	// SizeBytes is 0 if the leader did not answer.
 	SizeBytes         int64 `json:"size_bytes"`
 	IsUnderReplicated bool  `json:"is_under_replicated"`
@@ -139,9 +151,11 @@ func listLiveNodes(response *wire.ClusterStatusResponse) (nodes []*wire.NodeReco
 
 // buildStatus takes conditions by node ID, with nil for a node that did not answer.
 func buildStatus(response *wire.ClusterStatusResponse, conditions map[uint64]*wire.ConditionResponse) *Status {
+	files := response.Space.GetFiles()
 	status := &Status{
 		ClusterID:             ID(response.ClusterId),
 		LostAddresses:         []string{},
+		FileSpace:             FileSpace{files.GetCapacityBytes(), files.GetUsedBytes(), files.GetAvailableBytes()},
 		CapacityBytes:         response.Space.GetCapacityBytes(),
 		UsedBytes:             response.Space.GetUsedBytes(),
 		AvailableBytes:        response.Space.GetAvailableBytes(),
@@ -157,6 +171,8 @@ func buildStatus(response *wire.ClusterStatusResponse, conditions map[uint64]*wi
 		nodeID := member.Record.NodeId
 		members[ID(nodeID)] = buildMemberStatus(decodeMember(member), conditions[nodeID])
 		isLive[nodeID] = members[ID(nodeID)].IsLive()
+		// The members are in order of ID, and the first live one is the coordinator.
+		status.RepairDelaySeconds = cmp.Or(status.RepairDelaySeconds, time.Duration(conditions[nodeID].GetRepairDelayNanoseconds()).Seconds())
 	}
 
 	for _, route := range response.Routes {
@@ -214,7 +230,7 @@ func buildMemberStatus(member gossip.Member, condition *wire.ConditionResponse) 
 	return &MemberStatus{
 		ID:                   ID(record.NodeId),
 		Address:              record.Address,
-		FailureDomain:        record.FailureDomain,
+		FailureDomain:        gossip.GetFailureDomain(record),
 		Liveness:             member.Liveness.String(),
 		Mode:                 strings.ToLower(member.GetMode().String()),
 		CapacityBytes:        record.CapacityBytes,
@@ -247,6 +263,9 @@ func buildRangeStatus(route *wire.Route, sizeBytes int64) RangeStatus {
 			status.Learners = append(status.Learners, ID(replica.NodeId))
 		} else {
 			status.Voters = append(status.Voters, ID(replica.NodeId))
+		}
+		if replica.Role == wire.ReplicaDescriptor_OUTGOING_VOTER {
+			status.OutgoingVoters = append(status.OutgoingVoters, ID(replica.NodeId))
 		}
 	}
 	return status

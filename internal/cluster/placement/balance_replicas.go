@@ -125,5 +125,5 @@ func isWorthMoving(s space, weight int64, source, target *nodeModel) bool {
 func canMove(r *rangeModel, source, target *nodeModel) bool {
 	return isWorthMoving(r.space, r.weight, source, target) &&
 		r.isBalanceable() && r.canSendCopy() && source != r.leader && target.canHold(r) &&
-		(!r.usesDomain(target, source) || r.usesDomain(source, source))
+		r.countDomainVoters(target, source) <= r.countDomainVoters(source, source)
 }

@@ -20,7 +20,7 @@
 //  1. removes learners that an interrupted action left behind,
 //  2. replaces voters on lost nodes, and grows the system range to five voters,
 //  3. replaces voters on decommissioned nodes,
-//  4. separates voters that share a failure domain,
+//  4. spreads the voters of each range evenly over the failure domains,
 //  5. balances the replicas, and
 //  6. balances the leaders.
 //
@@ -30,6 +30,7 @@
 // costs CPU and the other costs disk and network. So is the system space,
 // whose few ranges serve every session. The weight of a replica is its
 // size plus a constant, so empty ranges are balanced by count and full ones by bytes.
+// A node's fair share of the data follows its capacity (gossip.ComputeShares).
 // Of the moves that improve the weights, it takes the one that best evens out the counts.
 //
 // Each balancing action lowers a sum of squares over the nodes, and running

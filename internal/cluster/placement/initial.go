@@ -23,7 +23,7 @@ const (
 // metadata and data spaces. The first replica of each is its intended leader.
 // The result is a function of the arguments.
 //
-// There must be at least directory.ReplicaCount nodes, and both counts must be in [1, MaxInitialRangeCount].
+// There must be at least gossip.ReplicaCount nodes, and both counts must be in [1, MaxInitialRangeCount].
 func BuildInitialRanges(nodes []*wire.NodeRecord, metadataRangeCount, dataRangeCount int, random *rand.Rand) []*wire.RangeDescriptor {
 	firstGroups := slices.Concat(
 		[]uint64{wire.FirstSystemGroup},
@@ -70,25 +70,12 @@ func divideSpace(firstGroup, lastGroup uint64, rangeCount int) []uint64 {
 	return firstGroups
 }
 
-// domain identifies a failure domain: a named one, or one node.
-type domain struct {
-	name   string
-	nodeID uint64
-}
-
-func getDomain(record *wire.NodeRecord) domain {
-	if record.FailureDomain == "" {
-		return domain{nodeID: record.NodeId}
-	}
-	return domain{name: record.FailureDomain}
-}
-
 // shuffleByDomain returns a random order in which the nodes of each domain are adjacent.
 func shuffleByDomain(nodes []*wire.NodeRecord, random *rand.Rand) []*wire.NodeRecord {
-	var domains []domain
-	nodesByDomain := map[domain][]*wire.NodeRecord{}
+	var domains []string
+	nodesByDomain := map[string][]*wire.NodeRecord{}
 	for _, index := range random.Perm(len(nodes)) {
-		nodeDomain := getDomain(nodes[index])
+		nodeDomain := gossip.GetFailureDomain(nodes[index])
 		if nodesByDomain[nodeDomain] == nil {
 			domains = append(domains, nodeDomain)
 		}
@@ -104,24 +91,26 @@ func shuffleByDomain(nodes []*wire.NodeRecord, random *rand.Rand) []*wire.NodeRe
 // chooseCopyset returns voterCount nodes at equal distances around permutation.
 // Over all values of firstIndex, every node then leads once and is a member
 // equally often. The domains are distinct unless one has more than its share of
-// the nodes; in that case a node of an unused domain is substituted, if there is one.
+// the nodes; in that case a node of a domain with the fewest voters is substituted.
 func chooseCopyset(permutation []*wire.NodeRecord, firstIndex, voterCount int) []*wire.NodeRecord {
 	var copyset []*wire.NodeRecord
-	isInUsedDomain := func(node *wire.NodeRecord) bool {
-		return slices.ContainsFunc(copyset, func(member *wire.NodeRecord) bool { return getDomain(member) == getDomain(node) })
-	}
+	voterCounts := map[string]int{}
+	countDomainVoters := func(node *wire.NodeRecord) int { return voterCounts[gossip.GetFailureDomain(node)] }
 	for voterIndex := range voterCount {
 		node := permutation[(firstIndex+voterIndex*len(permutation)/voterCount)%len(permutation)]
-		if isInUsedDomain(node) {
-			substitutes := slices.DeleteFunc(slices.Clone(permutation), isInUsedDomain)
-			if len(substitutes) == 0 {
-				substitutes = slices.DeleteFunc(slices.Clone(permutation), func(other *wire.NodeRecord) bool { return slices.Contains(copyset, other) })
+		if countDomainVoters(node) > 0 {
+			substitutes := slices.DeleteFunc(slices.Clone(permutation), func(other *wire.NodeRecord) bool { return slices.Contains(copyset, other) })
+			minCount := voterCount
+			for _, other := range substitutes {
+				minCount = min(minCount, countDomainVoters(other))
 			}
+			substitutes = slices.DeleteFunc(substitutes, func(other *wire.NodeRecord) bool { return countDomainVoters(other) > minCount })
 			if !slices.Contains(substitutes, node) {
 				node = substitutes[firstIndex%len(substitutes)]
 			}
 		}
 		copyset = append(copyset, node)
+		voterCounts[gossip.GetFailureDomain(node)]++
 	}
 	return copyset
 }

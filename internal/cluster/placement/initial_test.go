@@ -18,7 +18,7 @@ func TestInitialRangesCoverAllGroupsWithDistinctVoters(t *testing.T) {
 		domains := rapid.SliceOfN(rapid.SampledFrom([]string{"", "a", "b", "c", "d"}), 3, 20).Draw(r, "domains")
 		s := newSimulation(t, domains, rapid.IntRange(1, 50).Draw(r, "metadataRangeCount"), rapid.IntRange(1, 50).Draw(r, "dataRangeCount"))
 		m := buildModel(s.View)
-		allDomains := map[domain]bool{}
+		allDomains := map[string]bool{}
 		for _, node := range m.servingNodes {
 			allDomains[node.domain] = true
 		}

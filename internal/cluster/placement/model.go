@@ -1,8 +1,9 @@
 package placement
 
 import (
-	"cmp"
+	"math"
 	"slices"
+	"strconv"
 
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -42,7 +43,7 @@ func getSpace(descriptor *wire.RangeDescriptor) space {
 // nodeModel is a node as it will be once the running and planned actions are complete.
 type nodeModel struct {
 	id             uint64
-	domain         domain
+	domain         string
 	liveness       gossip.Liveness
 	mode           wire.NodeMode_Value
 	availableBytes int64
@@ -98,9 +99,14 @@ func (r *rangeModel) isBalanceable() bool {
 	return r.isChangeable && len(r.descriptor.Replicas) == r.countLiveVoters()
 }
 
-// usesDomain reports whether a voter other than excluded is in the domain of node.
-func (r *rangeModel) usesDomain(node, excluded *nodeModel) bool {
-	return slices.ContainsFunc(r.voters, func(voter *nodeModel) bool { return voter != excluded && voter.domain == node.domain })
+// countDomainVoters counts the voters other than excluded in the domain of node.
+func (r *rangeModel) countDomainVoters(node, excluded *nodeModel) (voterCount int) {
+	for _, voter := range r.voters {
+		if voter != excluded && voter.domain == node.domain {
+			voterCount++
+		}
+	}
+	return voterCount
 }
 
 // getCopyset returns the XOR of the voters' IDs, which are random.
@@ -126,11 +132,12 @@ type model struct {
 
 func buildModel(view View) *model {
 	m := &model{nodes: map[uint64]*nodeModel{}, copysets: map[uint64]bool{}}
+	var servingRecords []*wire.NodeRecord
 	for _, member := range view.Members {
 		node := m.getNode(member.Record.NodeId)
-		node.domain, node.liveness, node.availableBytes = getDomain(member.Record), member.Liveness, int64(member.Record.AvailableBytes)
+		node.domain, node.liveness, node.availableBytes = gossip.GetFailureDomain(member.Record), member.Liveness, int64(member.Record.AvailableBytes)
 		if node.mode = member.GetMode(); node.isServing() {
-			m.servingNodes = append(m.servingNodes, node)
+			m.servingNodes, servingRecords = append(m.servingNodes, node), append(servingRecords, member.Record)
 		}
 	}
 
@@ -155,7 +162,7 @@ func buildModel(view View) *model {
 		r.isChangeable = r.isChangeable && !view.IsDeferred[route.Range.RangeId]
 	}
 	for s := range spaceCount {
-		m.assignFairWeights(s)
+		m.assignFairWeights(s, servingRecords)
 		m.assignTolerances(s, view.ToleratesNoise)
 	}
 	return m
@@ -165,7 +172,7 @@ func buildModel(view View) *model {
 func (m *model) getNode(nodeID uint64) *nodeModel {
 	node := m.nodes[nodeID]
 	if node == nil {
-		node = &nodeModel{id: nodeID, domain: domain{nodeID: nodeID}, liveness: gossip.Unreachable}
+		node = &nodeModel{id: nodeID, domain: strconv.FormatUint(nodeID, 16), liveness: gossip.Unreachable}
 		m.nodes[nodeID] = node
 	}
 	return node
@@ -244,39 +251,23 @@ func (m *model) applyAction(r *rangeModel, action *wire.PlacementAction) {
 	}
 }
 
-// assignFairWeights divides the weight of s equally among the live nodes,
-// except that a domain can hold only one replica of each range.
-func (m *model) assignFairWeights(s space) {
-	var remainingWeight, domainLimit int64
+// assignFairWeights divides the weight of s among m.servingNodes, whose records are given in the
+// same order. Data is divided by capacity. The other spaces cost CPU, and are divided equally.
+func (m *model) assignFairWeights(s space, records []*wire.NodeRecord) {
+	var rangeWeight, replicaWeight int64
 	for _, r := range m.ranges {
 		if r.space == s {
-			domainLimit += r.weight
+			rangeWeight += r.weight
 		}
 	}
-	nodesByDomain := map[domain][]*nodeModel{}
 	for _, node := range m.servingNodes {
-		nodesByDomain[node.domain] = append(nodesByDomain[node.domain], node)
-		remainingWeight += node.weight[s]
+		replicaWeight += node.weight[s]
 	}
-	var domains [][]*nodeModel
-	for _, nodes := range nodesByDomain {
-		domains = append(domains, nodes)
+	proportions := slices.Repeat([]float64{1}, len(records))
+	if s == dataSpace {
+		proportions = gossip.ListCapacities(records)
 	}
-	slices.SortFunc(domains, func(a, b []*nodeModel) int { return cmp.Or(cmp.Compare(len(b), len(a)), cmp.Compare(a[0].id, b[0].id)) })
-	if len(domains) < gossip.ReplicaCount {
-		domainLimit *= 2
-	}
-
-	remainingNodeCount := int64(len(m.servingNodes))
-	for _, nodes := range domains {
-		fairWeight := remainingWeight / remainingNodeCount
-		if len(domains) > 1 {
-			fairWeight = min(fairWeight, domainLimit/int64(len(nodes)))
-		}
-		for _, node := range nodes {
-			node.fairWeight[s] = fairWeight
-			remainingWeight -= fairWeight
-			remainingNodeCount--
-		}
+	for index, share := range gossip.ComputeShares(records, proportions, float64(replicaWeight)/float64(max(rangeWeight, 1))) {
+		m.servingNodes[index].fairWeight[s] = int64(math.Round(share * float64(rangeWeight)))
 	}
 }

@@ -56,7 +56,12 @@ func (m *model) addAction(r *rangeModel, kind wire.PlacementAction_Kind, sourceN
 
 // canHold reports whether node is eligible for a new voter of r, regardless of failure domains and throttling.
 func (n *nodeModel) canHold(r *rangeModel) bool {
-	return n.isServing() && !r.hasVoter(n) && n.availableBytes >= r.sizeBytes+reservedBytes
+	return n.isServing() && !r.hasVoter(n) && HasSpaceForReplica(n.availableBytes, r.sizeBytes)
+}
+
+// HasSpaceForReplica reports whether a node with availableBytes may receive a replica of sizeBytes.
+func HasSpaceForReplica(availableBytes, sizeBytes int64) bool {
+	return availableBytes >= sizeBytes+reservedBytes
 }
 
 func (n *nodeModel) canReceiveCopy() bool { return n.incomingCopyCount < maxCopiesPerNode }

@@ -62,9 +62,9 @@ func (m *model) planReplacement(r *rangeModel, source *nodeModel) {
 	}
 }
 
-// planDomainSeparation moves followers out of a domain that has another voter of their range.
+// planDomainSeparation moves followers from the domain with the most voters of their range to one with at least two fewer.
 func (m *model) planDomainSeparation() {
-	liveDomains := map[domain]bool{}
+	liveDomains := map[string]bool{}
 	for _, node := range m.servingNodes {
 		liveDomains[node.domain] = true
 	}
@@ -72,19 +72,24 @@ func (m *model) planDomainSeparation() {
 		if !r.isBalanceable() || !r.canSendCopy() {
 			continue
 		}
-		sourceIndex := slices.IndexFunc(r.voters, func(voter *nodeModel) bool { return voter != r.leader && r.usesDomain(voter, voter) })
-		if sourceIndex < 0 || r.countDomains() == len(liveDomains) {
+		var source *nodeModel
+		maxVoterCount := 1
+		for _, voter := range r.voters {
+			if voterCount := r.countDomainVoters(voter, nil); voter != r.leader && voterCount > maxVoterCount {
+				source, maxVoterCount = voter, voterCount
+			}
+		}
+		if source == nil || r.countDomains() == len(liveDomains) && (maxVoterCount-1)*len(liveDomains) < len(r.voters) {
 			continue
 		}
-		source := r.voters[sourceIndex]
-		if target := m.chooseRepairTarget(r, source); target != nil && !r.usesDomain(target, source) {
+		if target := m.chooseRepairTarget(r, source); target != nil && r.countDomainVoters(target, source) < maxVoterCount-1 {
 			m.addAction(r, wire.PlacementAction_MOVE_REPLICA, source.id, target.id)
 		}
 	}
 }
 
 func (r *rangeModel) countDomains() int {
-	domains := map[domain]bool{}
+	domains := map[string]bool{}
 	for _, voter := range r.voters {
 		domains[voter.domain] = true
 	}
@@ -92,10 +97,15 @@ func (r *rangeModel) countDomains() int {
 }
 
 // chooseRepairTarget returns the node for a voter that replaces source, which
-// may be nil. It returns nil if the suitable nodes are busy: a used domain is
-// chosen only if no node of an unused one can hold the range.
+// may be nil. It returns nil if the suitable nodes are busy: of those that can
+// hold the range, only the ones whose domain has the fewest of its voters are suitable.
 func (m *model) chooseRepairTarget(r *rangeModel, source *nodeModel) *nodeModel {
-	hasUnusedDomain := slices.ContainsFunc(m.servingNodes, func(node *nodeModel) bool { return node.canHold(r) && !r.usesDomain(node, source) })
+	minVoterCount := len(r.voters)
+	for _, node := range m.servingNodes {
+		if minVoterCount > 0 && node.canHold(r) {
+			minVoterCount = min(minVoterCount, r.countDomainVoters(node, source))
+		}
+	}
 	remainingCopyset := r.getCopyset()
 	if source != nil {
 		remainingCopyset ^= source.id
@@ -103,7 +113,7 @@ func (m *model) chooseRepairTarget(r *rangeModel, source *nodeModel) *nodeModel 
 
 	var leastLoaded *nodeModel
 	for _, node := range m.servingNodes {
-		if !node.canReceiveCopy() || !node.canHold(r) || hasUnusedDomain && r.usesDomain(node, source) {
+		if !node.canReceiveCopy() || !node.canHold(r) || r.countDomainVoters(node, source) > minVoterCount {
 			continue
 		}
 		if m.copysets[remainingCopyset^node.id] && node.getExcessWeight(r.space)+r.weight <= node.getMinTolerance(r.space) {

@@ -46,7 +46,7 @@ func makeNamedDomains(nodeCounts ...int) (domains []string) {
 
 func (s *simulation) addNodes(domains []string) (records []*wire.NodeRecord) {
 	for _, name := range domains {
-		record := &wire.NodeRecord{NodeId: s.random.Uint64(), FailureDomain: name, AvailableBytes: 1 << 50}
+		record := &wire.NodeRecord{NodeId: s.random.Uint64(), Address: fmt.Sprintf("host%d:7400", len(s.Members)), FailureDomain: name, AvailableBytes: 1 << 50}
 		s.memberIndexes[record.NodeId] = len(s.Members)
 		s.Members, records = append(s.Members, gossip.Member{Record: record}), append(records, record)
 	}

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
@@ -40,6 +39,7 @@ func (m *model) assignTolerances(s space, toleratesNoise bool) {
 }
 
 // hasUnderfilledNode reports whether a serving node has less than filledPercent of the mean number of replicas.
+// For a node with a small disk or in a large domain, that mean is reduced to its share.
 func hasUnderfilledNode(members []gossip.Member, routes []*wire.Route) bool {
 	replicaCounts, totalCount := map[uint64]int{}, 0
 	for _, route := range routes {
@@ -48,8 +48,17 @@ func hasUnderfilledNode(members []gossip.Member, routes []*wire.Route) bool {
 			totalCount++
 		}
 	}
-	return slices.ContainsFunc(members, func(member gossip.Member) bool {
-		return member.Liveness == gossip.Live && member.GetMode() == wire.NodeMode_SERVING &&
-			100*replicaCounts[member.Record.NodeId]*len(replicaCounts) < filledPercent*totalCount
-	})
+	var nodes []*wire.NodeRecord
+	for _, member := range members {
+		if member.Liveness == gossip.Live && member.GetMode() == wire.NodeMode_SERVING {
+			nodes = append(nodes, member.Record)
+		}
+	}
+	for index, share := range gossip.ComputeShares(nodes, gossip.ListCapacities(nodes), gossip.ReplicaCount) {
+		relativeShare := min(1, share*float64(len(nodes))/gossip.ReplicaCount)
+		if float64(100*replicaCounts[nodes[index].NodeId]*len(replicaCounts)) < filledPercent*float64(totalCount)*relativeShare {
+			return true
+		}
+	}
+	return false
 }

@@ -27,7 +27,10 @@ const (
 // sample is one point of the plots.
 type sample struct {
 	Time time.Time `json:"time"`
-	monitor.Rates
+	// Rates is nil if no node answered.
+	*monitor.Rates
+	// IsUnavailable marks an outage, during which requests can fail without reaching a node that counts them.
+	IsUnavailable bool `json:"is_unavailable"`
 }
 
 // state is the response to /state. Its pointers lead to immutable values.
@@ -111,9 +114,12 @@ func (p *Page) updateActivity(ctx context.Context) (hasSucceeded bool) {
 	activity, err := monitor.MeasureActivity(ctx, p.client, p.listAddresses(), sampleInterval, rowLimit)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.state.Activity = activity; err == nil {
-		p.state.History = append(p.state.History, sample{activity.Time, activity.Rates})
-		p.state.History = p.state.History[max(0, len(p.state.History)-maxSampleCount):]
+	p.state.Activity = activity
+	added := sample{Time: time.Now(), IsUnavailable: err != nil || p.state.Status != nil && p.state.Status.Health == monitor.Unavailable}
+	if err == nil {
+		added.Rates = new(activity.Rates)
 	}
+	p.state.History = append(p.state.History, added)
+	p.state.History = p.state.History[max(0, len(p.state.History)-maxSampleCount):]
 	return err == nil
 }

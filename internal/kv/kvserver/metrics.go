@@ -49,17 +49,24 @@ func (s *Store) GetRequestMetrics() *RequestMetrics { return &s.requestMetrics }
 func (s *Store) handleMeasuredRequest(ctx context.Context, request *wire.RangeRequest, attachment *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	startTime := time.Now()
 	message, responseAttachment, err := s.handleRequest(ctx, request, attachment)
-	if response, hasResponse := message.(*wire.RangeResponse); hasResponse {
+	if response, hasResponse := message.(*wire.RangeResponse); hasResponse && s.isServedElsewhere(response) {
+		s.requestMetrics.misroutedCount.Add(1)
+	} else if hasResponse {
 		s.requestMetrics.recordRequest(startTime, request, response, responseAttachment)
 	}
 	return message, responseAttachment, err
 }
 
-func (m *RequestMetrics) recordRequest(startTime time.Time, request *wire.RangeRequest, response *wire.RangeResponse, responseAttachment *buffer.Buffer) {
-	if response.Error != nil && response.Error.Code == wire.RangeError_MISROUTED || response.IsForwarded {
-		m.misroutedCount.Add(1)
-		return
+// isServedElsewhere reports whether another node will count the request. In a range
+// without a live majority none will, so a redirection there counts as an error.
+func (s *Store) isServedElsewhere(response *wire.RangeResponse) bool {
+	if response.IsForwarded || response.Error.GetCode() != wire.RangeError_MISROUTED {
+		return response.IsForwarded
 	}
+	return response.Error.Route == nil || s.hasLiveMajority(response.Error.Route.Range)
+}
+
+func (m *RequestMetrics) recordRequest(startTime time.Time, request *wire.RangeRequest, response *wire.RangeResponse, responseAttachment *buffer.Buffer) {
 	kind, writtenBytes := classifyRequest(request)
 	m.Operations[kind].RecordCall(startTime, response.Error != nil)
 	readBytes := len(responseAttachment.Bytes())

@@ -32,6 +32,8 @@ type Config struct {
 	SplitBytes int64
 	// IsPeerFull reports whether another node is live and has no available bytes.
 	IsPeerFull func(nodeID uint64) bool
+	// HasLiveMajority reports whether a range can have a leader. It affects only the metrics.
+	HasLiveMajority func(*wire.RangeDescriptor) bool
 	// GetClusterSpace returns the sum over the live nodes.
 	GetClusterSpace func() *wire.SpaceResponse
 }
@@ -48,6 +50,7 @@ type Store struct {
 	slowLog         *slowlog.Log
 	splitBytes      int64
 	isPeerFull      func(nodeID uint64) bool
+	hasLiveMajority func(*wire.RangeDescriptor) bool
 	getClusterSpace func() *wire.SpaceResponse
 	clock           *nodeClock
 	attempts        attemptSet
@@ -72,6 +75,7 @@ func Open(config Config) (*Store, error) {
 		slowLog:         slowlog.New(cmp.Or(config.Replication.Logger, slog.Default())),
 		splitBytes:      cmp.Or(config.SplitBytes, DefaultSplitBytes),
 		isPeerFull:      config.IsPeerFull,
+		hasLiveMajority: config.HasLiveMajority,
 		getClusterSpace: config.GetClusterSpace,
 		clock:           &nodeClock{source: config.Replication.Clock},
 		leases:          readlease.NewTable(config.Replication.Clock),

@@ -83,7 +83,7 @@ type NodeRecord struct {
 	// the suspicion with a higher version.
 	IsSuspected bool   `protobuf:"varint,3,opt,name=is_suspected,json=isSuspected,proto3" json:"is_suspected,omitempty"`
 	Address     string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	// An empty failure_domain makes the node a domain of its own.
+	// An empty failure_domain selects the host of address.
 	FailureDomain  string `protobuf:"bytes,5,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	CapacityBytes  uint64 `protobuf:"varint,6,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	UsedBytes      uint64 `protobuf:"varint,7,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`

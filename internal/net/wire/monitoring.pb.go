@@ -83,9 +83,10 @@ type ConditionResponse struct {
 	// range_size_bytes maps the IDs of the ranges that the node leads to their sizes.
 	RangeSizeBytes map[uint64]int64 `protobuf:"bytes,9,rep,name=range_size_bytes,json=rangeSizeBytes,proto3" json:"range_size_bytes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// version is that of the running program.
-	Version       string `protobuf:"bytes,10,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version                string `protobuf:"bytes,10,opt,name=version,proto3" json:"version,omitempty"`
+	RepairDelayNanoseconds int64  `protobuf:"varint,20,opt,name=repair_delay_nanoseconds,json=repairDelayNanoseconds,proto3" json:"repair_delay_nanoseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ConditionResponse) Reset() {
@@ -186,6 +187,13 @@ func (x *ConditionResponse) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *ConditionResponse) GetRepairDelayNanoseconds() int64 {
+	if x != nil {
+		return x.RepairDelayNanoseconds
+	}
+	return 0
 }
 
 // ActivityRequest makes a node measure its work for a duration, and then answer.
@@ -532,7 +540,7 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\"D\n" +
 	"\x10ConditionRequest\x120\n" +
-	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xbe\x04\n" +
+	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xf8\x04\n" +
 	"\x11ConditionResponse\x12#\n" +
 	"\rsees_majority\x18\x01 \x01(\bR\fseesMajority\x128\n" +
 	"\x18clock_offset_nanoseconds\x18\x02 \x01(\x03R\x16clockOffsetNanoseconds\x128\n" +
@@ -545,7 +553,8 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\rsession_count\x18\b \x01(\x03R\fsessionCount\x12\\\n" +
 	"\x10range_size_bytes\x18\t \x03(\v22.nereid.wire.ConditionResponse.RangeSizeBytesEntryR\x0erangeSizeBytes\x12\x18\n" +
 	"\aversion\x18\n" +
-	" \x01(\tR\aversion\x1aA\n" +
+	" \x01(\tR\aversion\x128\n" +
+	"\x18repair_delay_nanoseconds\x18\x14 \x01(\x03R\x16repairDelayNanoseconds\x1aA\n" +
 	"\x13RangeSizeBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"D\n" +

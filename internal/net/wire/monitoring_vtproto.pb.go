@@ -51,6 +51,7 @@ func (m *ConditionResponse) CloneVT() *ConditionResponse {
 	r.PayloadRepairCount = m.PayloadRepairCount
 	r.SessionCount = m.SessionCount
 	r.Version = m.Version
+	r.RepairDelayNanoseconds = m.RepairDelayNanoseconds
 	if rhs := m.RangeSizeBytes; rhs != nil {
 		tmpContainer := make(map[uint64]int64, len(rhs))
 		for k, v := range rhs {
@@ -262,6 +263,13 @@ func (m *ConditionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RepairDelayNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepairDelayNanoseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Version) > 0 {
 		i -= len(m.Version)
@@ -703,6 +711,9 @@ func (m *ConditionResponse) SizeVT() (n int) {
 	l = len(m.Version)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RepairDelayNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepairDelayNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1208,6 +1219,25 @@ func (m *ConditionResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Version = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairDelayNanoseconds", wireType)
+			}
+			m.RepairDelayNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepairDelayNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

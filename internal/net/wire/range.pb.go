@@ -491,7 +491,7 @@ type SpaceResponse struct {
 	CapacityBytes  uint64                 `protobuf:"varint,1,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	UsedBytes      uint64                 `protobuf:"varint,2,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	AvailableBytes uint64                 `protobuf:"varint,3,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
-	ReplicaCount   uint32                 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	Files          *FileSpace             `protobuf:"bytes,5,opt,name=files,proto3" json:"files,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -547,9 +547,71 @@ func (x *SpaceResponse) GetAvailableBytes() uint64 {
 	return 0
 }
 
-func (x *SpaceResponse) GetReplicaCount() uint32 {
+func (x *SpaceResponse) GetFiles() *FileSpace {
 	if x != nil {
-		return x.ReplicaCount
+		return x.Files
+	}
+	return nil
+}
+
+// FileSpace counts the bytes of files, each once whatever its redundancy.
+type FileSpace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// capacity_bytes is at least the sum of the other two. The rest is the reserve and the space of other programs.
+	CapacityBytes  uint64 `protobuf:"varint,1,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	UsedBytes      uint64 `protobuf:"varint,2,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	AvailableBytes uint64 `protobuf:"varint,3,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FileSpace) Reset() {
+	*x = FileSpace{}
+	mi := &file_internal_net_wire_range_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileSpace) ProtoMessage() {}
+
+func (x *FileSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_range_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileSpace.ProtoReflect.Descriptor instead.
+func (*FileSpace) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FileSpace) GetCapacityBytes() uint64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *FileSpace) GetUsedBytes() uint64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *FileSpace) GetAvailableBytes() uint64 {
+	if x != nil {
+		return x.AvailableBytes
 	}
 	return 0
 }
@@ -569,7 +631,7 @@ type PayloadReference struct {
 
 func (x *PayloadReference) Reset() {
 	*x = PayloadReference{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[8]
+	mi := &file_internal_net_wire_range_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +643,7 @@ func (x *PayloadReference) String() string {
 func (*PayloadReference) ProtoMessage() {}
 
 func (x *PayloadReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[8]
+	mi := &file_internal_net_wire_range_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +656,7 @@ func (x *PayloadReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadReference.ProtoReflect.Descriptor instead.
 func (*PayloadReference) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{8}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PayloadReference) GetIdHigh() uint64 {
@@ -666,13 +728,18 @@ const file_internal_net_wire_range_proto_rawDesc = "" +
 	"\x0eLocateResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.nereid.wire.RouteR\x06routes\x126\n" +
 	"\taddresses\x18\x02 \x03(\v2\x18.nereid.wire.NodeAddressR\taddresses\"\x0e\n" +
-	"\fSpaceRequest\"\xa3\x01\n" +
+	"\fSpaceRequest\"\xac\x01\n" +
 	"\rSpaceResponse\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x02 \x01(\x04R\tusedBytes\x12'\n" +
-	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\x12#\n" +
-	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\"\x83\x01\n" +
+	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\x12,\n" +
+	"\x05files\x18\x05 \x01(\v2\x16.nereid.wire.FileSpaceR\x05files\"z\n" +
+	"\tFileSpace\x12%\n" +
+	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x02 \x01(\x04R\tusedBytes\x12'\n" +
+	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\"\x83\x01\n" +
 	"\x10PayloadReference\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x16\n" +
@@ -692,7 +759,7 @@ func file_internal_net_wire_range_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_range_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_net_wire_range_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_net_wire_range_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_net_wire_range_proto_goTypes = []any{
 	(ReplicaDescriptor_Role)(0), // 0: nereid.wire.ReplicaDescriptor.Role
 	(*RangeDescriptor)(nil),     // 1: nereid.wire.RangeDescriptor
@@ -703,7 +770,8 @@ var file_internal_net_wire_range_proto_goTypes = []any{
 	(*LocateResponse)(nil),      // 6: nereid.wire.LocateResponse
 	(*SpaceRequest)(nil),        // 7: nereid.wire.SpaceRequest
 	(*SpaceResponse)(nil),       // 8: nereid.wire.SpaceResponse
-	(*PayloadReference)(nil),    // 9: nereid.wire.PayloadReference
+	(*FileSpace)(nil),           // 9: nereid.wire.FileSpace
+	(*PayloadReference)(nil),    // 10: nereid.wire.PayloadReference
 }
 var file_internal_net_wire_range_proto_depIdxs = []int32{
 	2, // 0: nereid.wire.RangeDescriptor.replicas:type_name -> nereid.wire.ReplicaDescriptor
@@ -711,11 +779,12 @@ var file_internal_net_wire_range_proto_depIdxs = []int32{
 	1, // 2: nereid.wire.Route.range:type_name -> nereid.wire.RangeDescriptor
 	3, // 3: nereid.wire.LocateResponse.routes:type_name -> nereid.wire.Route
 	4, // 4: nereid.wire.LocateResponse.addresses:type_name -> nereid.wire.NodeAddress
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9, // 5: nereid.wire.SpaceResponse.files:type_name -> nereid.wire.FileSpace
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_range_proto_init() }
@@ -729,7 +798,7 @@ func file_internal_net_wire_range_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_range_proto_rawDesc), len(file_internal_net_wire_range_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

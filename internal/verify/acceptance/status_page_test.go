@@ -87,9 +87,26 @@ func (b browserTab) countElements(selector string) int {
 
 func (b browserTab) waitForText(selector, expectedText string) {
 	b.t.Helper()
-	waitUntil(b.t, selector+" shows "+expectedText, func() bool {
-		return strings.Contains(b.evaluate(`selector => document.querySelector(selector)?.innerText ?? ""`, selector).Value.Str(), expectedText)
-	})
+	waitUntil(b.t, selector+" shows "+expectedText, func() bool { return strings.Contains(b.getText(selector), expectedText) })
+}
+
+func (b browserTab) getText(selector string) string {
+	return b.evaluate(`selector => document.querySelector(selector)?.innerText ?? ""`, selector).Value.Str()
+}
+
+func (b browserTab) assertSelectionSurvivesPoll(selector string) {
+	b.t.Helper()
+	// Each poll replaces the image of a plot.
+	texts := b.evaluate(`async selector => {
+		getSelection().selectAllChildren(document.querySelector(selector));
+		const selectedText = getSelection().toString();
+		await new Promise(resolve => new MutationObserver(resolve).observe(document.getElementById("requests"), { childList: true }));
+		const texts = [selectedText, getSelection().toString()];
+		getSelection().empty();
+		return texts;
+	}`, selector).Value.Arr()
+	assert.NotEmpty(b.t, texts[0].Str(), selector)
+	assert.Equal(b.t, texts[0].Str(), texts[1].Str(), selector)
 }
 
 // saveScreenshot writes to the artifact directory, which 'go test -artifacts' keeps.
@@ -116,6 +133,9 @@ func TestStatusPageFollowsClusterInBrowser(t *testing.T) {
 	tab.waitForText("#clients", escapedUnsafeName)
 	tab.waitForText("#throughput .legend", "MiB/s")
 	waitUntil(t, "each series has a line", func() bool { return tab.countElements(`.plot path[d*="L"]`) == 6 })
+	for _, selector := range []string{"#cluster", "#problems strong", "#tiles .figure", "#nodes td", "#ranges td", "#clients td"} {
+		tab.assertSelectionSurvivesPoll(selector)
+	}
 	stopWrites()
 	assert.Equal(t, 3, tab.countElements("#balance .column.pale-blue"))
 	assert.Zero(t, tab.countElements("main img, main script"))
@@ -132,9 +152,13 @@ func TestStatusPageFollowsClusterInBrowser(t *testing.T) {
 
 	c.control("kill-node", "1")
 	tab.waitForText("#health", "Unavailable")
+	waitUntil(t, "the heartbeats of the mount are plotted as errors", func() bool { return tab.getText("#requests .legend .red + strong") != "0/s" })
+	tab.waitForText("#requests .legend", "Outage")
+	tab.saveScreenshot("unavailable")
 	c.control("kill-node", "2")
 	tab.waitForText("#health", "No node answers")
 	assert.Equal(t, 1, tab.countElements("main.stale"))
+	tab.waitForText("#requests .legend", "Errors –")
 	tab.saveScreenshot("no-answer")
 
 	c.control("start")
@@ -142,6 +166,28 @@ func TestStatusPageFollowsClusterInBrowser(t *testing.T) {
 	assert.Zero(t, tab.countElements("main.stale"))
 	stopPage()
 	tab.waitForText("#health", "Disconnected")
+}
+
+func TestLostNodeIsCountedAfterItsRepair(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.control("start", "--nodes", "4", "--mounts", "0", "--node-flag=--repair-delay=3s")
+	c.control("kill-node", "3")
+	c.waitForHealth(3, "After 3s (--repair-delay)")
+	var text string
+	waitUntil(t, "the repair has ended", func() bool {
+		text = c.runClient("status")
+		require.NotContains(t, text, "No node can take")
+		return strings.Contains(text, "with every replica rebuilt")
+	})
+	assert.Contains(t, text, "3 of 4 live")
+
+	pageURL, stopPage := c.startStatusPage()
+	defer stopPage()
+	tab := openBrowserTab(t, pageURL)
+	tab.waitForText("#tiles", "3 of 4")
+	tab.waitForText("#nodes tbody tr", "lost")
+	tab.saveScreenshot("lost")
 }
 
 func TestStatusPageIsReadOnlyAndChecksHostName(t *testing.T) {

@@ -11,20 +11,18 @@ import (
 )
 
 const (
-	// replicaCount is the number of times that statfs counts each byte of a file.
-	replicaCount = 3
 	// Metadata and logs also grow during a run. The used space may therefore keep
 	// spaceSlackBytes, and the abandoned bytes divided by spaceSlackDivisor.
-	spaceSlackBytes   = 16 << 20
+	spaceSlackBytes   = 5 << 20
 	spaceSlackDivisor = 10
 	// The wait also lasts until no poll has seen a decrease of minimumDecreaseBytes for spaceQuietSeconds.
-	minimumDecreaseBytes = 1 << 20
+	minimumDecreaseBytes = 320 << 10
 	spaceQuietSeconds    = 5
 	spacePollInterval    = 500 * time.Millisecond
 )
 
 // Reclamation is the outcome of a wait for the space of dead clients. It is
-// valid only if nothing else uses the filesystem. Its sizes count all replicas.
+// valid only if nothing else uses the filesystem. Its sizes are bytes of files, as in statfs.
 type Reclamation struct {
 	AbandonedBytes int64 `json:"abandoned_bytes"`
 	// InitialExcessBytes and FinalExcessBytes are the used space that no file explains, before and after the wait.
@@ -43,7 +41,7 @@ func measureUsedBytes(path string) (int64, error) {
 // waitForReclamation waits until the used space has grown from initialUsedBytes
 // by no more than liveBytes explain. It returns a mismatch after the participant timeout.
 func (r *sharedRun) waitForReclamation(ctx context.Context, initialUsedBytes, liveBytes, abandonedBytes int64) (Reclamation, error) {
-	result := Reclamation{AbandonedBytes: replicaCount * abandonedBytes}
+	result := Reclamation{AbandonedBytes: abandonedBytes}
 	limitBytes := spaceSlackBytes + result.AbandonedBytes/spaceSlackDivisor
 	startTime := time.Now()
 	for isFirst := true; ; isFirst = false {
@@ -51,7 +49,7 @@ func (r *sharedRun) waitForReclamation(ctx context.Context, initialUsedBytes, li
 		if err != nil {
 			return result, err
 		}
-		excessBytes, elapsedSeconds := usedBytes-initialUsedBytes-replicaCount*liveBytes, time.Since(startTime).Seconds()
+		excessBytes, elapsedSeconds := usedBytes-initialUsedBytes-liveBytes, time.Since(startTime).Seconds()
 		if isFirst {
 			result.InitialExcessBytes = excessBytes
 		} else if excessBytes < result.FinalExcessBytes-minimumDecreaseBytes {

@@ -7,6 +7,26 @@ export function createElement(tagName, className, ...children) {
   return element;
 }
 
+// Makes the children of parent equal to children. It keeps every node that it can,
+// because replacing a node ends the reader's selection in it.
+export function updateChildren(parent, ...children) {
+  children.forEach((child, index) => {
+    const [current, expected] = [parent.childNodes[index], typeof child === "string" ? new Text(child) : child];
+    if (!current) {
+      parent.append(expected);
+    } else if (current.nodeName !== expected.nodeName) {
+      current.replaceWith(expected);
+    } else if (current instanceof Text) {
+      if (current.data !== expected.data) current.data = expected.data;
+    } else if (!current.isEqualNode(expected)) {
+      Object.assign(current, { className: expected.className, title: expected.title });
+      current.style.cssText = expected.style.cssText;
+      updateChildren(current, ...expected.childNodes);
+    }
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
 export function createBadge(tone, text) {
   return createElement("span", `badge ${tone}`, text);
 }

@@ -1,6 +1,6 @@
 // Polls the server's state and renders it.
 
-import { createBadge, createElement, createLegendEntry, createMeter, createTable } from "./elements.js";
+import { createBadge, createElement, createLegendEntry, createMeter, createTable, updateChildren } from "./elements.js";
 import { formatByteRate, formatBytes, formatCount, formatQuantity, formatSeconds, formatTime } from "./format.js";
 import { createLinearScale, createLogarithmicScale, drawPlot } from "./plot.js";
 
@@ -45,19 +45,18 @@ const main = document.querySelector("main");
 const isLive = (node) => node.liveness === "live";
 
 function setContent(elementID, ...children) {
-  const element = document.getElementById(elementID);
-  const scrollTop = element.scrollTop;
-  element.replaceChildren(...children);
-  element.scrollTop = scrollTop;
+  updateChildren(document.getElementById(elementID), ...children);
 }
 
-// The banner changes only with its content, so that a selection of a command in it survives the polls.
-let bannerKey = "";
+// The rows of such a table change their order with each poll, so it is paused while it contains the selection.
+function setRanking(elementID, table) {
+  const [element, selection] = [document.getElementById(elementID), getSelection()];
+  const isPaused = !selection.isCollapsed && selection.containsNode(element, true);
+  element.parentElement.classList.toggle("paused", isPaused);
+  if (!isPaused) updateChildren(element, table);
+}
 
 function renderBanner(tone, title, detail, problems = []) {
-  const key = JSON.stringify([title, detail, problems]);
-  if (key === bannerKey) return;
-  bannerKey = key;
   document.title = `${title} · Nereid`;
   document.getElementById("banner").className = `card ${tone}`;
   setContent("health", title);
@@ -76,18 +75,20 @@ function createSpaceMeter({ used_bytes: usedBytes, available_bytes: availableByt
 function renderTiles({ status, range_count: rangeCount }) {
   const createTile = (title, tone, figure, ...details) => createElement("section", "card",
     createElement("div", "muted", title), createElement("div", `figure ${tone}`, figure), createElement("div", "muted", ...details));
-  const downCount = status.nodes.filter((node) => !isLive(node)).length;
-  const domainCount = new Set(status.nodes.map((node) => node.failure_domain).filter(Boolean)).size;
+  const liveCount = status.nodes.filter(isLive).length;
+  const downCount = status.nodes.length - liveCount + status.lost_addresses.length;
+  const domainCount = new Set(status.nodes.map((node) => node.failure_domain)).size;
+  const isFull = status.problems.some((problem) => problem.kind === "node_full");
   const [rangeTone, rangeDetail] =
     status.unavailable_range_count > 0 ? ["red", `${formatCount(status.unavailable_range_count)} unavailable`]
     : status.under_replicated_range_count > 0 ? ["amber", `${formatCount(status.under_replicated_range_count)} under-replicated`]
     : ["", "all fully replicated"];
   setContent("tiles",
-    createTile("Live nodes", downCount > 0 ? "amber" : "", `${formatCount(status.nodes.length - downCount)} of ${formatCount(status.nodes.length)}`,
-      downCount > 0 ? `${formatCount(downCount)} down` : domainCount > 0 ? `in ${formatQuantity(domainCount, "failure domain")}` : "no named failure domains"),
+    createTile("Live nodes", downCount > 0 ? "amber" : "", `${formatCount(liveCount)} of ${formatCount(liveCount + downCount)}`,
+      downCount > 0 ? `${formatCount(downCount)} down` : `in ${formatQuantity(domainCount, "failure domain")}`),
     createTile("Ranges", rangeTone, formatCount(rangeCount), rangeDetail),
-    createTile("Used space", "", formatBytes(status.used_bytes), "all replicas on live nodes", createSpaceMeter(status)),
-    createTile("Available space", "", formatBytes(status.available_bytes), `of ${formatBytes(status.capacity_bytes)} capacity`),
+    createTile("Used space", "", formatBytes(status.file_space.used_bytes), `${formatBytes(status.used_bytes)} on the disks`, createSpaceMeter(status.file_space)),
+    createTile("Available space", isFull ? "red" : "", formatBytes(status.file_space.available_bytes), `of ${formatBytes(status.file_space.capacity_bytes)} for files`),
     status.session_count === null
       ? createTile("Clients", "", "–", "unknown at present")
       : createTile("Clients", "", formatCount(status.session_count), "with a live session"));
@@ -122,7 +123,7 @@ function renderRepairs({ repair, under_replicated_range_count: rangeCount, unava
     rangeCount > 0 ? `${formatQuantity(rangeCount, "range")} under-replicated${size}.` : "No range needs a repair.",
     unavailableCount > 0 ? " A range without a majority cannot be repaired." : "",
     repair.copy_count > 0 ? ` ${formatQuantity(repair.copy_count, "replica")} being copied.` : "");
-  setContent("copies", createTable([
+  setRanking("copies", createTable([
     ["Kind", "", (copy) => (copy.is_repair ? createBadge("amber", "repair") : createBadge("blue", "move"))],
     ["From", "", (copy) => copy.source_address],
     ["To", "", (copy) => copy.target_address],
@@ -139,13 +140,15 @@ function renderNodes(status, activity) {
     if (!isLive(node)) badges.unshift(["red", node.liveness]);
     return { ...node, badges, rates: ratesByID.get(node.id), rank: isLive(node) ? Math.min(badges.length, 1) : 2 };
   });
+  for (const address of status.lost_addresses) {
+    rows.push({ address, failure_domain: "–", replica_count: 0, leader_count: 0, used_bytes: 0, available_bytes: 0, badges: [["red", "lost"]], rank: 2 });
+  }
   const formatRate = (key, formatValue) => (row) => (row.rates ? formatValue(row.rates[key]) : "–");
-  const domainColumns = rows.some((row) => row.failure_domain) ? [["Failure domain", "name", (row) => row.failure_domain]] : [];
   setContent("node-count", `${formatCount(rows.length)} in all, those with a problem first`);
   setContent("nodes", createTable([
     ["Address", "", (row) => row.address],
     ["State", "", (row) => (row.badges.length > 0 ? row.badges : [["green", "live"]]).map((badge) => createBadge(...badge))],
-    ...domainColumns,
+    ["Failure domain", "name", (row) => row.failure_domain],
     ["Replicas", "number", (row) => formatCount(row.replica_count)],
     ["Leaders", "number", (row) => formatCount(row.leader_count)],
     ["Used", "number", (row) => [formatBytes(row.used_bytes), createSpaceMeter(row)]],
@@ -160,14 +163,14 @@ function renderNodes(status, activity) {
 
 function renderBusiest(activity) {
   const emptyText = activity ? "No requests." : "No measurement.";
-  setContent("clients", createTable([
+  setRanking("clients", createTable([
     ["Client", "name", (client) => client.name],
     ["Host", "", (client) => client.host],
     ["Requests/s", "number", (client) => formatCount(client.requests_per_second)],
     ["Upload", "number", (client) => formatByteRate(client.uploaded_bytes_per_second)],
     ["Download", "number", (client) => formatByteRate(client.downloaded_bytes_per_second)],
   ], activity?.clients ?? [], emptyText));
-  setContent("ranges", createTable([
+  setRanking("ranges", createTable([
     ["Range", "", (range) => range.id],
     ["Space", "", (range) => range.space],
     ["Leader", "", (range) => range.leader_address],

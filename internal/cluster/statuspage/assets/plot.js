@@ -1,6 +1,6 @@
 // Draws time series as SVG.
 
-import { createElement, createLegendEntry } from "./elements.js";
+import { createElement, createLegendEntry, updateChildren } from "./elements.js";
 import { formatTime } from "./format.js";
 
 const height = 170;
@@ -50,11 +50,15 @@ export function drawPlot(container, history, { series, createScale, formatValue 
   const bottom = height - margin.bottom;
   const endTime = samples.at(-1)?.time ?? Date.now();
   const span = Math.max(minSpanMilliseconds, endTime - (samples[0]?.time ?? endTime));
-  const scale = createScale(series.flatMap(([, , key]) => samples.map((sample) => sample[key])));
+  const scale = createScale(series.flatMap(([, , key]) => samples.map((sample) => sample[key] ?? 0)));
   const getX = (time) => right - ((endTime - time) / span) * (right - margin.left);
   const getY = (value) => bottom - scale.getFraction(value) * (bottom - margin.top);
 
   const image = createShape("svg", { role: "img", "aria-label": series.map(([label]) => label).join(" and ") });
+  const outages = samples.flatMap((sample, index) => (sample.is_unavailable
+    ? `M${getX(samples[Math.max(index - 1, 0)].time)} ${margin.top}H${getX(sample.time)}V${bottom}H${getX(samples[Math.max(index - 1, 0)].time)}Z`
+    : []));
+  if (outages.length > 0) image.append(createShape("path", { class: "outage", d: outages.join("") }));
   for (const tick of scale.ticks) {
     image.append(
       createShape("line", { class: "grid", x1: margin.left, x2: right, y1: getY(tick), y2: getY(tick) }),
@@ -68,11 +72,12 @@ export function drawPlot(container, history, { series, createScale, formatValue 
     image.append(createShape("path", { class: `series ${tone}`, d: buildPathData(samples, getX, (sample) => getY(sample[key])) }));
   }
 
-  const legend = createElement("div", "legend");
+  const legend = container.firstChild ?? container.appendChild(createElement("div", "legend"));
   const cursor = image.appendChild(createShape("line", { class: "cursor", y1: margin.top, y2: bottom }));
   const showSample = (sample, isSelected) => {
-    legend.replaceChildren(...series.map(([label, tone, key]) =>
-      createLegendEntry(tone, `${label} `, createElement("strong", "", sample ? formatValue(sample[key]) : "–"))));
+    updateChildren(legend, ...series.map(([label, tone, key]) =>
+      createLegendEntry(tone, `${label} `, createElement("strong", "", sample?.[key] === undefined ? "–" : formatValue(sample[key])))));
+    if (sample?.is_unavailable) legend.append(createLegendEntry("outage", "Outage"));
     if (isSelected) legend.append(createElement("span", "muted", formatTime(sample.time)));
     for (const name of ["x1", "x2"]) cursor.setAttribute(name, isSelected ? getX(sample.time) : -1);
   };
@@ -82,5 +87,6 @@ export function drawPlot(container, history, { series, createScale, formatValue 
     showSample(samples.find((sample) => getX(sample.time) >= pointerX) ?? samples.at(-1), samples.length > 0);
   };
   showSample(samples.at(-1), false);
-  container.replaceChildren(legend, image);
+  legend.nextSibling?.remove();
+  container.append(image);
 }

@@ -10,8 +10,8 @@ tests:
       - {series: 'nereid_ranges_led{job="nereid-node"}', values: 40x121}
       - {series: 'nereid_mount_faults_total{job="nereid-node"}', values: 0x60 0+1x60}
       - {series: 'nereid_sessions_expired_total{job="nereid-node"}', values: 0x60 0+1x60}
-      - {series: 'nereid_disk_available_bytes{job="nereid-node"}', values: 500x60 0x60}
-      - {series: 'nereid_disk_capacity_bytes{job="nereid-node"}', values: 1000x121}
+      - {series: 'nereid_disk_available_bytes{job="nereid-node"}', values: 500000000x60 3000000x60}
+      - {series: 'nereid_disk_capacity_bytes{job="nereid-node"}', values: 1000000000x121}
       - {series: 'nereid_disk_slow{job="nereid-node"}', values: 0x60 1x60}
       - {series: 'nereid_engine_stall_duration_seconds_sum{job="nereid-node"}', values: 0x60 0+1x60}
       - {series: 'nereid_payload_checksum_failures_total{job="nereid-node"}', values: 0x100 1x20}

@@ -1,0 +1,70 @@
+package monitor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/cluster/placement"
+)
+
+// findUnderReplicatedRanges tells whether the repair is blocked, is running, or waits for the repair delay.
+func findUnderReplicatedRanges(status *Status) []Problem {
+	members := status.indexNodes()
+	targets := slices.DeleteFunc(slices.Clone(status.Nodes), func(m node.MemberStatus) bool { return !canReceiveReplica(m, 0) })
+	slices.SortFunc(targets, func(a, b node.MemberStatus) int { return cmp.Compare(b.AvailableBytes, a.AvailableBytes) })
+	var rangeCount, blockedCount, waitingCount int
+	for _, r := range status.Ranges {
+		if !r.IsUnderReplicated || r.Leader == 0 {
+			continue
+		}
+		rangeCount++
+		// A range that already has its new member needs no further node, and no further space.
+		if len(r.OutgoingVoters) > 0 || slices.ContainsFunc(r.Learners, func(learner node.ID) bool { return members[learner].IsLive() }) {
+			continue
+		}
+		targetIndex := slices.IndexFunc(targets, func(m node.MemberStatus) bool { return !slices.Contains(r.Voters, m.ID) })
+		if targetIndex < 0 || !canReceiveReplica(targets[targetIndex], r.SizeBytes) {
+			blockedCount++
+		} else if count := countVoters(r, members, isExpectedToReturn); count > 0 && count+countLiveVoters(r, members) == len(r.Voters) {
+			waitingCount++
+		}
+	}
+
+	action := "The repair is in progress and needs no action. Stop no other node until it has ended."
+	switch {
+	case rangeCount == 0:
+		return nil
+	case blockedCount+waitingCount < rangeCount:
+	case waitingCount > 0:
+		action = "Start the nodes that are down, or wait for the repair, which begins after " + status.formatRepairDelay()
+		if slices.ContainsFunc(status.Nodes, func(m node.MemberStatus) bool { return isExpectedToReturn(m) && m.Mode == "drained" }) {
+			action += fmt.Sprintf(", and for a drained node after at least %v", gossip.DrainedLossTimeout)
+		}
+		action += "."
+	default:
+		action = fmt.Sprintf("No node can take a new replica of %s. Start the nodes that are down, or add a node.", FormatCount(blockedCount, "range"))
+	}
+	if 0 < blockedCount && blockedCount < rangeCount {
+		action += fmt.Sprintf(" No node can take a new replica of %s, which the repair will omit.", FormatCount(blockedCount, "range"))
+	}
+	summary := fmt.Sprintf("%s under-replicated (%s)", FormatCount(rangeCount, "range"), humanize.IBytes(uint64(status.Repair.UnderReplicatedBytes)))
+	return []Problem{{"ranges_under_replicated", SeverityError, summary, action, []string{}}}
+}
+
+func canReceiveReplica(m node.MemberStatus, sizeBytes int64) bool {
+	return m.IsLive() && m.Mode == "serving" && placement.HasSpaceForReplica(int64(m.AvailableBytes), sizeBytes)
+}
+
+func isExpectedToReturn(m node.MemberStatus) bool {
+	return m.Liveness == gossip.Unreachable.String() && m.Mode != "decommissioned"
+}
+
+func (s *Status) formatRepairDelay() string {
+	return fmt.Sprintf("%v (--repair-delay)", time.Duration(s.RepairDelaySeconds*float64(time.Second)).Round(time.Millisecond))
+}
