@@ -28,3 +28,14 @@ A drained node reuses the mechanism by which a node with a slow disk gives up it
 The node replaces its program with `execve`, so one command upgrades a cluster whatever supervises it. Exiting and leaving the
 start to systemd was simpler, but a node without a supervisor would have stayed down. SIGTERM does not hand over leadership:
 when all nodes stop at once, each would wait for a successor that does not exist.
+
+## Confirming that a down node has no replica
+
+`decommission` reported success if the asked node's routes did not name the subject and the subject did not answer. An isolated node keeps old routes, so this could be wrong, and an administrator then erases a disk that a range needs.
+
+| Option | Verdict |
+|---|---|
+| Require that the asked node reaches a majority of the nodes | Not built. A minority can hold all replicas of a range, and gossip takes time. |
+| Ask every live node for the ranges that it leads without the subject, by linearizable reads, and require that they cover all groups | Chosen. It runs only when the routes name no replica and the subject is down. |
+
+While the proof fails, the command asks the nodes in turn, and it sets the mode only at one that could give it. A range without a majority therefore delays the command even if it never had a replica on the subject: nobody can know that.

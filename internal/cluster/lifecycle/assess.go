@@ -30,7 +30,7 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 			}
 		}
 	}
-	reports := s.fetchReports(ctx, request, peerIDs)
+	reports := s.fetchReports(ctx, methodGetReport, request, peerIDs)
 	for _, report := range reports {
 		for _, ledRange := range report.LedRanges {
 			// A deposed leader may not know that it is, but it has no live follower.
@@ -42,6 +42,7 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 
 	assessment, absentIDs := assessRanges(request.NodeId, ranges, reports)
 	assessment.Node = subject.Record
+	assessment.IsAbsenceUnconfirmed = assessment.ReplicaCount == 0 && assessment.StartId == 0 && !s.confirmAbsence(ctx, request)
 	for _, member := range s.Directory.ListMembers() {
 		record := member.Record
 		if absentIDs[record.NodeId] {
@@ -57,7 +58,7 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 }
 
 // fetchReports returns the reports of those of peerIDs that answer, by node ID.
-func (s *service) fetchReports(ctx context.Context, request *wire.NodeRequest, peerIDs map[uint64]bool) map[uint64]*wire.PeerReport {
+func (s *service) fetchReports(ctx context.Context, method rpc.Method, request *wire.NodeRequest, peerIDs map[uint64]bool) map[uint64]*wire.PeerReport {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	responses := concurrent.Map(slices.Collect(maps.Keys(peerIDs)), concurrent.Unlimited, func(nodeID uint64) *wire.PeerReport {
@@ -66,7 +67,7 @@ func (s *service) fetchReports(ctx context.Context, request *wire.NodeRequest, p
 			return nil
 		}
 		report := &wire.PeerReport{}
-		if _, err := s.Client.Call(ctx, member.Record.Address, methodGetReport, request, report, nil); err != nil || report.NodeId != nodeID {
+		if _, err := s.Client.Call(ctx, member.Record.Address, method, request, report, nil); err != nil || report.NodeId != nodeID {
 			return nil
 		}
 		return report

@@ -113,7 +113,11 @@ func (o *Operator) Restart(ctx context.Context, node *wire.NodeRecord) error {
 
 // Decommission returns once node, which may be down, has no replica. The cluster continues the work if ctx ends.
 func (o *Operator) Decommission(ctx context.Context, node *wire.NodeRecord) error {
-	initial, err := o.assessNode(ctx, node)
+	var initial *wire.NodeAssessment
+	err := o.waitForNode(ctx, node, func(assessment *wire.NodeAssessment) (string, error) {
+		initial = assessment
+		return o.getConfirmationProgress(assessment), nil
+	})
 	if err != nil {
 		return err
 	}
@@ -126,20 +130,20 @@ func (o *Operator) Decommission(ctx context.Context, node *wire.NodeRecord) erro
 		}
 	}
 	return o.waitForNode(ctx, node, func(assessment *wire.NodeAssessment) (string, error) {
-		// An assessing node that cannot reach the subject may be the isolated one, and have old routes.
-		if assessment.ReplicaCount == 0 && assessment.StartId == 0 {
-			own := &wire.NodeAssessment{}
-			if o.callNode(ctx, assessment.Node.Address, methodAssessNode, &wire.NodeRequest{NodeId: node.NodeId}, own) == nil {
-				assessment = own
-			} else if ctx.Err() != nil {
-				return "waiting for the node to confirm that it has no replica", nil
-			}
-		}
 		if assessment.ReplicaCount == 0 {
-			return "", nil
+			return o.getConfirmationProgress(assessment), nil
 		}
 		return fmt.Sprintf("moving replicas: %d of %d remain", assessment.ReplicaCount, max(assessment.ReplicaCount, initial.ReplicaCount)), nil
 	})
+}
+
+// getConfirmationProgress also selects another node for the next assessment, because this one may be isolated.
+func (o *Operator) getConfirmationProgress(assessment *wire.NodeAssessment) string {
+	if !assessment.IsAbsenceUnconfirmed {
+		return ""
+	}
+	o.addresses = append(o.addresses[1:], o.addresses[0])
+	return "waiting for the leader of every range to confirm that the node has no replica"
 }
 
 func checkDecommission(assessment *wire.NodeAssessment) error {

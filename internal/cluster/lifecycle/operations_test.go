@@ -249,6 +249,23 @@ func TestDecommissionDoesNotTrustTheRoutesOfAnIsolatedNode(t *testing.T) {
 		f.Network.Partition(addresses[:1], addresses[1:])
 		subject.GetDirectory().SetMode(subject.GetID(), wire.NodeMode_SERVING)
 		f.WaitUntil("the node has replicas again", func() bool { replicaCount, _ := f.countReplicas(3); return replicaCount > 0 })
-		assert.ErrorIs(t, decommission(), context.DeadlineExceeded)
+		assert.ErrorContains(t, decommission(), "refused: 2 serving nodes would remain")
+	})
+}
+
+func TestDecommissionOfADownNodeDoesNotTrustTheRoutesOfAnIsolatedNode(t *testing.T) {
+	runWithCluster(t, 7, func(t *testing.T, f *fixture) {
+		decommission := f.prepareOperation((*lifecycle.Operator).Decommission, 6)
+		require.NoError(t, decommission())
+		addresses, subject := f.ListAddresses(), f.GetNode(6)
+		isMember := func(nodeID uint64) bool {
+			return slices.ContainsFunc(f.GetNode(1).GetDirectory().ListRoutes(), func(route *wire.Route) bool { return route.Range.FindReplica(nodeID) != nil })
+		}
+		f.Network.Partition(addresses[:1], addresses[1:])
+		subject.GetDirectory().SetMode(subject.GetID(), wire.NodeMode_SERVING)
+		f.WaitUntil("the node has replaced the isolated one", func() bool { return isMember(subject.GetID()) && !isMember(f.GetNode(0).GetID()) })
+		f.CrashNode(6)
+		require.NoError(t, decommission())
+		assert.False(t, isMember(subject.GetID()), "a range still has a replica on the node")
 	})
 }

@@ -95,7 +95,7 @@ func (o *Operator) callAnyNode(ctx context.Context, method rpc.Method, request, 
 	for index, address := range o.addresses {
 		err := o.callNode(ctx, address, method, request, response)
 		if err == nil {
-			o.addresses[0], o.addresses[index] = address, o.addresses[0]
+			o.addresses = append(o.addresses[index:], o.addresses[:index]...)
 			return nil
 		}
 		if errors.Is(err, rpc.ErrAccessDenied) {

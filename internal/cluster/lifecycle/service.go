@@ -26,6 +26,8 @@ var (
 	methodAssessNode = rpc.Method{ID: 74, Name: "assess node", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
 	methodGetReport  = rpc.Method{ID: 75, Name: "get peer report", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
 	methodRestart    = rpc.Method{ID: 76, Name: "restart node", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
+
+	methodGetAbsenceReport = rpc.Method{ID: 71, Name: "get absence report", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
 )
 
 // ServiceConfig holds the dependencies of RegisterHandlers.
@@ -51,6 +53,7 @@ func RegisterHandlers(server *rpc.Server, config ServiceConfig) {
 	rpc.Handle(server, methodSetMode, s.handleSetMode)
 	rpc.Handle(server, methodAssessNode, s.handleAssessNode)
 	rpc.Handle(server, methodGetReport, s.handleGetReport)
+	rpc.Handle(server, methodGetAbsenceReport, s.handleGetAbsenceReport)
 	rpc.Handle(server, methodRestart, s.handleRestart)
 	rpc.Handle(server, methodGetInventory, s.handleGetInventory)
 	rpc.Handle(server, methodDeclareLost, s.handleDeclareLost)

@@ -217,6 +217,7 @@ type PeerReport struct {
 	Mode         NodeMode_Value `protobuf:"varint,3,opt,name=mode,proto3,enum=nereid.wire.NodeMode_Value" json:"mode,omitempty"`
 	ReplicaCount uint32         `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// led_ranges holds the ranges that the node leads, and that have a member on the requested node.
+	// In an absence report, it holds the bounds of those that have none.
 	LedRanges     []*PeerReport_LedRange `protobuf:"bytes,5,rep,name=led_ranges,json=ledRanges,proto3" json:"led_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -309,8 +310,11 @@ type NodeAssessment struct {
 	// These describe the other nodes that can receive replicas.
 	ServingNodeCount      uint32 `protobuf:"varint,10,opt,name=serving_node_count,json=servingNodeCount,proto3" json:"serving_node_count,omitempty"`
 	ServingAvailableBytes uint64 `protobuf:"varint,11,opt,name=serving_available_bytes,json=servingAvailableBytes,proto3" json:"serving_available_bytes,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// is_absence_unconfirmed says that replica_count is 0 only by routes that may be old:
+	// the node does not answer, and neither does the leader of some range.
+	IsAbsenceUnconfirmed bool `protobuf:"varint,20,opt,name=is_absence_unconfirmed,json=isAbsenceUnconfirmed,proto3" json:"is_absence_unconfirmed,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeAssessment) Reset() {
@@ -418,6 +422,13 @@ func (x *NodeAssessment) GetServingAvailableBytes() uint64 {
 		return x.ServingAvailableBytes
 	}
 	return 0
+}
+
+func (x *NodeAssessment) GetIsAbsenceUnconfirmed() bool {
+	if x != nil {
+		return x.IsAbsenceUnconfirmed
+	}
+	return false
 }
 
 // RestartNodeRequest has an effect only on the start of the node that has start_id, so it can be repeated.
@@ -543,7 +554,7 @@ const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
 	"led_ranges\x18\x05 \x03(\v2 .nereid.wire.PeerReport.LedRangeR\tledRanges\x1ah\n" +
 	"\bLedRange\x122\n" +
 	"\x05range\x18\x01 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12(\n" +
-	"\x10current_node_ids\x18\x02 \x03(\x06R\x0ecurrentNodeIds\"\x83\x04\n" +
+	"\x10current_node_ids\x18\x02 \x03(\x06R\x0ecurrentNodeIds\"\xb9\x04\n" +
 	"\x0eNodeAssessment\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.nereid.wire.NodeRecordR\x04node\x12\x19\n" +
 	"\bstart_id\x18\x02 \x01(\x06R\astartId\x12#\n" +
@@ -556,7 +567,8 @@ const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
 	"\x10absent_addresses\x18\t \x03(\tR\x0fabsentAddresses\x12,\n" +
 	"\x12serving_node_count\x18\n" +
 	" \x01(\rR\x10servingNodeCount\x126\n" +
-	"\x17serving_available_bytes\x18\v \x01(\x04R\x15servingAvailableBytes\"/\n" +
+	"\x17serving_available_bytes\x18\v \x01(\x04R\x15servingAvailableBytes\x124\n" +
+	"\x16is_absence_unconfirmed\x18\x14 \x01(\bR\x14isAbsenceUnconfirmed\"/\n" +
 	"\x12RestartNodeRequest\x12\x19\n" +
 	"\bstart_id\x18\x01 \x01(\x06R\astartIdB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 

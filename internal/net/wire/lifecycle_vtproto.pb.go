@@ -165,6 +165,7 @@ func (m *NodeAssessment) CloneVT() *NodeAssessment {
 	r.UnsettledRangeCount = m.UnsettledRangeCount
 	r.ServingNodeCount = m.ServingNodeCount
 	r.ServingAvailableBytes = m.ServingAvailableBytes
+	r.IsAbsenceUnconfirmed = m.IsAbsenceUnconfirmed
 	if rhs := m.AbsentAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -520,6 +521,18 @@ func (m *NodeAssessment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAbsenceUnconfirmed {
+		i--
+		if m.IsAbsenceUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ServingAvailableBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServingAvailableBytes))
 		i--
@@ -775,6 +788,9 @@ func (m *NodeAssessment) SizeVT() (n int) {
 	}
 	if m.ServingAvailableBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServingAvailableBytes))
+	}
+	if m.IsAbsenceUnconfirmed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1645,6 +1661,26 @@ func (m *NodeAssessment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAbsenceUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAbsenceUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
