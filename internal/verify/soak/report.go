@@ -19,7 +19,7 @@ type Category string
 
 // The categories of findings.
 const (
-	// Safety is an incorrect result, a damaged filesystem, a crash or a call that never returns.
+	// Safety is an incorrect or undecided result, a damaged filesystem, a crash or a call that never returns.
 	Safety Category = "safety"
 	// Availability is a call that failed or stalled although the cluster could serve it.
 	Availability Category = "availability"

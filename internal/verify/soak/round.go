@@ -108,11 +108,9 @@ func (r *round) newClients(count int) []*client {
 	return clients
 }
 
-// addViolation records err unless it is nil.
+// addViolation records err unless it is nil. A history.ErrUndecided counts too, because its history may hide a violation.
 func (r *round) addViolation(err error) {
-	if errors.Is(err, history.ErrUndecided) {
-		r.run.addFinding(Availability, fmt.Errorf("%s: %w", r.directory, err))
-	} else if err != nil && !r.hasViolation.Swap(true) {
+	if err != nil && !r.hasViolation.Swap(true) {
 		r.run.addFinding(Safety, fmt.Errorf("%s: %w", r.directory, err))
 	}
 }

@@ -15,11 +15,16 @@ func TestSeedsPassAndReplay(t *testing.T) {
 	binary, err := Build(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	summaries := map[uint64]string{}
+	var undecidedSeeds []uint64
 	binary.RunSeeds(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result Result) bool {
 		summaries[result.Seed] = result.Summary
+		if result.IsUndecided {
+			undecidedSeeds = append(undecidedSeeds, result.Seed)
+		}
 		return assert.Empty(t, result.Failure, "replay it with: make replay SEED=%d\n%s", result.Seed, result.Output)
 	})
 	require.Len(t, summaries, seedCount)
+	require.NoError(t, CheckUndecidedSeeds(undecidedSeeds, seedCount))
 
 	// Printing the log changes the timing and the addresses of the process, and must change nothing else.
 	for seed := uint64(1); seed <= replayCount; seed++ {
@@ -27,6 +32,13 @@ func TestSeedsPassAndReplay(t *testing.T) {
 		require.NotEqual(t, summaries[seed], summaries[seed+1])
 		require.Equal(t, summaries[seed], binary.RunSeed(t.Context(), seed, "-log").Summary, "seed %d", seed)
 	}
+}
+
+func TestUndecidedSeedsFailARunPastTheLimit(t *testing.T) {
+	require.NoError(t, CheckUndecidedSeeds([]uint64{7}, 40))
+	require.ErrorContains(t, CheckUndecidedSeeds([]uint64{7, 9}, 40), "2 of 40 seeds had an undecided history, and the limit is 1: [7 9]")
+	require.NoError(t, CheckUndecidedSeeds(make([]uint64, 11), 5000))
+	require.Error(t, CheckUndecidedSeeds(make([]uint64, 12), 5000))
 }
 
 func TestEveryPlantedBugApplies(t *testing.T) {

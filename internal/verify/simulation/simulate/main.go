@@ -65,14 +65,15 @@ func runCommand() error {
 }
 
 func runSeeds(ctx context.Context, binary runner.Binary) error {
-	var runCount, failureCount, undecidedCount int
+	var runCount, failureCount int
+	var undecidedSeeds []uint64
 	var cpuTime time.Duration
 	startTime := time.Now()
 	binary.RunSeeds(ctx, *firstSeed, *seedCount, *processCount, func(result runner.Result) bool {
 		runCount++
 		cpuTime += result.CPUTime
 		if result.IsUndecided {
-			undecidedCount++
+			undecidedSeeds = append(undecidedSeeds, result.Seed)
 		}
 		if *isVerbose {
 			fmt.Printf("seed %d took %.2f s: %s\n", result.Seed, result.CPUTime.Seconds(), result.Summary)
@@ -84,12 +85,14 @@ func runSeeds(ctx context.Context, binary runner.Binary) error {
 		return failureCount < *maxFailureCount && (*timeLimit == 0 || time.Since(startTime) < *timeLimit)
 	})
 	fmt.Printf("ran %d seeds from %d in %.0f s, with %.2f s of CPU time each; %d had an undecided history\n",
-		runCount, *firstSeed, time.Since(startTime).Seconds(), cpuTime.Seconds()/float64(max(runCount, 1)), undecidedCount)
+		runCount, *firstSeed, time.Since(startTime).Seconds(), cpuTime.Seconds()/float64(max(runCount, 1)), len(undecidedSeeds))
 	switch {
 	case *expectsFailure && failureCount == 0:
 		return errors.New("no seed failed, but -expect-failure is set")
 	case !*expectsFailure && failureCount > 0:
 		return fmt.Errorf("%d seeds failed; replay one with: make replay SEED=number", failureCount)
+	case !*expectsFailure:
+		return errors.Join(runner.CheckUndecidedSeeds(undecidedSeeds, runCount), ctx.Err())
 	}
 	return ctx.Err()
 }
