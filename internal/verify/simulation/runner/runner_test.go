@@ -47,7 +47,10 @@ func TestEveryPlantedBugApplies(t *testing.T) {
 	paths, err := filepath.Glob("../testdata/bugs/*.patch")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
-	for _, path := range paths {
+	// Every build with a planted bug has these patches too.
+	commonPaths, err := filepath.Glob("patches/*.patch")
+	require.NoError(t, err)
+	for _, path := range append(paths, commonPaths...) {
 		patch, err := os.ReadFile(path)
 		require.NoError(t, err)
 		assert.NoError(t, applyPatch(string(patch), directories, map[string]string{}), path)
