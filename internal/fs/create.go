@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -37,7 +39,7 @@ func (f *FileSystem) MakeNode(ctx context.Context, credentials Credentials, pare
 		template.mode |= syscall.S_IFREG
 	case syscall.S_IFREG, syscall.S_IFIFO, syscall.S_IFSOCK:
 	case syscall.S_IFCHR, syscall.S_IFBLK:
-		if !credentials.isSuperuser() {
+		if !credentials.isCapable(unix.CAP_MKNOD, CapabilityScope{}) {
 			return nil, fmt.Errorf("user %d may not create a device: %w", credentials.UserID, syscall.EPERM)
 		}
 		template.device = device
@@ -115,7 +117,7 @@ func (a *attempt) addInode(credentials Credentials, directory, template accessRe
 		access.groupID = directory.groupID
 		if access.isDirectory() {
 			access.mode |= syscall.S_ISGID
-		} else if access.getPrivilegeBits()&syscall.S_ISGID != 0 && !credentials.maySetGroupIDBit(access.groupID) {
+		} else if access.getPrivilegeBits()&syscall.S_ISGID != 0 && !credentials.maySetGroupIDBit(directory) {
 			access.mode &^= syscall.S_ISGID
 		}
 	}

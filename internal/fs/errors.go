@@ -10,9 +10,9 @@ import (
 )
 
 var (
-	// ErrNotRegular reports that Create found a symbolic link or a special file
-	// under the name. The caller resolves the name again.
-	ErrNotRegular = fmt.Errorf("the name belongs to a symbolic link or a special file: %w", syscall.ESTALE)
+	// ErrLookupRequired reports that Create found the name taken by something that it
+	// cannot open, such as a symbolic link or a special file. The caller resolves the name again.
+	ErrLookupRequired = fmt.Errorf("the name was taken since its lookup: %w", syscall.ESTALE)
 	// ErrSessionExpired reports a call that depends on a lock of an expired session.
 	ErrSessionExpired = fmt.Errorf("the client's session expired, and the file's locks were released: %w", syscall.EIO)
 )

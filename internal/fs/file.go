@@ -154,7 +154,7 @@ func (file *File) write(ctx context.Context, credentials Credentials, request co
 	}
 	fenceIndex := len(request.Operations)
 	if request.Length > 0 {
-		request.Operations = append(request.Operations, file.buildWriteOperations(credentials)...)
+		request.Operations = append(request.Operations, file.buildWriteOperations(credentials.clearsPrivilegeBits())...)
 	} else if err := file.checkFence(ctx); err != nil {
 		return 0, err
 	}
@@ -167,12 +167,12 @@ func (file *File) write(ctx context.Context, credentials Credentials, request co
 
 // buildWriteOperations returns what commits with every change of the file's
 // bytes. Only the first operation can have a condition: the lock holder's fence.
-func (file *File) buildWriteOperations(credentials Credentials) []*wire.Operation {
+func (file *File) buildWriteOperations(clearsPrivilegeBits bool) []*wire.Operation {
 	var operations []*wire.Operation
 	if sessionID := file.getLockSession(); sessionID != 0 {
 		operations = append(operations, kvclient.Check(file.GetInode(), schema.PinKey(sessionID), kvclient.Exists()))
 	}
-	if !credentials.isSuperuser() {
+	if clearsPrivilegeBits {
 		clearBits := kvclient.Update(file.GetInode(), schema.AccessKey(), kvclient.SetField(schema.AccessFieldPrivilegeBits, 0))
 		operations = append(operations, clearBits.WithGuards(kvclient.FieldAtLeast(schema.AccessFieldPrivilegeBits, 1)))
 	}
@@ -211,7 +211,7 @@ func (file *File) Allocate(ctx context.Context, credentials Credentials, mode ui
 		changes = append(changes, kvclient.RaiseField(wire.ExtentFieldLength, offset+length))
 	}
 	operations := []*wire.Operation{buildStatUpdate(inode, changes...).WithConditions(kvclient.FieldAtLeast(schema.StatFieldLinkCount, 0))}
-	operations = append(operations, file.buildWriteOperations(credentials)...)
+	operations = append(operations, file.buildWriteOperations(credentials.clearsPrivilegeBits())...)
 	if action != 0 {
 		operations = append(operations, content.BuildPunch(inode, offset, offset+length)...)
 	}

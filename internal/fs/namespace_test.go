@@ -142,7 +142,7 @@ func TestPathResolution(t *testing.T) {
 
 		assertErrno(t, syscall.ELOOP, getOpenError(client.OpenPath(ctx, superuser, "dangling", syscall.O_CREAT|syscall.O_NOFOLLOW, 0)))
 		assertErrno(t, syscall.EEXIST, getOpenError(client.OpenPath(ctx, superuser, "dangling", syscall.O_CREAT|syscall.O_EXCL, 0)))
-		assert.ErrorIs(t, getOpenError(client.Create(ctx, superuser, fs.RootInode, "dangling", syscall.O_RDWR, 0)), fs.ErrNotRegular)
+		assert.ErrorIs(t, getOpenError(client.Create(ctx, superuser, fs.RootInode, "dangling", syscall.O_RDWR, 0)), fs.ErrLookupRequired)
 		assert.Equal(t, client.writeFile("dangling", nil), client.statPath("/outer/created").Inode)
 
 		target, err := client.ReadSymlink(ctx, client.statPath("dangling").Inode)

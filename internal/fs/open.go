@@ -102,8 +102,17 @@ func checkOpen(credentials Credentials, access accessRecord, flags int) error {
 }
 
 // Create creates a regular file and opens it. Without O_EXCL in flags, it opens
-// an existing regular file as OpenFile does; see also ErrNotRegular.
+// an existing regular file as OpenFile does; see also ErrLookupRequired.
 func (f *FileSystem) Create(ctx context.Context, credentials Credentials, parent uint64, name string, flags int, mode uint32) (*File, *Attributes, error) {
+	return f.CreateOrOpen(ctx, credentials, parent, name, flags, mode, func(inode uint64) (*File, *Attributes, error) {
+		return f.OpenFile(ctx, credentials, inode, flags)
+	})
+}
+
+// CreateOrOpen is Create that opens an existing regular file with openExisting.
+func (f *FileSystem) CreateOrOpen(ctx context.Context, credentials Credentials, parent uint64, name string, flags int, mode uint32,
+	openExisting func(inode uint64) (*File, *Attributes, error),
+) (*File, *Attributes, error) {
 	template, err := f.allocateFile(ctx, parent, mode)
 	if err != nil {
 		return nil, nil, err
@@ -118,10 +127,10 @@ func (f *FileSystem) Create(ctx context.Context, credentials Credentials, parent
 		case existing.isDirectory():
 			return nil, nil, newEntryError(parent, name, syscall.EISDIR)
 		case existing.Type != syscall.S_IFREG:
-			return nil, nil, ErrNotRegular
+			return nil, nil, ErrLookupRequired
 		}
-		file, attributes, err = f.OpenFile(ctx, credentials, existing.Inode, flags)
-		if !errors.Is(err, syscall.ESTALE) || restartCount == maxRestartCount {
+		file, attributes, err = openExisting(existing.Inode)
+		if !errors.Is(err, syscall.ESTALE) || errors.Is(err, ErrLookupRequired) || restartCount == maxRestartCount {
 			return file, attributes, err
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"os"
 	"slices"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Credentials identifies the caller. The zero value is the superuser, who
@@ -15,6 +17,17 @@ type Credentials struct {
 	// ListGroups returns the supplementary groups, and may be nil. It is called
 	// only when they decide a check, because they can be costly to obtain.
 	ListGroups func() []uint32
+	// HasCapability reports whether the caller has a CAP_* capability in scope. It too is called
+	// only when it decides a check. If it is nil, user 0 has every capability and other users have none.
+	HasCapability func(capability int, scope CapabilityScope) bool
+}
+
+// CapabilityScope holds the IDs that a caller's user namespace must map for a capability
+// in it to count. The zero value requires the capability outside any user namespace.
+type CapabilityScope struct{ UserID, GroupID *uint32 }
+
+func (r accessRecord) getScope() CapabilityScope {
+	return CapabilityScope{UserID: new(r.userID), GroupID: new(r.groupID)}
 }
 
 // GetProcessCredentials returns the effective IDs and the groups of this process.
@@ -38,26 +51,49 @@ const (
 	MayRead
 )
 
-func (c Credentials) isSuperuser() bool { return c.UserID == 0 }
+func (c Credentials) isCapable(capability int, scope CapabilityScope) bool {
+	if c.HasCapability == nil {
+		return c.UserID == 0
+	}
+	return c.HasCapability(capability, scope)
+}
+
+// clearsPrivilegeBits reports whether the caller's writes clear set-user-ID and set-group-ID.
+func (c Credentials) clearsPrivilegeBits() bool {
+	return !c.isCapable(unix.CAP_FSETID, CapabilityScope{})
+}
+
+func (c Credentials) isAdministrator() bool {
+	return c.isCapable(unix.CAP_SYS_ADMIN, CapabilityScope{})
+}
 
 func (c Credentials) isMember(groupID uint32) bool {
 	return c.GroupID == groupID || c.ListGroups != nil && slices.Contains(c.ListGroups(), groupID)
 }
 
 func (c Credentials) actsAsOwner(access accessRecord) bool {
-	return c.isSuperuser() || c.UserID == access.userID
+	return c.UserID == access.userID || c.isCapable(unix.CAP_FOWNER, CapabilityScope{UserID: new(access.userID)})
 }
 
-// maySetGroupIDBit reports whether the caller may leave set-group-ID on a file of groupID.
-func (c Credentials) maySetGroupIDBit(groupID uint32) bool {
-	return c.isSuperuser() || c.isMember(groupID)
+// maySetGroupIDBit reports whether the caller may leave set-group-ID on a file with the group of access.
+func (c Credentials) maySetGroupIDBit(access accessRecord) bool {
+	return c.isMember(access.groupID) || c.isCapable(unix.CAP_FSETID, access.getScope())
 }
 
 func (c Credentials) hasPermission(access accessRecord, mask uint32) bool {
 	const anyExecuteBit = 0o111
-	if c.isSuperuser() {
-		return mask&MayExecute == 0 || access.isDirectory() || access.mode&anyExecuteBit != 0
+	executesFile := mask&MayExecute != 0 && !access.isDirectory()
+	switch {
+	case c.isPermittedByMode(access, mask):
+		return true
+	case executesFile && access.mode&anyExecuteBit == 0:
+		return false
 	}
+	return c.isCapable(unix.CAP_DAC_OVERRIDE, access.getScope()) ||
+		mask&MayWrite == 0 && !executesFile && c.isCapable(unix.CAP_DAC_READ_SEARCH, access.getScope())
+}
+
+func (c Credentials) isPermittedByMode(access accessRecord, mask uint32) bool {
 	if c.UserID == access.userID {
 		return (access.mode>>6)&mask == mask
 	}
@@ -80,10 +116,22 @@ func (c Credentials) checkOwner(access accessRecord) error {
 	if c.actsAsOwner(access) {
 		return nil
 	}
-	return fmt.Errorf("user %d does not own inode %#x: %w", c.UserID, access.inode, syscall.EPERM)
+	return c.newOwnerError(access)
 }
 
-// isRestrictedIn reports whether the sticky bit of directory limits the caller to the entries that it owns.
+// isRestrictedIn reports whether the sticky bit of directory makes checkStickyOwner apply to its entries.
 func (c Credentials) isRestrictedIn(directory accessRecord) bool {
-	return directory.mode&syscall.S_ISVTX != 0 && !c.actsAsOwner(directory)
+	return directory.mode&syscall.S_ISVTX != 0 && c.UserID != directory.userID
+}
+
+// checkStickyOwner is checkOwner for a removal from a sticky directory, where CAP_FOWNER must cover the group too.
+func (c Credentials) checkStickyOwner(access accessRecord) error {
+	if c.UserID == access.userID || c.isCapable(unix.CAP_FOWNER, access.getScope()) {
+		return nil
+	}
+	return c.newOwnerError(access)
+}
+
+func (c Credentials) newOwnerError(access accessRecord) error {
+	return fmt.Errorf("user %d does not own inode %#x: %w", c.UserID, access.inode, syscall.EPERM)
 }

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -25,6 +27,8 @@ type AttributeChanges struct {
 	// SetsAccessTimeToNow and SetsModifyTimeToNow use the commit timestamp, and override the fields above.
 	SetsAccessTimeToNow bool
 	SetsModifyTimeToNow bool
+	// ClearsPrivilegeBits has the effect of chown(2) with both IDs -1. UserID and GroupID imply it.
+	ClearsPrivilegeBits bool
 	// File makes a change of Size depend on how File was opened, as in
 	// ftruncate(2), instead of on the inode's permissions.
 	File *File
@@ -49,7 +53,7 @@ func (f *FileSystem) SetAttributes(ctx context.Context, credentials Credentials,
 			if err := a.truncateFile(credentials, access, *changes.Size, changes.File); err != nil {
 				return err
 			}
-			if !credentials.isSuperuser() {
+			if access.getPrivilegeBits() != 0 && credentials.clearsPrivilegeBits() {
 				access.mode &^= access.getPrivilegeBits()
 			}
 		}
@@ -97,31 +101,31 @@ func (a *attempt) truncateFile(credentials Credentials, access accessRecord, siz
 }
 
 func (c *AttributeChanges) applyOwner(credentials Credentials, access accessRecord) (accessRecord, error) {
-	if c.UserID == nil && c.GroupID == nil {
+	setsID := c.UserID != nil || c.GroupID != nil
+	if !setsID && !c.ClearsPrivilegeBits {
 		return access, nil
 	}
-	if err := credentials.checkOwner(access); err != nil {
-		return access, err
+	changed := access
+	if c.UserID != nil {
+		changed.userID = *c.UserID
 	}
-	if !access.isDirectory() {
-		access.mode &^= access.getPrivilegeBits()
-		if access.mode&syscall.S_ISGID != 0 && !credentials.maySetGroupIDBit(access.groupID) {
-			access.mode &^= syscall.S_ISGID
-		}
+	if c.GroupID != nil {
+		changed.groupID = *c.GroupID
 	}
-	if c.UserID != nil && *c.UserID != access.userID {
-		if !credentials.isSuperuser() {
-			return access, fmt.Errorf("user %d may not give inode %#x to user %d: %w", credentials.UserID, access.inode, *c.UserID, syscall.EPERM)
-		}
-		access.userID = *c.UserID
+	isUnprivileged := credentials.UserID == access.userID && changed.userID == access.userID &&
+		(changed.groupID == access.groupID || credentials.isMember(changed.groupID))
+	if setsID && !isUnprivileged && !credentials.isCapable(unix.CAP_CHOWN, access.getScope()) {
+		return access, fmt.Errorf("user %d may not give inode %#x of user %d to user %d and group %d: %w",
+			credentials.UserID, access.inode, access.userID, changed.userID, changed.groupID, syscall.EPERM)
 	}
-	if c.GroupID != nil && *c.GroupID != access.groupID {
-		if !credentials.isSuperuser() && !credentials.isMember(*c.GroupID) {
-			return access, fmt.Errorf("user %d is not a member of group %d: %w", credentials.UserID, *c.GroupID, syscall.EPERM)
-		}
-		access.groupID = *c.GroupID
+	changed.mode &^= access.getPrivilegeBits()
+	if !access.isDirectory() && changed.mode&syscall.S_ISGID != 0 && !credentials.maySetGroupIDBit(access) {
+		changed.mode &^= syscall.S_ISGID
 	}
-	return access, nil
+	if changed.mode != access.mode {
+		return changed, credentials.checkOwner(access)
+	}
+	return changed, nil
 }
 
 func (c *AttributeChanges) applyMode(credentials Credentials, access accessRecord) (accessRecord, error) {
@@ -135,7 +139,7 @@ func (c *AttributeChanges) applyMode(credentials Credentials, access accessRecor
 		return access, err
 	}
 	access.mode = access.getType() | *c.Mode&permissionMask
-	if access.mode&syscall.S_ISGID != 0 && !credentials.maySetGroupIDBit(access.groupID) {
+	if access.mode&syscall.S_ISGID != 0 && !credentials.maySetGroupIDBit(access) {
 		access.mode &^= syscall.S_ISGID
 	}
 	return access, nil

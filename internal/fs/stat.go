@@ -66,6 +66,19 @@ func (f *FileSystem) readWithAccess(ctx context.Context, inode uint64, reads ...
 	return decodeAccess(inode, value), results, nil
 }
 
+// RefreshPermissions returns previous with the current mode and owner of its inode. See RepeatLookup.
+func (f *FileSystem) RefreshPermissions(ctx context.Context, previous *Attributes) (*Attributes, error) {
+	var leased [1]*wire.Value
+	if f.kv.GetLeased(previous.Inode, leased[:], schema.AccessKey()) && leased[0] != nil {
+		return previous.withAccess(decodeAccess(previous.Inode, leased[0])), nil
+	}
+	access, _, err := f.readWithAccess(ctx, previous.Inode)
+	if err != nil {
+		return nil, err
+	}
+	return previous.withAccess(access), nil
+}
+
 // CheckAccess fails with EACCES unless the caller has every permission in mask.
 func (f *FileSystem) CheckAccess(ctx context.Context, credentials Credentials, inode uint64, mask uint32) error {
 	access, _, err := f.readWithAccess(ctx, inode)

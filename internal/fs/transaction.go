@@ -19,6 +19,8 @@ type Transaction struct {
 	file        *File
 	credentials Credentials
 	content     *content.Transaction
+	// clearsPrivilegeBits is decided at the start, after which the caller of Begin may be gone.
+	clearsPrivilegeBits bool
 	// ownsFile reports that the transaction closes file when it ends.
 	ownsFile bool
 	// destination is nil unless file is unnamed and gets a name at Commit.
@@ -46,7 +48,10 @@ func (file *File) Begin(_ context.Context, credentials Credentials) (*Transactio
 }
 
 func (file *File) newTransaction(credentials Credentials) *Transaction {
-	return &Transaction{file: file, credentials: credentials, content: file.fileSystem.content.Begin(file.GetInode()), lowestSize: -1}
+	return &Transaction{
+		file: file, credentials: credentials, clearsPrivilegeBits: credentials.clearsPrivilegeBits(),
+		content: file.fileSystem.content.Begin(file.GetInode()), lowestSize: -1,
+	}
 }
 
 // BeginWrite starts a transaction on the file at path. If there is none, a file
@@ -101,11 +106,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return err
 	}
 	// A new file keeps the set-user-ID and set-group-ID bits that its creator chose.
-	credentials := t.credentials
-	if t.destination != nil {
-		credentials = Credentials{}
-	}
-	result, err := t.content.Commit(ctx, t.file.buildWriteOperations(credentials)...)
+	result, err := t.content.Commit(ctx, t.file.buildWriteOperations(t.clearsPrivilegeBits && t.destination == nil)...)
 	if err == nil && result == nil {
 		err = t.file.checkFence(ctx)
 	}

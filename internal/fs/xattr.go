@@ -48,10 +48,10 @@ func (c Credentials) checkXattrPermission(access accessRecord, name string, mask
 	var isAllowed bool
 	switch {
 	case strings.HasPrefix(name, trustedXattrPrefix):
-		isAllowed = c.isSuperuser()
+		isAllowed = c.isAdministrator()
 	case strings.HasPrefix(name, securityXattrPrefix):
-		isAllowed = c.isSuperuser() || mask == MayRead
-	case access.isDirectory() && mask == MayWrite && c.isRestrictedIn(access):
+		isAllowed = c.isAdministrator() || mask == MayRead
+	case access.isDirectory() && mask == MayWrite && c.isRestrictedIn(access) && !c.actsAsOwner(access):
 	case access.isDirectory() || access.getType() == syscall.S_IFREG:
 		return c.checkPermission(access, mask)
 	}
@@ -105,7 +105,7 @@ func (f *FileSystem) ListXattrs(ctx context.Context, credentials Credentials, in
 	var names []string
 	err := f.kv.VisitPrefix(ctx, inode, schema.XattrPrefix(), func(rows []*wire.Row) error {
 		for _, row := range rows {
-			if name := schema.ParseName(row.Key); credentials.isSuperuser() || !strings.HasPrefix(name, trustedXattrPrefix) {
+			if name := schema.ParseName(row.Key); credentials.isAdministrator() || !strings.HasPrefix(name, trustedXattrPrefix) {
 				names = append(names, name)
 			}
 		}

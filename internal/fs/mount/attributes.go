@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -22,10 +23,11 @@ const (
 func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
 		attributes, err := s.readAttributes(ctx, input.Pid, target, input.Flags())
-		if err == nil {
-			fillAttributes(&out.Attr, target, attributes)
+		if err != nil {
+			return err
 		}
-		return err
+		fillAttributes(&out.Attr, target, attributes)
+		return s.syncPermissions(ctx, &input.InHeader, target)
 	})
 }
 
@@ -54,7 +56,7 @@ func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOu
 			RdevMajor: unix.Major(uint64(basic.Rdev)),
 			RdevMinor: unix.Minor(uint64(basic.Rdev)),
 		}
-		return nil
+		return s.syncPermissions(ctx, &input.InHeader, target)
 	})
 }
 
@@ -65,6 +67,7 @@ func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.Att
 		}
 		attributes, err := s.changeAttributes(ctx, input, target)
 		if err == nil {
+			target.permissions.recordReply(attributes, input.Valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0)
 			fillAttributes(&out.Attr, target, attributes)
 		}
 		return err
@@ -81,13 +84,20 @@ func (s *server) changeAttributes(ctx context.Context, input *fuse.SetAttrIn, ta
 			changes.File = handle.file
 		}
 	}
-	return s.fileSystem.SetAttributes(ctx, getCredentials(&input.InHeader), target.inode, changes)
+	attributes, err := s.fileSystem.SetAttributes(ctx, getOwnerCredentials(input, target), target.inode, changes)
+	if input.Valid == 0 && errors.Is(err, unix.EPERM) {
+		// An empty request also precedes fallocate and copy_file_range, which need no ownership and clear the bits themselves.
+		return s.fileSystem.GetAttributes(ctx, target.inode)
+	}
+	return attributes, err
 }
 
 func decodeChanges(input *fuse.SetAttrIn) fs.AttributeChanges {
 	changes := fs.AttributeChanges{
 		SetsAccessTimeToNow: input.Valid&fuse.FATTR_ATIME_NOW != 0,
 		SetsModifyTimeToNow: input.Valid&fuse.FATTR_MTIME_NOW != 0,
+		// chown with both IDs -1 sends an empty request.
+		ClearsPrivilegeBits: input.Valid == 0,
 	}
 	if mode, isSet := input.GetMode(); isSet {
 		changes.Mode = &mode
@@ -108,12 +118,6 @@ func decodeChanges(input *fuse.SetAttrIn) fs.AttributeChanges {
 		changes.ModifyTime = &modifyTime
 	}
 	return changes
-}
-
-func (s *server) Access(_ <-chan struct{}, input *fuse.AccessIn) fuse.Status {
-	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		return s.fileSystem.CheckAccess(ctx, getCredentials(&input.InHeader), target.inode, input.Mask)
-	})
 }
 
 func (s *server) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
@@ -143,6 +147,7 @@ func fillEntry(out *fuse.EntryOut, target *node, attributes *fs.Attributes) {
 // fillAttributes fills every reply that reports attributes of target.
 func fillAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
 	target.recordSize(attributes.Size)
+	target.permissions.recordReply(attributes, false)
 	if attributes.IsDirectory() {
 		target.directoryAttributes.Store(attributes)
 	}

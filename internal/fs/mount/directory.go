@@ -12,7 +12,7 @@ func (s *server) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOu
 		return fuse.OK
 	}
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		directory, err := s.fileSystem.OpenDirectory(ctx, getCredentials(&input.InHeader), target.inode)
+		directory, err := s.fileSystem.OpenDirectory(ctx, getOpenCredentials(&input.InHeader, target), target.inode)
 		if err == nil {
 			out.Fh = s.directories.add(directory)
 		}

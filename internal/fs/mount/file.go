@@ -31,11 +31,12 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 		return fuse.OK
 	}
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		flags := int(input.Flags &^ kernelExecuteFlag)
+		// The kernel has checked O_NOATIME, which has no other effect.
+		flags := int(input.Flags &^ (kernelExecuteFlag | unix.O_NOATIME))
 		if input.Flags&kernelExecuteFlag != 0 {
 			flags |= fs.OpenForExecution
 		}
-		file, _, err := s.fileSystem.OpenFile(ctx, getCredentials(&input.InHeader), target.inode, flags)
+		file, _, err := s.fileSystem.OpenFile(ctx, getOpenCredentials(&input.InHeader, target), target.inode, flags)
 		if err == nil {
 			s.addFile(out, target, file, input.Flags)
 		}
@@ -43,11 +44,13 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 	})
 }
 
-// Create can find the name taken since the kernel's lookup. fs then opens a
-// regular file, and returns ESTALE for anything else, on which the kernel starts over.
+// Create can find the name taken since the kernel's lookup. See openCreatedElsewhere.
 func (s *server) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, parent *node) error {
-		file, attributes, err := s.fileSystem.Create(ctx, getCredentials(&input.InHeader), parent.inode, name, int(input.Flags), input.Mode)
+		file, attributes, err := s.fileSystem.CreateOrOpen(ctx, getCredentials(&input.InHeader), parent.inode, name, int(input.Flags), input.Mode,
+			func(inode uint64) (*fs.File, *fs.Attributes, error) {
+				return s.openCreatedElsewhere(ctx, input, parent, inode)
+			})
 		if err == nil {
 			parent.recordChange()
 			s.addCreatedFile(out, nodeName{parent.id, name}, file, attributes, input.Flags)

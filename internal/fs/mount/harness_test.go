@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -207,12 +206,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 // runAsUser runs function on a thread with the filesystem credentials of a user.
 func runAsUser(t *testing.T, userID int, groupIDs []int, function func()) {
 	runConcurrently(1, func(int) {
-		runtime.LockOSThread() // The thread ends with the goroutine.
-		require.NoError(t, unix.Setgroups(groupIDs))
-		for _, number := range []uintptr{unix.SYS_SETRESGID, unix.SYS_SETRESUID} {
-			_, _, errno := unix.RawSyscall(number, uintptr(userID), uintptr(userID), uintptr(userID))
-			require.Zero(t, errno)
-		}
+		identity{UserID: userID, GroupIDs: groupIDs}.assume(t)
 		function()
 	})
 }

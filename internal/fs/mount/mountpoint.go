@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"time"
 
 	"github.com/moby/sys/mountinfo"
@@ -87,8 +86,7 @@ func prepareMountPoint(path string, logger *slog.Logger) (string, error) {
 // isStale reports whether the process that served the mount on mountPoint has ended.
 func isStale(mountPoint string) bool {
 	result := make(chan error, 1)
-	// go-fuse answers for this name by itself, so a live mount responds also while its cluster is down.
-	go func() { result <- unix.Access(filepath.Join(mountPoint, pollProbeName), unix.F_OK) }()
+	go func() { result <- unix.Access(mountPoint, unix.X_OK) }()
 	select {
 	case err := <-result:
 		return errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
@@ -109,7 +107,7 @@ func attach(mountPoint, subtype string, flags Flags) (int, error) {
 	if err != nil {
 		return 0, fmt.Errorf("open %s (a container needs --device %[1]s): %w", fuseDevicePath, err)
 	}
-	options := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,max_read=%d,allow_other",
+	options := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,max_read=%d,default_permissions,allow_other",
 		descriptor, unix.S_IFDIR, os.Geteuid(), os.Getegid(), maxRequestLength)
 	flagBits, _ := flags.encode()
 	if err := unix.Mount(subtype, mountPoint, "fuse."+subtype, flagBits, options); err != nil {
@@ -129,7 +127,7 @@ func attachWithHelper(mountPoint, subtype string, flags Flags) (int, error) {
 	defer unix.Close(sockets[0])
 	helperSocket := os.NewFile(uintptr(sockets[1]), mountHelper)
 	_, flagOptions := flags.encode()
-	options := fmt.Sprintf("fsname=%s,subtype=%s,max_read=%d,%s", subtype, subtype, maxRequestLength, flagOptions)
+	options := fmt.Sprintf("fsname=%s,subtype=%s,max_read=%d,default_permissions,%s", subtype, subtype, maxRequestLength, flagOptions)
 	command := exec.Command(mountHelper, "-o", options, "--", mountPoint)
 	command.Env = []string{"_FUSE_COMMFD=3"}
 	command.ExtraFiles = []*os.File{helperSocket}

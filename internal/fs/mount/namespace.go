@@ -2,9 +2,6 @@ package mount
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"os"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -19,9 +16,9 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 		var previous *fs.Attributes
 		bound := s.nodes.findBinding(nodeName{parent.id, name})
 		if bound != nil {
-			previous = bound.directoryAttributes.Load()
+			previous = bound.findChangingDirectory()
 		}
-		attributes, err := s.fileSystem.RepeatLookup(ctx, getCredentials(header), parent.inode, name, previous)
+		attributes, err := s.fileSystem.RepeatLookup(ctx, superuserCredentials, parent.inode, name, previous)
 		if err != nil {
 			return err
 		}
@@ -39,37 +36,19 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 			if bound != nil {
 				s.prefetchChangedNames(ctx, header.Pid, bound, name)
 			}
-		case unix.S_IFIFO:
-			if err := s.checkFIFOAccess(ctx, header, attributes.Inode); err != nil {
-				return err
-			}
 		}
-		fillEntry(out, s.nodes.lookUp(nodeName{parent.id, name}, attributes.Inode, attributes.IsRegular(), appenderThreadID), attributes)
-		return nil
+		found := s.nodes.lookUp(nodeName{parent.id, name}, attributes.Inode, attributes.IsRegular(), appenderThreadID)
+		fillEntry(out, found, attributes)
+		if err = s.syncPermissions(ctx, header, found); err != nil {
+			s.nodes.forget(found.id, 1)
+		}
+		return err
 	})
 }
 
 func (s *server) isOpeningForAppend(threadID uint32) bool {
 	flags, isOpening := s.inspector.GetOpenFlags(threadID)
 	return isOpening && flags&unix.O_APPEND != 0
-}
-
-// checkFIFOAccess checks the permissions of a FIFO if its lookup is part of an
-// open, which the kernel performs without a further request or check.
-func (s *server) checkFIFOAccess(ctx context.Context, header *fuse.InHeader, inode uint64) error {
-	const exclusiveFlags = unix.O_CREAT | unix.O_EXCL
-	flags, isOpening := s.inspector.GetOpenFlags(header.Pid)
-	if !isOpening || flags&(unix.O_PATH|unix.O_DIRECTORY) != 0 || flags&exclusiveFlags == exclusiveFlags {
-		return nil
-	}
-	var mask uint32
-	if flags&unix.O_ACCMODE != unix.O_WRONLY {
-		mask |= fs.MayRead
-	}
-	if flags&unix.O_ACCMODE != unix.O_RDONLY {
-		mask |= fs.MayWrite
-	}
-	return s.fileSystem.CheckAccess(ctx, getCredentials(header), inode, mask)
 }
 
 func (s *server) Forget(nodeID, lookupCount uint64) {
@@ -117,34 +96,12 @@ func (s *server) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *f
 		if source == nil {
 			return syscall.ESTALE
 		}
-		if err := s.checkLinkSource(ctx, credentials, source.inode); err != nil {
-			return err
-		}
 		attributes, err := s.fileSystem.Link(ctx, credentials, source.inode, parent.inode, name)
 		if err == nil {
 			fillEntry(out, s.nodes.link(nodeName{parent.id, name}, source), attributes)
 		}
 		return err
 	})
-}
-
-// checkLinkSource applies the part of fs.protected_hardlinks that the kernel skips
-// on this mount: a user may link another's file only with read and write permission.
-func (s *server) checkLinkSource(ctx context.Context, credentials fs.Credentials, inode uint64) error {
-	if credentials.UserID == 0 {
-		return nil
-	}
-	attributes, err := s.fileSystem.GetAttributes(ctx, inode)
-	if err != nil || attributes.UserID == credentials.UserID {
-		return err
-	}
-	if setting, _ := os.ReadFile("/proc/sys/fs/protected_hardlinks"); string(setting) == "0\n" {
-		return nil
-	}
-	if err := s.fileSystem.CheckAccess(ctx, credentials, inode, fs.MayRead|fs.MayWrite); !errors.Is(err, syscall.EACCES) {
-		return err
-	}
-	return fmt.Errorf("user %d may not link inode %#x of user %d: %w", credentials.UserID, inode, attributes.UserID, syscall.EPERM)
 }
 
 func (s *server) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {

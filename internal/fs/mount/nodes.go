@@ -39,6 +39,7 @@ type node struct {
 	hasAppenders atomic.Bool
 	// directoryAttributes holds the attributes of the last reply. It is nil unless the node is a directory.
 	directoryAttributes atomic.Pointer[fs.Attributes]
+	permissions         permissionState
 	sizeState
 	pages pageCache
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // callOwnMount opens target with flags and passes the descriptor to function.
-// The resulting requests are answered at once, GETATTR with attributes. A
+// The resulting requests are answered at once, GETATTR with attributes unless that is nil. A
 // failure is only logged: it leaves the kernel's cache uncorrected, which matters only if calls race.
 func (s *server) callOwnMount(target *node, flags int, attributes *fs.Attributes, function func(descriptor int) error) {
 	err := s.connection.runIsolated(func() error {

@@ -111,10 +111,11 @@ func (t *selfTest) makeCalls() error {
 }
 
 func (t *selfTest) getAttributes(nodeID uint64) fuse.Attr {
+	owner := fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}
 	if nodeID == fuse.FUSE_ROOT_ID {
-		return fuse.Attr{Ino: nodeID, Mode: unix.S_IFDIR | 0o700, Nlink: 2}
+		return fuse.Attr{Ino: nodeID, Owner: owner, Mode: unix.S_IFDIR | 0o700, Nlink: 2}
 	}
-	return fuse.Attr{Ino: nodeID, Mode: unix.S_IFREG | 0o600, Nlink: 1, Size: t.reportedSize.Load()}
+	return fuse.Attr{Ino: nodeID, Owner: owner, Mode: unix.S_IFREG | 0o600, Nlink: 1, Size: t.reportedSize.Load()}
 }
 
 func (t *selfTest) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {

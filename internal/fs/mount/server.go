@@ -156,12 +156,3 @@ func (s *server) countAndLog(counter *atomic.Uint64, message string, err error) 
 		s.logger.Warn(message, "count", count, "error", err)
 	}
 }
-
-func getCredentials(header *fuse.InHeader) fs.Credentials {
-	threadID := header.Pid
-	return fs.Credentials{
-		UserID:     header.Uid,
-		GroupID:    header.Gid,
-		ListGroups: func() []uint32 { return caller.ListGroups(threadID) },
-	}
-}

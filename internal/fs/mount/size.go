@@ -93,11 +93,17 @@ func (s *sizeState) recordRequest(threadID uint32) {
 
 // readAttributes returns the reply to a GETATTR or STATX request with getattrFlags.
 func (s *server) readAttributes(ctx context.Context, threadID uint32, target *node, getattrFlags uint32) (*fs.Attributes, error) {
-	if !target.isRegular {
+	ownAttributes, isOwnThread := s.ownThreads.Load(threadID)
+	switch fixed, _ := ownAttributes.(*fs.Attributes); {
+	case fixed != nil && target.id == fuse.FUSE_ROOT_ID:
+		return target.directoryAttributes.Load(), nil // openNode opens the root.
+	case target.directoryAttributes.Load() != nil:
+		return s.readDirectoryAttributes(ctx, threadID, target)
+	case fixed != nil && target.isRegular:
+		return fixed, nil
+	// A permission check can hold the inode lock, for which waitForUpdate waits.
+	case isOwnThread || !target.isRegular || target.lastUpdate.Load() != nil && s.inspector.IsCheckingPermission(threadID):
 		return s.fileSystem.GetAttributes(ctx, target.inode)
-	}
-	if attributes, isOwnThread := s.ownThreads.Load(threadID); isOwnThread {
-		return attributes.(*fs.Attributes), nil
 	}
 	// Of the calls on a file with direct I/O, only lseek names its handle.
 	if getattrFlags&fuse.FUSE_GETATTR_FH != 0 {
@@ -143,7 +149,7 @@ func (s *server) waitForUpdate(target *node) {
 	update.barrier.Do(func() {
 		s.background.Go(func() {
 			defer update.markApplied()
-			s.callOwnMount(target, unix.O_RDONLY, &fs.Attributes{}, func(descriptor int) error {
+			s.callOwnMount(target, unix.O_RDONLY, nil, func(descriptor int) error {
 				// SEEK_DATA takes the inode lock. Lseek answers ENXIO.
 				if _, err := unix.Seek(descriptor, 0, unix.SEEK_DATA); !errors.Is(err, unix.ENXIO) {
 					return err

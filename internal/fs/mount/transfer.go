@@ -70,7 +70,7 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 		offset := int64(input.Offset)
 		if input.WriteFlags&fuse.WRITE_CACHE != 0 {
 			// A store to a shared mapping cannot extend a file that another mount has truncated.
-			return handle.file.WriteWithinSize(ctx, getCredentials(&input.InHeader), data, offset)
+			return handle.file.WriteWithinSize(ctx, getWriteCredentials(input), data, offset)
 		}
 		handle.node.recordGrowth(offset + int64(len(data)))
 		if transaction := handle.transaction.Load(); transaction != nil {
@@ -104,7 +104,7 @@ func (s *server) writeDirectly(input *fuse.WriteIn, handle *fileHandle, data []b
 		} else {
 			discardPages(data)
 		}
-		if err := s.commitCall(&input.InHeader, handle, &call, request.Offset); err != nil {
+		if err := s.commitCall(input, handle, &call, request.Offset); err != nil {
 			return err
 		}
 		split = &splitCall{call: call, handleID: input.Fh, endOffset: request.Offset + call.Length}
@@ -113,15 +113,15 @@ func (s *server) writeDirectly(input *fuse.WriteIn, handle *fileHandle, data []b
 	return nil
 }
 
-func (s *server) commitCall(header *fuse.InHeader, handle *fileHandle, call *caller.Call, offset int64) error {
+func (s *server) commitCall(input *fuse.WriteIn, handle *fileHandle, call *caller.Call, offset int64) error {
 	ctx := s.beginRequest(call.Length)
-	defer s.endRequest(ctx, header)
+	defer s.endRequest(ctx, &input.InHeader)
 	if call.IsAppend {
 		// offset is the kernel's cached size, which another mount may have outdated.
-		_, err := handle.file.Append(ctx, getCredentials(header), call, call.Length)
+		_, err := handle.file.Append(ctx, getWriteCredentials(input), call, call.Length)
 		return err
 	}
-	return handle.file.Write(ctx, getCredentials(header), call, offset, call.Length)
+	return handle.file.Write(ctx, getWriteCredentials(input), call, offset, call.Length)
 }
 
 func (s *server) newRequest(header *fuse.InHeader, handle *fileHandle, offset uint64, length int) caller.Request {

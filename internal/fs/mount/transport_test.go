@@ -63,7 +63,7 @@ func runOnEmptyMount(b *testing.B, run func(mountPoint string) error) {
 }
 
 func BenchmarkEmptyRequest(b *testing.B) {
-	const requestsPerStat = 3
+	const requestsPerStat = 5
 	runOnEmptyMount(b, func(mountPoint string) (err error) {
 		path := filepath.Join(mountPoint, "directory", "name")
 		var status unix.Stat_t

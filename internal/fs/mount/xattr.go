@@ -2,14 +2,25 @@ package mount
 
 import (
 	"context"
+	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/nereidfs/nereid/internal/fs"
 )
+
+// getXattrCredentials leaves the namespaces that depend on capabilities and security modules to the kernel.
+func getXattrCredentials(header *fuse.InHeader, name string) fs.Credentials {
+	if strings.HasPrefix(name, "user.") {
+		return getCredentials(header)
+	}
+	return superuserCredentials
+}
 
 func (s *server) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
 	return s.serveBytes(header, destination, func(ctx context.Context, target *node) ([]byte, error) {
-		return s.fileSystem.GetXattr(ctx, getCredentials(header), target.inode, name)
+		return s.fileSystem.GetXattr(ctx, getXattrCredentials(header, name), target.inode, name)
 	})
 }
 
@@ -40,12 +51,12 @@ func (s *server) serveBytes(header *fuse.InHeader, destination []byte, read func
 
 func (s *server) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		return s.fileSystem.SetXattr(ctx, getCredentials(&input.InHeader), target.inode, name, value, input.Flags)
+		return s.fileSystem.SetXattr(ctx, getXattrCredentials(&input.InHeader, name), target.inode, name, value, input.Flags)
 	})
 }
 
 func (s *server) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return s.serveNode(header, func(ctx context.Context, target *node) error {
-		return s.fileSystem.RemoveXattr(ctx, getCredentials(header), target.inode, name)
+		return s.fileSystem.RemoveXattr(ctx, getXattrCredentials(header, name), target.inode, name)
 	})
 }

@@ -7,3 +7,5 @@ const (
 	systemCallOpen   = -2
 	systemCallRename = -3
 )
+
+var legacyPermissionOnlyCalls []int64

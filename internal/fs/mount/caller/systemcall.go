@@ -68,6 +68,10 @@ func (i *Inspector) readSystemCall(threadID uint32) (systemCall, error) {
 }
 
 func parseSystemCall(content []byte) (systemCall, error) {
+	// An io_uring worker has no stack pointer or program counter, and shows the registers of the thread that started it.
+	if bytes.HasSuffix(content, []byte(" 0x0 0x0\n")) {
+		return systemCall{number: -1}, nil
+	}
 	field, remainder, _ := bytes.Cut(content, []byte(" "))
 	number, err := strconv.ParseInt(string(field), 10, 64)
 	call := systemCall{number: number}

@@ -131,18 +131,3 @@ func findNumber(content []byte, label string) (int64, error) {
 	}
 	return strconv.ParseInt(string(fields[0]), 10, 64)
 }
-
-// ListGroups returns the supplementary groups of a thread, or none if the thread is not visible in /proc.
-func ListGroups(threadID uint32) []uint32 {
-	content, err := readFile(threadFile{threadID, "status"})
-	if err != nil {
-		return nil
-	}
-	var groupIDs []uint32
-	for _, field := range findFields(content, "Groups:") {
-		if groupID, err := strconv.ParseUint(string(field), 10, 32); err == nil {
-			groupIDs = append(groupIDs, uint32(groupID))
-		}
-	}
-	return groupIDs
-}

@@ -1,0 +1,22 @@
+package caller
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// permissionOnlyCalls report no attributes, so the kernel requests them only to check a permission.
+var permissionOnlyCalls = slices.Concat(legacyPermissionOnlyCalls, []int64{
+	unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2,
+	unix.SYS_LINKAT, unix.SYS_SYMLINKAT, unix.SYS_READLINKAT, unix.SYS_FCHMODAT, unix.SYS_UTIMENSAT, unix.SYS_TRUNCATE,
+	unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_CHDIR, unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR,
+	unix.SYS_LLISTXATTR, unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_FSETXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR,
+	unix.SYS_FREMOVEXATTR, unix.SYS_FCHOWNAT,
+})
+
+// IsCheckingPermission reports whether a thread is certain to use only the mode and the owner in a GETATTR reply.
+func (i *Inspector) IsCheckingPermission(threadID uint32) bool {
+	call, err := i.readSystemCall(threadID)
+	return err == nil && slices.Contains(permissionOnlyCalls, call.number)
+}

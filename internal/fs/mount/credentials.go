@@ -1,0 +1,101 @@
+package mount
+
+// The kernel checks every permission (default_permissions), because it alone
+// sees all calls and all of a caller's credentials. It does so before it sends
+// the request, and its locks do not exclude a chmod on another mount. Package
+// fs therefore repeats the checks of each change in its transaction.
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+)
+
+// superuserCredentials serve a request for which the kernel's check suffices.
+var superuserCredentials fs.Credentials
+
+// requestCaller reads the groups and capabilities of a caller when a check first depends on them.
+type requestCaller struct {
+	fuse.Caller
+	// trustsKernel makes a caller that is not inspectable pass every check on an inode.
+	trustsKernel bool
+	isRead       bool
+	// credentials is nil if the caller is not inspectable.
+	credentials *caller.Credentials
+}
+
+// getCredentials returns the credentials for a request that the kernel has permitted. They are valid until its reply.
+func getCredentials(header *fuse.InHeader) fs.Credentials {
+	return (&requestCaller{Caller: header.Caller, trustsKernel: true}).getCredentials()
+}
+
+// getUncheckedCredentials is getCredentials for a request that the kernel may have checked against another inode or owner.
+func getUncheckedCredentials(header *fuse.InHeader) fs.Credentials {
+	return (&requestCaller{Caller: header.Caller}).getCredentials()
+}
+
+func (c *requestCaller) getCredentials() fs.Credentials {
+	return fs.Credentials{UserID: c.Uid, GroupID: c.Gid, ListGroups: c.listGroups, HasCapability: c.hasCapability}
+}
+
+func (c *requestCaller) isInspectable() bool {
+	if !c.isRead {
+		c.credentials, _ = caller.ReadCredentials(c.Pid, c.Uid, c.Gid)
+		c.isRead = true
+	}
+	return c.credentials != nil
+}
+
+func (c *requestCaller) listGroups() []uint32 {
+	if !c.isInspectable() {
+		return nil
+	}
+	return c.credentials.GroupIDs
+}
+
+func (c *requestCaller) hasCapability(capability int, scope fs.CapabilityScope) bool {
+	switch {
+	case capability == unix.CAP_MKNOD:
+		return true // The kernel's check depends on no inode.
+	case !c.isInspectable():
+		return c.Uid == 0 || c.trustsKernel && scope.UserID != nil
+	case scope.UserID == nil:
+		return c.credentials.HasCapability(capability)
+	default:
+		return c.credentials.HasCapabilityOver(capability, *scope.UserID, scope.GroupID)
+	}
+}
+
+// getWriteCredentials returns the credentials for a WRITE request, whose flags tell whether its caller has CAP_FSETID.
+func getWriteCredentials(input *fuse.WriteIn) fs.Credentials {
+	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID == 0 {
+		return superuserCredentials
+	}
+	return fs.Credentials{UserID: input.Uid, GroupID: input.Gid, HasCapability: func(int, fs.CapabilityScope) bool { return false }}
+}
+
+// getOpenCredentials returns the credentials for an open of target. As on a local filesystem,
+// an open need not be atomic with its check, so that is repeated only if the kernel has ever cached an outdated mode.
+func getOpenCredentials(header *fuse.InHeader, target *node) fs.Credentials {
+	if !target.permissions.hasChangedRemotely.Load() {
+		return superuserCredentials
+	}
+	return getCredentials(header)
+}
+
+// getOwnerCredentials returns the credentials for a SETATTR request.
+// The kernel checks one against its cached owner, and an empty one not at all.
+func getOwnerCredentials(input *fuse.SetAttrIn, target *node) fs.Credentials {
+	requester := &requestCaller{Caller: input.Caller}
+	credentials := requester.getCredentials()
+	credentials.HasCapability = func(capability int, scope fs.CapabilityScope) bool {
+		if capability == unix.CAP_FSETID && scope.UserID == nil {
+			return input.Valid&fuse.FATTR_KILL_SUIDGID == 0
+		}
+		requester.trustsKernel = input.Valid != 0 && scope.UserID != nil && target.permissions.isOwnerCached(*scope.UserID)
+		return requester.hasCapability(capability, scope)
+	}
+	return credentials
+}
