@@ -232,11 +232,13 @@ linters:
             - { pkg: github.com/nereidfs/nereid/internal/kv, desc: the mount only translates requests for package fs }
         soak:
           list-mode: lax
-          files: ["**/internal/verify/soak/**", "!$test"]
+          files: ["**/internal/verify/soak/**", "**/internal/verify/workload/**", "**/internal/verify/clusterdriver/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid, desc: the soak checks the system from outside }
           allow:
             - github.com/nereidfs/nereid/internal/verify/soak
+            - github.com/nereidfs/nereid/internal/verify/workload
+            - github.com/nereidfs/nereid/internal/verify/clusterdriver
 
 formatters:
   enable:

@@ -14,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/verify/clusterdriver"
 )
 
 // fillDisks creates files of fileSize bytes in several directories until each gets ENOSPC, and returns the directories.
@@ -54,7 +56,7 @@ func (c *cluster) assertRecoveryFromFullDisks(fileSize int) {
 	})
 	require.NoError(t, os.Remove(c.getMountPath(0, "file")))
 	waitUntil(t, "every node has space", func() bool {
-		return !slices.ContainsFunc(c.getStatus().Nodes, func(node nodeStatus) bool { return node.AvailableBytes < 2*int64(len(content)) })
+		return !slices.ContainsFunc(c.getStatus().Nodes, func(node clusterdriver.NodeStatus) bool { return node.AvailableBytes < 2*int64(len(content)) })
 	})
 	writeFile(t, c.getMountPath(0, "file"), content)
 	assertContent(t, content, c.getMountPath(1, "file"))
@@ -116,7 +118,7 @@ func TestClusterSurvivesAnotherProgramFillingItsSharedDisk(t *testing.T) {
 
 	require.NoError(t, os.Remove(c.getPath("node", "foreign")))
 	waitUntil(t, "every node has space", func() bool {
-		return !slices.ContainsFunc(c.getStatus().Nodes, func(node nodeStatus) bool { return node.AvailableBytes == 0 })
+		return !slices.ContainsFunc(c.getStatus().Nodes, func(node clusterdriver.NodeStatus) bool { return node.AvailableBytes == 0 })
 	})
 	c.assertHandoff(0, 1)
 	c.waitForLiveNodes(3)

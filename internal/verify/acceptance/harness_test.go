@@ -4,20 +4,20 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	"io"
 	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/verify/clusterdriver"
 )
 
 const (
@@ -35,10 +35,9 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		log.Fatal(err)
 	}
-	binaryPath = filepath.Join(directory, "nereid")
 	exitStatus := 1
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, "../../../cmd/nereid").CombinedOutput(); err != nil {
-		log.Printf("build nereid: %v\n%s", err, output)
+	if binaryPath, err = clusterdriver.BuildBinary(directory); err != nil {
+		log.Print(err)
 	} else {
 		exitStatus = m.Run()
 	}
@@ -46,11 +45,15 @@ func TestMain(m *testing.M) {
 	os.Exit(exitStatus)
 }
 
-// newCommand returns a nereid command that ends with the test and has no configured cluster.
-func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
+func newCommandContext(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	command := exec.CommandContext(ctx, binaryPath, arguments...)
+	return ctx
+}
+
+// newCommand returns a nereid command that ends with the test and has no configured cluster.
+func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(newCommandContext(t), binaryPath, arguments...)
 	command.Env = append(os.Environ(), "NEREID_CONFIG=")
 	return command
 }
@@ -58,10 +61,8 @@ func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
 // requireSuccess runs command and returns its standard output.
 func requireSuccess(t *testing.T, command *exec.Cmd) string {
 	t.Helper()
-	var standardError bytes.Buffer
-	command.Stderr = &standardError
-	output, err := command.Output()
-	require.NoError(t, err, "%s\n%s%s", command, output, &standardError)
+	output, err := clusterdriver.CollectOutput(command)
+	require.NoError(t, err, "%s", output)
 	return string(output)
 }
 
@@ -110,19 +111,20 @@ func assertContent(t *testing.T, expected []byte, path string) {
 	assert.True(t, bytes.Equal(expected, actual), "%s has incorrect content: %d bytes, expected %d", path, len(actual), len(expected))
 }
 
-// cluster is a directory for `nereid cluster start`.
+// cluster fails its test on any error of its driver.
 type cluster struct {
 	t         *testing.T
 	directory string
+	driver    clusterdriver.Cluster
 }
 
 // newCluster returns a cluster that is not started. Its path has a space.
 func newCluster(t *testing.T) *cluster {
 	c := &cluster{t: t, directory: filepath.Join(t.TempDir(), "test cluster")}
+	c.driver = clusterdriver.Cluster{BinaryPath: binaryPath, Directory: c.directory}
 	stop := func() {
 		if _, err := os.Stat(c.getPath("cluster.toml")); err == nil {
-			output, err := exec.Command(binaryPath, "cluster", "stop", c.directory).CombinedOutput()
-			assert.NoError(t, err, "%s", output)
+			assert.NoError(t, c.driver.Stop())
 		}
 	}
 	watchdog := time.AfterFunc(testTimeout, stop)
@@ -136,33 +138,28 @@ func newCluster(t *testing.T) *cluster {
 
 func startCluster(t *testing.T, nodeCount, mountCount int) *cluster {
 	c := newCluster(t)
-	c.control("start", "--nodes", strconv.Itoa(nodeCount), "--mounts", strconv.Itoa(mountCount))
+	require.NoError(t, c.driver.Start(nodeCount, mountCount))
 	return c
 }
 
 // checkLogs fails the test if a process crashed, and prints the logs of a failed test.
 func (c *cluster) checkLogs() {
-	paths, err := filepath.Glob(c.getPath("log", "*"))
+	crashes, err := c.driver.FindCrashes()
 	require.NoError(c.t, err)
-	for _, path := range paths {
-		content := string(readFile(c.t, path))
-		for _, marker := range []string{"WARNING: DATA RACE", "panic: ", "fatal error: "} {
-			if index := strings.Index(content, marker); index >= 0 {
-				c.t.Errorf("%s:\n%s", path, content[index:min(len(content), index+4000)])
-			}
-		}
-		if c.t.Failed() {
+	for _, crash := range crashes {
+		c.t.Error(crash)
+	}
+	if c.t.Failed() {
+		require.NoError(c.t, c.driver.VisitLogs(func(path string, content []byte) {
 			c.t.Logf("the end of %s:\n%s", filepath.Base(path), content[max(0, len(content)-1500):])
-		}
+		}))
 	}
 }
 
-func (c *cluster) getPath(elements ...string) string {
-	return filepath.Join(c.directory, filepath.Join(elements...))
-}
+func (c *cluster) getPath(elements ...string) string { return c.driver.GetPath(elements...) }
 
 func (c *cluster) getMountPath(mountIndex int, name string) string {
-	return c.getPath("mnt", strconv.Itoa(mountIndex), name)
+	return c.driver.GetMountPath(mountIndex, name)
 }
 
 func (c *cluster) newControlCommand(verb string, arguments ...string) *exec.Cmd {
@@ -172,15 +169,12 @@ func (c *cluster) newControlCommand(verb string, arguments ...string) *exec.Cmd 
 // control runs `nereid cluster VERB DIR ARGUMENTS`.
 func (c *cluster) control(verb string, arguments ...string) {
 	c.t.Helper()
-	requireSuccess(c.t, c.newControlCommand(verb, arguments...))
+	require.NoError(c.t, c.driver.RunControl(verb, arguments...))
 }
 
 // newClientCommand returns a command that finds the cluster through NEREID_CONFIG.
 func (c *cluster) newClientCommand(input io.Reader, arguments ...string) *exec.Cmd {
-	command := newCommand(c.t, arguments...)
-	command.Env = append(command.Env, "NEREID_CONFIG="+c.getPath("client.toml"))
-	command.Stdin = input
-	return command
+	return c.driver.NewCommand(newCommandContext(c.t), input, arguments...)
 }
 
 func (c *cluster) runClient(arguments ...string) string {
@@ -190,7 +184,7 @@ func (c *cluster) runClient(arguments ...string) string {
 
 func (c *cluster) getPID(memberName string) int {
 	c.t.Helper()
-	pid, err := strconv.Atoi(strings.TrimSuffix(string(readFile(c.t, c.getPath("pid", memberName))), "\n"))
+	pid, err := c.driver.GetProcessID(memberName)
 	require.NoError(c.t, err)
 	return pid
 }
@@ -219,42 +213,16 @@ func getProcessState(pid int) string {
 	return string(stat[bytes.LastIndexByte(stat, ')')+2])
 }
 
-type nodeStatus struct {
-	Address        string `json:"address"`
-	Liveness       string `json:"liveness"`
-	LeaderCount    int64  `json:"leader_count"`
-	RangeBytes     int64  `json:"range_bytes"`
-	AvailableBytes int64  `json:"available_bytes"`
-}
-
-type clusterStatus struct {
-	ClusterID string       `json:"cluster_id"`
-	Nodes     []nodeStatus `json:"nodes"`
-	Ranges    []struct {
-		Voters []string `json:"voters"`
-	} `json:"ranges"`
-	CapacityBytes         int64 `json:"capacity_bytes"`
-	UsedBytes             int64 `json:"used_bytes"`
-	UnavailableRangeCount int   `json:"unavailable_range_count"`
-}
-
-func (c *cluster) getStatus() (status clusterStatus) {
+func (c *cluster) getStatus() clusterdriver.Status {
 	c.t.Helper()
-	require.NoError(c.t, json.Unmarshal([]byte(c.runClient("status", "--json")), &status))
+	status, err := c.driver.GetStatus()
+	require.NoError(c.t, err)
 	return status
 }
 
 func (c *cluster) waitForLiveNodes(expectedCount int) {
 	c.t.Helper()
-	waitUntil(c.t, fmt.Sprintf("%d nodes are live", expectedCount), func() bool {
-		liveCount := 0
-		for _, node := range c.getStatus().Nodes {
-			if node.Liveness == "live" {
-				liveCount++
-			}
-		}
-		return liveCount == expectedCount
-	})
+	waitUntil(c.t, fmt.Sprintf("%d nodes are live", expectedCount), func() bool { return len(c.getStatus().ListLiveNodeIDs()) == expectedCount })
 }
 
 // assertHandoff writes new content through one mount and reads it through another.

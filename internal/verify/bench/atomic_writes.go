@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 const (
@@ -162,9 +163,9 @@ func (r *atomicRun) updateResult(update func(*AtomicResult)) {
 	update(&r.result)
 }
 
-func (r *atomicRun) describeFile(participantIndex, writerIndex int) (name string, content span) {
+func (r *atomicRun) describeFile(participantIndex, writerIndex int) (name string, content workload.Span) {
 	name = fmt.Sprintf("file-%d-%d", participantIndex, writerIndex)
-	return name, span{0, r.FileSize, newKeystream(r.seeds[participantIndex] + name)}
+	return name, workload.NewKeystream(r.seeds[participantIndex]+name).GetSpan(0, r.FileSize)
 }
 
 // writeFiles returns the outcomes of all participants.
@@ -207,9 +208,9 @@ func (r *atomicRun) stageWrite(ctx context.Context, index int, isKilled bool) (_
 		return nil, err
 	}
 	if isKilled {
-		content.end = 1 + rand.N(content.end)
+		content.End = 1 + rand.N(content.End)
 	}
-	err = content.generate(ctx, func(data []byte) error {
+	err = writeSpan(ctx, content, func(data []byte) error {
 		length, err := writer.input.Write(data)
 		writer.outcome.SentBytes += int64(length)
 		return err

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 // maximumWorkerCount keeps the threads that block in system calls below the runtime's limit.
@@ -35,7 +37,7 @@ type caseRun struct {
 	// directories holds, for each mount, the path of the directory for the files of the case.
 	directories []string
 	// content is new for each run, so the data of an earlier run cannot match.
-	content keystream
+	content workload.Keystream
 	// metrics is filled by the phase that the case measures, with the figures of all participants.
 	metrics Metrics
 }
@@ -70,7 +72,7 @@ func RunCase(ctx context.Context, benchmark Case, mounts []string, participant P
 }
 
 func newCaseRun(shared *sharedRun, mounts []string) *caseRun {
-	run := &caseRun{shared: shared, mounts: mounts, content: newKeystream(shared.seeds[0]), metrics: Metrics{}}
+	run := &caseRun{shared: shared, mounts: mounts, content: workload.NewKeystream(shared.seeds[0]), metrics: Metrics{}}
 	for index := range mounts {
 		run.directories = append(run.directories, shared.getPath(index, "files"))
 	}

@@ -76,7 +76,9 @@ func (c *Append) appendRecords(ctx context.Context, run *caseRun) error {
 		record, deadline := make([]byte, recordSize), time.Now().Add(c.Duration)
 		err = useFile(run.getPath(workerIndex, dataFileName), unix.O_WRONLY|unix.O_APPEND|unix.O_SYNC, func(file descriptor) (err error) {
 			count, err = repeatUntilDeadline(ctx, deadline, func(recordIndex int) error {
-				c.records.fillRecord(record, workerIndex, recordIndex)
+				if err := c.records.fillRecord(record, workerIndex, recordIndex); err != nil {
+					return err
+				}
 				defer latencies.recordTimeSince(time.Now())
 				return file.writeBytes(record)
 			})

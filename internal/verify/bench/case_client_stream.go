@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/client"
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 // ClientStream times a Go client that writes a file in one transaction, and a second one that reads it from one snapshot.
@@ -40,7 +41,7 @@ func (c *ClientStream) writeFiles(ctx context.Context, run *caseRun) error {
 			return err
 		}
 		defer transaction.Abort()
-		if err := (span{0, c.FileSize, run.content}).generate(ctx, func(data []byte) error {
+		if err := writeSpan(ctx, run.content.GetSpan(0, c.FileSize), func(data []byte) error {
 			_, err := transaction.Write(data)
 			return err
 		}); err != nil {
@@ -56,7 +57,7 @@ func (c *ClientStream) verifyFiles(ctx context.Context, run *caseRun) error {
 		if err != nil {
 			return classifyAbsence(err)
 		}
-		size, err := file.WriteTo(&verifyingWriter{path: path, expected: span{0, c.FileSize, run.content}})
+		size, err := file.WriteTo(&verifyingWriter{path: path, expected: run.content.GetSpan(0, c.FileSize)})
 		if err == nil && size != c.FileSize {
 			err = fmt.Errorf("%w: %s has size %d, expected %d", errMismatch, path, size, c.FileSize)
 		}
@@ -67,12 +68,12 @@ func (c *ClientStream) verifyFiles(ctx context.Context, run *caseRun) error {
 // verifyingWriter expects the bytes of a span in order. It overwrites the data of each call.
 type verifyingWriter struct {
 	path     string
-	expected span
+	expected workload.Span
 	offset   int64
 }
 
 func (w *verifyingWriter) Write(data []byte) (int, error) {
-	if err := w.expected.verifyBytes(w.path, data, w.offset); err != nil {
+	if err := addPath(w.path, w.expected.VerifyBytes(data, w.offset)); err != nil {
 		return 0, err
 	}
 	w.offset += int64(len(data))

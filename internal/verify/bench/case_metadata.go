@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 // maximumFileLength separates the contents of the files of one worker in its keystream.
@@ -64,7 +66,7 @@ func (c *MetadataMix) writeFiles(ctx context.Context, run *caseRun) error {
 	return c.useAccessors(ctx, run, func(accessors []accessor) error {
 		measured, err := run.measureWorkers(ctx, "mix", c.WorkerCount, latencies, func(ctx context.Context, workerIndex int) (int, error) {
 			worker := &metadataWorker{
-				mix: c, index: workerIndex, directory: run.getRelativePath(""), content: newKeystream(fmt.Sprint(run.shared.seeds[0], "/", workerIndex)),
+				mix: c, index: workerIndex, directory: run.getRelativePath(""), content: workload.NewKeystream(fmt.Sprint(run.shared.seeds[0], "/", workerIndex)),
 				own: accessors[workerIndex%len(accessors)], other: accessors[(workerIndex+1)%len(accessors)],
 			}
 			c.workers[workerIndex%c.WorkerCount] = worker
@@ -96,7 +98,7 @@ func (c *MetadataMix) verifyFiles(ctx context.Context, run *caseRun) error {
 		return repeatCount(ctx, len(worker.files), func(fileIndex int) error {
 			file := worker.files[fileIndex]
 			path := mountAccessor(run.mounts[(worker.index+1)%len(run.mounts)]).getPath(file.path)
-			return verifyFile(ctx, path, span{file.contentOffset, file.contentOffset + file.size, worker.content}, 16*smallWriteSize)
+			return verifyFile(ctx, path, worker.content.GetSpan(file.contentOffset, file.contentOffset+file.size), 16*smallWriteSize)
 		})
 	}); err != nil {
 		return err
@@ -125,7 +127,7 @@ type metadataWorker struct {
 	index int
 	// directory is the parent of the directories for new files.
 	directory string
-	content   keystream
+	content   workload.Keystream
 	// own makes every call except those that check a change, which other makes.
 	own, other accessor
 
@@ -186,7 +188,7 @@ func (w *metadataWorker) createFile(ctx context.Context) error {
 
 func (w *metadataWorker) extendFile(ctx context.Context) error {
 	file, data := &w.files[w.drawFileIndex()], make([]byte, smallWriteSize)
-	w.content.fill(data, file.contentOffset+file.size)
+	w.content.Fill(data, file.contentOffset+file.size)
 	file.size += smallWriteSize
 	return w.own.writeFile(ctx, file.path, unix.O_WRONLY, data, file.size-smallWriteSize)
 }

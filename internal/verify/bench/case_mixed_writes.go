@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 // maximumWriteCount bounds the memory of the plan of MixedWrites.
@@ -40,11 +42,11 @@ func (c *MixedWrites) validate() error {
 }
 
 // planSpans returns the same lengths in every run, so that runs are comparable.
-func (c *MixedWrites) planSpans(content keystream) (spans []span) {
+func (c *MixedWrites) planSpans(content workload.Keystream) (spans []workload.Span) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for offset := int64(0); offset < c.FileSize; offset = spans[len(spans)-1].end {
+	for offset := int64(0); offset < c.FileSize; offset = spans[len(spans)-1].End {
 		length := float64(c.MinWriteSize) * math.Pow(float64(c.MaxWriteSize)/float64(c.MinWriteSize), random.Float64())
-		spans = append(spans, span{offset, min(offset+int64(length), c.FileSize), content})
+		spans = append(spans, content.GetSpan(offset, min(offset+int64(length), c.FileSize)))
 	}
 	if c.IsShuffled {
 		random.Shuffle(len(spans), func(left, right int) { spans[left], spans[right] = spans[right], spans[left] })
@@ -67,9 +69,9 @@ func (c *MixedWrites) writeFiles(ctx context.Context, run *caseRun) error {
 		writeBuffer := make([]byte, min(c.MaxWriteSize, c.FileSize))
 		return useFile(run.getPath(workerIndex, dataFileName), unix.O_WRONLY|unix.O_CREAT|unix.O_SYNC, func(file descriptor) error {
 			for index := takenCount.Add(1) - 1; index < int64(len(spans)) && ctx.Err() == nil; index = takenCount.Add(1) - 1 {
-				data := writeBuffer[:spans[index].end-spans[index].start]
-				run.content.fill(data, spans[index].start)
-				if _, err := unix.Seek(file.number, spans[index].start, io.SeekStart); err != nil {
+				data := writeBuffer[:spans[index].End-spans[index].Start]
+				run.content.Fill(data, spans[index].Start)
+				if _, err := unix.Seek(file.number, spans[index].Start, io.SeekStart); err != nil {
 					return fmt.Errorf("seek in %s: %w", file.path, err)
 				}
 				startTime := time.Now()
@@ -89,7 +91,7 @@ func (c *MixedWrites) writeFiles(ctx context.Context, run *caseRun) error {
 // verifyFiles also times its reads, which show the cost of the fragmentation.
 func (c *MixedWrites) verifyFiles(ctx context.Context, run *caseRun) error {
 	startTime := time.Now()
-	err := verifyFile(ctx, run.getPath(1, dataFileName), span{0, c.FileSize, run.content}, bulkCallSize)
+	err := verifyFile(ctx, run.getPath(1, dataFileName), run.content.GetSpan(0, c.FileSize), bulkCallSize)
 	run.metrics["read_mb_per_second"] = getMBPerSecond(c.FileSize, time.Since(startTime))
 	return err
 }

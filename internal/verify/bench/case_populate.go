@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"errors"
+
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 // Populate times the creation of a Tree, which it leaves in place.
@@ -39,14 +41,14 @@ func (c *Populate) writeFiles(ctx context.Context, run *caseRun) error {
 	})
 }
 
-func (c *Populate) fillDirectory(ctx context.Context, target accessor, content keystream, directoryIndex int) error {
+func (c *Populate) fillDirectory(ctx context.Context, target accessor, content workload.Keystream, directoryIndex int) error {
 	if err := target.Mkdir(ctx, c.getDirectoryPath(directoryIndex), 0o777); err != nil {
 		return err
 	}
 	return repeatCount(ctx, filesPerDirectory, func(fileIndex int) error {
 		size := getTreeFileSize(fileIndex)
 		data := make([]byte, min(size, smallWriteSize))
-		content.fill(data, int64(directoryIndex*filledFileCount+fileIndex)*smallWriteSize)
+		content.Fill(data, int64(directoryIndex*filledFileCount+fileIndex)*smallWriteSize)
 		return target.writeFile(ctx, c.getFilePath(directoryIndex, fileIndex), createFlags, data, size-int64(len(data)))
 	})
 }

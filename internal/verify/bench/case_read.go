@@ -19,12 +19,12 @@ func (c *SequentialRead) validate() error {
 }
 
 func (c *SequentialRead) writeFiles(ctx context.Context, run *caseRun) error {
-	return writeSpanFile(ctx, run.getPath(0, dataFileName), span{0, c.FileSize, run.content})
+	return writeSpanFile(ctx, run.getPath(0, dataFileName), run.content.GetSpan(0, c.FileSize))
 }
 
 func (c *SequentialRead) verifyFiles(ctx context.Context, run *caseRun) error {
 	startTime := time.Now()
-	err := verifyFile(ctx, run.getPath(1, dataFileName), span{0, c.FileSize, run.content}, c.ReadSize)
+	err := verifyFile(ctx, run.getPath(1, dataFileName), run.content.GetSpan(0, c.FileSize), c.ReadSize)
 	run.metrics["mb_per_second"] = getMBPerSecond(c.FileSize, time.Since(startTime))
 	return err
 }

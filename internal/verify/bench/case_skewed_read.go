@@ -3,11 +3,12 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 const (
@@ -34,7 +35,7 @@ func (c *SkewedRead) validate() error {
 }
 
 func (c *SkewedRead) writeFiles(ctx context.Context, run *caseRun) error {
-	return writeSpanFile(ctx, run.getPath(0, dataFileName), span{0, c.FileSize, run.content})
+	return writeSpanFile(ctx, run.getPath(0, dataFileName), run.content.GetSpan(0, c.FileSize))
 }
 
 func (c *SkewedRead) verifyFiles(ctx context.Context, run *caseRun) error {
@@ -62,7 +63,7 @@ func (c *SkewedRead) verifyFiles(ctx context.Context, run *caseRun) error {
 	return classifyAbsence(err)
 }
 
-func (c *SkewedRead) verifyBlock(file descriptor, data []byte, offset int64, content keystream) error {
+func (c *SkewedRead) verifyBlock(file descriptor, data []byte, offset int64, content workload.Keystream) error {
 	var length int
 	if err := callOnPath("pread", file.path, func() (err error) {
 		length, err = unix.Pread(file.number, data, offset)
@@ -70,8 +71,5 @@ func (c *SkewedRead) verifyBlock(file descriptor, data []byte, offset int64, con
 	}); err != nil {
 		return err
 	}
-	if expectedLength := min(c.ReadSize, c.FileSize-offset); int64(length) != expectedLength {
-		return fmt.Errorf("%w: %s has %d bytes at offset %d, expected %d", errMismatch, file.path, length, offset, expectedLength)
-	}
-	return span{0, c.FileSize, content}.verifyBytes(file.path, data[:length], offset)
+	return addPath(file.path, workload.VerifyRead(content.GetSpan(0, c.FileSize), data[:length], offset, c.ReadSize))
 }

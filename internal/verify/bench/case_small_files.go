@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 const maximumSmallFileSize = 1 << 20
@@ -34,13 +36,13 @@ func (c *SmallFiles) validate() error {
 }
 
 // planFile returns the final name of a file, and its part of the content.
-func (c *SmallFiles) planFile(run *caseRun, workerIndex, fileIndex int) (string, span) {
+func (c *SmallFiles) planFile(run *caseRun, workerIndex, fileIndex int) (string, workload.Span) {
 	separator := "/"
 	if c.SharesDirectory {
 		separator = "-"
 	}
 	start := int64(fileIndex*c.WorkerCount*run.shared.participant.Count+workerIndex) * c.FileSize
-	return fmt.Sprintf("%d%s%d", workerIndex, separator, fileIndex), span{start, start + c.FileSize, run.content}
+	return fmt.Sprintf("%d%s%d", workerIndex, separator, fileIndex), run.content.GetSpan(start, start+c.FileSize)
 }
 
 func (c *SmallFiles) writeFiles(ctx context.Context, run *caseRun) error {
@@ -54,7 +56,7 @@ func (c *SmallFiles) writeFiles(ctx context.Context, run *caseRun) error {
 		data := make([]byte, c.FileSize)
 		return repeatUntilDeadline(ctx, time.Now().Add(c.Duration), func(fileIndex int) error {
 			name, planned := c.planFile(run, workerIndex, fileIndex)
-			run.content.fill(data, planned.start)
+			run.content.Fill(data, planned.Start)
 			defer latencies.recordTimeSince(time.Now())
 			return publishFile(run.getPath(workerIndex, name), data)
 		})

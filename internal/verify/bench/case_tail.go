@@ -30,11 +30,11 @@ func (c *Tail) writeFiles(ctx context.Context, run *caseRun) error {
 		elapsed, err := runWorkers(ctx, 1+c.ReaderCount, func(ctx context.Context, workerIndex int) error {
 			if workerIndex > 0 {
 				path := run.getPath(1+workerIndex%(len(run.mounts)-1), dataFileName)
-				return followFile(ctx, path, span{0, maximumFileSize, run.content}, bulkCallSize, finalSize.Load)
+				return followFile(ctx, path, run.content.GetSpan(0, maximumFileSize), bulkCallSize, finalSize.Load)
 			}
 			data, startTime := make([]byte, c.WriteSize), time.Now()
 			_, err := repeatUntilDeadline(ctx, startTime.Add(c.Duration), func(int) error {
-				run.content.fill(data, c.fileSize)
+				run.content.Fill(data, c.fileSize)
 				c.fileSize += c.WriteSize
 				return file.writeBytes(data)
 			})
@@ -50,5 +50,5 @@ func (c *Tail) writeFiles(ctx context.Context, run *caseRun) error {
 }
 
 func (c *Tail) verifyFiles(ctx context.Context, run *caseRun) error {
-	return verifyFile(ctx, run.getPath(1, dataFileName), span{0, c.fileSize, run.content}, bulkCallSize)
+	return verifyFile(ctx, run.getPath(1, dataFileName), run.content.GetSpan(0, c.fileSize), bulkCallSize)
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 const testDuration = 10 * time.Millisecond
@@ -130,11 +132,11 @@ func TestCasesVerifyThroughAnotherMount(t *testing.T) {
 }
 
 func TestAppendRequiresEachRecordOnceAndInOrder(t *testing.T) {
-	records := recordSet{content: newKeystream("label"), workerCount: 2}
+	records := recordSet{content: workload.NewKeystream("label"), workerCount: 2}
 	verifySequence := func(sequence ...[2]int) error {
 		data := make([]byte, len(sequence)*recordSize)
 		for index, record := range sequence {
-			records.fillRecord(data[index*recordSize:][:recordSize], record[0], record[1])
+			require.NoError(t, records.fillRecord(data[index*recordSize:][:recordSize], record[0], record[1]))
 		}
 		verifier := records.newVerifier()
 		return errors.Join(verifier.verifyRecords(data), verifier.verifyCounts([]int{2, 1}))
@@ -145,7 +147,7 @@ func TestAppendRequiresEachRecordOnceAndInOrder(t *testing.T) {
 	assert.Error(t, verifySequence(first, other, first), "duplicate instead of a record")
 	assert.Error(t, verifySequence(second, other, first), "reordered records")
 	assert.Error(t, verifySequence(first, other, [2]int{1, 1}), "unacknowledged record")
-	assert.Error(t, verifySequence(first, other, [2]int{2, 0}), "unknown worker")
+	assert.Error(t, verifySequence(first, other, [2]int{1000, 0}), "unknown write ID")
 }
 
 func TestRunCaseRejectsInvalidInput(t *testing.T) {

@@ -35,7 +35,7 @@ func (c *WriteLatency) writeFiles(ctx context.Context, run *caseRun) error {
 	var latencies []time.Duration
 	if err := useFile(run.getPath(0, dataFileName), createFlags|unix.O_SYNC, func(file descriptor) error {
 		_, err := repeatUntilDeadline(ctx, time.Now().Add(c.Duration), func(int) error {
-			run.content.fill(writeBuffer.Bytes(), c.fileSize)
+			run.content.Fill(writeBuffer.Bytes(), c.fileSize)
 			c.fileSize += c.WriteSize
 			startTime := time.Now()
 			err := file.writeBytes(writeBuffer.Bytes())
@@ -54,7 +54,7 @@ func (c *WriteLatency) writeFiles(ctx context.Context, run *caseRun) error {
 }
 
 func (c *WriteLatency) verifyFiles(ctx context.Context, run *caseRun) error {
-	return verifyFile(ctx, run.getPath(1, dataFileName), span{0, c.fileSize, run.content}, bulkCallSize)
+	return verifyFile(ctx, run.getPath(1, dataFileName), run.content.GetSpan(0, c.fileSize), bulkCallSize)
 }
 
 // getPercentile returns the nearest-rank percentile of sorted, which is not empty.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 const (
@@ -144,9 +145,9 @@ func (r *deadClientsRun) recordFailure(err error) {
 }
 
 // describeFile returns a file of a client. Its content is the first size bytes of a keystream.
-func (r *deadClientsRun) describeFile(kind string, participantIndex, clientIndex int, size int64) (name string, content span) {
+func (r *deadClientsRun) describeFile(kind string, participantIndex, clientIndex int, size int64) (name string, content workload.Span) {
 	name = fmt.Sprintf("%s-%d-%d", kind, participantIndex, clientIndex)
-	return name, span{0, size, newKeystream(r.seeds[participantIndex] + name)}
+	return name, workload.NewKeystream(r.seeds[participantIndex]+name).GetSpan(0, size)
 }
 
 // runClient runs a mount and uses it until ctx ends, which kills it.
@@ -182,7 +183,7 @@ func (r *deadClientsRun) useClient(ctx context.Context, directory string, index 
 			_ = file.Close() // the mount is dead
 		}
 	}()
-	var contents []span
+	var contents []workload.Span
 	for _, file := range []struct {
 		kind string
 		size int64
@@ -202,13 +203,13 @@ func (r *deadClientsRun) useClient(ctx context.Context, directory string, index 
 		os.Remove(unlinked.Name()),
 		callOnPath("flock", locked.path, func() error { return unix.Flock(locked.number, unix.LOCK_EX) }),
 		callOnPath("ioctl", locked.path, func() error { return unix.IoctlSetInt(locked.number, ioctlBegin, 0) }),
-		contents[0].generate(ctx, locked.writeBytes),
+		writeSpan(ctx, contents[0], locked.writeBytes),
 	); err != nil {
 		return err
 	}
 	isReady <- struct{}{}
 	block := make([]byte, busyBlockSize)
-	contents[2].content.fill(block, 0)
+	contents[2].Content.Fill(block, 0)
 	for {
 		if _, err := busy.WriteAt(block, 0); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 const createFlags = unix.O_WRONLY | unix.O_CREAT | unix.O_EXCL
@@ -86,12 +87,12 @@ func classifyAbsence(err error) error {
 const unknownSize = -1
 
 // verifyFile reads path to its end in calls of readSize, and expects the bytes of expected.
-func verifyFile(ctx context.Context, path string, expected span, readSize int64) error {
-	return followFile(ctx, path, expected, readSize, func() int64 { return expected.end - expected.start })
+func verifyFile(ctx context.Context, path string, expected workload.Span, readSize int64) error {
+	return followFile(ctx, path, expected, readSize, expected.GetSize)
 }
 
 // followFile is verifyFile for a prefix of expected. It polls at the end of the file while getFinalSize returns unknownSize.
-func followFile(ctx context.Context, path string, expected span, readSize int64, getFinalSize func() int64) error {
+func followFile(ctx context.Context, path string, expected workload.Span, readSize int64, getFinalSize func() int64) error {
 	readBuffer := buffer.Allocate(int(readSize))
 	defer readBuffer.Release()
 	data := readBuffer.Bytes()
@@ -100,7 +101,7 @@ func followFile(ctx context.Context, path string, expected span, readSize int64,
 			finalSize := getFinalSize()
 			length, err := file.readBytes(data)
 			if err == nil {
-				err = expected.verifyBytes(path, data[:length], offset)
+				err = addPath(path, expected.VerifyBytes(data[:length], offset))
 			}
 			switch offset += int64(length); {
 			case err != nil:

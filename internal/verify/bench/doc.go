@@ -5,11 +5,7 @@
 //
 // A worker writes a file, rewrites the middle eighth, truncates the tail and
 // renames the file. The file is then read through another mount, and its size
-// and every byte are compared with the expected content.
-//
-// The content is an AES-CTR keystream with one key for each file and another
-// for its rewritten span. It is new and incompressible, any span can be
-// regenerated without memory, and a stale or misplaced block cannot match.
+// and every byte are compared with the content that package workload defines.
 //
 // # Cases
 //

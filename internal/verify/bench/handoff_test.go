@@ -1,8 +1,6 @@
 package bench
 
 import (
-	"bytes"
-	"compress/flate"
 	"os"
 	"path/filepath"
 	"sync"
@@ -11,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 )
 
 func newTestConfig(mounts ...string) HandoffConfig {
@@ -104,9 +101,9 @@ func TestVerificationDetectsDamage(t *testing.T) {
 		"short file":       func(content []byte) []byte { return content[:len(content)-1] },
 		"long file":        func(content []byte) []byte { return append(content, 0) },
 		"misplaced block":  func(content []byte) []byte { copy(content[4096:8192], content); return content },
-		"lost rewrite":     func(content []byte) []byte { plan.initial.content.fill(content, 0); return content },
+		"lost rewrite":     func(content []byte) []byte { plan.Initial.Content.Fill(content, 0); return content },
 		"block of another file": func(content []byte) []byte {
-			newFilePlan("seed", "other", config.FileSize).initial.content.fill(content[:4096], 0)
+			newFilePlan("seed", "other", config.FileSize).Initial.Content.Fill(content[:4096], 0)
 			return content
 		},
 	} {
@@ -120,43 +117,5 @@ func TestVerificationDetectsDamage(t *testing.T) {
 			assert.ErrorIs(t, worker.receiveFile(t.Context(), path, plan), errMismatch)
 			assert.Zero(t, worker.result.VerifiedBytes)
 		})
-	}
-}
-
-func TestKeystreamLocatesDifferenceInAnySpan(t *testing.T) {
-	content := make([]byte, 200_000)
-	stream := newKeystream("label")
-	stream.fill(content, 0)
-	rapid.Check(t, func(t *rapid.T) {
-		start := rapid.IntRange(0, len(content)-1).Draw(t, "start")
-		data := content[start:rapid.IntRange(start+1, len(content)).Draw(t, "end")]
-		require.Equal(t, -1, stream.findDifference(bytes.Clone(data), int64(start)))
-		damaged, index := bytes.Clone(data), rapid.IntRange(0, len(data)-1).Draw(t, "index")
-		damaged[index]++
-		require.Equal(t, index, stream.findDifference(damaged, int64(start)))
-	})
-}
-
-func TestKeystreamIsIncompressible(t *testing.T) {
-	content := make([]byte, 1<<20)
-	newKeystream("label").fill(content, 0)
-	var compressed bytes.Buffer
-	writer, err := flate.NewWriter(&compressed, flate.BestCompression)
-	require.NoError(t, err)
-	_, err = writer.Write(content)
-	require.NoError(t, err)
-	require.NoError(t, writer.Close())
-	assert.GreaterOrEqual(t, compressed.Len(), len(content))
-}
-
-func BenchmarkKeystream(b *testing.B) {
-	data := make([]byte, 4<<20)
-	stream := newKeystream("label")
-	b.SetBytes(2 * int64(len(data)))
-	for b.Loop() {
-		stream.fill(data, 0)
-		if index := stream.findDifference(data, 0); index >= 0 {
-			b.Fatalf("difference at index %d", index)
-		}
 	}
 }

@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"errors"
+
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 // ReferenceWorkload is the part of a ReferenceConfig on which all participants must agree.
@@ -34,7 +36,7 @@ func RunReferenceRead(ctx context.Context, config ReferenceConfig) (total Refere
 		return total, err
 	}
 	results, err := runParticipant(ctx, config.Participant, config.Mounts, "reference", config.ReferenceWorkload, func(run *sharedRun) (result ReferenceResult, err error) {
-		content := span{0, config.FileSize, newKeystream(run.seeds[0])}
+		content := workload.NewKeystream(run.seeds[0]).GetSpan(0, config.FileSize)
 		if run.participant.Index == 0 {
 			if err := writeSpanFile(ctx, run.getPath(0, dataFileName), content); err != nil {
 				return result, err

@@ -3,13 +3,15 @@ package bench
 import (
 	"errors"
 	"fmt"
+
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 // maximumFailureMessageCount bounds Failures.Messages.
 const maximumFailureMessageCount = 10
 
 // errMismatch marks an incorrect answer, as opposed to a failed system call.
-var errMismatch = errors.New("mismatch")
+var errMismatch = workload.ErrMismatch
 
 // Result summarizes a run. A GB is 1e9 bytes.
 type Result struct {

@@ -5,35 +5,33 @@ import (
 	"fmt"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
-// generate passes the bytes of s to write, in order and in pieces of bulkCallSize.
-func (s span) generate(ctx context.Context, write func(data []byte) error) error {
+// writeSpan passes the bytes of content to write, in order and in pieces of bulkCallSize.
+func writeSpan(ctx context.Context, content workload.Span, write func(data []byte) error) error {
 	writeBuffer := buffer.Allocate(bulkCallSize)
 	defer writeBuffer.Release()
-	return repeatCount(ctx, int((s.end-s.start+bulkCallSize-1)/bulkCallSize), func(index int) error {
-		offset := s.start + int64(index)*bulkCallSize
-		data := writeBuffer.Bytes()[:min(bulkCallSize, s.end-offset)]
-		s.content.fill(data, offset)
+	return content.WritePieces(writeBuffer.Bytes(), func(data []byte, _ int64) error {
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
 		return write(data)
 	})
 }
 
-// verifyBytes compares data, which it overwrites, with the bytes at offset of a file that holds s.
-func (s span) verifyBytes(path string, data []byte, offset int64) error {
-	if offset+int64(len(data)) > s.end-s.start {
-		return fmt.Errorf("%w: %s exceeds the expected size %d", errMismatch, path, s.end-s.start)
-	}
-	if index := s.content.findDifference(data, s.start+offset); index >= 0 {
-		return fmt.Errorf("%w: %s has an incorrect byte at offset %d", errMismatch, path, offset+int64(index))
+// addPath names the file in a mismatch, and keeps nil.
+func addPath(path string, err error) error {
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
 }
 
 // writeSpanFile creates a durable file with the bytes of content.
-func writeSpanFile(ctx context.Context, path string, content span) error {
+func writeSpanFile(ctx context.Context, path string, content workload.Span) error {
 	return useFile(path, createFlags, func(file descriptor) error {
-		if err := content.generate(ctx, file.writeBytes); err != nil {
+		if err := writeSpan(ctx, content, file.writeBytes); err != nil {
 			return err
 		}
 		return file.syncFile()

@@ -11,9 +11,12 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 const (
+	// maximumTruncatedLength bounds the tail that a handoff removes from its file.
+	maximumTruncatedLength = 1 << 20
 	// partialSuffix marks a file that is still being written.
 	partialSuffix = ".partial"
 	// failedSuffix tells another participant not to wait for a file.
@@ -58,12 +61,20 @@ func (w *worker) handOffFiles(ctx context.Context, startTime time.Time) Result {
 	return w.result
 }
 
-func (w *worker) planFile(participantIndex, fileIndex int) (string, filePlan) {
+func (w *worker) planFile(participantIndex, fileIndex int) (string, workload.Handoff) {
 	name := fmt.Sprintf("file-%d-%d-%d", participantIndex, w.index, fileIndex)
 	if w.run.SeparatesDirectories {
 		name = fmt.Sprintf("worker-%d-%d/%s", participantIndex, w.index, name)
 	}
 	return name, newFilePlan(w.run.seeds[participantIndex], name, w.run.FileSize)
+}
+
+// newFilePlan rewrites the middle eighth of the file.
+func newFilePlan(seed, name string, fileSize int64) workload.Handoff {
+	rewriteStart := (fileSize - fileSize/8) / 2
+	return workload.NewHandoff(seed+"/"+name, workload.HandoffShape{
+		InitialSize: fileSize, RewriteStart: rewriteStart, RewriteEnd: rewriteStart + fileSize/8, FinalSize: fileSize - min(maximumTruncatedLength, fileSize/16),
+	})
 }
 
 // measureCall runs one system call and records its duration.
@@ -82,7 +93,7 @@ func (w *worker) openFile(path string, flag int) (file *os.File, err error) {
 	return file, err
 }
 
-func (w *worker) writeFile(ctx context.Context, path string, plan filePlan) error {
+func (w *worker) writeFile(ctx context.Context, path string, plan workload.Handoff) error {
 	if w.run.SeparatesDirectories {
 		if err := w.measureCall(func() error { return os.MkdirAll(filepath.Dir(path), 0o777) }); err != nil {
 			return err
@@ -102,30 +113,25 @@ func (w *worker) writeFile(ctx context.Context, path string, plan filePlan) erro
 	return w.measureCall(func() error { return os.Rename(path+partialSuffix, path) })
 }
 
-func (w *worker) writeContent(ctx context.Context, file *os.File, plan filePlan) error {
-	for _, span := range [...]span{plan.initial, plan.rewritten} {
-		for offset := span.start; offset < span.end; offset += w.run.WriteSize {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			data := w.data[:min(w.run.WriteSize, span.end-offset)]
-			span.content.fill(data, offset)
-			if err := w.measureCall(func() error {
-				_, err := file.WriteAt(data, offset)
-				return err
-			}); err != nil {
-				return err
-			}
+func (w *worker) writeContent(ctx context.Context, file *os.File, plan workload.Handoff) error {
+	write := func(data []byte, offset int64) error {
+		if err := ctx.Err(); err != nil {
+			return err
 		}
+		return w.measureCall(func() error {
+			_, err := file.WriteAt(data, offset)
+			return err
+		})
 	}
-	if err := w.measureCall(func() error { return file.Truncate(plan.finalSize) }); err != nil {
+	truncate := func(size int64) error { return w.measureCall(func() error { return file.Truncate(size) }) }
+	if err := plan.WriteContent(w.data[:w.run.WriteSize], write, truncate); err != nil {
 		return err
 	}
 	return w.measureCall(file.Sync)
 }
 
 // receiveFile verifies and removes the file at path.
-func (w *worker) receiveFile(ctx context.Context, path string, plan filePlan) error {
+func (w *worker) receiveFile(ctx context.Context, path string, plan workload.Handoff) error {
 	if w.run.Participant.Count > 1 {
 		foundPath, err := w.run.Participant.waitForAnyFile(ctx, path, path+failedSuffix)
 		if err != nil || foundPath != path {
@@ -141,12 +147,12 @@ func (w *worker) receiveFile(ctx context.Context, path string, plan filePlan) er
 	if err := errors.Join(w.verifyContent(ctx, file, plan), w.measureCall(file.Close)); err != nil {
 		return fmt.Errorf("verify %s: %w", path, err)
 	}
-	w.result.VerifiedBytes += plan.finalSize
+	w.result.VerifiedBytes += plan.GetSize()
 	w.result.VerifiedFileCount++
 	return w.measureCall(func() error { return os.Remove(path) })
 }
 
-func (w *worker) verifyContent(ctx context.Context, file *os.File, plan filePlan) error {
+func (w *worker) verifyContent(ctx context.Context, file *os.File, plan workload.Handoff) error {
 	var info fs.FileInfo
 	if err := w.measureCall(func() (err error) {
 		info, err = file.Stat()
@@ -154,8 +160,8 @@ func (w *worker) verifyContent(ctx context.Context, file *os.File, plan filePlan
 	}); err != nil {
 		return err
 	}
-	if info.Size() != plan.finalSize {
-		return fmt.Errorf("%w: size %d, expected %d", errMismatch, info.Size(), plan.finalSize)
+	if info.Size() != plan.GetSize() {
+		return fmt.Errorf("%w: size %d, expected %d", errMismatch, info.Size(), plan.GetSize())
 	}
 	for offset := int64(0); ctx.Err() == nil; {
 		var length int
@@ -164,14 +170,14 @@ func (w *worker) verifyContent(ctx context.Context, file *os.File, plan filePlan
 			return err
 		})
 		switch {
-		case errors.Is(err, io.EOF) && offset == plan.finalSize:
+		case errors.Is(err, io.EOF) && offset == plan.GetSize():
 			return nil
 		case errors.Is(err, io.EOF):
-			return fmt.Errorf("%w: end of file at offset %d, expected %d", errMismatch, offset, plan.finalSize)
+			return fmt.Errorf("%w: end of file at offset %d, expected %d", errMismatch, offset, plan.GetSize())
 		case err != nil:
 			return err
 		}
-		if err := plan.verifyBytes(w.data[:length], offset); err != nil {
+		if err := plan.VerifyBytes(w.data[:length], offset); err != nil {
 			return err
 		}
 		offset += int64(length)

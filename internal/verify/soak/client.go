@@ -136,7 +136,7 @@ func (c *client) write(descriptor int, data []byte, offset int) error {
 func (c *client) runCommand(input []byte, arguments ...string) (output []byte, call history.Call) {
 	commandClient := c.round.newClient(noMount)
 	call = commandClient.recordWithLimit("nereid "+arguments[0], hangTimeout, func() (err error) {
-		if output, err = c.round.run.cluster.runCommand(bytes.NewReader(input), arguments...); err != nil {
+		if output, err = c.round.run.cluster.RunCommand(bytes.NewReader(input), arguments...); err != nil {
 			return fmt.Errorf("%w: %w", history.ErrIndeterminate, err)
 		}
 		return nil

@@ -1,6 +1,7 @@
 // Package soak checks the promises of the filesystem from outside, under load
 // and faults. It uses only the nereid command and system calls on real mounts,
-// and imports no package of the system.
+// and imports no package of the system. It shares the content of its files with
+// the benchmarks (package workload), and nothing with the simulation.
 //
 //	make soak DURATION=10m SEED=7
 //

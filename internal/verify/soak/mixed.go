@@ -82,8 +82,8 @@ func (m *mixedRun) runWorkloads() {
 	defer endRetention()
 
 	m.newRound(getParticipantDirectory(m.ParticipantIndex)).createDirectory()
-	for _, workload := range workloads {
-		m.active.Go(func() { m.startRounds(getParticipantDirectory(m.ParticipantIndex), workload, &m.active, &m.unfinished) })
+	for _, schedule := range workloads {
+		m.active.Go(func() { m.startRounds(getParticipantDirectory(m.ParticipantIndex), schedule, &m.active, &m.unfinished) })
 	}
 	for _, task := range []func(){m.sendHandoffs, m.receiveHandoffs, m.readReferences, m.startSharedLogs} {
 		m.active.Go(task)

@@ -39,7 +39,7 @@ func drawFileLength(random *rand.Rand, maxLength int) int {
 // newSharedHandoff returns the same file on every participant.
 func (m *mixedRun) newSharedHandoff(directory string) *handoffRound {
 	r := m.newRound(directory)
-	return &handoffRound{round: r, length: drawFileLength(rand.New(rand.NewPCG(r.seed, 0)), int(m.MaxFileSize))}
+	return newHandoffRound(r, drawFileLength(rand.New(rand.NewPCG(r.seed, 0)), int(m.MaxFileSize)))
 }
 
 func (m *mixedRun) newInbox(participantIndex int) *round {

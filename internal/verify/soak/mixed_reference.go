@@ -19,7 +19,7 @@ const (
 func (m *mixedRun) readReferences() {
 	references := make([]*handoffRound, referenceCount)
 	for index := range references {
-		h := &handoffRound{round: m.newRound(fmt.Sprintf("reference-%d", index)), length: min(maxReferenceLength, int(m.MaxFileSize))}
+		h := newHandoffRound(m.newRound(fmt.Sprintf("reference-%d", index)), min(maxReferenceLength, int(m.MaxFileSize)))
 		references[index] = h
 		if index%m.ParticipantCount == m.ParticipantIndex {
 			h.createDirectory()

@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/verify/clusterdriver"
 )
 
 const (
@@ -59,10 +60,10 @@ func (n *nemesis) listFaults() []func() error {
 	bind := func(verb string) func(...int) error {
 		return func(indexes ...int) error { return n.cluster.controlMembers(verb, indexes...) }
 	}
-	heal := func(...int) error { return n.cluster.control("heal") }
+	heal := func(...int) error { return n.cluster.RunControl("heal") }
 	signalMount := func(signal unix.Signal) func(...int) error {
 		return func(indexes ...int) error {
-			processID, err := n.cluster.getProcessID("mount-" + strconv.Itoa(indexes[0]))
+			processID, err := n.cluster.GetProcessID("mount-" + strconv.Itoa(indexes[0]))
 			if err != nil {
 				return err
 			}
@@ -166,20 +167,20 @@ func (n *nemesis) disruptMount(d disruption) error {
 func (n *nemesis) wipeNode() error {
 	indexes := n.drawMembers(disruption{name: "kill"}, 1, n.nodeCount)
 	return n.applyFault(faultInterval{name: "wipe one node", mountIndex: noMount}, indexes, func() error {
-		before, err := n.cluster.getStatus()
+		before, err := n.cluster.GetStatus()
 		if err != nil {
 			return err
 		}
 		if err := errors.Join(
 			n.cluster.controlMembers("kill-node", indexes...),
-			os.RemoveAll(filepath.Join(n.cluster.directory, "node", strconv.Itoa(indexes[0]))),
+			os.RemoveAll(n.cluster.GetPath("node", strconv.Itoa(indexes[0]))),
 			n.cluster.controlMembers("start-node", indexes...),
 		); err != nil {
 			return err
 		}
 		// Until the new member is known, the status can still be the healthy one from before.
-		return n.waitForStatus("the wiped node has joined", func(status clusterStatus) bool {
-			return slices.ContainsFunc(status.listLiveNodeIDs(), func(id string) bool { return !slices.Contains(before.listLiveNodeIDs(), id) })
+		return n.waitForStatus("the wiped node has joined", func(status clusterdriver.Status) bool {
+			return slices.ContainsFunc(status.ListLiveNodeIDs(), func(id string) bool { return !slices.Contains(before.ListLiveNodeIDs(), id) })
 		})
 	})
 }
@@ -189,7 +190,7 @@ func (n *nemesis) addNode() error {
 		return nil
 	}
 	n.nodeCount++
-	return n.applyFault(faultInterval{name: "add a node", mountIndex: noMount}, nil, func() error { return n.cluster.control("add-node") })
+	return n.applyFault(faultInterval{name: "add a node", mountIndex: noMount}, nil, func() error { return n.cluster.RunControl("add-node") })
 }
 
 func (n *nemesis) checkUnderLoad() error {
@@ -198,16 +199,16 @@ func (n *nemesis) checkUnderLoad() error {
 }
 
 func (n *nemesis) waitUntilHealthy() error {
-	return n.waitForStatus("the cluster is healthy", func(status clusterStatus) bool {
-		return len(status.listLiveNodeIDs()) == n.nodeCount && status.UnavailableRangeCount == 0 && status.UnderReplicatedRangeCount == 0
+	return n.waitForStatus("the cluster is healthy", func(status clusterdriver.Status) bool {
+		return len(status.ListLiveNodeIDs()) == n.nodeCount && status.UnavailableRangeCount == 0 && status.UnderReplicatedRangeCount == 0
 	})
 }
 
-func (n *nemesis) waitForStatus(description string, condition func(clusterStatus) bool) error {
+func (n *nemesis) waitForStatus(description string, condition func(clusterdriver.Status) bool) error {
 	ctx, cancel := context.WithTimeout(n.lifetime, recoveryTimeout)
 	defer cancel()
 	for {
-		status, err := n.cluster.getStatus()
+		status, err := n.cluster.GetStatus()
 		if err == nil && condition(status) {
 			n.countPlacementChanges(status)
 			return nil
@@ -220,7 +221,7 @@ func (n *nemesis) waitForStatus(description string, condition func(clusterStatus
 }
 
 // countPlacementChanges measures how much the ranges split and move during the run.
-func (n *nemesis) countPlacementChanges(status clusterStatus) {
+func (n *nemesis) countPlacementChanges(status clusterdriver.Status) {
 	isFirstStatus := len(n.voters) == 0
 	for _, current := range status.Ranges {
 		previousVoters, isKnown := n.voters[current.ID]
@@ -234,13 +235,4 @@ func (n *nemesis) countPlacementChanges(status clusterStatus) {
 		}
 		n.voters[current.ID] = current.Voters
 	}
-}
-
-func (s clusterStatus) listLiveNodeIDs() (ids []string) {
-	for _, node := range s.Nodes {
-		if node.Liveness == "live" {
-			ids = append(ids, node.ID)
-		}
-	}
-	return ids
 }

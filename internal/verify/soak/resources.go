@@ -87,7 +87,7 @@ func (r *run) checkSpace(initialBytes int64, nodeCount int) error {
 	limitBytes := int64(nodeCount) * (initialBytes/initialNodeCount + spaceSlackBytes)
 	start := time.Now()
 	for {
-		status, err := r.cluster.getStatus()
+		status, err := r.cluster.GetStatus()
 		if err != nil {
 			return err
 		}
@@ -108,7 +108,7 @@ func (r *run) checkSpace(initialBytes int64, nodeCount int) error {
 
 // measureDiskBytes returns the allocated bytes of all nodes. It skips files that are deleted meanwhile.
 func (c *cluster) measureDiskBytes() (totalBytes int64) {
-	_ = filepath.Walk(filepath.Join(c.directory, "node"), func(_ string, information fs.FileInfo, err error) error {
+	_ = filepath.Walk(c.GetPath("node"), func(_ string, information fs.FileInfo, err error) error {
 		if err == nil {
 			totalBytes += information.Sys().(*syscall.Stat_t).Blocks * 512
 		}
@@ -118,7 +118,7 @@ func (c *cluster) measureDiskBytes() (totalBytes int64) {
 }
 
 func (c *cluster) measureResidentBytes(memberName string) (int64, error) {
-	processID, err := c.getProcessID(memberName)
+	processID, err := c.GetProcessID(memberName)
 	if err != nil {
 		return 0, err
 	}

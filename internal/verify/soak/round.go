@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/verify/soak/history"
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 type round struct {
 	run       *run
 	directory string
-	pattern   history.Pattern
+	content   workload.Keystream
 	seed      uint64
 
 	lastClientIndex atomic.Int64
@@ -139,13 +140,13 @@ func (r *round) changeOnce(name string, repeatedErrno error, change func(*client
 
 // execute runs the workload and verifies it. It returns the rest of the round,
 // which may wait for minutes, verifies again, and removes the directory.
-func (r *round) execute(workload workload) (finish func()) {
+func (r *round) execute(schedule workloadSchedule) (finish func()) {
 	owner := r.newClients(1)[0]
 	var result outcome
 	if owner.try("mkdir", func() error { return unix.Mkdir(owner.getPath(""), 0o755) }) {
-		result = workload.execute(r)
+		result = schedule.execute(r)
 	}
-	return r.verifyOutcome(workload.name, result)
+	return r.verifyOutcome(schedule.name, result)
 }
 
 // verifyOutcome is the part of execute that follows the workload.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/verify/clusterdriver"
 	"github.com/nereidfs/nereid/internal/verify/soak/history"
 )
 
@@ -63,15 +64,15 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	unix.Umask(0)
 	r := &run{
 		config:        config,
-		cluster:       &cluster{binaryPath: config.BinaryPath, directory: filepath.Join(config.Directory, "cluster")},
+		cluster:       &cluster{Cluster: clusterdriver.Cluster{BinaryPath: config.BinaryPath, Directory: filepath.Join(config.Directory, "cluster")}},
 		report:        newReport(config.Directory),
 		rateFactor:    1,
 		retainedBytes: semaphore.NewWeighted(maxRetainedBytes),
 	}
 	r.lifetime, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
-	if err := r.cluster.start(); err != nil {
-		return r.report, errors.Join(err, r.cluster.stop())
+	if err := r.cluster.startAndOpenMounts(); err != nil {
+		return r.report, errors.Join(err, r.cluster.Stop())
 	}
 
 	var group sync.WaitGroup
@@ -88,16 +89,16 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		err = nil
 	}
 	// The first stop ends blocked calls, and the second ends what the nemesis started meanwhile.
-	err = errors.Join(err, r.cluster.stop())
+	err = errors.Join(err, r.cluster.Stop())
 	group.Wait()
-	crashes, logErr := r.cluster.findCrashes()
+	crashes, logErr := r.cluster.FindCrashes(failureMarkers...)
 	for _, crash := range crashes {
 		r.report.addFinding(Safety, crash)
 	}
 	for _, descriptor := range r.cluster.rootDescriptors {
 		err = errors.Join(err, unix.Close(descriptor))
 	}
-	return r.report, errors.Join(err, logErr, r.cluster.stop())
+	return r.report, errors.Join(err, logErr, r.cluster.Stop())
 }
 
 func (r *run) runPhases() error {
@@ -111,8 +112,8 @@ func (r *run) runPhases() error {
 
 	n := &nemesis{run: r, random: rand.New(rand.NewPCG(r.config.Seed, 0)), nodeCount: initialNodeCount, voters: map[string][]string{}}
 	var active, unfinished sync.WaitGroup
-	for _, workload := range workloads {
-		active.Go(func() { r.startRounds("", workload, &active, &unfinished) })
+	for _, schedule := range workloads {
+		active.Go(func() { r.startRounds("", schedule, &active, &unfinished) })
 	}
 	active.Go(r.monitorResources)
 	if err := n.injectFaults(); err != nil {
@@ -159,7 +160,7 @@ func (n *nemesis) restartAllNodes() error {
 
 // checkFilesystem runs fsck on a healthy cluster.
 func (r *run) checkFilesystem() {
-	output, err := r.cluster.runCommand(nil, "fsck", "--json")
+	output, err := r.cluster.RunCommand(nil, "fsck", "--json")
 	r.report.addCount("fsck runs", 1)
 	var result struct {
 		ProblemCount int `json:"problem_count"`

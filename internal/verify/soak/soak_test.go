@@ -4,15 +4,15 @@ import (
 	"flag"
 	"log/slog"
 	"os"
-	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/verify/clusterdriver"
 )
 
 var (
@@ -33,9 +33,8 @@ func TestSoak(t *testing.T) {
 	})
 	binaryPath := *binaryFlag
 	if binaryPath == "" {
-		binaryPath = filepath.Join(directory, "nereid")
-		output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, "../../../cmd/nereid").CombinedOutput()
-		require.NoError(t, err, "%s", output)
+		binaryPath, err = clusterdriver.BuildBinary(directory)
+		require.NoError(t, err)
 	}
 
 	ctx, stop := signal.NotifyContext(t.Context(), os.Interrupt, syscall.SIGTERM)
@@ -56,7 +55,7 @@ func TestSoak(t *testing.T) {
 			t.Errorf("%d %s findings; the first is: %s", report.GetCount("findings: "+string(category)), category, findings[0])
 		}
 	}
-	for _, workload := range workloads {
-		assert.Positive(t, report.GetCount("rounds: "+workload.name), "verified rounds of %s", workload.name)
+	for _, schedule := range workloads {
+		assert.Positive(t, report.GetCount("rounds: "+schedule.name), "verified rounds of %s", schedule.name)
 	}
 }

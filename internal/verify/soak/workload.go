@@ -7,19 +7,19 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/verify/soak/history"
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
-// workload starts a round at each interval, unless maxRoundCount are under way.
+// workloadSchedule starts a round at each interval, unless maxRoundCount are under way.
 // The intervals fix the load, so that a faster cluster does not need more disk.
-type workload struct {
+type workloadSchedule struct {
 	name          string
 	interval      time.Duration
 	maxRoundCount int
 	execute       func(*round) outcome
 }
 
-var workloads = []workload{
+var workloads = []workloadSchedule{
 	{"small-file", 400 * time.Millisecond, 6, fileWorkload{maxBlockLength: 2 * kibibyte, maxPause: 100 * time.Millisecond}.execute},
 	{"medium-file", 900 * time.Millisecond, 4, fileWorkload{maxBlockLength: 160 * kibibyte, maxPause: 200 * time.Millisecond}.execute},
 	{"large-file", 3 * time.Second, 3, fileWorkload{maxBlockLength: 2 * mebibyte, maxPause: 500 * time.Millisecond}.execute},
@@ -34,9 +34,9 @@ var workloads = []workload{
 }
 
 // startRounds starts rounds until the load ends. active counts each until its first verification.
-func (r *run) startRounds(parentDirectory string, workload workload, active, unfinished *sync.WaitGroup) {
-	slots := make(chan struct{}, workload.maxRoundCount)
-	for index := 0; sleep(r.load, r.scaleInterval(workload.interval)); index++ {
+func (r *run) startRounds(parentDirectory string, schedule workloadSchedule, active, unfinished *sync.WaitGroup) {
+	slots := make(chan struct{}, schedule.maxRoundCount)
+	for index := 0; sleep(r.load, r.scaleInterval(schedule.interval)); index++ {
 		select {
 		case slots <- struct{}{}:
 		case <-r.load.Done():
@@ -44,7 +44,7 @@ func (r *run) startRounds(parentDirectory string, workload workload, active, unf
 		}
 		active.Add(1)
 		unfinished.Go(func() {
-			finish := r.newRound(path.Join(parentDirectory, fmt.Sprintf("%s-%d", workload.name, index))).execute(workload)
+			finish := r.newRound(path.Join(parentDirectory, fmt.Sprintf("%s-%d", schedule.name, index))).execute(schedule)
 			<-slots
 			active.Done()
 			finish()
@@ -55,5 +55,5 @@ func (r *run) startRounds(parentDirectory string, workload workload, active, unf
 func (r *run) newRound(directory string) *round {
 	hash := fnv.New64a()
 	_, _ = fmt.Fprint(hash, r.config.Seed, directory) // a hash never fails
-	return &round{run: r, directory: directory, seed: hash.Sum64(), pattern: history.NewPattern(hash.Sum64())}
+	return &round{run: r, directory: directory, seed: hash.Sum64(), content: workload.NewKeystream(fmt.Sprint(hash.Sum64()))}
 }

@@ -102,7 +102,7 @@ func (f *fileRound) runClient(c *client, descriptor int, isReadOnly bool) {
 func (f *fileRound) runOperation(c *client, descriptor int, isReadOnly bool) history.FileOperation {
 	first, end := drawBlocks(c)
 	clusterPath := "/" + f.directory + "/" + fileName
-	usesCommands := !f.isUnlinked && f.run.cluster.binaryPath != ""
+	usesCommands := !f.isUnlinked && f.run.cluster.BinaryPath != ""
 	const firstReadChoice, choiceCount = 165, 400
 	choice := c.random.IntN(choiceCount)
 	if isReadOnly {
@@ -150,7 +150,7 @@ func (f *fileRound) generateBlocks(edit history.Edit) []byte {
 	start := f.offsets[edit.First]
 	data := make([]byte, f.offsets[edit.End]-start)
 	for index := edit.First; index < edit.End; index++ {
-		f.pattern.FillBlock(data[f.offsets[index]-start:f.offsets[index+1]-start], edit.WriteID, index)
+		f.content.FillBlock(data[f.offsets[index]-start:f.offsets[index+1]-start], edit.WriteID, index)
 	}
 	return data
 }
@@ -234,7 +234,7 @@ func (f *fileRound) decodeRead(operation history.FileOperation, data []byte) his
 			break
 		}
 		length := f.offsets[index+1] - f.offsets[index]
-		writeID, err := f.pattern.DecodeBlock(data[:length], index)
+		writeID, err := f.content.DecodeBlock(data[:length], index)
 		if err != nil {
 			f.addViolation(fmt.Errorf("%v: %w; the offsets are %v", operation, err, f.offsets))
 		}

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/nereidfs/nereid/internal/verify/soak/history"
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 const (
@@ -19,8 +19,6 @@ const (
 	// maxHandoffWrites bounds the calls for a file of up to 1 GiB, and so the duration of a round.
 	maxHandoffWrites = 256
 	maxCallLength    = 4 * mebibyte
-	// contentBlockLength is the unit in which any part of a file can be generated.
-	contentBlockLength = 16 * kibibyte
 )
 
 // handoffWorkload writes a file, rewrites its middle, truncates it and renames
@@ -33,6 +31,7 @@ type handoffRound struct {
 	*round
 	// length is the size before the truncation.
 	length int
+	file   workload.Handoff
 	// isRenamed is set once the rename has returned or its effect has been observed.
 	isRenamed atomic.Bool
 }
@@ -40,7 +39,7 @@ type handoffRound struct {
 func (w handoffWorkload) execute(r *round) outcome {
 	clients := r.newClients(2)
 	writer, poller := clients[0], clients[1]
-	h := &handoffRound{round: r, length: drawLogUniform(writer.random, w.minLength, w.maxLength)}
+	h := newHandoffRound(r, drawLogUniform(writer.random, w.minLength, w.maxLength))
 	if !h.writePartial(writer) {
 		return outcome{}
 	}
@@ -60,19 +59,13 @@ func (w handoffWorkload) execute(r *round) outcome {
 	return outcome{verify: h.verify, sizeBytes: h.length}
 }
 
-func (h *handoffRound) getMiddle() (start, end int) { return h.length / 3, h.length / 2 }
-
-func (h *handoffRound) getFinalLength() int { return h.length - h.length/16 }
-
-// fillPass sets data to the bytes at offset of the first or the second pass over the file.
-func (h *handoffRound) fillPass(data []byte, offset int, pass uint32) {
-	block := make([]byte, contentBlockLength)
-	for len(data) > 0 {
-		h.pattern.FillBlock(block, pass, offset/contentBlockLength)
-		count := copy(data, block[offset%contentBlockLength:])
-		data, offset = data[count:], offset+count
-	}
+func newHandoffRound(r *round, length int) *handoffRound {
+	size := int64(length)
+	shape := workload.HandoffShape{InitialSize: size, RewriteStart: size / 3, RewriteEnd: size / 2, FinalSize: size - size/16}
+	return &handoffRound{round: r, length: length, file: workload.NewHandoff(fmt.Sprint(r.seed), shape)}
 }
+
+func (h *handoffRound) getFinalLength() int { return int(h.file.GetSize()) }
 
 func (h *handoffRound) writePartial(c *client) bool {
 	descriptor, isOpen := c.open(partialName, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
@@ -81,20 +74,18 @@ func (h *handoffRound) writePartial(c *client) bool {
 	}
 	defer c.close(descriptor)
 	writeLength := min(maxCallLength, max([]int{16 * kibibyte, maxCallLength}[c.random.IntN(2)], h.length/maxHandoffWrites))
-	buffer := make([]byte, min(writeLength, h.length))
-	writeInterval := func(pass uint32, start, end int) bool {
-		for offset := start; offset < end; offset += writeLength {
-			data := buffer[:min(writeLength, end-offset)]
-			h.fillPass(data, offset, pass)
-			if !c.try("pwrite", func() error { return c.write(descriptor, data, offset) }) {
-				return false
-			}
-		}
-		return true
+	recordCall := func(name string, invoke func() error) error {
+		call := c.record(name, invoke)
+		c.expectSuccess(name, call)
+		return call.Err
 	}
-	start, end := h.getMiddle()
-	return writeInterval(1, 0, h.length) && writeInterval(2, start, end) &&
-		c.try("ftruncate", func() error { return unix.Ftruncate(descriptor, int64(h.getFinalLength())) })
+	write := func(data []byte, offset int64) error {
+		return recordCall("pwrite", func() error { return c.write(descriptor, data, int(offset)) })
+	}
+	truncate := func(size int64) error {
+		return recordCall("ftruncate", func() error { return unix.Ftruncate(descriptor, size) })
+	}
+	return h.file.WriteContent(make([]byte, min(writeLength, h.length)), write, truncate) == nil
 }
 
 // checkNames reports whether the old name is absent, which it must be once the rename has returned.
@@ -137,13 +128,7 @@ func (h *handoffRound) verifyInterval(c *client, descriptor, offset, length int)
 	if !c.expectSuccess("pread", call) || isPrefix {
 		return false
 	}
-	expected := make([]byte, min(length, h.getFinalLength()-offset))
-	h.fillPass(expected, offset, 1)
-	middleStart, middleEnd := h.getMiddle()
-	if start, end := max(middleStart, offset), min(middleEnd, offset+len(expected)); start < end {
-		h.fillPass(expected[start-offset:end-offset], start, 2)
-	}
-	if err := history.CompareBytes(expected, data); err != nil {
+	if err := workload.VerifyRead(h.file, data, int64(offset), int64(length)); err != nil {
 		h.addViolation(fmt.Errorf("read %v at offset %d of %d: %w", call, offset, h.getFinalLength(), err))
 	}
 	return true

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/verify/soak/history"
+	"github.com/nereidfs/nereid/internal/verify/workload"
 )
 
 const (
@@ -39,11 +40,13 @@ type logRound struct {
 	activeAppenders atomic.Int64
 }
 
-// logTail is the position of a reader.
+// logTail is the position of a reader, and the records that it has seen.
 type logTail struct {
-	offset   int
+	workload.LogTail
 	writeIDs []uint32
 }
+
+func (l *logRound) newTail() *logTail { return &logTail{LogTail: workload.LogTail{Content: l.content}} }
 
 func (w logWorkload) execute(r *round) outcome {
 	l := &logRound{round: r, logWorkload: w}
@@ -84,12 +87,12 @@ func (l *logRound) appendRecords(c *client) {
 	defer c.close(descriptor)
 	for range appendsPerClient {
 		c.pause(l.maxPause)
-		record := make([]byte, drawLogUniform(c.random, 2*history.HeaderLength, 4*kibibyte))
+		record := make([]byte, drawLogUniform(c.random, 2*workload.HeaderLength, 4*kibibyte))
 		if c.random.IntN(25) == 0 && l.hasLargeRecords {
 			record = make([]byte, drawLogUniform(c.random, 64*kibibyte, maxRecordLength))
 		}
 		writeID := l.lastWriteID.Add(1)
-		l.pattern.FillBlock(record, writeID, 0)
+		l.content.FillRecord(record, writeID)
 		l.maxLength.Add(int64(len(record)))
 		call := c.record("append", func() error { return c.write(descriptor, record, 0) })
 		l.appends.add(history.Append{Call: call, WriteID: writeID})
@@ -105,29 +108,27 @@ func (l *logRound) followLog(c *client) {
 		return
 	}
 	defer c.close(descriptor)
-	var tail logTail
+	tail := l.newTail()
 	for readCount := 0; readCount < maxLogReadsPerTail && l.activeAppenders.Load() > 0; readCount++ {
 		c.pause(l.maxPause)
-		l.readToEnd(c, descriptor, &tail)
+		l.readToEnd(c, descriptor, tail)
 	}
 }
 
 // readToEnd advances tail with one read, and reports whether that reached the end of the log.
 func (l *logRound) readToEnd(c *client, descriptor int, tail *logTail) bool {
-	length := max(0, int(l.maxLength.Load())-tail.offset) + l.readSlackLength
-	data, isPrefix, call := c.read(descriptor, tail.offset, length)
+	offset := int(tail.Offset)
+	length := max(0, int(l.maxLength.Load())-offset) + l.readSlackLength
+	data, isPrefix, call := c.read(descriptor, offset, length)
 	if !c.expectSuccess("pread", call) {
 		return false
 	}
 	isAtEnd := !isPrefix && len(data) < length
-	writeIDs, decodedLength, err := l.pattern.DecodeRecords(data)
-	if err == nil && isAtEnd && decodedLength < len(data) {
-		err = fmt.Errorf("the log ends %d bytes into a record", len(data)-decodedLength)
-	}
+	writeIDs, err := tail.DecodeRecords(data, isAtEnd)
 	if err != nil {
-		l.addViolation(fmt.Errorf("read %v of %d bytes at offset %d: %w", call, len(data), tail.offset, err))
+		l.addViolation(fmt.Errorf("read %v of %d bytes at offset %d: %w", call, len(data), offset, err))
 	}
-	tail.offset, tail.writeIDs = tail.offset+decodedLength, append(tail.writeIDs, writeIDs...)
+	tail.writeIDs = append(tail.writeIDs, writeIDs...)
 	if isAtEnd {
 		l.reads.add(history.LogRead{Call: call, WriteIDs: slices.Clip(tail.writeIDs)})
 	}
@@ -140,7 +141,7 @@ func (l *logRound) verify(c *client) bool {
 		return false
 	}
 	defer c.close(descriptor)
-	if !l.readToEnd(c, descriptor, &logTail{}) {
+	if !l.readToEnd(c, descriptor, l.newTail()) {
 		return false
 	}
 	l.addViolation(history.CheckLog(l.appends.operations, l.reads.operations))
