@@ -31,6 +31,8 @@ It is derived from the address wherever a record is read. Writing it into the re
 
 The new default exposed a second fault. Placement asked only whether a domain was used, so the five voters of a system range could stay three, one and one on three hosts. It now counts voters per domain, which also gives two, two and two for six.
 
+A cluster that d97b26b had created, with nine nodes on three loopback addresses and 300 MiB of data, had 69 of 181 ranges with a majority on one host 3 s after the upgrade, and none after 5 s (one run). With one address killed, every range then stayed available and the file was intact.
+
 A shared domain is an error only if three domains exist. A cluster on one or two hosts would otherwise be degraded for good, and `status --check` would hide its real faults.
 
 ## Errors during an outage

@@ -65,6 +65,9 @@ func resolvePath(configPath, path string) string {
 
 // ValidateNodeAddresses returns an error unless others can dial a node with these settings.
 func ValidateNodeAddresses(listenAddress, advertiseAddress string) error {
+	if listenAddress == "" {
+		return errors.New("--listen-address or the key listen_address is required, such as 10.0.0.2:7400")
+	}
 	host, _, err := net.SplitHostPort(listenAddress)
 	if err != nil {
 		return fmt.Errorf("--listen-address: %w", err)

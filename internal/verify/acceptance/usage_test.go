@@ -40,6 +40,7 @@ func TestInvalidCommandLineNamesItsCause(t *testing.T) {
 		"token create --role guest":                           `unknown role "guest"`,
 		"credential revoke 12":                                "16 hexadecimal digits",
 		node + "--certificate-lifetime 1s":                    "must be at least 3s",
+		node:                                                  "listen_address is required",
 		node + "--listen-address 7400":                        "--listen-address: address 7400: missing port",
 		node + "--listen-address :7400":                       "--advertise-address is required",
 		node + "--listen-address 127.0.0.1:0":                 "credential.pem: no such file",
