@@ -56,6 +56,7 @@ overrides that key. A node with an empty data directory joins as a new member.`,
 	addNodeLocationFlags(flags, &options.node.DataDirectory, &options.node.ListenAddress, &options.node.AdvertiseAddress, &options.node.FailureDomain)
 	flags.StringSliceVar(&options.node.JoinAddresses, "join", nil, "comma-separated `HOST:PORT` of members of an existing cluster")
 	flags.BoolVar(&options.node.TrustsCopiedDirectory, "trust-copied-directory", false, "serve from a copied data directory without waiting for every peer; an outdated copy can then lose writes")
+	flags.StringVar(&options.node.MarkerDirectory, "marker-directory", os.Getenv("CACHE_DIRECTORY"), "`directory` on another disk, which reveals a rollback of the data directory to a snapshot (default $CACHE_DIRECTORY)")
 	addDurationFlagWithMinimum(flags, &options.node.RepairDelay, "repair-delay", node.DefaultRepairDelay, time.Second, "time after which the replicas of an unreachable node are rebuilt elsewhere")
 	addDurationFlagWithMinimum(flags, &options.node.ScrubInterval, "scrub-interval", node.DefaultScrubInterval, time.Second, "time between two verifications of all checksums on the disk")
 	addDurationFlagWithMinimum(flags, &options.node.CertificateLifetime, "certificate-lifetime", access.DefaultCertificateLifetime, access.MinCertificateLifetime,

@@ -8,6 +8,7 @@
 //	credential.pem    its credential, in the admin role
 //	config/NAME       the configuration directory of a member; see package bootstrap
 //	node/INDEX        the data directory of a node
+//	marker            the marker directory of all nodes
 //	mnt/INDEX         a mount point
 //	pid/NAME          the process ID of a member; NAME is node-INDEX or mount-INDEX
 //	log/NAME.log      its standard output and standard error

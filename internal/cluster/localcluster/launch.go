@@ -65,6 +65,7 @@ func (m Member) getArguments() []string {
 	}
 	arguments = append(arguments,
 		"--config", filepath.Join(m.getMachine().ConfigDirectory, config.NodeFileName),
+		"--marker-directory", m.cluster.getPath("marker"),
 		"--listen-address", state.NodeAddresses[m.index],
 		// The nodes share a host, and each stands for a machine.
 		"--failure-domain", m.String(),

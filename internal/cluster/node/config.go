@@ -31,8 +31,11 @@ type Config struct {
 	Version string
 	// TrustsCopiedDirectory lets a node on a copy of its data directory serve before every
 	// peer has confirmed the copy. If the copy is old, acknowledged writes can be lost.
-	// It is for a copy that was taken from a stopped node while a peer is lost (journal/node-identity.md).
+	// It is for a copy that was taken from a stopped node while a peer is lost (journal/restored-disks.md).
 	TrustsCopiedDirectory bool
+	// MarkerDirectory, if not empty, records how far the node has written. On another filesystem than
+	// DataDirectory, it reveals a rollback to a disk snapshot. Nodes may share it, and losing it is harmless.
+	MarkerDirectory string
 
 	// Credential is nil only on an in-memory network, where the node has no TLS and no access service.
 	Credential *certificate.Credential

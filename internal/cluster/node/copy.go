@@ -1,58 +1,126 @@
 package node
 
 import (
-	"errors"
+	"context"
 	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/nereidfs/nereid/internal/kv/replication"
-	"github.com/nereidfs/nereid/internal/storage/vfs"
+	"github.com/nereidfs/nereid/internal/storage/wal"
 )
 
-// copyWarningInterval is the period of the warning that a copied directory is unconfirmed.
-const copyWarningInterval = 10 * time.Second
+// See journal/restored-disks.md for what these intervals cost and leave open.
+const (
+	// markerRenameInterval is the least time between two renames for which a sync of the log waits.
+	markerRenameInterval = time.Millisecond
+	// markerSyncInterval bounds the renames that a power loss undoes.
+	markerSyncInterval = 200 * time.Millisecond
+	// externalMarkerInterval is longer, because that marker is usually on the system's disk.
+	externalMarkerInterval = time.Second
+	// copyWarningInterval is the period of the warning that a copied directory is unconfirmed.
+	copyWarningInterval = 10 * time.Second
+)
 
-// readFingerprint returns the inode number and birth time of directory, which a
-// rename or a reboot keeps and a file copy does not. It is empty on an in-memory disk.
+// copyDetector tells whether the store may be a copy, and so older than writes that the node has acknowledged.
 //
 // Peers detect an old disk only if one that saw the lost writes is reachable. A
 // node that knows that it runs on a copy therefore waits for all of them.
-func readFingerprint(fileSystem vfs.FS, directory string) (fingerprint string, err error) {
-	file, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return "", err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	if file.Fd() == vfs.InvalidFd {
-		return "", nil
-	}
-	var status unix.Statx_t
-	if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &status); err != nil {
-		return "", fmt.Errorf("statx %s: %w", directory, err)
-	}
-	return fmt.Sprintf("%d:%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec), nil
+type copyDetector struct {
+	config Config
+	// internal is in the store, and reveals restored files. external is in Config.MarkerDirectory,
+	// or nil without one, and reveals a rollback of the store's whole filesystem.
+	internal, external *marker
+	// durableEnd is a wal.Position.
+	durableEnd atomic.Uint64
+	// evidence says why the store counted as a copy at the start. It is empty for an original.
+	evidence string
 }
 
-// acceptCopy stores the new fingerprint once the peers have confirmed that the copy has every write.
+func newCopyDetector(config Config) *copyDetector {
+	return &copyDetector{config: config, internal: newMarker(config, config.FS.PathJoin(getStoreDirectory(config), markerDirectoryName))}
+}
+
+func (d *copyDetector) isCopy() bool { return d.evidence != "" }
+
+func (d *copyDetector) getDurableEnd() wal.Position { return wal.Position(d.durableEnd.Load()) }
+
+// observeSync runs before the records up to end are acknowledged.
+func (d *copyDetector) observeSync(end wal.Position) {
+	d.durableEnd.Store(uint64(end))
+	d.internal.advanceTo(end, markerRenameInterval)
+}
+
+// examineStore compares the markers with recoveredEnd, the end of the log before this start wrote to it.
+func (d *copyDetector) examineStore(nodeID uint64, recoveredEnd wal.Position) error {
+	d.durableEnd.CompareAndSwap(0, uint64(recoveredEnd))
+	originals, copies, err := d.internal.listNames()
+	if err != nil {
+		return fmt.Errorf("read the marker of the store: %w", err)
+	}
+	var externalOriginals, externalCopies []markerName
+	if d.config.MarkerDirectory != "" {
+		d.external = newMarker(d.config, d.config.FS.PathJoin(d.config.MarkerDirectory, ID(nodeID).String()))
+		if externalOriginals, externalCopies, err = d.external.listNames(); err != nil {
+			return fmt.Errorf("read the marker directory: %w", err)
+		}
+	}
+	isAhead := func(name markerName) bool { return name.position > recoveredEnd }
+	switch {
+	case recoveredEnd == 0: // The store is new, and so is nodeID.
+	case len(originals) == 0:
+		d.evidence = "it lacks the original marker"
+	case len(copies) > 0:
+		d.evidence = "it has a restored marker"
+	case slices.ContainsFunc(slices.Concat(originals, externalOriginals, externalCopies), isAhead):
+		d.evidence = "its write-ahead log ends before a marker"
+	}
+	if !d.isCopy() {
+		return d.activateMarkers()
+	}
+	// The log is about to pass the markers' positions, and the next start must still find a copy.
+	return d.internal.removeNames(originals)
+}
+
+func (d *copyDetector) activateMarkers() error {
+	if d.external != nil {
+		if err := d.external.activate(d.getDurableEnd()); err != nil {
+			return err
+		}
+	}
+	return d.internal.activate(d.getDurableEnd())
+}
+
+// runMarkers returns when ctx has ended. A stalled disk under one marker does not delay the other.
+func (d *copyDetector) runMarkers(ctx context.Context) {
+	var tasks sync.WaitGroup
+	if d.external != nil {
+		tasks.Go(func() { d.external.followLog(ctx, externalMarkerInterval, d.getDurableEnd) })
+	}
+	d.internal.followLog(ctx, markerSyncInterval, d.getDurableEnd)
+	tasks.Wait()
+}
+
+// acceptCopy makes the copy an original once it has every write that its peers know of.
 func (i *instance) acceptCopy(host *replication.Host) {
 	ticker := time.NewTicker(copyWarningInterval)
 	defer ticker.Stop()
 	for {
+		i.config.Logger.Warn("the data directory is a copy, so its replicas do not vote until every peer has confirmed that it is current: "+
+			"start the other nodes, or pass --trust-copied-directory if one of them is lost",
+			"directory", i.config.DataDirectory, "evidence", i.copyDetector.evidence)
 		select {
 		case <-i.lifetime.Done():
 			return
 		case <-ticker.C:
-			i.config.Logger.Warn("the data directory is a copy, so its replicas stay stopped until every peer has confirmed that it is current: "+
-				"start the other nodes, or trust the copy explicitly if one of them is lost", "directory", i.config.DataDirectory)
-		case <-host.DiskConfirmed():
-			i.installMutex.Lock()
-			defer i.installMutex.Unlock()
-			i.identity.DirectoryFingerprint = i.fingerprint
-			if err := saveIdentity(i.engine, i.identity); err != nil {
+		case <-host.LogsCaughtUp():
+			if err := i.copyDetector.activateMarkers(); err != nil {
 				i.fail(err)
+				return
 			}
+			i.config.Logger.Info("accepted the copied data directory", "directory", i.config.DataDirectory)
 			return
 		}
 	}

@@ -18,12 +18,14 @@
 // every range has replaced the old ID, which takes a majority of the other replicas.
 // A corrupt engine is replaced in the same way, whether the start, a read or the scrub finds it.
 //
-// A node whose data directory is a file copy cannot rely on meeting a peer that
-// saw its latest writes, so its replicas stay stopped until all peers have answered.
+// A node whose data directory is a copy cannot rely on meeting a peer that saw its
+// latest writes, so its replicas stay stopped until all peers have answered. It
+// recognizes a copy by markers that follow the write-ahead log (copy.go, marker.go).
 //
 // # Data directory
 //
 //	store/engine      the Pebble instance, with the identity
+//	store/marker      the marker of the store
 //	store/membership  the node ID, the manifest and the peers, readable without the engine
 //	store/payload     the payload store
 //	stale-NODE_ID     a former store

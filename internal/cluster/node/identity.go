@@ -13,10 +13,10 @@ import (
 const identityKey = string(engine.TableNode) + "identity"
 
 // loadOrCreateIdentity draws a node ID if the engine has none.
-func loadOrCreateIdentity(db *engine.Engine, fingerprint string) (*wire.NodeIdentity, error) {
+func loadOrCreateIdentity(db *engine.Engine) (*wire.NodeIdentity, error) {
 	value, closer, err := db.Get([]byte(identityKey))
 	if errors.Is(err, engine.ErrNotFound) {
-		identity := &wire.NodeIdentity{NodeId: max(rand.Uint64(), 1), DirectoryFingerprint: fingerprint}
+		identity := &wire.NodeIdentity{NodeId: max(rand.Uint64(), 1)}
 		return identity, saveIdentity(db, identity)
 	}
 	identity := &wire.NodeIdentity{}

@@ -20,6 +20,7 @@ const (
 	storeDirectoryName   = "store"
 	engineDirectoryName  = "engine"
 	payloadDirectoryName = "payload"
+	markerDirectoryName  = "marker"
 	membershipFileName   = "membership"
 )
 
@@ -31,13 +32,12 @@ func getStoreDirectory(config Config) string {
 type instance struct {
 	config Config
 	// self has the ID, the advertised address and the failure domain.
-	self *wire.NodeRecord
-	// fingerprint differs from the one in identity if the store is a copy.
-	fingerprint string
-	engine      *engine.Engine
-	payloads    *payload.Store
-	client      *rpc.Client
-	server      *rpc.Server
+	self         *wire.NodeRecord
+	copyDetector *copyDetector
+	engine       *engine.Engine
+	payloads     *payload.Store
+	client       *rpc.Client
+	server       *rpc.Server
 	// access is nil without Config.Credential.
 	access *access.Service
 
@@ -54,7 +54,7 @@ type instance struct {
 }
 
 func startInstance(config Config) (*instance, error) {
-	i := &instance{config: config}
+	i := &instance{config: config, copyDetector: newCopyDetector(config)}
 	i.lifetime, i.fail = context.WithCancelCause(context.Background())
 	if err := i.open(); err != nil {
 		return nil, errors.Join(err, context.Cause(i.lifetime), i.close())
@@ -72,17 +72,20 @@ func (i *instance) open() (err error) {
 		CapacityBytes: config.CapacityBytes,
 		Logger:        config.Logger,
 		OnFatal:       config.OnFatal,
+		OnSync:        i.copyDetector.observeSync,
 		OnCorruption:  i.fail,
 	})
 	if err != nil {
 		return err
 	}
-	if i.fingerprint, err = readFingerprint(config.FS, storeDirectory); err != nil {
+	recoveredEnd := i.engine.GetLogEnd()
+	if i.identity, err = loadOrCreateIdentity(i.engine); err != nil {
 		return err
 	}
-	if i.identity, err = loadOrCreateIdentity(i.engine, i.fingerprint); err != nil {
+	if err := i.copyDetector.examineStore(i.identity.NodeId, recoveredEnd); err != nil {
 		return err
 	}
+	i.tasks.Go(func() { i.copyDetector.runMarkers(i.lifetime) })
 	i.payloads, err = payload.Open(payload.Config{
 		Engine:        i.engine,
 		FS:            config.FS,

@@ -122,7 +122,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 	})
 	m.router = kvclient.New(kvclient.Config{RPC: i.client, SeedAddresses: []string{i.self.Address}, Logger: config.Logger})
 	m.exchange = payload.NewExchange(i.payloads, i.client, i.server)
-	isCopy := i.identity.DirectoryFingerprint != i.fingerprint
+	isCopy := i.copyDetector.isCopy()
 	m.store, err = kvserver.Open(kvserver.Config{
 		Replication: replication.Config{
 			NodeID:           i.self.NodeId,

@@ -22,8 +22,8 @@ type Config struct {
 	Clock  clock.Clock
 	Logger *slog.Logger
 	// RequiresAllPeers keeps the replicas stopped until every node that shares a
-	// range has confirmed the write counter, not only the reachable ones. It suits
-	// a data directory that is known to be a copy.
+	// range has confirmed the write counter, not only the reachable ones, and keeps
+	// each log floor until it is reached. It suits a data directory that is known to be a copy.
 	RequiresAllPeers bool
 	// ResolveAddress must not block.
 	ResolveAddress func(nodeID uint64) (string, bool)

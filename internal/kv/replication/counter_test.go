@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
 )
 
@@ -80,5 +81,67 @@ func TestCopiedDiskWaitsForAllPeers(t *testing.T) {
 		c.startNode(1)
 		c.requireStaleDisk(0)
 		c.requireValue(1, "new")
+	})
+}
+
+// loseLastWrite is loseAcknowledgedWrite, except that node 1 crashes before it stores a counter that node 0 lacks.
+func loseLastWrite(c *testCluster) {
+	c.writeValue(1, "old")
+	c.requireConvergence()
+	c.crashNode(2)
+	backup := c.nodes[0].disk.CrashClone(vfs.CrashCloneCfg{})
+	c.writeValue(1, "new")
+	c.crashNode(0)
+	c.crashNode(1)
+	c.nodes[0].disk = backup
+}
+
+func TestWriteThatNoCounterCoversSurvivesARestore(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		loseLastWrite(c)
+		for index := range c.nodes {
+			c.startNode(index)
+		}
+		c.requireValue(1, "new")
+		c.requireConvergence()
+	})
+}
+
+// restartWithoutRaftMessagesOfNodeOne lets node 1 report its longer log, but win no election.
+func restartWithoutRaftMessagesOfNodeOne(c *testCluster) {
+	c.dropMessages(func(source, _ string, method rpc.Method) bool {
+		return source == c.nodes[1].name && (method == methodControlMessage || method == methodLogMessage)
+	})
+	for index := range c.nodes {
+		c.startNode(index)
+	}
+}
+
+func TestCopiedDiskKeepsItsLogFloorUntilItIsReached(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		loseLastWrite(c)
+		c.nodes[0].requiresAllPeers = true
+		restartWithoutRaftMessagesOfNodeOne(c)
+		c.waitUntil("node 0 runs", c.getProcess(0).isRunning)
+		c.crashNode(1)
+		time.Sleep(time.Minute)
+		require.Nil(t, c.findLeader(1))
+		require.False(t, isClosed(c.getProcess(0).LogsCaughtUp()))
+
+		c.healNetwork()
+		c.startNode(1)
+		c.requireValue(1, "new")
+		c.waitUntil("node 0 has caught up", func() bool { return isClosed(c.getProcess(0).LogsCaughtUp()) })
+	})
+}
+
+func TestLogFloorOfAnOriginalDiskDoesNotBlockAMajority(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		// The disks are those of a power loss before node 0 synced an entry that it had sent.
+		loseLastWrite(c)
+		restartWithoutRaftMessagesOfNodeOne(c)
+		c.writeValue(1, "newer")
+		c.healNetwork()
+		c.requireConvergence()
 	})
 }

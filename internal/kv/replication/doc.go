@@ -62,9 +62,12 @@
 //
 // Each synced write advances the node's write counter, which every message
 // carries and every peer stores (counter.go). A node that is told of a counter
-// that its disk never had stops with ErrStaleDisk. This cannot be detected while
-// no peer that saw the lost writes is reachable, or if all such peers crashed
-// within counterWriteInterval of those writes.
+// that its disk never had stops with ErrStaleDisk. Counters miss the last writes
+// before a crash, so a starting node also asks its peers where their logs end, and
+// votes for no log that is behind those (log_floor.go).
+//
+// Both need a peer that saw the lost writes. A node waits for every peer only if it
+// knows that its disk is a copy, because any live majority must serve after a power loss.
 //
 // # Lock order
 //

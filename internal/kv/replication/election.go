@@ -134,7 +134,9 @@ func (e *election) maintainElection(now time.Duration, hasPeerChange bool) (time
 	}
 	if request := e.deferredRequest; request != nil {
 		e.deferredRequest = nil
-		r.step(convertFromWire(request))
+		if !r.isExcludedByFloor(request) {
+			r.step(convertFromWire(request))
+		}
 		if err := r.drainReady(); err != nil || r.isShutDown {
 			return noDeadline, err
 		}
@@ -155,7 +157,8 @@ func (e *election) maintainElection(now time.Duration, hasPeerChange bool) (time
 	e.scheduledTime = now + electionTimeout<<min(e.attemptCount, maxBackoffCount) + e.computeCampaignDelay()
 	e.attemptCount++
 	nextTime := e.scheduledTime
-	if isVoter(findMember(descriptor, r.replicaID)) && HasQuorum(descriptor, r.host.isMemberLive) && now >= e.campaignBackoffEndTime {
+	if isVoter(findMember(descriptor, r.replicaID)) && HasQuorum(descriptor, r.host.isMemberLive) && now >= e.campaignBackoffEndTime &&
+		r.findUnreachedFloor() == nil {
 		if r.follower.lastLeaderID != raft.None {
 			r.host.failoverCampaignCount.Add(1)
 		}

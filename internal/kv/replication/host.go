@@ -49,6 +49,9 @@ type Host struct {
 
 	// diskConfirmed is closed when the replicas start to run.
 	diskConfirmed chan struct{}
+	// logFloors is replaced as the peers answer, and is nil once logsCaughtUp is closed.
+	logFloors    atomic.Pointer[logFloors]
+	logsCaughtUp chan struct{}
 	// firstVoteTime is when the promises of the previous incarnation have expired.
 	firstVoteTime time.Duration
 	// avoidsLeadership is true while the clock is skewed or the disk is slow.
@@ -84,6 +87,7 @@ func Open(config Config) (*Host, error) {
 		history:        history,
 		peers:          map[uint64]*peer{},
 		diskConfirmed:  make(chan struct{}),
+		logsCaughtUp:   make(chan struct{}),
 		proposalBudget: semaphore.NewWeighted(maxProposalBytes),
 	}
 	if history.hasPreviousIncarnation() {
@@ -101,8 +105,10 @@ func Open(config Config) (*Host, error) {
 	rpc.HandleOneWay(config.Server, methodLogMessage, h.receiveMessage)
 	rpc.Handle(config.Server, methodOfferSnapshot, h.snapshotReceiver.handleSnapshotOffer)
 	rpc.Handle(config.Server, methodFetchSnapshotPage, h.snapshotSender.handleSnapshotPage)
+	rpc.Handle(config.Server, methodListPositions, h.handleListPositions)
 	h.tasks.StartTask(h.runHeartbeats)
 	h.tasks.StartTask(h.runCounterWriter)
+	h.tasks.StartTask(h.runLogFloors)
 	h.tasks.StartTask(h.runRetention)
 	h.tasks.StartTask(h.runReplicas)
 	return h, nil

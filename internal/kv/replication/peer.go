@@ -23,7 +23,9 @@ type peer struct {
 	// hasConfirmedDisk is true once the peer has reported a counter that this disk
 	// has had. Before that, the peer is sent only heartbeats without a counter.
 	hasConfirmedDisk atomic.Bool
-	avoidsLeadership atomic.Bool
+	// hasReportedPositions is true once Host.logFloors includes the peer's logs.
+	hasReportedPositions atomic.Bool
+	avoidsLeadership     atomic.Bool
 	// recoveryEndTime is recoveryDuration after the peer's last outage, and 0 before the first.
 	recoveryEndTime atomic.Int64
 	// storedCounter belongs to runCounterWriter.

@@ -48,6 +48,9 @@ func (r *Replica) receiveMessage(message *wire.RaftMessage) error {
 }
 
 func (r *Replica) receiveRaftMessage(message *wire.RaftMessage) error {
+	if r.isExcludedByFloor(message) {
+		return nil
+	}
 	isCurrent := message.Term >= r.raftStatus.GetTerm()
 	switch getMessageType(message) {
 	case raftpb.MsgApp:

@@ -27,8 +27,6 @@ type NodeIdentity struct {
 	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// manifest is absent until the node belongs to a cluster.
 	Manifest *ClusterManifest `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	// directory_fingerprint identifies the data directory in the local filesystem. A file copy has another one.
-	DirectoryFingerprint string `protobuf:"bytes,3,opt,name=directory_fingerprint,json=directoryFingerprint,proto3" json:"directory_fingerprint,omitempty"`
 	// is_bootstrapped is set once the node has created its replicas of the manifest's ranges.
 	IsBootstrapped bool `protobuf:"varint,4,opt,name=is_bootstrapped,json=isBootstrapped,proto3" json:"is_bootstrapped,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -77,13 +75,6 @@ func (x *NodeIdentity) GetManifest() *ClusterManifest {
 		return x.Manifest
 	}
 	return nil
-}
-
-func (x *NodeIdentity) GetDirectoryFingerprint() string {
-	if x != nil {
-		return x.DirectoryFingerprint
-	}
-	return ""
 }
 
 func (x *NodeIdentity) GetIsBootstrapped() bool {
@@ -512,12 +503,11 @@ var File_internal_net_wire_node_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/net/wire/node.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\"\xbf\x01\n" +
+	"\x1cinternal/net/wire/node.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\"\x90\x01\n" +
 	"\fNodeIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x128\n" +
-	"\bmanifest\x18\x02 \x01(\v2\x1c.nereid.wire.ClusterManifestR\bmanifest\x123\n" +
-	"\x15directory_fingerprint\x18\x03 \x01(\tR\x14directoryFingerprint\x12'\n" +
-	"\x0fis_bootstrapped\x18\x04 \x01(\bR\x0eisBootstrapped\"\x95\x01\n" +
+	"\bmanifest\x18\x02 \x01(\v2\x1c.nereid.wire.ClusterManifestR\bmanifest\x12'\n" +
+	"\x0fis_bootstrapped\x18\x04 \x01(\bR\x0eisBootstrappedJ\x04\b\x03\x10\x04\"\x95\x01\n" +
 	"\x0fClusterManifest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +

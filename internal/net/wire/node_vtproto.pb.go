@@ -27,7 +27,6 @@ func (m *NodeIdentity) CloneVT() *NodeIdentity {
 	r := new(NodeIdentity)
 	r.NodeId = m.NodeId
 	r.Manifest = m.Manifest.CloneVT()
-	r.DirectoryFingerprint = m.DirectoryFingerprint
 	r.IsBootstrapped = m.IsBootstrapped
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -252,13 +251,6 @@ func (m *NodeIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x20
-	}
-	if len(m.DirectoryFingerprint) > 0 {
-		i -= len(m.DirectoryFingerprint)
-		copy(dAtA[i:], m.DirectoryFingerprint)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DirectoryFingerprint)))
-		i--
-		dAtA[i] = 0x1a
 	}
 	if m.Manifest != nil {
 		size, err := m.Manifest.MarshalToSizedBufferVT(dAtA[:i])
@@ -703,10 +695,6 @@ func (m *NodeIdentity) SizeVT() (n int) {
 		l = m.Manifest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.DirectoryFingerprint)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.IsBootstrapped {
 		n += 2
 	}
@@ -934,38 +922,6 @@ func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
 			if err := m.Manifest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryFingerprint", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DirectoryFingerprint = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {

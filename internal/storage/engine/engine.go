@@ -49,6 +49,8 @@ type Config struct {
 	// OnFatal, if not nil, is called by Engine.Fail before it panics. It should
 	// exit the process.
 	OnFatal func(error)
+	// OnSync is wal.Config.OnSync.
+	OnSync func(end wal.Position)
 	// OnCorruption receives an ErrCorrupt each time that a read, a compaction or
 	// the scrub finds damage, before that operation fails. It must not block.
 	// The default is Engine.Fail.
@@ -134,6 +136,7 @@ func (e *Engine) recoverState() (err error) {
 		Directory:     e.config.Directory,
 		SegmentBytes:  int(e.options.MemTableSize/segmentsPerMemTable) &^ (buffer.Alignment - 1),
 		MaxSpareCount: maxReleasableSegmentCount,
+		OnSync:        e.config.OnSync,
 		OnSegmentFull: func() {
 			e.syncSignal.notify()
 			e.checkpointSignal.notify()

@@ -28,6 +28,8 @@ type Config struct {
 	MaxSpareCount int
 	// OnSegmentFull is called when the records continue in the next segment. It must not block.
 	OnSegmentFull func()
+	// OnSync, if not nil, receives each new durable end before any SyncTo reports it.
+	OnSync func(end Position)
 }
 
 // Log is safe for concurrent use once Recover has returned.
@@ -155,6 +157,9 @@ func (l *Log) writeNextFrame() (err error) {
 	}
 	if err != nil {
 		return fmt.Errorf("write log segment %s: %w", l.segments.getPath(l.active.segment), err)
+	}
+	if l.config.OnSync != nil {
+		l.config.OnSync(next.getEnd())
 	}
 	l.durableEnd.Store(uint64(next.getEnd()))
 

@@ -1,0 +1,162 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// logFloorTimeout lets the peer with the longest log win an election. Afterwards
+	// it is ignored, because it may be unable to reach a majority.
+	logFloorTimeout = 3 * time.Second
+	// logFloorPollInterval separates two requests to one peer, and two comparisons with the floors.
+	logFloorPollInterval = 100 * time.Millisecond
+)
+
+var methodListPositions = rpc.Method{ID: 31, Name: "replication.ListPositions", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
+
+// logFloors holds, by range ID, the end of the most current log that another voter had when this node started.
+//
+// Write counters miss two kinds of lost entry: a leader acknowledges a commit before
+// its followers learn its counter, and a peer that crashes forgets the counters of
+// its last counterWriteInterval. Another voter has such an entry, though. Until its
+// own log reaches the floor, a replica therefore votes as if it had that voter's log.
+type logFloors map[uint64]*wire.ReplicaPosition
+
+func isBelowPosition(term, index uint64, position *wire.ReplicaPosition) bool {
+	return cmp.Or(cmp.Compare(term, position.GetLastTerm()), cmp.Compare(index, position.GetLastIndex())) < 0
+}
+
+func (h *Host) raiseLogFloors(positions []*wire.ReplicaPosition) {
+	for {
+		previous, floors := h.logFloors.Load(), logFloors{}
+		if previous != nil {
+			maps.Copy(floors, *previous)
+		}
+		for _, position := range positions {
+			if floor := floors[position.Range.GetRangeId()]; isBelowPosition(floor.GetLastTerm(), floor.GetLastIndex(), position) {
+				floors[position.Range.GetRangeId()] = position
+			}
+		}
+		if h.logFloors.CompareAndSwap(previous, &floors) {
+			return
+		}
+	}
+}
+
+// handleListPositions lists the local voters of the ranges that have a member on the requested node.
+// It answers while the replicas are stopped, because the peer's may be stopped too.
+func (h *Host) handleListPositions(_ context.Context, request *wire.NodeRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	if !h.tasks.BeginTask() {
+		return nil, nil, errHostNotRunning
+	}
+	defer h.tasks.EndTask()
+	inventory := &wire.Inventory{NodeId: h.config.NodeID}
+	for _, replica := range h.ListReplicas() {
+		if descriptor := replica.GetDescriptor(); descriptor.FindReplica(request.NodeId) != nil && isVoter(descriptor.FindReplica(h.config.NodeID)) {
+			inventory.Replicas = append(inventory.Replicas, replica.GetPosition())
+		}
+	}
+	// A crash must not leave every log below a floor.
+	return inventory, nil, h.config.Engine.Sync()
+}
+
+// fetchPositions returns once p has reported its logs, or ctx has ended.
+func (h *Host) fetchPositions(ctx context.Context, p *peer) {
+	for !p.hasConfirmedDisk.Load() {
+		if !clock.Sleep(ctx, confirmationPollInterval) {
+			return
+		}
+	}
+	for {
+		if address, isKnown := h.config.ResolveAddress(p.nodeID); isKnown {
+			inventory := &wire.Inventory{}
+			_, err := h.config.Client.Call(ctx, address, methodListPositions, &wire.NodeRequest{NodeId: h.config.NodeID}, inventory, nil)
+			if err == nil && inventory.NodeId == p.nodeID {
+				h.raiseLogFloors(inventory.Replicas)
+				p.hasReportedPositions.Store(true)
+				return
+			}
+		}
+		if !clock.Sleep(ctx, logFloorPollInterval) {
+			return
+		}
+	}
+}
+
+// runLogFloors collects the floors. It drops them once every replica has reached
+// its own, or after logFloorTimeout unless Config.RequiresAllPeers.
+func (h *Host) runLogFloors() {
+	ctx, cancel := context.WithTimeout(h.ctx, logFloorTimeout)
+	defer cancel()
+	if h.config.RequiresAllPeers {
+		ctx = h.ctx
+	}
+	var fetches sync.WaitGroup
+	for _, p := range h.listPeers() {
+		if p.sharesRanges() {
+			fetches.Go(func() { h.fetchPositions(ctx, p) })
+		}
+	}
+	fetches.Wait()
+	isBelowFloor := func(r *Replica) bool {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		return !r.isShutDown && r.findUnreachedFloor() != nil
+	}
+	for slices.ContainsFunc(h.ListReplicas(), isBelowFloor) {
+		if !clock.Sleep(ctx, logFloorPollInterval) {
+			break
+		}
+	}
+	if h.ctx.Err() == nil {
+		h.logFloors.Store(nil)
+		close(h.logsCaughtUp)
+	}
+}
+
+// LogsCaughtUp returns a channel that is closed after DiskConfirmed, once the replicas vote by their own logs.
+// With Config.RequiresAllPeers, these then have every entry that the node can have acknowledged before this start.
+func (h *Host) LogsCaughtUp() <-chan struct{} {
+	return h.logsCaughtUp
+}
+
+// findUnreachedFloor returns nil if the replica may vote by its own log. On an
+// original disk, a floor binds only while the heartbeats of its node arrive.
+func (r *Replica) findUnreachedFloor() *wire.ReplicaPosition {
+	floors := r.host.logFloors.Load()
+	if floors == nil {
+		return nil
+	}
+	floor, lastIndex := (*floors)[r.rangeID], r.log.GetLastIndex()
+	lastTerm, _ := r.log.Term(lastIndex) // The last index always has a term.
+	if !isBelowPosition(lastTerm, lastIndex, floor) || !r.host.config.RequiresAllPeers && r.host.getPeer(floor.NodeId).state.Load().Epoch == 0 {
+		return nil
+	}
+	return floor
+}
+
+// isExcludedByFloor reports whether the log of the floor would make the replica refuse message.
+func (r *Replica) isExcludedByFloor(message *wire.RaftMessage) bool {
+	floor := r.findUnreachedFloor()
+	switch getMessageType(message) {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return isBelowPosition(message.LogTerm, message.Index, floor)
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgTimeoutNow:
+		return message.Term < floor.GetLastTerm()
+	default:
+		return false
+	}
+}
