@@ -145,15 +145,3 @@ func TestLogFloorOfAnOriginalDiskDoesNotBlockAMajority(t *testing.T) {
 		c.requireConvergence()
 	})
 }
-
-func TestSnapshotWithoutWitnessWithholdsItsVote(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
-		loseAcknowledgedWrite(c)
-		c.startNode(0)
-		c.startNode(2)
-		time.Sleep(time.Minute)
-		assert.Nil(t, c.findLeader(1))
-		c.startNode(1)
-		c.requireStaleDisk(0)
-	})
-}

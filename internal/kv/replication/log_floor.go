@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -137,9 +136,6 @@ func (h *Host) LogsCaughtUp() <-chan struct{} {
 // findUnreachedFloor returns nil if the replica may vote by its own log. On an
 // original disk, a floor binds only while the heartbeats of its node arrive.
 func (r *Replica) findUnreachedFloor() *wire.ReplicaPosition {
-	if r.mayHaveUnwitnessedWrites() {
-		return &wire.ReplicaPosition{LastTerm: r.raftStatus.GetTerm(), LastIndex: math.MaxUint64}
-	}
 	floors := r.host.logFloors.Load()
 	if floors == nil {
 		return nil
@@ -157,21 +153,10 @@ func (r *Replica) isExcludedByFloor(message *wire.RaftMessage) bool {
 	floor := r.findUnreachedFloor()
 	switch getMessageType(message) {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return r.mayHaveUnwitnessedWrites() || isBelowPosition(message.LogTerm, message.Index, floor)
+		return isBelowPosition(message.LogTerm, message.Index, floor)
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgTimeoutNow:
 		return message.Term < floor.GetLastTerm()
 	default:
 		return false
 	}
-}
-
-// mayHaveUnwitnessedWrites reports whether the replica forms a quorum with voters that have not
-// answered since this node restarted. Only they could know that its disk is an old snapshot.
-func (r *Replica) mayHaveUnwitnessedWrites() bool {
-	h, descriptor := r.host, r.GetDescriptor()
-	isLocal := func(member *wire.ReplicaDescriptor) bool { return member.NodeId == h.config.NodeID }
-	return h.history.hasPreviousIncarnation() && descriptor != nil && !HasQuorum(descriptor, isLocal) &&
-		HasQuorum(descriptor, func(member *wire.ReplicaDescriptor) bool {
-			return isLocal(member) || !h.getPeer(member.NodeId).hasConfirmedDisk.Load()
-		})
 }
