@@ -126,27 +126,6 @@ func (file *File) Append(ctx context.Context, credentials Credentials, source io
 	return size - length, nil
 }
 
-// WriteWithinSize is Write without the bytes that lie past the end of the file.
-// The writeback of a mapped page must not undo another client's truncation.
-func (file *File) WriteWithinSize(ctx context.Context, credentials Credentials, data []byte, offset int64) error {
-	for len(data) > 0 {
-		length := int64(len(data))
-		isWithinSize := kvclient.Check(file.GetInode(), schema.StatKey(), kvclient.FieldAtLeast(wire.ExtentFieldLength, offset+length))
-		_, err := file.write(ctx, credentials, content.WriteRequest{
-			Offset: offset, Data: bytes.NewReader(data), Length: length, Operations: []*wire.Operation{isWithinSize},
-		})
-		if !isConditionError(err) {
-			return err
-		}
-		attributes, err := file.fileSystem.GetAttributes(ctx, file.GetInode())
-		if err != nil {
-			return err
-		}
-		data = data[:min(length, max(attributes.Size-offset, 0))]
-	}
-	return nil
-}
-
 // write returns the size of the file after request.
 func (file *File) write(ctx context.Context, credentials Credentials, request content.WriteRequest) (int64, error) {
 	if err := file.checkWritable(); err != nil {
@@ -210,7 +189,7 @@ func (file *File) Allocate(ctx context.Context, credentials Credentials, mode ui
 	if !keepsSize {
 		changes = append(changes, kvclient.RaiseField(wire.ExtentFieldLength, offset+length))
 	}
-	operations := []*wire.Operation{buildStatUpdate(inode, changes...).WithConditions(kvclient.FieldAtLeast(schema.StatFieldLinkCount, 0))}
+	operations := []*wire.Operation{buildStatUpdate(inode, changes...).WithConditions(kvclient.FieldAtLeast(schema.StatFieldLinkCount, 0)).WithReturnedValue()}
 	operations = append(operations, file.buildWriteOperations(credentials.clearsPrivilegeBits())...)
 	if action != 0 {
 		operations = append(operations, content.BuildPunch(inode, offset, offset+length)...)

@@ -70,12 +70,12 @@ func TestAllocateAndSeek(t *testing.T) {
 	})
 }
 
-func TestWriteWithinSizeNeverExtends(t *testing.T) {
+func TestWriteChangesNeverExtends(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		file := cluster.openClient().openFile("file")
 		require.NoError(t, writeAt(t, file, []byte("01234"), 0))
-		require.NoError(t, file.WriteWithinSize(t.Context(), superuser, []byte("abcdef"), 3))
-		require.NoError(t, file.WriteWithinSize(t.Context(), superuser, []byte("abcdef"), 4096))
+		require.NoError(t, file.WriteChanges(t.Context(), superuser, []byte("abcdef"), make([]byte, 6), 3))
+		require.NoError(t, file.WriteChanges(t.Context(), superuser, []byte("abcdef"), make([]byte, 6), 4096))
 		assert.Equal(t, "012ab", string(readAll(t, file)))
 	})
 }

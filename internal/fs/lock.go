@@ -37,6 +37,9 @@ type Lock struct {
 	LastOffset  int64
 	// ProcessID is reported to the callers of FindConflictingLock on this client.
 	ProcessID uint32
+	// MappingID, if not 0, identifies this client's copy of the file that the owner uses as shared memory.
+	// A record lock then fails with ENOLCK while the users of another copy have any.
+	MappingID uint64
 }
 
 // lockHolder records that owner has set a lock through file, and may still hold one.
@@ -140,7 +143,7 @@ func (file *File) trySetLock(ctx context.Context, lock Lock) (int64, error) {
 				return 0, err
 			}
 		}
-		tableTimestamp, err := file.applyLockRequest(ctx, lock.makeRequest(sessionID))
+		tableTimestamp, err := file.applyLockRequest(ctx, lock.makeRequest(sessionID), lock.MappingID)
 		// A file that has lost no lock can continue in a new session.
 		if hadLock || !errors.Is(err, ErrSessionExpired) || restartCount == maxRestartCount {
 			return tableTimestamp, err
@@ -151,11 +154,17 @@ func (file *File) trySetLock(ctx context.Context, lock Lock) (int64, error) {
 	}
 }
 
-func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock) (int64, error) {
+func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock, mappingID uint64) (int64, error) {
 	f := file.fileSystem
 	var hasConflict bool
 	table, timestamp, err := f.updateOwnLocks(ctx, file.open, request.Owner.SessionID, func(table locktable.Table) (locktable.Table, error) {
 		if hasConflict = table.FindConflict(request) != nil; !hasConflict {
+			if mappingID != 0 && request.Type != LockUnlock && !request.Owner.IsFlock {
+				var isClaimed bool
+				if table, isClaimed = table.ClaimMapping(request.Owner.SessionID, mappingID); !isClaimed {
+					return nil, fmt.Errorf("inode %#x is locked and mapped for writing elsewhere: %w", file.GetInode(), syscall.ENOLCK)
+				}
+			}
 			if table = table.SetLock(request); len(table) > MaxLockCount {
 				return nil, fmt.Errorf("inode %#x has %d locks: %w", file.GetInode(), MaxLockCount, syscall.ENOLCK)
 			}
@@ -248,7 +257,7 @@ func (a *attempt) updateLockTable(inode uint64, change func(locktable.Table) (lo
 		return nil, 0, err
 	}
 	table, err := change(oldTable)
-	if err == nil && !slices.Equal(table, oldTable) {
+	if table = table.RemoveUnusedClaim(); err == nil && !slices.Equal(table, oldTable) {
 		a.addMutations(buildLockTableWrite(inode, table))
 	}
 	return table, value.GetTimestamp(), err

@@ -24,6 +24,11 @@ type openInode struct {
 	inode uint64
 	// semaphore serializes the changes to the inode's pin and locks.
 	semaphore *semaphore.Weighted
+	// cacheMutex guards cacheSet, which is nil while the inode has no Cache.
+	cacheMutex sync.Mutex
+	cacheSet   *CacheSet
+	// mergeMutex keeps this client's calls of writeMerged from failing each other.
+	mergeMutex sync.Mutex
 
 	// The other fields are guarded by openTable.mutex.
 	handleCount int
@@ -62,6 +67,13 @@ func (t *openTable) endGeneration() uint64 {
 	defer t.mutex.Unlock()
 	t.generation++
 	return t.generation - 1
+}
+
+// findInode returns the entry of inode, or nil.
+func (t *openTable) findInode(inode uint64) *openInode {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.inodes[inode]
 }
 
 func (t *openTable) addHandle(inode uint64) *openInode {

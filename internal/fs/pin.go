@@ -133,7 +133,7 @@ func buildPinChangeNotice(inode uint64) *wire.Operation {
 // releasePin removes a pin together with the session's locks on inode, and then the pin's index key.
 func (t *transactor) releasePin(ctx context.Context, sessionID, inode uint64) error {
 	_, err := t.runTransaction(ctx, inode, func(a *attempt) error {
-		a.addMutations(kvclient.Delete(inode, schema.PinKey(sessionID)), buildPinChangeNotice(inode))
+		a.addMutations(kvclient.Delete(inode, schema.PinKey(sessionID)), kvclient.Delete(inode, schema.SubscriberKey(sessionID)), buildPinChangeNotice(inode))
 		_, _, err := a.updateLockTable(inode, func(table locktable.Table) (locktable.Table, error) {
 			return table.RemoveOwners(func(owner locktable.Owner) bool { return owner.SessionID == sessionID }), nil
 		})

@@ -16,7 +16,7 @@ const maxReaderFieldCount = 2
 func (f *FileSystem) IsReadOnly() bool { return f.kv.IsReadOnly() }
 
 // IsReaderOperation reports whether a client that changes no file can need
-// operation: a test, or a change of its own sessions, pins or leases of long reads.
+// operation: a test, or a change of its own sessions, pins, subscriptions or leases of long reads.
 // isOwned tells whether the ID of a session or a lease is that client's.
 func IsReaderOperation(operation *wire.Operation, isOwned func(id uint64) bool) bool {
 	if !operation.IsMutation() {
@@ -28,7 +28,8 @@ func IsReaderOperation(operation *wire.Operation, isOwned func(id uint64) bool) 
 	}
 	id := schema.ParseTrailingID(key)
 	if schema.IsInode(group) {
-		return isOwned(id) && (bytes.Equal(key, schema.PinKey(id)) || bytes.Equal(key, schema.ViewLeaseKey(id))) && isSmallMutation(operation)
+		isReaderKey := bytes.Equal(key, schema.PinKey(id)) || bytes.Equal(key, schema.SubscriberKey(id)) || bytes.Equal(key, schema.ViewLeaseKey(id))
+		return isOwned(id) && isReaderKey && isSmallMutation(operation)
 	}
 	// A key of the pin index has the session before the inode.
 	if sessionID := schema.ParseTrailingID(key[:max(0, len(key)-8)]); bytes.Equal(key, schema.PinIndexKey(sessionID, id)) {

@@ -35,17 +35,21 @@ type session struct {
 	semaphore *semaphore.Weighted
 	// passedEpoch is the epoch of the last pin round that succeeded.
 	passedEpoch atomic.Int64
+	// heartbeatTime is the start of the last heartbeat that succeeded.
+	heartbeatTime atomic.Pointer[clock.Instant]
 	// isPinRoundRunning keeps the rounds from overlapping.
 	isPinRoundRunning atomic.Bool
 }
 
 func startSession(ctx context.Context, client *kvclient.Client) (*session, error) {
+	startTime := clock.Now()
 	sessionID, err := registerSession(ctx, client)
 	if err != nil {
 		return nil, err
 	}
 	started := &session{semaphore: semaphore.NewWeighted(1)}
 	started.id.Store(sessionID)
+	started.heartbeatTime.Store(&startTime)
 	return started, nil
 }
 
@@ -128,6 +132,7 @@ func (f *FileSystem) runHeartbeats(ctx context.Context) {
 }
 
 func (f *FileSystem) sendHeartbeat(ctx context.Context) error {
+	startTime := clock.Now()
 	epoch, err := readEpoch(ctx, f.kv)
 	if err != nil {
 		return err
@@ -142,6 +147,9 @@ func (f *FileSystem) sendHeartbeat(ctx context.Context) error {
 	heartbeat := buildHeartbeat(sessionID, observedEpoch, f.session.passedEpoch.Load())
 	if _, err = f.kv.CommitIdempotent(ctx, heartbeat.WithConditions(kvclient.Exists())); isConditionError(err) {
 		return f.renewSession(ctx, sessionID)
+	}
+	if err == nil {
+		f.session.heartbeatTime.Store(&startTime)
 	}
 	return err
 }

@@ -62,10 +62,8 @@ func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOu
 
 func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		if s.clampsSize && target.isRegular {
-			defer target.beginUpdate(input.Pid).startTimeout()
-		}
-		attributes, err := s.changeAttributes(ctx, input, target)
+		change := func(ctx context.Context) (*fs.Attributes, error) { return s.changeAttributes(ctx, input, target) }
+		attributes, err := s.getCache(target).applyUpdate(ctx, input.Pid, input.Valid&fuse.FATTR_SIZE != 0, change)
 		if err == nil {
 			target.permissions.recordReply(attributes, input.Valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0)
 			fillAttributes(&out.Attr, target, attributes)
@@ -146,7 +144,9 @@ func fillEntry(out *fuse.EntryOut, target *node, attributes *fs.Attributes) {
 
 // fillAttributes fills every reply that reports attributes of target.
 func fillAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
-	target.recordSize(attributes.Size)
+	if target.isRegular {
+		target.cache.recordReply(attributes)
+	}
 	target.permissions.recordReply(attributes, false)
 	if attributes.IsDirectory() {
 		target.directoryAttributes.Store(attributes)

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"runtime"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -143,46 +142,4 @@ func (c *connection) openNode(nodeID uint64, flags int) (int, error) {
 		return 0, fmt.Errorf("open node %d by handle: %w", nodeID, err)
 	}
 	return descriptor, nil
-}
-
-// invalidateAttributes makes the kernel discard the attributes in the replies
-// to all requests on nodeID that it has already sent. Like the other
-// notifications, it fails only if the kernel holds no state to correct.
-func (c *connection) invalidateAttributes(nodeID uint64) {
-	c.invalidateNode(nodeID, -1)
-}
-
-// invalidatePages also writes back the dirty pages of nodeID and drops all its
-// pages. It waits for the page reads and writes in progress.
-func (c *connection) invalidatePages(nodeID uint64) {
-	c.invalidateNode(nodeID, 0)
-}
-
-// invalidateNode invalidates the attributes and, unless offset is negative, the pages from offset.
-func (c *connection) invalidateNode(nodeID uint64, offset int64) {
-	var message struct {
-		header       fuse.OutHeader
-		invalidation fuse.NotifyInvalInodeOut
-	}
-	const messageLength = unsafe.Sizeof(message)
-	message.header = fuse.OutHeader{Length: uint32(messageLength), Status: -fuse.NOTIFY_INVAL_INODE}
-	message.invalidation = fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset}
-	_, _ = unix.Write(c.descriptor, unsafe.Slice((*byte)(unsafe.Pointer(&message)), messageLength))
-}
-
-// raiseSize raises the kernel's cached size of nodeID to at least size, which is
-// positive, with a NOTIFY_STORE of the last byte from a null pointer. The kernel
-// raises the size, and then fails to copy the byte. The true byte would cost a
-// read, and would overwrite a store to it in a dirty shared mapping. An empty store
-// has no effect. runSelfTest checks that this works.
-func (c *connection) raiseSize(nodeID uint64, size int64) {
-	var message struct {
-		header fuse.OutHeader
-		store  fuse.NotifyStoreOut
-	}
-	const messageLength = unsafe.Sizeof(message)
-	message.header = fuse.OutHeader{Length: uint32(messageLength) + 1, Status: -fuse.NOTIFY_STORE_CACHE}
-	message.store = fuse.NotifyStoreOut{Nodeid: nodeID, Offset: uint64(size - 1), Size: 1}
-	segments := [...]unix.Iovec{{Base: (*byte)(unsafe.Pointer(&message)), Len: uint64(messageLength)}, {Base: nil, Len: 1}}
-	_, _, _ = unix.Syscall(unix.SYS_WRITEV, uintptr(c.descriptor), uintptr(unsafe.Pointer(&segments)), uintptr(len(segments)))
 }

@@ -8,14 +8,15 @@
 //   - The kernel splits a large read or write into several requests. The first
 //     request recovers the whole call (package caller), and commits it or opens
 //     its snapshot. See transfer.go and splitcall.go.
-//   - The kernel prefers its cached file size to a reply in two cases. See size.go.
+//   - The kernel uses its cached file size without a request. See kernelcache.go and sizereply.go.
 //   - The kernel decides some renames from the identity of its own inodes, so
 //     every name gets its own node ID. See nodes.go. It also assumes that a call
 //     removed the directory that it looked up. See victim.go.
-//   - Mappings, exec and sendfile use the page cache. See pagecache.go.
+//   - Mappings, exec and sendfile use the page cache. See kernelcache.go, and
+//     for stores to a mapping, writeback.go and sharedmemory.go.
 //
-// Lock order: node.sizeLock, then any one of the other mutexes, none of which
-// is held during I/O. A request waits for an earlier SETATTR before it takes
-// sizeLock. No lock is held while the memory of a caller is read, because that
+// Lock order: kernelCache.refreshLock, kernelCache.mutex, then the other mutexes.
+// Only the first is held during I/O, and no page read or writeback takes it.
+// No lock is held while the memory of a caller is read, because that
 // memory can be mapped from this mount.
 package mount

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"syscall"
 
@@ -19,8 +20,8 @@ const kernelExecuteFlag = 0x20
 type fileHandle struct {
 	node *node
 	file *fs.File
-	// isAppender reports that the handle counts in node.appenderCount.
-	isAppender bool
+	// flags are those of the open.
+	flags uint32
 	// transaction receives the writes and truncations between the begin ioctl and the commit or abort ioctl.
 	transaction atomic.Pointer[fs.Transaction]
 }
@@ -36,11 +37,11 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 		if input.Flags&kernelExecuteFlag != 0 {
 			flags |= fs.OpenForExecution
 		}
-		file, _, err := s.fileSystem.OpenFile(ctx, getOpenCredentials(&input.InHeader, target), target.inode, flags)
-		if err == nil {
-			s.addFile(out, target, file, input.Flags)
+		file, attributes, err := s.fileSystem.OpenFile(ctx, getOpenCredentials(&input.InHeader, target), target.inode, flags)
+		if err != nil {
+			return err
 		}
-		return err
+		return s.addFile(ctx, out, &fileHandle{node: target, file: file, flags: input.Flags}, attributes, nodeCache.refreshCache)
 	})
 }
 
@@ -53,7 +54,7 @@ func (s *server) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, ou
 			})
 		if err == nil {
 			parent.recordChange()
-			s.addCreatedFile(out, nodeName{parent.id, name}, file, attributes, input.Flags)
+			err = s.addCreatedFile(ctx, out, nodeName{parent.id, name}, file, attributes, input.Flags)
 		}
 		return err
 	})
@@ -63,7 +64,7 @@ func (s *server) Tmpfile(_ <-chan struct{}, input *fuse.CreateIn, out *fuse.Crea
 	return s.serveNode(&input.InHeader, func(ctx context.Context, parent *node) error {
 		file, attributes, err := s.fileSystem.CreateUnnamed(ctx, getCredentials(&input.InHeader), parent.inode, int(input.Flags), input.Mode)
 		if err == nil {
-			s.addCreatedFile(out, nodeName{}, file, attributes, input.Flags)
+			err = s.addCreatedFile(ctx, out, nodeName{}, file, attributes, input.Flags)
 			// The kernel decrements the link count of the reply.
 			out.Nlink = 1
 		}
@@ -71,27 +72,47 @@ func (s *server) Tmpfile(_ <-chan struct{}, input *fuse.CreateIn, out *fuse.Crea
 	})
 }
 
-func (s *server) addCreatedFile(out *fuse.CreateOut, name nodeName, file *fs.File, attributes *fs.Attributes, flags uint32) {
+func (s *server) addCreatedFile(ctx context.Context, out *fuse.CreateOut, name nodeName, file *fs.File, attributes *fs.Attributes, flags uint32) error {
 	created := s.nodes.create(name, attributes.Inode, true)
-	fillEntry(&out.EntryOut, created, attributes)
-	s.addFile(&out.OpenOut, created, file, flags)
+	created.cache.lastAttributes.Store(attributes)
+	// The kernel has no inode to correct yet, so the reply has the confirmed size instead.
+	if err := s.addFile(ctx, &out.OpenOut, &fileHandle{node: created, file: file, flags: flags}, attributes, nodeCache.confirmVersion); err != nil {
+		s.nodes.forget(created.id, 1)
+		return err
+	}
+	fillEntry(&out.EntryOut, created, replaceSize(attributes, created.cache.recordInitialSize()))
+	return nil
 }
 
-func (s *server) addFile(out *fuse.OpenOut, target *node, file *fs.File, flags uint32) {
-	handle := &fileHandle{node: target, file: file, isAppender: flags&unix.O_APPEND != 0}
-	if handle.isAppender {
-		s.nodes.addAppender(target)
+// addFile gives handle to the kernel once prepareCache has succeeded. Otherwise it closes handle.
+func (s *server) addFile(
+	ctx context.Context, out *fuse.OpenOut, handle *fileHandle, attributes *fs.Attributes,
+	prepareCache func(nodeCache, context.Context, fs.ContentVersion) error,
+) error {
+	if handle.flags&unix.O_APPEND != 0 {
+		s.nodes.addAppender(handle.node)
 	}
-	target.pages.addHandle(flags&unix.O_ACCMODE == unix.O_RDWR)
+	cache := s.getCache(handle.node)
+	cache.countHandle(handle.flags, 1)
+	cache.subscribe()
+	if err := prepareCache(cache, ctx, attributes.GetContentVersion()); err != nil {
+		return errors.Join(err, s.closeFile(ctx, handle))
+	}
 	out.Fh = s.files.add(handle)
-	out.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES
+	out.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES | fuse.FOPEN_KEEP_CACHE
+	if handle.flags&kernelExecuteFlag != 0 {
+		// With direct I/O, each start of a program would drop the pages of its running instances.
+		out.OpenFlags = fuse.FOPEN_KEEP_CACHE
+	}
+	return nil
 }
 
 // Flush is sent for every close, and is the only notice that the process has lost its POSIX locks.
 func (s *server) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
-		handle.node.recordRequest(input.Pid)
-		return handle.file.ReleaseLocks(ctx, input.LockOwner)
+		cache := s.getCache(handle.node)
+		cache.recordRequest(input.Pid)
+		return errors.Join(cache.publishWritebacks(ctx), handle.file.ReleaseLocks(ctx, input.LockOwner))
 	})
 }
 
@@ -104,20 +125,21 @@ func (s *server) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 }
 
 func (s *server) closeFile(ctx context.Context, handle *fileHandle) error {
-	if handle.isAppender {
+	if handle.flags&unix.O_APPEND != 0 {
 		handle.node.appenderCount.Add(-1)
 	}
-	handle.node.pages.removeHandle()
+	s.getCache(handle.node).countHandle(handle.flags, -1)
 	if transaction := handle.transaction.Swap(nil); transaction != nil {
 		transaction.Abort()
 	}
 	return handle.file.Close(ctx)
 }
 
-// Fsync has nothing to do, because every change is durable when it returns. After ENOSYS the
-// kernel sends no further FSYNC. It still writes back mapped pages, and reports success.
-func (s *server) Fsync(<-chan struct{}, *fuse.FsyncIn) fuse.Status {
-	return fuse.ENOSYS
+// Fsync has nothing to store, because every change is durable when it returns.
+func (s *server) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
+	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
+		return s.getCache(target).publishWritebacks(ctx)
+	})
 }
 
 func (s *server) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
@@ -125,10 +147,14 @@ func (s *server) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Stat
 		if handle.transaction.Load() != nil {
 			return syscall.EOPNOTSUPP
 		}
-		if input.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
-			handle.node.recordGrowth(int64(input.Offset + input.Length))
+		if err := handle.file.Allocate(ctx, getCredentials(&input.InHeader), input.Mode, int64(input.Offset), int64(input.Length)); err != nil {
+			return err
 		}
-		return handle.file.Allocate(ctx, getCredentials(&input.InHeader), input.Mode, int64(input.Offset), int64(input.Length))
+		var endOffset int64
+		if input.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
+			endOffset = int64(input.Offset + input.Length)
+		}
+		return s.getCache(handle.node).completeChange(ctx, input.Pid, endOffset)
 	})
 }
 
@@ -157,6 +183,8 @@ func (s *server) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (
 	ctx := s.beginRequest(length)
 	defer s.endRequest(ctx, &input.InHeader)
 	length, err := destination.file.CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), int64(input.OffOut), length)
-	destination.node.recordGrowth(int64(input.OffOut) + length)
+	if length > 0 {
+		err = s.getCache(destination.node).completeChange(ctx, input.Pid, int64(input.OffOut)+length)
+	}
 	return uint32(length), s.getStatus(&input.InHeader, err)
 }

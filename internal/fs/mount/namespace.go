@@ -38,8 +38,11 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 			}
 		}
 		found := s.nodes.lookUp(nodeName{parent.id, name}, attributes.Inode, attributes.IsRegular(), appenderThreadID)
-		fillEntry(out, found, attributes)
-		if err = s.syncPermissions(ctx, header, found); err != nil {
+		if attributes, err = s.getCache(found).prepareLookupReply(ctx, attributes); err == nil {
+			fillEntry(out, found, attributes)
+			err = s.syncPermissions(ctx, header, found)
+		}
+		if err != nil {
 			s.nodes.forget(found.id, 1)
 		}
 		return err

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,8 +39,8 @@ type node struct {
 	// directoryAttributes holds the attributes of the last reply. It is nil unless the node is a directory.
 	directoryAttributes atomic.Pointer[fs.Attributes]
 	permissions         permissionState
-	sizeState
-	pages pageCache
+	// cache is used only for a regular file.
+	cache kernelCache
 }
 
 // nodeTable assigns one node ID to each (parent node ID, name, inode), and
@@ -139,7 +138,7 @@ func (t *nodeTable) link(name nodeName, source *node) *node {
 func (t *nodeTable) addLocked(name nodeName, inode uint64, isRegular bool) *node {
 	t.lastID++
 	added := &node{id: t.lastID, inode: inode, isRegular: isRegular}
-	added.minSize.Store(math.MaxInt64)
+	added.cache.initialize()
 	t.nodes[added.id] = added
 	t.bindLocked(name, added)
 	return added

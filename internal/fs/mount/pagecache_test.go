@@ -2,10 +2,15 @@ package mount_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
+	"slices"
+	"sync"
 	"testing"
+	"unsafe"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +20,35 @@ func mapFile(t *testing.T, descriptor, length, protection, flags int) []byte {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = unix.Munmap(mapping) })
 	return mapping
+}
+
+// hasWritableMappings reports whether the kernel, from 6.6 on, maps a file with direct I/O for writing.
+var hasWritableMappings = sync.OnceValue(func() bool {
+	var system unix.Utsname
+	var major, minor int
+	_ = unix.Uname(&system)
+	_, _ = fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor)
+	return slices.Compare([]int{major, minor}, []int{6, 6}) >= 0
+})
+
+func requireWritableMappings(t *testing.T) {
+	if !hasWritableMappings() {
+		t.Skip("needs Linux 6.6")
+	}
+}
+
+// mapForWriting returns a new descriptor of path, and its shared mapping of length bytes.
+func mapForWriting(t *testing.T, path string, length int) (int, []byte) {
+	descriptor := openFile(t, path, unix.O_RDWR)
+	return descriptor, mapFile(t, descriptor, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+// countResidentPages returns the number of pages of mapping that are in the page cache.
+func countResidentPages(t *testing.T, mapping []byte) int {
+	flags := make([]byte, len(mapping)/os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&flags[0])))
+	require.Zero(t, errno)
+	return bytes.Count(flags, []byte{1})
 }
 
 func TestMappingFollowsRemoteWrite(t *testing.T) {
@@ -30,11 +64,6 @@ func TestMappingFollowsRemoteWrite(t *testing.T) {
 				require.True(t, bytes.Equal(data, mapping))
 				data = generateBytes(len(data))
 				writeAt(t, writer, data, 0)
-				waitUntil(t, "the mapping shows the write", func() bool { return bytes.Equal(data, mapping) })
-
-				data = generateBytes(len(data))
-				writeAt(t, writer, data, 0)
-				require.NoError(t, unix.Fstat(reader, new(unix.Stat_t)), "a stat refreshes the mapping at once")
 			}
 		}
 	})
@@ -110,5 +139,115 @@ func TestExecuteRunsCurrentProgram(t *testing.T) {
 		}
 		require.NoError(t, os.Chmod(writerPath, 0o744))
 		runAsUser(t, testUserID, nil, func() { require.ErrorIs(t, exec.Command(runnerPath).Run(), unix.EACCES) })
+	})
+}
+
+func TestOpenKeepsPagesOfUnchangedFile(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		writerPath, readerPath := mounts.getPaths("file")
+		data := generateBytes(mebibyte)
+		writeFile(t, writerPath, data)
+		mapping := mapFile(t, openFile(t, readerPath, unix.O_RDONLY), len(data), unix.PROT_READ, unix.MAP_PRIVATE)
+		require.True(t, bytes.Equal(data, mapping))
+		requireContent(t, readerPath, data)
+		require.Equal(t, len(data)/os.Getpagesize(), countResidentPages(t, mapping))
+	})
+}
+
+// The appender shares the reader's kernel inode, and raises its cached size from an outdated one.
+func TestCopyOfChangingFileHasNoUnwrittenBytes(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		writerPath, readerPath := mounts.getPaths("log")
+		writer := openFile(t, writerPath, unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND)
+		appender, reader := openFile(t, readerPath, unix.O_WRONLY|unix.O_APPEND), openFile(t, readerPath, unix.O_RDONLY)
+		defer repeatInBackground(t, func() {
+			_, err := unix.Write(appender, []byte("record"))
+			assert.NoError(t, err)
+		})()
+		copyPath := t.TempDir() + "/copy"
+		for range 200 {
+			writeAt(t, writer, bytes.Repeat([]byte("x"), 20000), 0)
+			require.NoError(t, unix.Ftruncate(writer, 0))
+			writeAt(t, writer, []byte("marker"), 0)
+			destination := openFile(t, copyPath, unix.O_RDWR|unix.O_CREAT)
+			length, err := unix.Sendfile(destination, reader, new(int64), mebibyte)
+			require.NoError(t, err)
+			copied := string(readAt(t, destination, length, 0))
+			require.Contains(t, copied, "marker")
+			require.NotContains(t, copied, "\x00")
+		}
+	})
+}
+
+// Each refresh has to write back a dirty page, whose commit makes the other mount refresh.
+func TestMappingsOnTwoMountsMergeStoresToOnePage(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		const length, roundCount = 20000, 40
+		firstPath, secondPath := mounts.getPaths("file")
+		writeFile(t, firstPath, make([]byte, length))
+		require.NoError(t, os.Link(firstPath, firstPath+".link"))
+		paths := []string{firstPath, secondPath, firstPath + ".link"}
+		mappings := make([][]byte, len(paths))
+		runConcurrently(len(paths), func(index int) {
+			var descriptor int
+			descriptor, mappings[index] = mapForWriting(t, paths[index], length)
+			for roundIndex := range roundCount {
+				for offset := index; offset < length; offset += len(paths) {
+					mappings[index][offset]++
+				}
+				if roundIndex%20 == 10 {
+					assert.NoError(t, unix.Ftruncate(descriptor, length))
+				}
+				assert.NoError(t, unix.Msync(mappings[index], unix.MS_SYNC))
+			}
+		})
+		expected := bytes.Repeat([]byte{roundCount}, length)
+		for _, mapping := range mappings {
+			require.True(t, bytes.Equal(expected, mapping))
+		}
+		requireContent(t, secondPath, expected)
+	})
+}
+
+func TestDirtyPageKeepsRemoteWrite(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		mapperPath, writerPath := mounts.getPaths("file")
+		writeFile(t, writerPath, []byte("........"))
+		_, mapping := mapForWriting(t, mapperPath, 10)
+		mapping[0] = 'A'
+		writeAt(t, openFile(t, writerPath, unix.O_WRONLY), []byte("BCD"), 7)
+		require.Equal(t, "A......BCD", string(mapping))
+		require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+		requireContent(t, writerPath, []byte("A......BCD"))
+	})
+}
+
+func TestRecordLocksGuardOneWritableMappingAtATime(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		lockByte := func(descriptor int, lockType int16, offset int64) error {
+			return unix.FcntlFlock(uintptr(descriptor), unix.F_SETLK, &unix.Flock_t{Type: lockType, Start: offset, Len: 1})
+		}
+		firstPath, secondPath := mounts.getPaths("file")
+		writeFile(t, firstPath, make([]byte, 8))
+		first, firstMapping := mapForWriting(t, firstPath, 8)
+		firstMapping[0] = 1
+		require.NoError(t, lockByte(first, unix.F_WRLCK, 0))
+
+		reader := openFile(t, secondPath, unix.O_RDWR)
+		require.Zero(t, mapFile(t, reader, 8, unix.PROT_READ, unix.MAP_SHARED)[7])
+		require.NoError(t, lockByte(reader, unix.F_WRLCK, 1), "a read-only mapping does not count")
+
+		second, secondMapping := mapForWriting(t, secondPath, 8)
+		require.Zero(t, secondMapping[7])
+		require.ErrorIs(t, lockByte(second, unix.F_WRLCK, 2), unix.ENOLCK)
+		require.ErrorIs(t, lockByte(second, unix.F_WRLCK, 0), unix.EAGAIN)
+
+		firstMapping[0] = 2
+		require.NoError(t, lockByte(first, unix.F_UNLCK, 0))
+		require.NoError(t, lockByte(second, unix.F_WRLCK, 0))
+		require.EqualValues(t, 2, secondMapping[0], "the unlock has written the store back")
 	})
 }

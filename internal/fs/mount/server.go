@@ -12,6 +12,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
@@ -45,13 +46,16 @@ type server struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	background sync.WaitGroup
+	// cacheTasks counts the corrections of the kernel's cache that are not part of a request.
+	cacheTasks *concurrent.Group
+	copyBudget *copyBudget
 
 	nodes       *nodeTable
 	files       handleTable[fileHandle]
 	directories handleTable[fs.Directory]
 	splitCalls  splitCallTable
 	lastLookups lastLookups
-	// ownThreads maps the ID of each thread in callOwnMount to its *fs.Attributes.
+	// ownThreads maps the ID of each thread in callOwnMount to its *ownCall.
 	ownThreads sync.Map
 
 	heldWriteBytes          atomic.Int64
@@ -71,6 +75,8 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, clampsSize boo
 		nodes:         newNodeTable(fs.RootInode),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.cacheTasks, _ = concurrent.NewGroup()
+	s.copyBudget = newCopyBudget()
 	s.background.Go(s.sweepSplitCalls)
 	return s
 }
@@ -78,6 +84,8 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, clampsSize boo
 // close releases what the kernel did not. No request may be in progress.
 func (s *server) close() {
 	s.cancel()
+	s.cacheTasks.Cancel()
+	s.cacheTasks.Wait()
 	s.background.Wait()
 	for _, call := range s.splitCalls.list() {
 		call.close()

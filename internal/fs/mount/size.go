@@ -1,187 +1,234 @@
 package mount
 
-// The kernel asks for the attributes on every stat and lseek(SEEK_END), and
-// then prefers its cached size to the reply in two cases.
-//
-// lseek always returns the cached size, and the kernel does not apply a reply
-// to the cache if anything else updated the inode since the request was sent,
-// even an older reply. readAttributesForSeek therefore makes the cached size
-// right before it replies.
-//
-// On some kernels (server.clampsSize), stat returns at most the cached size
-// while a growing truncate or fallocate is outstanding. The mount cannot know
-// of one, because the kernel marks the inode before it sends the request. So
-// every stat raises the cached size, after it has excluded what could lower it
-// again: replies to older reads of the attributes, and older SETATTR replies.
+// The mount has three ways to change the kernel's cached size. A notification
+// raises it. The reply to a stat sets it, so the mount lowers it by a stat of its
+// own. An invalidation of the attributes makes the kernel discard the sizes in
+// the replies to all GETATTR and LOOKUP requests that it has already sent.
 
 import (
 	"context"
-	"errors"
-	"sync"
+	"fmt"
 	"sync/atomic"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs"
 )
 
-// updateTimeout bounds the wait for the kernel to apply a SETATTR reply, which
-// takes microseconds. The wait would not end if the waiter held the inode lock.
-const updateTimeout = time.Second
+const (
+	// kernelTimeout bounds a wait for the kernel to apply a reply, which takes
+	// microseconds. The wait would not end if the waiter held a lock that the kernel needs.
+	kernelTimeout      = time.Second
+	kernelPollInterval = 100 * time.Microsecond
+	// maxGrowthCount is the number of times that writers wait for a node that only follows the size of a growing file.
+	maxGrowthCount = 4
+	// maxStatCount allows for replies that the kernel discards because of a concurrent write.
+	maxStatCount = 3
+)
 
-// sizeState is what a node knows of the size that the kernel caches for it.
+// sizeState is the part of kernelCache that describes the cached size.
 type sizeState struct {
-	// sizeLock is shared from the read of a size until it has been stored in the
-	// kernel, and for any invalidation. lseek holds it exclusively, so no older
-	// size is stored later and no invalidation discards its correction.
-	sizeLock sync.RWMutex
-	// minSize and maxSize bound every size that the kernel has cached.
-	minSize, maxSize atomic.Int64
-	// lastUpdate is the last SETATTR request, or nil. It is set only if server.clampsSize.
-	lastUpdate atomic.Pointer[attributeUpdate]
+	// minSize and maxSize bound the cached size, now and after every reply that has been prepared.
+	minSize, maxSize int64
+	// storedSize is the size that the holder of refreshLock is giving to the kernel, or 0.
+	storedSize int64
+	// loweredSize is the lowest size that the mount has begun to set since the last raise, or noLimit. The kernel
+	// zeroes the rest of the page at that size, even in a pipe, so no page read may expose more meanwhile.
+	loweredSize int64
+	// isInflated reports that the cached size may be fs.MaxFileSize, which keeps invariant 2 without a subscription.
+	isInflated bool
+	// growthCount is the number of refreshes that have raised the size, last to grownSize.
+	growthCount int
+	grownSize   int64
+	// exactReplyCount counts the replies that an inflation must not overtake: those to lseek and SETATTR.
+	exactReplyCount int
+	unappliedReplies
 }
 
-// recordSize must be called before the kernel can set its cached size to size.
-func (s *sizeState) recordSize(size int64) {
-	s.recordGrowth(size)
-	concurrent.StoreMin(&s.minSize, size)
+func (s *sizeState) recordSizeLocked(size int64) {
+	s.minSize, s.maxSize = min(s.minSize, size), max(s.maxSize, size)
 }
 
-// recordGrowth must be called before the kernel can raise its cached size to size.
-func (s *sizeState) recordGrowth(size int64) {
-	concurrent.StoreMax(&s.maxSize, size)
+// recordReply must be called before the kernel gets attributes.
+func (c *kernelCache) recordReply(attributes *fs.Attributes) {
+	c.lastAttributes.Store(attributes)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.recordSizeLocked(attributes.Size)
 }
 
-// attributeUpdate is a SETATTR request. The kernel applies its reply
-// unconditionally, and holds the inode lock until it has done so.
-type attributeUpdate struct {
-	threadID uint32
-	// applied is closed by markApplied once the kernel has applied the reply.
-	applied     chan struct{}
-	markApplied func()
-	// barrier starts the one call that queues behind the inode lock.
-	barrier sync.Once
+// recordInitialSize returns the size for the reply that creates the kernel's inode.
+func (c *kernelCache) recordInitialSize() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.recordSizeLocked(c.version.Length)
+	return c.version.Length
 }
 
-// beginUpdate records a SETATTR request, whose arrival proves that the previous one has been applied.
-func (s *sizeState) beginUpdate(threadID uint32) *attributeUpdate {
-	update := &attributeUpdate{threadID: threadID, applied: make(chan struct{})}
-	update.markApplied = sync.OnceFunc(func() {
-		s.lastUpdate.CompareAndSwap(update, nil)
-		close(update.applied)
-	})
-	if previous := s.lastUpdate.Swap(update); previous != nil {
-		previous.markApplied()
+// pollKernel reports whether isDone has returned true within kernelTimeout.
+func pollKernel(ctx context.Context, isDone func() bool) bool {
+	for startTime := time.Now(); !isDone(); {
+		if time.Since(startTime) > kernelTimeout || !clock.Sleep(ctx, kernelPollInterval) {
+			return false
+		}
 	}
-	return update
+	return true
 }
 
-// startTimeout is called just before the reply is sent.
-func (u *attributeUpdate) startTimeout() {
-	time.AfterFunc(updateTimeout, u.markApplied)
+// storeSize runs store, which may raise the cached size to size. The caller holds refreshLock.
+func (c nodeCache) storeSize(size int64, store func()) {
+	c.waitForUpdate(size)
+	c.admitSize(size, func() { c.storedSize = size })
+	store()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.storedSize = 0
 }
 
-// recordRequest notes a request of threadID, which proves that its own SETATTR has been applied.
-func (s *sizeState) recordRequest(threadID uint32) {
-	if update := s.lastUpdate.Load(); update != nil && threadID != 0 && update.threadID == threadID {
-		update.markApplied()
-	}
-}
-
-// readAttributes returns the reply to a GETATTR or STATX request with getattrFlags.
-func (s *server) readAttributes(ctx context.Context, threadID uint32, target *node, getattrFlags uint32) (*fs.Attributes, error) {
-	ownAttributes, isOwnThread := s.ownThreads.Load(threadID)
-	switch fixed, _ := ownAttributes.(*fs.Attributes); {
-	case fixed != nil && target.id == fuse.FUSE_ROOT_ID:
-		return target.directoryAttributes.Load(), nil // openNode opens the root.
-	case target.directoryAttributes.Load() != nil:
-		return s.readDirectoryAttributes(ctx, threadID, target)
-	case fixed != nil && target.isRegular:
-		return fixed, nil
-	// A permission check can hold the inode lock, for which waitForUpdate waits.
-	case isOwnThread || !target.isRegular || target.lastUpdate.Load() != nil && s.inspector.IsCheckingPermission(threadID):
-		return s.fileSystem.GetAttributes(ctx, target.inode)
-	}
-	// Of the calls on a file with direct I/O, only lseek names its handle.
-	if getattrFlags&fuse.FUSE_GETATTR_FH != 0 {
-		return s.readAttributesForSeek(ctx, target)
-	}
-	target.recordRequest(threadID)
-	s.waitForUpdate(target)
-	return s.refreshCache(ctx, target, s.clampsSize)
-}
-
-// refreshCache reads the attributes of a regular file, drops its outdated pages
-// and, with raisesSize, raises its cached size.
-func (s *server) refreshCache(ctx context.Context, target *node, raisesSize bool) (*fs.Attributes, error) {
-	target.sizeLock.RLock()
-	defer target.sizeLock.RUnlock()
-	attributes, err := s.fileSystem.GetAttributes(ctx, target.inode)
-	if err != nil {
-		return nil, err
-	}
-	s.dropOutdatedPages(target, attributes)
-	if raisesSize {
-		s.raiseCachedSize(target, attributes.Size)
-	}
-	return attributes, nil
-}
-
-// raiseCachedSize makes the cached size at least size, and keeps older replies from lowering it.
-func (s *server) raiseCachedSize(target *node, size int64) {
-	s.connection.invalidateAttributes(target.id)
-	// A store allocates a page, so a file that has not grown gets none.
-	if target.minSize.Load() < size {
-		target.recordGrowth(size)
-		s.connection.raiseSize(target.id, size)
-	}
-}
-
-// waitForUpdate returns once the kernel has applied the SETATTR requests that have arrived.
-func (s *server) waitForUpdate(target *node) {
-	update := target.lastUpdate.Load()
-	if update == nil {
+// raiseSize makes the cached size at least size, and keeps older replies from lowering it. The caller holds refreshLock.
+func (c nodeCache) raiseSize(size int64) {
+	c.mutex.Lock()
+	isRaised := c.minSize >= size
+	c.mutex.Unlock()
+	if isRaised {
 		return
 	}
-	update.barrier.Do(func() {
-		s.background.Go(func() {
-			defer update.markApplied()
-			s.callOwnMount(target, unix.O_RDONLY, nil, func(descriptor int) error {
-				// SEEK_DATA takes the inode lock. Lseek answers ENXIO.
-				if _, err := unix.Seek(descriptor, 0, unix.SEEK_DATA); !errors.Is(err, unix.ENXIO) {
-					return err
-				}
-				return nil
-			})
+	c.storeSize(size, func() {
+		c.mutex.Lock()
+		c.minSize = size
+		c.mutex.Unlock()
+		// The kernel makes the inode of a created file only after the reply.
+		pollKernel(c.server.ctx, func() bool {
+			c.server.connection.invalidateAttributes(c.node.id)
+			return c.server.connection.raiseSize(c.node.id, size) || !c.isOpen()
 		})
 	})
-	<-update.applied
 }
 
-// readAttributesForSeek returns the attributes once the kernel caches their size, or a later one.
-// Its caller holds the inode lock, which excludes SETATTR and synchronous writes.
-func (s *server) readAttributesForSeek(ctx context.Context, target *node) (*fs.Attributes, error) {
-	attributes, err := s.fileSystem.GetAttributes(ctx, target.inode)
-	if err != nil {
-		return nil, err
+func (c *kernelCache) isOpen() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.handleCount > 0
+}
+
+// setExactSize sets the cached size, unless concurrent calls prevent that. The caller holds refreshLock.
+func (c nodeCache) setExactSize(size int64) {
+	c.storeSize(size, func() {
+		file := c.openOwnFile(newSizingCall(size))
+		if file == nil {
+			return
+		}
+		defer file.close()
+		c.waitForRaises(c.server.ctx, file, size)
+		c.server.connection.invalidateAttributes(c.node.id)
+		for statCount := 0; c.prepareStat(file.getCachedSize(), size) && statCount < maxStatCount; statCount++ {
+			file.run(statDescriptor)
+		}
+	})
+}
+
+// prepareStat reports whether setExactSize needs a stat to change cachedSize to size.
+func (c nodeCache) prepareStat(cachedSize, size int64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cachedSize == size {
+		c.isInflated, c.maxSize = false, size
+	} else if cachedSize > size && c.hasPages {
+		c.loweredSize = size
+		c.dropPagesLocked(0)
 	}
-	target.sizeLock.Lock()
-	defer target.sizeLock.Unlock()
-	s.dropOutdatedPages(target, attributes)
-	if target.maxSize.Load() <= attributes.Size {
-		s.raiseCachedSize(target, attributes.Size)
+	return cachedSize != size
+}
+
+// lowerSize makes the cached size at most size, for a page read that ends there. The kernel would
+// do that itself, but not if anything has updated the inode's attributes since it sent the request.
+func (c nodeCache) lowerSize(ctx context.Context, size int64) error {
+	file := c.openOwnFile(&ownCall{})
+	if file == nil {
+		return nil
 	}
-	// maxSize is loaded again, because a reply may have been applied before the invalidation.
-	if target.maxSize.Load() > attributes.Size {
-		// Only a reply lowers the cached size. The first stat outdates every older
-		// reply. The second is applied, or loses to a reply that is at least as recent.
-		s.callOwnMount(target, unix.O_PATH, attributes, func(descriptor int) error {
-			var status unix.Stat_t
-			return errors.Join(unix.Fstat(descriptor, &status), unix.Fstat(descriptor, &status))
-		})
+	defer file.close()
+	c.waitForRaises(ctx, file, size)
+	c.server.connection.invalidateAttributes(c.node.id)
+	stat := newSizingCall(size)
+	var isStatRunning atomic.Bool
+	isLowered := pollKernel(ctx, func() bool {
+		if file.getCachedSize() <= size {
+			return true
+		}
+		if !isStatRunning.Swap(true) {
+			c.loweringCount.Add(1)
+			// After it has set the size, the stat waits for the pages that the caller is reading.
+			c.server.cacheTasks.StartTask(func() {
+				c.callOwnMount(stat, unix.O_PATH, statDescriptor)
+				isStatRunning.Store(false)
+				c.loweringCount.Add(-1)
+			})
+		}
+		return false
+	})
+	stat.setsSize.Store(false)
+	c.server.connection.invalidateAttributes(c.node.id)
+	if !isLowered {
+		return fmt.Errorf("the kernel did not lower its cached size of inode %#x to %d within %s", c.node.inode, size, kernelTimeout)
 	}
-	return attributes, nil
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.maxSize = size
+	return nil
+}
+
+// countGrowth follows a refresh, and reports whether the node should stop delaying the file's writers.
+func (c *kernelCache) countGrowth() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hasGrown := c.version.Length > c.grownSize
+	if c.grownSize = c.version.Length; hasGrown {
+		c.growthCount++
+	}
+	return hasGrown && c.growthCount%maxGrowthCount == 0 && c.isOnlyTailingLocked()
+}
+
+// isOnlyTailingLocked reports whether the node has no use for the exact size of a growing file.
+// The kernel derives the offset of an append from that size, so a writer has.
+func (c *kernelCache) isOnlyTailingLocked() bool {
+	return c.set != nil && c.growthCount >= maxGrowthCount && c.writerCount == 0 && !c.hasPages
+}
+
+// needsInflationLocked reports whether the node has a reader that writers may not wait for.
+func (c *kernelCache) needsInflationLocked() bool {
+	return c.readerCount > 0 && (c.set == nil || c.set.HasExpired())
+}
+
+// inflateSize raises the cached size to fs.MaxFileSize if the subscription has expired, or so that it can end.
+func (c nodeCache) inflateSize() {
+	c.mutex.Lock()
+	exactReplyCount := c.exactReplyCount
+	c.mutex.Unlock()
+	// The call also proves that the mount will be able to lower the size again.
+	if !c.callOwnMount(&ownCall{}, unix.O_RDONLY, func(descriptor int) error {
+		if exactReplyCount == 0 {
+			return nil
+		}
+		return waitForInodeLock(descriptor)
+	}) {
+		return
+	}
+	c.refreshLock.lock()
+	defer c.refreshLock.unlock()
+	c.mutex.Lock()
+	inflates := c.exactReplyCount == exactReplyCount && (c.isOnlyTailingLocked() || c.needsInflationLocked() && c.node.appenderCount.Load() == 0)
+	c.isInflated = c.isInflated || inflates
+	c.mutex.Unlock()
+	if !inflates {
+		return
+	}
+	c.raiseSize(fs.MaxFileSize)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isOnlyTailingLocked() {
+		c.unsubscribeLocked()
+	}
 }

@@ -33,7 +33,10 @@ func (s *server) Ioctl(_ <-chan struct{}, input *fuse.IoctlIn, _ []byte, _ *fuse
 			return syscall.EINVAL
 		}
 		if input.Cmd == IoctlCommit {
-			return transaction.Commit(ctx)
+			if err := transaction.Commit(ctx); err != nil {
+				return err
+			}
+			return s.getCache(handle.node).completeChange(ctx, input.Pid, 0)
 		}
 		transaction.Abort()
 		return nil

@@ -25,7 +25,7 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 		if input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
 			length, err = s.readDirectly(ctx, input, handle, destination)
 		} else {
-			length, err = s.readPages(ctx, handle, destination, int64(input.Offset))
+			length, err = s.readPages(ctx, input.Pid, handle, destination, int64(input.Offset))
 		}
 		return err
 	})
@@ -69,14 +69,21 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 	status := s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
 		offset := int64(input.Offset)
 		if input.WriteFlags&fuse.WRITE_CACHE != 0 {
-			// A store to a shared mapping cannot extend a file that another mount has truncated.
-			return handle.file.WriteWithinSize(ctx, getWriteCredentials(input), data, offset)
+			return s.writePages(ctx, getWriteCredentials(input), handle, data, offset)
 		}
-		handle.node.recordGrowth(offset + int64(len(data)))
+		if input.Flags&unix.O_APPEND != 0 {
+			handle.node.cache.recordExclusiveRequest()
+		}
+		var err error
 		if transaction := handle.transaction.Load(); transaction != nil {
-			return writeInTransaction(ctx, transaction, input, data)
+			err = writeInTransaction(ctx, transaction, input, data)
+		} else {
+			err = s.writeDirectly(input, handle, data)
 		}
-		return s.writeDirectly(input, handle, data)
+		if err != nil {
+			return err
+		}
+		return s.getCache(handle.node).completeChange(ctx, input.Pid, offset+int64(len(data)))
 	})
 	return uint32(len(data)), status
 }

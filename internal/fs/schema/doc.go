@@ -22,6 +22,7 @@
 //	                 s *                  stat: size, link count, times; header of the extent map
 //	                 s e ...              extents (wire.ExtentPrefix)
 //	                 s r ... *            released extents (wire.ReleasedExtentPrefix)
+//	                 u session            subscriber: the kernel of the session caches the file
 //	                 v ... *              leases of long reads
 //	                 x name               extended attribute
 //	data group       see chunk.go         chunks

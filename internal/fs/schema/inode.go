@@ -107,6 +107,11 @@ func PinKey(sessionID uint64) []byte { return binary.BigEndian.AppendUint64(PinP
 // also the header of its extent map.
 func StatKey() []byte { return []byte{'s'} }
 
+// SubscriberKey returns the key with which sessionID registers its subscription to an inode's stat key.
+func SubscriberKey(sessionID uint64) []byte {
+	return binary.BigEndian.AppendUint64(wire.SubscriberPrefix(), sessionID)
+}
+
 // XattrPrefix returns the prefix of an inode's extended attributes.
 func XattrPrefix() []byte { return []byte{'x'} }
 

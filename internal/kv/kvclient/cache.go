@@ -180,7 +180,23 @@ func (c *leaseCache) purgeExpired(now clock.Instant) {
 	c.purgeFilters(now)
 }
 
+// findLease returns the leased value of key and the end of its lease, which is zero if there is none.
+func (c *leaseCache) findLease(key cacheKey) (*wire.Value, clock.Instant) {
+	if c == nil {
+		return nil, clock.Instant{}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry := c.entries[key]; entry != nil {
+		return entry.result.GetValue(), entry.expiry
+	}
+	return nil, clock.Instant{}
+}
+
 func (c *leaseCache) recallKeys(keys []*wire.Read) {
+	if c == nil {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, key := range keys {

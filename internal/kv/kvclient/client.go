@@ -74,8 +74,9 @@ type Client struct {
 
 	unsettled unsettledSet
 	// cache is nil without Config.UsesLeases.
-	cache   *leaseCache
-	pollers recallPollers
+	cache         *leaseCache
+	pollers       recallPollers
+	subscriptions subscriptionTable
 
 	// overdueBytes limits the payloads that are committed but still on their way to a follower.
 	overdueBytes *semaphore.Weighted

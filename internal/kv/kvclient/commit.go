@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,6 +60,9 @@ func (c *Client) commitRequest(ctx context.Context, transaction *wire.Transactio
 		return c.handleCommitError(ctx, transaction, err)
 	}
 	write.storeResults(response.ReadResults, startTime)
+	if err := c.publishChanges(ctx, transaction.ListChanges(response.Outcome), response.PendingChanges); err != nil {
+		return nil, err
+	}
 	// Had any attempt of this call committed, the anchor would still have its outcome.
 	if response.Outcome.GetStatus() == wire.Outcome_EXPIRED && clock.Now().Sub(startTime) < wire.OutcomeRetention*3/4 {
 		return nil, ErrAborted
@@ -77,7 +81,8 @@ func (c *Client) handleCommitError(ctx context.Context, transaction *wire.Transa
 		if err == nil && outcome.Status == wire.Outcome_ABORTED {
 			return nil, commitError
 		} else if err == nil {
-			return outcome, getOutcomeError(outcome)
+			changes := transaction.ListChanges(outcome)
+			return outcome, cmp.Or(getOutcomeError(outcome), c.publishChanges(ctx, changes, changes))
 		}
 		commitError = err
 	}
@@ -97,6 +102,11 @@ func (c *Client) CommitIdempotent(ctx context.Context, operations ...*wire.Opera
 		return nil, err
 	}
 	return response.Outcome, getOutcomeError(response.Outcome)
+}
+
+// CommitInBackground starts a CommitIdempotent whose failure is harmless.
+func (c *Client) CommitInBackground(operations ...*wire.Operation) {
+	c.startBackground(func() { _, _ = c.CommitIdempotent(c.lifetime, operations...) })
 }
 
 func newTransactionRequest(transaction *wire.Transaction) *wire.RangeRequest {

@@ -19,4 +19,8 @@
 // the client stops caching a key for the duration of its own write. The response
 // to that write leases the new values (cache_write.go). A lease on a prefix proves
 // keys absent that the client has never read (filter.go).
+//
+// A Subscription keeps a cache current that cannot ask before each use. Commit
+// returns only when the subscribers of the headers that it has changed and
+// returned have acted on them (subscription.go, publish.go).
 package kvclient

@@ -45,6 +45,8 @@ func (c *Client) runRecallPoller(nodeID uint64) {
 		response := &wire.RecallResponse{}
 		if _, err := c.rpc.Call(c.lifetime, address, MethodPollRecalls, request, response, nil); err == nil {
 			c.cache.recallKeys(response.Keys)
+			c.replaceRecalledLeases(response.Keys)
+			c.deliverChanges(response.Changes)
 			request.AcknowledgedBatchId = response.BatchId
 		} else if !clock.Sleep(c.lifetime, maxRetryDelay) {
 			return

@@ -88,6 +88,7 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, at
 		}
 		if response.Outcome.GetStatus() == wire.Outcome_COMMITTED {
 			response.ReadResults = r.leaseAfterCommit(ctx, body.Transaction.Id, request.LeasedReads)
+			response.PendingChanges = r.publishChanges(ctx, body.Transaction, response.Outcome)
 		}
 	case *wire.RangeRequest_Read:
 		response.ReadResults, err = r.readKeys(ctx, body.Read)

@@ -40,7 +40,9 @@ func (r *rangeServer) grantLeases(request *wire.ReadRequest) []time.Duration {
 	expiry := r.store.clock.source.ReadMonotonic() + duration
 	for index, read := range request.Reads {
 		key := readlease.Key{Group: read.Group, Key: string(read.Key), IsPrefix: read.GetKeyHashScan() != nil}
-		if duration > 0 && read.GetScan() == nil && isLeasable(read.Group) && r.store.leases.Grant(request.LeaseClientId, key, expiry) {
+		if subscribe := read.GetSubscribe(); subscribe != nil {
+			durations[index] = r.addSubscriber(request.LeaseClientId, key, subscribe, duration)
+		} else if duration > 0 && read.GetScan() == nil && isLeasable(read.Group) && r.store.leases.Grant(request.LeaseClientId, key, expiry) {
 			durations[index] = duration
 		}
 	}

@@ -17,6 +17,7 @@ type rangeServer struct {
 
 	waiters     waiterSet
 	appends     *appendBatcher
+	tenure      tenureTracker
 	load        loadMeter
 	maintenance maintenanceState
 }

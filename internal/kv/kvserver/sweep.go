@@ -78,6 +78,7 @@ func (s *Store) runSweeps(ctx context.Context) {
 		}
 		for _, replica := range s.host.ListReplicas() {
 			if replica.IsLeader() {
+				getRangeServer(replica).observeTenure()
 				getRangeServer(replica).startSweep(limits, slots)
 			}
 		}

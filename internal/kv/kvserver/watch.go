@@ -8,6 +8,9 @@ import (
 )
 
 func (r *rangeServer) watchKey(ctx context.Context, group uint64, request *wire.WatchRequest) error {
+	if request.GetPendingChange() != nil {
+		return r.waitForSubscribers(ctx, request.WriterId, request.PendingChange.CloneVT())
+	}
 	for {
 		if isChanged, err := r.waitForChange(ctx, group, request); isChanged || err != nil {
 			return err

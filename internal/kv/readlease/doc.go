@@ -12,5 +12,11 @@
 // Clients fetch recalls by polling, because they accept no connections. A poll
 // returns as soon as there is a recall, and the next poll acknowledges it.
 //
+// A subscription serves a cache that cannot ask before each use, such as a
+// kernel's pages. It reverses the order: the write applies first, and its sender
+// then waits until each subscriber has acknowledged the change or has expired. A
+// subscription too is entered before its read takes a snapshot, so every write
+// either precedes the snapshot or finds the subscriber. See subscription.go.
+//
 // Lock order: shard.mutex, then Table.holderMutex.
 package readlease

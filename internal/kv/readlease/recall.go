@@ -26,6 +26,7 @@ type recallBatch struct {
 	// id is random, so that no acknowledgement can match a batch of a restarted node.
 	id       uint64
 	keys     []*wire.Read
+	changes  []*wire.Change
 	isClosed bool
 	// expiry is that of the last grant that the batch recalls.
 	expiry       time.Duration
@@ -52,16 +53,30 @@ func (t *Table) getHolder(clientID uint64) *holder {
 func (t *Table) queueRecall(clientID uint64, key Key, expiry time.Duration) *recallBatch {
 	t.holderMutex.Lock()
 	defer t.holderMutex.Unlock()
+	read := &wire.Read{Group: key.Group, Key: []byte(key.Key)}
+	if key.IsPrefix {
+		read.Selection = &wire.Read_KeyHashScan{KeyHashScan: &wire.KeyHashScan{}}
+	}
+	batch := t.openBatch(clientID, expiry)
+	batch.keys = append(batch.keys, read)
+	return batch
+}
+
+func (t *Table) queueChange(clientID uint64, change *wire.Change, expiry time.Duration) {
+	t.holderMutex.Lock()
+	defer t.holderMutex.Unlock()
+	batch := t.openBatch(clientID, expiry)
+	batch.changes = append(batch.changes, change)
+}
+
+// openBatch returns the batch of clientID that accepts an element until expiry, and wakes its poll. It needs holderMutex.
+func (t *Table) openBatch(clientID uint64, expiry time.Duration) *recallBatch {
 	h := t.getHolder(clientID)
 	if len(h.batches) == 0 || h.batches[len(h.batches)-1].isClosed {
 		h.batches = append(h.batches, &recallBatch{id: rand.Uint64(), acknowledged: make(chan struct{})})
 	}
 	batch := h.batches[len(h.batches)-1]
-	read := &wire.Read{Group: key.Group, Key: []byte(key.Key)}
-	if key.IsPrefix {
-		read.Selection = &wire.Read_KeyHashScan{KeyHashScan: &wire.KeyHashScan{}}
-	}
-	batch.keys, batch.expiry = append(batch.keys, read), max(batch.expiry, expiry)
+	batch.expiry = max(batch.expiry, expiry)
 	select {
 	case h.queued <- struct{}{}:
 	default:
@@ -95,7 +110,7 @@ func (t *Table) Poll(ctx context.Context, request *wire.RecallRequest) *wire.Rec
 		h.pollCount--
 	}
 	h.batches[0].isClosed = true
-	return &wire.RecallResponse{BatchId: h.batches[0].id, Keys: h.batches[0].keys}
+	return &wire.RecallResponse{BatchId: h.batches[0].id, Keys: h.batches[0].keys, Changes: h.batches[0].changes}
 }
 
 func (t *Table) dropExpiredRecalls(now time.Duration) {

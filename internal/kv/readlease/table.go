@@ -39,6 +39,8 @@ type Table struct {
 type shard struct {
 	mutex sync.Mutex
 	keys  map[Key]*keyState
+	// subscribers holds the subscribers of each key by client ID.
+	subscribers map[Key]map[uint64]*subscriber
 }
 
 type keyState struct {
@@ -64,6 +66,7 @@ func NewTable(source clock.Clock) *Table {
 	t := &Table{clock: source, seed: maphash.MakeSeed(), holders: map[uint64]*holder{}}
 	for index := range t.shards {
 		t.shards[index].keys = map[Key]*keyState{}
+		t.shards[index].subscribers = map[Key]map[uint64]*subscriber{}
 	}
 	return t
 }
@@ -180,6 +183,7 @@ func (t *Table) DropExpired() {
 				delete(s.keys, key)
 			}
 		}
+		s.dropExpiredSubscribers(now)
 		s.mutex.Unlock()
 	}
 	t.dropExpiredRecalls(now)

@@ -128,7 +128,7 @@ func (x HoldRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldRequest_Action.Descriptor instead.
 func (HoldRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // RangeRequest is addressed to the range that contains group. Without a body,
@@ -393,9 +393,11 @@ type RangeResponse struct {
 	// or of the rows that a ChecksumRequest selects.
 	Checksum uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// is_forwarded reports that the node passed the request to its leader.
-	IsForwarded   bool `protobuf:"varint,7,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsForwarded bool `protobuf:"varint,7,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	// pending_changes are those of a committed transaction that a subscriber may not have acknowledged yet.
+	PendingChanges []*Change `protobuf:"bytes,30,rep,name=pending_changes,json=pendingChanges,proto3" json:"pending_changes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RangeResponse) Reset() {
@@ -475,6 +477,13 @@ func (x *RangeResponse) GetIsForwarded() bool {
 		return x.IsForwarded
 	}
 	return false
+}
+
+func (x *RangeResponse) GetPendingChanges() []*Change {
+	if x != nil {
+		return x.PendingChanges
+	}
+	return nil
 }
 
 // RangeError reports a request that this replica did not complete.
@@ -612,6 +621,7 @@ type Read struct {
 	//	*Read_Scan
 	//	*Read_ExtentScan
 	//	*Read_KeyHashScan
+	//	*Read_Subscribe
 	Selection     isRead_Selection `protobuf_oneof:"selection"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -695,6 +705,15 @@ func (x *Read) GetKeyHashScan() *KeyHashScan {
 	return nil
 }
 
+func (x *Read) GetSubscribe() *Subscribe {
+	if x != nil {
+		if x, ok := x.Selection.(*Read_Subscribe); ok {
+			return x.Subscribe
+		}
+	}
+	return nil
+}
+
 type isRead_Selection interface {
 	isRead_Selection()
 }
@@ -711,11 +730,176 @@ type Read_KeyHashScan struct {
 	KeyHashScan *KeyHashScan `protobuf:"bytes,5,opt,name=key_hash_scan,json=keyHashScan,proto3,oneof"`
 }
 
+type Read_Subscribe struct {
+	Subscribe *Subscribe `protobuf:"bytes,30,opt,name=subscribe,proto3,oneof"`
+}
+
 func (*Read_Scan) isRead_Selection() {}
 
 func (*Read_ExtentScan) isRead_Selection() {}
 
 func (*Read_KeyHashScan) isRead_Selection() {}
+
+func (*Read_Subscribe) isRead_Selection() {}
+
+// Subscribe selects the header at Read.key, and starts, renews or cancels the subscription
+// of ReadRequest.lease_client_id to it. ReadResult.lease_nanoseconds is its duration.
+type Subscribe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// sequence orders the requests of one client.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The client has acted on the header with acknowledged_timestamp and acknowledged_length.
+	AcknowledgedTimestamp int64 `protobuf:"varint,2,opt,name=acknowledged_timestamp,json=acknowledgedTimestamp,proto3" json:"acknowledged_timestamp,omitempty"`
+	AcknowledgedLength    int64 `protobuf:"varint,3,opt,name=acknowledged_length,json=acknowledgedLength,proto3" json:"acknowledged_length,omitempty"`
+	// is_growth_only omits the changes that leave the length at most acknowledged_length.
+	IsGrowthOnly bool `protobuf:"varint,4,opt,name=is_growth_only,json=isGrowthOnly,proto3" json:"is_growth_only,omitempty"`
+	// is_registered reports a key under SubscriberPrefix, with which the subscription can outlast the leader.
+	IsRegistered  bool `protobuf:"varint,5,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"`
+	IsCanceled    bool `protobuf:"varint,6,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subscribe) Reset() {
+	*x = Subscribe{}
+	mi := &file_internal_net_wire_request_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subscribe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subscribe) ProtoMessage() {}
+
+func (x *Subscribe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_request_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
+func (*Subscribe) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Subscribe) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Subscribe) GetAcknowledgedTimestamp() int64 {
+	if x != nil {
+		return x.AcknowledgedTimestamp
+	}
+	return 0
+}
+
+func (x *Subscribe) GetAcknowledgedLength() int64 {
+	if x != nil {
+		return x.AcknowledgedLength
+	}
+	return 0
+}
+
+func (x *Subscribe) GetIsGrowthOnly() bool {
+	if x != nil {
+		return x.IsGrowthOnly
+	}
+	return false
+}
+
+func (x *Subscribe) GetIsRegistered() bool {
+	if x != nil {
+		return x.IsRegistered
+	}
+	return false
+}
+
+func (x *Subscribe) GetIsCanceled() bool {
+	if x != nil {
+		return x.IsCanceled
+	}
+	return false
+}
+
+// Change is a version of a header that a committed transaction has written and returned.
+type Change struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Timestamp     int64                  `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Length        int64                  `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_internal_net_wire_request_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_request_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Change) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Change) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Change) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Change) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
 
 // KeyHashScan asks for a lease on all keys that extend Read.key, which has one
 // byte. If the lease is granted, it selects the CRC32C of each of those keys.
@@ -729,7 +913,7 @@ type KeyHashScan struct {
 
 func (x *KeyHashScan) Reset() {
 	*x = KeyHashScan{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[5]
+	mi := &file_internal_net_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +925,7 @@ func (x *KeyHashScan) String() string {
 func (*KeyHashScan) ProtoMessage() {}
 
 func (x *KeyHashScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[5]
+	mi := &file_internal_net_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +938,7 @@ func (x *KeyHashScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHashScan.ProtoReflect.Descriptor instead.
 func (*KeyHashScan) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyHashScan) GetKeyLimit() uint32 {
@@ -779,7 +963,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[6]
+	mi := &file_internal_net_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +975,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[6]
+	mi := &file_internal_net_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +988,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Scan) GetEndKey() []byte {
@@ -844,7 +1028,7 @@ type ExtentScan struct {
 
 func (x *ExtentScan) Reset() {
 	*x = ExtentScan{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[7]
+	mi := &file_internal_net_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +1040,7 @@ func (x *ExtentScan) String() string {
 func (*ExtentScan) ProtoMessage() {}
 
 func (x *ExtentScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[7]
+	mi := &file_internal_net_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +1053,7 @@ func (x *ExtentScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentScan.ProtoReflect.Descriptor instead.
 func (*ExtentScan) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExtentScan) GetOffset() int64 {
@@ -918,7 +1102,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[8]
+	mi := &file_internal_net_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1114,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[8]
+	mi := &file_internal_net_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1127,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Row) GetGroup() uint64 {
@@ -990,7 +1174,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[9]
+	mi := &file_internal_net_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1186,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[9]
+	mi := &file_internal_net_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1199,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadResult) GetValue() *Value {
@@ -1093,7 +1277,7 @@ type ExtentWindow struct {
 
 func (x *ExtentWindow) Reset() {
 	*x = ExtentWindow{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[10]
+	mi := &file_internal_net_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1289,7 @@ func (x *ExtentWindow) String() string {
 func (*ExtentWindow) ProtoMessage() {}
 
 func (x *ExtentWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[10]
+	mi := &file_internal_net_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1302,7 @@ func (x *ExtentWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentWindow.ProtoReflect.Descriptor instead.
 func (*ExtentWindow) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExtentWindow) GetOffset() int64 {
@@ -1154,7 +1338,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[11]
+	mi := &file_internal_net_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1350,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[11]
+	mi := &file_internal_net_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1363,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecallRequest) GetClientId() uint64 {
@@ -1197,16 +1381,18 @@ func (x *RecallRequest) GetAcknowledgedBatchId() uint64 {
 }
 
 type RecallResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BatchId       uint64                 `protobuf:"fixed64,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
-	Keys          []*Read                `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	BatchId uint64                 `protobuf:"fixed64,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
+	Keys    []*Read                `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// changes concern the client's subscriptions. It acknowledges each with a Subscribe.
+	Changes       []*Change `protobuf:"bytes,30,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecallResponse) Reset() {
 	*x = RecallResponse{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[12]
+	mi := &file_internal_net_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1404,7 @@ func (x *RecallResponse) String() string {
 func (*RecallResponse) ProtoMessage() {}
 
 func (x *RecallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[12]
+	mi := &file_internal_net_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1417,7 @@ func (x *RecallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
 func (*RecallResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecallResponse) GetBatchId() uint64 {
@@ -1244,6 +1430,13 @@ func (x *RecallResponse) GetBatchId() uint64 {
 func (x *RecallResponse) GetKeys() []*Read {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *RecallResponse) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
 	}
 	return nil
 }
@@ -1262,7 +1455,7 @@ type ReadBytesRequest struct {
 
 func (x *ReadBytesRequest) Reset() {
 	*x = ReadBytesRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[13]
+	mi := &file_internal_net_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1467,7 @@ func (x *ReadBytesRequest) String() string {
 func (*ReadBytesRequest) ProtoMessage() {}
 
 func (x *ReadBytesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[13]
+	mi := &file_internal_net_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1480,7 @@ func (x *ReadBytesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBytesRequest.ProtoReflect.Descriptor instead.
 func (*ReadBytesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadBytesRequest) GetPrefix() []byte {
@@ -1314,16 +1507,20 @@ func (x *ReadBytesRequest) GetLength() uint32 {
 // WatchRequest returns when the key's Value.timestamp differs from timestamp,
 // which is 0 for an absent key.
 type WatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Timestamp     int64                  `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Key       []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Timestamp int64                  `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// With pending_change, the request instead returns when no subscriber
+	// other than writer_id has yet to acknowledge that change.
+	PendingChange *Change `protobuf:"bytes,30,opt,name=pending_change,json=pendingChange,proto3" json:"pending_change,omitempty"`
+	WriterId      uint64  `protobuf:"fixed64,31,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[14]
+	mi := &file_internal_net_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1532,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[14]
+	mi := &file_internal_net_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1545,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchRequest) GetKey() []byte {
@@ -1361,6 +1558,20 @@ func (x *WatchRequest) GetKey() []byte {
 func (x *WatchRequest) GetTimestamp() int64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetPendingChange() *Change {
+	if x != nil {
+		return x.PendingChange
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetWriterId() uint64 {
+	if x != nil {
+		return x.WriterId
 	}
 	return 0
 }
@@ -1380,7 +1591,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[15]
+	mi := &file_internal_net_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1603,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[15]
+	mi := &file_internal_net_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1616,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SettleRequest) GetId() *RequestID {
@@ -1439,7 +1650,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[16]
+	mi := &file_internal_net_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1662,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[16]
+	mi := &file_internal_net_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1675,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeartbeatRequest) GetId() *RequestID {
@@ -1489,7 +1700,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[17]
+	mi := &file_internal_net_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1712,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[17]
+	mi := &file_internal_net_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1725,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HoldRequest) GetAction() HoldRequest_Action {
@@ -1559,7 +1770,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[18]
+	mi := &file_internal_net_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1782,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[18]
+	mi := &file_internal_net_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1795,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PrepareRequest) GetAttemptId() *RequestID {
@@ -1627,7 +1838,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[19]
+	mi := &file_internal_net_wire_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1850,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[19]
+	mi := &file_internal_net_wire_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1863,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ResolveRequest) GetAttemptId() *RequestID {
@@ -1680,7 +1891,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[20]
+	mi := &file_internal_net_wire_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1903,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[20]
+	mi := &file_internal_net_wire_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1916,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{20}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChecksumRequest) GetTimestamp() int64 {
@@ -1737,7 +1948,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\bchecksum\x18\f \x01(\v2\x1c.nereid.wire.ChecksumRequestH\x00R\bchecksum\x12.\n" +
 	"\x13unreachable_node_id\x18\r \x01(\x06R\x11unreachableNodeId\x124\n" +
 	"\fleased_reads\x18\x14 \x03(\v2\x11.nereid.wire.ReadR\vleasedReadsB\x06\n" +
-	"\x04body\"\xa6\x02\n" +
+	"\x04body\"\xe4\x02\n" +
 	"\rRangeResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12-\n" +
 	"\x05error\x18\x02 \x01(\v2\x17.nereid.wire.RangeErrorR\x05error\x12.\n" +
@@ -1746,7 +1957,8 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"last_group\x18\x05 \x01(\x06R\tlastGroup\x12\x1a\n" +
 	"\bchecksum\x18\x06 \x01(\aR\bchecksum\x12!\n" +
-	"\fis_forwarded\x18\a \x01(\bR\visForwarded\"\xf6\x01\n" +
+	"\fis_forwarded\x18\a \x01(\bR\visForwarded\x12<\n" +
+	"\x0fpending_changes\x18\x1e \x03(\v2\x13.nereid.wire.ChangeR\x0ependingChanges\"\xf6\x01\n" +
 	"\n" +
 	"RangeError\x120\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1c.nereid.wire.RangeError.CodeR\x04code\x12\x18\n" +
@@ -1762,15 +1974,29 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\vReadRequest\x12'\n" +
 	"\x05reads\x18\x01 \x03(\v2\x11.nereid.wire.ReadR\x05reads\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12&\n" +
-	"\x0flease_client_id\x18\x03 \x01(\x06R\rleaseClientId\"\xe0\x01\n" +
+	"\x0flease_client_id\x18\x03 \x01(\x06R\rleaseClientId\"\x98\x02\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12'\n" +
 	"\x04scan\x18\x03 \x01(\v2\x11.nereid.wire.ScanH\x00R\x04scan\x12:\n" +
 	"\vextent_scan\x18\x04 \x01(\v2\x17.nereid.wire.ExtentScanH\x00R\n" +
 	"extentScan\x12>\n" +
-	"\rkey_hash_scan\x18\x05 \x01(\v2\x18.nereid.wire.KeyHashScanH\x00R\vkeyHashScanB\v\n" +
-	"\tselection\"*\n" +
+	"\rkey_hash_scan\x18\x05 \x01(\v2\x18.nereid.wire.KeyHashScanH\x00R\vkeyHashScan\x126\n" +
+	"\tsubscribe\x18\x1e \x01(\v2\x16.nereid.wire.SubscribeH\x00R\tsubscribeB\v\n" +
+	"\tselection\"\xfb\x01\n" +
+	"\tSubscribe\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
+	"\x16acknowledged_timestamp\x18\x02 \x01(\x03R\x15acknowledgedTimestamp\x12/\n" +
+	"\x13acknowledged_length\x18\x03 \x01(\x03R\x12acknowledgedLength\x12$\n" +
+	"\x0eis_growth_only\x18\x04 \x01(\bR\fisGrowthOnly\x12#\n" +
+	"\ris_registered\x18\x05 \x01(\bR\fisRegistered\x12\x1f\n" +
+	"\vis_canceled\x18\x06 \x01(\bR\n" +
+	"isCanceled\"f\n" +
+	"\x06Change\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\x12\x16\n" +
+	"\x06length\x18\x04 \x01(\x03R\x06length\"*\n" +
 	"\vKeyHashScan\x12\x1b\n" +
 	"\tkey_limit\x18\x01 \x01(\rR\bkeyLimit\"_\n" +
 	"\x04Scan\x12\x17\n" +
@@ -1811,17 +2037,20 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\aextents\x18\x03 \x03(\v2\x13.nereid.wire.ExtentR\aextents\"`\n" +
 	"\rRecallRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x122\n" +
-	"\x15acknowledged_batch_id\x18\x02 \x01(\x06R\x13acknowledgedBatchId\"R\n" +
+	"\x15acknowledged_batch_id\x18\x02 \x01(\x06R\x13acknowledgedBatchId\"\x81\x01\n" +
 	"\x0eRecallResponse\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12%\n" +
-	"\x04keys\x18\x02 \x03(\v2\x11.nereid.wire.ReadR\x04keys\"Z\n" +
+	"\x04keys\x18\x02 \x03(\v2\x11.nereid.wire.ReadR\x04keys\x12-\n" +
+	"\achanges\x18\x1e \x03(\v2\x13.nereid.wire.ChangeR\achanges\"Z\n" +
 	"\x10ReadBytesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\">\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"\x97\x01\n" +
 	"\fWatchRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\x91\x01\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12:\n" +
+	"\x0epending_change\x18\x1e \x01(\v2\x13.nereid.wire.ChangeR\rpendingChange\x12\x1b\n" +
+	"\twriter_id\x18\x1f \x01(\x06R\bwriterId\"\x91\x01\n" +
 	"\rSettleRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\x02id\x12#\n" +
 	"\rspares_active\x18\x02 \x01(\bR\fsparesActive\x123\n" +
@@ -1867,7 +2096,7 @@ func file_internal_net_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_net_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_net_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_net_wire_request_proto_goTypes = []any{
 	(RangeError_Code)(0),     // 0: nereid.wire.RangeError.Code
 	(HoldRequest_Action)(0),  // 1: nereid.wire.HoldRequest.Action
@@ -1876,71 +2105,77 @@ var file_internal_net_wire_request_proto_goTypes = []any{
 	(*RangeError)(nil),       // 4: nereid.wire.RangeError
 	(*ReadRequest)(nil),      // 5: nereid.wire.ReadRequest
 	(*Read)(nil),             // 6: nereid.wire.Read
-	(*KeyHashScan)(nil),      // 7: nereid.wire.KeyHashScan
-	(*Scan)(nil),             // 8: nereid.wire.Scan
-	(*ExtentScan)(nil),       // 9: nereid.wire.ExtentScan
-	(*Row)(nil),              // 10: nereid.wire.Row
-	(*ReadResult)(nil),       // 11: nereid.wire.ReadResult
-	(*ExtentWindow)(nil),     // 12: nereid.wire.ExtentWindow
-	(*RecallRequest)(nil),    // 13: nereid.wire.RecallRequest
-	(*RecallResponse)(nil),   // 14: nereid.wire.RecallResponse
-	(*ReadBytesRequest)(nil), // 15: nereid.wire.ReadBytesRequest
-	(*WatchRequest)(nil),     // 16: nereid.wire.WatchRequest
-	(*SettleRequest)(nil),    // 17: nereid.wire.SettleRequest
-	(*HeartbeatRequest)(nil), // 18: nereid.wire.HeartbeatRequest
-	(*HoldRequest)(nil),      // 19: nereid.wire.HoldRequest
-	(*PrepareRequest)(nil),   // 20: nereid.wire.PrepareRequest
-	(*ResolveRequest)(nil),   // 21: nereid.wire.ResolveRequest
-	(*ChecksumRequest)(nil),  // 22: nereid.wire.ChecksumRequest
-	(*Transaction)(nil),      // 23: nereid.wire.Transaction
-	(*Outcome)(nil),          // 24: nereid.wire.Outcome
-	(*Route)(nil),            // 25: nereid.wire.Route
-	(*Value)(nil),            // 26: nereid.wire.Value
-	(*Extent)(nil),           // 27: nereid.wire.Extent
-	(*RequestID)(nil),        // 28: nereid.wire.RequestID
-	(*Operation)(nil),        // 29: nereid.wire.Operation
+	(*Subscribe)(nil),        // 7: nereid.wire.Subscribe
+	(*Change)(nil),           // 8: nereid.wire.Change
+	(*KeyHashScan)(nil),      // 9: nereid.wire.KeyHashScan
+	(*Scan)(nil),             // 10: nereid.wire.Scan
+	(*ExtentScan)(nil),       // 11: nereid.wire.ExtentScan
+	(*Row)(nil),              // 12: nereid.wire.Row
+	(*ReadResult)(nil),       // 13: nereid.wire.ReadResult
+	(*ExtentWindow)(nil),     // 14: nereid.wire.ExtentWindow
+	(*RecallRequest)(nil),    // 15: nereid.wire.RecallRequest
+	(*RecallResponse)(nil),   // 16: nereid.wire.RecallResponse
+	(*ReadBytesRequest)(nil), // 17: nereid.wire.ReadBytesRequest
+	(*WatchRequest)(nil),     // 18: nereid.wire.WatchRequest
+	(*SettleRequest)(nil),    // 19: nereid.wire.SettleRequest
+	(*HeartbeatRequest)(nil), // 20: nereid.wire.HeartbeatRequest
+	(*HoldRequest)(nil),      // 21: nereid.wire.HoldRequest
+	(*PrepareRequest)(nil),   // 22: nereid.wire.PrepareRequest
+	(*ResolveRequest)(nil),   // 23: nereid.wire.ResolveRequest
+	(*ChecksumRequest)(nil),  // 24: nereid.wire.ChecksumRequest
+	(*Transaction)(nil),      // 25: nereid.wire.Transaction
+	(*Outcome)(nil),          // 26: nereid.wire.Outcome
+	(*Route)(nil),            // 27: nereid.wire.Route
+	(*Value)(nil),            // 28: nereid.wire.Value
+	(*Extent)(nil),           // 29: nereid.wire.Extent
+	(*RequestID)(nil),        // 30: nereid.wire.RequestID
+	(*Operation)(nil),        // 31: nereid.wire.Operation
 }
 var file_internal_net_wire_request_proto_depIdxs = []int32{
-	23, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
+	25, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
 	5,  // 1: nereid.wire.RangeRequest.read:type_name -> nereid.wire.ReadRequest
-	15, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
-	16, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
-	17, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
-	18, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
-	19, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
-	20, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
-	21, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
-	22, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
+	17, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
+	18, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
+	19, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
+	20, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
+	21, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
+	22, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
+	23, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
+	24, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
 	6,  // 10: nereid.wire.RangeRequest.leased_reads:type_name -> nereid.wire.Read
 	4,  // 11: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
-	24, // 12: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
-	11, // 13: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
-	0,  // 14: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
-	25, // 15: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
-	6,  // 16: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
-	8,  // 17: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
-	9,  // 18: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
-	7,  // 19: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
-	26, // 20: nereid.wire.Row.value:type_name -> nereid.wire.Value
-	26, // 21: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
-	10, // 22: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
-	27, // 23: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
-	12, // 24: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
-	27, // 25: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
-	6,  // 26: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
-	28, // 27: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
-	28, // 28: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
-	28, // 29: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
-	1,  // 30: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
-	28, // 31: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
-	28, // 32: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
-	29, // 33: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
-	28, // 34: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	26, // 12: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
+	13, // 13: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
+	8,  // 14: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
+	0,  // 15: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
+	27, // 16: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
+	6,  // 17: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
+	10, // 18: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
+	11, // 19: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
+	9,  // 20: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
+	7,  // 21: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
+	28, // 22: nereid.wire.Row.value:type_name -> nereid.wire.Value
+	28, // 23: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
+	12, // 24: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
+	29, // 25: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
+	14, // 26: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
+	29, // 27: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
+	6,  // 28: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
+	8,  // 29: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
+	8,  // 30: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
+	30, // 31: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
+	30, // 32: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
+	30, // 33: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
+	1,  // 34: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
+	30, // 35: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
+	30, // 36: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
+	31, // 37: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
+	30, // 38: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_request_proto_init() }
@@ -1966,6 +2201,7 @@ func file_internal_net_wire_request_proto_init() {
 		(*Read_Scan)(nil),
 		(*Read_ExtentScan)(nil),
 		(*Read_KeyHashScan)(nil),
+		(*Read_Subscribe)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1973,7 +2209,7 @@ func file_internal_net_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_request_proto_rawDesc), len(file_internal_net_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

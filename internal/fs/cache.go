@@ -1,0 +1,159 @@
+package fs
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// maxHeartbeatAge is the age of the last heartbeat up to which a session outlasts wire.RegisteredSubscriptionDuration.
+const maxHeartbeatAge = 5 * time.Second
+
+// ContentVersion identifies a state of a file's bytes, and holds its size.
+type ContentVersion = wire.HeaderVersion
+
+// PendingChange lets a call on one file return before the caches of other clients have been refreshed.
+type PendingChange = kvclient.PendingChange
+
+// GetContentVersion returns the state of the bytes that the attributes describe.
+func (a *Attributes) GetContentVersion() ContentVersion {
+	return ContentVersion{Timestamp: a.Version, Length: a.Size}
+}
+
+// Cache holds a file's size or bytes, and uses them without a call to this package.
+type Cache interface {
+	// Refresh returns once the cache holds nothing older than version. A change by another client returns only afterwards.
+	Refresh(ctx context.Context, version ContentVersion) error
+	// Expire disables the cache until the next Refresh, because other clients are about to stop waiting for it.
+	Expire()
+}
+
+// CacheSet holds this client's caches of one file, and the subscription that keeps them
+// current. It exists while it has a cache. It is safe for concurrent use.
+type CacheSet struct {
+	*kvclient.Subscription
+	fileSystem *FileSystem
+	open       *openInode
+	// caches is replaced as a whole, under openInode.cacheMutex. It is empty once the set has ended.
+	caches       atomic.Pointer[[]Cache]
+	registration atomic.Pointer[registration]
+}
+
+// registration describes a stored schema.SubscriberKey.
+type registration struct {
+	sessionID uint64
+	timestamp int64
+}
+
+// AddCache adds cache to the set of inode, which must be open. The caller must call Confirm before
+// it fills the cache, and RemoveCache before the inode's last File is closed.
+func (f *FileSystem) AddCache(inode uint64, cache Cache) *CacheSet {
+	open := f.openTable.findInode(inode)
+	open.cacheMutex.Lock()
+	defer open.cacheMutex.Unlock()
+	if open.cacheSet == nil {
+		open.cacheSet = &CacheSet{fileSystem: f, open: open}
+		open.cacheSet.caches.Store(&[]Cache{})
+		open.cacheSet.Subscription = f.kv.Subscribe(open.inode, schema.StatKey(), open.cacheSet)
+	}
+	open.cacheSet.caches.Store(new(append(slices.Clip(*open.cacheSet.caches.Load()), cache)))
+	return open.cacheSet
+}
+
+// ListCaches returns this client's caches of inode. Whoever changes the file on this client must refresh them itself.
+func (f *FileSystem) ListCaches(inode uint64) []Cache {
+	open := f.openTable.findInode(inode)
+	if open == nil {
+		return nil
+	}
+	open.cacheMutex.Lock()
+	defer open.cacheMutex.Unlock()
+	if open.cacheSet == nil {
+		return nil
+	}
+	return *open.cacheSet.caches.Load()
+}
+
+// WaitForCaches returns once the caches of other clients show the change that pending holds.
+func (f *FileSystem) WaitForCaches(ctx context.Context, pending *PendingChange) error {
+	return f.kv.WaitForSubscribers(ctx, pending)
+}
+
+// RemoveCache undoes AddCache.
+func (s *CacheSet) RemoveCache(cache Cache) {
+	s.open.cacheMutex.Lock()
+	defer s.open.cacheMutex.Unlock()
+	caches := slices.DeleteFunc(slices.Clone(*s.caches.Load()), func(other Cache) bool { return other == cache })
+	if s.caches.Store(&caches); len(caches) == 0 && s.open.cacheSet == s {
+		s.Close()
+		s.open.cacheSet = nil
+		s.unregister()
+	}
+}
+
+// Refresh implements kvclient.Subscriber.
+func (s *CacheSet) Refresh(ctx context.Context, version ContentVersion) error {
+	var workers errgroup.Group
+	for _, cache := range *s.caches.Load() {
+		workers.Go(func() error { return cache.Refresh(ctx, version) })
+	}
+	return workers.Wait()
+}
+
+// Expire implements kvclient.Subscriber.
+func (s *CacheSet) Expire() {
+	var workers sync.WaitGroup
+	for _, cache := range *s.caches.Load() {
+		workers.Go(cache.Expire)
+	}
+	workers.Wait()
+}
+
+// IsRegistered implements kvclient.Subscriber.
+func (s *CacheSet) IsRegistered() bool {
+	session, stored := s.fileSystem.session, s.registration.Load()
+	isLive := clock.Now().Sub(*session.heartbeatTime.Load()) < maxHeartbeatAge
+	return isLive && stored != nil && stored.sessionID == session.id.Load()
+}
+
+// Register implements kvclient.Subscriber. The key depends on the session's pin, and is deleted with it at the latest.
+func (s *CacheSet) Register(ctx context.Context, clientID uint64) error {
+	f, inode := s.fileSystem, s.open.inode
+	return s.open.runExclusively(ctx, func(ctx context.Context) error {
+		if stored := s.registration.Load(); len(*s.caches.Load()) == 0 || stored != nil && stored.sessionID == f.session.id.Load() {
+			return nil
+		}
+		sessionID, err := f.pinInode(ctx, s.open)
+		if err != nil {
+			return err
+		}
+		outcome, err := f.kv.Commit(ctx, &wire.Transaction{AnchorGroup: inode, Operations: []*wire.Operation{
+			kvclient.Check(inode, schema.PinKey(sessionID), kvclient.Exists()),
+			kvclient.Put(inode, schema.SubscriberKey(sessionID), &wire.Value{Fields: []int64{wire.SubscriberFieldClientID: int64(clientID)}}),
+		}})
+		if err != nil {
+			return kvclient.IgnoreConditionError(err) // Without a pin, the subscription stays unregistered.
+		}
+		if s.registration.Store(&registration{sessionID, outcome.Timestamp}); len(*s.caches.Load()) == 0 {
+			s.unregister()
+		}
+		return nil
+	})
+}
+
+// unregister deletes the key in the background, unless a later set has stored it again.
+func (s *CacheSet) unregister() {
+	if stored := s.registration.Swap(nil); stored != nil {
+		deletion := kvclient.Delete(s.open.inode, schema.SubscriberKey(stored.sessionID)).WithGuards(kvclient.IsUnchanged(&wire.Value{Timestamp: stored.timestamp}))
+		s.fileSystem.kv.CommitInBackground(deletion)
+	}
+}

@@ -1,0 +1,213 @@
+package fs_test
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// refreshDuration is long against a commit, so a writer that does not wait returns before the refresh.
+const refreshDuration = 20 * time.Millisecond
+
+// testCache is an fs.Cache that holds a version.
+type testCache struct {
+	set *fs.CacheSet
+
+	mutex       sync.Mutex
+	version     fs.ContentVersion
+	isExpired   bool
+	expiryCount int
+}
+
+func (c *testClient) addCache(path string, needsEveryChange bool) *testCache {
+	cache := &testCache{}
+	cache.set = c.AddCache(c.openFile(path).GetInode(), cache)
+	c.t.Cleanup(func() { cache.set.RemoveCache(cache) })
+	version, err := cache.set.Confirm(c.t.Context(), fs.ContentVersion{}, needsEveryChange)
+	require.NoError(c.t, err)
+	cache.storeVersion(version)
+	return cache
+}
+
+func (c *testCache) storeVersion(version fs.ContentVersion) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isExpired = false; version.IsAfter(c.version) {
+		c.version = version
+	}
+}
+
+func (c *testCache) Refresh(_ context.Context, version fs.ContentVersion) error {
+	time.Sleep(refreshDuration)
+	if !c.set.HasExpired() {
+		c.storeVersion(version)
+	}
+	return nil
+}
+
+func (c *testCache) Expire() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isExpired = true
+	c.expiryCount++
+}
+
+func (c *testCache) countExpiries() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.expiryCount
+}
+
+// appendAndCheck appends a byte, and requires each cache to show it or to be disabled. It returns the duration of the append.
+func appendAndCheck(t *testing.T, file *fs.File, caches ...*testCache) time.Duration {
+	startTime := time.Now()
+	offset, err := file.Append(t.Context(), superuser, bytes.NewReader([]byte{1}), 1)
+	require.NoError(t, err)
+	for _, cache := range caches {
+		cache.mutex.Lock()
+		assert.True(t, cache.isExpired || cache.version.Length > offset, "a cache has size %d after an append at %d", cache.version.Length, offset)
+		cache.mutex.Unlock()
+	}
+	return time.Since(startTime)
+}
+
+func TestSharedAppendsWaitForCachesOfAnyAge(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		reader, writers := cluster.openClient(), cluster.openClients(5)
+		for _, age := range []time.Duration{0, 700 * time.Millisecond, 20 * time.Second} {
+			writers[0].writeFile(age.String(), nil)
+			cache := reader.addCache(age.String(), false)
+			time.Sleep(age)
+			runConcurrently(3*len(writers), func(index int) {
+				file := writers[index%len(writers)].openFile(age.String())
+				for range 5 {
+					assert.Less(t, appendAndCheck(t, file, cache), 10*refreshDuration, "no append waits for an expiry")
+				}
+			})
+			assert.Zero(t, cache.countExpiries())
+		}
+	})
+}
+
+func TestCacheSurvivesChangesOfTheLeader(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file := cluster.openClient().openFile("file")
+		cache, inode := cluster.openClient().addCache("file", true), file.GetInode()
+		for _, changeLeader := range []func(){
+			func() { cluster.TransferLeadership(inode, (cluster.WaitForLeader(inode)+1)%cluster.CountNodes()) },
+			func() { cluster.SplitRange(inode) },
+			func() { cluster.CrashNode(cluster.WaitForLeader(inode)) },
+		} {
+			changeLeader()
+			assert.Less(t, appendAndCheck(t, file, cache), 2*time.Second)
+			time.Sleep(2 * wire.RegisteredSubscriptionDuration)
+		}
+		assert.Zero(t, cache.countExpiries())
+	})
+}
+
+func TestCachesAreCurrentOrDisabledUnderFaults(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		random, file := rand.New(rand.NewPCG(1, 1)), cluster.openClient().openFile("file")
+		var caches []*testCache
+		for _, reader := range cluster.openClients(12) {
+			caches = append(caches, reader.addCache("file", random.IntN(2) == 0))
+			time.Sleep(time.Duration(random.IntN(2500)) * time.Millisecond)
+			if random.IntN(2) == 0 {
+				cluster.Network.Isolate(reader.process.Name)
+			}
+			if random.IntN(2) == 0 {
+				cluster.IsolateNode(cluster.WaitForLeader(file.GetInode()))
+			}
+			assert.Less(t, appendAndCheck(t, file, caches...), wire.RegisteredSubscriptionDuration+2*time.Second)
+			cluster.Heal()
+			appendAndCheck(t, file, caches...)
+			time.Sleep(2 * time.Second)
+		}
+	})
+}
+
+func TestOverwriteDoesNotWaitForCacheOfTheSize(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file, reader := cluster.openClient().openFile("file"), cluster.openClient()
+		cache := reader.addCache("file", false)
+		appendAndCheck(t, file, cache)
+		startTime := time.Now()
+		require.NoError(t, writeAt(t, file, []byte{2}, 0))
+		assert.Less(t, time.Since(startTime), refreshDuration)
+
+		attributes, err := reader.SetAttributes(t.Context(), superuser, file.GetInode(), fs.AttributeChanges{Size: new(int64)})
+		require.NoError(t, err)
+		version, err := cache.set.Confirm(t.Context(), attributes.GetContentVersion(), false)
+		require.NoError(t, err)
+		cache.storeVersion(version)
+		appendAndCheck(t, file, cache)
+	})
+}
+
+func TestBriefCacheCostsNoRequest(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		client.writeFile("file", nil)
+		client.readFile("file")
+		requestCount := cluster.countRequests(client)
+		cache := client.addCache("file", true)
+		time.Sleep(50 * time.Millisecond)
+		cache.set.RemoveCache(cache)
+		time.Sleep(time.Second)
+		assert.Zero(t, requestCount.Load())
+	})
+}
+
+func TestRegistrationEndsWithTheCacheOrTheSession(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		clients := cluster.openClients(2)
+		inode := clients[0].writeFile("file", nil)
+		waitForRegistrations := func(expectedCount int) {
+			cluster.WaitUntil("the number of registrations is as expected", func() bool {
+				count := 0
+				for _, key := range cluster.listKeys(inode) {
+					if key == string(schema.SubscriberKey(schema.ParseTrailingID([]byte(key)))) {
+						count++
+					}
+				}
+				return count == expectedCount
+			})
+		}
+		cache := clients[0].addCache("file", true)
+		clients[1].addCache("file", true)
+		waitForRegistrations(2)
+		cache.set.RemoveCache(cache)
+		waitForRegistrations(1)
+		clients[1].process.Crash()
+		waitForRegistrations(0)
+	})
+}
+
+func TestWriteChangesKeepsConcurrentWrites(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		clients := cluster.openClients(6)
+		for _, runLength := range []int{1, 1000} {
+			base, expected := makeRandomBytes(1, 12000), makeRandomBytes(2, 12000)
+			clients[0].writeFile("file", base)
+			runConcurrently(len(clients), func(index int) {
+				data := bytes.Clone(base)
+				for offset := index * runLength; offset < len(data); offset += len(clients) * runLength {
+					copy(data[offset:], expected[offset:offset+runLength])
+				}
+				assert.NoError(t, clients[index].openFile("file").WriteChanges(t.Context(), superuser, data, base, 0))
+			})
+			assert.True(t, bytes.Equal(expected, clients[0].readFile("file")))
+		}
+	})
+}

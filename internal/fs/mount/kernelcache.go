@@ -1,0 +1,226 @@
+package mount
+
+// Mappings, splices, copy_file_range and asynchronous reads use the kernel's
+// cached pages or its cached size without a request, through any descriptor that
+// is open for reading. While a node has one, the mount keeps three invariants:
+//
+//  1. No cached page is older than a change that has returned.
+//  2. The cached size is at least the size after every change that has returned.
+//     A size that is too high is harmless: it leads to a request.
+//  3. The cached size does not exceed the end of the file in any cached page,
+//     because the kernel fills the rest of that page with zeros.
+//
+// For the first two, the node is an fs.Cache, which the writers on other clients
+// wait for. A writer on this mount refreshes the file's nodes before it replies.
+// See size.go for the size, pagecache.go for the pages, and journal/page-cache.md.
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+// noLimit is above every size and offset.
+const noLimit = math.MaxInt64
+
+// kernelCache is what a node knows of the state that the kernel caches for it.
+type kernelCache struct {
+	// refreshLock serializes the corrections of that state. Its holder waits for the
+	// kernel's page reads and writebacks, so neither may wait for the lock.
+	refreshLock timedMutex
+	// lastAttributes is the last reply, from which the mount answers its own calls.
+	lastAttributes atomic.Pointer[fs.Attributes]
+	// deferredChange holds the changes whose request could not wait for other caches.
+	deferredChange fs.PendingChange
+	// loweringCount counts the running stats of lowerSize. Until one ends, it can zero the rest of a page that is read later.
+	loweringCount atomic.Int32
+	copies        pageCopies
+
+	// mutex guards the other fields.
+	mutex                                 sync.Mutex
+	handleCount, readerCount, writerCount int
+	// set is nil unless the node has a reader. It is also nil while its size is inflated to spare the writers.
+	set *fs.CacheSet
+	// version is the newest that the node has seen.
+	version fs.ContentVersion
+	sizeState
+	pageState
+}
+
+// timedMutex is a mutex that knows how long it has been held.
+type timedMutex struct {
+	mutex    sync.Mutex
+	lockTime atomic.Pointer[time.Time]
+}
+
+func (m *timedMutex) lock() {
+	m.mutex.Lock()
+	m.lockTime.Store(new(time.Now()))
+}
+
+func (m *timedMutex) unlock() {
+	m.lockTime.Store(nil)
+	m.mutex.Unlock()
+}
+
+func (m *timedMutex) isHeldLongerThan(duration time.Duration) bool {
+	lockTime := m.lockTime.Load()
+	return lockTime != nil && time.Since(*lockTime) > duration
+}
+
+func (c *kernelCache) initialize() {
+	c.minSize, c.loweredSize, c.shortReadEnd = noLimit, noLimit, noLimit
+}
+
+// nodeCache corrects the kernel's cache of one node of a regular file. It implements fs.Cache.
+type nodeCache struct {
+	*kernelCache
+	server *server
+	node   *node
+}
+
+func (s *server) getCache(target *node) nodeCache {
+	return nodeCache{kernelCache: &target.cache, server: s, node: target}
+}
+
+// countHandle records that a handle with the open flags has been added or, with a delta of -1, removed.
+func (c nodeCache) countHandle(flags uint32, delta int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.handleCount += delta
+	if flags&unix.O_ACCMODE != unix.O_WRONLY {
+		c.readerCount += delta
+	}
+	if flags&unix.O_ACCMODE != unix.O_RDONLY {
+		c.writerCount += delta
+	}
+	if flags&unix.O_ACCMODE == unix.O_RDWR && !c.mayBeDirty {
+		c.mayBeDirty, c.pageTimestamp = true, 0 // The cached pages have no copies.
+	}
+	if c.readerCount == 0 {
+		c.unsubscribeLocked()
+	}
+	if c.handleCount == 0 {
+		c.mayBeDirty, c.isSharedMemory = false, false
+		c.server.copyBudget.discardCopies(c.node, math.MaxUint64)
+	}
+}
+
+// subscribe makes the node a cache of its file if it has a reader. confirmVersion must follow.
+func (c nodeCache) subscribe() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.set == nil && c.readerCount > 0 {
+		c.set, c.growthCount = c.server.fileSystem.AddCache(c.node.inode, c), 0
+	}
+}
+
+func (c nodeCache) unsubscribeLocked() {
+	if c.set != nil {
+		c.set.RemoveCache(c)
+		c.set = nil
+	}
+}
+
+// confirmVersion raises c.version to at least observed. If the node is
+// subscribed, the writer of any later version then waits for Refresh.
+func (c nodeCache) confirmVersion(ctx context.Context, observed fs.ContentVersion) (err error) {
+	c.mutex.Lock()
+	set, hasPages := c.set, c.hasPages
+	c.mutex.Unlock()
+	if set != nil {
+		observed, err = set.Confirm(ctx, observed, hasPages)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if observed.IsAfter(c.version) {
+		c.version = observed
+	}
+	return err
+}
+
+// correctCache makes the invariants hold for c.version, and returns that. The caller holds
+// refreshLock. raisedSize is the size to which the kernel is about to raise its own, or 0.
+func (c nodeCache) correctCache(raisedSize int64) fs.ContentVersion {
+	c.mutex.Lock()
+	version, hasReader := c.version, c.readerCount > 0
+	// A reply that lowered the size would zero the rest of the last page at an unknown time.
+	needsLowering := (c.isInflated || hasReader && c.hasPages && raisedSize == 0 && c.maxSize > version.Length) && !c.needsInflationLocked()
+	c.mutex.Unlock()
+	c.dropOutdatedPages(version)
+	if needsLowering {
+		c.setExactSize(version.Length)
+	}
+	if hasReader && version.Length > raisedSize {
+		c.raiseSize(version.Length)
+	}
+	return version
+}
+
+func (c nodeCache) refreshCache(ctx context.Context, observed fs.ContentVersion) error {
+	if err := c.confirmVersion(ctx, observed); err != nil {
+		return err
+	}
+	c.refreshLock.lock()
+	defer c.refreshLock.unlock()
+	c.correctCache(0)
+	return nil
+}
+
+// Refresh implements fs.Cache.
+func (c nodeCache) Refresh(ctx context.Context, version fs.ContentVersion) error {
+	if !c.server.cacheTasks.BeginTask() {
+		return nil
+	}
+	defer c.server.cacheTasks.EndTask()
+	err := c.refreshCache(ctx, version)
+	if err == nil && c.countGrowth() {
+		c.server.cacheTasks.StartTask(c.inflateSize)
+	}
+	return err
+}
+
+// Expire implements fs.Cache. Afterwards every use of the file needs a request.
+func (c nodeCache) Expire() {
+	if c.server.cacheTasks.BeginTask() {
+		defer c.server.cacheTasks.EndTask()
+		c.dropPagesDuringOutage()
+		c.inflateSize()
+	}
+}
+
+// refreshOtherNodes follows a change through this node. Each name of a file, and each appender, has its own node.
+func (c nodeCache) refreshOtherNodes(ctx context.Context) error {
+	for _, cache := range c.server.fileSystem.ListCaches(c.node.inode) {
+		if cache == fs.Cache(c) {
+			continue
+		}
+		if err := cache.Refresh(ctx, fs.ContentVersion{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// completeChange must precede the reply to a request of threadID that has changed
+// the file's bytes, and after which the kernel raises its cached size to endOffset.
+func (c nodeCache) completeChange(ctx context.Context, threadID uint32, endOffset int64) error {
+	c.recordLockedRequest(threadID)
+	if err := c.refreshOtherNodes(ctx); err != nil {
+		return err
+	}
+	if err := c.confirmVersion(ctx, fs.ContentVersion{}); err != nil {
+		return err
+	}
+	c.refreshLock.lock()
+	defer c.refreshLock.unlock()
+	c.correctCache(endOffset)
+	c.admitSize(endOffset, func() { c.recordRaiseLocked(threadID, endOffset) })
+	return nil
+}

@@ -1,0 +1,177 @@
+package mount
+
+// The kernel applies the size of a SETATTR reply, and the end offset of a write,
+// whatever has happened since the request. It holds the inode lock until it has done so.
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// blockedRaiseDelay is the duration after which a raise to the cached size is presumed to have happened.
+const blockedRaiseDelay = 10 * time.Millisecond
+
+// unappliedReplies is the part of kernelCache that describes such replies.
+type unappliedReplies struct {
+	// update is the last SETATTR request, or nil if that is known to be applied.
+	update *attributeUpdate
+	raise  sizeRaise
+}
+
+// attributeUpdate is a SETATTR request.
+type attributeUpdate struct {
+	threadID uint32
+	// size and replyTime are zero until the reply is prepared. kernelCache.mutex guards them.
+	size      int64
+	replyTime time.Time
+	// barrier starts the one call that queues behind the inode lock.
+	barrier sync.Once
+}
+
+// sizeRaise stands for the recent replies that can raise the cached size.
+type sizeRaise struct {
+	// threadID is 0 unless they all went to one thread.
+	threadID  uint32
+	size      int64
+	replyTime time.Time
+}
+
+// beginUpdate records a SETATTR request, whose arrival proves that the previous one has been applied.
+func (c *kernelCache) beginUpdate(threadID uint32) *attributeUpdate {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.update = &attributeUpdate{threadID: threadID}
+	return c.update
+}
+
+func (c *kernelCache) hasUpdate() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.update != nil && (c.update.replyTime.IsZero() || time.Since(c.update.replyTime) < kernelTimeout)
+}
+
+// forgetUpdate records that update has failed or has been applied.
+func (c *kernelCache) forgetUpdate(update *attributeUpdate) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.update == update {
+		c.update = nil
+	}
+}
+
+// recordRequest notes a request of threadID, which proves that the replies to its earlier calls have been applied.
+func (c *kernelCache) recordRequest(threadID uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if threadID != 0 && c.update != nil && c.update.threadID == threadID {
+		c.update = nil
+	}
+	if threadID != 0 && c.raise.threadID == threadID {
+		c.raise = sizeRaise{}
+	}
+}
+
+// recordLockedRequest is recordRequest for a thread that holds the inode lock.
+func (c *kernelCache) recordLockedRequest(threadID uint32) {
+	c.recordRequest(threadID)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.update != nil && !c.update.replyTime.IsZero() {
+		c.update = nil
+	}
+}
+
+// recordExclusiveRequest notes an append or an lseek, which holds the inode lock exclusively.
+func (c *kernelCache) recordExclusiveRequest() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.raise = sizeRaise{}
+}
+
+func (c *kernelCache) recordRaiseLocked(threadID uint32, size int64) {
+	earlierSize := c.getRaisedSizeLocked()
+	if earlierSize > 0 && c.raise.threadID != threadID {
+		threadID = 0
+	}
+	c.raise = sizeRaise{threadID: threadID, size: max(size, earlierSize), replyTime: time.Now()}
+}
+
+// getRaisedSizeLocked returns the highest size that a reply may still set, or 0.
+func (c *kernelCache) getRaisedSizeLocked() int64 {
+	if c.raise.size == 0 || time.Since(c.raise.replyTime) > kernelTimeout {
+		return 0
+	}
+	return c.raise.size
+}
+
+// waitForInodeLock returns once the calls that hold the inode lock of descriptor have ended.
+func waitForInodeLock(descriptor int) error {
+	// SEEK_DATA takes that lock. Lseek answers ENXIO.
+	if _, err := unix.Seek(descriptor, 0, unix.SEEK_DATA); !errors.Is(err, unix.ENXIO) {
+		return err
+	}
+	return nil
+}
+
+// afterInodeLock calls function in the background, once the calls that hold the inode lock have ended.
+func (c nodeCache) afterInodeLock(function func()) {
+	c.server.cacheTasks.StartTask(func() {
+		c.callOwnMount(&ownCall{}, unix.O_RDONLY, waitForInodeLock)
+		function()
+	})
+}
+
+// waitForUpdate returns once no prepared SETATTR reply can set the cached size below size.
+// With noLimit, it also waits for a request that has no reply yet.
+func (c nodeCache) waitForUpdate(size int64) {
+	c.mutex.Lock()
+	update := c.update
+	c.mutex.Unlock()
+	isPending := func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if update.replyTime.IsZero() {
+			return c.update == update && size == noLimit
+		}
+		return c.update == update && update.size < size && time.Since(update.replyTime) < kernelTimeout
+	}
+	for update != nil && isPending() && c.server.ctx.Err() == nil {
+		update.barrier.Do(func() { c.afterInodeLock(func() { c.forgetUpdate(update) }) })
+		time.Sleep(kernelPollInterval)
+	}
+}
+
+// waitForRaises returns once nothing that admitSize has admitted can still raise the cached size of file above size.
+func (c nodeCache) waitForRaises(ctx context.Context, file *ownFile, size int64) {
+	c.mutex.Lock()
+	raise, isRaising := c.raise, c.getRaisedSizeLocked() > size
+	c.mutex.Unlock()
+	isApplied := false
+	if isRaising {
+		c.afterInodeLock(func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if isApplied = true; c.raise == raise {
+				c.raise = sizeRaise{}
+			}
+		})
+	}
+	startTime := time.Now()
+	pollKernel(ctx, func() bool {
+		cachedSize := file.getCachedSize()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		// A call that has raised the size then waits for the pages that this one is reading.
+		hasReached := func(raisedSize int64) bool {
+			return cachedSize == raisedSize && time.Since(startTime) > blockedRaiseDelay
+		}
+		if hasReached(c.raise.size) {
+			c.raise = sizeRaise{}
+		}
+		return (isApplied || c.getRaisedSizeLocked() <= size) && (c.storedSize <= size || hasReached(c.storedSize))
+	})
+}

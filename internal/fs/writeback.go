@@ -1,0 +1,134 @@
+package fs
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// More than maxUnmergedRunCount runs are worth a read, which joins them into one extent.
+	maxUnmergedRunCount  = 16
+	maxMergeAttemptCount = 3
+	// One commit holds at most maxBatchRunCount runs, of which all but the first have maxBatchBytes together.
+	maxBatchRunCount = 256
+	maxBatchBytes    = 128 << 10
+)
+
+// errFileChanged means that a conditional write had no effect.
+var errFileChanged = errors.New("file changed before the write")
+
+// byteRun is the interval [start, end) of a buffer.
+type byteRun struct {
+	start, end int64
+}
+
+// changedBytes is the runs of data, which belongs at offset of a file.
+type changedBytes struct {
+	data   []byte
+	offset int64
+	runs   []byteRun
+}
+
+// WriteChanges writes the bytes of data that differ from those of base, which has the same length.
+// It never changes another byte or the size, so the writeback of a mapped page undoes no other
+// client's write or truncation. It is durable, but not atomic.
+func (file *File) WriteChanges(ctx context.Context, credentials Credentials, data, base []byte, offset int64) error {
+	changes := &changedBytes{data: data, offset: offset, runs: findChangedRuns(data, base)}
+	for attemptCount := 0; len(changes.runs) > maxUnmergedRunCount && attemptCount < maxMergeAttemptCount; attemptCount++ {
+		if err := file.writeMerged(ctx, credentials, changes); !errors.Is(err, errFileChanged) {
+			return err
+		}
+	}
+	for len(changes.runs) > 0 {
+		err := file.writeBatch(ctx, credentials, changes)
+		if errors.Is(err, errFileChanged) {
+			var attributes *Attributes
+			if attributes, err = file.fileSystem.GetAttributes(ctx, file.GetInode()); err == nil {
+				changes.clipRuns(attributes.Size)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func findChangedRuns(data, base []byte) (runs []byteRun) {
+	for index := range int64(len(data)) {
+		switch {
+		case data[index] == base[index]:
+		case len(runs) > 0 && runs[len(runs)-1].end == index:
+			runs[len(runs)-1].end++
+		default:
+			runs = append(runs, byteRun{index, index + 1})
+		}
+	}
+	return runs
+}
+
+// clipRuns drops the bytes beyond the end of a file of size bytes.
+func (c *changedBytes) clipRuns(size int64) {
+	for ; len(c.runs) > 0; c.runs = c.runs[:len(c.runs)-1] {
+		if last := &c.runs[len(c.runs)-1]; c.offset+last.start < size {
+			last.end = min(last.end, size-c.offset)
+			return
+		}
+	}
+}
+
+// writeMerged writes all runs and the current bytes between them, on condition that the file has not changed since it read those.
+func (file *File) writeMerged(ctx context.Context, credentials Credentials, changes *changedBytes) error {
+	file.open.mergeMutex.Lock()
+	defer file.open.mergeMutex.Unlock()
+	merged := make([]byte, len(changes.data))
+	view, err := file.OpenView(ctx, changes.offset, int64(len(merged)))
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	length, err := view.ReadAt(ctx, merged, changes.offset)
+	if err != nil || length == 0 {
+		return err
+	}
+	for _, run := range changes.runs {
+		copy(merged[run.start:], changes.data[run.start:run.end])
+	}
+	isUnchanged := kvclient.Check(file.GetInode(), schema.StatKey(), kvclient.IsUnchanged(view.GetHeader()))
+	return file.writeConditionally(ctx, credentials, merged[:length], changes.offset, isUnchanged)
+}
+
+// writeBatch writes and removes the first runs, on condition that they are within the file.
+func (file *File) writeBatch(ctx context.Context, credentials Credentials, changes *changedBytes) error {
+	var operations []*wire.Operation
+	var byteCount int64
+	for _, run := range changes.runs[1:min(len(changes.runs), maxBatchRunCount)] {
+		if byteCount += run.end - run.start; byteCount > maxBatchBytes {
+			break
+		}
+		extent := &wire.Extent{Offset: changes.offset + run.start, Length: run.end - run.start, Data: bytes.Clone(changes.data[run.start:run.end])}
+		operations = append(operations, kvclient.WriteExtent(file.GetInode(), schema.StatKey(), &wire.WriteExtent{Extent: extent}))
+	}
+	first, last, rest := changes.runs[0], changes.runs[len(operations)], changes.runs[len(operations)+1:]
+	operations = append(operations, kvclient.Check(file.GetInode(), schema.StatKey(), kvclient.FieldAtLeast(wire.ExtentFieldLength, changes.offset+last.end)))
+	err := file.writeConditionally(ctx, credentials, changes.data[first.start:first.end], changes.offset+first.start, operations...)
+	if err == nil {
+		changes.runs = rest
+	}
+	return err
+}
+
+// writeConditionally returns errFileChanged if a condition of operations fails.
+func (file *File) writeConditionally(ctx context.Context, credentials Credentials, data []byte, offset int64, operations ...*wire.Operation) error {
+	_, err := file.write(ctx, credentials, content.WriteRequest{Offset: offset, Data: bytes.NewReader(data), Length: int64(len(data)), Operations: operations})
+	if isConditionError(err) {
+		return errFileChanged
+	}
+	return err
+}

@@ -1,0 +1,228 @@
+package kvclient
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// minCoveringLease is the least rest of a read lease that serves as the start of a subscription.
+const minCoveringLease = 100 * time.Millisecond
+
+// Subscriber is a cache that a Subscription keeps current.
+type Subscriber interface {
+	// Refresh returns once the cache holds nothing older than version. Writers wait for it. Calls do not overlap.
+	Refresh(ctx context.Context, version wire.HeaderVersion) error
+	// Expire disables the cache, because writers are about to stop waiting for it. It can overlap
+	// Refresh, and is followed by one when the subscription has been renewed.
+	Expire()
+	// Register stores clientID in a key under wire.SubscriberPrefix, in the group of the subscription.
+	Register(ctx context.Context, clientID uint64) error
+	// IsRegistered reports whether that key will exist for the next wire.RegisteredSubscriptionDuration. It must not block.
+	IsRegistered() bool
+}
+
+// Subscription makes the other clients that change one header wait for a Subscriber. It passes
+// through three stages, so that a short one costs nothing and a long one little:
+//
+//  1. A read lease on the header covers it, until that is recalled or nearly over.
+//  2. The leader grants it for the rest of the leader's own lease.
+//  3. It is registered, lasts wire.RegisteredSubscriptionDuration, and survives a change of the leader.
+//
+// It is safe for concurrent use.
+type Subscription struct {
+	client     *Client
+	key        cacheKey
+	subscriber Subscriber
+	startTime  clock.Instant
+	// requestSlot is held during a request, so that no retry of an older request follows a newer one.
+	requestSlot *semaphore.Weighted
+
+	mutex sync.Mutex
+	// latest is the newest version that the client has seen, and acknowledged is that of the last Refresh.
+	latest, acknowledged wire.HeaderVersion
+	// expiry is the time until which writers wait.
+	expiry                    clock.Instant
+	renewalTimer, expiryTimer *time.Timer
+	// isLeased reports the first stage.
+	isLeased bool
+	// needsEveryChange is false while the cache needs only a length that is not too low.
+	// mayBeGrowthOnly reports that the leader may omit the other changes.
+	needsEveryChange, mayBeGrowthOnly bool
+	// needsRefresh makes runRefreshes call Refresh again, and isAwaited makes it report that to the leader at once.
+	needsRefresh, isAwaited, isRefreshing bool
+	// wasAwaited reports that a writer has waited for the subscription, and may still.
+	wasAwaited              bool
+	isRegistering, isClosed bool
+}
+
+// Subscribe starts a subscription to the header at key, which takes effect with Confirm.
+// The client must have no other open subscription to that key.
+func (c *Client) Subscribe(group uint64, key []byte, subscriber Subscriber) *Subscription {
+	s := &Subscription{client: c, key: cacheKey{group, string(key)}, subscriber: subscriber, startTime: clock.Now(), requestSlot: semaphore.NewWeighted(1)}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A recall deletes the lease and then looks for the subscription, so the order here is the reverse.
+	c.subscriptions.add(s)
+	if value, expiry := c.cache.findLease(s.key); s.startTime.Add(minCoveringLease).Before(expiry) {
+		s.isLeased, s.latest = true, value.GetHeaderVersion()
+		s.setExpiry(expiry)
+	}
+	return s
+}
+
+// Confirm returns the newest known version, at a time when the writer of any later one waits for Refresh.
+// observed is a version that the caller is about to cache, or zero. Until a call has set needsEveryChange,
+// or the length has been seen to fall, that holds only for the changes that raise the length.
+func (s *Subscription) Confirm(ctx context.Context, observed wire.HeaderVersion, needsEveryChange bool) (wire.HeaderVersion, error) {
+	for retry := (retryState{}); ; {
+		if latest, isConfirmed := s.tryConfirm(observed, needsEveryChange); isConfirmed {
+			return latest, nil
+		}
+		if err := retry.wait(ctx); err != nil {
+			return wire.HeaderVersion{}, fmt.Errorf("subscribe to group %#x: %w", s.key.group, err)
+		}
+		if err := s.requestSlot.Acquire(ctx, 1); err != nil {
+			return wire.HeaderVersion{}, fmt.Errorf("%w: subscribe to group %#x: %w", ErrUnavailable, s.key.group, err)
+		}
+		var err error
+		if _, isConfirmed := s.tryConfirm(observed, needsEveryChange); !isConfirmed {
+			err = s.client.sendSubscriptions(ctx, []*Subscription{s})
+		}
+		s.requestSlot.Release(1)
+		// A leader that is about to hand over or split its range grants only registered subscriptions.
+		if err == nil && s.HasExpired() {
+			err = s.subscriber.Register(ctx, s.client.senderID)
+		}
+		if err != nil {
+			return wire.HeaderVersion{}, err
+		}
+	}
+}
+
+func (s *Subscription) tryConfirm(observed wire.HeaderVersion, needsEveryChange bool) (latest wire.HeaderVersion, isConfirmed bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.observeVersion(observed)
+	s.needsEveryChange = s.needsEveryChange || needsEveryChange
+	return s.latest, s.isClosed || clock.Now().Before(s.expiry) && (!s.needsEveryChange || !s.mayBeGrowthOnly)
+}
+
+// HasExpired reports whether the subscription is open, and writers may not be waiting for it.
+func (s *Subscription) HasExpired() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.isClosed && !clock.Now().Before(s.expiry)
+}
+
+// Close ends the subscription. It does not wait for a call of the Subscriber that is in progress.
+func (s *Subscription) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+	for _, timer := range []*time.Timer{s.renewalTimer, s.expiryTimer} {
+		if timer != nil {
+			timer.Stop()
+		}
+	}
+	s.client.subscriptions.remove(s)
+	// Any other subscription is left to expire, like a read lease.
+	if s.wasAwaited || s.subscriber.IsRegistered() {
+		s.client.cancelSubscription(s.key, s.client.sequence.Add(1))
+	}
+}
+
+// observeVersion needs the mutex.
+func (s *Subscription) observeVersion(version wire.HeaderVersion) {
+	if version.IsAfter(s.latest) {
+		// The leader would omit a growth from this length up to the acknowledged one.
+		s.needsEveryChange = s.needsEveryChange || version.Length < s.latest.Length
+		s.latest = version
+	}
+}
+
+// setExpiry needs the mutex.
+func (s *Subscription) setExpiry(expiry clock.Instant) {
+	s.expiry = expiry
+	remaining := expiry.Sub(clock.Now())
+	resetTimer(&s.expiryTimer, remaining, s.expire)
+	// All long subscriptions of a client are due at the same time, and so share their requests.
+	s.scheduleRenewal(min(remaining/2, renewalInterval-time.Since(s.client.startTime)%renewalInterval))
+}
+
+// scheduleRenewal needs the mutex.
+func (s *Subscription) scheduleRenewal(delay time.Duration) {
+	if !s.isClosed && s.client.lifetime.Err() == nil {
+		resetTimer(&s.renewalTimer, delay, func() { s.client.queueRenewal(s) })
+	}
+}
+
+func resetTimer(timer **time.Timer, delay time.Duration, function func()) {
+	if *timer == nil {
+		*timer = time.AfterFunc(delay, function)
+	} else {
+		(*timer).Reset(delay)
+	}
+}
+
+func (s *Subscription) expire() {
+	if !s.HasExpired() {
+		return
+	}
+	s.subscriber.Expire()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startRefresh()
+}
+
+// startRefresh needs the mutex.
+func (s *Subscription) startRefresh() {
+	s.needsRefresh = true
+	if !s.isRefreshing {
+		s.isRefreshing = true
+		s.client.startBackground(s.runRefreshes)
+	}
+}
+
+func (s *Subscription) runRefreshes() {
+	ctx := s.client.lifetime
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.needsRefresh && !s.isClosed && ctx.Err() == nil {
+		isAwaited := s.isAwaited
+		s.needsRefresh, s.isAwaited = false, false
+		s.mutex.Unlock()
+		err := s.refreshSubscriber(ctx, isAwaited)
+		if err != nil {
+			clock.Sleep(ctx, maxRetryDelay)
+		}
+		s.mutex.Lock()
+		if err != nil {
+			s.needsRefresh, s.isAwaited = true, s.isAwaited || isAwaited
+		}
+	}
+	s.isRefreshing = false
+}
+
+func (s *Subscription) refreshSubscriber(ctx context.Context, isAwaited bool) error {
+	version, err := s.Confirm(ctx, wire.HeaderVersion{}, false)
+	if err != nil {
+		return err
+	}
+	if err := s.subscriber.Refresh(ctx, version); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	s.acknowledged = version
+	s.mutex.Unlock()
+	if !isAwaited {
+		return nil
+	}
+	return s.renewNow(ctx)
+}

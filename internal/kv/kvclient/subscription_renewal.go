@@ -1,0 +1,172 @@
+package kvclient
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// renewalInterval is that of a registered subscription. It leaves 2.1 s for a failover.
+	renewalInterval = 1500 * time.Millisecond
+	// registrationDelay is the age at which a subscription is worth the commits that register it.
+	registrationDelay = time.Second
+	// renewalBatchDelay is how long a renewal waits for others to share its request.
+	renewalBatchDelay = 5 * time.Millisecond
+	// maxRenewalCount limits the subscriptions of one request.
+	maxRenewalCount = 1024
+)
+
+func (c *Client) queueRenewal(s *Subscription) {
+	t := &c.subscriptions
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.due = append(t.due, s); len(t.due) == 1 {
+		c.startBackground(c.renewDueSubscriptions)
+	}
+}
+
+// renewDueSubscriptions sends one request to each range. None waits for another, because a range can be unavailable.
+func (c *Client) renewDueSubscriptions() {
+	clock.Sleep(c.lifetime, renewalBatchDelay)
+	t := &c.subscriptions
+	t.mutex.Lock()
+	due := t.due
+	t.due = nil
+	t.mutex.Unlock()
+	slices.SortFunc(due, func(a, b *Subscription) int { return cmp.Compare(a.key.group, b.key.group) })
+	for len(due) > 0 {
+		count := 1
+		if route, err := c.findRoute(c.lifetime, due[0].key.group); err == nil {
+			count = sort.Search(min(len(due), maxRenewalCount), func(index int) bool { return due[index].key.group > route.Range.LastGroup })
+		}
+		batch := due[:count]
+		due = due[count:]
+		c.startBackground(func() { c.renewBatch(batch) })
+	}
+}
+
+func (c *Client) renewBatch(due []*Subscription) {
+	var batch []*Subscription
+	for _, s := range due {
+		// A grant replaces this retry with the next renewal.
+		s.mutex.Lock()
+		s.scheduleRenewal(maxRetryDelay)
+		s.mutex.Unlock()
+		if s.requestSlot.TryAcquire(1) {
+			defer s.requestSlot.Release(1)
+			batch = append(batch, s)
+		}
+	}
+	_ = c.sendSubscriptions(c.lifetime, batch)
+}
+
+func (s *Subscription) renewNow(ctx context.Context) error {
+	if err := s.requestSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.requestSlot.Release(1)
+	return s.client.sendSubscriptions(ctx, []*Subscription{s})
+}
+
+// sendSubscriptions renews the open ones of subscriptions, which are in one range and sorted by group. The caller holds their slots.
+func (c *Client) sendSubscriptions(ctx context.Context, subscriptions []*Subscription) error {
+	var reads []*wire.Read
+	var sent []*Subscription
+	for _, s := range subscriptions {
+		if request := s.buildRequest(); request != nil {
+			reads, sent = append(reads, newSubscribeRead(s.key, request)), append(sent, s)
+		}
+	}
+	if len(reads) == 0 {
+		return nil
+	}
+	sendTime := clock.Now()
+	results, err := c.executeSubscribes(ctx, reads)
+	for index, result := range results {
+		sent[index].applyResult(reads[index].GetSubscribe(), result, sendTime)
+	}
+	return err
+}
+
+func newSubscribeRead(key cacheKey, request *wire.Subscribe) *wire.Read {
+	return &wire.Read{Group: key.group, Key: []byte(key.key), Selection: &wire.Read_Subscribe{Subscribe: request}}
+}
+
+func (c *Client) executeSubscribes(ctx context.Context, reads []*wire.Read) ([]*wire.ReadResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	response, _, err := c.executeCall(ctx, rangeCall{
+		request:   &wire.RangeRequest{Group: reads[0].Group, Body: &wire.RangeRequest_Read{Read: &wire.ReadRequest{Reads: reads, LeaseClientId: c.senderID}}},
+		lastGroup: reads[len(reads)-1].Group,
+		// Any replica can be the leader that publishes the next change.
+		beforeAttempt: func(route *wire.Route, _ uint64) {
+			for _, replica := range route.Range.Replicas {
+				c.pollRecalls(route, replica.NodeId)
+			}
+		},
+	})
+	if err == nil && len(response.ReadResults) != len(reads) {
+		return nil, fmt.Errorf("%w: the response has %d results, expected %d", ErrUnavailable, len(response.ReadResults), len(reads))
+	}
+	return response.GetReadResults(), err
+}
+
+// buildRequest returns nil if the subscription is closed.
+func (s *Subscription) buildRequest() *wire.Subscribe {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return nil
+	}
+	request := &wire.Subscribe{
+		Sequence:              s.client.sequence.Add(1),
+		AcknowledgedTimestamp: s.acknowledged.Timestamp,
+		AcknowledgedLength:    s.acknowledged.Length,
+		IsGrowthOnly:          !s.needsEveryChange,
+		IsRegistered:          s.subscriber.IsRegistered(),
+	}
+	s.mayBeGrowthOnly = s.mayBeGrowthOnly || request.IsGrowthOnly
+	return request
+}
+
+func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadResult, sendTime clock.Instant) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return
+	}
+	isGranted := result.LeaseNanoseconds > 0
+	if isGranted {
+		expiry := getExpiry(result, sendTime)
+		if !s.isLeased && expiry.Before(s.expiry) {
+			expiry = s.expiry
+		}
+		s.isLeased, s.mayBeGrowthOnly = false, request.IsGrowthOnly
+		s.setExpiry(expiry)
+	}
+	// This also covers a change whose notification was lost, or whose writer did not wait.
+	if s.observeVersion(result.Value.GetHeaderVersion()); s.latest.IsAfter(s.acknowledged) {
+		s.startRefresh()
+	}
+	if !request.IsRegistered && !s.isRegistering && (!isGranted || sendTime.Sub(s.startTime) >= registrationDelay) {
+		s.isRegistering = true
+		s.client.startBackground(s.register)
+	}
+}
+
+// register is repeated by the next renewal if it fails.
+func (s *Subscription) register() {
+	err := s.subscriber.Register(s.client.lifetime, s.client.senderID)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isRegistering = false; err == nil && s.subscriber.IsRegistered() {
+		s.scheduleRenewal(0)
+	}
+}

@@ -1,0 +1,100 @@
+package kvserver
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/kv/mvcc"
+	"github.com/nereidfs/nereid/internal/kv/readlease"
+	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// leadershipCheckInterval is how soon a wait for subscribers notices that they now answer to another leader.
+const leadershipCheckInterval = 50 * time.Millisecond
+
+// tenureTracker remembers when this replica was first seen to lead in its term.
+type tenureTracker struct {
+	mutex     sync.Mutex
+	tenure    readlease.Tenure
+	startTime time.Duration
+}
+
+// observeTenure returns the current tenure, and the time by which the subscriptions of all earlier ones have expired.
+// The tenure is zero if the replica does not lead.
+func (r *rangeServer) observeTenure() (tenure readlease.Tenure, inheritedExpiry time.Duration) {
+	t := &r.tenure
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if route := r.replica.GetRoute(); r.replica.IsLeader() {
+		tenure = readlease.Tenure{RangeID: route.Range.RangeId, Term: route.Term}
+	}
+	if tenure != t.tenure {
+		t.tenure, t.startTime = tenure, r.store.clock.source.ReadMonotonic()
+	}
+	return tenure, t.startTime + wire.RegisteredSubscriptionDuration
+}
+
+// addSubscriber returns the duration of the subscription, or 0. It must precede the snapshot.
+// Only a registered subscription lasts longer than leaseDuration, because the next leader can find it.
+func (r *rangeServer) addSubscriber(clientID uint64, key readlease.Key, request *wire.Subscribe, leaseDuration time.Duration) time.Duration {
+	tenure, _ := r.observeTenure()
+	if !isLeasable(key.Group) || tenure == (readlease.Tenure{}) {
+		return 0
+	}
+	if request.IsRegistered {
+		leaseDuration = wire.RegisteredSubscriptionDuration
+	}
+	r.store.leases.Subscribe(clientID, key, request, tenure, leaseDuration)
+	return leaseDuration
+}
+
+// inheritSubscribers enters the subscribers of change that only an earlier leader may know. It fails if another replica leads.
+func (r *rangeServer) inheritSubscribers(ctx context.Context, change *wire.Change) error {
+	tenure, expiry := r.observeTenure()
+	if tenure == (readlease.Tenure{}) || !r.replica.GetDescriptor().ContainsGroup(change.Group) {
+		return replication.ErrNotLeader
+	}
+	if expiry <= r.store.clock.source.ReadMonotonic() {
+		return nil
+	}
+	key := readlease.Key{Group: change.Group, Key: string(change.Key)}
+	span := mvcc.NewSpan(change.Group, wire.SubscriberPrefix(), wire.GetPrefixEnd(wire.SubscriberPrefix()))
+	_, err := r.readSnapshot(ctx, snapshotRequest{spans: []mvcc.Span{span}}, func(reader *mvcc.Reader) {
+		for row := range reader.Scan(span) {
+			r.store.leases.InheritSubscriber(uint64(row.Value.GetField(wire.SubscriberFieldClientID)), key, tenure, expiry)
+		}
+	})
+	return err
+}
+
+// publishChanges notifies the subscribers of a committed transaction, and returns the changes that its sender must wait for.
+func (r *rangeServer) publishChanges(ctx context.Context, transaction *wire.Transaction, outcome *wire.Outcome) (pending []*wire.Change) {
+	for _, change := range transaction.ListChanges(outcome) {
+		if !isLeasable(change.Group) {
+			continue
+		}
+		if r.inheritSubscribers(ctx, change) != nil || len(r.store.leases.Publish(transaction.Id.GetSenderId(), change)) > 0 {
+			pending = append(pending, change.CloneVT())
+		}
+	}
+	return pending
+}
+
+func (r *rangeServer) waitForSubscribers(ctx context.Context, writerID uint64, change *wire.Change) error {
+	for {
+		if err := r.replica.Read(ctx, func(*wire.RangeDescriptor) error { return nil }); err != nil {
+			return err
+		}
+		if err := r.inheritSubscribers(ctx, change); err != nil {
+			return err
+		}
+		interval, cancel := context.WithTimeout(ctx, leadershipCheckInterval)
+		err := r.store.leases.WaitForSubscribers(interval, writerID, change)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
+}

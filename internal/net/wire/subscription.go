@@ -1,0 +1,48 @@
+package wire
+
+import "time"
+
+// RegisteredSubscriptionDuration is the duration of a subscription with Subscribe.IsRegistered.
+// It outlasts a renewal interval and a failover. A writer waits this long for a dead subscriber.
+const RegisteredSubscriptionDuration = 4 * time.Second
+
+// SubscriberFieldClientID is the only field of a key under SubscriberPrefix.
+const SubscriberFieldClientID = 0
+
+// SubscriberPrefix returns the prefix of the keys that name the registered subscribers of a group's headers.
+func SubscriberPrefix() []byte { return []byte{'u'} }
+
+// HeaderVersion identifies a state of an extent map. Appends that share a command differ only in Length.
+type HeaderVersion struct {
+	Timestamp, Length int64
+}
+
+// IsAfter reports whether v is a later state than other.
+func (v HeaderVersion) IsAfter(other HeaderVersion) bool {
+	return v.Timestamp > other.Timestamp || v.Timestamp == other.Timestamp && v.Length > other.Length
+}
+
+// GetHeaderVersion returns the version of a header, which may be absent.
+func (v *Value) GetHeaderVersion() HeaderVersion {
+	return HeaderVersion{Timestamp: v.GetTimestamp(), Length: v.GetField(ExtentFieldLength)}
+}
+
+// GetVersion returns the version that the change has written.
+func (c *Change) GetVersion() HeaderVersion {
+	return HeaderVersion{Timestamp: c.Timestamp, Length: c.Length}
+}
+
+// ListChanges returns a change for each value in outcome that a mutation of the transaction has returned.
+func (t *Transaction) ListChanges(outcome *Outcome) (changes []*Change) {
+	values := outcome.GetValues()
+	for _, operation := range t.Operations {
+		if !operation.ReturnsValue || len(values) == 0 {
+			continue
+		}
+		if version := values[0].GetHeaderVersion(); operation.IsMutation() {
+			changes = append(changes, &Change{Group: operation.Group, Key: operation.Key, Timestamp: version.Timestamp, Length: version.Length})
+		}
+		values = values[1:]
+	}
+	return changes
+}
