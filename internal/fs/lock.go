@@ -31,6 +31,7 @@ type Lock struct {
 	// lock is a POSIX or OFD record lock. The two classes never conflict.
 	IsFlock bool
 	// Owner identifies the process or the open file description within this client.
+	// The ID of a description may be reused before its file is closed.
 	Owner uint64
 	// FirstOffset and LastOffset are inclusive. math.MaxInt64 is the end of any file.
 	FirstOffset int64
@@ -46,6 +47,16 @@ type Lock struct {
 type lockHolder struct {
 	file  *File
 	owner locktable.Owner
+	// locks covers the bytes that owner may hold through file.
+	locks locktable.Table
+}
+
+// lockRelease removes the locks of an owner.
+type lockRelease struct {
+	owner locktable.Owner
+	// isClose keeps the locks that were set through a file that is still open. The kernel
+	// reports a close late, and can give its owner ID to another open file description before.
+	isClose bool
 }
 
 func (l Lock) makeRequest(sessionID uint64) locktable.Lock {
@@ -178,7 +189,7 @@ func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock, 
 	case err == nil && !table.HasOwner(request.Owner):
 		f.openTable.removeOwner(file.open, request.Owner)
 	case err == nil && !hasConflict, isUnavailable(err):
-		f.openTable.addHolder(file.open, lockHolder{file, request.Owner})
+		f.openTable.recordLock(file, request, err == nil)
 	}
 	if err == nil && hasConflict {
 		err = fmt.Errorf("another owner has a lock on inode %#x: %w", file.GetInode(), syscall.EAGAIN)
@@ -192,7 +203,7 @@ func (file *File) ReleaseLocks(ctx context.Context, owner uint64) error {
 	return file.releaseHolders(ctx, func(holder lockHolder) bool { return holder.owner.ID == owner && !holder.owner.IsFlock })
 }
 
-// releaseHolders releases all locks of the owners of the selected holders. After
+// releaseHolders releases the locks of the selected holders. After
 // a failure, the pin rounds repeat the release.
 func (file *File) releaseHolders(ctx context.Context, isSelected func(lockHolder) bool) error {
 	f := file.fileSystem
@@ -233,7 +244,10 @@ func (f *FileSystem) updateOwnLocks(ctx context.Context, open *openInode, sessio
 			return err
 		}
 		table, timestamp, err = a.updateLockTable(open.inode, func(table locktable.Table) (locktable.Table, error) {
-			return change(table.RemoveOwners(func(owner locktable.Owner) bool { return slices.Contains(released, owner) }))
+			for _, release := range released {
+				table = table.RetainIntervals(release.owner, f.openTable.listRetainedLocks(open, release))
+			}
+			return change(table)
 		})
 		return err
 	})

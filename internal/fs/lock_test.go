@@ -148,3 +148,25 @@ func TestFileThatUnlockedIsNotFenced(t *testing.T) {
 		assert.NoError(t, writeAt(t, file, []byte("data"), 0))
 	})
 }
+
+func TestLateCloseKeepsLocksOfNewHolderWithSameOwner(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client, ctx := cluster.openClient(), t.Context()
+		closed, reopened, remote := client.openFile("file"), client.openFile("file"), cluster.openClient().openFile("file")
+		require.NoError(t, closed.SetLock(ctx, exclusiveFlock(1), false))
+		require.NoError(t, closed.SetLock(ctx, makeRecordLock(fs.LockWrite, 1, 0, 99), false))
+		require.NoError(t, reopened.SetLock(ctx, exclusiveFlock(1), false))
+		require.NoError(t, reopened.SetLock(ctx, makeRecordLock(fs.LockWrite, 1, 50, 149), false))
+		require.NoError(t, closed.Close(ctx))
+
+		assertErrno(t, syscall.EAGAIN, remote.SetLock(ctx, exclusiveFlock(1), false))
+		for _, offset := range []int64{50, 149} {
+			assertErrno(t, syscall.EAGAIN, remote.SetLock(ctx, makeRecordLock(fs.LockRead, 1, offset, offset), false))
+		}
+		assert.NoError(t, remote.SetLock(ctx, makeRecordLock(fs.LockWrite, 1, 0, 49), false))
+
+		require.NoError(t, reopened.Close(ctx))
+		assert.NoError(t, remote.SetLock(ctx, exclusiveFlock(1), false))
+		assert.NoError(t, remote.SetLock(ctx, makeRecordLock(fs.LockWrite, 1, 0, math.MaxInt64), false))
+	})
+}

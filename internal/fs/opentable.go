@@ -41,8 +41,8 @@ type openInode struct {
 	isLinkable bool
 	// holders keeps those of an expired session until their file is closed, because they fence it.
 	holders []lockHolder
-	// scheduledReleases are owners whose locks the next change of the lock table removes.
-	scheduledReleases []locktable.Owner
+	// scheduledReleases are applied by the next change of the lock table.
+	scheduledReleases []lockRelease
 }
 
 func (o *openInode) runExclusively(ctx context.Context, action func(context.Context) error) error {
@@ -173,14 +173,38 @@ func (t *openTable) finishUnpin(open *openInode) {
 	t.removeIfUnused(open)
 }
 
-func (t *openTable) addHolder(open *openInode, holder lockHolder) {
+// recordLock follows a request through file that took effect or, unless isConfirmed, may have.
+// The caller holds the inode's semaphore.
+func (t *openTable) recordLock(file *File, request locktable.Lock, isConfirmed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if holder.file.isClosed.Load() {
-		open.scheduledReleases = append(open.scheduledReleases, holder.owner)
-	} else if !slices.Contains(open.holders, holder) {
-		open.holders = append(open.holders, holder)
+	open := file.open
+	if file.isClosed.Load() {
+		open.scheduledReleases = append(open.scheduledReleases, lockRelease{owner: request.Owner, isClose: true})
+	} else if !slices.ContainsFunc(open.holders, func(holder lockHolder) bool { return holder.file == file && holder.owner == request.Owner }) {
+		open.holders = append(open.holders, lockHolder{file: file, owner: request.Owner})
 	}
+	for index := range open.holders {
+		switch holder := &open.holders[index]; {
+		case holder.owner != request.Owner:
+		case holder.file == file && request.Type != locktable.Unlock:
+			holder.locks = holder.locks.SetLock(request)
+		case isConfirmed:
+			holder.locks = holder.locks.UnlockIntervals(request)
+		}
+	}
+}
+
+// listRetainedLocks returns the locks of its owner that release must keep.
+func (t *openTable) listRetainedLocks(open *openInode, release lockRelease) (retained []locktable.Lock) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, holder := range open.holders {
+		if release.isClose && holder.owner == release.owner {
+			retained = append(retained, holder.locks...)
+		}
+	}
+	return retained
 }
 
 func (t *openTable) hasOwner(open *openInode, owner locktable.Owner) bool {
@@ -214,7 +238,8 @@ func (t *openTable) scheduleRelease(open *openInode, sessionID uint64, isSelecte
 	var isScheduled bool
 	for _, holder := range open.holders {
 		if isSelected(holder) && holder.owner.SessionID == sessionID {
-			open.scheduledReleases, isScheduled = append(open.scheduledReleases, holder.owner), true
+			release := lockRelease{owner: holder.owner, isClose: holder.file.isClosed.Load()}
+			open.scheduledReleases, isScheduled = append(open.scheduledReleases, release), true
 		}
 	}
 	open.holders = slices.DeleteFunc(open.holders, func(holder lockHolder) bool { return isSelected(holder) && holder.file.isClosed.Load() })
@@ -223,18 +248,18 @@ func (t *openTable) scheduleRelease(open *openInode, sessionID uint64, isSelecte
 
 // listScheduledReleases returns those of the current session, and forgets the
 // others. The caller holds the inode's semaphore.
-func (t *openTable) listScheduledReleases(open *openInode, sessionID uint64) []locktable.Owner {
+func (t *openTable) listScheduledReleases(open *openInode, sessionID uint64) []lockRelease {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	open.scheduledReleases = slices.DeleteFunc(open.scheduledReleases, func(owner locktable.Owner) bool { return owner.SessionID != sessionID })
+	open.scheduledReleases = slices.DeleteFunc(open.scheduledReleases, func(release lockRelease) bool { return release.owner.SessionID != sessionID })
 	return slices.Clone(open.scheduledReleases)
 }
 
-// finishReleases takes a result of listScheduledReleases whose owners now hold
-// no lock from before. The caller holds the inode's semaphore.
-func (t *openTable) finishReleases(open *openInode, released []locktable.Owner) {
+// finishReleases takes a result of listScheduledReleases that has been applied.
+// The caller holds the inode's semaphore.
+func (t *openTable) finishReleases(open *openInode, released []lockRelease) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	open.scheduledReleases = open.scheduledReleases[len(released):]
-	open.holders = slices.DeleteFunc(open.holders, func(holder lockHolder) bool { return slices.Contains(released, holder.owner) })
+	open.holders = slices.DeleteFunc(open.holders, func(holder lockHolder) bool { return slices.Contains(released, lockRelease{owner: holder.owner}) })
 }

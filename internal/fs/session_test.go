@@ -119,6 +119,7 @@ func TestExpiredClientIsFencedAndStartsANewSession(t *testing.T) {
 			require.NoError(t, locked.ReleaseLocks(ctx, 1))
 			assert.ErrorIs(t, writeAt(t, locked, []byte("stale"), 0), fs.ErrSessionExpired)
 			assert.ErrorIs(t, writeAt(t, locked, make([]byte, 1<<20), 0), fs.ErrSessionExpired)
+			assert.ErrorIs(t, writeAt(t, locked, nil, 0), fs.ErrSessionExpired)
 			assert.ErrorIs(t, locked.Allocate(ctx, superuser, 0, 0, 100), fs.ErrSessionExpired)
 			assert.ErrorIs(t, getError(paused.SetAttributes(ctx, superuser, locked.GetInode(), fs.AttributeChanges{Size: new(int64), File: locked})), fs.ErrSessionExpired)
 			assert.ErrorIs(t, locked.SetLock(ctx, fs.Lock{IsFlock: true, Owner: 1}, false), fs.ErrSessionExpired)

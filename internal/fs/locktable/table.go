@@ -9,6 +9,7 @@ package locktable
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -115,6 +116,21 @@ func (t Table) SetLock(request Lock) Table {
 // RemoveOwners returns the table without the locks of the owners that isRemoved selects.
 func (t Table) RemoveOwners(isRemoved func(Owner) bool) Table {
 	return slices.DeleteFunc(slices.Clone(t), func(held Lock) bool { return isRemoved(held.Owner) })
+}
+
+// RetainIntervals returns the table in which owner holds no byte outside the locks of retained, which are its own.
+func (t Table) RetainIntervals(owner Owner, retained []Lock) Table {
+	gaps := Table{{Owner: owner, Type: Write, LastOffset: math.MaxInt64}}
+	return t.UnlockIntervals(gaps.UnlockIntervals(retained...)...)
+}
+
+// UnlockIntervals returns the table in which the owner of each of locks does not hold its interval.
+func (t Table) UnlockIntervals(locks ...Lock) Table {
+	for _, lock := range locks {
+		lock.Type = Unlock
+		t = t.SetLock(lock)
+	}
+	return t
 }
 
 // HasOwner reports whether owner holds any lock.
