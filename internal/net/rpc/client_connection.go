@@ -1,10 +1,12 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
+	"net/http/httptrace"
 	"syscall"
 )
 
@@ -38,12 +40,14 @@ type clientConnection struct {
 	// Whoever removes an entry of calls sends its result, except for cancelCall.
 	calls         map[uint64]outstandingCall
 	isEstablished bool
+	// isResolving is true while the connection waits for the resolver, and so expects no byte from the peer.
+	isResolving bool
 	connectionLiveness
 }
 
 func (c *clientConnection) run() {
 	client := c.peer.client
-	connection, err := client.network.Dial(c.ctx, c.peer.address)
+	connection, err := c.dialPeer()
 	if err != nil {
 		c.fail(classifyDialError(err))
 		return
@@ -61,6 +65,9 @@ func (c *clientConnection) run() {
 	if c.ctx.Err() == nil {
 		c.isEstablished = true
 		c.peer.markReachableLocked(roundTripTime)
+		if address, isTCP := connection.RemoteAddr().(*net.TCPAddr); isTCP {
+			c.peer.resolvedAddress = address.String()
+		}
 	}
 	c.peer.mutex.Unlock()
 	client.goroutines.Go(func() { c.fail(c.writer.run(c.ctx)) })
@@ -71,6 +78,25 @@ func (c *clientConnection) run() {
 		err = c.receiveFrame(&reader)
 	}
 	c.fail(err)
+}
+
+// dialPeer leaves the resolution of a host name to the resolver's own timeout.
+func (c *clientConnection) dialPeer() (net.Conn, error) {
+	c.peer.mutex.Lock()
+	address := cmp.Or(c.peer.resolvedAddress, c.peer.address)
+	c.peer.mutex.Unlock()
+	return c.peer.client.network.Dial(httptrace.WithClientTrace(c.ctx, &httptrace.ClientTrace{
+		DNSStart: func(httptrace.DNSStartInfo) { c.setResolving(true) },
+		DNSDone:  func(httptrace.DNSDoneInfo) { c.setResolving(false) },
+	}), address)
+}
+
+func (c *clientConnection) setResolving(isResolving bool) {
+	c.peer.mutex.Lock()
+	defer c.peer.mutex.Unlock()
+	if c.isResolving = isResolving; c.ctx.Err() == nil {
+		c.peer.startMonitorLocked()
+	}
 }
 
 // classifyDialError keeps only the text of err, for the reason given at wrapTransportError.

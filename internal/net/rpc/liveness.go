@@ -146,6 +146,10 @@ func (p *peer) getTimeoutTicksLocked(now time.Time) int {
 }
 
 func (c *clientConnection) checkLivenessLocked(now time.Time) (isBusy, hasReceived bool) {
+	if c.isResolving {
+		c.lastBusyTime = now
+		return false, false
+	}
 	receiveCount := c.socket.receiveCount.Load()
 	hasReceived, c.lastReceiveCount = receiveCount != c.lastReceiveCount, receiveCount
 	isBusy = c.hasUnansweredFrame || !c.isEstablished || c.hasOrdinaryCallLocked()

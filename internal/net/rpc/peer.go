@@ -32,6 +32,9 @@ type peer struct {
 	slots [slotCount]*clientConnection
 	// failure is non-nil while the peer is unreachable. The only connection is then the probe.
 	failure error
+	// resolvedAddress is the IP address and port at which the peer is reachable, or "". With it,
+	// further connections do not wait for the resolver. A probe resolves address again.
+	resolvedAddress string
 	// isRemoved is true once the peer has left client.peers. It then has no connection and no timer.
 	isRemoved bool
 	livenessState
@@ -95,7 +98,7 @@ func (p *peer) markUnreachableLocked(cause error) {
 	} else {
 		p.failedProbeCount++
 	}
-	p.failure, p.silentTicks = cause, 0
+	p.failure, p.silentTicks, p.resolvedAddress = cause, 0, ""
 	p.probeDelayTicks = min(p.failedProbeCount/fastProbeCount, maxProbeDelayTicks)
 	if errors.Is(cause, ErrHandshake) {
 		p.probeDelayTicks = rejectedProbeDelayTicks
