@@ -15,7 +15,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// maxHeartbeatAge is the age of the last heartbeat up to which a session outlasts wire.RegisteredSubscriptionDuration.
+// maxHeartbeatAge is the age of the last heartbeat up to which a session outlasts wire.MaxSubscriptionDuration.
 const maxHeartbeatAge = 5 * time.Second
 
 // ContentVersion identifies a state of a file's bytes, and holds its size.
@@ -52,6 +52,7 @@ type CacheSet struct {
 type registration struct {
 	sessionID uint64
 	timestamp int64
+	duration  time.Duration
 }
 
 // AddCache adds cache to the set of inode, which must be open. The caller must call Confirm before
@@ -118,32 +119,41 @@ func (s *CacheSet) Expire() {
 	workers.Wait()
 }
 
-// IsRegistered implements kvclient.Subscriber.
-func (s *CacheSet) IsRegistered() bool {
-	session, stored := s.fileSystem.session, s.registration.Load()
-	isLive := clock.Now().Sub(*session.heartbeatTime.Load()) < maxHeartbeatAge
-	return isLive && stored != nil && stored.sessionID == session.id.Load()
+// GetRegisteredDuration implements kvclient.Subscriber.
+func (s *CacheSet) GetRegisteredDuration() time.Duration {
+	if clock.Now().Sub(*s.fileSystem.session.heartbeatTime.Load()) >= maxHeartbeatAge {
+		return 0
+	}
+	return s.getStoredDuration()
+}
+
+func (s *CacheSet) getStoredDuration() time.Duration {
+	if stored := s.registration.Load(); stored != nil && stored.sessionID == s.fileSystem.session.id.Load() {
+		return stored.duration
+	}
+	return 0
 }
 
 // Register implements kvclient.Subscriber. The key depends on the session's pin, and is deleted with it at the latest.
-func (s *CacheSet) Register(ctx context.Context, clientID uint64) error {
+func (s *CacheSet) Register(ctx context.Context, clientID uint64, duration time.Duration) error {
 	f, inode := s.fileSystem, s.open.inode
 	return s.open.runExclusively(ctx, func(ctx context.Context) error {
-		if stored := s.registration.Load(); len(*s.caches.Load()) == 0 || stored != nil && stored.sessionID == f.session.id.Load() {
+		if len(*s.caches.Load()) == 0 || s.getStoredDuration() == duration {
 			return nil
 		}
 		sessionID, err := f.pinInode(ctx, s.open)
 		if err != nil {
 			return err
 		}
+		fields := []int64{wire.SubscriberFieldClientID: int64(clientID), wire.SubscriberFieldNanoseconds: int64(duration)}
 		outcome, err := f.kv.Commit(ctx, &wire.Transaction{AnchorGroup: inode, Operations: []*wire.Operation{
 			kvclient.Check(inode, schema.PinKey(sessionID), kvclient.Exists()),
-			kvclient.Put(inode, schema.SubscriberKey(sessionID), &wire.Value{Fields: []int64{wire.SubscriberFieldClientID: int64(clientID)}}),
+			kvclient.Put(inode, schema.SubscriberKey(sessionID), &wire.Value{Fields: fields}),
 		}})
 		if err != nil {
 			return kvclient.IgnoreConditionError(err) // Without a pin, the subscription stays unregistered.
 		}
-		if s.registration.Store(&registration{sessionID, outcome.Timestamp}); len(*s.caches.Load()) == 0 {
+		if s.registration.Store(&registration{sessionID, outcome.Timestamp, duration}); len(*s.caches.Load()) == 0 {
 			s.unregister()
 		}
 		return nil

@@ -19,6 +19,9 @@ import (
 // refreshDuration is long against a commit, so a writer that does not wait returns before the refresh.
 const refreshDuration = 20 * time.Millisecond
 
+// idleDuration gives the subscriptions of an unchanged file their longest duration.
+const idleDuration = 65 * time.Second
+
 // testCache is an fs.Cache that holds a version.
 type testCache struct {
 	set *fs.CacheSet
@@ -108,9 +111,9 @@ func TestCacheSurvivesChangesOfTheLeader(t *testing.T) {
 			func() { cluster.SplitRange(inode) },
 			func() { cluster.CrashNode(cluster.WaitForLeader(inode)) },
 		} {
+			time.Sleep(idleDuration)
 			changeLeader()
 			assert.Less(t, appendAndCheck(t, file, cache), 2*time.Second)
-			time.Sleep(2 * wire.RegisteredSubscriptionDuration)
 		}
 		assert.Zero(t, cache.countExpiries())
 	})
@@ -129,10 +132,23 @@ func TestCachesAreCurrentOrDisabledUnderFaults(t *testing.T) {
 			if random.IntN(2) == 0 {
 				cluster.IsolateNode(cluster.WaitForLeader(file.GetInode()))
 			}
-			assert.Less(t, appendAndCheck(t, file, caches...), wire.RegisteredSubscriptionDuration+2*time.Second)
+			assert.Less(t, appendAndCheck(t, file, caches...), 4*time.Second)
 			cluster.Heal()
 			appendAndCheck(t, file, caches...)
 			time.Sleep(2 * time.Second)
+		}
+	})
+}
+
+func TestDeadSubscriberDelaysOneWrite(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		for age, maxDelay := range map[time.Duration]time.Duration{5 * time.Second: 2 * time.Second, idleDuration: wire.MaxSubscriptionDuration + refreshDuration} {
+			file, reader := cluster.openClient().openFile(age.String()), cluster.openClient()
+			cache := reader.addCache(age.String(), true)
+			time.Sleep(age)
+			reader.process.Crash()
+			assert.Less(t, appendAndCheck(t, file, cache), maxDelay)
+			assert.Less(t, appendAndCheck(t, file, cache), refreshDuration)
 		}
 	})
 }

@@ -22,10 +22,10 @@ type Subscriber interface {
 	// Expire disables the cache, because writers are about to stop waiting for it. It can overlap
 	// Refresh, and is followed by one when the subscription has been renewed.
 	Expire()
-	// Register stores clientID in a key under wire.SubscriberPrefix, in the group of the subscription.
-	Register(ctx context.Context, clientID uint64) error
-	// IsRegistered reports whether that key will exist for the next wire.RegisteredSubscriptionDuration. It must not block.
-	IsRegistered() bool
+	// Register stores clientID and duration in a key under wire.SubscriberPrefix, in the group of the subscription.
+	Register(ctx context.Context, clientID uint64, duration time.Duration) error
+	// GetRegisteredDuration returns the stored duration, or 0 unless that key will exist for as long. It must not block.
+	GetRegisteredDuration() time.Duration
 }
 
 // Subscription makes the other clients that change one header wait for a Subscriber. It passes
@@ -33,7 +33,7 @@ type Subscriber interface {
 //
 //  1. A read lease on the header covers it, until that is recalled or nearly over.
 //  2. The leader grants it for the rest of the leader's own lease.
-//  3. It is registered, lasts wire.RegisteredSubscriptionDuration, and survives a change of the leader.
+//  3. It is registered, lasts longer, and survives a change of the leader.
 //
 // It is safe for concurrent use.
 type Subscription struct {
@@ -98,7 +98,7 @@ func (s *Subscription) Confirm(ctx context.Context, observed wire.HeaderVersion,
 		s.requestSlot.Release(1)
 		// A leader that is about to hand over or split its range grants only registered subscriptions.
 		if err == nil && s.HasExpired() {
-			err = s.subscriber.Register(ctx, s.client.senderID)
+			err = s.register(ctx)
 		}
 		if err != nil {
 			return wire.HeaderVersion{}, err
@@ -133,7 +133,7 @@ func (s *Subscription) Close() {
 	}
 	s.client.subscriptions.remove(s)
 	// Any other subscription is left to expire, like a read lease.
-	if s.wasAwaited || s.subscriber.IsRegistered() {
+	if s.wasAwaited || s.subscriber.GetRegisteredDuration() > 0 {
 		s.client.cancelSubscription(s.key, s.client.sequence.Add(1))
 	}
 }
@@ -149,11 +149,13 @@ func (s *Subscription) observeVersion(version wire.HeaderVersion) {
 
 // setExpiry needs the mutex.
 func (s *Subscription) setExpiry(expiry clock.Instant) {
-	s.expiry = expiry
-	remaining := expiry.Sub(clock.Now())
+	// The registered duration may be about to fall to that of the schedule.
+	now, schedule := clock.Now(), s.chooseSchedule()
+	remaining := min(expiry.Sub(now), time.Duration(float64(schedule.duration)*leaseSafetyFactor))
+	s.expiry = now.Add(remaining)
 	resetTimer(&s.expiryTimer, remaining, s.expire)
-	// All long subscriptions of a client are due at the same time, and so share their requests.
-	s.scheduleRenewal(min(remaining/2, renewalInterval-time.Since(s.client.startTime)%renewalInterval))
+	// The registered subscriptions of a client are due at the same time, and so share their requests.
+	s.scheduleRenewal(min(remaining/2, schedule.interval-time.Since(s.client.startTime)%schedule.interval))
 }
 
 // scheduleRenewal needs the mutex.

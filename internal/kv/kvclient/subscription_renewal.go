@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// renewalInterval is that of a registered subscription. It leaves 2.1 s for a failover.
-	renewalInterval = 1500 * time.Millisecond
+	// idleAge is the age from which a header is presumed to stay unchanged.
+	idleAge = time.Minute
 	// registrationDelay is the age at which a subscription is worth the commits that register it.
 	registrationDelay = time.Second
 	// renewalBatchDelay is how long a renewal waits for others to share its request.
@@ -22,6 +22,20 @@ const (
 	// maxRenewalCount limits the subscriptions of one request.
 	maxRenewalCount = 1024
 )
+
+// renewalSchedule is that of a registered subscription. A writer waits for up to
+// duration for a dead subscriber. A live one outlasts an outage of 0.9 * duration - interval.
+type renewalSchedule struct {
+	duration, interval time.Duration
+}
+
+// chooseSchedule needs the mutex.
+func (s *Subscription) chooseSchedule() renewalSchedule {
+	if time.Duration(s.client.observedTimestamp.Load()-s.latest.Timestamp) < idleAge {
+		return renewalSchedule{duration: 1700 * time.Millisecond, interval: 375 * time.Millisecond}
+	}
+	return renewalSchedule{duration: wire.MaxSubscriptionDuration, interval: 1500 * time.Millisecond}
+}
 
 func (c *Client) queueRenewal(s *Subscription) {
 	t := &c.subscriptions
@@ -130,7 +144,7 @@ func (s *Subscription) buildRequest() *wire.Subscribe {
 		AcknowledgedTimestamp: s.acknowledged.Timestamp,
 		AcknowledgedLength:    s.acknowledged.Length,
 		IsGrowthOnly:          !s.needsEveryChange,
-		IsRegistered:          s.subscriber.IsRegistered(),
+		RegisteredNanoseconds: int64(min(s.subscriber.GetRegisteredDuration(), s.chooseSchedule().duration)),
 	}
 	s.mayBeGrowthOnly = s.mayBeGrowthOnly || request.IsGrowthOnly
 	return request
@@ -155,18 +169,29 @@ func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadRes
 	if s.observeVersion(result.Value.GetHeaderVersion()); s.latest.IsAfter(s.acknowledged) {
 		s.startRefresh()
 	}
-	if !request.IsRegistered && !s.isRegistering && (!isGranted || sendTime.Sub(s.startTime) >= registrationDelay) {
+	isRegistered := s.subscriber.GetRegisteredDuration() == s.chooseSchedule().duration
+	if !isRegistered && !s.isRegistering && (!isGranted || sendTime.Sub(s.startTime) >= registrationDelay) {
 		s.isRegistering = true
-		s.client.startBackground(s.register)
+		s.client.startBackground(s.registerAndRenew)
 	}
 }
 
-// register is repeated by the next renewal if it fails.
-func (s *Subscription) register() {
-	err := s.subscriber.Register(s.client.lifetime, s.client.senderID)
+func (s *Subscription) register(ctx context.Context) error {
+	s.mutex.Lock()
+	duration := s.chooseSchedule().duration
+	if !s.isClosed && clock.Now().Before(s.expiry) {
+		s.setExpiry(s.expiry)
+	}
+	s.mutex.Unlock()
+	return s.subscriber.Register(ctx, s.client.senderID, duration)
+}
+
+// registerAndRenew is repeated by the next renewal if it fails.
+func (s *Subscription) registerAndRenew() {
+	err := s.register(s.client.lifetime)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isRegistering = false; err == nil && s.subscriber.IsRegistered() {
+	if s.isRegistering = false; err == nil && s.subscriber.GetRegisteredDuration() == s.chooseSchedule().duration {
 		s.scheduleRenewal(0)
 	}
 }

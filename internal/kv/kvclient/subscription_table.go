@@ -83,7 +83,7 @@ func (s *Subscription) replaceLease() {
 		ctx, cancel := context.WithTimeout(s.client.lifetime, expiry.Sub(clock.Now()))
 		err := s.renewNow(ctx)
 		if _, isRefused := s.getLease(); err == nil && isRefused {
-			err = s.subscriber.Register(ctx, s.client.senderID)
+			err = s.register(ctx)
 		}
 		if err != nil {
 			<-ctx.Done()

@@ -21,9 +21,9 @@ type tenureTracker struct {
 	startTime time.Duration
 }
 
-// observeTenure returns the current tenure, and the time by which the subscriptions of all earlier ones have expired.
+// observeTenure returns the current tenure, and a time by which all earlier ones had ended.
 // The tenure is zero if the replica does not lead.
-func (r *rangeServer) observeTenure() (tenure readlease.Tenure, inheritedExpiry time.Duration) {
+func (r *rangeServer) observeTenure() (tenure readlease.Tenure, startTime time.Duration) {
 	t := &r.tenure
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -33,7 +33,7 @@ func (r *rangeServer) observeTenure() (tenure readlease.Tenure, inheritedExpiry 
 	if tenure != t.tenure {
 		t.tenure, t.startTime = tenure, r.store.clock.source.ReadMonotonic()
 	}
-	return tenure, t.startTime + wire.RegisteredSubscriptionDuration
+	return tenure, t.startTime
 }
 
 // addSubscriber returns the duration of the subscription, or 0. It must precede the snapshot.
@@ -43,8 +43,8 @@ func (r *rangeServer) addSubscriber(clientID uint64, key readlease.Key, request 
 	if !isLeasable(key.Group) || tenure == (readlease.Tenure{}) {
 		return 0
 	}
-	if request.IsRegistered {
-		leaseDuration = wire.RegisteredSubscriptionDuration
+	if request.RegisteredNanoseconds > 0 {
+		leaseDuration = min(time.Duration(request.RegisteredNanoseconds), wire.MaxSubscriptionDuration)
 	}
 	r.store.leases.Subscribe(clientID, key, request, tenure, leaseDuration)
 	return leaseDuration
@@ -52,17 +52,18 @@ func (r *rangeServer) addSubscriber(clientID uint64, key readlease.Key, request 
 
 // inheritSubscribers enters the subscribers of change that only an earlier leader may know. It fails if another replica leads.
 func (r *rangeServer) inheritSubscribers(ctx context.Context, change *wire.Change) error {
-	tenure, expiry := r.observeTenure()
+	tenure, startTime := r.observeTenure()
 	if tenure == (readlease.Tenure{}) || !r.replica.GetDescriptor().ContainsGroup(change.Group) {
 		return replication.ErrNotLeader
 	}
-	if expiry <= r.store.clock.source.ReadMonotonic() {
+	if startTime+wire.MaxSubscriptionDuration <= r.store.clock.source.ReadMonotonic() {
 		return nil
 	}
 	key := readlease.Key{Group: change.Group, Key: string(change.Key)}
 	span := mvcc.NewSpan(change.Group, wire.SubscriberPrefix(), wire.GetPrefixEnd(wire.SubscriberPrefix()))
 	_, err := r.readSnapshot(ctx, snapshotRequest{spans: []mvcc.Span{span}}, func(reader *mvcc.Reader) {
 		for row := range reader.Scan(span) {
+			expiry := startTime + min(time.Duration(row.Value.GetField(wire.SubscriberFieldNanoseconds)), wire.MaxSubscriptionDuration)
 			r.store.leases.InheritSubscriber(uint64(row.Value.GetField(wire.SubscriberFieldClientID)), key, tenure, expiry)
 		}
 	})

@@ -289,7 +289,7 @@ func (m *Subscribe) CloneVT() *Subscribe {
 	r.AcknowledgedTimestamp = m.AcknowledgedTimestamp
 	r.AcknowledgedLength = m.AcknowledgedLength
 	r.IsGrowthOnly = m.IsGrowthOnly
-	r.IsRegistered = m.IsRegistered
+	r.RegisteredNanoseconds = m.RegisteredNanoseconds
 	r.IsCanceled = m.IsCanceled
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1342,13 +1342,8 @@ func (m *Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.IsRegistered {
-		i--
-		if m.IsRegistered {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.RegisteredNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegisteredNanoseconds))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -2677,8 +2672,8 @@ func (m *Subscribe) SizeVT() (n int) {
 	if m.IsGrowthOnly {
 		n += 2
 	}
-	if m.IsRegistered {
-		n += 2
+	if m.RegisteredNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RegisteredNanoseconds))
 	}
 	if m.IsCanceled {
 		n += 2
@@ -4458,9 +4453,9 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 			m.IsGrowthOnly = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRegistered", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RegisteredNanoseconds", wireType)
 			}
-			var v int
+			m.RegisteredNanoseconds = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4470,12 +4465,11 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.RegisteredNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsRegistered = bool(v != 0)
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsCanceled", wireType)

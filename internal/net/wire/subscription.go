@@ -2,12 +2,15 @@ package wire
 
 import "time"
 
-// RegisteredSubscriptionDuration is the duration of a subscription with Subscribe.IsRegistered.
-// It outlasts a renewal interval and a failover. A writer waits this long for a dead subscriber.
-const RegisteredSubscriptionDuration = 4 * time.Second
+// MaxSubscriptionDuration limits Subscribe.RegisteredNanoseconds.
+const MaxSubscriptionDuration = 4 * time.Second
 
-// SubscriberFieldClientID is the only field of a key under SubscriberPrefix.
-const SubscriberFieldClientID = 0
+// The fields of a key under SubscriberPrefix.
+const (
+	SubscriberFieldClientID = iota
+	// SubscriberFieldNanoseconds is the longest subscription that the client may rely on.
+	SubscriberFieldNanoseconds
+)
 
 // SubscriberPrefix returns the prefix of the keys that name the registered subscribers of a group's headers.
 func SubscriberPrefix() []byte { return []byte{'u'} }
