@@ -132,14 +132,18 @@ func (c *connection) openNode(nodeID uint64, flags int) (int, error) {
 	if device, err := getDevice(root, ""); err != nil || device != c.device {
 		return 0, fmt.Errorf("mount point %q no longer holds this mount", c.mountPoint)
 	}
+	descriptor, err := unix.OpenByHandleAt(root, unix.NewFileHandle(nodeHandleType, encodeNodeHandle(nodeID)), flags|unix.O_CLOEXEC)
+	if err != nil {
+		return 0, fmt.Errorf("open node %d by handle: %w", nodeID, err)
+	}
+	return descriptor, nil
+}
+
+func encodeNodeHandle(nodeID uint64) []byte {
 	const generation = 0
 	var handle []byte
 	for _, word := range []uint32{uint32(nodeID >> 32), uint32(nodeID), generation} {
 		handle = binary.NativeEndian.AppendUint32(handle, word)
 	}
-	descriptor, err := unix.OpenByHandleAt(root, unix.NewFileHandle(nodeHandleType, handle), flags|unix.O_CLOEXEC)
-	if err != nil {
-		return 0, fmt.Errorf("open node %d by handle: %w", nodeID, err)
-	}
-	return descriptor, nil
+	return handle
 }

@@ -47,3 +47,13 @@ func (m *Mount) CountPageCopies() int {
 	defer m.server.copyBudget.mutex.Unlock()
 	return m.server.copyBudget.totalPageCount
 }
+
+// DisableHandles makes the mount work as it does without CAP_DAC_READ_SEARCH.
+func (m *Mount) DisableHandles() {
+	m.server.lacksHandles.Store(true)
+}
+
+// CountFailedOwnCalls returns the number of times that the mount could not correct the kernel's cache.
+func (m *Mount) CountFailedOwnCalls() uint64 {
+	return m.server.failedOwnCallCount.Load()
+}

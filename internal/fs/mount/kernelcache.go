@@ -36,6 +36,8 @@ type kernelCache struct {
 	refreshLock timedMutex
 	// lastAttributes is the last reply, from which the mount answers its own calls.
 	lastAttributes atomic.Pointer[fs.Attributes]
+	// lastCallerID is the thread that last read pages, wrote, sought or locked through a handle.
+	lastCallerID atomic.Uint32
 	// deferredChange holds the changes whose request could not wait for other caches.
 	deferredChange fs.PendingChange
 	// loweringCount counts the running stats of lowerSize. Until one ends, it can zero the rest of a page that is read later.

@@ -53,7 +53,7 @@ func (c nodeCache) callOwnMount(call *ownCall, flags int, function func(descript
 		threadID := uint32(unix.Gettid())
 		s.ownThreads.Store(threadID, call)
 		defer s.ownThreads.Delete(threadID)
-		descriptor, err := s.connection.openNode(c.node.id, flags)
+		descriptor, err := c.openNode(flags)
 		if err != nil {
 			return err
 		}

@@ -68,6 +68,7 @@ func (c *kernelCache) beginPageRequest(endOffset int64) (end func()) {
 func (s *server) readPages(ctx context.Context, threadID uint32, handle *fileHandle, destination []byte, offset int64) (int, error) {
 	cache := s.getCache(handle.node)
 	defer cache.beginPageRequest(offset + int64(len(destination)))()
+	cache.lastCallerID.Store(threadID)
 	cache.subscribe()
 	if err := cache.confirmVersion(ctx, fs.ContentVersion{}); err != nil {
 		return 0, err

@@ -57,6 +57,8 @@ type server struct {
 	lastLookups lastLookups
 	// ownThreads maps the ID of each thread in callOwnMount to its *ownCall.
 	ownThreads sync.Map
+	// lacksHandles reports that the mount may not open its nodes by handle.
+	lacksHandles atomic.Bool
 
 	heldWriteBytes          atomic.Int64
 	uninspectedRequestCount atomic.Uint64

@@ -34,6 +34,7 @@ func (c nodeCache) isUsedAsSharedMemory(threadID uint32) bool {
 // prepareLock applies those rules to a request of threadID to set lock.
 func (c nodeCache) prepareLock(threadID uint32, lock fs.Lock) fs.Lock {
 	if c.isUsedAsSharedMemory(threadID) {
+		c.lastCallerID.Store(threadID)
 		if lock.MappingID = c.node.id; lock.Type != fs.LockWrite {
 			c.flushPages()
 		}

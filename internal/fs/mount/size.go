@@ -207,13 +207,13 @@ func (c nodeCache) inflateSize() {
 	c.mutex.Lock()
 	exactReplyCount := c.exactReplyCount
 	c.mutex.Unlock()
-	// The call also proves that the mount will be able to lower the size again.
+	// A call by handle also proves that the mount will be able to lower the size again.
 	if !c.callOwnMount(&ownCall{}, unix.O_RDONLY, func(descriptor int) error {
 		if exactReplyCount == 0 {
 			return nil
 		}
 		return waitForInodeLock(descriptor)
-	}) {
+	}) || c.server.lacksHandles.Load() {
 		return
 	}
 	c.refreshLock.lock()

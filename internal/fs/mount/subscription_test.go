@@ -111,3 +111,17 @@ func TestEvictionOfPageCopiesLosesNoStore(t *testing.T) {
 	waitUntil(t, "copies are evicted", func() bool { return file.mount.CountPageCopies() <= maxPageCount })
 	requireContent(t, file.path, data)
 }
+
+func TestUnprivilegedMountLowersTheCachedSize(t *testing.T) {
+	file := startRemoteFile(t)
+	file.mount.DisableHandles()
+	descriptor, truncator := openFile(t, file.path, unix.O_RDONLY), openFileSystem(t, file.cluster)
+	defer repeatInBackground(t, func() { _ = unix.Fstat(descriptor, new(unix.Stat_t)) })()
+	for size := int64(300); size > 0; size-- {
+		truncateRemotely(t, truncator, file.writer.GetInode(), size)
+		endOffset, err := unix.Seek(descriptor, 0, unix.SEEK_END)
+		require.NoError(t, err)
+		require.Equal(t, size, endOffset)
+	}
+	require.Zero(t, file.mount.CountFailedOwnCalls())
+}

@@ -77,6 +77,7 @@ func (c *kernelCache) recordRequest(threadID uint32) {
 
 // recordLockedRequest is recordRequest for a thread that holds the inode lock.
 func (c *kernelCache) recordLockedRequest(threadID uint32) {
+	c.lastCallerID.Store(threadID)
 	c.recordRequest(threadID)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

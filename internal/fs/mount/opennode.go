@@ -1,0 +1,49 @@
+package mount
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// openNode opens the node's kernel inode with flags. It must be called within runIsolated.
+func (c nodeCache) openNode(flags int) (int, error) {
+	if !c.server.lacksHandles.Load() {
+		descriptor, err := c.server.connection.openNode(c.node.id, flags)
+		if !errors.Is(err, unix.EPERM) {
+			return descriptor, err
+		}
+		c.server.lacksHandles.Store(true)
+	}
+	return c.openThroughCaller(flags)
+}
+
+// openThroughCaller needs no capability, but only works while the node's last caller has a descriptor of it.
+func (c nodeCache) openThroughCaller(flags int) (int, error) {
+	threadID := c.lastCallerID.Load()
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", threadID))
+	for _, path := range paths {
+		descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+		if err != nil {
+			continue
+		}
+		if c.isNodeDescriptor(descriptor) {
+			defer unix.Close(descriptor)
+			return unix.Open(fmt.Sprintf("/proc/thread-self/fd/%d", descriptor), flags|unix.O_CLOEXEC, 0)
+		}
+		_ = unix.Close(descriptor)
+	}
+	return 0, fmt.Errorf("the mount lacks CAP_DAC_READ_SEARCH, and thread %d has no descriptor of node %d", threadID, c.node.id)
+}
+
+func (c nodeCache) isNodeDescriptor(descriptor int) bool {
+	handle, _, err := unix.NameToHandleAt(descriptor, "", unix.AT_EMPTY_PATH)
+	if err != nil || !bytes.Equal(handle.Bytes(), encodeNodeHandle(c.node.id)) {
+		return false
+	}
+	device, err := getDevice(descriptor, "")
+	return err == nil && device == c.server.connection.device
+}
