@@ -17,6 +17,8 @@ type asyncRequest struct {
 	offset     int64
 	isWrite    bool
 	flags      uint32
+	// staleLength, if positive, is the length of an earlier use of data whose entry is still in the ring.
+	staleLength int
 }
 
 // aioControlBlock is struct iocb.
@@ -100,6 +102,10 @@ func runIOURing(t *testing.T, request asyncRequest) int {
 	}
 	_, err = binary.Encode(submissions, binary.NativeEndian, submission)
 	require.NoError(t, err)
+	if submission.Length = uint32(request.staleLength); request.staleLength > 0 {
+		_, err = binary.Encode(submissions[binary.Size(submission):], binary.NativeEndian, submission)
+		require.NoError(t, err)
+	}
 	binary.NativeEndian.PutUint32(ring[parameters.submissionTail:], 1)
 	for submitCount := uintptr(1); binary.NativeEndian.Uint32(ring[parameters.completionTail:]) == 0; submitCount = 0 {
 		_, _, errno = unix.Syscall6(unix.SYS_IO_URING_ENTER, descriptor, submitCount, 1, enterGetEvents, 0, 0)

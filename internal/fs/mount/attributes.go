@@ -76,6 +76,9 @@ func (s *server) changeAttributes(ctx context.Context, input *fuse.SetAttrIn, ta
 	changes := decodeChanges(input)
 	if handleID, hasHandle := input.GetFh(); hasHandle && changes.Size != nil {
 		if handle := s.files.find(handleID); handle != nil {
+			if err := s.checkTruncation(input.Pid, handle, *changes.Size); err != nil {
+				return nil, err
+			}
 			if transaction := handle.transaction.Load(); transaction != nil {
 				return s.truncateInTransaction(ctx, transaction, target, *changes.Size)
 			}

@@ -10,11 +10,12 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
 const (
-	// maxRequestLength is the kernel's default bound on a READ or WRITE request.
-	maxRequestLength = 1 << 20
+	maxRequestLength = caller.MaxRequestLength
 	// maxBackgroundRequestCount bounds concurrent readahead, writeback, asynchronous I/O and RELEASE requests.
 	maxBackgroundRequestCount = 128
 	// pollProbeName is a file that go-fuse serves in the root directory.

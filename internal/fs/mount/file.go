@@ -24,6 +24,7 @@ type fileHandle struct {
 	flags uint32
 	// transaction receives the writes and truncations between the begin ioctl and the commit or abort ioctl.
 	transaction atomic.Pointer[fs.Transaction]
+	async       asyncState
 }
 
 func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {

@@ -43,6 +43,7 @@ type kernelCache struct {
 	// loweringCount counts the running stats of lowerSize. Until one ends, it can zero the rest of a page that is read later.
 	loweringCount atomic.Int32
 	copies        pageCopies
+	appends       appendState
 
 	// mutex guards the other fields.
 	mutex                                 sync.Mutex
@@ -222,6 +223,7 @@ func (c nodeCache) completeChange(ctx context.Context, threadID uint32, endOffse
 	}
 	c.refreshLock.lock()
 	defer c.refreshLock.unlock()
+	c.appends.recordGrowth(endOffset)
 	c.correctCache(endOffset)
 	c.admitSize(endOffset, func() { c.recordRaiseLocked(threadID, endOffset) })
 	return nil

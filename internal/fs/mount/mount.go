@@ -70,6 +70,7 @@ func Start(ctx context.Context, config Config) (*Mount, error) {
 		return nil, err
 	}
 	server := newServer(config.FileSystem, connection, result.clampsSize, logger)
+	server.allowsSplitCalls = config.AllowSplitCalls
 	return startServing(server, server), nil
 }
 

@@ -258,6 +258,11 @@ func TestPermissionsMatchOutsidePIDNamespaceOfMount(t *testing.T) {
 		printCallResults(t, encodedIdentity)
 		return
 	}
+	runOutsidePIDNamespace(t, func(mountPoint string) { comparePermissionsWithLocalDirectory(t, mountPoint) })
+}
+
+// runOutsidePIDNamespace runs body on a mount whose process is in a new PID namespace.
+func runOutsidePIDNamespace(t *testing.T, body func(mountPoint string)) {
 	if mountPoint := os.Getenv(servedPathVariable); mountPoint != "" {
 		require.NoError(t, unix.Mount("proc", "/proc", "proc", 0, ""))
 		startMount(t, openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})), mountPoint)
@@ -278,5 +283,5 @@ func TestPermissionsMatchOutsidePIDNamespaceOfMount(t *testing.T) {
 	defer func() { assert.NoError(t, errors.Join(input.Close(), server.Wait())) }()
 	line, _ := bufio.NewReader(output).ReadString('\n')
 	require.Equal(t, "mounted\n", line)
-	comparePermissionsWithLocalDirectory(t, fmt.Sprintf("/proc/%d/root%s", server.Process.Pid, mountPoint))
+	body(fmt.Sprintf("/proc/%d/root%s", server.Process.Pid, mountPoint))
 }

@@ -41,6 +41,8 @@ type server struct {
 	slowLog    *slowlog.Log
 	// clampsSize is selfTestResult.clampsSize.
 	clampsSize bool
+	// allowsSplitCalls is Config.AllowSplitCalls.
+	allowsSplitCalls bool
 
 	// ctx is the parent of every request's context, and cancel ends it.
 	ctx        context.Context
@@ -60,9 +62,10 @@ type server struct {
 	// lacksHandles reports that the mount may not open its nodes by handle.
 	lacksHandles atomic.Bool
 
-	heldWriteBytes          atomic.Int64
-	uninspectedRequestCount atomic.Uint64
-	failedOwnCallCount      atomic.Uint64
+	heldWriteBytes           atomic.Int64
+	uninspectedRequestCount  atomic.Uint64
+	unknownWriteFailureCount atomic.Uint64
+	failedOwnCallCount       atomic.Uint64
 }
 
 func newServer(fileSystem *fs.FileSystem, connection *connection, clampsSize bool, logger *slog.Logger) *server {

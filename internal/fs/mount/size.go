@@ -47,8 +47,9 @@ type sizeState struct {
 	unappliedReplies
 }
 
-func (s *sizeState) recordSizeLocked(size int64) {
-	s.minSize, s.maxSize = min(s.minSize, size), max(s.maxSize, size)
+func (c *kernelCache) recordSizeLocked(size int64) {
+	c.minSize, c.maxSize = min(c.minSize, size), max(c.maxSize, size)
+	c.appends.recordSize(size)
 }
 
 // recordReply must be called before the kernel gets attributes.
@@ -81,6 +82,7 @@ func pollKernel(ctx context.Context, isDone func() bool) bool {
 func (c nodeCache) storeSize(size int64, store func()) {
 	c.waitForUpdate(size)
 	c.admitSize(size, func() { c.storedSize = size })
+	c.appends.recordRaise(size)
 	store()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -16,8 +16,10 @@ const sweepInterval = 5 * time.Second
 type splitCall struct {
 	call     caller.Call
 	handleID uint64
-	// view is the snapshot of a read. It is nil for a write, which has been committed.
+	// view is the snapshot of a read. It is nil for a write.
 	view *fs.View
+	// transaction receives each request of a write. If it is nil, the whole write has been committed.
+	transaction *fs.Transaction
 	// nextOffset is the offset of the next request, and endOffset the end of the
 	// last. For an append they are the kernel's offsets, not the file's.
 	nextOffset, endOffset int64

@@ -5,7 +5,6 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
 )
@@ -55,12 +54,12 @@ func beginTransaction(ctx context.Context, credentials fs.Credentials, handle *f
 	return nil
 }
 
-// writeInTransaction stages one request. The commit makes the requests of a call atomic, so none is inspected.
-func writeInTransaction(ctx context.Context, transaction *fs.Transaction, input *fuse.WriteIn, data []byte) error {
-	if input.Flags&unix.O_APPEND != 0 {
-		transaction.Fail(syscall.EINVAL) // The end of the file is unknown until the commit.
+// failTransaction returns err, after which the transaction of the write, if any, can only abort.
+func (w *directWrite) failTransaction(err error) error {
+	if err != nil && w.transaction != nil {
+		w.transaction.Fail(err)
 	}
-	return transaction.WriteAt(ctx, data, int64(input.Offset))
+	return err
 }
 
 // truncateInTransaction stages a truncation, and returns the committed attributes, which it leaves unchanged.

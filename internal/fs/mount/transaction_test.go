@@ -76,6 +76,10 @@ func TestTransactionCannotCommitAfterFailedCall(t *testing.T) {
 				return err
 			},
 			"truncation past the size limit": func(descriptor int) error { return unix.Ftruncate(descriptor, excessiveSize) },
+			"RWF_APPEND": func(descriptor int) error {
+				_, err := unix.Pwritev2(descriptor, [][]byte{[]byte("x")}, 0, unix.RWF_APPEND)
+				return err
+			},
 			"O_APPEND": func(descriptor int) error {
 				_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_APPEND)
 				require.NoError(t, err)

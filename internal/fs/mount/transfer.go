@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
@@ -43,8 +44,10 @@ func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *f
 		return 0, err
 	}
 	if split == nil {
-		call, err := s.findCall(request)
-		if err != nil {
+		call, err := s.inspector.FindCall(request)
+		if errors.Is(err, caller.ErrNotInspectable) {
+			s.countUninspected(request, err)
+		} else if err != nil {
 			return 0, err
 		}
 		if call.Length == int64(request.Length) {
@@ -74,61 +77,90 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 		if input.Flags&unix.O_APPEND != 0 {
 			handle.node.cache.recordExclusiveRequest()
 		}
-		var err error
-		if transaction := handle.transaction.Load(); transaction != nil {
-			err = writeInTransaction(ctx, transaction, input, data)
-		} else {
-			err = s.writeDirectly(input, handle, data)
+		write := s.newDirectWrite(input, handle, data)
+		if err := write.serve(ctx); err != nil {
+			handle.async.failedWrite.Store(new(write.offsets))
+			return write.failTransaction(err)
 		}
-		if err != nil {
-			return err
-		}
-		return s.getCache(handle.node).completeChange(ctx, input.Pid, offset+int64(len(data)))
+		handle.node.cache.appends.recordWrite(offset+int64(len(data)), write.offsets)
+		return write.failTransaction(s.getCache(handle.node).completeChange(ctx, input.Pid, offset+int64(len(data))))
 	})
 	return uint32(len(data)), status
 }
 
-// writeDirectly commits a whole write call in its first request, and only
-// acknowledges the others. Committing in the last is impossible: if that failed,
-// the call would still return the length of the requests before it.
-func (s *server) writeDirectly(input *fuse.WriteIn, handle *fileHandle, data []byte) error {
+// directWrite is a WRITE request that is not the writeback of a page.
+type directWrite struct {
+	server  *server
+	input   *fuse.WriteIn
+	handle  *fileHandle
+	request caller.Request
+	// transaction and offsets are those at the arrival of the request. transaction may be nil.
+	transaction *fs.Transaction
+	offsets     appendOffsets
+	// unrelatedAppend is the splitAppend of the handle of which the request is no part, or nil.
+	unrelatedAppend *splitAppend
+}
+
+func (s *server) newDirectWrite(input *fuse.WriteIn, handle *fileHandle, data []byte) directWrite {
 	request := s.newRequest(&input.InHeader, handle, input.Offset, len(data))
 	request.IsWrite, request.Data, request.IsAppend = true, data, input.Flags&unix.O_APPEND != 0
-	split, err := s.resumeSplitCall(input.Fh, request)
+	return directWrite{
+		server: s, input: input, handle: handle, request: request,
+		transaction: handle.transaction.Load(), offsets: handle.node.cache.appends.getOffsets(),
+	}
+}
+
+// serve commits a whole write call in its first request, and only
+// acknowledges the others. Committing in the last is impossible: if that failed,
+// the call would still return the length of the requests before it.
+func (w *directWrite) serve(ctx context.Context) error {
+	s, request, length := w.server, w.request, int64(w.request.Length)
+	split, err := s.resumeSplitCall(w.input.Fh, request)
+	if split != nil && split.transaction != nil {
+		err = split.transaction.WriteAt(ctx, request.Data, request.Offset)
+	}
 	if err != nil {
 		return err
+	} else if split != nil {
+		s.suspendSplitCall(split, request, request.Length)
+		return nil
 	}
-	if split == nil {
-		length := int64(len(data))
-		request.DropsData = length >= minDroppedLength && s.heldWriteBytes.Load()+length > maxHeldWriteBytes
-		call, err := s.findCall(request)
-		if err != nil {
-			return err
-		}
-		if call.UsesRequestData() {
-			s.heldWriteBytes.Add(length)
-			defer s.heldWriteBytes.Add(-length)
-		} else {
-			discardPages(data)
-		}
-		if err := s.commitCall(input, handle, &call, request.Offset); err != nil {
-			return err
-		}
-		split = &splitCall{call: call, handleID: input.Fh, endOffset: request.Offset + call.Length}
+	request.DropsData = w.transaction == nil && length >= minDroppedLength && s.heldWriteBytes.Load()+length > maxHeldWriteBytes
+	call, err := s.inspector.FindCall(request)
+	if call.UsesRequestData() {
+		s.heldWriteBytes.Add(length)
+		defer s.heldWriteBytes.Add(-length)
+	} else {
+		discardPages(request.Data)
 	}
-	s.suspendSplitCall(split, request, len(data))
+	if errors.Is(err, caller.ErrNotInspectable) {
+		return w.serveWithoutCall(ctx, &call, err)
+	} else if err != nil {
+		return err
+	}
+	if err := w.commitCall(&call); err != nil {
+		return err
+	}
+	split = &splitCall{call: call, handleID: w.input.Fh, transaction: w.transaction, endOffset: request.Offset + call.Length}
+	s.suspendSplitCall(split, request, request.Length)
 	return nil
 }
 
-func (s *server) commitCall(input *fuse.WriteIn, handle *fileHandle, call *caller.Call, offset int64) error {
-	ctx := s.beginRequest(call.Length)
-	defer s.endRequest(ctx, &input.InHeader)
-	if call.IsAppend {
-		// offset is the kernel's cached size, which another mount may have outdated.
-		_, err := handle.file.Append(ctx, getWriteCredentials(input), call, call.Length)
+// commitCall commits call. Within a transaction, whose commit makes the call atomic, it stages only the request.
+func (w *directWrite) commitCall(call *caller.Call) error {
+	ctx := w.server.beginRequest(call.Length)
+	defer w.server.endRequest(ctx, &w.input.InHeader)
+	switch {
+	case w.transaction != nil && call.IsAppend:
+		return unix.EINVAL // The end of the file is unknown until the commit.
+	case w.transaction != nil:
+		return w.transaction.WriteAt(ctx, w.request.Data, w.request.Offset)
+	case call.IsAppend:
+		// The offset of the request is the kernel's cached size, which another mount may have outdated.
+		_, err := w.handle.file.Append(ctx, getWriteCredentials(w.input), call, call.Length)
 		return err
 	}
-	return handle.file.Write(ctx, getWriteCredentials(input), call, offset, call.Length)
+	return w.handle.file.Write(ctx, getWriteCredentials(w.input), call, w.request.Offset, call.Length)
 }
 
 func (s *server) newRequest(header *fuse.InHeader, handle *fileHandle, offset uint64, length int) caller.Request {
@@ -141,14 +173,9 @@ func (s *server) newRequest(header *fuse.InHeader, handle *fileHandle, offset ui
 	}
 }
 
-// findCall returns the call that request begins. A request whose caller is not inspectable is a call by itself.
-func (s *server) findCall(request caller.Request) (caller.Call, error) {
-	call, err := s.inspector.FindCall(request)
-	if !errors.Is(err, caller.ErrNotInspectable) {
-		return call, err
-	}
+// countUninspected records that request is served as a call by itself because of cause.
+func (s *server) countUninspected(request caller.Request, cause error) {
 	if request.Length >= caller.MinFragmentLength {
-		s.countAndLog(&s.uninspectedRequestCount, "a request is atomic by itself, not with the rest of its call", err)
+		s.countAndLog(&s.uninspectedRequestCount, "a request is atomic by itself, not with the rest of its call", cause)
 	}
-	return call, nil
 }

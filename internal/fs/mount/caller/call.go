@@ -100,15 +100,11 @@ func (i *Inspector) inspectCall(request Request, call Call) (Call, error) {
 	if err != nil {
 		return call, err
 	}
-	var length int64
-	for _, segment := range arguments.segments {
-		length = min(length+int64(segment.Len), MaxCallLength)
-	}
+	length := sumLengths(arguments.segments)
 	if arguments.isWrite != request.IsWrite || length < call.Length {
 		return call, newUnrelatedCallError(request, "direction or length")
 	}
-	isAppend := request.IsWrite && arguments.flags&unix.RWF_NOAPPEND == 0 &&
-		(request.IsAppend || arguments.flags&unix.RWF_APPEND != 0)
+	isAppend := isAppendWith(request, arguments.flags)
 	if length == call.Length && isAppend == call.IsAppend {
 		// Whether or not this system call issued the request, the request stands alone.
 		if request.DropsData && verifySource(request, arguments, isAppend) == nil {
@@ -134,6 +130,11 @@ func (i *Inspector) inspectCall(request Request, call Call) (Call, error) {
 	return call, err
 }
 
+// isAppendWith reports whether request appends if its call has the RWF_* flags.
+func isAppendWith(request Request, flags uint32) bool {
+	return request.IsWrite && flags&unix.RWF_NOAPPEND == 0 && (request.IsAppend || flags&unix.RWF_APPEND != 0)
+}
+
 func decodeTransfer(threadID uint32, call systemCall) (transfer, error) {
 	arguments := transfer{descriptor: int32(call.arguments[0]), offset: currentPosition}
 	switch call.number {
@@ -154,29 +155,21 @@ func decodeTransfer(threadID uint32, call systemCall) (transfer, error) {
 	case unix.SYS_READ, unix.SYS_WRITE, unix.SYS_PREAD64, unix.SYS_PWRITE64:
 		arguments.segments = []unix.RemoteIovec{newSegment(call.arguments[1], call.arguments[2])}
 	default:
-		arguments.segments, err = readVector(threadID, call.arguments[1], call.arguments[2])
+		arguments.segments, err = readVector(threadID, call.arguments[1], call.arguments[2], call.isCompat)
 	}
 	return arguments, err
 }
 
 // verifySource checks that request is the first request of the system call with these arguments.
 func verifySource(request Request, arguments transfer, isAppend bool) error {
-	descriptorName := strconv.Itoa(int(arguments.descriptor))
-	// The device identifies the filesystem also through a bind mount, where the
-	// mount ID differs. AT_STATX_DONT_SYNC sends no request to the filesystem.
-	path := threadFile{request.ThreadID, "fd/" + descriptorName}.getPath()
-	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status); err != nil {
-		return classifyError(path, err)
-	}
-	if status.Ino != request.Inode || unix.Mkdev(status.Dev_major, status.Dev_minor) != request.Device {
-		return newUnrelatedCallError(request, "file")
+	if err := verifyFile(request, arguments.descriptor); err != nil {
+		return err
 	}
 	// The offset of an append is the kernel's cached size, which no argument shows.
 	if !isAppend {
 		offset := arguments.offset
 		if offset == currentPosition {
-			content, err := readFile(threadFile{request.ThreadID, "fdinfo/" + descriptorName})
+			content, err := readFile(threadFile{request.ThreadID, "fdinfo/" + strconv.Itoa(int(arguments.descriptor))})
 			if err != nil {
 				return err
 			}
@@ -188,8 +181,28 @@ func verifySource(request Request, arguments transfer, isAppend bool) error {
 			return newUnrelatedCallError(request, "offset")
 		}
 	}
+	return verifyData(request, arguments.segments, 0)
+}
+
+// verifyFile checks that the file of request has descriptor in its caller.
+func verifyFile(request Request, descriptor int32) error {
+	// The device identifies the filesystem also through a bind mount, where the
+	// mount ID differs. AT_STATX_DONT_SYNC sends no request to the filesystem.
+	path := threadFile{request.ThreadID, "fd/" + strconv.Itoa(int(descriptor))}.getPath()
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status); err != nil {
+		return classifyError(path, err)
+	}
+	if status.Ino != request.Inode || unix.Mkdev(status.Dev_major, status.Dev_minor) != request.Device {
+		return newUnrelatedCallError(request, "file")
+	}
+	return nil
+}
+
+// verifyData checks that segments have the first bytes of request at position.
+func verifyData(request Request, segments []unix.RemoteIovec, position int64) error {
 	prefix := make([]byte, min(len(request.Data), comparedLength))
-	err := readSegments(request.ThreadID, sliceSegments(arguments.segments, 0, len(prefix)), prefix)
+	err := readSegments(request.ThreadID, sliceSegments(segments, position, len(prefix)), prefix)
 	if errors.Is(err, ErrBadAddress) || (err == nil && !bytes.HasPrefix(request.Data, prefix)) {
 		return newUnrelatedCallError(request, "data")
 	}

@@ -11,4 +11,6 @@
 // asynchronous request can arrive while its submitter is blocked in an
 // unrelated call. Inspector.IsInProgress then distinguishes a later request of
 // that call from the first request of the next one.
+//
+// Inspector.FindIntent looks for an asynchronous write in its submitter's memory instead.
 package caller

@@ -12,8 +12,6 @@ import (
 const (
 	// maxSegmentCount is IOV_MAX.
 	maxSegmentCount = 1024
-	// iovecLength is the size of struct iovec in a 64-bit process.
-	iovecLength = 16
 )
 
 // ErrBadAddress reports that part of a caller's buffer is not readable.
@@ -77,11 +75,12 @@ func readMemory(threadID uint32, address uint64, destination []byte) error {
 }
 
 // readVector returns the array of struct iovec at address in the memory of a thread.
-func readVector(threadID uint32, address, segmentCount uint64) ([]unix.RemoteIovec, error) {
+func readVector(threadID uint32, address, segmentCount uint64, isCompat bool) ([]unix.RemoteIovec, error) {
 	if segmentCount > maxSegmentCount {
 		return nil, fmt.Errorf("%w: its call has %d segments", ErrNotInspectable, segmentCount)
 	}
-	encoded := make([]byte, segmentCount*iovecLength)
+	wordLength := getWordLength(isCompat)
+	encoded := make([]byte, int(segmentCount)*2*wordLength)
 	if err := readMemory(threadID, address, encoded); err != nil {
 		if errors.Is(err, ErrBadAddress) {
 			return nil, fmt.Errorf("%w: its vector at %#x is not mapped", ErrNotInspectable, address)
@@ -90,10 +89,33 @@ func readVector(threadID uint32, address, segmentCount uint64) ([]unix.RemoteIov
 	}
 	segments := make([]unix.RemoteIovec, segmentCount)
 	for index := range segments {
-		iovec := encoded[index*iovecLength:]
-		segments[index] = newSegment(binary.NativeEndian.Uint64(iovec), binary.NativeEndian.Uint64(iovec[8:]))
+		iovec := encoded[index*2*wordLength:]
+		segments[index] = newSegment(decodeWord(iovec[:wordLength]), decodeWord(iovec[wordLength:2*wordLength]))
 	}
 	return segments, nil
+}
+
+// getWordLength returns the size of a pointer in a 32-bit program or in a native one.
+func getWordLength(isCompat bool) int {
+	if isCompat {
+		return 4
+	}
+	return 8
+}
+
+func decodeWord(word []byte) uint64 {
+	if len(word) == getWordLength(true) {
+		return uint64(binary.NativeEndian.Uint32(word))
+	}
+	return binary.NativeEndian.Uint64(word)
+}
+
+// sumLengths returns the number of bytes that the kernel transfers for segments.
+func sumLengths(segments []unix.RemoteIovec) (length int64) {
+	for _, segment := range segments {
+		length = min(length+int64(segment.Len), MaxCallLength)
+	}
+	return length
 }
 
 func newSegment(address, length uint64) unix.RemoteIovec {

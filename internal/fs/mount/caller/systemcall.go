@@ -30,12 +30,15 @@ type systemCall struct {
 	// number is -1 for a thread that is blocked outside a system call.
 	number    int64
 	arguments [6]uint64
+	// isCompat reports a call of a 32-bit program, which has been translated except for what its arguments point to.
+	isCompat     bool
+	isRingWorker bool
 }
 
 // readSystemCall returns the system call in which a thread is blocked.
 func (i *Inspector) readSystemCall(threadID uint32) (systemCall, error) {
 	if threadID == 0 {
-		return systemCall{}, fmt.Errorf("%w: it is outside the PID namespace of the mount", ErrNotInspectable)
+		return systemCall{}, fmt.Errorf("%w: it is outside the PID namespace of the mount", errDenied)
 	}
 	var buffer [256]byte
 	var deadline time.Time
@@ -46,7 +49,8 @@ func (i *Inspector) readSystemCall(threadID uint32) (systemCall, error) {
 			return systemCall{}, err
 		}
 		if !bytes.HasPrefix(content, []byte("running")) {
-			return parseSystemCall(content)
+			call, err := parseSystemCall(content)
+			return translateCompatCall(call), err
 		}
 		if retryCount < yieldCount {
 			_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
@@ -70,7 +74,7 @@ func (i *Inspector) readSystemCall(threadID uint32) (systemCall, error) {
 func parseSystemCall(content []byte) (systemCall, error) {
 	// An io_uring worker has no stack pointer or program counter, and shows the registers of the thread that started it.
 	if bytes.HasSuffix(content, []byte(" 0x0 0x0\n")) {
-		return systemCall{number: -1}, nil
+		return systemCall{number: -1, isRingWorker: true}, nil
 	}
 	field, remainder, _ := bytes.Cut(content, []byte(" "))
 	number, err := strconv.ParseInt(string(field), 10, 64)

@@ -1,0 +1,163 @@
+package caller
+
+// The arguments of an asynchronous write are in the submitter's memory. Those of
+// Linux AIO are there while the thread is in io_submit, which the kernel does not
+// leave during a write that extends the file. Those of io_uring stay in the ring
+// until the program reuses the entry. See journal/asynchronous-appends.md.
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// entryLength is the size of struct iocb and of struct io_uring_sqe.
+	entryLength = 64
+	// maxEntryCount is the default of fs.aio-max-nr, and also covers the largest ring.
+	maxEntryCount = 65536
+
+	aioWrite       = 1
+	aioWriteVector = 8
+
+	ringWriteVector      = 2
+	ringWriteFixed       = 5
+	ringWrite            = 23
+	ringTruncate         = 55
+	ringWriteVectorFixed = 61
+	// ringFixedFile is IOSQE_FIXED_FILE, and ringEntriesOffset is IORING_OFF_SQES.
+	ringFixedFile     = 1
+	ringEntriesOffset = 0x10000000
+)
+
+// submission is an asynchronous write or truncation, which may have completed or not yet begun.
+type submission struct {
+	isTruncation bool
+	// descriptor is an index in the ring's own table of files if hasFixedFile.
+	descriptor   int32
+	hasFixedFile bool
+	// address and length are those of the buffer, or of the array of struct iovec if isVector.
+	address, length    uint64
+	isVector, isCompat bool
+	// offset is the size of a truncation.
+	offset int64
+	flags  uint32
+}
+
+// listSubmissions returns those that a thread in blockedCall may be running. usesRing
+// reports that the thread can also run one whose entry has been reused or is not readable.
+func listSubmissions(threadID uint32, blockedCall systemCall) (_ []submission, usesRing bool, _ error) {
+	switch blockedCall.number {
+	case unix.SYS_IO_GETEVENTS, unix.SYS_IO_PGETEVENTS, unix.SYS_FTRUNCATE:
+		return nil, false, nil
+	case unix.SYS_IO_SUBMIT:
+		submissions, err := listAIOSubmissions(threadID, blockedCall)
+		return submissions, false, err
+	}
+	submissions, usesRing, err := listRingSubmissions(threadID)
+	return submissions, usesRing || blockedCall.isRingWorker || blockedCall.number == unix.SYS_IO_URING_ENTER, err
+}
+
+func listAIOSubmissions(threadID uint32, call systemCall) (submissions []submission, _ error) {
+	order := binary.NativeEndian
+	pointer, entry := make([]byte, getWordLength(call.isCompat)), make([]byte, entryLength)
+	for index := range min(call.arguments[1], maxEntryCount) {
+		err := readMemory(threadID, call.arguments[2]+index*uint64(len(pointer)), pointer)
+		if err == nil {
+			err = readMemory(threadID, decodeWord(pointer), entry)
+		}
+		if errors.Is(err, ErrBadAddress) {
+			continue // The program may free the entries that have completed.
+		} else if err != nil {
+			return nil, err
+		}
+		if opcode := order.Uint16(entry[16:]); opcode == aioWrite || opcode == aioWriteVector {
+			submissions = append(submissions, submission{
+				flags: order.Uint32(entry[12:]), descriptor: int32(order.Uint32(entry[20:])),
+				address: order.Uint64(entry[24:]), length: order.Uint64(entry[32:]), offset: int64(order.Uint64(entry[40:])),
+				isVector: opcode == aioWriteVector, isCompat: call.isCompat,
+			})
+		}
+	}
+	return submissions, nil
+}
+
+func listRingSubmissions(threadID uint32) (submissions []submission, hasRing bool, _ error) {
+	process, err := procfs.NewProc(int(threadID))
+	if err != nil {
+		return nil, false, classifyError("process", err)
+	}
+	mappings, err := process.ProcMaps()
+	if err != nil {
+		return nil, false, classifyError("mappings", err)
+	}
+	for _, mapping := range mappings {
+		if mapping.Pathname != "anon_inode:[io_uring]" || mapping.Offset != ringEntriesOffset {
+			continue
+		}
+		hasRing = true
+		entries := make([]byte, min(mapping.EndAddr-mapping.StartAddr, maxEntryCount*entryLength))
+		if err := readMemory(threadID, uint64(mapping.StartAddr), entries); err == nil {
+			submissions = append(submissions, decodeRingEntries(entries)...)
+		} else if !errors.Is(err, ErrBadAddress) {
+			return nil, true, err
+		}
+	}
+	return submissions, hasRing, nil
+}
+
+func decodeRingEntries(entries []byte) (submissions []submission) {
+	order := binary.NativeEndian
+	for entry := range slices.Chunk(entries, entryLength) {
+		switch opcode := entry[0]; opcode {
+		case ringWrite, ringWriteFixed, ringWriteVector, ringWriteVectorFixed, ringTruncate:
+			submissions = append(submissions, submission{
+				hasFixedFile: entry[1]&ringFixedFile != 0, descriptor: int32(order.Uint32(entry[4:])), offset: int64(order.Uint64(entry[8:])),
+				address: order.Uint64(entry[16:]), length: uint64(order.Uint32(entry[24:])), flags: order.Uint32(entry[28:]),
+				isVector: opcode == ringWriteVector || opcode == ringWriteVectorFixed, isTruncation: opcode == ringTruncate,
+			})
+		}
+	}
+	return submissions
+}
+
+// listSegments returns the buffer of a write, or nothing if the program has freed its vector.
+func (s submission) listSegments(threadID uint32) ([]unix.RemoteIovec, error) {
+	if !s.isVector {
+		return []unix.RemoteIovec{newSegment(s.address, s.length)}, nil
+	}
+	segments, err := readVector(threadID, s.address, s.length, s.isCompat)
+	return segments, ignoreNotInspectable(err)
+}
+
+// TruncationSource is the origin of a truncation through an open file.
+type TruncationSource int
+
+// The origins of a truncation.
+const (
+	// TruncatedByCaller is a call of the program.
+	TruncatedByCaller TruncationSource = iota
+	// TruncatedByKernel is, as far as the submissions show, the kernel's rollback of a failed asynchronous write.
+	TruncatedByKernel
+	// TruncatedByEither means that a call of the program is possible but not proven.
+	TruncatedByEither
+)
+
+// FindTruncationSource returns the origin of the truncation to size in which a thread is blocked.
+func (i *Inspector) FindTruncationSource(threadID uint32, size int64) (TruncationSource, error) {
+	blockedCall, err := i.readSystemCall(threadID)
+	if err != nil {
+		return TruncatedByEither, ignoreNotInspectable(err)
+	}
+	submissions, usesRing, err := listSubmissions(threadID, blockedCall)
+	switch {
+	case err != nil || slices.ContainsFunc(submissions, func(s submission) bool { return s.isTruncation && s.offset == size }):
+		return TruncatedByEither, ignoreNotInspectable(err)
+	case usesRing || blockedCall.number == unix.SYS_IO_SUBMIT:
+		return TruncatedByKernel, nil
+	}
+	return TruncatedByCaller, nil
+}
