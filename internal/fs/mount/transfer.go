@@ -26,6 +26,7 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 		if input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
 			length, err = s.readDirectly(ctx, input, handle, destination)
 		} else {
+			caller.RecordPageRead()
 			length, err = s.readPages(ctx, input.Pid, handle, destination, int64(input.Offset))
 		}
 		return err

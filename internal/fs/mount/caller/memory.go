@@ -29,7 +29,7 @@ func (c *Call) ReadAt(destination []byte, offset int64) (int, error) {
 	copiedLength := copy(destination[:length], c.firstData[min(offset, int64(len(c.firstData))):])
 	if copiedLength < length {
 		segments := sliceSegments(c.segments, offset+int64(copiedLength), length-copiedLength)
-		if err := readSegments(c.threadID, segments, destination[copiedLength:length]); err != nil {
+		if err := runWithoutDescriptors(func() error { return copySegments(c.threadID, segments, destination[copiedLength:length]) }); err != nil {
 			return 0, err
 		}
 	}
@@ -53,8 +53,16 @@ func sliceSegments(segments []unix.RemoteIovec, offset int64, length int) []unix
 	return slices
 }
 
-// readSegments fills destination, whose length is that of the segments, from the memory of a thread.
+// readSegments is copySegments for memory that the kernel has already read for the thread's call.
 func readSegments(threadID uint32, segments []unix.RemoteIovec, destination []byte) error {
+	if hasServedPages.Load() && len(destination) > 0 {
+		return runWithoutDescriptors(func() error { return copySegments(threadID, segments, destination) })
+	}
+	return copySegments(threadID, segments, destination)
+}
+
+// copySegments fills destination, whose length is that of the segments, from the memory of a thread.
+func copySegments(threadID uint32, segments []unix.RemoteIovec, destination []byte) error {
 	if len(destination) == 0 {
 		return nil
 	}
