@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 )
 
@@ -14,15 +16,23 @@ import (
 type requestContext struct {
 	trace   slowlog.Trace
 	timeout time.Duration
+	// header is valid until close. It is nil for a request that no signal ends.
+	header *fuse.InHeader
 
 	once sync.Once
-	// timed and cancel are set by once.
-	timed  context.Context
-	cancel context.CancelFunc
+	// These fields are set by once.
+	timed            context.Context
+	cancel           context.CancelFunc
+	stopSignalChecks func()
 }
 
 func (c *requestContext) getTimed() context.Context {
-	c.once.Do(func() { c.timed, c.cancel = context.WithTimeout(&c.trace, c.timeout) })
+	c.once.Do(func() {
+		c.timed, c.cancel = context.WithTimeout(&c.trace, c.timeout)
+		if c.header != nil && isAbandonable(c.header.Opcode) {
+			c.timed, c.stopSignalChecks = cancelOnFatalSignal(c.timed, c.header.Pid)
+		}
+	})
 	return c.timed
 }
 
@@ -36,6 +46,9 @@ func (c *requestContext) close() bool {
 	c.once.Do(func() { c.timed = canceledContext })
 	if c.cancel != nil {
 		c.cancel()
+	}
+	if c.stopSignalChecks != nil {
+		c.stopSignalChecks()
 	}
 	return c.cancel != nil
 }

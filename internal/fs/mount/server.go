@@ -31,7 +31,8 @@ const (
 // server implements fuse.RawFileSystem.
 //
 // Only a blocking lock request honors an interrupt. Go programs receive signals
-// routinely, and a request that returns EINTR must have had no effect.
+// routinely, and a request that returns EINTR must have had no effect. A fatal signal
+// also ends a request that changes nothing (signal.go).
 type server struct {
 	fuse.RawFileSystem
 	fileSystem *fs.FileSystem
@@ -113,8 +114,9 @@ func (s *server) serveNode(header *fuse.InHeader, handler func(context.Context, 
 		return fuse.Status(syscall.ESTALE)
 	}
 	ctx := s.beginRequest(0)
+	ctx.header = header
 	defer s.endRequest(ctx, header)
-	return s.getStatus(header, handler(ctx, target))
+	return s.getRequestStatus(ctx, handler(ctx, target))
 }
 
 // serveFile runs a request on an open file.
@@ -124,8 +126,9 @@ func (s *server) serveFile(header *fuse.InHeader, handleID uint64, handler func(
 		return fuse.EBADF
 	}
 	ctx := s.beginRequest(0)
+	ctx.header = header
 	defer s.endRequest(ctx, header)
-	return s.getStatus(header, handler(ctx, handle))
+	return s.getRequestStatus(ctx, handler(ctx, handle))
 }
 
 // beginRequest returns the context of a request that moves byteCount bytes. endRequest must follow.

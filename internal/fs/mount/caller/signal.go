@@ -1,0 +1,23 @@
+package caller
+
+import (
+	"bytes"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// survivableSignals is the mask of the signals whose default action does not end a process.
+const survivableSignals uint64 = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGCONT-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1) |
+	1<<(unix.SIGSTOP-1) | 1<<(unix.SIGTSTP-1) | 1<<(unix.SIGTTIN-1) | 1<<(unix.SIGTTOU-1)
+
+// HasFatalSignal reports whether a pending signal will end threadID once its system call returns.
+// It is false for a thread that cannot be inspected.
+func HasFatalSignal(threadID uint32) bool {
+	status, _ := readFile(threadFile{threadID, "status"})
+	getMask := func(label string) uint64 {
+		mask, _ := strconv.ParseUint(string(bytes.Join(findFields(status, label), nil)), 16, 64)
+		return mask
+	}
+	return (getMask("SigPnd:")|getMask("ShdPnd:"))&^(getMask("SigBlk:")|getMask("SigIgn:")|getMask("SigCgt:")|survivableSignals) != 0
+}

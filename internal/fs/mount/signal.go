@@ -1,0 +1,56 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+)
+
+// signalCheckInterval is the period in which a waiting request examines its caller. The kernel
+// sends one INTERRUPT for a request, so it does not announce a fatal signal after a handled one.
+const signalCheckInterval = 100 * time.Millisecond
+
+// isAbandonable reports whether a request of opcode changes nothing, and so may end with its caller.
+func isAbandonable(opcode uint32) bool {
+	const opcodeStatx = 52
+	if int(opcode) >= len(operationNames) {
+		return opcode == opcodeStatx
+	}
+	switch operationNames[opcode] {
+	case "lookup", "getattr", "readlink", "open", "read", "statfs", "getxattr", "listxattr", "opendir", "readdir", "getlk", "lseek":
+		return true
+	default:
+		return false
+	}
+}
+
+// cancelOnFatalSignal returns a context that ends, with the cause errInterrupted, once threadID has a fatal signal.
+func cancelOnFatalSignal(parent context.Context, threadID uint32) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	// Most requests end before the timer, and so start no goroutine.
+	timer := time.AfterFunc(signalCheckInterval, func() {
+		for !caller.HasFatalSignal(threadID) {
+			if !clock.Sleep(ctx, signalCheckInterval) {
+				return
+			}
+		}
+		cancel(errInterrupted)
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// getRequestStatus is getStatus for the result of a handler that ran under ctx.
+func (s *server) getRequestStatus(ctx *requestContext, err error) fuse.Status {
+	if err != nil && ctx.close() && errors.Is(context.Cause(ctx), errInterrupted) {
+		err = errInterrupted
+	}
+	return s.getStatus(ctx.header, err)
+}
