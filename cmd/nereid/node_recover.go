@@ -20,7 +20,7 @@ type nodeRecoverOptions struct {
 func newNodeRecoverCommand() *cobra.Command {
 	var options nodeRecoverOptions
 	command := &cobra.Command{
-		Use:   "recover LOST_NODE...",
+		Use:   "recover [LOST_NODE...]",
 		Short: "Make ranges available again after the loss of their majority",
 		Long: `Make ranges available again after the permanent loss of their majority.
 
@@ -28,8 +28,8 @@ This is the last resort, and can lose acknowledged writes. Each such range conti
 from its most current surviving replica, or empty if it has none. A named node that
 returns discards its data. Without --accept-data-loss, the command only prints its plan.
 
-LOST_NODE is an address, a host or an ID from 'nereid status'.`,
-		Args: cobra.MinimumNArgs(1),
+LOST_NODE is an address, a host or an ID from 'nereid status'. None is needed for a range
+of which every replica has lost rows.`,
 		RunE: bindRun(func(ctx context.Context, names []string) error {
 			return runWithOperator(ctx, options.connection, func(ctx context.Context, operator *lifecycle.Operator) error {
 				return runNodeRecover(ctx, operator, options, names)

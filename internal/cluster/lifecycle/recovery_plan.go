@@ -62,11 +62,14 @@ func (l intervalList) findWithin(descriptor *wire.RangeDescriptor) intervalList 
 	return l[firstIndex : lastIndex+1]
 }
 
-// isMoreCurrent compares two replicas that share a group. Within a range it is the
-// rule of a Raft election. Otherwise one range was split off the other, or recovered from it.
+// isMoreCurrent compares two replicas that share a group. Within a range it prefers complete rows, and
+// then follows the rule of a Raft election. Otherwise one range was split off the other, or recovered from it.
 func isMoreCurrent(a, b *wire.ReplicaPosition) bool {
 	if a.Range.RangeId != b.Range.RangeId {
 		return a.Range.Generation > b.Range.Generation
+	}
+	if a.LacksRows != b.LacksRows {
+		return b.LacksRows
 	}
 	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.NodeId, b.NodeId)) > 0
 }
@@ -89,7 +92,8 @@ func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor,
 	}
 	for index := range intervals {
 		newest := intervals[index].newest
-		intervals[index].hasMajority = newest != nil && hasMajority(newest, func(nodeID uint64) bool { return slices.Contains(survivorIDs, nodeID) })
+		intervals[index].hasMajority = newest != nil && !intervals[index].best.GetLacksRows() &&
+			hasMajority(newest, func(nodeID uint64) bool { return slices.Contains(survivorIDs, nodeID) })
 	}
 
 	rangesBySource := intervals.buildRanges()

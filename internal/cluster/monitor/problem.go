@@ -95,6 +95,11 @@ var nodeChecks = []nodeCheck{
 		},
 	},
 	{
+		"replicas_incomplete", SeverityError, "with replicas that have lost rows",
+		"The rows are being copied from other replicas. Check the disk. If this lasts while all nodes run, no complete replica remains: see 'nereid node recover'.",
+		func(m node.MemberStatus) bool { return m.IncompleteReplicaCount > 0 },
+	},
+	{
 		"checksum_failures", SeverityWarning, "with checksum failures since the last start",
 		"Corrupt bytes are replaced from other replicas. Check the disk, and run 'nereid fsck' to verify every file.",
 		func(m node.MemberStatus) bool { return m.ChecksumFailureCount > 0 },

@@ -88,6 +88,7 @@ func TestDiagnosisNamesProblemsAndActions(t *testing.T) {
 		"slow":        {3, func(s *node.Status) { s.Nodes[1].IsDiskSlow = true }, Degraded, []string{"disk_slow"}, "'nereid node decommission host1:7400'"},
 		"nearly full": {3, func(s *node.Status) { s.Nodes[1].AvailableBytes = 99 << 20 }, Healthy, []string{"node_nearly_full"}, "add a node"},
 		"corrupt":     {3, func(s *node.Status) { s.Nodes[1].ChecksumFailureCount = 1 }, Healthy, []string{"checksum_failures"}, "nereid fsck"},
+		"lost rows":   {3, func(s *node.Status) { s.Nodes[1].IncompleteReplicaCount = 1 }, Degraded, []string{"replicas_incomplete"}, "Check the disk"},
 		"drained and down": {
 			4, func(s *node.Status) { stopNodes(s, 1); s.Nodes[0].Mode = "drained" },
 			Degraded, []string{"ranges_under_replicated", "node_drained"}, "'nereid node resume host0:7400'",

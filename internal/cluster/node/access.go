@@ -10,6 +10,19 @@ import (
 func (i *instance) openEndpoints() (err error) {
 	config := i.config
 	serverConfig := rpc.ServerConfig{Network: config.Network, Address: config.ListenAddress, Credential: config.Credential, Logger: config.Logger}
+	if err := i.openClient(); err != nil {
+		return err
+	}
+	if i.access != nil {
+		serverConfig.AdmitPeer, serverConfig.AuthorizeCall = i.access.AdmitPeer, access.AuthorizeCall
+	}
+	i.server, err = rpc.NewServer(serverConfig)
+	return err
+}
+
+// openClient sets client and access.
+func (i *instance) openClient() (err error) {
+	config := i.config
 	clientConfig := rpc.ClientConfig{Network: config.Network, Logger: config.Logger}
 	if config.Credential != nil {
 		i.access, err = access.OpenService(access.ServiceConfig{
@@ -24,11 +37,7 @@ func (i *instance) openEndpoints() (err error) {
 		if err != nil {
 			return err
 		}
-		serverConfig.AdmitPeer, serverConfig.AuthorizeCall = i.access.AdmitPeer, access.AuthorizeCall
 		clientConfig.TLS = config.Credential.NewClientTLS(i.access.AdmitNode)
-	}
-	if i.server, err = rpc.NewServer(serverConfig); err != nil {
-		return err
 	}
 	i.client = rpc.NewClient(clientConfig)
 	return nil

@@ -38,6 +38,11 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 		Version:                i.config.Version,
 		RepairDelayNanoseconds: int64(i.config.RepairDelay),
 	}
+	for _, replica := range m.store.GetHost().ListReplicas() {
+		if replica.LacksRows() {
+			response.IncompleteReplicaCount++
+		}
+	}
 	if request.IncludesRangeSizes {
 		response.RangeSizeBytes = placement.ListLeaderSizes(m.store)
 	}

@@ -16,7 +16,10 @@
 // acknowledged, the node must not vote again under its ID. It renames its store
 // and joins with an empty one and a new ID. The old store is deleted only after
 // every range has replaced the old ID, which takes a majority of the other replicas.
-// A corrupt engine is replaced in the same way, whether the start, a read or the scrub finds it.
+//
+// A node whose engine is corrupt or unreadable stops, repairs it and starts again under
+// the same ID (repair.go). It replaces a store that it cannot repair, but only
+// after each of its ranges has answered a read without it.
 //
 // A node whose data directory is a copy cannot rely on meeting a peer that saw its
 // latest writes, so its replicas stay stopped until all peers have answered. It

@@ -28,6 +28,17 @@ func getStoreDirectory(config Config) string {
 	return config.FS.PathJoin(config.DataDirectory, storeDirectoryName)
 }
 
+func buildEngineConfig(config Config) engine.Config {
+	return engine.Config{
+		FS:            config.FS,
+		Directory:     config.FS.PathJoin(getStoreDirectory(config), engineDirectoryName),
+		CacheBytes:    config.CacheBytes,
+		CapacityBytes: config.CapacityBytes,
+		Logger:        config.Logger,
+		OnFatal:       config.OnFatal,
+	}
+}
+
 // instance is a node with one node ID, from the opening of its store to the closing.
 type instance struct {
 	config Config
@@ -65,16 +76,9 @@ func startInstance(config Config) (*instance, error) {
 func (i *instance) open() (err error) {
 	config := i.config
 	storeDirectory := getStoreDirectory(config)
-	i.engine, err = engine.Open(engine.Config{
-		FS:            config.FS,
-		Directory:     config.FS.PathJoin(storeDirectory, engineDirectoryName),
-		CacheBytes:    config.CacheBytes,
-		CapacityBytes: config.CapacityBytes,
-		Logger:        config.Logger,
-		OnFatal:       config.OnFatal,
-		OnSync:        i.copyDetector.observeSync,
-		OnCorruption:  i.fail,
-	})
+	engineConfig := buildEngineConfig(config)
+	engineConfig.OnSync, engineConfig.OnCorruption = i.copyDetector.observeSync, i.fail
+	i.engine, err = engine.Open(engineConfig)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/kv/kvserver"
@@ -12,7 +13,7 @@ import (
 
 // Node is a running storage node.
 type Node struct {
-	// current is replaced when the node abandons a stale or corrupt store.
+	// current is replaced when the node repairs or abandons its store.
 	current atomic.Pointer[instance]
 	cancel  context.CancelFunc
 	done    chan struct{}
@@ -27,25 +28,27 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	first, err := startInstance(config)
-	if isStoreUnusable(err) {
-		first, err = replaceStore(config, err)
+	repairer := &storeRepairer{config: config, startTime: time.Now()}
+	if isStoreFailure(err) {
+		first, err = repairer.attemptRestart(err)
 	}
-	if err != nil {
+	if isStoreFailure(err) {
+		first = newStoppedInstance(config, err)
+	} else if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	n := &Node{cancel: cancel, done: make(chan struct{})}
 	n.current.Store(first)
-	config.ListenAddress = first.server.Address()
 	go func() {
 		defer close(n.done)
-		n.err = n.superviseInstances(ctx, config)
+		n.err = n.superviseInstances(ctx, repairer)
 	}()
 	return n, nil
 }
 
-// superviseInstances closes the current instance when ctx ends or the instance fails, and replaces one with a stale or corrupt store.
-func (n *Node) superviseInstances(ctx context.Context, config Config) error {
+// superviseInstances closes the current instance when ctx ends or the instance fails, and starts another after a store failure.
+func (n *Node) superviseInstances(ctx context.Context, repairer *storeRepairer) error {
 	for {
 		current := n.current.Load()
 		select {
@@ -54,11 +57,18 @@ func (n *Node) superviseInstances(ctx context.Context, config Config) error {
 		case <-current.lifetime.Done():
 		}
 		failure := context.Cause(current.lifetime)
-		if failure = errors.Join(failure, current.close()); !isStoreUnusable(failure) {
+		if failure = errors.Join(failure, current.close()); !isStoreFailure(failure) {
 			return failure
 		}
-		next, err := replaceStore(config, failure)
-		if err != nil {
+		if current.server != nil {
+			repairer.config.ListenAddress = current.server.Address()
+		}
+		next, err := repairer.restartInstance(ctx, failure)
+		if err != nil && ctx.Err() != nil {
+			return nil
+		} else if isStoreFailure(err) {
+			next = newStoppedInstance(repairer.config, err) // The disk fails the new store too.
+		} else if err != nil {
 			return err
 		}
 		n.current.Store(next)
@@ -75,13 +85,16 @@ func (n *Node) Close() error {
 // Done is closed when the node has stopped. Close then returns the cause.
 func (n *Node) Done() <-chan struct{} { return n.done }
 
+// GetFailure returns nil unless the node has stopped, or is repairing its store.
+func (n *Node) GetFailure() error { return context.Cause(n.current.Load().lifetime) }
+
 // GetAddress returns the advertised address.
 func (n *Node) GetAddress() string { return n.current.Load().self.Address }
 
 // GetID returns the node ID, which changes when the node abandons a stale or corrupt store.
 func (n *Node) GetID() uint64 { return n.current.Load().self.NodeId }
 
-// GetEngine returns the engine, for inspection. It is closed when the node stops or abandons a stale or corrupt store.
+// GetEngine returns the engine, for inspection. It is closed when the node stops or its store fails, and nil if the store has never opened.
 func (n *Node) GetEngine() *engine.Engine { return n.current.Load().engine }
 
 // GetStore returns nil while the node waits for a cluster.

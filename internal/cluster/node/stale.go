@@ -25,11 +25,6 @@ func getStaleDirectory(config Config, nodeID uint64) string {
 	return config.FS.PathJoin(config.DataDirectory, staleDirectoryPrefix+ID(nodeID).String())
 }
 
-// isStoreUnusable reports whether failure is cured by a new store and a new node ID.
-func isStoreUnusable(failure error) bool {
-	return errors.Is(failure, replication.ErrStaleDisk) || errors.Is(failure, engine.ErrCorrupt)
-}
-
 // failOnDeclaredLoss retires the store of a node that an administrator has declared lost.
 func (i *instance) failOnDeclaredLoss(cache *gossip.Directory) {
 	select {

@@ -81,6 +81,8 @@ type MemberStatus struct {
 	IsDiskSlow           bool    `json:"is_disk_slow"`
 	ChecksumFailureCount uint64  `json:"checksum_failure_count"`
 	PayloadRepairCount   uint64  `json:"payload_repair_count"`
+	// IncompleteReplicaCount counts the replicas that wait for rows which the disk has lost.
+	IncompleteReplicaCount uint32 `json:"incomplete_replica_count"`
 }
 
 // IsLive reports whether the other nodes reach the node.
@@ -228,22 +230,23 @@ func decodeMember(member *wire.ClusterStatusResponse_Member) gossip.Member {
 func buildMemberStatus(member gossip.Member, condition *wire.ConditionResponse) *MemberStatus {
 	record := member.Record
 	return &MemberStatus{
-		ID:                   ID(record.NodeId),
-		Address:              record.Address,
-		FailureDomain:        gossip.GetFailureDomain(record),
-		Liveness:             member.Liveness.String(),
-		Mode:                 strings.ToLower(member.GetMode().String()),
-		CapacityBytes:        record.CapacityBytes,
-		UsedBytes:            record.UsedBytes,
-		AvailableBytes:       record.AvailableBytes,
-		HasAnswered:          condition != nil,
-		Version:              condition.GetVersion(),
-		ClockOffsetSeconds:   time.Duration(condition.GetClockOffsetNanoseconds()).Seconds(),
-		SyncLatencySeconds:   time.Duration(condition.GetSyncLatencyNanoseconds()).Seconds(),
-		IsClockSkewed:        condition.GetIsClockSkewed(),
-		IsDiskSlow:           condition.GetIsDiskSlow(),
-		ChecksumFailureCount: condition.GetChecksumFailureCount(),
-		PayloadRepairCount:   condition.GetPayloadRepairCount(),
+		ID:                     ID(record.NodeId),
+		Address:                record.Address,
+		FailureDomain:          gossip.GetFailureDomain(record),
+		Liveness:               member.Liveness.String(),
+		Mode:                   strings.ToLower(member.GetMode().String()),
+		CapacityBytes:          record.CapacityBytes,
+		UsedBytes:              record.UsedBytes,
+		AvailableBytes:         record.AvailableBytes,
+		HasAnswered:            condition != nil,
+		Version:                condition.GetVersion(),
+		ClockOffsetSeconds:     time.Duration(condition.GetClockOffsetNanoseconds()).Seconds(),
+		SyncLatencySeconds:     time.Duration(condition.GetSyncLatencyNanoseconds()).Seconds(),
+		IsClockSkewed:          condition.GetIsClockSkewed(),
+		IsDiskSlow:             condition.GetIsDiskSlow(),
+		ChecksumFailureCount:   condition.GetChecksumFailureCount(),
+		PayloadRepairCount:     condition.GetPayloadRepairCount(),
+		IncompleteReplicaCount: condition.GetIncompleteReplicaCount(),
 	}
 }
 

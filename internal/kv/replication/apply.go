@@ -74,7 +74,7 @@ func (r *Replica) writeCommands(entries []*raftpb.Entry) (results []any, change 
 			break
 		}
 		var result any
-		if command != nil {
+		if command != nil && !r.LacksRows() {
 			batchStart := batch.Len()
 			if result, err = r.stateMachine.Apply(batch, r.GetDescriptor(), command); err != nil {
 				return nil, nil, fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
@@ -95,6 +95,14 @@ func (r *Replica) writeCommands(entries []*raftpb.Entry) (results []any, change 
 	return results, change, r.host.config.Engine.ApplyDerived(batch, sources)
 }
 
+// skipToIndex records that the remaining entries up to index have no effect.
+func (r *Replica) skipToIndex(index uint64) error {
+	r.appliedIndex = index
+	return r.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
+		return writeAppliedState(batch, r.rangeID, index, r.encodedState)
+	})
+}
+
 // applyChange applies a split or a membership change if it is based on the current generation.
 func (r *Replica) applyChange(entry *raftpb.Entry, change *wire.RaftEntryHeader) (err error) {
 	p := r.takeProposal(entry)
@@ -102,10 +110,7 @@ func (r *Replica) applyChange(entry *raftpb.Entry, change *wire.RaftEntryHeader)
 	switch {
 	case change.Range.Generation != r.GetDescriptor().Generation+1:
 		outcome = ErrDescriptorChanged
-		r.appliedIndex = entry.GetIndex()
-		err = r.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
-			return writeAppliedState(batch, r.rangeID, r.appliedIndex, r.encodedState)
-		})
+		err = r.skipToIndex(entry.GetIndex())
 	case change.RightRange != nil:
 		err = r.applySplit(entry.GetIndex(), change.Range, change.RightRange)
 	default:

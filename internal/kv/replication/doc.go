@@ -69,6 +69,13 @@
 // Both need a peer that saw the lost writes. A node waits for every peer only if it
 // knows that its disk is a copy, because any live majority must serve after a power loss.
 //
+// # Lost rows
+//
+// A replica whose rows the disk has lost still has its vote and its log, so it remains a
+// full member of every quorum (lost_rows.go). It skips commands and serves nothing until
+// its leader has sent it a snapshot. It may have to win an election, when its log is the
+// longest, and then hands that log and the leadership to a member that has the rows.
+//
 // # Lock order
 //
 //	Replica.mutex (the left half of a split, then the right half)

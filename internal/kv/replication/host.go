@@ -74,6 +74,9 @@ func Open(config Config) (*Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read replica records: %w", err)
 	}
+	if err := markLostRows(config, records); err != nil {
+		return nil, fmt.Errorf("mark the replicas that lack rows: %w", err)
+	}
 	history, err := beginIncarnation(config.Engine, records)
 	if err != nil {
 		return nil, fmt.Errorf("advance the write counter: %w", err)

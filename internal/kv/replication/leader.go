@@ -54,6 +54,8 @@ type memberState struct {
 	isBehind     bool
 	matchIndex   uint64
 	progressTime time.Duration
+	// lacksRows is what the member reported in its last response.
+	lacksRows bool
 	// cancelSnapshot is nil unless a snapshot is queued or in flight. snapshotIndex is 0 unless one is in flight.
 	cancelSnapshot func()
 	snapshotIndex  uint64
@@ -185,7 +187,8 @@ func (r *Replica) hasPendingRequests() bool {
 func (r *Replica) hasLaggingMember() (isLagging bool) {
 	r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
 		if support := r.host.getPeer(member.NodeId).state.Load(); support.IsLive() {
-			isLagging = isLagging || progress.Match < r.log.GetLastIndex() || r.lease.getLeadership().findPromise(member.ReplicaId).epoch != support.Grant.Epoch
+			isLagging = isLagging || r.leader.getMember(member.ReplicaId).lacksRows ||
+				progress.Match < r.log.GetLastIndex() || r.lease.getLeadership().findPromise(member.ReplicaId).epoch != support.Grant.Epoch
 		}
 	})
 	return isLagging

@@ -104,7 +104,7 @@ func (r *Replica) rejectRequests(proposals []*proposal, read *readBatch) {
 
 // admitRequests hands the requests of a round to the leader. read may be nil.
 func (r *Replica) admitRequests(proposals []*proposal, read *readBatch) {
-	if r.leader == nil {
+	if r.leader == nil || r.LacksRows() {
 		r.rejectRequests(proposals, read)
 		return
 	}

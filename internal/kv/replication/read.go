@@ -11,11 +11,15 @@ import (
 
 // View calls view under a read lock that excludes applies, splits, snapshots and
 // removal. The state may be stale. view must be short, and must check the bounds.
+// It fails with ErrNotLeader while the replica lacks rows.
 func (r *Replica) View(view func(*wire.RangeDescriptor) error) error {
 	r.stateMutex.RLock()
 	defer r.stateMutex.RUnlock()
 	if r.isShutDown {
 		return ErrReplicaRemoved
+	}
+	if r.LacksRows() {
+		return ErrNotLeader
 	}
 	return view(r.GetDescriptor())
 }

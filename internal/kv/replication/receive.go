@@ -68,6 +68,7 @@ func (r *Replica) receiveRaftMessage(message *wire.RaftMessage) error {
 				return nil
 			}
 			r.lease.observeSupport(message)
+			r.observeMemberRows(message)
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if !r.election.admitVoteRequest(message) {

@@ -29,6 +29,8 @@ const (
 	recordHardState recordKind = 'h'
 	// recordInstalling is empty. It exists while staged rows belong to the replica's state.
 	recordInstalling recordKind = 'i'
+	// recordLacksRows is empty. It exists from the loss of rows until a snapshot replaces them.
+	recordLacksRows recordKind = 'l'
 	// recordStagedRow continues with the key of a row of a snapshot.
 	recordStagedRow recordKind = 's'
 	// recordTombstone is a wire.RaftTombstone.
@@ -98,6 +100,7 @@ type storedReplica struct {
 	tombstone     wire.RaftTombstone
 	isInstalling  bool
 	hasStagedRows bool
+	lacksRows     bool
 }
 
 func readReplicaRecords(db *engine.Engine) (map[uint64]*storedReplica, error) {
@@ -121,6 +124,8 @@ func readReplicaRecords(db *engine.Engine) (map[uint64]*storedReplica, error) {
 			return true, stored.hardState.UnmarshalVT(value)
 		case recordInstalling:
 			stored.isInstalling = true
+		case recordLacksRows:
+			stored.lacksRows = true
 		case recordStagedRow:
 			stored.hasStagedRows = true
 		case recordTombstone:
@@ -180,6 +185,7 @@ func (h *Host) loadReplica(rangeID uint64, stored *storedReplica, log *raftlog.L
 		return nil
 	}
 	r.log = log
+	r.lacksRows.Store(stored.lacksRows)
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
 	campaignsFirst := stored.descriptor.Replicas[0].ReplicaId == replicaID

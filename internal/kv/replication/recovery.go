@@ -29,7 +29,7 @@ func (r *Replica) GetPosition() *wire.ReplicaPosition {
 	defer r.mutex.Unlock()
 	lastIndex := r.log.GetLastIndex()
 	lastTerm, _ := r.log.Term(lastIndex) // The last index always has a term.
-	return &wire.ReplicaPosition{NodeId: r.host.config.NodeID, Range: r.GetDescriptor(), LastTerm: lastTerm, LastIndex: lastIndex}
+	return &wire.ReplicaPosition{NodeId: r.host.config.NodeID, Range: r.GetDescriptor(), LastTerm: lastTerm, LastIndex: lastIndex, LacksRows: r.LacksRows()}
 }
 
 // Recover performs step durably and without consensus. The caller guarantees that no
@@ -112,7 +112,8 @@ func (h *Host) createEmptyRange(ranges []recoveredRange) error {
 
 // replaceWithRanges syncs before it publishes a route, because a route that names a live voter prevents another recovery.
 func (r *Replica) replaceWithRanges(ranges []recoveredRange) error {
-	if err := r.applyRemainingCommands(); err != nil {
+	// A lost leader may have acknowledged any entry. The new ranges supersede the changes of the descriptor.
+	if err := r.applyStoredCommands(r.log.GetLastIndex()); err != nil {
 		return err
 	}
 	discarded, state := listUncoveredBounds(r.GetDescriptor(), ranges), r.stateMachine.EncodeState()
@@ -136,10 +137,9 @@ func (r *Replica) replaceWithRanges(ranges []recoveredRange) error {
 	return err
 }
 
-// applyRemainingCommands applies the whole log, because a lost leader may have acknowledged
-// any entry of it. It skips splits and membership changes, which the new ranges supersede.
-func (r *Replica) applyRemainingCommands() error {
-	for index, endIndex := r.appliedIndex+1, r.log.GetLastIndex()+1; index < endIndex; {
+// applyStoredCommands applies the log up to lastIndex without Raft. It skips splits and membership changes.
+func (r *Replica) applyStoredCommands(lastIndex uint64) error {
+	for index, endIndex := r.appliedIndex+1, lastIndex+1; index < endIndex; {
 		entries, err := r.log.Entries(index, endIndex, maxApplyBatchBytes)
 		if err != nil {
 			return err

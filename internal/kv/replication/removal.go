@@ -50,6 +50,7 @@ func (r *Replica) replaceWithTombstone(durability engine.Durability, disposeRows
 			batch.Delete(encodeRecordKey(recordApplied, r.rangeID)),
 			batch.Delete(encodeRecordKey(recordDescriptor, r.rangeID)),
 			batch.Delete(encodeRecordKey(recordHardState, r.rangeID)),
+			writeLacksRows(batch, r.rangeID, false),
 			raftlog.WriteMessage(batch, encodeRecordKey(recordTombstone, r.rangeID), tombstone))
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -30,6 +31,9 @@ type Replica struct {
 	stateMachine StateMachine
 	// isShutDown changes under mutex and stateMutex.
 	isShutDown bool
+	// lacksRows changes under mutex. While it is true, the replica votes and appends as
+	// any other, but skips commands, keeps its whole log, and shows its rows to nobody.
+	lacksRows atomic.Bool
 
 	// mutex guards the remaining fields. A worker holds it for a round.
 	mutex sync.Mutex

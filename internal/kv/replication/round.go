@@ -312,7 +312,7 @@ func (r *Replica) writeHardState(batch *engine.Batch) error {
 // truncateLog needs no sync of the applied state: the engine's log orders the deletion after it.
 func (r *Replica) truncateLog(index uint64) error {
 	var err error
-	if index > r.log.GetTruncatedIndex() {
+	if index > r.log.GetTruncatedIndex() && !r.LacksRows() {
 		err = r.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error { return r.log.Truncate(batch, index) })
 	}
 	r.log.EvictEntries(r.appliedIndex)

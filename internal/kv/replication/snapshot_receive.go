@@ -76,7 +76,7 @@ func (s *snapshotReceiver) receiveSnapshot(ctx context.Context, offer *wire.Raft
 	var isNeeded bool
 	err := s.runWithReplica(message, func(r *Replica) error {
 		// A split or an earlier snapshot may have brought the log within the leader's.
-		if isNeeded = r.raftStatus.GetCommit() < message.TruncatedIndex; !isNeeded {
+		if isNeeded = r.raftStatus.GetCommit() < message.TruncatedIndex || r.LacksRows(); !isNeeded {
 			r.observeLeader(message)
 			r.acknowledgeCommitIndex(message.FromReplicaId, message.Term)
 		}
@@ -86,7 +86,7 @@ func (s *snapshotReceiver) receiveSnapshot(ctx context.Context, offer *wire.Raft
 		return err
 	}
 	if err = s.stageSnapshot(ctx, offer); err == nil {
-		err = s.runWithReplica(message, func(r *Replica) error { return stepSnapshot(r, offer) })
+		err = s.runWithReplica(message, func(r *Replica) error { return s.stepSnapshot(r, offer) })
 	}
 	if s.host.ctx.Err() != nil {
 		return errHostNotRunning // The next start completes or discards the staged rows.
@@ -119,7 +119,7 @@ func (s *snapshotReceiver) runWithReplica(message *wire.RaftMessage, action func
 	return err
 }
 
-func stepSnapshot(r *Replica, offer *wire.RaftSnapshotOffer) error {
+func (s *snapshotReceiver) stepSnapshot(r *Replica, offer *wire.RaftSnapshotOffer) error {
 	if err := r.drainReady(); err != nil || r.isShutDown {
 		return err
 	}
@@ -132,20 +132,33 @@ func stepSnapshot(r *Replica, offer *wire.RaftSnapshotOffer) error {
 		Term:      message.LogTerm,
 	}}
 	r.step(message)
-	return r.handleReady(offer)
+	if err := r.handleReady(offer); err != nil {
+		return err
+	}
+	if err := r.drainReady(); err != nil {
+		return err
+	}
+	return s.restoreRows(r, offer)
 }
 
-// installSnapshot replaces the state by the staged rows. The first batch is the
-// commit point: after a crash, the next start moves the remaining rows.
+// installSnapshot replaces the state and the log.
 func (s *snapshotReceiver) installSnapshot(r *Replica, offer *wire.RaftSnapshotOffer) error {
+	return s.installRows(r, offer, func(batch *engine.Batch) error {
+		return errors.Join(r.log.Reset(batch, offer.Message.Index, offer.Message.LogTerm), r.writeHardState(batch))
+	})
+}
+
+// installRows replaces the state by the staged rows. The first batch is the
+// commit point: after a crash, the next start moves the remaining rows.
+func (s *snapshotReceiver) installRows(r *Replica, offer *wire.RaftSnapshotOffer, writeRaftState func(*engine.Batch) error) error {
 	message := offer.Message
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
 	err := s.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
 		return errors.Join(
 			s.host.deleteRows(batch, r.GetDescriptor()),
-			r.log.Reset(batch, message.Index, message.LogTerm),
-			r.writeHardState(batch),
+			writeRaftState(batch),
+			writeLacksRows(batch, r.rangeID, false),
 			writeRangeState(batch, message.Range, message.Index, offer.State),
 			batch.Set(encodeRecordKey(recordInstalling, r.rangeID), nil))
 	})
@@ -156,6 +169,7 @@ func (s *snapshotReceiver) installSnapshot(r *Replica, offer *wire.RaftSnapshotO
 		return err
 	}
 	r.needsSync = true
+	r.lacksRows.Store(false)
 	s.host.logger.Debug("installed snapshot", "range_id", r.rangeID, "index", message.Index)
 	return r.loadState(message.Range, message.Index, offer.State)
 }

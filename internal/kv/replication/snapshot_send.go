@@ -108,7 +108,7 @@ func (s *snapshotSender) sendSnapshot(ctx context.Context, r *Replica, l *leader
 func captureSnapshot(r *Replica, l *leaderState, replicaID uint64) (*snapshotSource, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.leader != l || findMember(r.GetDescriptor(), replicaID) == nil {
+	if r.leader != l || r.LacksRows() || findMember(r.GetDescriptor(), replicaID) == nil {
 		return nil, ErrNotLeader
 	}
 	appliedTerm, err := r.log.Term(r.appliedIndex)

@@ -48,7 +48,10 @@ func (r *Replica) applySplit(index uint64, left, right *wire.RangeDescriptor) er
 			// This node was removed from the right half before it applied the split.
 			return r.host.deleteRows(batch, right)
 		}
-		return errors.Join(writeRangeState(batch, right, initialIndex, state), rightReplica.log.Reset(batch, initialIndex, initialTerm))
+		return errors.Join(
+			writeRangeState(batch, right, initialIndex, state),
+			writeLacksRows(batch, right.RangeId, r.LacksRows()),
+			rightReplica.log.Reset(batch, initialIndex, initialTerm))
 	})
 	if err != nil {
 		return err
@@ -58,6 +61,7 @@ func (r *Replica) applySplit(index uint64, left, right *wire.RangeDescriptor) er
 		rightReplica.stateMutex.Lock()
 		defer rightReplica.stateMutex.Unlock()
 		rightReplica.needsSync = true
+		rightReplica.lacksRows.Store(r.LacksRows())
 		if err := rightReplica.initialize(right, initialIndex, state, r.leader != nil); err != nil {
 			return err
 		}

@@ -22,7 +22,8 @@ type Status struct {
 
 // MemberStatus is the leader's knowledge of one member.
 type MemberStatus struct {
-	Replica    *wire.ReplicaDescriptor
+	Replica *wire.ReplicaDescriptor
+	// MatchIndex is 0 for a member that lacks rows, which must not count as caught up.
 	MatchIndex uint64
 	// IsLive is true while the member's node exchanges heartbeats with the leader's.
 	IsLive bool
@@ -56,5 +57,10 @@ func (r *Replica) GetStatus() Status {
 			IsReplicating:             progress.State == tracker.StateReplicate,
 		})
 	})
+	for index, member := range status.Members {
+		if state := r.leader.members[member.Replica.GetReplicaId()]; index == 0 && r.LacksRows() || state != nil && state.lacksRows {
+			status.Members[index].MatchIndex = 0
+		}
+	}
 	return status
 }

@@ -48,7 +48,7 @@ func (r *Replica) beginTransfer(nodeID uint64) error {
 	}
 	target := r.GetDescriptor().FindReplica(nodeID)
 	if !r.canLead(target) {
-		return fmt.Errorf("node %x is not a live voter of range %x with a correct clock and a fast disk", nodeID, r.rangeID)
+		return fmt.Errorf("node %x is not a live voter of range %x with all its rows, a correct clock and a fast disk", nodeID, r.rangeID)
 	}
 	if transfer := r.lease.getLeadership().transfer; transfer != nil {
 		return fmt.Errorf("range %x is already transferring leadership to replica %d", r.rangeID, transfer.targetID)
@@ -59,12 +59,13 @@ func (r *Replica) beginTransfer(nodeID uint64) error {
 }
 
 func (r *Replica) canLead(member *wire.ReplicaDescriptor) bool {
-	return member != nil && member.Role == roleVoter && r.host.isMemberLive(member) && !r.host.getPeer(member.NodeId).avoidsLeadership.Load()
+	return member != nil && member.Role == roleVoter && r.host.isMemberLive(member) &&
+		!r.leader.getMember(member.ReplicaId).lacksRows && !r.host.getPeer(member.NodeId).avoidsLeadership.Load()
 }
 
 // maintainTransfer may make the replica step down.
 func (r *Replica) maintainTransfer(now time.Duration) {
-	if r.lease.getLeadership().transfer == nil && r.host.avoidsLeadership.Load() {
+	if r.lease.getLeadership().transfer == nil && (r.host.avoidsLeadership.Load() || r.LacksRows()) {
 		r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
 			if r.canLead(member) && progress.Match >= r.appliedIndex {
 				r.lease.updateLeadership(func(next *leadership) { next.transfer = &transferState{targetID: member.ReplicaId} })

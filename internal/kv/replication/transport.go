@@ -155,6 +155,7 @@ func (r *Replica) newMessage(kind wire.RaftMessage_Kind, replicaID uint64) *wire
 		ToNodeId:      r.findNodeID(replicaID),
 		FromReplicaId: r.replicaID,
 		ToReplicaId:   replicaID,
+		LacksRows:     r.LacksRows(),
 	}
 }
 

@@ -85,6 +85,8 @@ type ConditionResponse struct {
 	// version is that of the running program.
 	Version                string `protobuf:"bytes,10,opt,name=version,proto3" json:"version,omitempty"`
 	RepairDelayNanoseconds int64  `protobuf:"varint,20,opt,name=repair_delay_nanoseconds,json=repairDelayNanoseconds,proto3" json:"repair_delay_nanoseconds,omitempty"`
+	// incomplete_replica_count counts the replicas of which the disk has lost rows.
+	IncompleteReplicaCount uint32 `protobuf:"varint,25,opt,name=incomplete_replica_count,json=incompleteReplicaCount,proto3" json:"incomplete_replica_count,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -192,6 +194,13 @@ func (x *ConditionResponse) GetVersion() string {
 func (x *ConditionResponse) GetRepairDelayNanoseconds() int64 {
 	if x != nil {
 		return x.RepairDelayNanoseconds
+	}
+	return 0
+}
+
+func (x *ConditionResponse) GetIncompleteReplicaCount() uint32 {
+	if x != nil {
+		return x.IncompleteReplicaCount
 	}
 	return 0
 }
@@ -540,7 +549,7 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\"D\n" +
 	"\x10ConditionRequest\x120\n" +
-	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xf8\x04\n" +
+	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xb2\x05\n" +
 	"\x11ConditionResponse\x12#\n" +
 	"\rsees_majority\x18\x01 \x01(\bR\fseesMajority\x128\n" +
 	"\x18clock_offset_nanoseconds\x18\x02 \x01(\x03R\x16clockOffsetNanoseconds\x128\n" +
@@ -554,7 +563,8 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\x10range_size_bytes\x18\t \x03(\v22.nereid.wire.ConditionResponse.RangeSizeBytesEntryR\x0erangeSizeBytes\x12\x18\n" +
 	"\aversion\x18\n" +
 	" \x01(\tR\aversion\x128\n" +
-	"\x18repair_delay_nanoseconds\x18\x14 \x01(\x03R\x16repairDelayNanoseconds\x1aA\n" +
+	"\x18repair_delay_nanoseconds\x18\x14 \x01(\x03R\x16repairDelayNanoseconds\x128\n" +
+	"\x18incomplete_replica_count\x18\x19 \x01(\rR\x16incompleteReplicaCount\x1aA\n" +
 	"\x13RangeSizeBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"D\n" +

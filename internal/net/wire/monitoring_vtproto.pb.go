@@ -52,6 +52,7 @@ func (m *ConditionResponse) CloneVT() *ConditionResponse {
 	r.SessionCount = m.SessionCount
 	r.Version = m.Version
 	r.RepairDelayNanoseconds = m.RepairDelayNanoseconds
+	r.IncompleteReplicaCount = m.IncompleteReplicaCount
 	if rhs := m.RangeSizeBytes; rhs != nil {
 		tmpContainer := make(map[uint64]int64, len(rhs))
 		for k, v := range rhs {
@@ -263,6 +264,13 @@ func (m *ConditionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncompleteReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncompleteReplicaCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.RepairDelayNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepairDelayNanoseconds))
@@ -714,6 +722,9 @@ func (m *ConditionResponse) SizeVT() (n int) {
 	}
 	if m.RepairDelayNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepairDelayNanoseconds))
+	}
+	if m.IncompleteReplicaCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IncompleteReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1234,6 +1245,25 @@ func (m *ConditionResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RepairDelayNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteReplicaCount", wireType)
+			}
+			m.IncompleteReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IncompleteReplicaCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -144,11 +144,13 @@ func (x *Inventory) GetRoutes() []*RangeDescriptor {
 
 // ReplicaPosition gives the applied descriptor of a replica and the last entry of its log.
 type ReplicaPosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Range         *RangeDescriptor       `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
-	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	NodeId    uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Range     *RangeDescriptor       `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	LastTerm  uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// lacks_rows is true if the disk has lost rows of the replica.
+	LacksRows     bool `protobuf:"varint,10,opt,name=lacks_rows,json=lacksRows,proto3" json:"lacks_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +211,13 @@ func (x *ReplicaPosition) GetLastIndex() uint64 {
 		return x.LastIndex
 	}
 	return 0
+}
+
+func (x *ReplicaPosition) GetLacksRows() bool {
+	if x != nil {
+		return x.LacksRows
+	}
+	return false
 }
 
 type DeclareLostRequest struct {
@@ -331,13 +340,16 @@ const file_internal_net_wire_recovery_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\x1c.nereid.wire.ReplicaPositionR\breplicas\x12-\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\x12\"\n" +
 	"\rlive_node_ids\x18\x04 \x03(\x06R\vliveNodeIds\x124\n" +
-	"\x06routes\x18\x05 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06routes\"\x9a\x01\n" +
+	"\x06routes\x18\x05 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06routes\"\xb9\x01\n" +
 	"\x0fReplicaPosition\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndex\"/\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x1d\n" +
+	"\n" +
+	"lacks_rows\x18\n" +
+	" \x01(\bR\tlacksRows\"/\n" +
 	"\x12DeclareLostRequest\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\"\x93\x01\n" +
 	"\fRecoveryStep\x12\x17\n" +

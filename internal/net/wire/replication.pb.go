@@ -316,8 +316,10 @@ type RaftMessage struct {
 	// truncated_index is the last index that the leader has deleted from its log.
 	TruncatedIndex uint64 `protobuf:"varint,18,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
 	// is_leader_idle is true if the leader expects to send nothing more.
-	IsLeaderIdle  bool             `protobuf:"varint,19,opt,name=is_leader_idle,json=isLeaderIdle,proto3" json:"is_leader_idle,omitempty"`
-	Range         *RangeDescriptor `protobuf:"bytes,20,opt,name=range,proto3" json:"range,omitempty"`
+	IsLeaderIdle bool             `protobuf:"varint,19,opt,name=is_leader_idle,json=isLeaderIdle,proto3" json:"is_leader_idle,omitempty"`
+	Range        *RangeDescriptor `protobuf:"bytes,20,opt,name=range,proto3" json:"range,omitempty"`
+	// lacks_rows is true if the sender needs a snapshot, however far its log reaches.
+	LacksRows     bool `protobuf:"varint,25,opt,name=lacks_rows,json=lacksRows,proto3" json:"lacks_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +492,13 @@ func (x *RaftMessage) GetRange() *RangeDescriptor {
 		return x.Range
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetLacksRows() bool {
+	if x != nil {
+		return x.LacksRows
+	}
+	return false
 }
 
 // RaftEntry is a log entry without its index, in a message or on disk.
@@ -1068,7 +1077,7 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\twall_time\x18\v \x01(\x03R\bwallTime\x12+\n" +
 	"\x11avoids_leadership\x18\f \x01(\bR\x10avoidsLeadership\x12)\n" +
 	"\x10declines_support\x18\r \x01(\bR\x0fdeclinesSupport\x12!\n" +
-	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\"\x82\x06\n" +
+	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\"\xa1\x06\n" +
 	"\vRaftMessage\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.nereid.wire.RaftMessage.KindR\x04kind\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x06R\arangeId\x12 \n" +
@@ -1093,7 +1102,9 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\rsupport_epoch\x18\x11 \x01(\x06R\fsupportEpoch\x12'\n" +
 	"\x0ftruncated_index\x18\x12 \x01(\x04R\x0etruncatedIndex\x12$\n" +
 	"\x0eis_leader_idle\x18\x13 \x01(\bR\fisLeaderIdle\x122\n" +
-	"\x05range\x18\x14 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\"9\n" +
+	"\x05range\x18\x14 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12\x1d\n" +
+	"\n" +
+	"lacks_rows\x18\x19 \x01(\bR\tlacksRows\"9\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\x0f\n" +
 	"\vRESIGNATION\x10\x01\x12\t\n" +

@@ -64,7 +64,7 @@ func (b ballastFS) retryWithoutSpace(operation func() error) error {
 }
 
 func (b ballastFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == "pebble-compaction" || category == flushCategory {
+	if category == compactionCategory || category == flushCategory {
 		return b.FS.Create(name, category)
 	}
 	return b.openFile(func() (vfs.File, error) { return b.FS.Create(name, category) })

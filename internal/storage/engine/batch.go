@@ -22,7 +22,7 @@ func (e *Engine) NewIndexedBatch(capacityBytes int) *Batch {
 }
 
 func (e *Engine) wrapBatch(inner *pebble.Batch) *Batch {
-	return &Batch{reader: reader{engine: e, source: inner}, inner: inner}
+	return &Batch{reader: reader{source: inner}, inner: inner}
 }
 
 // Set copies key and value into the batch.

@@ -19,7 +19,8 @@ const (
 
 	noAttachment = math.MaxUint64
 
-	flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+	flushCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 )
 
 var checkpointKey = []byte{byte(TableEngine), 'c'}

@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,6 +20,9 @@ const FormatVersion = 1
 // formatFileName is a plain file, so that the version is checked before Pebble
 // replays or rewrites anything.
 const formatFileName = "NEREID-FORMAT"
+
+// temporarySuffix marks a file that a rename will publish.
+const temporarySuffix = ".tmp"
 
 // CreateDirectory durably creates directory and its missing ancestors.
 func CreateDirectory(fileSystem vfs.FS, directory string) error {
@@ -99,17 +104,44 @@ func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 
 // ReplaceFile atomically and durably sets the content of the file at path.
 func ReplaceFile(fileSystem vfs.FS, path string, content []byte) error {
-	temporaryPath := path + ".tmp"
-	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err == nil {
-		_, err = file.Write(content)
-		err = errors.Join(err, file.Sync(), file.Close())
+	err := writeFile(fileSystem, path+temporarySuffix, vfs.WriteCategoryUnspecified, func(output io.Writer) error {
+		_, err := output.Write(content)
+		return err
+	})
+	if err != nil {
+		return err
 	}
+	return renameDurably(fileSystem, path+temporarySuffix, path)
+}
+
+// writeFile creates and syncs the file at path, with the content that produce writes.
+func writeFile(fileSystem vfs.FS, path string, category vfs.DiskWriteCategory, produce func(io.Writer) error) error {
+	file, err := fileSystem.Create(path, category)
 	if err == nil {
-		err = fileSystem.Rename(temporaryPath, path)
+		output := bufio.NewWriterSize(file, transferBufferBytes)
+		err = errors.Join(produce(output), output.Flush(), file.Sync(), file.Close())
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
+	return nil
+}
+
+func renameDurably(fileSystem vfs.FS, oldPath, newPath string) error {
+	if err := fileSystem.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, fileSystem.PathDir(newPath))
+}
+
+// removeFiles deletes the files of the engine for which isSelected holds.
+func (e *Engine) removeFiles(isSelected func(name string, sortedNames []string) bool) error {
+	names, err := e.config.FS.List(e.config.Directory)
+	slices.Sort(names)
+	for _, name := range names {
+		if isSelected(name, names) {
+			err = errors.Join(err, e.config.FS.RemoveAll(e.config.FS.PathJoin(e.config.Directory, name)))
+		}
+	}
+	return err
 }

@@ -26,9 +26,16 @@
 // The first byte of a key is its Table (see layout.go). Large values are in
 // package payload.
 //
-// A failed sync or a failed commit stops the node through Engine.Fail. Damage to
-// a table, a log or the manifest is reported as ErrCorrupt, after which the engine
-// must be replaced. The other replicas serve the node's ranges meanwhile.
-//
+// A failed sync or a failed commit stops the node through Engine.Fail.
 // A write to a log that finds the disk full waits for space (ballast.go).
+//
+// # Corruption
+//
+// Damage and read errors are reported as ErrCorrupt. The owner then closes the engine
+// and calls Repair, so no running code handles a partial failure. Each table has a
+// parity file (parity.go), the manifest a mirror, and each frame of the log its own parity.
+//
+// The rows of the node, such as votes, exist nowhere else. They get tables of their own,
+// whose parity is a full copy. A table of replicated rows that cannot be restored is
+// replaced by an empty one and becomes a LostSpan, which the owner refills from other nodes.
 package engine

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math"
 	"sync"
@@ -13,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
@@ -33,8 +32,10 @@ const (
 // ErrDirectoryInUse reports that another engine holds the directory's lock.
 var ErrDirectoryInUse = errors.New("directory is in use by another node")
 
-// ErrCorrupt reports that a file of the engine is damaged. The engine cannot be repaired in place.
-var ErrCorrupt = errors.New("engine is corrupt")
+var (
+	filterPolicy       = bloom.FilterPolicy(10)
+	tableReaderOptions = sstable.ReaderOptions{Merger: counterMerger, Filters: map[string]pebble.FilterPolicy{filterPolicy.Name(): filterPolicy}}
+)
 
 // Config configures an Engine.
 type Config struct {
@@ -60,7 +61,7 @@ type Config struct {
 // Engine is the one Pebble instance of a node.
 type Engine struct {
 	reader
-	// db has no write-ahead log of its own, so only applyLogged and the checkpointer may write to it.
+	// db has no write-ahead log of its own, so only applyLogged, the checkpointer and Repair may write to it.
 	db      *pebble.DB
 	config  Config
 	options *pebble.Options
@@ -82,8 +83,20 @@ type Engine struct {
 }
 
 // Open locks config.Directory and opens the engine in it, creating both if necessary.
-// It returns ErrCorrupt if the manifest or a write-ahead log is damaged.
+// It returns ErrCorrupt if it finds damage.
 func Open(config Config) (*Engine, error) {
+	engine, err := lockEngine(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := engine.recoverState(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open engine in %s: %w", config.Directory, markCorruption(err)), engine.lock.Close())
+	}
+	return engine, nil
+}
+
+// lockEngine returns an engine that has locked its directory and opened nothing else.
+func lockEngine(config Config) (*Engine, error) {
 	if config.CacheBytes == 0 {
 		config.CacheBytes = DefaultCacheBytes
 	}
@@ -118,17 +131,12 @@ func Open(config Config) (*Engine, error) {
 	if err := errors.Join(checkFormatVersion(config.FS, config.Directory), engine.RestoreBallast()); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	if err := engine.recoverState(); err != nil {
-		if isCorruption(err) {
-			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
-		}
-		return nil, errors.Join(fmt.Errorf("open engine in %s: %w", config.Directory, err), lock.Close())
-	}
 	return engine, nil
 }
 
-func (e *Engine) recoverState() (err error) {
-	if err := checkManifest(e.config.FS, e.config.Directory); err != nil {
+// openFiles sets log and db.
+func (e *Engine) openFiles() (err error) {
+	if err := errors.Join(reconcileManifest(e.ballast, e.config.Directory), e.removeFiles(isOptionsFile)); err != nil {
 		return err
 	}
 	e.log, err = wal.Open(wal.Config{
@@ -137,6 +145,7 @@ func (e *Engine) recoverState() (err error) {
 		SegmentBytes:  int(e.options.MemTableSize/segmentsPerMemTable) &^ (buffer.Alignment - 1),
 		MaxSpareCount: maxReleasableSegmentCount,
 		OnSync:        e.config.OnSync,
+		Logger:        e.config.Logger,
 		OnSegmentFull: func() {
 			e.syncSignal.notify()
 			e.checkpointSignal.notify()
@@ -149,10 +158,21 @@ func (e *Engine) recoverState() (err error) {
 	if e.db, err = pebble.Open(e.config.Directory, e.options); err != nil {
 		return err
 	}
-	e.reader = reader{engine: e, source: e.db}
-	flushed, err := e.readFlushedCheckpoint()
+	e.reader = reader{source: e.db}
+	return nil
+}
+
+func (e *Engine) recoverState() error {
+	if err := e.openFiles(); err != nil {
+		return err
+	}
+	var flushed checkpoint
+	err := e.checkTableSizes()
 	if err == nil {
-		err = e.replayLog(flushed)
+		flushed, err = e.readFlushedCheckpoint()
+	}
+	if err == nil {
+		err = errors.Join(e.removeFiles(isOrphan), e.replayLog(flushed))
 	}
 	for index := range byte(commitSlotCount) {
 		e.commitSlots <- &commitSlot{index: index}
@@ -174,19 +194,6 @@ func (e *Engine) recoverState() (err error) {
 	return nil
 }
 
-// isCorruption reports whether err is caused by the content or the absence of a file, and not by the environment.
-func isCorruption(err error) bool {
-	return pebble.IsCorruptionError(err) || record.IsInvalidRecord(err) || errors.Is(err, wal.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
-}
-
-func (e *Engine) reportCorruption(path string, cause error) {
-	err := fmt.Errorf("%w: %s: %w", ErrCorrupt, path, cause)
-	if e.config.OnCorruption == nil {
-		e.Fail(err)
-	}
-	e.config.OnCorruption(err)
-}
-
 // computeMemTableBytes also determines the sizes of the logs, the tables and the base level.
 //
 // Most log entries and inline extents are deleted within seconds. Large memtables
@@ -205,7 +212,7 @@ func (e *Engine) buildOptions(memTableBytes int64) *pebble.Options {
 	// Pebble repeats a failed flush without a delay.
 	errorRate, stallRate := &rate.Sometimes{Interval: logInterval}, &rate.Sometimes{Interval: logInterval}
 	options := &pebble.Options{
-		FS:     flushOrderFS{FS: e.ballast, engine: e},
+		FS:     flushOrderFS{FS: redundantFS{FS: e.ballast, onReadError: e.reportCorruption}, engine: e},
 		Lock:   e.lock,
 		Merger: counterMerger,
 		Logger: pebbleLogger{e},
@@ -231,6 +238,7 @@ func (e *Engine) buildOptions(memTableBytes int64) *pebble.Options {
 		MemTableSize:                uint64(memTableBytes),
 		MemTableStopWritesThreshold: maxMemTableCount,
 		DisableWAL:                  true,
+		DisableConsistencyCheck:     true, // checkTableSizes reports ErrCorrupt instead.
 		L0CompactionThreshold:       4,
 		// A stall blocks the Raft logs of every range, which costs more than
 		// read amplification does.
@@ -243,8 +251,15 @@ func (e *Engine) buildOptions(memTableBytes int64) *pebble.Options {
 	}
 	options.TargetFileSizes[0] = memTableBytes / 4
 	options.Experimental.FileCacheShards = 2
+	// No table holds both local and replicated rows, whose parity and repair differ.
+	options.Experimental.SpanPolicyFunc = func(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+		if !isReplicatedKey(startKey) {
+			endKey = []byte{firstReplicatedTable}
+		}
+		return policy, endKey, nil
+	}
 	options.Levels[0].BlockSize = 16 << 10
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].FilterPolicy = filterPolicy
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.EnsureDefaults()
 	return options

@@ -40,6 +40,13 @@ const (
 	TableReference Table = 'p'
 )
 
+// firstReplicatedTable follows the tables of the node, which are upper-case letters. Every later table is in GroupTables.
+const firstReplicatedTable = 'a'
+
+func isReplicatedKey(key []byte) bool {
+	return len(key) > 0 && key[0] >= firstReplicatedTable
+}
+
 // GroupTables lists the tables that a Raft snapshot carries.
 var GroupTables = []Table{TableHistory, TableLock, TableMark, TableReference, TableRecord, TableLatest}
 

@@ -3,9 +3,10 @@ package engine
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
@@ -22,19 +23,49 @@ const (
 	sectorBytes    = 512
 )
 
-// checkManifest returns ErrCorrupt if the manifest has damage that a power loss cannot cause.
+// manifestCopy is the manifest or its mirror.
+type manifestCopy struct {
+	path    string
+	content []byte
+	// validBytes is the end of the leading valid records, or -1 if the file is unreadable.
+	validBytes int
+	// err is nil if a power loss explains what follows them.
+	err error
+}
+
+// reconcileManifest sets the manifest and its mirror to the one with more valid records.
+// It returns ErrCorrupt if even that one has damage that a power loss cannot cause.
 //
 // Pebble takes any damage in its manifest for an interrupted last write. It would
 // forget the later tables, delete them and replay the newest logs, which leaves a
 // state with a gap that the write counter does not reveal.
-func checkManifest(fileSystem vfs.FS, directory string) error {
+func reconcileManifest(fileSystem vfs.FS, directory string) error {
 	description, err := pebble.Peek(directory, fileSystem)
-	if err != nil || !description.Exists {
-		return err
-	}
-	content, err := ReadFile(fileSystem, description.ManifestFilename)
 	if err != nil {
 		return err
+	}
+	if !description.Exists {
+		// Pebble would start a new database, and delete the tables.
+		names, err := fileSystem.List(directory)
+		if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, tableSuffix) }) {
+			return fmt.Errorf("%w: %s has tables, and no marker of a manifest", ErrCorrupt, directory)
+		}
+		return err
+	}
+	best, other := readManifest(fileSystem, description.ManifestFilename), readManifest(fileSystem, description.ManifestFilename+mirrorSuffix)
+	if other.validBytes > best.validBytes || other.validBytes == best.validBytes && best.err != nil {
+		best, other = other, best
+	}
+	if best.err != nil || bytes.Equal(best.content, other.content) {
+		return best.err
+	}
+	return ReplaceFile(fileSystem, other.path, best.content)
+}
+
+func readManifest(fileSystem vfs.FS, path string) manifestCopy {
+	content, err := ReadFile(fileSystem, path)
+	if err != nil {
+		return manifestCopy{path: path, validBytes: -1, err: err}
 	}
 	for records := record.NewReader(bytes.NewReader(content), 0); ; {
 		offset := int(records.Offset())
@@ -42,16 +73,14 @@ func checkManifest(fileSystem vfs.FS, directory string) error {
 		if err == nil {
 			_, err = io.Copy(io.Discard, reader)
 		}
-		if errors.Is(err, io.EOF) && offset >= len(content) {
-			return nil
-		}
 		if err == nil {
 			continue
 		}
-		if isPartialWrite(content, offset) && !containsRecord(content[min(offset+chunkHeaderBytes, len(content)):]) {
-			return nil
+		result := manifestCopy{path: path, content: content, validBytes: offset}
+		if offset < len(content) && (!isPartialWrite(content, offset) || containsRecord(content[min(offset+chunkHeaderBytes, len(content)):])) {
+			result.err = fmt.Errorf("%w: the record at offset %d of %s is invalid", ErrCorrupt, offset, path)
 		}
-		return fmt.Errorf("%w: the record at offset %d of %s is invalid", ErrCorrupt, offset, description.ManifestFilename)
+		return result
 	}
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,22 +25,43 @@ func TestDamagedManifestNeverLosesKeysSilently(t *testing.T) {
 	content, err := ReadFile(original, description.ManifestFilename)
 	require.NoError(t, err)
 
-	for offset, value := range content {
-		damaged := original.CrashClone(vfs.CrashCloneCfg{})
-		file, err := damaged.OpenReadWrite(description.ManifestFilename, vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		_, err = file.WriteAt([]byte{^value}, int64(offset))
-		require.NoError(t, err)
-		require.NoError(t, file.Close())
-
-		engine, err := Open(newTestConfig(damaged))
-		if err != nil {
-			require.ErrorIs(t, err, ErrCorrupt, "offset %d", offset)
-			continue
-		}
-		for index := range byte(keyCount) {
-			require.Equal(t, []byte{index}, readValue(t, engine, []byte{index}), "offset %d", offset)
-		}
-		require.NoError(t, engine.Close())
+	edits := []func([]byte) []byte{lossEdits["removed"], lossEdits["emptied"], lossEdits["truncated"], lossEdits["zeroed"]}
+	firstInversionIndex := len(edits)
+	for offset := range content {
+		edits = append(edits, invertBytes(offset, 1))
 	}
+	for index, edit := range edits {
+		for _, hasMirror := range []bool{true, index < firstInversionIndex} {
+			damaged := original.CrashClone(vfs.CrashCloneCfg{})
+			editFile(t, damaged, description.ManifestFilename, edit)
+			if !hasMirror {
+				require.NoError(t, damaged.Remove(description.ManifestFilename+mirrorSuffix))
+			}
+			engine, err := Open(newTestConfig(damaged))
+			if err != nil && !hasMirror {
+				require.ErrorIs(t, err, ErrCorrupt, "edit %d", index)
+				continue
+			}
+			require.NoError(t, err, "edit %d", index)
+			for key := range byte(keyCount) {
+				require.Equal(t, []byte{key}, readValue(t, engine, []byte{key}), "edit %d", index)
+			}
+			require.NoError(t, engine.Close())
+		}
+	}
+}
+
+func TestTablesWithoutManifestAreKept(t *testing.T) {
+	f := newRepairFixture(t, 5, 10)
+	names, err := f.disk.List(testDirectory)
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.Contains(name, manifestPrefix) {
+			require.NoError(t, f.disk.Remove(f.disk.PathJoin(testDirectory, name)))
+		}
+	}
+	_, err = Open(newTestConfig(f.disk))
+	require.ErrorIs(t, err, ErrCorrupt)
+	_, err = f.disk.Stat(f.replicatedPath)
+	require.NoError(t, err)
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,7 +15,34 @@ type Span struct {
 	Start, End []byte
 }
 
-// Reader is an Engine, a Snapshot or an indexed Batch.
+// ContainsKey requires that s has an end.
+func (s Span) ContainsKey(key []byte) bool {
+	return bytes.Compare(s.Start, key) <= 0 && bytes.Compare(key, s.End) < 0
+}
+
+// Intersect returns the keys of both spans, which must have ends, and whether there are any.
+func (s Span) Intersect(other Span) (Span, bool) {
+	if bytes.Compare(other.Start, s.Start) > 0 {
+		s.Start = other.Start
+	}
+	if bytes.Compare(other.End, s.End) < 0 {
+		s.End = other.End
+	}
+	return s, s.ContainsKey(s.Start)
+}
+
+// GetPrefixSpan returns the keys that start with prefix, which has a byte below 0xff.
+func GetPrefixSpan(prefix []byte) Span {
+	end := bytes.Clone(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return Span{Start: prefix, End: end}
+}
+
+// Reader is an Engine, a Snapshot or an indexed Batch. A read that the disk fails
+// returns ErrCorrupt, after a call of Config.OnCorruption.
 type Reader interface {
 	// Get returns the value of key, which is valid until closer is closed, or ErrNotFound.
 	Get(key []byte) (value []byte, closer io.Closer, err error)
@@ -24,20 +52,20 @@ type Reader interface {
 
 // reader implements Reader. Every read of the engine passes through it.
 type reader struct {
-	engine *Engine
 	source pebble.Reader
 }
 
 // Get implements Reader.
 func (r reader) Get(key []byte) ([]byte, io.Closer, error) {
-	return r.source.Get(key)
+	value, closer, err := r.source.Get(key)
+	return value, closer, markCorruption(err)
 }
 
 // NewIterator implements Reader.
 func (r reader) NewIterator(span Span) (*Iterator, error) {
 	inner, err := r.source.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
 	if err != nil {
-		return nil, err
+		return nil, markCorruption(err)
 	}
 	return &Iterator{inner: inner}, nil
 }
@@ -78,7 +106,7 @@ func (i *Iterator) Key() []byte { return i.inner.Key() }
 func (i *Iterator) Value() []byte { return i.value }
 
 // Close releases the iterator, and returns the error that ended the iteration, if any.
-func (i *Iterator) Close() error { return i.inner.Close() }
+func (i *Iterator) Close() error { return markCorruption(i.inner.Close()) }
 
 // Snapshot reads the engine as it was at one instant.
 type Snapshot struct {
@@ -87,7 +115,7 @@ type Snapshot struct {
 
 // NewSnapshot returns a snapshot of the committed batches.
 func (e *Engine) NewSnapshot() *Snapshot {
-	return &Snapshot{reader{engine: e, source: e.db.NewSnapshot()}}
+	return &Snapshot{reader{source: e.db.NewSnapshot()}}
 }
 
 // Close releases the snapshot.

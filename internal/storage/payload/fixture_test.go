@@ -184,7 +184,7 @@ func (f *fixture) measureSegments() (fileCount int, diskBytes int64) {
 }
 
 func (f *fixture) countRecords(kind recordKind) (recordCount int) {
-	require.NoError(f.t, scanRecords(f.engine, getPrefixBounds(encodeNumericKey(kind)), func(_, _ []byte) bool {
+	require.NoError(f.t, scanRecords(f.engine, engine.GetPrefixSpan(encodeNumericKey(kind)), func(_, _ []byte) bool {
 		recordCount++
 		return true
 	}))

@@ -50,16 +50,6 @@ func encodeHolderKey(id wire.PayloadID, holder []byte) []byte {
 	return bytes.Join([][]byte{encodeNumericKey(kindHolder), id[:], holder}, nil)
 }
 
-// getPrefixBounds returns the bounds of the keys that start with prefix.
-func getPrefixBounds(prefix []byte) engine.Span {
-	end := bytes.Clone(prefix)
-	for end[len(end)-1] == 0xff {
-		end = end[:len(end)-1]
-	}
-	end[len(end)-1]++
-	return engine.Span{Start: prefix, End: end}
-}
-
 // scanRecords calls visit for the records within bounds until it returns false.
 func scanRecords(reader engine.Reader, bounds engine.Span, visit func(key, value []byte) bool) error {
 	iterator, err := reader.NewIterator(bounds)
@@ -77,7 +67,7 @@ func scanRecords(reader engine.Reader, bounds engine.Span, visit func(key, value
 // scanHolders calls visit for the holders of id until it returns false.
 func scanHolders(reader engine.Reader, id wire.PayloadID, visit func(holder []byte) bool) error {
 	prefix := encodeHolderKey(id, nil)
-	return scanRecords(reader, getPrefixBounds(prefix), func(key, _ []byte) bool { return visit(key[len(prefix):]) })
+	return scanRecords(reader, engine.GetPrefixSpan(prefix), func(key, _ []byte) bool { return visit(key[len(prefix):]) })
 }
 
 func hasHolder(reader engine.Reader, id wire.PayloadID) (isHeld bool, err error) {
@@ -143,7 +133,7 @@ func deleteLocation(batch *engine.Batch, location *wire.PayloadLocation) error {
 // readExtents returns the recorded extents of a segment.
 func readExtents(reader engine.Reader, segmentID uint64) (extents []extent, err error) {
 	var decodeErr error
-	err = scanRecords(reader, getPrefixBounds(encodeNumericKey(kindExtent, segmentID)), func(key, value []byte) bool {
+	err = scanRecords(reader, engine.GetPrefixSpan(encodeNumericKey(kindExtent, segmentID)), func(key, value []byte) bool {
 		if decodeErr = checkRecordLength(key, value, 4); decodeErr != nil {
 			return false
 		}
@@ -157,7 +147,7 @@ func readExtents(reader engine.Reader, segmentID uint64) (extents []extent, err 
 func readSegmentCounters(reader engine.Reader) (map[uint64]int64, error) {
 	counters := make(map[uint64]int64)
 	var decodeErr error
-	err := scanRecords(reader, getPrefixBounds(encodeNumericKey(kindSegment)), func(key, value []byte) bool {
+	err := scanRecords(reader, engine.GetPrefixSpan(encodeNumericKey(kindSegment)), func(key, value []byte) bool {
 		counters[decodeLastNumber(key)], decodeErr = engine.DecodeCounter(value)
 		return decodeErr == nil
 	})
@@ -166,7 +156,7 @@ func readSegmentCounters(reader engine.Reader) (map[uint64]int64, error) {
 
 // readLastSequenceNumber returns that of the newest candidate, or zero.
 func readLastSequenceNumber(reader engine.Reader) (sequenceNumber uint64, err error) {
-	iterator, err := reader.NewIterator(getPrefixBounds(encodeNumericKey(kindCandidate)))
+	iterator, err := reader.NewIterator(engine.GetPrefixSpan(encodeNumericKey(kindCandidate)))
 	if err != nil {
 		return 0, err
 	}

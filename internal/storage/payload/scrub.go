@@ -36,11 +36,10 @@ type scrubResult struct {
 // must precede Store.Close.
 func (e *Exchange) RunScrub(ctx context.Context, interval time.Duration, resolvePeers PeerResolver) {
 	for delay := min(interval, firstScrubDelay); clock.Sleep(ctx, delay); delay = interval {
-		var result scrubResult
-		err := e.store.engine.VerifyTables(func(tableBytes int64) error { return paceScrub(ctx, tableBytes) })
-		if err == nil {
-			result, err = e.scrubPayloads(ctx, resolvePeers)
+		if err := e.store.engine.VerifyTables(func(tableBytes int64) error { return paceScrub(ctx, tableBytes) }); err != nil && ctx.Err() == nil {
+			e.store.config.Logger.Error("scrub of the tables failed", "error", err)
 		}
+		result, err := e.scrubPayloads(ctx, resolvePeers)
 		if err == nil {
 			e.store.config.Logger.Info("scrub completed", "payload_count", result.payloadCount,
 				"corrupt_count", result.corruptCount, "unrepaired_count", result.unrepairedCount)
@@ -61,7 +60,7 @@ func paceScrub(ctx context.Context, length int64) error {
 func (e *Exchange) scrubPayloads(ctx context.Context, resolvePeers PeerResolver) (result scrubResult, err error) {
 	var firstID wire.PayloadID
 	rand.Read(firstID[:])
-	all, firstKey := getPrefixBounds(encodeNumericKey(kindLocation)), encodeLocationKey(firstID)
+	all, firstKey := engine.GetPrefixSpan(encodeNumericKey(kindLocation)), encodeLocationKey(firstID)
 	for _, bounds := range []engine.Span{{Start: firstKey, End: all.End}, {Start: all.Start, End: firstKey}} {
 		for {
 			references, err := readReferences(e.store.engine, bounds, scrubBatchSize)

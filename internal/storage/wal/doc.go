@@ -17,6 +17,8 @@
 // A frame is written only after the previous one is synced, it names the end of
 // the previous one, and each start begins a new segment. An invalid frame is
 // therefore an interrupted write only if no valid frame follows it in its segment
-// and no later frame names it. Anything else is ErrCorrupt. Damage to the very
-// last frame cannot be distinguished from an interrupted write.
+// and no later frame names it. Anything else is ErrCorrupt.
+//
+// A frame's parity first corrects one short burst of errors (parity.go). Greater damage
+// to the very last frame cannot be distinguished from an interrupted write.
 package wal

@@ -7,11 +7,11 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// A frame is a header, records, and zeros up to a multiple of blockBytes, so a write
+// A frame is a header, records, zeros and parity. It fills whole blocks, so a write
 // never touches a block that is already durable. A record is its length and its bytes.
 const (
 	// The header is a checksum of the rest of the frame, the frame's length
-	// without the zeros, its position, and the end of the previous frame.
+	// up to the zeros, its position, and the end of the previous frame.
 	lengthOffset      = 4
 	positionOffset    = 8
 	previousEndOffset = 16
@@ -52,9 +52,9 @@ type frame struct {
 	memory *buffer.Buffer
 }
 
-// reserve lets content grow by byteCount, and then to a whole block, within aligned memory.
+// reserve lets content grow by byteCount, and then to its stored size, within aligned memory.
 func (f *frame) reserve(byteCount int) {
-	if length := len(f.content) + byteCount; length > cap(f.content) {
+	if length := getStoredBytes(len(f.content) + byteCount); length > cap(f.content) {
 		previous := f.memory
 		f.memory = buffer.Allocate(max(length, initialFrameBytes))
 		f.content = append(f.memory.Bytes()[:0], f.content...)
@@ -72,7 +72,10 @@ func (f *frame) encode(salt uint32) []byte {
 	binary.LittleEndian.PutUint64(f.content[positionOffset:], uint64(f.position))
 	binary.LittleEndian.PutUint64(f.content[previousEndOffset:], uint64(f.previousEnd))
 	binary.LittleEndian.PutUint32(f.content, wire.UpdateChecksum(salt, f.content[lengthOffset:]))
-	return append(f.content, make([]byte, alignToBlock(len(f.content))-len(f.content))...)
+	blocks := f.content[:getStoredBytes(len(f.content))]
+	clear(blocks[len(f.content):])
+	xorUnits(blocks[len(blocks)-len(blocks)/unitCount:], f.content)
+	return blocks
 }
 
 // decodeFrame returns the frame at the start of content, or nil unless it is valid for position and salt.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -26,6 +27,7 @@ type Config struct {
 	SegmentBytes int
 	// MaxSpareCount is the number of released segments that are kept for reuse.
 	MaxSpareCount int
+	Logger        *slog.Logger
 	// OnSegmentFull is called when the records continue in the next segment. It must not block.
 	OnSegmentFull func()
 	// OnSync, if not nil, receives each new durable end before any SyncTo reports it.
@@ -109,7 +111,7 @@ func (l *Log) isSegmentFull(end Position) bool {
 // sealFrame requires mutex.
 func (l *Log) sealFrame() {
 	l.sealed = append(l.sealed, l.open)
-	next := l.open.position + Position(alignToBlock(len(l.open.content)))
+	next := l.open.position + Position(getStoredBytes(len(l.open.content)))
 	if l.isSegmentFull(next) {
 		next = GetSegmentStart(next.GetSegmentNumber() + 1)
 		l.config.OnSegmentFull()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -28,7 +29,7 @@ type testRecord struct {
 }
 
 func recoverLog(fileSystem vfs.FS, start Position) (log *Log, records []testRecord, err error) {
-	log, err = Open(Config{FS: fileSystem, Directory: "/", SegmentBytes: testSegmentBytes, MaxSpareCount: testSpareCount, OnSegmentFull: func() {}})
+	log, err = Open(Config{FS: fileSystem, Directory: "/", SegmentBytes: testSegmentBytes, MaxSpareCount: testSpareCount, Logger: slog.New(slog.DiscardHandler), OnSegmentFull: func() {}})
 	if err == nil {
 		err = log.Recover(start, func(position Position, content []byte) error {
 			records = append(records, testRecord{position, bytes.Clone(content)})
@@ -127,7 +128,7 @@ func TestDamageBeforeTheLastFrameIsCorruption(t *testing.T) {
 	for index := range 20 {
 		disk, records, getPath := writeTestLog(t)
 		position := records[index].position
-		xorFile(t, disk, getPath(position), position.getOffset()-int64(index), []byte{1})
+		xorFile(t, disk, getPath(position), position.getOffset()-int64(index), bytes.Repeat([]byte{1}, 512))
 		log, recovered, err := recoverLog(disk, 0)
 		if index < len(records)-1 {
 			require.ErrorIs(t, err, ErrCorrupt, "record %d", index)
@@ -137,6 +138,34 @@ func TestDamageBeforeTheLastFrameIsCorruption(t *testing.T) {
 		}
 		require.NoError(t, log.Close())
 	}
+}
+
+func TestShortBurstIsCorrected(t *testing.T) {
+	for offset := int64(0); offset < 8192; offset += 1 + offset/16 {
+		disk, records, getPath := writeTestLog(t)
+		for _, index := range []int{0, 3, 9} {
+			position := records[index].position - frameHeaderBytes - recordHeaderBytes
+			xorFile(t, disk, getPath(position), position.getOffset()+offset, bytes.Repeat([]byte{0x81}, 1+7*index))
+		}
+		last := records[len(records)-1]
+		xorFile(t, disk, getPath(last.position), last.position.getOffset()+offset/2, []byte{1})
+		log, recovered, err := recoverLog(disk, 0)
+		require.NoError(t, err, "offset %d", offset)
+		require.Equal(t, records, recovered, "offset %d", offset)
+		content := make([]byte, len(last.content))
+		require.NoError(t, log.ReadAt(content, last.position))
+		require.Equal(t, last.content, content)
+		require.NoError(t, log.Close())
+	}
+}
+
+func TestDamageBeforeTheStartIsIgnored(t *testing.T) {
+	disk, records, getPath := writeTestLog(t)
+	xorFile(t, disk, getPath(records[2].position), records[2].position.getOffset(), bytes.Repeat([]byte{1}, 512))
+	log, recovered, err := recoverLog(disk, records[2].position+5000)
+	require.NoError(t, err)
+	require.Equal(t, records[3:], recovered)
+	require.NoError(t, log.Close())
 }
 
 func TestMissingSegmentIsCorruption(t *testing.T) {

@@ -21,8 +21,8 @@ func newCorruptionError(position Position, problem string) error {
 func (l *Log) Recover(start Position, visit func(position Position, record []byte) error) error {
 	var end Position
 	visitFrame := func(decoded *frame) error {
-		isFirst := end == 0 && start != 0 && decoded.position == GetSegmentStart(start.GetSegmentNumber())
-		if decoded.previousEnd != end && !isFirst {
+		// A gap before start holds no record that is replayed.
+		if decoded.previousEnd != end && max(decoded.previousEnd, end) > start {
 			return newCorruptionError(decoded.position, "follows a missing frame")
 		}
 		end = decoded.getEnd()
@@ -39,11 +39,7 @@ func (l *Log) Recover(start Position, visit func(position Position, record []byt
 		if listed.number < start.GetSegmentNumber() {
 			continue
 		}
-		content, err := readDurably(l.config.FS, l.segments.getPath(listed))
-		if err == nil {
-			err = scanSegment(listed, content, visitFrame)
-		}
-		if err != nil {
+		if err := l.scanSegment(listed, visitFrame); err != nil {
 			return err
 		}
 	}
@@ -57,26 +53,50 @@ func (l *Log) Recover(start Position, visit func(position Position, record []byt
 	return nil
 }
 
-// readDurably syncs the file, because a killed process may have left its last frame in the page cache.
-func readDurably(fileSystem vfs.FS, path string) ([]byte, error) {
-	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+// Repair corrects the frames of all segments from their parity, as Recover does only from its start on. It precedes Recover.
+func (l *Log) Repair() (err error) {
+	for _, listed := range l.segments.live {
+		err = errors.Join(err, l.scanSegment(listed, func(*frame) error { return nil }))
+	}
+	return err
+}
+
+// readDurably syncs file, because a killed process may have left its last frame in the page cache.
+func readDurably(file vfs.File) ([]byte, error) {
+	info, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	info, err := file.Stat()
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
 	content := make([]byte, info.Size())
 	_, err = io.ReadFull(file, content)
-	return content, errors.Join(err, file.SyncData(), file.Close())
+	return content, errors.Join(err, file.SyncData())
 }
 
-// scanSegment visits the valid frames in content, wherever they are. A gap
-// before one of them shows in its previousEnd.
-func scanSegment(source segment, content []byte, visit func(*frame) error) error {
-	for offset := 0; offset < len(content); {
-		decoded := decodeFrame(content[offset:], GetSegmentStart(source.number)+Position(offset), source.salt)
+// scanSegment visits the valid frames of source, wherever they are. A gap before one of
+// them shows in its previousEnd. It rewrites each frame that it can correct.
+func (l *Log) scanSegment(source segment, visit func(*frame) error) (err error) {
+	file, err := l.config.FS.OpenReadWrite(l.segments.getPath(source), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	content, err := readDurably(file)
+	if err != nil {
+		return err
+	}
+	for offset, expectedOffset := 0, 0; offset < len(content); {
+		position := GetSegmentStart(source.number) + Position(offset)
+		decoded := decodeFrame(content[offset:], position, source.salt)
+		if decoded == nil && offset == expectedOffset {
+			if blocks := correctFrame(content[offset:], position, source.salt); blocks != nil {
+				_, err := file.WriteAt(blocks, int64(offset))
+				if err = errors.Join(err, file.SyncData()); err != nil {
+					return err
+				}
+				l.config.Logger.Warn("restored a log frame from its parity", "path", l.segments.getPath(source), "offset", offset)
+				decoded = decodeFrame(blocks, position, source.salt)
+			}
+		}
 		if decoded == nil {
 			offset += blockBytes
 			continue
@@ -84,7 +104,8 @@ func scanSegment(source segment, content []byte, visit func(*frame) error) error
 		if err := visit(decoded); err != nil {
 			return err
 		}
-		offset += alignToBlock(len(decoded.content))
+		// A frame of disk format 1 has no parity, so the next one may start earlier.
+		offset, expectedOffset = offset+alignToBlock(len(decoded.content)), offset+getStoredBytes(len(decoded.content))
 	}
 	return nil
 }

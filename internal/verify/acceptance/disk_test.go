@@ -136,8 +136,8 @@ func (c *cluster) waitForLogMessage(nodeIndex int, message string) {
 	})
 }
 
-// corruptFiles overwrites 8 bytes in every 32 KiB of the files of a node's store that match pattern.
-func (c *cluster) corruptFiles(nodeIndex int, pattern string) {
+// corruptFiles overwrites byteCount bytes in every 32 KiB of the files of a node's store that match pattern.
+func (c *cluster) corruptFiles(nodeIndex int, pattern string, byteCount int) {
 	c.t.Helper()
 	paths, err := filepath.Glob(c.getPath("node", strconv.Itoa(nodeIndex), "store", pattern))
 	require.NoError(c.t, err)
@@ -148,7 +148,7 @@ func (c *cluster) corruptFiles(nodeIndex int, pattern string) {
 		info, err := file.Stat()
 		require.NoError(c.t, err)
 		for offset := int64(100); offset < min(info.Size(), 32*mebibyte); offset += 32 << 10 {
-			_, err = file.WriteAt(generateBytes(8), offset)
+			_, err = file.WriteAt(generateBytes(byteCount), offset)
 			require.NoError(c.t, err)
 		}
 		require.NoError(c.t, file.Close())
@@ -167,7 +167,7 @@ func TestScrubRepairsPayloadsOfRunningNode(t *testing.T) {
 	}
 	for nodeIndex := range 3 {
 		c.control("pause-node", strconv.Itoa(nodeIndex))
-		c.corruptFiles(nodeIndex, "payload/*")
+		c.corruptFiles(nodeIndex, "payload/*", 8)
 		c.control("resume-node", strconv.Itoa(nodeIndex))
 		waitUntil(t, "the payload is repaired", func() bool {
 			nodeLog := string(readFile(t, c.getPath("log", fmt.Sprintf("node-%d.log", nodeIndex))))
@@ -179,7 +179,7 @@ func TestScrubRepairsPayloadsOfRunningNode(t *testing.T) {
 }
 
 func TestNodeWithCorruptEngineRejoins(t *testing.T) {
-	for name, pattern := range map[string]string{"tables": "engine/*.sst", "logs": "engine/*.wal", "manifest": "engine/MANIFEST-*"} {
+	for name, pattern := range map[string]string{"tables and parity": "engine/*.sst*", "logs": "engine/*.wal", "manifest": "engine/MANIFEST-*"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t)
@@ -190,7 +190,7 @@ func TestNodeWithCorruptEngineRejoins(t *testing.T) {
 			content := generateBytes(5 * mebibyte)
 			writeFile(t, c.getMountPath(0, "file"), content)
 			c.control("kill-node", "0")
-			c.corruptFiles(0, pattern)
+			c.corruptFiles(0, pattern, 512)
 			c.control("start-node", "0")
 
 			assertContent(t, content, c.getMountPath(1, "file"))

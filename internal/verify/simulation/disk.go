@@ -2,9 +2,13 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/storage/vfs"
+	"github.com/nereidfs/nereid/internal/storage/vfs/errorfs"
 )
 
 // slowFS makes each sync take virtual time, during which a crash loses the writes that it covers.
@@ -56,6 +60,21 @@ func (f slowFile) Sync() error {
 func (f slowFile) SyncData() error {
 	f.waitForDisk()
 	return f.File.SyncData()
+}
+
+// injectReadErrors implements faultState.unreadableIndexes.
+func (s *simulation) injectReadErrors(disk vfs.FS, nodeIndex int) vfs.FS {
+	return errorfs.Wrap(disk, func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpFileReadAt || !strings.Contains(operation.Path, ".sst") || !slices.Contains(s.faults.damagedIndexes, nodeIndex) {
+			return nil
+		}
+		// Pebble repeats a failed read without a delay until it is closed, which would stop virtual time.
+		time.Sleep(time.Millisecond)
+		if slices.Contains(s.faults.unreadableIndexes, nodeIndex) {
+			return syscall.EIO
+		}
+		return nil
+	})
 }
 
 type diskStall struct {

@@ -33,7 +33,8 @@ var injectors = [][]faultKind{
 		{"duplicate-messages", (*simulation).duplicateMessages}, {"mixed-message-faults", (*simulation).mixMessageFaults}},
 	{{"crash-one", (*simulation).crashOneNode}, {"crash-several", (*simulation).crashSeveralNodes}, {"crash-all", (*simulation).crashAllNodes},
 		{"restart-last-follower", (*simulation).restartLastFollower}, restartFault,
-		{"wipe-disk", (*simulation).wipeDisk}, {"restore-disk", (*simulation).restoreDisk}, {"corrupt-payload", (*simulation).corruptPayloads}},
+		{"wipe-disk", (*simulation).wipeDisk}, {"restore-disk", (*simulation).restoreDisk}, {"corrupt-payload", (*simulation).corruptPayloads},
+		{"flip-engine-bits", (*simulation).flipEngineBits}, {"lose-tables", (*simulation).loseTables}, {"fail-table-reads", (*simulation).failTableReads}},
 	{{"stall-disk", (*simulation).stallDisk}, {"stall-goroutines", (*simulation).stallGoroutines}, {"stall-leader", (*simulation).stallLeader},
 		{"pause-node", (*simulation).pauseNode}, {"pause-client", (*simulation).pauseClient}},
 	{{"clock-jump", (*simulation).stepClock}},
@@ -56,8 +57,14 @@ type faultState struct {
 	fullUsages map[int]*vfs.DiskUsage
 	// lastDeliveryTime is when every late or duplicated message has been sent.
 	lastDeliveryTime time.Time
-	// victimIndex is the only node whose disk is damaged, because a range survives the loss of one replica.
+	// victimIndex is the only node that loses its disk or its payloads, because a range survives the loss of one replica.
 	victimIndex int
+	// damagedIndexes holds the nodes whose engines a fault has damaged or made unreadable.
+	damagedIndexes []int
+	// flippedFiles names the engine files that have had a bit flipped.
+	flippedFiles []string
+	// unreadableIndexes holds the nodes that get EIO when they read a table.
+	unreadableIndexes []int
 	// lostNodeID is the ID that the victim had when it last lost writes.
 	lostNodeID uint64
 	// restartRequested holds, by node index, the channel of the last restart command.

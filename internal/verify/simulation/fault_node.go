@@ -75,7 +75,7 @@ func (s *simulation) mayLoseDisk() bool {
 			return false
 		}
 		for _, replica := range nodeStore.GetHost().ListReplicas() {
-			if replica.GetDescriptor().FindReplica(s.faults.lostNodeID) != nil {
+			if replica.GetDescriptor().FindReplica(s.faults.lostNodeID) != nil || replica.LacksRows() {
 				return false
 			}
 		}

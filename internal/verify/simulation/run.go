@@ -96,15 +96,18 @@ func newLogger(output io.Writer) *slog.Logger {
 	}))
 }
 
-// corruptionDetector reads the log. No fault damages an engine, and a node that
-// found damage after a crash would hide that by rebuilding itself from its peers.
+// corruptionDetector reads the log. A node that found damage after a mere crash would hide that by
+// repairing itself. Damage that a fault has caused must be repaired without the loss of the store.
 type corruptionDetector struct {
 	output     io.Writer
 	simulation *simulation
 }
 
 func (d corruptionDetector) Write(line []byte) (int, error) {
-	if bytes.Contains(line, []byte(engine.ErrCorrupt.Error())) {
+	isExpected := func(index int) bool {
+		return bytes.Contains(line, fmt.Appendf(nil, " process=node%d ", index)) && !bytes.Contains(line, []byte("as a new node"))
+	}
+	if bytes.Contains(line, []byte(engine.ErrCorrupt.Error())) && !slices.ContainsFunc(d.simulation.faults.damagedIndexes, isExpected) {
 		d.simulation.reportViolation("recovery", "%s", bytes.TrimSpace(line))
 	}
 	return d.output.Write(line)
@@ -162,7 +165,7 @@ func (s *simulation) startCluster(seed uint64) {
 			config.SplitBytes, config.RepairDelay = s.scenario.SplitBytes, s.scenario.RepairDelay
 			config.OnRestartRequest = func() { s.requestRestart(index) }
 			config.FS = slowFS{
-				FS: config.FS, waitForDisk: func() { s.waitForDisk(index) },
+				FS: s.injectReadErrors(config.FS, index), waitForDisk: func() { s.waitForDisk(index) },
 				getFullUsage: func() *vfs.DiskUsage { return s.faults.fullUsages[index] },
 			}
 		},

@@ -2,6 +2,8 @@ package testcluster
 
 import (
 	"cmp"
+	"errors"
+	"net"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -129,10 +131,15 @@ func (c *Cluster) startNode(index int, joinAddresses []string) {
 // StopNode shuts a running node down cleanly. The test fails if the node had stopped by itself.
 func (c *Cluster) StopNode(index int) {
 	c.t.Helper()
+	assert.NoError(c.t, c.closeNode(index), "stop %s", c.GetNodeName(index))
+}
+
+func (c *Cluster) closeNode(index int) error {
+	c.t.Helper()
 	running := c.GetNode(index)
 	require.NotNil(c.t, running, "%s is not running", c.GetNodeName(index))
 	c.updateMachine(index, func(m *machine) { m.node, m.endpoint = nil, nil })
-	assert.NoError(c.t, running.Close(), "stop %s", c.GetNodeName(index))
+	return running.Close()
 }
 
 // CrashNode cuts the power of the given running nodes at one instant. Each disk
@@ -149,6 +156,9 @@ func (c *Cluster) CrashNode(indexes ...int) {
 		c.updateMachine(index, func(m *machine) { m.disk = m.disk.cloneAfterCrash(c.random) })
 	}
 	for _, index := range indexes {
-		c.StopNode(index)
+		// A node that is repairing its store may try to listen after the crash.
+		if err := c.closeNode(index); !errors.Is(err, net.ErrClosed) {
+			assert.NoError(c.t, err, "crash %s", c.GetNodeName(index))
+		}
 	}
 }

@@ -1,0 +1,151 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+)
+
+const (
+	// repairTimeout is how long read errors may last before the node gives its store up.
+	repairTimeout = 15 * time.Second
+	// Each failure within stableDuration of the previous one doubles the delay of the next repair.
+	minRepairDelay = 250 * time.Millisecond
+	maxRepairDelay = 16 * time.Second
+	stableDuration = time.Minute
+	// maxSeedCount is the number of peers that a stopped node asks for the routes.
+	maxSeedCount = 8
+)
+
+// isStoreFailure reports whether failure is cured by a repair, or else by a new store and a new node ID.
+func isStoreFailure(failure error) bool {
+	return errors.Is(failure, replication.ErrStaleDisk) || errors.Is(failure, engine.ErrCorrupt)
+}
+
+// storeRepairer starts the next instance after a store failure. The node is
+// stopped meanwhile, so it neither leads nor answers from a disk that fails.
+type storeRepairer struct {
+	config Config
+	// delay precedes the next attempt. startTime is that of the last instance.
+	delay     time.Duration
+	startTime time.Time
+}
+
+// restartInstance repeats its attempts until an instance runs or ctx ends.
+func (r *storeRepairer) restartInstance(ctx context.Context, failure error) (*instance, error) {
+	if time.Since(r.startTime) > stableDuration {
+		r.delay = 0
+	}
+	defer func() { r.startTime = time.Now() }()
+	for deadline := time.Now().Add(repairTimeout); clock.Sleep(ctx, r.delay); {
+		// The attempt comes last, so that a disk which has recovered meanwhile is kept.
+		var isReplaceable bool
+		if time.Now().After(deadline) {
+			err := confirmMajorities(ctx, r.config)
+			if isReplaceable = err == nil; !isReplaceable {
+				r.config.Logger.Error("keeping the corrupt store, because a range may have no majority without it", "error", err.Error())
+			}
+		}
+		var next *instance
+		if next, failure = r.attemptRestart(failure); !isStoreFailure(failure) {
+			return next, failure
+		}
+		r.config.Logger.Error("the store cannot be repaired", "error", failure.Error())
+		if isReplaceable {
+			return replaceStore(r.config, failure)
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// attemptRestart returns an error that includes failure, unless that has been repaired.
+func (r *storeRepairer) attemptRestart(failure error) (*instance, error) {
+	if !errors.Is(failure, replication.ErrStaleDisk) {
+		r.config.Logger.Warn("repairing the store", "cause", failure.Error())
+		cause := failure
+		if r.delay > 4*minRepairDelay {
+			cause = nil // Reading every table is slow, but spares a restart for each damaged one.
+		}
+		r.delay = min(max(2*r.delay, minRepairDelay), maxRepairDelay)
+		if err := engine.Repair(buildEngineConfig(r.config), cause); err != nil {
+			return nil, repairError{err, failure}
+		}
+		var next *instance
+		if next, failure = startInstance(r.config); !errors.Is(failure, replication.ErrStaleDisk) {
+			return next, failure
+		}
+	}
+	return replaceStore(r.config, failure)
+}
+
+// repairError has the text of the last failed repair, and wraps the failure that is still to be repaired.
+type repairError struct {
+	error
+	failure error
+}
+
+func (e repairError) Unwrap() error { return e.failure }
+
+// newStoppedInstance stands for a node whose store has not opened.
+func newStoppedInstance(config Config, failure error) *instance {
+	i := &instance{config: config, self: &wire.NodeRecord{Address: cmp.Or(config.AdvertiseAddress, config.ListenAddress)}}
+	if saved, err := readMembershipFile(config, getStoreDirectory(config)); err == nil {
+		i.self.NodeId = saved.Node.GetNodeId()
+	}
+	i.lifetime, i.fail = context.WithCancelCause(context.Background())
+	i.fail(failure)
+	return i
+}
+
+// confirmMajorities reads from each range that has a replica on this node, which has been stopped
+// for longer than any lease. Of two nodes whose stores fail together, neither can count on the other.
+func confirmMajorities(ctx context.Context, config Config) error {
+	saved, err := readMembershipFile(config, getStoreDirectory(config))
+	if err != nil {
+		return err
+	}
+	addresses := slices.Clone(config.JoinAddresses)
+	for _, peer := range slices.Concat(saved.Membership.GetPeers(), saved.Membership.GetManifest().GetNodes()) {
+		addresses = append(addresses, peer.Address)
+	}
+	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
+	caller := &instance{config: config, fail: func(error) {}}
+	if err := caller.openClient(); err != nil {
+		return err
+	}
+	defer caller.client.Close()
+	view, err := fetchBestView(ctx, caller.client, addresses[:min(len(addresses), maxSeedCount)], &wire.ClusterStatusRequest{})
+	if err != nil {
+		return err
+	}
+	if view.ClusterId != saved.Membership.GetManifest().GetClusterId() {
+		return fmt.Errorf("%w: %v", ErrForeignCluster, ID(view.ClusterId))
+	}
+	if count := countGaps(view.Routes); count > 0 {
+		return fmt.Errorf("the peers know no range for %d intervals of groups", count)
+	}
+	var reads []*wire.Read
+	for _, route := range view.Routes {
+		if route.Range.FindReplica(saved.Node.GetNodeId()) != nil {
+			reads = append(reads, kvclient.ReadKey(route.Range.FirstGroup, schema.StatKey()))
+		}
+	}
+	_, liveAddresses := listLiveNodes(view)
+	router := kvclient.New(kvclient.Config{RPC: caller.client, SeedAddresses: liveAddresses})
+	defer router.Close()
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err = router.Read(ctx, reads...)
+	return err
+}

@@ -1,0 +1,99 @@
+package replication
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+)
+
+// LacksRows reports whether the disk has lost rows of the replica, and no snapshot has replaced them yet.
+func (r *Replica) LacksRows() bool {
+	return r.lacksRows.Load()
+}
+
+// markLostRows turns each engine.LostSpan into a recordLacksRows of the replicas that it overlaps.
+func markLostRows(config Config, records map[uint64]*storedReplica) error {
+	lostSpans, err := config.Engine.ListLostSpans()
+	if err != nil || len(lostSpans) == 0 {
+		return err
+	}
+	var replicas []*storedReplica
+	for _, stored := range records {
+		if stored.descriptor != nil {
+			replicas = append(replicas, stored)
+		}
+	}
+	slices.SortFunc(replicas, func(a, b *storedReplica) int { return cmp.Compare(a.descriptor.FirstGroup, b.descriptor.FirstGroup) })
+	for _, lost := range lostSpans {
+		// The snapshot releases the payloads of the rows that it replaces, so these rows must exist.
+		if err := config.Payloads.RestoreReferenceRows(lost.Span); err != nil {
+			return err
+		}
+		err := config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
+			return errors.Join(markLostSpan(batch, lost.Span, replicas), batch.Delete(lost.RecordKey))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// markLostSpan takes replicas in group order. It deletes the rows between
+// them, because the lost table may have held the deletion of a removed replica.
+func markLostSpan(batch *engine.Batch, lost engine.Span, replicas []*storedReplica) (err error) {
+	var gapStart []byte
+	deleteGap := func(gapEnd []byte) {
+		if gap, overlaps := lost.Intersect(engine.Span{Start: gapStart, End: gapEnd}); overlaps {
+			err = errors.Join(err, batch.DeleteRange(gap.Start, gap.End))
+		}
+	}
+	for _, table := range engine.GroupTables {
+		for _, stored := range replicas {
+			start, end := engine.GetGroupSpan(table, stored.descriptor.FirstGroup, stored.descriptor.LastGroup)
+			if _, overlaps := lost.Intersect(engine.Span{Start: start, End: end}); overlaps {
+				stored.lacksRows = true
+				err = errors.Join(err, writeLacksRows(batch, stored.descriptor.RangeId, true))
+			}
+			deleteGap(start)
+			gapStart = end
+		}
+	}
+	deleteGap(lost.End)
+	return err
+}
+
+func writeLacksRows(batch *engine.Batch, rangeID uint64, lacksRows bool) error {
+	if lacksRows {
+		return batch.Set(encodeRecordKey(recordLacksRows, rangeID), nil)
+	}
+	return batch.Delete(encodeRecordKey(recordLacksRows, rangeID))
+}
+
+// observeMemberRows records whether the sender of a response to the leader lacks rows, and sends them.
+func (r *Replica) observeMemberRows(response *wire.RaftMessage) {
+	if r.leader.getMember(response.FromReplicaId).lacksRows = response.LacksRows; response.LacksRows {
+		r.host.snapshotSender.startSnapshot(r, response.FromReplicaId)
+	}
+}
+
+// restoreRows installs a staged snapshot that Raft has ignored, because the log already reaches it.
+// The log stays, since the replica has acknowledged it, and the commands after the snapshot are applied.
+// If the snapshot is unsuitable, the next response asks the leader for another.
+func (s *snapshotReceiver) restoreRows(r *Replica, offer *wire.RaftSnapshotOffer) error {
+	message, appliedIndex := offer.Message, r.appliedIndex
+	if !r.LacksRows() || r.isShutDown || message.Range.Generation != r.GetDescriptor().Generation ||
+		message.Index < r.log.GetTruncatedIndex() || message.Index > appliedIndex {
+		return nil
+	}
+	if err := s.installRows(r, offer, func(*engine.Batch) error { return nil }); err != nil {
+		return err
+	}
+	if err := r.applyStoredCommands(appliedIndex); err != nil {
+		return err
+	}
+	return r.skipToIndex(appliedIndex)
+}

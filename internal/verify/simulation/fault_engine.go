@@ -1,0 +1,114 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// The faults of this file share the injector of fault_node.go.
+
+// flipEngineBits may hit every node. It hits each file at most once, which its parity or its mirror covers.
+func (s *simulation) flipEngineBits() {
+	indexes := drawSubset(0.7, rand.Perm(s.cluster.CountNodes())...)
+	s.cluster.CrashNode(indexes...)
+	for _, index := range indexes {
+		for _, pattern := range []string{"engine/*.sst", "engine/*.wal", "engine/MANIFEST-??????"} {
+			for _, path := range s.cluster.ListStoreFiles(index, pattern) {
+				name := fmt.Sprintf("%s of node%d", path, index)
+				if slices.Contains(s.faults.flippedFiles, name) || drawBool(0.6) {
+					continue
+				}
+				s.faults.flippedFiles = append(s.faults.flippedFiles, name)
+				s.recordEvent("fault: flip a bit in %s", name)
+				s.damageFile(index, path, flipBit)
+			}
+		}
+		s.restartNode(index)
+	}
+}
+
+func (s *simulation) damageFile(index int, path string, edit func([]byte) []byte) {
+	s.faults.damagedIndexes = append(s.faults.damagedIndexes, index)
+	s.cluster.EditFile(index, path, edit)
+}
+
+func flipBit(content []byte) []byte {
+	if length := len(bytes.TrimRight(content, "\x00")); length > 0 {
+		content[rand.IntN(length)] ^= 1 << rand.IntN(8)
+	}
+	return content
+}
+
+// loseTables removes or truncates tables of one or two nodes, if every row has a copy on another.
+func (s *simulation) loseTables() {
+	if !s.mayLoseDisk() {
+		return
+	}
+	order := rand.Perm(s.cluster.CountNodes())
+	indexes := order[:min(1+rand.IntN(2), len(order))]
+	var hosts []*replication.Host
+	for _, index := range indexes {
+		hosts = append(hosts, s.cluster.GetStore(index).GetHost())
+	}
+	s.recordEvent("fault: crash the nodes %v", indexes)
+	s.cluster.CrashNode(indexes...)
+	hasLastCopy := slices.ContainsFunc(hosts, func(host *replication.Host) bool {
+		return slices.ContainsFunc(host.ListReplicas(), func(replica *replication.Replica) bool {
+			return !slices.ContainsFunc(order[len(indexes):], func(index int) bool { return s.canSupplyRows(index, replica.GetStatus()) })
+		})
+	})
+	for _, index := range indexes {
+		for _, path := range s.cluster.ListStoreFiles(index, "engine/*.sst") {
+			if !hasLastCopy && drawBool(0.7) {
+				s.recordEvent("fault: lose %s of node%d", path, index)
+				s.damageFile(index, path, func(content []byte) []byte { return drawElement(nil, content[:len(content)/3]) })
+			}
+		}
+		s.restartNode(index)
+	}
+}
+
+// canSupplyRows reports whether the node at index has a complete voter that can catch up from the log of a crashed replica.
+func (s *simulation) canSupplyRows(index int, crashed replication.Status) bool {
+	descriptor := crashed.Route.Range
+	// A change of the members that is under way could remove the voter.
+	isChanging := len(descriptor.Replicas)%2 == 0 ||
+		slices.ContainsFunc(descriptor.Replicas, func(member *wire.ReplicaDescriptor) bool { return member.Role != wire.ReplicaDescriptor_VOTER })
+	nodeStore := s.cluster.GetStore(index)
+	if isChanging || nodeStore == nil {
+		return false
+	}
+	replica := nodeStore.GetHost().FindReplica(descriptor.FirstGroup)
+	if replica == nil || replica.LacksRows() || replica.GetDescriptor().RangeId != descriptor.RangeId ||
+		replica.GetDescriptor().Generation != descriptor.Generation || replica.GetStatus().AppliedIndex+1 < crashed.FirstIndex {
+		return false
+	}
+	require.NoError(s.t, s.cluster.GetNode(index).GetEngine().Sync())
+	return true
+}
+
+// failTableReads may hit every node. It ends before any would give up its store.
+func (s *simulation) failTableReads() {
+	s.faults.unreadableIndexes = drawSubset(0.5, rand.Perm(s.cluster.CountNodes())...)
+	s.faults.damagedIndexes = append(s.faults.damagedIndexes, s.faults.unreadableIndexes...)
+	s.recordEvent("fault: the tables of the nodes %v are unreadable", s.faults.unreadableIndexes)
+	clock.Sleep(s.faultPhase, drawDuration(maxOutageDuration))
+	indexes := s.faults.unreadableIndexes
+	s.faults.unreadableIndexes = nil
+	for _, index := range indexes {
+		s.retryUntilSuccess("liveness", livenessTimeout, func() error {
+			if s.cluster.GetNode(index).GetFailure() != nil {
+				return fmt.Errorf("node%d has not restarted after its read errors", index)
+			}
+			return nil
+		})
+	}
+}
