@@ -80,6 +80,23 @@ type View struct {
 // after the first ReadAt; see content.View.GetHeader.
 func (v *View) GetSize() int64 { return v.GetHeader().GetField(wire.ExtentFieldLength) }
 
+// GetContentVersion returns the version of the snapshot.
+func (v *View) GetContentVersion() ContentVersion {
+	return ContentVersion{Timestamp: v.GetHeader().GetTimestamp(), Length: v.GetSize()}
+}
+
+// OpenViewWithoutReadahead is OpenView of a regular file for a snapshot that is seldom read. It leaves the file's readahead as it is.
+func (file *File) OpenViewWithoutReadahead(ctx context.Context, offset, length int64) (*View, error) {
+	if err := file.checkReadable(); err != nil {
+		return nil, err
+	}
+	view, err := file.fileSystem.content.NewReader(file.GetInode()).OpenView(ctx, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	return &View{view}, nil
+}
+
 // OpenView returns a snapshot of [offset, offset+length). The caller must Close it.
 func (file *File) OpenView(ctx context.Context, offset, length int64) (*View, error) {
 	if err := file.checkReadable(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -38,6 +39,15 @@ func (f *FileSystem) RepeatLookup(ctx context.Context, credentials Credentials, 
 		f.prefetcher.recordLookup(parent, name, isHit)
 	}
 	return attributes, nil
+}
+
+// ReadEntry returns the entry of name in parent, with Inode 0 if there is none. It reads nothing of that inode, and checks no permission.
+func (f *FileSystem) ReadEntry(ctx context.Context, parent uint64, name string) (Entry, error) {
+	_, results, err := f.readWithAccess(ctx, parent, kvclient.ReadKey(parent, schema.EntryKey(name)))
+	if err != nil {
+		return Entry{}, err
+	}
+	return decodeEntry(name, results[0].Value), nil
 }
 
 // lookUpLeased returns the result of a lookup that succeeds under read leases, or

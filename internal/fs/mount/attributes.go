@@ -22,7 +22,7 @@ const (
 
 func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		attributes, err := s.readAttributes(ctx, input.Pid, target, input.Flags())
+		attributes, err := s.readAttributes(ctx, input.Pid, target, input.Flags(), input.Fh())
 		if err != nil {
 			return err
 		}
@@ -33,7 +33,7 @@ func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.Att
 
 func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		attributes, err := s.readAttributes(ctx, input.Pid, target, input.GetattrFlags)
+		attributes, err := s.readAttributes(ctx, input.Pid, target, input.GetattrFlags, input.Fh)
 		if err != nil {
 			return err
 		}

@@ -79,8 +79,10 @@ func TestTimesAreExactOnEveryMount(t *testing.T) {
 
 		var extendedStatus unix.Statx_t
 		require.NoError(t, unix.Statx(unix.AT_FDCWD, secondPath, 0, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &extendedStatus))
-		require.NotZero(t, extendedStatus.Mask&unix.STATX_BTIME)
-		require.InDelta(t, createdStatus.Ctim.Sec, extendedStatus.Btime.Sec, 60)
+		if hasWritableMappings() { // Linux 6.6 also added birth times to FUSE.
+			require.NotZero(t, extendedStatus.Mask&unix.STATX_BTIME)
+			require.InDelta(t, createdStatus.Ctim.Sec, extendedStatus.Btime.Sec, 60)
+		}
 		require.Equal(t, unix.StatxTimestamp{Sec: -1000, Nsec: 1}, extendedStatus.Atime)
 		require.Equal(t, status.Ino, extendedStatus.Ino)
 	})

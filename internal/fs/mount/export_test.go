@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"log/slog"
 	"testing"
 
@@ -15,10 +16,19 @@ func StartIntercepted(t *testing.T, fileSystem *fs.FileSystem, intercept func(fu
 	logger, mountPoint := slog.New(slog.NewTextHandler(t.Output(), nil)), t.TempDir()
 	connection, err := openConnection(mountPoint, filesystemSubtype, Flags{})
 	require.NoError(t, err)
-	server := newServer(fileSystem, connection, true, logger)
+	server := newServer(fileSystem, connection, kernelBehavior{clampsSize: true, mapsDirectFiles: true}, logger)
 	started := startServing(server, intercept(server))
 	t.Cleanup(func() { require.NoError(t, started.Unmount()) })
 	return mountPoint
+}
+
+// StartAsOnOldestKernel is Start with the adaptations to Linux 6.1, which work on every kernel.
+func StartAsOnOldestKernel(ctx context.Context, config Config) (*Mount, error) {
+	return startMount(ctx, config, func(logger *slog.Logger) (selfTestResult, error) {
+		result, err := runSelfTest(logger)
+		result.mapsDirectFiles, result.detachesOnLookupError = false, true
+		return result, err
+	})
 }
 
 // CountResources returns the number of nodes other than the root, open handles and split calls.

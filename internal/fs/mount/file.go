@@ -22,6 +22,8 @@ type fileHandle struct {
 	file *fs.File
 	// flags are those of the open.
 	flags uint32
+	// isBuffered reports that reads use the page cache. See bufferedread.go.
+	isBuffered bool
 	// transaction receives the writes and truncations between the begin ioctl and the commit or abort ioctl.
 	transaction atomic.Pointer[fs.Transaction]
 	async       asyncState
@@ -42,7 +44,8 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 		if err != nil {
 			return err
 		}
-		return s.addFile(ctx, out, &fileHandle{node: target, file: file, flags: input.Flags}, attributes, nodeCache.refreshCache)
+		handle := &fileHandle{node: target, file: file, flags: input.Flags, isBuffered: s.needsBufferedReads(input.Pid, input.Flags)}
+		return s.addFile(ctx, out, handle, attributes, nodeCache.refreshCache)
 	})
 }
 
@@ -101,7 +104,7 @@ func (s *server) addFile(
 	}
 	out.Fh = s.files.add(handle)
 	out.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES | fuse.FOPEN_KEEP_CACHE
-	if handle.flags&kernelExecuteFlag != 0 {
+	if handle.isBuffered || handle.flags&kernelExecuteFlag != 0 {
 		// With direct I/O, each start of a program would drop the pages of its running instances.
 		out.OpenFlags = fuse.FOPEN_KEEP_CACHE
 	}
@@ -180,7 +183,7 @@ func (s *server) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (
 		// The kernel then copies with WRITE requests, which join the transaction.
 		return 0, fuse.ENOTSUP
 	}
-	length := int64(min(input.Len, caller.MaxCallLength))
+	length := int64(min(input.Len, uint64(caller.MaxCallLength)))
 	ctx := s.beginRequest(length)
 	defer s.endRequest(ctx, &input.InHeader)
 	length, err := destination.file.CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), int64(input.OffOut), length)

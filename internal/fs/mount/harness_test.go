@@ -62,8 +62,14 @@ func createMountPoint(t *testing.T) string {
 }
 
 func startMount(t *testing.T, fileSystem *fs.FileSystem, mountPoint string) *mount.Mount {
+	return startMountWith(t, mount.Start, fileSystem, mountPoint)
+}
+
+type startFunction func(context.Context, mount.Config) (*mount.Mount, error)
+
+func startMountWith(t *testing.T, start startFunction, fileSystem *fs.FileSystem, mountPoint string) *mount.Mount {
 	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-	started, err := mount.Start(t.Context(), mount.Config{FileSystem: fileSystem, MountPoint: mountPoint, Logger: logger})
+	started, err := start(t.Context(), mount.Config{FileSystem: fileSystem, MountPoint: mountPoint, Logger: logger})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, started.Unmount()) })
 	return started
@@ -82,6 +88,10 @@ func (m mountPair) getPaths(name string) (first, second string) {
 // or a fork blocks a thread that the garbage collector then waits for.
 // It returns the mounts, or nil in the subprocess.
 func runOnMounts(t *testing.T, body func(mounts mountPair)) []*mount.Mount {
+	return runOnMountsWith(t, mount.Start, body)
+}
+
+func runOnMountsWith(t *testing.T, start startFunction, body func(mounts mountPair)) []*mount.Mount {
 	if mountPoints := os.Getenv(mountPointsVariable); mountPoints != "" {
 		body(mountPair(filepath.SplitList(mountPoints)))
 		return nil
@@ -94,7 +104,7 @@ func runOnMounts(t *testing.T, body func(mounts mountPair)) []*mount.Mount {
 	mountPoints := []string{createMountPoint(t), createMountPoint(t)}
 	var mounts []*mount.Mount
 	for _, mountPoint := range mountPoints {
-		mounts = append(mounts, startMount(t, openFileSystem(t, cluster), mountPoint))
+		mounts = append(mounts, startMountWith(t, start, openFileSystem(t, cluster), mountPoint))
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), bodyTimeout)
 	defer cancel()

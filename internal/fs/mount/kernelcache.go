@@ -54,6 +54,7 @@ type kernelCache struct {
 	version fs.ContentVersion
 	sizeState
 	pageState
+	bufferedReadState
 }
 
 // timedMutex is a mutex that knows how long it has been held.
@@ -156,6 +157,7 @@ func (c nodeCache) correctCache(raisedSize int64) fs.ContentVersion {
 	// A reply that lowered the size would zero the rest of the last page at an unknown time.
 	needsLowering := (c.isInflated || hasReader && c.hasPages && raisedSize == 0 && c.maxSize > version.Length) && !c.needsInflationLocked()
 	c.mutex.Unlock()
+	c.waitForBufferedReads(version.Timestamp, true)
 	c.dropOutdatedPages(version)
 	if needsLowering {
 		c.setExactSize(version.Length)

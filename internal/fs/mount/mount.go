@@ -38,6 +38,13 @@ type Mount struct {
 
 // Start mounts the filesystem and returns when it is usable. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Mount, error) {
+	if err := checkKernel(); err != nil {
+		return nil, err
+	}
+	return startMount(ctx, config, runSelfTest)
+}
+
+func startMount(ctx context.Context, config Config, runSelfTest func(*slog.Logger) (selfTestResult, error)) (*Mount, error) {
 	logger := config.Logger
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
@@ -69,7 +76,7 @@ func Start(ctx context.Context, config Config) (*Mount, error) {
 	if err != nil {
 		return nil, err
 	}
-	server := newServer(config.FileSystem, connection, result.clampsSize, logger)
+	server := newServer(config.FileSystem, connection, result.kernelBehavior, logger)
 	server.allowsSplitCalls = config.AllowSplitCalls
 	return startServing(server, server), nil
 }
@@ -83,7 +90,7 @@ func startServing(server *server, handler fuse.RawFileSystem) *Mount {
 		connection.serve(handler, server.logger, server.cancel, server.close)
 	}()
 	connection.disablePolling()
-	server.logger.Info("mounted", "mount_point", connection.mountPoint, "kernel_clamps_size", server.clampsSize)
+	server.logger.Info("mounted", "mount_point", connection.mountPoint, "kernel_clamps_size", server.kernel.clampsSize, "buffered_reads", !server.kernel.mapsDirectFiles)
 	return mount
 }
 

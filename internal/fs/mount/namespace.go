@@ -12,13 +12,8 @@ import (
 
 func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return s.serveNode(header, func(ctx context.Context, parent *node) error {
-		// The kernel asks again before it reports the times or the link count of a directory.
-		var previous *fs.Attributes
 		bound := s.nodes.findBinding(nodeName{parent.id, name})
-		if bound != nil {
-			previous = bound.findChangingDirectory()
-		}
-		attributes, err := s.fileSystem.RepeatLookup(ctx, superuserCredentials, parent.inode, name, previous)
+		attributes, err := s.lookUpName(ctx, parent, name, bound)
 		if err != nil {
 			return err
 		}

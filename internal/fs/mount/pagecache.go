@@ -84,7 +84,7 @@ func (s *server) readPages(ctx context.Context, threadID uint32, handle *fileHan
 // readWithinCachedSize returns a short count only while the cached size is at most the end of the file.
 func (c nodeCache) readWithinCachedSize(ctx context.Context, threadID uint32, file *fs.File, destination []byte, offset int64) (int, error) {
 	for recordedSize := int64(noLimit); ; {
-		length, size, err := readWithSize(ctx, file, destination, offset)
+		length, size, err := c.readWithSize(ctx, file, destination, offset)
 		if err != nil || c.recordPageRead(threadID, offset+int64(len(destination)), size) {
 			return length, err
 		}
@@ -95,16 +95,6 @@ func (c nodeCache) readWithinCachedSize(ctx context.Context, threadID uint32, fi
 		}
 		recordedSize = size
 	}
-}
-
-func readWithSize(ctx context.Context, file *fs.File, destination []byte, offset int64) (length int, size int64, err error) {
-	view, err := file.OpenView(ctx, offset, int64(len(destination)))
-	if err != nil {
-		return 0, 0, err
-	}
-	defer view.Close()
-	length, err = view.ReadAt(ctx, destination, offset)
-	return length, view.GetSize(), err
 }
 
 // beginLowering returns the size that a page read must set if the file ends at size.

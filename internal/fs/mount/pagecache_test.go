@@ -70,6 +70,7 @@ func TestMappingFollowsRemoteWrite(t *testing.T) {
 }
 
 func TestSharedMappingWritesOnlyItsDirtyPages(t *testing.T) {
+	requireWritableMappings(t)
 	runOnMounts(t, func(mounts mountPair) {
 		pageLength := os.Getpagesize()
 		mapperPath, writerPath := mounts.getPaths("file")
@@ -92,6 +93,7 @@ func TestSharedMappingWritesOnlyItsDirtyPages(t *testing.T) {
 }
 
 func TestWritebackDoesNotUndoRemoteTruncate(t *testing.T) {
+	requireWritableMappings(t)
 	runOnMounts(t, func(mounts mountPair) {
 		mapperPath, writerPath := mounts.getPaths("file")
 		writeFile(t, writerPath, make([]byte, mebibyte))

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -28,13 +29,22 @@ const (
 	selfTestRaisedSize    = 4 * selfTestWriteLength
 )
 
-// selfTestResult describes the running kernel.
-type selfTestResult struct {
-	// inspectionError is nil if a split write was recovered from its caller.
-	inspectionError error
+// kernelBehavior holds the differences between kernels to which the mount adapts.
+type kernelBehavior struct {
 	// clampsSize reports that stat returns at most the cached size while a
 	// truncate or fallocate that grows the file is outstanding.
 	clampsSize bool
+	// mapsDirectFiles reports that a file with direct I/O can have a shared mapping. See bufferedread.go.
+	mapsDirectFiles bool
+	// detachesOnLookupError reports that a failed lookup detaches a cached name. See revalidate.go.
+	detachesOnLookupError bool
+}
+
+// selfTestResult describes the running kernel.
+type selfTestResult struct {
+	kernelBehavior
+	// inspectionError is nil if a split write was recovered from its caller.
+	inspectionError error
 	// canRaiseSize reports that connection.raiseSize works.
 	canRaiseSize bool
 }
@@ -54,6 +64,7 @@ type selfTest struct {
 	result selfTestResult
 	// reportedSize is the size in replies.
 	reportedSize atomic.Uint64
+	failsLookups atomic.Bool
 }
 
 func runSelfTest(logger *slog.Logger) (selfTestResult, error) {
@@ -88,7 +99,7 @@ func runSelfTest(logger *slog.Logger) (selfTestResult, error) {
 }
 
 func (t *selfTest) makeCalls() error {
-	descriptor, err := unix.Open(t.path, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	descriptor, err := unix.Open(t.path, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
@@ -104,10 +115,26 @@ func (t *selfTest) makeCalls() error {
 	}
 	var status unix.Statx_t
 	err = unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status)
+	mapsDirectFiles := canMapShared(descriptor)
+	detachesOnLookupError, lookupError := t.probeLookupError(descriptor)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.result.canRaiseSize = status.Size == selfTestRaisedSize
-	return err
+	t.result.mapsDirectFiles, t.result.detachesOnLookupError = mapsDirectFiles, detachesOnLookupError
+	return errors.Join(err, lookupError)
+}
+
+func canMapShared(descriptor int) bool {
+	mapping, err := unix.Mmap(descriptor, 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+	return err == nil && unix.Munmap(mapping) == nil
+}
+
+// probeLookupError reports whether a failed lookup detaches the name of descriptor.
+func (t *selfTest) probeLookupError(descriptor int) (isDetached bool, err error) {
+	t.failsLookups.Store(true)
+	_ = unix.Access(t.path, unix.F_OK)
+	path, err := os.Readlink(fmt.Sprintf("/proc/thread-self/fd/%d", descriptor))
+	return strings.HasSuffix(path, " (deleted)"), err
 }
 
 func (t *selfTest) getAttributes(nodeID uint64) fuse.Attr {
@@ -119,6 +146,9 @@ func (t *selfTest) getAttributes(nodeID uint64) fuse.Attr {
 }
 
 func (t *selfTest) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if t.failsLookups.Load() {
+		return fuse.EIO
+	}
 	if name != filepath.Base(t.path) {
 		return fuse.ENOENT
 	}

@@ -40,8 +40,7 @@ type server struct {
 	inspector  *caller.Inspector
 	logger     *slog.Logger
 	slowLog    *slowlog.Log
-	// clampsSize is selfTestResult.clampsSize.
-	clampsSize bool
+	kernel     kernelBehavior
 	// allowsSplitCalls is Config.AllowSplitCalls.
 	allowsSplitCalls bool
 
@@ -69,7 +68,7 @@ type server struct {
 	failedOwnCallCount       atomic.Uint64
 }
 
-func newServer(fileSystem *fs.FileSystem, connection *connection, clampsSize bool, logger *slog.Logger) *server {
+func newServer(fileSystem *fs.FileSystem, connection *connection, kernel kernelBehavior, logger *slog.Logger) *server {
 	s := &server{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		fileSystem:    fileSystem,
@@ -77,7 +76,7 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, clampsSize boo
 		inspector:     caller.NewInspector(),
 		logger:        logger,
 		slowLog:       slowlog.New(logger),
-		clampsSize:    clampsSize,
+		kernel:        kernel,
 		nodes:         newNodeTable(fs.RootInode),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -131,9 +130,13 @@ func (s *server) serveFile(header *fuse.InHeader, handleID uint64, handler func(
 	return s.getRequestStatus(ctx, handler(ctx, handle))
 }
 
+func getRequestTimeout(byteCount int64) time.Duration {
+	return requestTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second
+}
+
 // beginRequest returns the context of a request that moves byteCount bytes. endRequest must follow.
 func (s *server) beginRequest(byteCount int64) *requestContext {
-	ctx := &requestContext{timeout: requestTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second}
+	ctx := &requestContext{timeout: getRequestTimeout(byteCount)}
 	ctx.trace.Begin(s.ctx)
 	return ctx
 }

@@ -4,7 +4,7 @@ package mount
 // because the kernel copies its size into the cache.
 //
 // The kernel also prefers its cached size to a reply in two cases. lseek(SEEK_END)
-// always returns the cached size. On some kernels (server.clampsSize), stat returns
+// always returns the cached size. On some kernels (server.kernel.clampsSize), stat returns
 // at most the cached size while a growing truncate or fallocate is outstanding. The
 // mount cannot know of one, because the kernel marks the inode before it sends the
 // request. There, every stat raises the cached size.
@@ -28,7 +28,7 @@ func replaceSize(attributes *fs.Attributes, size int64) *fs.Attributes {
 }
 
 // readAttributes returns the reply to a GETATTR or STATX request with getattrFlags.
-func (s *server) readAttributes(ctx context.Context, threadID uint32, target *node, getattrFlags uint32) (*fs.Attributes, error) {
+func (s *server) readAttributes(ctx context.Context, threadID uint32, target *node, getattrFlags uint32, handleID uint64) (*fs.Attributes, error) {
 	cache := s.getCache(target)
 	switch call := s.findOwnCall(threadID); {
 	case call != nil && !call.readsAttributes && target.id == fuse.FUSE_ROOT_ID:
@@ -43,9 +43,12 @@ func (s *server) readAttributes(ctx context.Context, threadID uint32, target *no
 	// Of the calls on a file with direct I/O, only lseek names its handle.
 	isSeek := getattrFlags&fuse.FUSE_GETATTR_FH != 0
 	if isSeek {
+		if handle := s.files.find(handleID); handle != nil && handle.isBuffered && !s.inspector.IsSeeking(threadID) {
+			return cache.readBufferedAttributes(ctx, threadID, handle)
+		}
 		cache.recordLockedRequest(threadID)
 		cache.recordExclusiveRequest()
-	} else if cache.recordRequest(threadID); s.clampsSize && cache.hasUpdate() && !s.inspector.IsCheckingPermission(threadID) {
+	} else if cache.recordRequest(threadID); s.kernel.clampsSize && cache.hasUpdate() && !s.inspector.IsCheckingPermission(threadID) {
 		cache.waitForUpdate(noLimit) // It waits for the inode lock, which a permission check can hold.
 	}
 	attributes, err := s.fileSystem.GetAttributes(ctx, target.inode)
@@ -79,7 +82,7 @@ func (c nodeCache) prepareStatReply(ctx context.Context, attributes *fs.Attribut
 	c.refreshLock.lock()
 	defer c.refreshLock.unlock()
 	version := c.correctCache(0)
-	if c.server.clampsSize {
+	if c.server.kernel.clampsSize {
 		c.raiseSize(version.Length)
 	}
 	if c.admitReplySize(version) != attributes.Size {
@@ -131,6 +134,7 @@ func (c nodeCache) applyUpdate(
 	if !c.node.isRegular {
 		return change(ctx)
 	}
+	c.recordExclusiveRequest()
 	update := c.beginUpdate(threadID)
 	// The kernel holds back its writebacks during a truncation, so dropping a dirty page
 	// would deadlock. It drops the pages itself when the reply changes the size.
@@ -140,6 +144,7 @@ func (c nodeCache) applyUpdate(
 		}
 		if err == nil {
 			err = c.confirmVersion(ctx, attributes.GetContentVersion())
+			c.waitForBufferedReads(attributes.Version, false)
 		}
 	} else if attributes, err = change(ctx); err == nil {
 		if err = c.refreshOtherNodes(ctx); err == nil {

@@ -76,7 +76,11 @@ func TestIsolatedMountStopsUsingItsKernelCache(t *testing.T) {
 
 func TestTailingReaderEndsItsSubscription(t *testing.T) {
 	file := startRemoteFile(t)
-	descriptor := openFile(t, file.path, unix.O_RDONLY)
+	flags := unix.O_RDONLY
+	if !hasWritableMappings() {
+		flags |= unix.O_DIRECT // A buffered reader has pages, and so stays subscribed.
+	}
+	descriptor := openFile(t, file.path, flags)
 	var size int64
 	appendAndRead := func() {
 		file.write(t, []byte("record"), size)

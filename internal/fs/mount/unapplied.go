@@ -86,7 +86,7 @@ func (c *kernelCache) recordLockedRequest(threadID uint32) {
 	}
 }
 
-// recordExclusiveRequest notes an append or an lseek, which holds the inode lock exclusively.
+// recordExclusiveRequest notes an append, an lseek or a SETATTR, which holds the inode lock exclusively.
 func (c *kernelCache) recordExclusiveRequest() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -5,14 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"strconv"
 
 	"golang.org/x/sys/unix"
 )
 
+// MaxCallLength is the most that Linux transfers in one call (MAX_RW_COUNT).
+var MaxCallLength = 1<<31 - int64(os.Getpagesize())
+
 const (
-	// MaxCallLength is the most that Linux transfers in one call (MAX_RW_COUNT).
-	MaxCallLength = 1<<31 - 4096
 	// MinFragmentLength is the length of the shortest request that another of
 	// the same call can follow: one byte in each of its 256 page slots.
 	MinFragmentLength = 256
@@ -160,6 +162,18 @@ func decodeTransfer(threadID uint32, call systemCall) (transfer, error) {
 	return arguments, err
 }
 
+// readOffset returns the file offset at which the transfer of a thread starts.
+func (t transfer) readOffset(threadID uint32) (int64, error) {
+	if t.offset != currentPosition {
+		return t.offset, nil
+	}
+	content, err := readFile(threadFile{threadID, "fdinfo/" + strconv.Itoa(int(t.descriptor))})
+	if err != nil {
+		return 0, err
+	}
+	return findNumber(content, "pos:")
+}
+
 // verifySource checks that request is the first request of the system call with these arguments.
 func verifySource(request Request, arguments transfer, isAppend bool) error {
 	if err := verifyFile(request, arguments.descriptor); err != nil {
@@ -167,15 +181,9 @@ func verifySource(request Request, arguments transfer, isAppend bool) error {
 	}
 	// The offset of an append is the kernel's cached size, which no argument shows.
 	if !isAppend {
-		offset := arguments.offset
-		if offset == currentPosition {
-			content, err := readFile(threadFile{request.ThreadID, "fdinfo/" + strconv.Itoa(int(arguments.descriptor))})
-			if err != nil {
-				return err
-			}
-			if offset, err = findNumber(content, "pos:"); err != nil {
-				return err
-			}
+		offset, err := arguments.readOffset(request.ThreadID)
+		if err != nil {
+			return err
 		}
 		if offset != request.Offset {
 			return newUnrelatedCallError(request, "offset")

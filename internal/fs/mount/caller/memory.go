@@ -127,5 +127,5 @@ func sumLengths(segments []unix.RemoteIovec) (length int64) {
 }
 
 func newSegment(address, length uint64) unix.RemoteIovec {
-	return unix.RemoteIovec{Base: uintptr(address), Len: int(min(length, MaxCallLength))}
+	return unix.RemoteIovec{Base: uintptr(address), Len: int(min(length, uint64(MaxCallLength)))}
 }
