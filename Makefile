@@ -1,6 +1,6 @@
 TOOLS := bin/tools
 
-.PHONY: build package test lint generate demo bench soak simulate replay planted-bugs
+.PHONY: build package test test-kernel lint generate demo bench soak simulate replay planted-bugs
 
 build:
 	CGO_ENABLED=0 go build -buildvcs=auto -o bin/nereid ./cmd/nereid
@@ -12,6 +12,11 @@ package: build
 test:
 	scripts/install-packages.sh
 	go test -count=1 -timeout 12m ./...
+
+# Runs the mount's tests on the oldest supported kernel. TESTS selects some by a regular expression.
+test-kernel:
+	scripts/install-packages.sh
+	scripts/test-kernel.sh -test.run='$(TESTS)'
 
 lint: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run ./...

@@ -8,6 +8,10 @@ for program in bcftools bwa chromium fio git make python3 rsync samtools snakema
 done
 # Spin compiles its verifiers, and the acceptance tests compile programs on a mount.
 command -v gcc >/dev/null || packages="$packages gcc libc6-dev"
+# test-kernel.sh boots a guest.
+command -v qemu-system-x86_64 >/dev/null || packages="$packages qemu-system-x86"
+[ -x /sbin/depmod ] || packages="$packages kmod"
+dpkg --status busybox-static >/dev/null 2>&1 || packages="$packages busybox-static"
 # Root mounts without fusermount3.
 if [ "$(id -u)" -eq 0 ]; then
 	sudo=
