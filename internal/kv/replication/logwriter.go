@@ -2,12 +2,15 @@ package replication
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/wal"
 )
 
@@ -44,6 +47,8 @@ type logWriter struct {
 	stopped      chan struct{}
 
 	durableCounter atomic.Pointer[wire.WriteCounter]
+	// incarnationMutex orders the values that SyncWrites stores in the row of the incarnation.
+	incarnationMutex sync.Mutex
 }
 
 func startLogWriter(host *Host) *logWriter {
@@ -82,9 +87,40 @@ func (w *logWriter) waitForSync(write logWrite) {
 		w.host.stop(fmt.Errorf("sync the log: %w", err))
 		return
 	}
-	if durable := w.durableCounter.Load(); write.counterValue > durable.Value {
-		w.durableCounter.Store(&wire.WriteCounter{Incarnation: durable.Incarnation, Value: write.counterValue})
+	w.publishCounter(write.counterValue)
+}
+
+func (w *logWriter) publishCounter(value uint64) {
+	for {
+		durable := w.durableCounter.Load()
+		if value <= durable.Value || w.durableCounter.CompareAndSwap(durable, &wire.WriteCounter{Incarnation: durable.Incarnation, Value: value}) {
+			return
+		}
 	}
+}
+
+// SyncWrites makes the engine's earlier writes durable and advances the write counter,
+// so that peers detect a disk that has lost them. It is for writes outside Raft.
+func (h *Host) SyncWrites() error {
+	w, incarnation := h.logWriter, h.history.first.Incarnation
+	w.incarnationMutex.Lock()
+	counter := &wire.WriteCounter{Incarnation: incarnation, Value: w.counterValue.Add(1)}
+	err := h.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
+		return raftlog.WriteMessage(batch, encodeCounterKey(incarnationKeyPrefix, incarnation), counter)
+	})
+	w.incarnationMutex.Unlock()
+	if err == nil {
+		err = h.config.Engine.SyncTo(h.config.Engine.GetLogEnd())
+	}
+	if err != nil {
+		h.stop(fmt.Errorf("sync the log: %w", err))
+		return err
+	}
+	w.publishCounter(counter.Value)
+	if h.ctx.Err() != nil {
+		return errHostNotRunning
+	}
+	return nil
 }
 
 // close waits for the queued writes. No write may be queued concurrently or later.

@@ -40,6 +40,7 @@ type Command struct {
 	//	*Command_Hold
 	//	*Command_Collect
 	//	*Command_CorrectSize
+	//	*Command_LogKey
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -177,6 +178,15 @@ func (x *Command) GetCorrectSize() *CorrectSizeCommand {
 	return nil
 }
 
+func (x *Command) GetLogKey() *LogKeyRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Command_LogKey); ok {
+			return x.LogKey
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -218,6 +228,10 @@ type Command_CorrectSize struct {
 	CorrectSize *CorrectSizeCommand `protobuf:"bytes,11,opt,name=correct_size,json=correctSize,proto3,oneof"`
 }
 
+type Command_LogKey struct {
+	LogKey *LogKeyRequest `protobuf:"bytes,50,opt,name=log_key,json=logKey,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Prepare) isCommand_Body() {}
@@ -235,6 +249,8 @@ func (*Command_Hold) isCommand_Body() {}
 func (*Command_Collect) isCommand_Body() {}
 
 func (*Command_CorrectSize) isCommand_Body() {}
+
+func (*Command_LogKey) isCommand_Body() {}
 
 // CommitCommand decides a transaction at its anchor.
 type CommitCommand struct {
@@ -723,8 +739,10 @@ type LockRow struct {
 	Timestamp         int64           `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Prepare           *PrepareRequest `protobuf:"bytes,4,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	ParticipantGroups []uint64        `protobuf:"fixed64,5,rep,packed,name=participant_groups,json=participantGroups,proto3" json:"participant_groups,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With log, the row is instead the key of that log.
+	Log           *LogDescriptor `protobuf:"bytes,50,opt,name=log,proto3" json:"log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockRow) Reset() {
@@ -792,11 +810,18 @@ func (x *LockRow) GetParticipantGroups() []uint64 {
 	return nil
 }
 
+func (x *LockRow) GetLog() *LogDescriptor {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
 var File_internal_net_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/command.proto\x12\vnereid.wire\x1a\x1finternal/net/wire/request.proto\x1a#internal/net/wire/transaction.proto\"\xba\x04\n" +
+	"\x1finternal/net/wire/command.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1finternal/net/wire/request.proto\x1a#internal/net/wire/transaction.proto\"\xf1\x04\n" +
 	"\aCommand\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x124\n" +
@@ -809,7 +834,8 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\x04hold\x18\t \x01(\v2\x18.nereid.wire.HoldRequestH\x00R\x04hold\x127\n" +
 	"\acollect\x18\n" +
 	" \x01(\v2\x1b.nereid.wire.CollectCommandH\x00R\acollect\x12D\n" +
-	"\fcorrect_size\x18\v \x01(\v2\x1f.nereid.wire.CorrectSizeCommandH\x00R\vcorrectSizeB\x06\n" +
+	"\fcorrect_size\x18\v \x01(\v2\x1f.nereid.wire.CorrectSizeCommandH\x00R\vcorrectSize\x125\n" +
+	"\alog_key\x182 \x01(\v2\x1a.nereid.wire.LogKeyRequestH\x00R\x06logKeyB\x06\n" +
 	"\x04body\"\x83\x03\n" +
 	"\rCommitCommand\x125\n" +
 	"\n" +
@@ -856,14 +882,15 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"last_group\x18\x03 \x01(\x06R\tlastGroup\x12'\n" +
 	"\x0fsince_timestamp\x18\x04 \x01(\x03R\x0esinceTimestamp\x12+\n" +
 	"\x11renewal_timestamp\x18\x05 \x01(\x03R\x10renewalTimestamp\x12%\n" +
-	"\x0eread_timestamp\x18\x06 \x01(\x03R\rreadTimestamp\"\xda\x01\n" +
+	"\x0eread_timestamp\x18\x06 \x01(\x03R\rreadTimestamp\"\x88\x02\n" +
 	"\aLockRow\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x125\n" +
 	"\n" +
 	"attempt_id\x18\x02 \x01(\v2\x16.nereid.wire.RequestIDR\tattemptId\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\x125\n" +
 	"\aprepare\x18\x04 \x01(\v2\x1b.nereid.wire.PrepareRequestR\aprepare\x12-\n" +
-	"\x12participant_groups\x18\x05 \x03(\x06R\x11participantGroupsB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\x12participant_groups\x18\x05 \x03(\x06R\x11participantGroups\x12,\n" +
+	"\x03log\x182 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03logB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_command_proto_rawDescOnce sync.Once
@@ -892,8 +919,10 @@ var file_internal_net_wire_command_proto_goTypes = []any{
 	(*ResolveRequest)(nil),     // 10: nereid.wire.ResolveRequest
 	(*RequestID)(nil),          // 11: nereid.wire.RequestID
 	(*HoldRequest)(nil),        // 12: nereid.wire.HoldRequest
-	(*Operation)(nil),          // 13: nereid.wire.Operation
-	(*Outcome)(nil),            // 14: nereid.wire.Outcome
+	(*LogKeyRequest)(nil),      // 13: nereid.wire.LogKeyRequest
+	(*Operation)(nil),          // 14: nereid.wire.Operation
+	(*Outcome)(nil),            // 15: nereid.wire.Outcome
+	(*LogDescriptor)(nil),      // 16: nereid.wire.LogDescriptor
 }
 var file_internal_net_wire_command_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.Command.commit:type_name -> nereid.wire.CommitCommand
@@ -905,21 +934,23 @@ var file_internal_net_wire_command_proto_depIdxs = []int32{
 	12, // 6: nereid.wire.Command.hold:type_name -> nereid.wire.HoldRequest
 	4,  // 7: nereid.wire.Command.collect:type_name -> nereid.wire.CollectCommand
 	5,  // 8: nereid.wire.Command.correct_size:type_name -> nereid.wire.CorrectSizeCommand
-	11, // 9: nereid.wire.CommitCommand.request_id:type_name -> nereid.wire.RequestID
-	13, // 10: nereid.wire.CommitCommand.operations:type_name -> nereid.wire.Operation
-	11, // 11: nereid.wire.CommitCommand.attempt_id:type_name -> nereid.wire.RequestID
-	14, // 12: nereid.wire.CommitCommand.failure:type_name -> nereid.wire.Outcome
-	2,  // 13: nereid.wire.CommitCommand.shared_appends:type_name -> nereid.wire.SharedAppend
-	11, // 14: nereid.wire.SharedAppend.request_id:type_name -> nereid.wire.RequestID
-	11, // 15: nereid.wire.ForgetCommand.attempt_ids:type_name -> nereid.wire.RequestID
-	7,  // 16: nereid.wire.RangeState.holds:type_name -> nereid.wire.Hold
-	11, // 17: nereid.wire.LockRow.attempt_id:type_name -> nereid.wire.RequestID
-	9,  // 18: nereid.wire.LockRow.prepare:type_name -> nereid.wire.PrepareRequest
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 9: nereid.wire.Command.log_key:type_name -> nereid.wire.LogKeyRequest
+	11, // 10: nereid.wire.CommitCommand.request_id:type_name -> nereid.wire.RequestID
+	14, // 11: nereid.wire.CommitCommand.operations:type_name -> nereid.wire.Operation
+	11, // 12: nereid.wire.CommitCommand.attempt_id:type_name -> nereid.wire.RequestID
+	15, // 13: nereid.wire.CommitCommand.failure:type_name -> nereid.wire.Outcome
+	2,  // 14: nereid.wire.CommitCommand.shared_appends:type_name -> nereid.wire.SharedAppend
+	11, // 15: nereid.wire.SharedAppend.request_id:type_name -> nereid.wire.RequestID
+	11, // 16: nereid.wire.ForgetCommand.attempt_ids:type_name -> nereid.wire.RequestID
+	7,  // 17: nereid.wire.RangeState.holds:type_name -> nereid.wire.Hold
+	11, // 18: nereid.wire.LockRow.attempt_id:type_name -> nereid.wire.RequestID
+	9,  // 19: nereid.wire.LockRow.prepare:type_name -> nereid.wire.PrepareRequest
+	16, // 20: nereid.wire.LockRow.log:type_name -> nereid.wire.LogDescriptor
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_command_proto_init() }
@@ -927,6 +958,7 @@ func file_internal_net_wire_command_proto_init() {
 	if File_internal_net_wire_command_proto != nil {
 		return
 	}
+	file_internal_net_wire_log_proto_init()
 	file_internal_net_wire_request_proto_init()
 	file_internal_net_wire_transaction_proto_init()
 	file_internal_net_wire_command_proto_msgTypes[0].OneofWrappers = []any{
@@ -939,6 +971,7 @@ func file_internal_net_wire_command_proto_init() {
 		(*Command_Hold)(nil),
 		(*Command_Collect)(nil),
 		(*Command_CorrectSize)(nil),
+		(*Command_LogKey)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

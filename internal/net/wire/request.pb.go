@@ -150,6 +150,7 @@ type RangeRequest struct {
 	//	*RangeRequest_Prepare
 	//	*RangeRequest_Resolve
 	//	*RangeRequest_Checksum
+	//	*RangeRequest_LogKey
 	Body isRangeRequest_Body `protobuf_oneof:"body"`
 	// unreachable_node_id, if not 0, is a node that the sender cannot reach. Its followers forward the request to it.
 	UnreachableNodeId uint64 `protobuf:"fixed64,13,opt,name=unreachable_node_id,json=unreachableNodeId,proto3" json:"unreachable_node_id,omitempty"`
@@ -301,6 +302,15 @@ func (x *RangeRequest) GetChecksum() *ChecksumRequest {
 	return nil
 }
 
+func (x *RangeRequest) GetLogKey() *LogKeyRequest {
+	if x != nil {
+		if x, ok := x.Body.(*RangeRequest_LogKey); ok {
+			return x.LogKey
+		}
+	}
+	return nil
+}
+
 func (x *RangeRequest) GetUnreachableNodeId() uint64 {
 	if x != nil {
 		return x.UnreachableNodeId
@@ -359,6 +369,10 @@ type RangeRequest_Checksum struct {
 	Checksum *ChecksumRequest `protobuf:"bytes,12,opt,name=checksum,proto3,oneof"`
 }
 
+type RangeRequest_LogKey struct {
+	LogKey *LogKeyRequest `protobuf:"bytes,50,opt,name=log_key,json=logKey,proto3,oneof"`
+}
+
 func (*RangeRequest_Transaction) isRangeRequest_Body() {}
 
 func (*RangeRequest_Read) isRangeRequest_Body() {}
@@ -379,6 +393,8 @@ func (*RangeRequest_Resolve) isRangeRequest_Body() {}
 
 func (*RangeRequest_Checksum) isRangeRequest_Body() {}
 
+func (*RangeRequest_LogKey) isRangeRequest_Body() {}
+
 type RangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// timestamp is at least the timestamp of everything in the response.
@@ -396,8 +412,10 @@ type RangeResponse struct {
 	IsForwarded bool `protobuf:"varint,7,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
 	// pending_changes are those of a committed transaction that a subscriber may not have acknowledged yet.
 	PendingChanges []*Change `protobuf:"bytes,30,rep,name=pending_changes,json=pendingChanges,proto3" json:"pending_changes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// log answers a LogKeyRequest if the key exists. It lists only the nodes that are still members of the range.
+	Log           *LogDescriptor `protobuf:"bytes,50,opt,name=log,proto3" json:"log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeResponse) Reset() {
@@ -482,6 +500,13 @@ func (x *RangeResponse) GetIsForwarded() bool {
 func (x *RangeResponse) GetPendingChanges() []*Change {
 	if x != nil {
 		return x.PendingChanges
+	}
+	return nil
+}
+
+func (x *RangeResponse) GetLog() *LogDescriptor {
+	if x != nil {
+		return x.Log
 	}
 	return nil
 }
@@ -1931,7 +1956,7 @@ var File_internal_net_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/request.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/transaction.proto\"\xf5\x05\n" +
+	"\x1finternal/net/wire/request.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/transaction.proto\"\xac\x06\n" +
 	"\fRangeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
 	"\x12observed_timestamp\x18\x02 \x01(\x03R\x11observedTimestamp\x12<\n" +
@@ -1946,10 +1971,11 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\aprepare\x18\n" +
 	" \x01(\v2\x1b.nereid.wire.PrepareRequestH\x00R\aprepare\x127\n" +
 	"\aresolve\x18\v \x01(\v2\x1b.nereid.wire.ResolveRequestH\x00R\aresolve\x12:\n" +
-	"\bchecksum\x18\f \x01(\v2\x1c.nereid.wire.ChecksumRequestH\x00R\bchecksum\x12.\n" +
+	"\bchecksum\x18\f \x01(\v2\x1c.nereid.wire.ChecksumRequestH\x00R\bchecksum\x125\n" +
+	"\alog_key\x182 \x01(\v2\x1a.nereid.wire.LogKeyRequestH\x00R\x06logKey\x12.\n" +
 	"\x13unreachable_node_id\x18\r \x01(\x06R\x11unreachableNodeId\x124\n" +
 	"\fleased_reads\x18\x14 \x03(\v2\x11.nereid.wire.ReadR\vleasedReadsB\x06\n" +
-	"\x04body\"\xe4\x02\n" +
+	"\x04body\"\x92\x03\n" +
 	"\rRangeResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12-\n" +
 	"\x05error\x18\x02 \x01(\v2\x17.nereid.wire.RangeErrorR\x05error\x12.\n" +
@@ -1959,7 +1985,8 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"last_group\x18\x05 \x01(\x06R\tlastGroup\x12\x1a\n" +
 	"\bchecksum\x18\x06 \x01(\aR\bchecksum\x12!\n" +
 	"\fis_forwarded\x18\a \x01(\bR\visForwarded\x12<\n" +
-	"\x0fpending_changes\x18\x1e \x03(\v2\x13.nereid.wire.ChangeR\x0ependingChanges\"\xf6\x01\n" +
+	"\x0fpending_changes\x18\x1e \x03(\v2\x13.nereid.wire.ChangeR\x0ependingChanges\x12,\n" +
+	"\x03log\x182 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03log\"\xf6\x01\n" +
 	"\n" +
 	"RangeError\x120\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1c.nereid.wire.RangeError.CodeR\x04code\x12\x18\n" +
@@ -2125,12 +2152,14 @@ var file_internal_net_wire_request_proto_goTypes = []any{
 	(*ResolveRequest)(nil),   // 23: nereid.wire.ResolveRequest
 	(*ChecksumRequest)(nil),  // 24: nereid.wire.ChecksumRequest
 	(*Transaction)(nil),      // 25: nereid.wire.Transaction
-	(*Outcome)(nil),          // 26: nereid.wire.Outcome
-	(*Route)(nil),            // 27: nereid.wire.Route
-	(*Value)(nil),            // 28: nereid.wire.Value
-	(*Extent)(nil),           // 29: nereid.wire.Extent
-	(*RequestID)(nil),        // 30: nereid.wire.RequestID
-	(*Operation)(nil),        // 31: nereid.wire.Operation
+	(*LogKeyRequest)(nil),    // 26: nereid.wire.LogKeyRequest
+	(*Outcome)(nil),          // 27: nereid.wire.Outcome
+	(*LogDescriptor)(nil),    // 28: nereid.wire.LogDescriptor
+	(*Route)(nil),            // 29: nereid.wire.Route
+	(*Value)(nil),            // 30: nereid.wire.Value
+	(*Extent)(nil),           // 31: nereid.wire.Extent
+	(*RequestID)(nil),        // 32: nereid.wire.RequestID
+	(*Operation)(nil),        // 33: nereid.wire.Operation
 }
 var file_internal_net_wire_request_proto_depIdxs = []int32{
 	25, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
@@ -2143,40 +2172,42 @@ var file_internal_net_wire_request_proto_depIdxs = []int32{
 	22, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
 	23, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
 	24, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
-	6,  // 10: nereid.wire.RangeRequest.leased_reads:type_name -> nereid.wire.Read
-	4,  // 11: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
-	26, // 12: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
-	13, // 13: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
-	8,  // 14: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
-	0,  // 15: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
-	27, // 16: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
-	6,  // 17: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
-	10, // 18: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
-	11, // 19: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
-	9,  // 20: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
-	7,  // 21: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
-	28, // 22: nereid.wire.Row.value:type_name -> nereid.wire.Value
-	28, // 23: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
-	12, // 24: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
-	29, // 25: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
-	14, // 26: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
-	29, // 27: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
-	6,  // 28: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
-	8,  // 29: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
-	8,  // 30: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
-	30, // 31: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
-	30, // 32: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
-	30, // 33: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
-	1,  // 34: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
-	30, // 35: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
-	30, // 36: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
-	31, // 37: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
-	30, // 38: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	26, // 10: nereid.wire.RangeRequest.log_key:type_name -> nereid.wire.LogKeyRequest
+	6,  // 11: nereid.wire.RangeRequest.leased_reads:type_name -> nereid.wire.Read
+	4,  // 12: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
+	27, // 13: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
+	13, // 14: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
+	8,  // 15: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
+	28, // 16: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
+	0,  // 17: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
+	29, // 18: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
+	6,  // 19: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
+	10, // 20: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
+	11, // 21: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
+	9,  // 22: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
+	7,  // 23: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
+	30, // 24: nereid.wire.Row.value:type_name -> nereid.wire.Value
+	30, // 25: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
+	12, // 26: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
+	31, // 27: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
+	14, // 28: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
+	31, // 29: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
+	6,  // 30: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
+	8,  // 31: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
+	8,  // 32: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
+	32, // 33: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
+	32, // 34: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
+	32, // 35: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
+	1,  // 36: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
+	32, // 37: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
+	32, // 38: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
+	33, // 39: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
+	32, // 40: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_request_proto_init() }
@@ -2184,6 +2215,7 @@ func file_internal_net_wire_request_proto_init() {
 	if File_internal_net_wire_request_proto != nil {
 		return
 	}
+	file_internal_net_wire_log_proto_init()
 	file_internal_net_wire_range_proto_init()
 	file_internal_net_wire_transaction_proto_init()
 	file_internal_net_wire_request_proto_msgTypes[0].OneofWrappers = []any{
@@ -2197,6 +2229,7 @@ func file_internal_net_wire_request_proto_init() {
 		(*RangeRequest_Prepare)(nil),
 		(*RangeRequest_Resolve)(nil),
 		(*RangeRequest_Checksum)(nil),
+		(*RangeRequest_LogKey)(nil),
 	}
 	file_internal_net_wire_request_proto_msgTypes[4].OneofWrappers = []any{
 		(*Read_Scan)(nil),

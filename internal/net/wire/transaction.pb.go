@@ -1282,6 +1282,175 @@ func (x *Outcome) GetValues() []*Value {
 	return nil
 }
 
+// LogDescriptor names the log of one delegation.
+type LogDescriptor struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	DelegationId *RequestID             `protobuf:"bytes,1,opt,name=delegation_id,json=delegationId,proto3" json:"delegation_id,omitempty"`
+	// anchor_group holds the delegation and its outcome.
+	AnchorGroup uint64 `protobuf:"fixed64,2,opt,name=anchor_group,json=anchorGroup,proto3" json:"anchor_group,omitempty"`
+	// group holds the key of the log.
+	Group uint64 `protobuf:"fixed64,3,opt,name=group,proto3" json:"group,omitempty"`
+	// node_ids are the three voters of the range of group. They store the records.
+	NodeIds       []uint64 `protobuf:"fixed64,4,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogDescriptor) Reset() {
+	*x = LogDescriptor{}
+	mi := &file_internal_net_wire_transaction_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogDescriptor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogDescriptor) ProtoMessage() {}
+
+func (x *LogDescriptor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_transaction_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogDescriptor.ProtoReflect.Descriptor instead.
+func (*LogDescriptor) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_transaction_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LogDescriptor) GetDelegationId() *RequestID {
+	if x != nil {
+		return x.DelegationId
+	}
+	return nil
+}
+
+func (x *LogDescriptor) GetAnchorGroup() uint64 {
+	if x != nil {
+		return x.AnchorGroup
+	}
+	return 0
+}
+
+func (x *LogDescriptor) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *LogDescriptor) GetNodeIds() []uint64 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+// LogRecord is one delegated write.
+type LogRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// sequence counts the records of a log from 1.
+	Sequence  uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Timestamp int64  `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Offset    int64  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// map_length and covered_bytes describe the extent map after the write.
+	MapLength    int64 `protobuf:"varint,4,opt,name=map_length,json=mapLength,proto3" json:"map_length,omitempty"`
+	CoveredBytes int64 `protobuf:"varint,5,opt,name=covered_bytes,json=coveredBytes,proto3" json:"covered_bytes,omitempty"`
+	// data has at most MaxLogRecordBytes.
+	Data []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	// checksum is the CRC32C of data.
+	Checksum      uint32 `protobuf:"fixed32,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogRecord) Reset() {
+	*x = LogRecord{}
+	mi := &file_internal_net_wire_transaction_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRecord) ProtoMessage() {}
+
+func (x *LogRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_transaction_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
+func (*LogRecord) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_transaction_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LogRecord) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *LogRecord) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *LogRecord) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *LogRecord) GetMapLength() int64 {
+	if x != nil {
+		return x.MapLength
+	}
+	return 0
+}
+
+func (x *LogRecord) GetCoveredBytes() int64 {
+	if x != nil {
+		return x.CoveredBytes
+	}
+	return 0
+}
+
+func (x *LogRecord) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *LogRecord) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 var File_internal_net_wire_transaction_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_transaction_proto_rawDesc = "" +
@@ -1394,7 +1563,21 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x01\x12\x14\n" +
 	"\x10CONDITION_FAILED\x10\x02\x12\v\n" +
 	"\aABORTED\x10\x03\x12\v\n" +
-	"\aEXPIRED\x10\x04B.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\aEXPIRED\x10\x04\"\xa0\x01\n" +
+	"\rLogDescriptor\x12;\n" +
+	"\rdelegation_id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\fdelegationId\x12!\n" +
+	"\fanchor_group\x18\x02 \x01(\x06R\vanchorGroup\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\x06R\x05group\x12\x19\n" +
+	"\bnode_ids\x18\x04 \x03(\x06R\anodeIds\"\xd1\x01\n" +
+	"\tLogRecord\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x1d\n" +
+	"\n" +
+	"map_length\x18\x04 \x01(\x03R\tmapLength\x12#\n" +
+	"\rcovered_bytes\x18\x05 \x01(\x03R\fcoveredBytes\x12\x12\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\x12\x1a\n" +
+	"\bchecksum\x18\a \x01(\aR\bchecksumB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_transaction_proto_rawDescOnce sync.Once
@@ -1409,7 +1592,7 @@ func file_internal_net_wire_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_net_wire_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_net_wire_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_net_wire_transaction_proto_goTypes = []any{
 	(Operation_MarkChange)(0), // 0: nereid.wire.Operation.MarkChange
 	(Condition_Kind)(0),       // 1: nereid.wire.Condition.Kind
@@ -1429,10 +1612,12 @@ var file_internal_net_wire_transaction_proto_goTypes = []any{
 	(*ClipExtents)(nil),       // 15: nereid.wire.ClipExtents
 	(*ClearMarks)(nil),        // 16: nereid.wire.ClearMarks
 	(*Outcome)(nil),           // 17: nereid.wire.Outcome
-	(*PayloadReference)(nil),  // 18: nereid.wire.PayloadReference
+	(*LogDescriptor)(nil),     // 18: nereid.wire.LogDescriptor
+	(*LogRecord)(nil),         // 19: nereid.wire.LogRecord
+	(*PayloadReference)(nil),  // 20: nereid.wire.PayloadReference
 }
 var file_internal_net_wire_transaction_proto_depIdxs = []int32{
-	18, // 0: nereid.wire.Value.payload:type_name -> nereid.wire.PayloadReference
+	20, // 0: nereid.wire.Value.payload:type_name -> nereid.wire.PayloadReference
 	6,  // 1: nereid.wire.Transaction.id:type_name -> nereid.wire.RequestID
 	8,  // 2: nereid.wire.Transaction.operations:type_name -> nereid.wire.Operation
 	9,  // 3: nereid.wire.Operation.conditions:type_name -> nereid.wire.Condition
@@ -1451,11 +1636,12 @@ var file_internal_net_wire_transaction_proto_depIdxs = []int32{
 	13, // 16: nereid.wire.WriteExtent.extent:type_name -> nereid.wire.Extent
 	4,  // 17: nereid.wire.Outcome.status:type_name -> nereid.wire.Outcome.Status
 	5,  // 18: nereid.wire.Outcome.values:type_name -> nereid.wire.Value
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	6,  // 19: nereid.wire.LogDescriptor.delegation_id:type_name -> nereid.wire.RequestID
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_transaction_proto_init() }
@@ -1478,7 +1664,7 @@ func file_internal_net_wire_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_transaction_proto_rawDesc), len(file_internal_net_wire_transaction_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
