@@ -14,6 +14,8 @@ const RootInode = schema.RootInode
 // Attributes describes one inode at one instant.
 type Attributes struct {
 	Inode uint64
+	// Parent is 0 unless the inode is a directory that has not been removed.
+	Parent uint64
 	// Mode holds the type and the permissions, encoded as in stat(2).
 	Mode    uint32
 	UserID  uint32
@@ -101,6 +103,7 @@ func (r accessRecord) getPrivilegeBits() uint32 {
 func makeAttributes(access accessRecord, stat *wire.Value) *Attributes {
 	attributes := &Attributes{
 		Inode:          access.inode,
+		Parent:         access.parent,
 		Mode:           access.mode,
 		UserID:         access.userID,
 		GroupID:        access.groupID,

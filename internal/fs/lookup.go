@@ -67,7 +67,7 @@ func (f *FileSystem) lookUpLeased(credentials Credentials, parent uint64, name s
 	}
 	inode := decodeEntry(name, entry.value).Inode
 	if previous == nil || previous.Inode != inode {
-		return f.getLeasedAttributes(inode)
+		return f.GetLeasedAttributes(inode)
 	}
 	access, _ := f.cache.findLeasedValue(inode, schema.AccessKey())
 	if access == nil {
@@ -76,8 +76,8 @@ func (f *FileSystem) lookUpLeased(credentials Credentials, parent uint64, name s
 	return previous.withAccess(decodeAccess(inode, access))
 }
 
-// getLeasedAttributes returns nil unless read leases show that inode is alive.
-func (f *FileSystem) getLeasedAttributes(inode uint64) *Attributes {
+// GetLeasedAttributes returns nil unless read leases show that inode is alive.
+func (f *FileSystem) GetLeasedAttributes(inode uint64) *Attributes {
 	var values [2]*wire.Value
 	if !f.kv.GetLeased(inode, values[:], schema.AccessKey(), schema.StatKey()) || values[0] == nil {
 		return nil
@@ -87,10 +87,10 @@ func (f *FileSystem) getLeasedAttributes(inode uint64) *Attributes {
 
 // withAccess returns a with the mode and the owner of access.
 func (a *Attributes) withAccess(access accessRecord) *Attributes {
-	if a.Mode == access.mode && a.UserID == access.userID && a.GroupID == access.groupID {
+	if a.Mode == access.mode && a.UserID == access.userID && a.GroupID == access.groupID && a.Parent == access.parent {
 		return a
 	}
 	changed := *a
-	changed.Mode, changed.UserID, changed.GroupID = access.mode, access.userID, access.groupID
+	changed.Mode, changed.UserID, changed.GroupID, changed.Parent = access.mode, access.userID, access.groupID, access.parent
 	return &changed
 }

@@ -12,7 +12,7 @@ import (
 
 // GetAttributes returns the attributes of inode, or ESTALE if it has been reclaimed.
 func (f *FileSystem) GetAttributes(ctx context.Context, inode uint64) (*Attributes, error) {
-	if attributes := f.getLeasedAttributes(inode); attributes != nil {
+	if attributes := f.GetLeasedAttributes(inode); attributes != nil {
 		return attributes, nil
 	}
 	attributes, err := f.ListAttributes(ctx, []uint64{inode})

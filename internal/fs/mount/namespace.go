@@ -14,7 +14,9 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 	return s.serveNode(header, func(ctx context.Context, parent *node) error {
 		bound := s.nodes.findBinding(nodeName{parent.id, name})
 		attributes, err := s.lookUpName(ctx, parent, name, bound)
+		s.formerParents.Delete(header.Pid)
 		if err != nil {
+			s.pathWalks.recordLookup(header.Pid, parent, nil, nil)
 			return err
 		}
 		s.lastLookups.record(header.Pid, nodeName{parent.id, name}, attributes)
@@ -33,6 +35,7 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 			}
 		}
 		found := s.nodes.lookUp(nodeName{parent.id, name}, attributes.Inode, attributes.IsRegular(), appenderThreadID)
+		s.pathWalks.recordLookup(header.Pid, parent, found, attributes)
 		if attributes, err = s.getCache(found).prepareLookupReply(ctx, attributes); err == nil {
 			fillEntry(out, found, attributes)
 			err = s.syncPermissions(ctx, header, found)
@@ -144,6 +147,10 @@ func (s *server) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newNam
 			return syscall.ESTALE
 		}
 		credentials := getCredentials(&input.InHeader)
+		if moved := s.nodes.findBinding(nodeName{oldParent.id, oldName}); moved != nil {
+			moved.isRenaming.Store(true)
+			defer moved.isRenaming.Store(false)
+		}
 		victim := s.lastLookups.findDirectory(input.Pid, nodeName{newParent.id, newName})
 		if _, err := s.fileSystem.RenameExpecting(ctx, credentials, oldParent.inode, oldName, newParent.inode, newName, input.Flags, victim); err != nil {
 			return err

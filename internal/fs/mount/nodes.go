@@ -34,6 +34,8 @@ type node struct {
 	appenderCount atomic.Int32
 	// lastChangeTime is the time of this mount's last create or rename in this directory, or nil.
 	lastChangeTime atomic.Pointer[time.Time]
+	// isRenaming reports that this mount is moving the node, so name may lag behind the store.
+	isRenaming atomic.Bool
 	// hasAppenders reports that a file in this directory has been looked up for O_APPEND.
 	hasAppenders atomic.Bool
 	// directoryAttributes holds the attributes of the last reply. It is nil unless the node is a directory.
@@ -71,6 +73,13 @@ func (t *nodeTable) findNode(id uint64) *node {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.nodes[id]
+}
+
+// findParent returns the directory in which n was last bound, or nil.
+func (t *nodeTable) findParent(n *node) *node {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.nodes[n.name.parentID]
 }
 
 // findBinding returns the node that name was last bound to, or nil.

@@ -11,16 +11,12 @@ import (
 	"errors"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
 )
-
-// changingDirectoryDuration is how long after a change the times of a directory are expected to change again.
-const changingDirectoryDuration = 5 * time.Second
 
 type permissions struct{ mode, userID, groupID uint32 }
 
@@ -88,31 +84,6 @@ func getPermissions(descriptor, flags int) (permissions, error) {
 	var status unix.Statx_t
 	err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|flags, unix.STATX_TYPE|unix.STATX_MODE|unix.STATX_UID|unix.STATX_GID, &status)
 	return permissions{uint32(status.Mode), status.Uid, status.Gid}, err
-}
-
-// findChangingDirectory returns the last reported attributes of n if it is a directory that has
-// changed recently, or nil. No lease on its times would last, so a path walk should not read them.
-func (n *node) findChangingDirectory() *fs.Attributes {
-	if previous := n.directoryAttributes.Load(); previous != nil && time.Since(previous.ChangeTime) < changingDirectoryDuration {
-		return previous
-	}
-	return nil
-}
-
-// readDirectoryAttributes returns the reply to a GETATTR or STATX request on a directory.
-func (s *server) readDirectoryAttributes(ctx context.Context, threadID uint32, target *node) (attributes *fs.Attributes, err error) {
-	if previous := target.findChangingDirectory(); previous != nil && s.inspector.IsCheckingPermission(threadID) {
-		attributes, err = s.fileSystem.RefreshPermissions(ctx, previous)
-	} else {
-		attributes, err = s.fileSystem.GetAttributes(ctx, target.inode)
-	}
-	if errors.Is(err, syscall.ESTALE) {
-		// A working directory is not open, so it can be reclaimed. Calls in it must get as far as ENOENT.
-		removed := *target.directoryAttributes.Load()
-		removed.LinkCount = 0
-		return &removed, nil
-	}
-	return attributes, err
 }
 
 // openCreatedElsewhere opens inode for a CREATE request that has found its name taken, of which the kernel

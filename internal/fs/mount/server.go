@@ -57,6 +57,9 @@ type server struct {
 	directories handleTable[fs.Directory]
 	splitCalls  splitCallTable
 	lastLookups lastLookups
+	pathWalks   pathWalks
+	// formerParents maps the ID of each thread whose last request was on a moved directory to the *node of its former parent.
+	formerParents sync.Map
 	// ownThreads maps the ID of each thread in callOwnMount to its *ownCall.
 	ownThreads sync.Map
 	// lacksHandles reports that the mount may not open its nodes by handle.

@@ -5,6 +5,8 @@ import "golang.org/x/sys/unix"
 const (
 	systemCallOpen   = unix.SYS_OPEN
 	systemCallRename = unix.SYS_RENAME
+	systemCallStat   = unix.SYS_STAT
+	systemCallLstat  = unix.SYS_LSTAT
 )
 
 var legacyPermissionOnlyCalls = []int64{

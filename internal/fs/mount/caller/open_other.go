@@ -6,6 +6,8 @@ package caller
 const (
 	systemCallOpen   = -2
 	systemCallRename = -3
+	systemCallStat   = -4
+	systemCallLstat  = -5
 )
 
 var legacyPermissionOnlyCalls []int64

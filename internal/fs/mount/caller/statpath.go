@@ -1,0 +1,72 @@
+package caller
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// readStatArguments returns the directory descriptor and the path of a stat call. The path is empty for fstat and for other calls.
+func readStatArguments(threadID uint32, call systemCall) (directory int, path string) {
+	switch call.number {
+	case systemCallStat, systemCallLstat:
+		return unix.AT_FDCWD, readPath(threadID, call.arguments[0])
+	case unix.SYS_NEWFSTATAT, unix.SYS_STATX:
+		return int(int32(call.arguments[0])), readPath(threadID, call.arguments[1])
+	}
+	return 0, ""
+}
+
+// LocateStatPath returns the inode at which the path of a thread's stat call enters the filesystem of device,
+// and the number of names that follow. nameCount is 0 if the thread is in another call, or if either is uncertain.
+func (i *Inspector) LocateStatPath(threadID uint32, device uint64) (inode uint64, nameCount int) {
+	call, err := i.readSystemCall(threadID)
+	if err != nil {
+		return 0, 0
+	}
+	directory, path := readStatArguments(threadID, call)
+	names := strings.FieldsFunc(path, func(character rune) bool { return character == '/' })
+	if len(names) == 0 || slices.Contains(names, ".") || slices.Contains(names, "..") {
+		return 0, 0
+	}
+	start := threadFile{threadID, "fd/" + strconv.Itoa(directory)}
+	if path[0] == '/' {
+		start.name = "root"
+	} else if directory == unix.AT_FDCWD {
+		start.name = "cwd"
+	}
+	// None of these calls sends a request to a filesystem.
+	const flags = unix.O_PATH | unix.O_CLOEXEC
+	directory, err = unix.Open(start.getPath(), flags, 0)
+	for ; err == nil; names = names[1:] {
+		defer unix.Close(directory)
+		var status unix.Statx_t
+		if len(names) == 0 || unix.Statx(directory, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status) != nil {
+			break
+		}
+		if unix.Mkdev(status.Dev_major, status.Dev_minor) == device {
+			return status.Ino, len(names)
+		}
+		directory, err = unix.Openat2(directory, names[0], &unix.OpenHow{Flags: flags, Resolve: resolveCached | unix.RESOLVE_NO_SYMLINKS})
+	}
+	return 0, 0
+}
+
+// resolveCached is RESOLVE_CACHED of openat2(2).
+const resolveCached = 0x20
+
+// MayBeAscending reports whether a thread may just have resolved "..", in a call that the kernel repeats after ESTALE.
+func (i *Inspector) MayBeAscending(threadID uint32) bool {
+	call, err := i.readSystemCall(threadID)
+	if err != nil {
+		return false
+	}
+	// A rename resolves two directories in succession, without a lookup between them.
+	if paths := i.GetChangedPaths(threadID); len(paths) == 2 {
+		return slices.Contains(strings.Split(strings.Join(paths, "/"), "/"), "..")
+	}
+	_, path := readStatArguments(threadID, call)
+	return path != "" || call.number == unix.SYS_EXECVE || slices.Contains(permissionOnlyCalls, call.number)
+}

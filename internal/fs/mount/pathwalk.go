@@ -1,0 +1,78 @@
+package mount
+
+// A GETATTR of a directory does not tell whether the kernel is checking the search
+// permission or answering a stat. The times of a changing directory cost a round
+// trip to its range, so the mount follows each thread's walk to tell the two apart.
+
+import (
+	"sync"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+type walkStep int
+
+const (
+	// stepUnknown lasts until a lookup ends the walk. It follows a symbolic link, "..", another mount or another thread in the slot.
+	stepUnknown walkStep = iota
+	stepEnded
+	stepEntered
+	stepChecked
+)
+
+// walkPosition describes a walk that has descended depth names from startInode to the directory nodeID.
+type walkPosition struct {
+	threadID           uint32
+	step               walkStep
+	startInode, nodeID uint64
+	depth              int
+}
+
+// pathWalks holds the position of each thread.
+type pathWalks [lookupSlotCount]struct {
+	mutex sync.Mutex
+	walkPosition
+}
+
+// recordLookup notes that a lookup in parent has found a node with attributes, or that it has failed if both are nil.
+func (w *pathWalks) recordLookup(threadID uint32, parent, found *node, attributes *fs.Attributes) {
+	slot := &w[threadID%lookupSlotCount]
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	switch {
+	case found == nil || !attributes.IsDirectory() && !attributes.IsSymlink():
+		slot.walkPosition = walkPosition{threadID: threadID, step: stepEnded}
+	case attributes.IsDirectory() && slot.threadID == threadID && slot.step == stepChecked && slot.nodeID == parent.id:
+		slot.step, slot.nodeID, slot.depth = stepEntered, found.id, slot.depth+1
+	default:
+		slot.walkPosition = walkPosition{}
+	}
+}
+
+// recordCheck notes a GETATTR of directory, and returns the thread's position.
+func (w *pathWalks) recordCheck(threadID uint32, directory *node) walkPosition {
+	slot := &w[threadID%lookupSlotCount]
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	switch {
+	case slot.threadID == threadID && slot.step == stepEnded:
+		slot.step, slot.startInode, slot.nodeID = stepChecked, directory.inode, directory.id
+	case slot.threadID == threadID && slot.step == stepEntered && slot.nodeID == directory.id:
+		slot.step = stepChecked
+	default:
+		slot.walkPosition = walkPosition{}
+	}
+	return slot.walkPosition
+}
+
+// isCheckingPermission reports whether a thread at position is certain not to report the attributes of its directory.
+func (s *server) isCheckingPermission(threadID uint32, position walkPosition) bool {
+	if s.inspector.IsCheckingPermission(threadID) {
+		return true
+	}
+	if position.step != stepChecked {
+		return false
+	}
+	startInode, nameCount := s.inspector.LocateStatPath(threadID, s.connection.device)
+	return startInode == position.startInode && position.depth < nameCount
+}
