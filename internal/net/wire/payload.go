@@ -58,8 +58,21 @@ func (r *PayloadReference) Validate() error {
 	if r.GetLength() == 0 || r.Length > MaxPayloadSize {
 		return fmt.Errorf("payload length %d is outside [1, %d]", r.GetLength(), MaxPayloadSize)
 	}
-	if blockCount := (int(r.Length) + ChecksumBlockSize - 1) / ChecksumBlockSize; len(r.BlockChecksums) != blockCount {
+	if r.Code != nil {
+		if err := r.Code.Validate(); err != nil {
+			return err
+		}
+	}
+	blockCount := countBlocks(r.GetStoredLength())
+	if r.Code != nil {
+		blockCount *= r.Code.GetFragmentCount()
+	}
+	if len(r.BlockChecksums) != blockCount {
 		return fmt.Errorf("payload of %d bytes has %d checksums, expected %d", r.Length, len(r.BlockChecksums), blockCount)
 	}
 	return nil
+}
+
+func countBlocks(length int) int {
+	return (length + ChecksumBlockSize - 1) / ChecksumBlockSize
 }

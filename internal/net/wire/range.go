@@ -20,16 +20,3 @@ func (d *RangeDescriptor) FindReplica(nodeID uint64) *ReplicaDescriptor {
 	return nil
 }
 
-// The spaces of groups. Each ends where the next begins.
-const (
-	// FirstSystemGroup begins the cluster's own records and the client sessions.
-	FirstSystemGroup uint64 = 0
-	// FirstMetadataGroup begins the groups whose values are stored in the engine.
-	FirstMetadataGroup uint64 = 1 << 62
-	// FirstDataGroup begins the groups whose values are payloads.
-	FirstDataGroup uint64 = 1 << 63
-)
-
-// LocalityBits is the number of low bits in which related groups differ. A range
-// splits between such groups only when its size leaves no other choice.
-const LocalityBits = 46

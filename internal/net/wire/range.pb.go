@@ -71,7 +71,7 @@ func (x ReplicaDescriptor_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaDescriptor_Role.Descriptor instead.
 func (ReplicaDescriptor_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{1, 0}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // RangeDescriptor gives the bounds and members of one Raft group.
@@ -87,8 +87,16 @@ type RangeDescriptor struct {
 	Generation    uint64               `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Replicas      []*ReplicaDescriptor `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	NextReplicaId uint64               `protobuf:"varint,6,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With a code, each voter stores one fragment of every payload. Only a range of
+	// the coded space has one, and it changes only while that range is empty.
+	Code *ErasureCode `protobuf:"bytes,7,opt,name=code,proto3" json:"code,omitempty"`
+	// is_sealed makes a range with a code refuse new payloads.
+	IsSealed bool `protobuf:"varint,8,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	// former_replicas are the members that a recovery has dropped. They may still
+	// have bytes, until the range has all of its voters again.
+	FormerReplicas []*ReplicaDescriptor `protobuf:"bytes,9,rep,name=former_replicas,json=formerReplicas,proto3" json:"former_replicas,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RangeDescriptor) Reset() {
@@ -163,20 +171,100 @@ func (x *RangeDescriptor) GetNextReplicaId() uint64 {
 	return 0
 }
 
+func (x *RangeDescriptor) GetCode() *ErasureCode {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
+func (x *RangeDescriptor) GetIsSealed() bool {
+	if x != nil {
+		return x.IsSealed
+	}
+	return false
+}
+
+func (x *RangeDescriptor) GetFormerReplicas() []*ReplicaDescriptor {
+	if x != nil {
+		return x.FormerReplicas
+	}
+	return nil
+}
+
+// ErasureCode is the shape of a Reed-Solomon code. Any data_fragment_count fragments restore a payload.
+type ErasureCode struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	DataFragmentCount   uint32                 `protobuf:"varint,1,opt,name=data_fragment_count,json=dataFragmentCount,proto3" json:"data_fragment_count,omitempty"`
+	ParityFragmentCount uint32                 `protobuf:"varint,2,opt,name=parity_fragment_count,json=parityFragmentCount,proto3" json:"parity_fragment_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ErasureCode) Reset() {
+	*x = ErasureCode{}
+	mi := &file_internal_net_wire_range_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasureCode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasureCode) ProtoMessage() {}
+
+func (x *ErasureCode) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_range_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasureCode.ProtoReflect.Descriptor instead.
+func (*ErasureCode) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ErasureCode) GetDataFragmentCount() uint32 {
+	if x != nil {
+		return x.DataFragmentCount
+	}
+	return 0
+}
+
+func (x *ErasureCode) GetParityFragmentCount() uint32 {
+	if x != nil {
+		return x.ParityFragmentCount
+	}
+	return 0
+}
+
 // ReplicaDescriptor is one member of a range.
 type ReplicaDescriptor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// replica_id is the Raft ID. A range never reuses one.
-	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	NodeId        uint64                 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Role          ReplicaDescriptor_Role `protobuf:"varint,3,opt,name=role,proto3,enum=nereid.wire.ReplicaDescriptor_Role" json:"role,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	NodeId    uint64                 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Role      ReplicaDescriptor_Role `protobuf:"varint,3,opt,name=role,proto3,enum=nereid.wire.ReplicaDescriptor_Role" json:"role,omitempty"`
+	// slot selects the member's fragments in a range with a code.
+	Slot uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	// is_joining is true for at most one member: the learner that may become a voter.
+	// It then takes the place of the voter replaced_replica_id, unless that is 0.
+	IsJoining         bool   `protobuf:"varint,5,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
+	ReplacedReplicaId uint64 `protobuf:"varint,6,opt,name=replaced_replica_id,json=replacedReplicaId,proto3" json:"replaced_replica_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaDescriptor) Reset() {
 	*x = ReplicaDescriptor{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[1]
+	mi := &file_internal_net_wire_range_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -188,7 +276,7 @@ func (x *ReplicaDescriptor) String() string {
 func (*ReplicaDescriptor) ProtoMessage() {}
 
 func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[1]
+	mi := &file_internal_net_wire_range_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -201,7 +289,7 @@ func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescriptor.ProtoReflect.Descriptor instead.
 func (*ReplicaDescriptor) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{1}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplicaDescriptor) GetReplicaId() uint64 {
@@ -225,6 +313,27 @@ func (x *ReplicaDescriptor) GetRole() ReplicaDescriptor_Role {
 	return ReplicaDescriptor_VOTER
 }
 
+func (x *ReplicaDescriptor) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *ReplicaDescriptor) GetIsJoining() bool {
+	if x != nil {
+		return x.IsJoining
+	}
+	return false
+}
+
+func (x *ReplicaDescriptor) GetReplacedReplicaId() uint64 {
+	if x != nil {
+		return x.ReplacedReplicaId
+	}
+	return 0
+}
+
 // Route tells a client where to send the requests of one range. It is a hint.
 type Route struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -239,7 +348,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[2]
+	mi := &file_internal_net_wire_range_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +360,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[2]
+	mi := &file_internal_net_wire_range_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +373,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{2}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Route) GetRange() *RangeDescriptor {
@@ -299,7 +408,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[3]
+	mi := &file_internal_net_wire_range_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +420,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[3]
+	mi := &file_internal_net_wire_range_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +433,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{3}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeAddress) GetNodeId() uint64 {
@@ -353,7 +462,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[4]
+	mi := &file_internal_net_wire_range_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +474,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[4]
+	mi := &file_internal_net_wire_range_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +487,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{4}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LocateRequest) GetFirstGroup() uint64 {
@@ -406,7 +515,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[5]
+	mi := &file_internal_net_wire_range_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +527,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[5]
+	mi := &file_internal_net_wire_range_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +540,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{5}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LocateResponse) GetRoutes() []*Route {
@@ -457,7 +566,7 @@ type SpaceRequest struct {
 
 func (x *SpaceRequest) Reset() {
 	*x = SpaceRequest{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[6]
+	mi := &file_internal_net_wire_range_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +578,7 @@ func (x *SpaceRequest) String() string {
 func (*SpaceRequest) ProtoMessage() {}
 
 func (x *SpaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[6]
+	mi := &file_internal_net_wire_range_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +591,7 @@ func (x *SpaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceRequest.ProtoReflect.Descriptor instead.
 func (*SpaceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{6}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{7}
 }
 
 // SpaceResponse counts raw disk bytes, so each stored byte counts once per replica.
@@ -498,7 +607,7 @@ type SpaceResponse struct {
 
 func (x *SpaceResponse) Reset() {
 	*x = SpaceResponse{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[7]
+	mi := &file_internal_net_wire_range_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +619,7 @@ func (x *SpaceResponse) String() string {
 func (*SpaceResponse) ProtoMessage() {}
 
 func (x *SpaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[7]
+	mi := &file_internal_net_wire_range_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +632,7 @@ func (x *SpaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceResponse.ProtoReflect.Descriptor instead.
 func (*SpaceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{7}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SpaceResponse) GetCapacityBytes() uint64 {
@@ -567,7 +676,7 @@ type FileSpace struct {
 
 func (x *FileSpace) Reset() {
 	*x = FileSpace{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[8]
+	mi := &file_internal_net_wire_range_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +688,7 @@ func (x *FileSpace) String() string {
 func (*FileSpace) ProtoMessage() {}
 
 func (x *FileSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[8]
+	mi := &file_internal_net_wire_range_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +701,7 @@ func (x *FileSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileSpace.ProtoReflect.Descriptor instead.
 func (*FileSpace) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{8}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FileSpace) GetCapacityBytes() uint64 {
@@ -616,22 +725,26 @@ func (x *FileSpace) GetAvailableBytes() uint64 {
 	return 0
 }
 
-// PayloadReference names immutable bytes in the payload store of each replica.
+// PayloadReference names immutable bytes of which each replica stores a copy or a fragment.
 type PayloadReference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// id_high and id_low are 128 random bits that the writer chooses.
 	IdHigh uint64 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
 	IdLow  uint64 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
 	Length uint32 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
-	// block_checksums holds the writer's CRC32C of each ChecksumBlockSize bytes.
+	// block_checksums holds the writer's CRC32C of each ChecksumBlockSize bytes. With
+	// a code, it holds those of every fragment, in order.
 	BlockChecksums []uint32 `protobuf:"fixed32,4,rep,packed,name=block_checksums,json=blockChecksums,proto3" json:"block_checksums,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With a code, fragment i is at the member in slot first_slot + i, modulo the number of fragments.
+	Code          *ErasureCode `protobuf:"bytes,5,opt,name=code,proto3" json:"code,omitempty"`
+	FirstSlot     uint32       `protobuf:"varint,6,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PayloadReference) Reset() {
 	*x = PayloadReference{}
-	mi := &file_internal_net_wire_range_proto_msgTypes[9]
+	mi := &file_internal_net_wire_range_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +756,7 @@ func (x *PayloadReference) String() string {
 func (*PayloadReference) ProtoMessage() {}
 
 func (x *PayloadReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_range_proto_msgTypes[9]
+	mi := &file_internal_net_wire_range_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +769,7 @@ func (x *PayloadReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadReference.ProtoReflect.Descriptor instead.
 func (*PayloadReference) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{9}
+	return file_internal_net_wire_range_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PayloadReference) GetIdHigh() uint64 {
@@ -687,11 +800,25 @@ func (x *PayloadReference) GetBlockChecksums() []uint32 {
 	return nil
 }
 
+func (x *PayloadReference) GetCode() *ErasureCode {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
+func (x *PayloadReference) GetFirstSlot() uint32 {
+	if x != nil {
+		return x.FirstSlot
+	}
+	return 0
+}
+
 var File_internal_net_wire_range_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_range_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/net/wire/range.proto\x12\vnereid.wire\"\xf0\x01\n" +
+	"\x1dinternal/net/wire/range.proto\x12\vnereid.wire\"\x84\x03\n" +
 	"\x0fRangeDescriptor\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1f\n" +
 	"\vfirst_group\x18\x02 \x01(\x06R\n" +
@@ -702,12 +829,22 @@ const file_internal_net_wire_range_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12:\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1e.nereid.wire.ReplicaDescriptorR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xcc\x01\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\x12,\n" +
+	"\x04code\x18\a \x01(\v2\x18.nereid.wire.ErasureCodeR\x04code\x12\x1b\n" +
+	"\tis_sealed\x18\b \x01(\bR\bisSealed\x12G\n" +
+	"\x0fformer_replicas\x18\t \x03(\v2\x1e.nereid.wire.ReplicaDescriptorR\x0eformerReplicas\"q\n" +
+	"\vErasureCode\x12.\n" +
+	"\x13data_fragment_count\x18\x01 \x01(\rR\x11dataFragmentCount\x122\n" +
+	"\x15parity_fragment_count\x18\x02 \x01(\rR\x13parityFragmentCount\"\xaf\x02\n" +
 	"\x11ReplicaDescriptor\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x127\n" +
-	"\x04role\x18\x03 \x01(\x0e2#.nereid.wire.ReplicaDescriptor.RoleR\x04role\"F\n" +
+	"\x04role\x18\x03 \x01(\x0e2#.nereid.wire.ReplicaDescriptor.RoleR\x04role\x12\x12\n" +
+	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x1d\n" +
+	"\n" +
+	"is_joining\x18\x05 \x01(\bR\tisJoining\x12.\n" +
+	"\x13replaced_replica_id\x18\x06 \x01(\x04R\x11replacedReplicaId\"F\n" +
 	"\x04Role\x12\t\n" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\x12\n" +
@@ -739,12 +876,15 @@ const file_internal_net_wire_range_proto_rawDesc = "" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x02 \x01(\x04R\tusedBytes\x12'\n" +
-	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\"\x83\x01\n" +
+	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\"\xd0\x01\n" +
 	"\x10PayloadReference\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12'\n" +
-	"\x0fblock_checksums\x18\x04 \x03(\aR\x0eblockChecksumsB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\x0fblock_checksums\x18\x04 \x03(\aR\x0eblockChecksums\x12,\n" +
+	"\x04code\x18\x05 \x01(\v2\x18.nereid.wire.ErasureCodeR\x04code\x12\x1d\n" +
+	"\n" +
+	"first_slot\x18\x06 \x01(\rR\tfirstSlotB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_range_proto_rawDescOnce sync.Once
@@ -759,32 +899,36 @@ func file_internal_net_wire_range_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_range_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_net_wire_range_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_net_wire_range_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_net_wire_range_proto_goTypes = []any{
 	(ReplicaDescriptor_Role)(0), // 0: nereid.wire.ReplicaDescriptor.Role
 	(*RangeDescriptor)(nil),     // 1: nereid.wire.RangeDescriptor
-	(*ReplicaDescriptor)(nil),   // 2: nereid.wire.ReplicaDescriptor
-	(*Route)(nil),               // 3: nereid.wire.Route
-	(*NodeAddress)(nil),         // 4: nereid.wire.NodeAddress
-	(*LocateRequest)(nil),       // 5: nereid.wire.LocateRequest
-	(*LocateResponse)(nil),      // 6: nereid.wire.LocateResponse
-	(*SpaceRequest)(nil),        // 7: nereid.wire.SpaceRequest
-	(*SpaceResponse)(nil),       // 8: nereid.wire.SpaceResponse
-	(*FileSpace)(nil),           // 9: nereid.wire.FileSpace
-	(*PayloadReference)(nil),    // 10: nereid.wire.PayloadReference
+	(*ErasureCode)(nil),         // 2: nereid.wire.ErasureCode
+	(*ReplicaDescriptor)(nil),   // 3: nereid.wire.ReplicaDescriptor
+	(*Route)(nil),               // 4: nereid.wire.Route
+	(*NodeAddress)(nil),         // 5: nereid.wire.NodeAddress
+	(*LocateRequest)(nil),       // 6: nereid.wire.LocateRequest
+	(*LocateResponse)(nil),      // 7: nereid.wire.LocateResponse
+	(*SpaceRequest)(nil),        // 8: nereid.wire.SpaceRequest
+	(*SpaceResponse)(nil),       // 9: nereid.wire.SpaceResponse
+	(*FileSpace)(nil),           // 10: nereid.wire.FileSpace
+	(*PayloadReference)(nil),    // 11: nereid.wire.PayloadReference
 }
 var file_internal_net_wire_range_proto_depIdxs = []int32{
-	2, // 0: nereid.wire.RangeDescriptor.replicas:type_name -> nereid.wire.ReplicaDescriptor
-	0, // 1: nereid.wire.ReplicaDescriptor.role:type_name -> nereid.wire.ReplicaDescriptor.Role
-	1, // 2: nereid.wire.Route.range:type_name -> nereid.wire.RangeDescriptor
-	3, // 3: nereid.wire.LocateResponse.routes:type_name -> nereid.wire.Route
-	4, // 4: nereid.wire.LocateResponse.addresses:type_name -> nereid.wire.NodeAddress
-	9, // 5: nereid.wire.SpaceResponse.files:type_name -> nereid.wire.FileSpace
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3,  // 0: nereid.wire.RangeDescriptor.replicas:type_name -> nereid.wire.ReplicaDescriptor
+	2,  // 1: nereid.wire.RangeDescriptor.code:type_name -> nereid.wire.ErasureCode
+	3,  // 2: nereid.wire.RangeDescriptor.former_replicas:type_name -> nereid.wire.ReplicaDescriptor
+	0,  // 3: nereid.wire.ReplicaDescriptor.role:type_name -> nereid.wire.ReplicaDescriptor.Role
+	1,  // 4: nereid.wire.Route.range:type_name -> nereid.wire.RangeDescriptor
+	4,  // 5: nereid.wire.LocateResponse.routes:type_name -> nereid.wire.Route
+	5,  // 6: nereid.wire.LocateResponse.addresses:type_name -> nereid.wire.NodeAddress
+	10, // 7: nereid.wire.SpaceResponse.files:type_name -> nereid.wire.FileSpace
+	2,  // 8: nereid.wire.PayloadReference.code:type_name -> nereid.wire.ErasureCode
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_range_proto_init() }
@@ -798,7 +942,7 @@ func file_internal_net_wire_range_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_range_proto_rawDesc), len(file_internal_net_wire_range_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

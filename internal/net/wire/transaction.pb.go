@@ -957,8 +957,10 @@ type Extent struct {
 	Length int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
 	Data   []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// source_id is 0 for an inline extent.
-	SourceId      uint64 `protobuf:"fixed64,4,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
-	SourceOffset  int64  `protobuf:"varint,5,opt,name=source_offset,json=sourceOffset,proto3" json:"source_offset,omitempty"`
+	SourceId     uint64 `protobuf:"fixed64,4,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	SourceOffset int64  `protobuf:"varint,5,opt,name=source_offset,json=sourceOffset,proto3" json:"source_offset,omitempty"`
+	// is_coded is true if the source bytes are in the coded space.
+	IsCoded       bool `protobuf:"varint,6,opt,name=is_coded,json=isCoded,proto3" json:"is_coded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1026,6 +1028,13 @@ func (x *Extent) GetSourceOffset() int64 {
 		return x.SourceOffset
 	}
 	return 0
+}
+
+func (x *Extent) GetIsCoded() bool {
+	if x != nil {
+		return x.IsCoded
+	}
+	return false
 }
 
 // WriteExtent inserts extent into the map of the operation's key, and clips
@@ -1528,13 +1537,14 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\x03SET\x10\x00\x12\a\n" +
 	"\x03ADD\x10\x01\x12\v\n" +
 	"\aMAXIMUM\x10\x02\x12\x14\n" +
-	"\x10SET_TO_TIMESTAMP\x10\x03\"\x8e\x01\n" +
+	"\x10SET_TO_TIMESTAMP\x10\x03\"\xa9\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1b\n" +
 	"\tsource_id\x18\x04 \x01(\x06R\bsourceId\x12#\n" +
-	"\rsource_offset\x18\x05 \x01(\x03R\fsourceOffset\"\xc4\x01\n" +
+	"\rsource_offset\x18\x05 \x01(\x03R\fsourceOffset\x12\x19\n" +
+	"\bis_coded\x18\x06 \x01(\bR\aisCoded\"\xc4\x01\n" +
 	"\vWriteExtent\x121\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1d.nereid.wire.WriteExtent.ModeR\x04mode\x12+\n" +
 	"\x06extent\x18\x02 \x01(\v2\x13.nereid.wire.ExtentR\x06extent\x12%\n" +

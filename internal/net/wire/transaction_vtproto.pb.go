@@ -281,6 +281,7 @@ func (m *Extent) CloneVT() *Extent {
 	r.Length = m.Length
 	r.SourceId = m.SourceId
 	r.SourceOffset = m.SourceOffset
+	r.IsCoded = m.IsCoded
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1071,6 +1072,16 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCoded {
+		i--
+		if m.IsCoded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.SourceOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceOffset))
 		i--
@@ -1720,6 +1731,9 @@ func (m *Extent) SizeVT() (n int) {
 	}
 	if m.SourceOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceOffset))
+	}
+	if m.IsCoded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3355,6 +3369,26 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCoded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCoded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
