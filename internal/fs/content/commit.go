@@ -34,6 +34,8 @@ type Result struct {
 	Header *wire.Value
 	// Values holds one element for each of the caller's operations with ReturnsValue.
 	Values []*wire.Value
+	// IsDelegated is that of wire.Outcome.
+	IsDelegated bool
 }
 
 // change is the commit of one write, or of one Transaction.
@@ -66,11 +68,22 @@ func (s *Store) commitInline(ctx context.Context, write change) (*Result, error)
 
 // attemptInline returns errBacklog at once if the file has no room. id may be nil.
 func (s *Store) attemptInline(ctx context.Context, id *wire.RequestID, write change) (*Result, error) {
-	write.mutations = append(slices.Clip(write.mutations),
-		kvclient.Check(write.inode, schema.StatKey()).WithGuards(kvclient.FieldAtLeast(wire.ExtentFieldInlineBytes, CompactionBytes+1)).WithMark(),
-		kvclient.Check(write.inode, schema.StatKey()).WithGuards(kvclient.FieldAtLeast(wire.ExtentFieldInlineCount, CompactionCount+1)).WithMark())
+	write.mutations = append(slices.Clip(write.mutations), buildCompactionMarks(write.inode)...)
 	return s.commitChange(ctx, id, write,
 		kvclient.FieldAtMost(wire.ExtentFieldInlineBytes, backlogBytes), kvclient.FieldAtMost(wire.ExtentFieldInlineCount, backlogCount))
+}
+
+// buildCompactionMarks returns the operations that follow the insertion of inline extents.
+func buildCompactionMarks(inode uint64) []*wire.Operation {
+	return []*wire.Operation{
+		kvclient.Check(inode, schema.StatKey()).WithGuards(kvclient.FieldAtLeast(wire.ExtentFieldInlineBytes, CompactionBytes+1)).WithMark(),
+		kvclient.Check(inode, schema.StatKey()).WithGuards(kvclient.FieldAtLeast(wire.ExtentFieldInlineCount, CompactionCount+1)).WithMark(),
+	}
+}
+
+// HasBacklog reports whether the file of header accepts no inline write, because compaction is behind.
+func HasBacklog(header *wire.Value) bool {
+	return header.GetField(wire.ExtentFieldInlineBytes) > backlogBytes || header.GetField(wire.ExtentFieldInlineCount) > backlogCount
 }
 
 // waitForCompaction polls with reads, so that waiting writers add no log entries.
@@ -83,7 +96,7 @@ func (s *Store) waitForCompaction(ctx context.Context, inode uint64, deadline ti
 		if err != nil {
 			return err
 		}
-		if header.GetField(wire.ExtentFieldInlineBytes) <= backlogBytes && header.GetField(wire.ExtentFieldInlineCount) <= backlogCount {
+		if !HasBacklog(header) {
 			return nil
 		}
 	}
@@ -121,7 +134,7 @@ func (s *Store) commitChange(ctx context.Context, id *wire.RequestID, write chan
 
 	outcome, err := s.kv.Commit(ctx, &wire.Transaction{Id: id, AnchorGroup: write.inode, Operations: operations, MayShareCommand: write.mayShareCommand})
 	if err == nil {
-		return &Result{Header: outcome.Values[0], Values: outcome.Values[1:]}, nil
+		return &Result{Header: outcome.Values[0], Values: outcome.Values[1:], IsDelegated: outcome.IsDelegated}, nil
 	}
 	failure, isConditionFailure := errors.AsType[*kvclient.ConditionError](err)
 	switch {

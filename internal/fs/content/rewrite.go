@@ -14,6 +14,15 @@ type Span struct {
 	Offset, EndOffset int64
 }
 
+// AppendSpan joins next to the last span if they touch.
+func AppendSpan(spans []Span, next Span) []Span {
+	if lastIndex := len(spans) - 1; lastIndex >= 0 && spans[lastIndex].EndOffset == next.Offset {
+		spans[lastIndex].EndOffset = next.EndOffset
+		return spans
+	}
+	return append(spans, next)
+}
+
 // RewriteSpans copies spans of page into new intents, and replaces the bytes that
 // are unchanged since page was read. It commits trailingOperations with them, and
 // changes neither the size nor the times.
@@ -28,18 +37,12 @@ func (s *Store) RewriteSpans(ctx context.Context, inode uint64, page *wire.ReadR
 			return err
 		}
 		defer stage.end()
-		for _, target := range spans {
-			extent := sources.allocateAt(target.Offset, target.EndOffset-target.Offset)
-			readBytes := readerAtFunc(func(destination []byte, position int64) error {
-				return s.ReadExtents(ctx, inode, page.Extents, destination, target.Offset+position)
-			})
-			if err := stage.stageExtent(ctx, extent, readBytes); err != nil {
-				return err
-			}
-			transaction.Operations = append(transaction.Operations, BuildReplace(inode, extent, page))
-		}
-		if err := stage.waitForPieces(ctx); err != nil {
+		staged, err := stage.stageSpans(ctx, page.Extents, spans, sources)
+		if err != nil {
 			return err
+		}
+		for _, extent := range staged {
+			transaction.Operations = append(transaction.Operations, BuildReplace(inode, extent, page))
 		}
 		transaction.Id, transaction.Operations = stage.id, appendCommitRecord(transaction.Operations, stage)
 	}
@@ -49,6 +52,22 @@ func (s *Store) RewriteSpans(ctx context.Context, inode uint64, page *wire.ReadR
 		return nil
 	}
 	return err
+}
+
+// stageSpans stages the bytes that extents have in spans, and returns the new extents once they are durable.
+func (s *staging) stageSpans(ctx context.Context, extents []*wire.Extent, spans []Span, sources *SourceAllocator) ([]*wire.Extent, error) {
+	var staged []*wire.Extent
+	for _, target := range spans {
+		extent := sources.allocateAt(target.Offset, target.EndOffset-target.Offset)
+		readBytes := readerAtFunc(func(destination []byte, position int64) error {
+			return s.store.ReadExtents(ctx, s.inode, extents, destination, target.Offset+position)
+		})
+		if err := s.stageExtent(ctx, extent, readBytes); err != nil {
+			return nil, err
+		}
+		staged = append(staged, extent)
+	}
+	return staged, s.waitForPieces(ctx)
 }
 
 // BuildReplace returns the operation that puts extent over the bytes that are unchanged since page was read.

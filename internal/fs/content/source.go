@@ -13,11 +13,11 @@ import (
 // slowReadDuration is how long a read of the data to write may hold a budget that all writes share.
 const slowReadDuration = 100 * time.Millisecond
 
-// readWithinBudget is readFull for a caller that holds len(destination) of budget,
+// ReadWithinBudget is readFull for a caller that holds len(destination) of budget,
 // before and after the call. The caller of a write controls how long its data takes
 // to read, as with a buffer that maps a stalled filesystem. A slow read therefore
 // calls onSlowRead, and releases its part of the budget until it has ended.
-func readWithinBudget(budget *semaphore.Weighted, data io.ReaderAt, destination []byte, position int64, onSlowRead func()) error {
+func ReadWithinBudget(budget *semaphore.Weighted, data io.ReaderAt, destination []byte, position int64, onSlowRead func()) error {
 	length := int64(len(destination))
 	timer := time.AfterFunc(slowReadDuration, func() {
 		onSlowRead()

@@ -129,7 +129,7 @@ func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.
 		reads.Add(1)
 		s.pieces.Go(func() {
 			defer s.releasePiece(piece)
-			err := readWithinBudget(s.store.stagingBudget, data, piece.Bytes(), piecePosition, func() { hasSlowRead.Store(true) })
+			err := ReadWithinBudget(s.store.stagingBudget, data, piece.Bytes(), piecePosition, func() { hasSlowRead.Store(true) })
 			if err != nil {
 				s.cancel(err)
 			}

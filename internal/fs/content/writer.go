@@ -78,7 +78,7 @@ func (w *Writer) writeInline(ctx context.Context, request WriteRequest) (*Result
 	}
 	defer w.store.inlineBudget.Release(request.Length)
 	extent := &wire.Extent{Offset: request.Offset, Length: request.Length, Data: make([]byte, request.Length)}
-	if err := readWithinBudget(w.store.inlineBudget, request.Data, extent.Data, 0, func() {}); err != nil {
+	if err := ReadWithinBudget(w.store.inlineBudget, request.Data, extent.Data, 0, func() {}); err != nil {
 		return nil, err
 	}
 	if request.IsAppend && request.MayShareCommit && request.Length <= maxSharedAppendLength {

@@ -59,7 +59,7 @@ func (c *Collector) CompactInlineExtents(ctx context.Context, inode uint64) erro
 	state := c.getCompactionState(inode)
 	pageBytes := uint32(smallCompactionPageBytes)
 	for range maxCompactionPageCount {
-		results, err := c.kv.Read(ctx, content.BuildExtentRead(inode, &wire.ExtentScan{Offset: state.cursor, EndOffset: content.MaxFileSize, ByteLimit: pageBytes}))
+		results, err := c.kv.Read(ctx, content.BuildExtentRead(inode, &wire.ExtentScan{Offset: state.cursor, EndOffset: content.MaxFileSize, ByteLimit: pageBytes, AcceptsCheckpoint: true}))
 		if err != nil || !content.IsAlive(results[0].Value) {
 			return err
 		}

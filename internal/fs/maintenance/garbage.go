@@ -79,7 +79,7 @@ func (c *Collector) mergeIntents(ctx context.Context, inode uint64, intents []*w
 
 // mergeWindow merges the intents that begin in the window at offset.
 func (c *Collector) mergeWindow(ctx context.Context, inode uint64, offset int64, intents []*wire.Extent) error {
-	scan := &wire.ExtentScan{Offset: offset}
+	scan := &wire.ExtentScan{Offset: offset, AcceptsCheckpoint: true}
 	for _, intent := range intents {
 		scan.EndOffset = max(scan.EndOffset, content.GetNextBoundary(intent.GetEndOffset()-1, content.PieceSize))
 	}

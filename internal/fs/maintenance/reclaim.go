@@ -138,7 +138,7 @@ func (r *Reclaimer) deleteDeadInode(ctx context.Context, inode uint64) error {
 }
 
 func buildExtentPageRead(inode uint64) *wire.Read {
-	return kvclient.ScanExtents(inode, schema.StatKey(), &wire.ExtentScan{EndOffset: content.MaxFileSize, ExtentLimit: reclaimStepLength, OmitsData: true})
+	return kvclient.ScanExtents(inode, schema.StatKey(), &wire.ExtentScan{EndOffset: content.MaxFileSize, ExtentLimit: reclaimStepLength, OmitsData: true, AcceptsCheckpoint: true})
 }
 
 // buildInodeDeletion leaves the released extents and the other records of package content, which removes them itself.

@@ -84,7 +84,7 @@ func (c *Collector) classifyIntents(ctx context.Context, inode uint64, intents [
 	for batch := range slices.Chunk(intents, kvclient.MaxBatchLength/8) {
 		reads := make([]*wire.Read, len(batch))
 		for index, intent := range batch {
-			reads[index] = content.BuildExtentRead(inode, &wire.ExtentScan{Offset: intent.Offset, EndOffset: intent.GetEndOffset(), OmitsData: true})
+			reads[index] = content.BuildExtentRead(inode, &wire.ExtentScan{Offset: intent.Offset, EndOffset: intent.GetEndOffset(), OmitsData: true, AcceptsCheckpoint: true})
 		}
 		results, err := c.kv.Read(ctx, reads...)
 		if err != nil {

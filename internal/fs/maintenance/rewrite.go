@@ -27,7 +27,7 @@ func planRewrite(extents []*wire.Extent, isSelected func(*wire.Extent) bool) []c
 		keptCount := 0
 		for _, extent := range run {
 			if isSelected(extent) {
-				runSpans = appendSpan(runSpans, content.Span{Offset: extent.Offset, EndOffset: extent.GetEndOffset()})
+				runSpans = content.AppendSpan(runSpans, content.Span{Offset: extent.Offset, EndOffset: extent.GetEndOffset()})
 			} else {
 				keptCount++
 			}
@@ -40,17 +40,8 @@ func planRewrite(extents []*wire.Extent, isSelected func(*wire.Extent) bool) []c
 			}
 		}
 		for _, runSpan := range runSpans {
-			spans = appendSpan(spans, runSpan)
+			spans = content.AppendSpan(spans, runSpan)
 		}
 	}
 	return spans
-}
-
-// appendSpan joins next to the last span if they touch.
-func appendSpan(spans []content.Span, next content.Span) []content.Span {
-	if lastIndex := len(spans) - 1; lastIndex >= 0 && spans[lastIndex].EndOffset == next.Offset {
-		spans[lastIndex].EndOffset = next.EndOffset
-		return spans
-	}
-	return append(spans, next)
 }

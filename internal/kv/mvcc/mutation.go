@@ -50,7 +50,7 @@ func (w *Writer) mutateKey(operation *wire.Operation, previous *wire.Value) *wir
 	case *wire.Operation_ClearMarks:
 		w.clearMarks(NewSpan(group, key, mutation.ClearMarks.EndKey), mutation.ClearMarks.BeforeTimestamp)
 		return w.Get(group, key)
-	case nil:
+	case nil, *wire.Operation_Delegate, *wire.Operation_Checkpoint: // Package machine keeps the delegations.
 		return w.changeMark(group, key, previous, operation.MarkChange)
 	default:
 		w.recordError(fmt.Errorf("mutation %T is %w", mutation, wire.ErrUnknownContent))

@@ -729,7 +729,7 @@ func (x *Hold) GetReadTimestamp() int64 {
 	return 0
 }
 
-// LockRow is a row of the lock table. It is either the prepared operations of a
+// LockRow is a row of the lock table. It is a delegation, the prepared operations of a
 // participant, or the commit record of an anchor.
 type LockRow struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -739,6 +739,7 @@ type LockRow struct {
 	Timestamp         int64           `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Prepare           *PrepareRequest `protobuf:"bytes,4,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	ParticipantGroups []uint64        `protobuf:"fixed64,5,rep,packed,name=participant_groups,json=participantGroups,proto3" json:"participant_groups,omitempty"`
+	Delegation        *Delegation     `protobuf:"bytes,40,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	// With log, the row is instead the key of that log.
 	Log           *LogDescriptor `protobuf:"bytes,50,opt,name=log,proto3" json:"log,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -806,6 +807,13 @@ func (x *LockRow) GetPrepare() *PrepareRequest {
 func (x *LockRow) GetParticipantGroups() []uint64 {
 	if x != nil {
 		return x.ParticipantGroups
+	}
+	return nil
+}
+
+func (x *LockRow) GetDelegation() *Delegation {
+	if x != nil {
+		return x.Delegation
 	}
 	return nil
 }
@@ -882,14 +890,17 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"last_group\x18\x03 \x01(\x06R\tlastGroup\x12'\n" +
 	"\x0fsince_timestamp\x18\x04 \x01(\x03R\x0esinceTimestamp\x12+\n" +
 	"\x11renewal_timestamp\x18\x05 \x01(\x03R\x10renewalTimestamp\x12%\n" +
-	"\x0eread_timestamp\x18\x06 \x01(\x03R\rreadTimestamp\"\x88\x02\n" +
+	"\x0eread_timestamp\x18\x06 \x01(\x03R\rreadTimestamp\"\xc1\x02\n" +
 	"\aLockRow\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x125\n" +
 	"\n" +
 	"attempt_id\x18\x02 \x01(\v2\x16.nereid.wire.RequestIDR\tattemptId\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\x125\n" +
 	"\aprepare\x18\x04 \x01(\v2\x1b.nereid.wire.PrepareRequestR\aprepare\x12-\n" +
-	"\x12participant_groups\x18\x05 \x03(\x06R\x11participantGroups\x12,\n" +
+	"\x12participant_groups\x18\x05 \x03(\x06R\x11participantGroups\x127\n" +
+	"\n" +
+	"delegation\x18( \x01(\v2\x17.nereid.wire.DelegationR\n" +
+	"delegation\x12,\n" +
 	"\x03log\x182 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03logB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
@@ -922,7 +933,8 @@ var file_internal_net_wire_command_proto_goTypes = []any{
 	(*LogKeyRequest)(nil),      // 13: nereid.wire.LogKeyRequest
 	(*Operation)(nil),          // 14: nereid.wire.Operation
 	(*Outcome)(nil),            // 15: nereid.wire.Outcome
-	(*LogDescriptor)(nil),      // 16: nereid.wire.LogDescriptor
+	(*Delegation)(nil),         // 16: nereid.wire.Delegation
+	(*LogDescriptor)(nil),      // 17: nereid.wire.LogDescriptor
 }
 var file_internal_net_wire_command_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.Command.commit:type_name -> nereid.wire.CommitCommand
@@ -945,12 +957,13 @@ var file_internal_net_wire_command_proto_depIdxs = []int32{
 	7,  // 17: nereid.wire.RangeState.holds:type_name -> nereid.wire.Hold
 	11, // 18: nereid.wire.LockRow.attempt_id:type_name -> nereid.wire.RequestID
 	9,  // 19: nereid.wire.LockRow.prepare:type_name -> nereid.wire.PrepareRequest
-	16, // 20: nereid.wire.LockRow.log:type_name -> nereid.wire.LogDescriptor
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 20: nereid.wire.LockRow.delegation:type_name -> nereid.wire.Delegation
+	17, // 21: nereid.wire.LockRow.log:type_name -> nereid.wire.LogDescriptor
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_command_proto_init() }

@@ -314,6 +314,7 @@ func (m *LockRow) CloneVT() *LockRow {
 	r.AttemptId = m.AttemptId.CloneVT()
 	r.Timestamp = m.Timestamp
 	r.Prepare = m.Prepare.CloneVT()
+	r.Delegation = m.Delegation.CloneVT()
 	r.Log = m.Log.CloneVT()
 	if rhs := m.ParticipantGroups; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1056,6 +1057,18 @@ func (m *LockRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.Delegation != nil {
+		size, err := m.Delegation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if len(m.ParticipantGroups) > 0 {
 		for iNdEx := len(m.ParticipantGroups) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1429,6 +1442,10 @@ func (m *LockRow) SizeVT() (n int) {
 	}
 	if len(m.ParticipantGroups) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ParticipantGroups)*8)) + len(m.ParticipantGroups)*8
+	}
+	if m.Delegation != nil {
+		l = m.Delegation.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Log != nil {
 		l = m.Log.SizeVT()
@@ -3170,6 +3187,42 @@ func (m *LockRow) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ParticipantGroups", wireType)
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delegation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Delegation == nil {
+				m.Delegation = &Delegation{}
+			}
+			if err := m.Delegation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Log", wireType)

@@ -581,8 +581,10 @@ type ReadRequest struct {
 	Timestamp int64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// lease_client_id, if not 0, asks for read leases. It is the sender_id of the client's requests.
 	LeaseClientId uint64 `protobuf:"fixed64,3,opt,name=lease_client_id,json=leaseClientId,proto3" json:"lease_client_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// held_delegation_ids names the delegations whose records the sender adds to the results itself.
+	HeldDelegationIds []*RequestID `protobuf:"bytes,40,rep,name=held_delegation_ids,json=heldDelegationIds,proto3" json:"held_delegation_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -634,6 +636,13 @@ func (x *ReadRequest) GetLeaseClientId() uint64 {
 		return x.LeaseClientId
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetHeldDelegationIds() []*RequestID {
+	if x != nil {
+		return x.HeldDelegationIds
+	}
+	return nil
 }
 
 // Read selects one key, or with a selection, several.
@@ -1047,9 +1056,11 @@ type ExtentScan struct {
 	ExtentLimit uint32 `protobuf:"varint,3,opt,name=extent_limit,json=extentLimit,proto3" json:"extent_limit,omitempty"`
 	OmitsData   bool   `protobuf:"varint,4,opt,name=omits_data,json=omitsData,proto3" json:"omits_data,omitempty"`
 	// byte_limit, if not 0, truncates the selection once its extents have that many bytes.
-	ByteLimit     uint32 `protobuf:"varint,5,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ByteLimit uint32 `protobuf:"varint,5,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
+	// accepts_checkpoint selects a delegated map as of its last checkpoint, without a revocation.
+	AcceptsCheckpoint bool `protobuf:"varint,40,opt,name=accepts_checkpoint,json=acceptsCheckpoint,proto3" json:"accepts_checkpoint,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ExtentScan) Reset() {
@@ -1115,6 +1126,13 @@ func (x *ExtentScan) GetByteLimit() uint32 {
 		return x.ByteLimit
 	}
 	return 0
+}
+
+func (x *ExtentScan) GetAcceptsCheckpoint() bool {
+	if x != nil {
+		return x.AcceptsCheckpoint
+	}
+	return false
 }
 
 type Row struct {
@@ -1192,10 +1210,13 @@ type ReadResult struct {
 	// For lease_nanoseconds after the node received the request, it recalls the key before another client changes it.
 	LeaseNanoseconds int64 `protobuf:"varint,7,opt,name=lease_nanoseconds,json=leaseNanoseconds,proto3" json:"lease_nanoseconds,omitempty"`
 	// window may replace extents in the result of a leased ExtentScan, whose span it includes.
-	Window        *ExtentWindow `protobuf:"bytes,8,opt,name=window,proto3" json:"window,omitempty"`
-	KeyHashes     []uint32      `protobuf:"fixed32,9,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Window    *ExtentWindow `protobuf:"bytes,8,opt,name=window,proto3" json:"window,omitempty"`
+	KeyHashes []uint32      `protobuf:"fixed32,9,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
+	// delegation_id is set if the result lacks the records of that delegation after checkpoint_sequence.
+	DelegationId       *RequestID `protobuf:"bytes,40,opt,name=delegation_id,json=delegationId,proto3" json:"delegation_id,omitempty"`
+	CheckpointSequence uint64     `protobuf:"varint,41,opt,name=checkpoint_sequence,json=checkpointSequence,proto3" json:"checkpoint_sequence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReadResult) Reset() {
@@ -1289,6 +1310,20 @@ func (x *ReadResult) GetKeyHashes() []uint32 {
 		return x.KeyHashes
 	}
 	return nil
+}
+
+func (x *ReadResult) GetDelegationId() *RequestID {
+	if x != nil {
+		return x.DelegationId
+	}
+	return nil
+}
+
+func (x *ReadResult) GetCheckpointSequence() uint64 {
+	if x != nil {
+		return x.CheckpointSequence
+	}
+	return 0
 }
 
 // ExtentWindow holds all extents in [offset, end_offset), with their data.
@@ -1998,11 +2033,12 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x0fINVALID_REQUEST\x10\x02\x12\x14\n" +
 	"\x10SNAPSHOT_EXPIRED\x10\x03\x12\x11\n" +
 	"\rBYTES_MISSING\x10\x04\x12\f\n" +
-	"\bNO_SPACE\x10\x05\"|\n" +
+	"\bNO_SPACE\x10\x05\"\xc4\x01\n" +
 	"\vReadRequest\x12'\n" +
 	"\x05reads\x18\x01 \x03(\v2\x11.nereid.wire.ReadR\x05reads\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12&\n" +
-	"\x0flease_client_id\x18\x03 \x01(\x06R\rleaseClientId\"\x98\x02\n" +
+	"\x0flease_client_id\x18\x03 \x01(\x06R\rleaseClientId\x12F\n" +
+	"\x13held_delegation_ids\x18( \x03(\v2\x16.nereid.wire.RequestIDR\x11heldDelegationIds\"\x98\x02\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12'\n" +
@@ -2030,7 +2066,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x04Scan\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\fR\x06endKey\x12\x1b\n" +
 	"\trow_limit\x18\x02 \x01(\rR\browLimit\x12!\n" +
-	"\fspans_groups\x18\x03 \x01(\bR\vspansGroups\"\xa4\x01\n" +
+	"\fspans_groups\x18\x03 \x01(\bR\vspansGroups\"\xd3\x01\n" +
 	"\n" +
 	"ExtentScan\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x1d\n" +
@@ -2040,11 +2076,12 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"omits_data\x18\x04 \x01(\bR\tomitsData\x12\x1d\n" +
 	"\n" +
-	"byte_limit\x18\x05 \x01(\rR\tbyteLimit\"W\n" +
+	"byte_limit\x18\x05 \x01(\rR\tbyteLimit\x12-\n" +
+	"\x12accepts_checkpoint\x18( \x01(\bR\x11acceptsCheckpoint\"W\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12(\n" +
-	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\xea\x02\n" +
+	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\xd8\x03\n" +
 	"\n" +
 	"ReadResult\x12(\n" +
 	"\x05value\x18\x01 \x01(\v2\x12.nereid.wire.ValueR\x05value\x12$\n" +
@@ -2057,7 +2094,9 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x11lease_nanoseconds\x18\a \x01(\x03R\x10leaseNanoseconds\x121\n" +
 	"\x06window\x18\b \x01(\v2\x19.nereid.wire.ExtentWindowR\x06window\x12\x1d\n" +
 	"\n" +
-	"key_hashes\x18\t \x03(\aR\tkeyHashes\"t\n" +
+	"key_hashes\x18\t \x03(\aR\tkeyHashes\x12;\n" +
+	"\rdelegation_id\x18( \x01(\v2\x16.nereid.wire.RequestIDR\fdelegationId\x12/\n" +
+	"\x13checkpoint_sequence\x18) \x01(\x04R\x12checkpointSequence\"t\n" +
 	"\fExtentWindow\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x1d\n" +
 	"\n" +
@@ -2156,9 +2195,9 @@ var file_internal_net_wire_request_proto_goTypes = []any{
 	(*Outcome)(nil),          // 27: nereid.wire.Outcome
 	(*LogDescriptor)(nil),    // 28: nereid.wire.LogDescriptor
 	(*Route)(nil),            // 29: nereid.wire.Route
-	(*Value)(nil),            // 30: nereid.wire.Value
-	(*Extent)(nil),           // 31: nereid.wire.Extent
-	(*RequestID)(nil),        // 32: nereid.wire.RequestID
+	(*RequestID)(nil),        // 30: nereid.wire.RequestID
+	(*Value)(nil),            // 31: nereid.wire.Value
+	(*Extent)(nil),           // 32: nereid.wire.Extent
 	(*Operation)(nil),        // 33: nereid.wire.Operation
 }
 var file_internal_net_wire_request_proto_depIdxs = []int32{
@@ -2182,32 +2221,34 @@ var file_internal_net_wire_request_proto_depIdxs = []int32{
 	0,  // 17: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
 	29, // 18: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
 	6,  // 19: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
-	10, // 20: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
-	11, // 21: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
-	9,  // 22: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
-	7,  // 23: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
-	30, // 24: nereid.wire.Row.value:type_name -> nereid.wire.Value
-	30, // 25: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
-	12, // 26: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
-	31, // 27: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
-	14, // 28: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
-	31, // 29: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
-	6,  // 30: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
-	8,  // 31: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
-	8,  // 32: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
-	32, // 33: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
-	32, // 34: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
-	32, // 35: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
-	1,  // 36: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
-	32, // 37: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
-	32, // 38: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
-	33, // 39: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
-	32, // 40: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	30, // 20: nereid.wire.ReadRequest.held_delegation_ids:type_name -> nereid.wire.RequestID
+	10, // 21: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
+	11, // 22: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
+	9,  // 23: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
+	7,  // 24: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
+	31, // 25: nereid.wire.Row.value:type_name -> nereid.wire.Value
+	31, // 26: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
+	12, // 27: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
+	32, // 28: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
+	14, // 29: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
+	30, // 30: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
+	32, // 31: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
+	6,  // 32: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
+	8,  // 33: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
+	8,  // 34: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
+	30, // 35: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
+	30, // 36: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
+	30, // 37: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
+	1,  // 38: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
+	30, // 39: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
+	30, // 40: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
+	33, // 41: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
+	30, // 42: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_request_proto_init() }

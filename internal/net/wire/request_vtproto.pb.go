@@ -218,6 +218,13 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 		}
 		r.Reads = tmpContainer
 	}
+	if rhs := m.HeldDelegationIds; rhs != nil {
+		tmpContainer := make([]*RequestID, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.HeldDelegationIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -386,6 +393,7 @@ func (m *ExtentScan) CloneVT() *ExtentScan {
 	r.ExtentLimit = m.ExtentLimit
 	r.OmitsData = m.OmitsData
 	r.ByteLimit = m.ByteLimit
+	r.AcceptsCheckpoint = m.AcceptsCheckpoint
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -431,6 +439,8 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.LastGroup = m.LastGroup
 	r.LeaseNanoseconds = m.LeaseNanoseconds
 	r.Window = m.Window.CloneVT()
+	r.DelegationId = m.DelegationId.CloneVT()
+	r.CheckpointSequence = m.CheckpointSequence
 	if rhs := m.Rows; rhs != nil {
 		tmpContainer := make([]*Row, len(rhs))
 		for k, v := range rhs {
@@ -1186,6 +1196,20 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HeldDelegationIds) > 0 {
+		for iNdEx := len(m.HeldDelegationIds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HeldDelegationIds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.LeaseClientId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeaseClientId))
@@ -1597,6 +1621,18 @@ func (m *ExtentScan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsCheckpoint {
+		i--
+		if m.AcceptsCheckpoint {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ByteLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ByteLimit))
 		i--
@@ -1715,6 +1751,25 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CheckpointSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointSequence))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.DelegationId != nil {
+		size, err := m.DelegationId.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if len(m.KeyHashes) > 0 {
 		for iNdEx := len(m.KeyHashes) - 1; iNdEx >= 0; iNdEx-- {
@@ -2641,6 +2696,12 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.LeaseClientId != 0 {
 		n += 9
 	}
+	if len(m.HeldDelegationIds) > 0 {
+		for _, e := range m.HeldDelegationIds {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2818,6 +2879,9 @@ func (m *ExtentScan) SizeVT() (n int) {
 	if m.ByteLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ByteLimit))
 	}
+	if m.AcceptsCheckpoint {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2883,6 +2947,13 @@ func (m *ReadResult) SizeVT() (n int) {
 	}
 	if len(m.KeyHashes) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.KeyHashes)*4)) + len(m.KeyHashes)*4
+	}
+	if m.DelegationId != nil {
+		l = m.DelegationId.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CheckpointSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckpointSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4200,6 +4271,40 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LeaseClientId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldDelegationIds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldDelegationIds = append(m.HeldDelegationIds, &RequestID{})
+			if err := m.HeldDelegationIds[len(m.HeldDelegationIds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5100,6 +5205,26 @@ func (m *ExtentScan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsCheckpoint", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsCheckpoint = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5541,6 +5666,61 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyHashes", wireType)
+			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelegationId", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DelegationId == nil {
+				m.DelegationId = &RequestID{}
+			}
+			if err := m.DelegationId.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointSequence", wireType)
+			}
+			m.CheckpointSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

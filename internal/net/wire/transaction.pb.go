@@ -292,7 +292,7 @@ func (x Outcome_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_Status.Descriptor instead.
 func (Outcome_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_net_wire_transaction_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_net_wire_transaction_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Value is one version of a key.
@@ -547,6 +547,8 @@ type Operation struct {
 	//	*Operation_WriteExtent
 	//	*Operation_ClipExtents
 	//	*Operation_ClearMarks
+	//	*Operation_Delegate
+	//	*Operation_Checkpoint
 	Mutation isOperation_Mutation `protobuf_oneof:"mutation"`
 	// mark_change adds an existing key to the work index or removes it. By itself
 	// it does not change Value.timestamp.
@@ -680,6 +682,24 @@ func (x *Operation) GetClearMarks() *ClearMarks {
 	return nil
 }
 
+func (x *Operation) GetDelegate() *Delegation {
+	if x != nil {
+		if x, ok := x.Mutation.(*Operation_Delegate); ok {
+			return x.Delegate
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		if x, ok := x.Mutation.(*Operation_Checkpoint); ok {
+			return x.Checkpoint
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetMarkChange() Operation_MarkChange {
 	if x != nil {
 		return x.MarkChange
@@ -730,6 +750,16 @@ type Operation_ClearMarks struct {
 	ClearMarks *ClearMarks `protobuf:"bytes,10,opt,name=clear_marks,json=clearMarks,proto3,oneof"`
 }
 
+type Operation_Delegate struct {
+	// delegate asks for a delegation, which Outcome.is_delegated confirms. It must be the last operation.
+	Delegate *Delegation `protobuf:"bytes,40,opt,name=delegate,proto3,oneof"`
+}
+
+type Operation_Checkpoint struct {
+	// checkpoint must be the first operation. It lets the others change the delegated header.
+	Checkpoint *Checkpoint `protobuf:"bytes,41,opt,name=checkpoint,proto3,oneof"`
+}
+
 func (*Operation_Put) isOperation_Mutation() {}
 
 func (*Operation_Delete) isOperation_Mutation() {}
@@ -741,6 +771,10 @@ func (*Operation_WriteExtent) isOperation_Mutation() {}
 func (*Operation_ClipExtents) isOperation_Mutation() {}
 
 func (*Operation_ClearMarks) isOperation_Mutation() {}
+
+func (*Operation_Delegate) isOperation_Mutation() {}
+
+func (*Operation_Checkpoint) isOperation_Mutation() {}
 
 // Condition is a predicate on one value. An absent key satisfies only IS_ABSENT.
 type Condition struct {
@@ -1211,6 +1245,174 @@ func (x *ClearMarks) GetBeforeTimestamp() int64 {
 	return 0
 }
 
+// Delegation lets one client order the writes to an extent map, as the records of a log.
+// A request that conflicts with it, a SettleRequest for its ID included, first revokes it.
+type Delegation struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Log       *LogDescriptor         `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	HeaderKey []byte                 `protobuf:"bytes,2,opt,name=header_key,json=headerKey,proto3" json:"header_key,omitempty"`
+	// Each record sets these fields of the header to its timestamp.
+	TimestampFieldIndexes []uint32 `protobuf:"varint,3,rep,packed,name=timestamp_field_indexes,json=timestampFieldIndexes,proto3" json:"timestamp_field_indexes,omitempty"`
+	// The conditions of requirements hold at the grant, and their keys do not change afterwards.
+	Requirements []*Operation `protobuf:"bytes,4,rep,name=requirements,proto3" json:"requirements,omitempty"`
+	// The store sets the last checkpointed record, and its timestamp or that of the grant.
+	CheckpointSequence uint64 `protobuf:"varint,5,opt,name=checkpoint_sequence,json=checkpointSequence,proto3" json:"checkpoint_sequence,omitempty"`
+	VersionTimestamp   int64  `protobuf:"varint,6,opt,name=version_timestamp,json=versionTimestamp,proto3" json:"version_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Delegation) Reset() {
+	*x = Delegation{}
+	mi := &file_internal_net_wire_transaction_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delegation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delegation) ProtoMessage() {}
+
+func (x *Delegation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_transaction_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
+func (*Delegation) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_transaction_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Delegation) GetLog() *LogDescriptor {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *Delegation) GetHeaderKey() []byte {
+	if x != nil {
+		return x.HeaderKey
+	}
+	return nil
+}
+
+func (x *Delegation) GetTimestampFieldIndexes() []uint32 {
+	if x != nil {
+		return x.TimestampFieldIndexes
+	}
+	return nil
+}
+
+func (x *Delegation) GetRequirements() []*Operation {
+	if x != nil {
+		return x.Requirements
+	}
+	return nil
+}
+
+func (x *Delegation) GetCheckpointSequence() uint64 {
+	if x != nil {
+		return x.CheckpointSequence
+	}
+	return 0
+}
+
+func (x *Delegation) GetVersionTimestamp() int64 {
+	if x != nil {
+		return x.VersionTimestamp
+	}
+	return 0
+}
+
+// Checkpoint states that its transaction commits the records in (base_sequence, sequence].
+// The transaction fails unless the delegation exists and its last checkpoint is base_sequence.
+type Checkpoint struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	DelegationId *RequestID             `protobuf:"bytes,1,opt,name=delegation_id,json=delegationId,proto3" json:"delegation_id,omitempty"`
+	BaseSequence uint64                 `protobuf:"varint,2,opt,name=base_sequence,json=baseSequence,proto3" json:"base_sequence,omitempty"`
+	Sequence     uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// version_timestamp is the timestamp of the record at sequence.
+	VersionTimestamp int64 `protobuf:"varint,4,opt,name=version_timestamp,json=versionTimestamp,proto3" json:"version_timestamp,omitempty"`
+	EndsDelegation   bool  `protobuf:"varint,5,opt,name=ends_delegation,json=endsDelegation,proto3" json:"ends_delegation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Checkpoint) Reset() {
+	*x = Checkpoint{}
+	mi := &file_internal_net_wire_transaction_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checkpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checkpoint) ProtoMessage() {}
+
+func (x *Checkpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_transaction_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
+func (*Checkpoint) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_transaction_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Checkpoint) GetDelegationId() *RequestID {
+	if x != nil {
+		return x.DelegationId
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetBaseSequence() uint64 {
+	if x != nil {
+		return x.BaseSequence
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetVersionTimestamp() int64 {
+	if x != nil {
+		return x.VersionTimestamp
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetEndsDelegation() bool {
+	if x != nil {
+		return x.EndsDelegation
+	}
+	return false
+}
+
 // Outcome is the result of a request. The anchor stores it, and returns it to retries.
 type Outcome struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1221,14 +1423,18 @@ type Outcome struct {
 	FailedConditionIndex uint32 `protobuf:"varint,4,opt,name=failed_condition_index,json=failedConditionIndex,proto3" json:"failed_condition_index,omitempty"`
 	// values holds one element for each operation with returns_value, in order.
 	// An absent key has timestamp 0.
-	Values        []*Value `protobuf:"bytes,5,rep,name=values,proto3" json:"values,omitempty"`
+	Values []*Value `protobuf:"bytes,5,rep,name=values,proto3" json:"values,omitempty"`
+	// is_delegated reports that the sender may use the delegation that it asked for.
+	IsDelegated bool `protobuf:"varint,40,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	// last_sequence, in the outcome of a delegation, is its last record that took effect.
+	LastSequence  uint64 `protobuf:"varint,41,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_net_wire_transaction_proto_msgTypes[12]
+	mi := &file_internal_net_wire_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1446,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_transaction_proto_msgTypes[12]
+	mi := &file_internal_net_wire_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1459,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_transaction_proto_rawDescGZIP(), []int{12}
+	return file_internal_net_wire_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outcome) GetStatus() Outcome_Status {
@@ -1291,6 +1497,20 @@ func (x *Outcome) GetValues() []*Value {
 	return nil
 }
 
+func (x *Outcome) GetIsDelegated() bool {
+	if x != nil {
+		return x.IsDelegated
+	}
+	return false
+}
+
+func (x *Outcome) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
 // LogDescriptor names the log of one delegation.
 type LogDescriptor struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1307,7 +1527,7 @@ type LogDescriptor struct {
 
 func (x *LogDescriptor) Reset() {
 	*x = LogDescriptor{}
-	mi := &file_internal_net_wire_transaction_proto_msgTypes[13]
+	mi := &file_internal_net_wire_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1539,7 @@ func (x *LogDescriptor) String() string {
 func (*LogDescriptor) ProtoMessage() {}
 
 func (x *LogDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_transaction_proto_msgTypes[13]
+	mi := &file_internal_net_wire_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1552,7 @@ func (x *LogDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogDescriptor.ProtoReflect.Descriptor instead.
 func (*LogDescriptor) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_transaction_proto_rawDescGZIP(), []int{13}
+	return file_internal_net_wire_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogDescriptor) GetDelegationId() *RequestID {
@@ -1383,7 +1603,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_net_wire_transaction_proto_msgTypes[14]
+	mi := &file_internal_net_wire_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1615,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_transaction_proto_msgTypes[14]
+	mi := &file_internal_net_wire_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1628,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_transaction_proto_rawDescGZIP(), []int{14}
+	return file_internal_net_wire_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogRecord) GetSequence() uint64 {
@@ -1482,7 +1702,7 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"operations\x18\x03 \x03(\v2\x16.nereid.wire.OperationR\n" +
 	"operations\x12(\n" +
 	"\x10payload_node_ids\x18\x04 \x03(\x06R\x0epayloadNodeIds\x12*\n" +
-	"\x11may_share_command\x18\x05 \x01(\bR\x0fmayShareCommand\"\xac\x05\n" +
+	"\x11may_share_command\x18\x05 \x01(\bR\x0fmayShareCommand\"\x9e\x06\n" +
 	"\tOperation\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x126\n" +
@@ -1497,7 +1717,11 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\fclip_extents\x18\t \x01(\v2\x18.nereid.wire.ClipExtentsH\x00R\vclipExtents\x12:\n" +
 	"\vclear_marks\x18\n" +
 	" \x01(\v2\x17.nereid.wire.ClearMarksH\x00R\n" +
-	"clearMarks\x12B\n" +
+	"clearMarks\x125\n" +
+	"\bdelegate\x18( \x01(\v2\x17.nereid.wire.DelegationH\x00R\bdelegate\x129\n" +
+	"\n" +
+	"checkpoint\x18) \x01(\v2\x17.nereid.wire.CheckpointH\x00R\n" +
+	"checkpoint\x12B\n" +
 	"\vmark_change\x18\v \x01(\x0e2!.nereid.wire.Operation.MarkChangeR\n" +
 	"markChange\x12#\n" +
 	"\rreturns_value\x18\f \x01(\bR\freturnsValue\x12\x1f\n" +
@@ -1561,13 +1785,31 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\n" +
 	"ClearMarks\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\fR\x06endKey\x12)\n" +
-	"\x10before_timestamp\x18\x02 \x01(\x03R\x0fbeforeTimestamp\"\xce\x02\n" +
+	"\x10before_timestamp\x18\x02 \x01(\x03R\x0fbeforeTimestamp\"\xab\x02\n" +
+	"\n" +
+	"Delegation\x12,\n" +
+	"\x03log\x18\x01 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03log\x12\x1d\n" +
+	"\n" +
+	"header_key\x18\x02 \x01(\fR\theaderKey\x126\n" +
+	"\x17timestamp_field_indexes\x18\x03 \x03(\rR\x15timestampFieldIndexes\x12:\n" +
+	"\frequirements\x18\x04 \x03(\v2\x16.nereid.wire.OperationR\frequirements\x12/\n" +
+	"\x13checkpoint_sequence\x18\x05 \x01(\x04R\x12checkpointSequence\x12+\n" +
+	"\x11version_timestamp\x18\x06 \x01(\x03R\x10versionTimestamp\"\xe0\x01\n" +
+	"\n" +
+	"Checkpoint\x12;\n" +
+	"\rdelegation_id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\fdelegationId\x12#\n" +
+	"\rbase_sequence\x18\x02 \x01(\x04R\fbaseSequence\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12+\n" +
+	"\x11version_timestamp\x18\x04 \x01(\x03R\x10versionTimestamp\x12'\n" +
+	"\x0fends_delegation\x18\x05 \x01(\bR\x0eendsDelegation\"\x96\x03\n" +
 	"\aOutcome\x123\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1b.nereid.wire.Outcome.StatusR\x06status\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x124\n" +
 	"\x16failed_operation_index\x18\x03 \x01(\rR\x14failedOperationIndex\x124\n" +
 	"\x16failed_condition_index\x18\x04 \x01(\rR\x14failedConditionIndex\x12*\n" +
-	"\x06values\x18\x05 \x03(\v2\x12.nereid.wire.ValueR\x06values\"X\n" +
+	"\x06values\x18\x05 \x03(\v2\x12.nereid.wire.ValueR\x06values\x12!\n" +
+	"\fis_delegated\x18( \x01(\bR\visDelegated\x12#\n" +
+	"\rlast_sequence\x18) \x01(\x04R\flastSequence\"X\n" +
 	"\x06Status\x12\x0f\n" +
 	"\vIN_PROGRESS\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\x14\n" +
@@ -1602,7 +1844,7 @@ func file_internal_net_wire_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_net_wire_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_net_wire_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_net_wire_transaction_proto_goTypes = []any{
 	(Operation_MarkChange)(0), // 0: nereid.wire.Operation.MarkChange
 	(Condition_Kind)(0),       // 1: nereid.wire.Condition.Kind
@@ -1621,13 +1863,15 @@ var file_internal_net_wire_transaction_proto_goTypes = []any{
 	(*WriteExtent)(nil),       // 14: nereid.wire.WriteExtent
 	(*ClipExtents)(nil),       // 15: nereid.wire.ClipExtents
 	(*ClearMarks)(nil),        // 16: nereid.wire.ClearMarks
-	(*Outcome)(nil),           // 17: nereid.wire.Outcome
-	(*LogDescriptor)(nil),     // 18: nereid.wire.LogDescriptor
-	(*LogRecord)(nil),         // 19: nereid.wire.LogRecord
-	(*PayloadReference)(nil),  // 20: nereid.wire.PayloadReference
+	(*Delegation)(nil),        // 17: nereid.wire.Delegation
+	(*Checkpoint)(nil),        // 18: nereid.wire.Checkpoint
+	(*Outcome)(nil),           // 19: nereid.wire.Outcome
+	(*LogDescriptor)(nil),     // 20: nereid.wire.LogDescriptor
+	(*LogRecord)(nil),         // 21: nereid.wire.LogRecord
+	(*PayloadReference)(nil),  // 22: nereid.wire.PayloadReference
 }
 var file_internal_net_wire_transaction_proto_depIdxs = []int32{
-	20, // 0: nereid.wire.Value.payload:type_name -> nereid.wire.PayloadReference
+	22, // 0: nereid.wire.Value.payload:type_name -> nereid.wire.PayloadReference
 	6,  // 1: nereid.wire.Transaction.id:type_name -> nereid.wire.RequestID
 	8,  // 2: nereid.wire.Transaction.operations:type_name -> nereid.wire.Operation
 	9,  // 3: nereid.wire.Operation.conditions:type_name -> nereid.wire.Condition
@@ -1638,20 +1882,25 @@ var file_internal_net_wire_transaction_proto_depIdxs = []int32{
 	14, // 8: nereid.wire.Operation.write_extent:type_name -> nereid.wire.WriteExtent
 	15, // 9: nereid.wire.Operation.clip_extents:type_name -> nereid.wire.ClipExtents
 	16, // 10: nereid.wire.Operation.clear_marks:type_name -> nereid.wire.ClearMarks
-	0,  // 11: nereid.wire.Operation.mark_change:type_name -> nereid.wire.Operation.MarkChange
-	1,  // 12: nereid.wire.Condition.kind:type_name -> nereid.wire.Condition.Kind
-	12, // 13: nereid.wire.Update.changes:type_name -> nereid.wire.FieldChange
-	2,  // 14: nereid.wire.FieldChange.kind:type_name -> nereid.wire.FieldChange.Kind
-	3,  // 15: nereid.wire.WriteExtent.mode:type_name -> nereid.wire.WriteExtent.Mode
-	13, // 16: nereid.wire.WriteExtent.extent:type_name -> nereid.wire.Extent
-	4,  // 17: nereid.wire.Outcome.status:type_name -> nereid.wire.Outcome.Status
-	5,  // 18: nereid.wire.Outcome.values:type_name -> nereid.wire.Value
-	6,  // 19: nereid.wire.LogDescriptor.delegation_id:type_name -> nereid.wire.RequestID
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 11: nereid.wire.Operation.delegate:type_name -> nereid.wire.Delegation
+	18, // 12: nereid.wire.Operation.checkpoint:type_name -> nereid.wire.Checkpoint
+	0,  // 13: nereid.wire.Operation.mark_change:type_name -> nereid.wire.Operation.MarkChange
+	1,  // 14: nereid.wire.Condition.kind:type_name -> nereid.wire.Condition.Kind
+	12, // 15: nereid.wire.Update.changes:type_name -> nereid.wire.FieldChange
+	2,  // 16: nereid.wire.FieldChange.kind:type_name -> nereid.wire.FieldChange.Kind
+	3,  // 17: nereid.wire.WriteExtent.mode:type_name -> nereid.wire.WriteExtent.Mode
+	13, // 18: nereid.wire.WriteExtent.extent:type_name -> nereid.wire.Extent
+	20, // 19: nereid.wire.Delegation.log:type_name -> nereid.wire.LogDescriptor
+	8,  // 20: nereid.wire.Delegation.requirements:type_name -> nereid.wire.Operation
+	6,  // 21: nereid.wire.Checkpoint.delegation_id:type_name -> nereid.wire.RequestID
+	4,  // 22: nereid.wire.Outcome.status:type_name -> nereid.wire.Outcome.Status
+	5,  // 23: nereid.wire.Outcome.values:type_name -> nereid.wire.Value
+	6,  // 24: nereid.wire.LogDescriptor.delegation_id:type_name -> nereid.wire.RequestID
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_transaction_proto_init() }
@@ -1667,6 +1916,8 @@ func file_internal_net_wire_transaction_proto_init() {
 		(*Operation_WriteExtent)(nil),
 		(*Operation_ClipExtents)(nil),
 		(*Operation_ClearMarks)(nil),
+		(*Operation_Delegate)(nil),
+		(*Operation_Checkpoint)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1674,7 +1925,7 @@ func file_internal_net_wire_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_transaction_proto_rawDesc), len(file_internal_net_wire_transaction_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

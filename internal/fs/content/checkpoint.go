@@ -1,0 +1,103 @@
+package content
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// maxCommitBytes keeps a CommitExtents well within wire.MaxTransactionSize.
+	maxCommitBytes = 2 << 20
+	// operationBytes is the most that an operation adds to the data of its extent.
+	operationBytes = 96
+)
+
+// ErrCommitTooLarge means that CommitExtents had no effect, and can succeed with fewer extents.
+var ErrCommitTooLarge = errors.New("the extents do not fit in one commit")
+
+// ExtentCommit is a set of writes that have already been acknowledged.
+type ExtentCommit struct {
+	Inode uint64
+	// Extents are inline, sorted and disjoint.
+	Extents []*wire.Extent
+	// Timestamp becomes mtime and ctime, unless Extents is empty.
+	Timestamp int64
+	// Sources is nil to keep every byte inline, for which a full disk has a reserve.
+	Sources *SourceAllocator
+	// FirstOperation precedes the writes, and has the only conditions.
+	FirstOperation *wire.Operation
+}
+
+// CommitExtents applies commit atomically, and returns the resulting header. It joins
+// contiguous extents, and stages the runs that are too long for an inline write.
+func (s *Store) CommitExtents(ctx context.Context, commit ExtentCommit) (*wire.Value, error) {
+	inode := commit.Inode
+	transaction := &wire.Transaction{AnchorGroup: inode, Operations: []*wire.Operation{commit.FirstOperation}}
+	inlineSpans, stagedSpans, err := planRuns(commit.Extents, commit.Sources != nil)
+	if err != nil {
+		return nil, err
+	}
+	if len(stagedSpans) > 0 {
+		stage, err := s.beginStaging(ctx, inode)
+		if err != nil {
+			return nil, err
+		}
+		defer stage.end()
+		staged, err := stage.stageSpans(ctx, commit.Extents, stagedSpans, commit.Sources)
+		if err != nil {
+			return nil, err
+		}
+		for _, extent := range staged {
+			transaction.Operations = append(transaction.Operations, buildWriteExtent(inode, &wire.WriteExtent{Extent: extent}))
+		}
+		transaction.Id, transaction.Operations = stage.id, appendCommitRecord(transaction.Operations, stage)
+	}
+	for _, span := range inlineSpans {
+		extent := &wire.Extent{Offset: span.Offset, Length: span.EndOffset - span.Offset, Data: make([]byte, span.EndOffset-span.Offset)}
+		if err := s.ReadExtents(ctx, inode, commit.Extents, extent.Data, span.Offset); err != nil {
+			return nil, err
+		}
+		transaction.Operations = append(transaction.Operations, buildWriteExtent(inode, &wire.WriteExtent{Extent: extent}))
+	}
+	if len(inlineSpans) > 0 {
+		transaction.Operations = append(transaction.Operations, buildCompactionMarks(inode)...)
+	}
+	if len(commit.Extents) > 0 {
+		s.kv.ObserveTimestamp(commit.Timestamp)
+		transaction.Operations = append(transaction.Operations, kvclient.Update(inode, schema.StatKey(),
+			kvclient.SetField(schema.StatFieldModifyTime, commit.Timestamp), kvclient.SetField(schema.StatFieldChangeTime, commit.Timestamp)))
+	}
+	transaction.Operations = append(transaction.Operations, kvclient.Check(inode, schema.StatKey()).WithReturnedValue())
+	outcome, err := s.kv.Commit(ctx, transaction)
+	if err != nil {
+		return nil, err
+	}
+	return outcome.Values[0], nil
+}
+
+// planRuns divides the bytes of extents into inline extents and staged runs.
+func planRuns(extents []*wire.Extent, mayStage bool) (inlineSpans, stagedSpans []Span, err error) {
+	var runs []Span
+	for _, extent := range extents {
+		runs = AppendSpan(runs, Span{extent.Offset, extent.GetEndOffset()})
+	}
+	var inlineBytes int64
+	for _, run := range runs {
+		if mayStage && run.EndOffset-run.Offset > maxInlineLength {
+			stagedSpans = append(stagedSpans, run)
+			continue
+		}
+		inlineBytes += run.EndOffset - run.Offset
+		for offset := run.Offset; offset < run.EndOffset; offset += maxInlineLength {
+			inlineSpans = append(inlineSpans, Span{offset, min(offset+maxInlineLength, run.EndOffset)})
+		}
+	}
+	if inlineBytes+operationBytes*int64(len(inlineSpans)+len(stagedSpans)) > maxCommitBytes {
+		return nil, nil, ErrCommitTooLarge
+	}
+	return inlineSpans, stagedSpans, nil
+}
