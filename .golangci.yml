@@ -157,7 +157,7 @@ linters:
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/storage/payload, desc: it is at a higher level }
         kv-level-1:
-          files: ["**/internal/kv/routing/**", "**/internal/kv/mvcc/**", "**/internal/kv/readlease/**", "!$test"]
+          files: ["**/internal/kv/routing/**", "**/internal/kv/mvcc/**", "**/internal/kv/readlease/**", "**/internal/kv/recordlog/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/kv/kvclient, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/machine, desc: it is at a higher level }

@@ -72,6 +72,7 @@ type Client struct {
 	observationTime   atomic.Int64
 	startTime         time.Time
 
+	logs      *logTransport
 	unsettled unsettledSet
 	// cache is nil without Config.UsesLeases.
 	cache         *leaseCache
@@ -101,6 +102,7 @@ func New(config Config) *Client {
 		overdueBytes:  semaphore.NewWeighted(maxOverdueBytes),
 		pollers:       recallPollers{lastReadTimes: map[uint64]time.Time{}},
 	}
+	c.logs = &logTransport{client: c, nodes: map[uint64]*logNode{}}
 	if config.UsesLeases {
 		c.cache = newLeaseCache()
 	}

@@ -108,6 +108,8 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, at
 		response.Outcome, err = r.prepareGroup(ctx, group, body.Prepare)
 	case *wire.RangeRequest_Resolve:
 		response.Outcome, err = r.proposeForOutcome(ctx, &wire.Command{Group: group, Body: &wire.Command_Resolve{Resolve: body.Resolve}})
+	case *wire.RangeRequest_LogKey:
+		response.Log, err = r.serveLogKey(ctx, group, body.LogKey)
 	case *wire.RangeRequest_Checksum:
 		response.Checksum, response.LastGroup, err = r.computeChecksum(ctx, group, body.Checksum.Timestamp)
 	}

@@ -109,6 +109,7 @@ func classifyRequest(request *wire.RangeRequest) (kind RequestKind, writtenBytes
 
 // WriteMetrics writes the metrics of the requests.
 func (s *Store) WriteMetrics(w metrics.Writer) {
+	s.logs.WriteMetrics(w)
 	m := &s.requestMetrics
 	for kind := range RequestKindCount {
 		w.WriteOperation("store_request", "store requests", kind.String(), &m.Operations[kind])

@@ -12,6 +12,7 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/kv/readlease"
+	"github.com/nereidfs/nereid/internal/kv/recordlog"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -55,6 +56,7 @@ type Store struct {
 	clock           *nodeClock
 	attempts        attemptSet
 	leases          *readlease.Table
+	logs            *recordlog.Store
 
 	requestMetrics RequestMetrics
 
@@ -84,7 +86,10 @@ func Open(config Config) (*Store, error) {
 	config.Replication.NewStateMachine = func(replica *replication.Replica) replication.StateMachine {
 		return &rangeServer{Machine: machine.New(s.engine, s.payloads), store: s, replica: replica, appends: newAppendBatcher()}
 	}
-	var err error
+	err := s.loadLogs(&config.Replication)
+	if err != nil {
+		return nil, err
+	}
 	if s.host, err = replication.Open(config.Replication); err != nil {
 		return nil, err
 	}
@@ -94,6 +99,7 @@ func Open(config Config) (*Store, error) {
 	rpc.Handle(config.Replication.Server, kvclient.MethodWatch, s.handleMeasuredRequest)
 	rpc.Handle(config.Replication.Server, kvclient.MethodPollRecalls, s.handleRecallPoll)
 	s.startTask(s.runSweeps)
+	s.serveLogs(config.Replication.Server)
 	return s, nil
 }
 

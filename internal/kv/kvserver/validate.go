@@ -42,6 +42,8 @@ func validateRequest(request *wire.RangeRequest) error {
 		return validatePrepare(request.Group, body.Prepare)
 	case *wire.RangeRequest_Resolve:
 		return validateID(body.Resolve.AttemptId)
+	case *wire.RangeRequest_LogKey:
+		return validateLogKeyRequest(request.Group, body.LogKey)
 	case *wire.RangeRequest_Checksum:
 		if body.Checksum.Timestamp <= 0 {
 			return fmt.Errorf("checksum timestamp %d is not positive", body.Checksum.Timestamp)

@@ -119,6 +119,10 @@ func (e *evaluation) addLockRow(row *wire.LockRow) {
 }
 
 func (m *Machine) indexLockRow(row *wire.LockRow) {
+	if row.Log != nil {
+		m.logs[row.Log.GetKey()] = row
+		return
+	}
 	if row.Prepare == nil {
 		m.commitRecords[row.AttemptId.GetKey()] = row
 		return

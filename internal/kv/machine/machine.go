@@ -33,6 +33,8 @@ type Result struct {
 	ResumeKey []byte
 	// LastGroup is the upper bound of the range that applied a hold command.
 	LastGroup uint64
+	// Log is the log that a command has opened or found open.
+	Log *wire.LogDescriptor
 }
 
 // Machine is the state machine of one replica.
@@ -49,6 +51,8 @@ type Machine struct {
 	// cache and outcomes only spare engine lookups during Apply.
 	cache    mvcc.Cache
 	outcomes outcomeFilter
+	// logs mirrors the rows of storage.TableLock that are keys of logs.
+	logs map[wire.LogKey]*wire.LockRow
 }
 
 // New returns a machine that is usable after Load.
@@ -67,6 +71,7 @@ func (m *Machine) Load(descriptor *wire.RangeDescriptor, encodedState []byte) er
 	for lock := range m.ListLocks() {
 		close(lock.released)
 	}
+	m.logs = map[wire.LogKey]*wire.LockRow{}
 	m.watches.notifyAll()
 	m.locks, m.commitRecords = map[uint64][]*Lock{}, map[wire.RequestKey]*wire.LockRow{}
 	reader := mvcc.NewReader(m.engine, 0)
@@ -151,6 +156,8 @@ func (e *evaluation) evaluateCommand(command *wire.Command) *Result {
 		return e.applyForget(body.Forget)
 	case *wire.Command_Hold:
 		return e.applyHold(body.Hold)
+	case *wire.Command_LogKey:
+		return e.applyLogKey(body.LogKey)
 	case *wire.Command_Collect:
 		return e.applyCollect(body.Collect)
 	case *wire.Command_CorrectSize:

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"log/slog"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -8,6 +9,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/payload"
+	"github.com/nereidfs/nereid/internal/storage/wal"
 )
 
 // Config holds the dependencies of a Host.
@@ -29,6 +31,9 @@ type Config struct {
 	ResolveAddress func(nodeID uint64) (string, bool)
 	// IsDrained, if not nil, reports whether the node must give up its leadership. It must not block.
 	IsDrained func() bool
+	// DetachOldRecords, if not nil, is the other owner of attachments in the engine. It
+	// replaces its old ones by rows, and returns the position of the oldest that it keeps.
+	DetachOldRecords func(context.Context) (wal.Position, error)
 	// NewStateMachine is called once for each replica, before its first Load.
 	NewStateMachine func(*Replica) StateMachine
 	// OnRouteChange, if not nil, is called when the descriptor, the term or the

@@ -107,6 +107,9 @@ func (r *Replica) changeMembers(ctx context.Context, generation uint64, edit fun
 		return 0, err
 	}
 	p, err := newMembershipProposal(ctx, current, next)
+	if err == nil && isJoint(next) {
+		err = r.waitForUnpinnedVoters(ctx)
+	}
 	if err != nil {
 		return 0, err
 	}

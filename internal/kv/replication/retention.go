@@ -36,6 +36,14 @@ func (h *Host) runRetention() {
 			}
 			released = min(released, oldest)
 		}
+		if h.config.DetachOldRecords != nil {
+			oldest, err := h.config.DetachOldRecords(h.ctx)
+			if err != nil {
+				h.stop(fmt.Errorf("move old records out of the write-ahead log: %w", err))
+				return
+			}
+			released = min(released, oldest)
+		}
 		if h.ctx.Err() == nil { // A replica that has shut down with the host keeps its log.
 			h.config.Engine.ReleaseAttachments(released)
 		}

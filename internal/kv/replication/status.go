@@ -33,6 +33,11 @@ type MemberStatus struct {
 	IsReplicating bool
 }
 
+// AvoidsLeadership reports whether the node is drained, or has a skewed clock or a slow disk.
+func (h *Host) AvoidsLeadership() bool {
+	return h.avoidsLeadership.Load()
+}
+
 // GetStatus waits for the replica's current round, so a state machine must not call it.
 func (r *Replica) GetStatus() Status {
 	r.mutex.Lock()

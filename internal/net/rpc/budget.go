@@ -39,6 +39,7 @@ func newClassBudgets() [classCount]*classBudget {
 	return [classCount]*classBudget{
 		ClassControl: {attachmentBytes: semaphore.NewWeighted(otherAttachmentBytes), responseBytes: semaphore.NewWeighted(otherResponseBytes)},
 		ClassRequest: {attachmentBytes: semaphore.NewWeighted(otherAttachmentBytes), responseBytes: semaphore.NewWeighted(otherResponseBytes)},
+		ClassRecord:  {attachmentBytes: semaphore.NewWeighted(otherAttachmentBytes), responseBytes: semaphore.NewWeighted(otherResponseBytes)},
 		ClassBulk:    {attachmentBytes: semaphore.NewWeighted(bulkAttachmentBytes), responseBytes: semaphore.NewWeighted(bulkResponseBytes)},
 	}
 }

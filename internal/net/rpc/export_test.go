@@ -15,7 +15,7 @@ func (s *Server) SetMaxCallCount(callCount int64) {
 
 // AreBudgetsUnused reports whether every request has returned its reservation. The Server must be closed.
 func (s *Server) AreBudgetsUnused() bool {
-	for class, attachmentBytes := range [classCount]int64{otherAttachmentBytes, otherAttachmentBytes, bulkAttachmentBytes} {
+	for class, attachmentBytes := range [classCount]int64{otherAttachmentBytes, otherAttachmentBytes, otherAttachmentBytes, bulkAttachmentBytes} {
 		budget := s.budgets[class]
 		if budget.callCount.Load() != 0 || budget.messageBytes.Load() != 0 || !budget.attachmentBytes.TryAcquire(attachmentBytes) {
 			return false

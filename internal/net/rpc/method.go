@@ -29,6 +29,8 @@ const (
 	ClassControl Class = iota
 	// ClassRequest is for ordinary requests.
 	ClassRequest
+	// ClassRecord is for the records of delegated writes, which are urgent and many.
+	ClassRecord
 	// ClassBulk is for large transfers. Its calls are spread over several connections.
 	ClassBulk
 	classCount

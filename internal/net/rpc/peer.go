@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A slot is the position of a connection in its peer. Control and request have
+// A slot is the position of a connection in its peer. Control, request and record have
 // one slot each. Bulk has several, because one TLS connection is limited to one
 // core in each direction.
 //

@@ -10,6 +10,8 @@ type Table byte
 
 // Tables that belong to the node. Their owners define the rest of the key.
 const (
+	// TableDelegationLog holds the records of delegations' logs.
+	TableDelegationLog Table = 'D'
 	// TableEngine holds the positions in the write-ahead log that have been flushed.
 	TableEngine Table = 'E'
 	// TableNode holds the identity and the other records of the node.

@@ -1,0 +1,147 @@
+package kvclient
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// fenceGracePeriod is how long a fence waits for two intact nodes, before it accepts restarted ones and reads the key.
+const fenceGracePeriod = 100 * time.Millisecond
+
+// fenceEvent is the answer of the node nodeID, or if that is 0, a read of the log's key.
+type fenceEvent struct {
+	nodeID uint64
+	reply  *wire.LogReply
+	// current is nil if the key is deleted.
+	current *wire.LogDescriptor
+	err     error
+}
+
+// FenceLog durably fences a quorum of the nodes of log, and returns the longest run of records from
+// afterSequence+1 that they hold. That includes every record that a quorum has synced or ever will.
+// A closed log has no records. It fails with ErrLogTruncated or ErrUnavailable.
+func (c *Client) FenceLog(ctx context.Context, log *wire.LogDescriptor, afterSequence uint64) ([]*wire.LogRecord, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	events := make(chan fenceEvent)
+	report := func(event fenceEvent) {
+		select {
+		case events <- event:
+		case <-ctx.Done():
+		}
+	}
+	for _, nodeID := range log.NodeIds {
+		go func() {
+			for failureCount := 0; ; failureCount++ {
+				reply, err := c.fenceNode(ctx, nodeID, log, afterSequence)
+				if report(fenceEvent{nodeID: nodeID, reply: reply, err: err}); err == nil || !clock.Sleep(ctx, getLogRetryDelay(failureCount)) {
+					return
+				}
+			}
+		}()
+	}
+	go func() {
+		for clock.Sleep(ctx, fenceGracePeriod) {
+			current, err := c.FindLog(ctx, log)
+			report(fenceEvent{current: current, err: err})
+		}
+	}()
+
+	fence := fenceProgress{memberIDs: log.NodeIds, replies: map[uint64]*wire.LogReply{}}
+	var retry retryState
+	for gracePeriodEnd := time.After(fenceGracePeriod); !fence.isComplete(); {
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("fence the log of group %#x: %w", log.AnchorGroup, retry.wait(ctx))
+		case <-gracePeriodEnd:
+			fence.acceptedIntegrity = wire.LogIntegrity_RESTARTED
+		case event := <-events:
+			switch {
+			case event.err != nil:
+				retry.record(event.err)
+			case event.nodeID == 0 && event.current == nil, event.reply.GetStatus() == wire.LogReply_CLOSED:
+				return nil, nil
+			case event.nodeID == 0:
+				fence.memberIDs = event.current.NodeIds
+			case event.reply.TruncatedSequence > afterSequence:
+				return nil, fmt.Errorf("%w at record %d, above %d", ErrLogTruncated, event.reply.TruncatedSequence, afterSequence)
+			default:
+				fence.addReply(event.nodeID, event.reply)
+			}
+		}
+	}
+	return fence.records, nil
+}
+
+// fenceProgress collects the replies to one fence.
+type fenceProgress struct {
+	// memberIDs are the nodes of the log that are still members of its range.
+	memberIDs         []uint64
+	acceptedIntegrity wire.LogIntegrity
+	replies           map[uint64]*wire.LogReply
+	records           []*wire.LogRecord
+}
+
+func (f *fenceProgress) addReply(nodeID uint64, reply *wire.LogReply) {
+	if f.replies[nodeID] = reply; len(reply.Records) > len(f.records) {
+		f.records = reply.Records
+	}
+}
+
+// isComplete requires a quorum of disks that have lost nothing, or else every disk that remains.
+// Members are missing only after an administrator has recovered the range without them.
+func (f *fenceProgress) isComplete() bool {
+	acceptedCount := 0
+	for _, reply := range f.replies {
+		if reply.Integrity <= f.acceptedIntegrity {
+			acceptedCount++
+		}
+	}
+	return acceptedCount >= wire.LogQuorum || !slices.ContainsFunc(f.memberIDs, func(nodeID uint64) bool { return f.replies[nodeID] == nil })
+}
+
+// fenceNode returns a reply that is CLOSED, or FENCED with verified records.
+func (c *Client) fenceNode(ctx context.Context, nodeID uint64, log *wire.LogDescriptor, afterSequence uint64) (*wire.LogReply, error) {
+	replies, err := c.readLogs(ctx, MethodFenceLog, &wire.ReadLogsRequest{NodeId: nodeID, Logs: []*wire.LogDescriptor{log}, AfterSequence: afterSequence})
+	if err != nil {
+		return nil, err
+	}
+	reply := replies[0]
+	if reply.Status != wire.LogReply_FENCED && reply.Status != wire.LogReply_CLOSED {
+		return nil, fmt.Errorf("node %016x has not applied the key of the log", nodeID)
+	}
+	for index, record := range reply.Records {
+		if record.Sequence != max(afterSequence, reply.TruncatedSequence)+1+uint64(index) || wire.ComputeChecksum(record.Data) != record.Checksum {
+			return nil, fmt.Errorf("record %d of node %016x is out of order or has a wrong checksum", record.Sequence, nodeID)
+		}
+	}
+	return reply, nil
+}
+
+// readLogs calls the node of request once, and returns a reply for each of its logs.
+func (c *Client) readLogs(ctx context.Context, method rpc.Method, request *wire.ReadLogsRequest) ([]*wire.LogReply, error) {
+	address, isKnown := c.getAddress(request.NodeId)
+	if !isKnown || !c.rpc.IsReachable(address) {
+		if err := c.refreshRoute(ctx, request.Logs[0].Group); err != nil {
+			return nil, err
+		}
+		address, _ = c.getAddress(request.NodeId)
+	}
+	response := &wire.ReadLogsResponse{}
+	if err := c.callNode(ctx, address, method, request, response); err != nil {
+		if ctx.Err() == nil {
+			c.refreshRouteInBackground(request.Logs[0].Group) // Another node may have taken the address.
+		}
+		return nil, err
+	}
+	if len(response.Replies) != len(request.Logs) {
+		return nil, fmt.Errorf("node %s sent %d replies for %d logs", address, len(response.Replies), len(request.Logs))
+	}
+	return response.Replies, nil
+}

@@ -1,0 +1,137 @@
+package kvclient
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// logCandidateCount is the number of ranges among which a new log is placed.
+	logCandidateCount = 32
+	// logReportLifetime is how long the load and the latency of a node count after its last response.
+	logReportLifetime = 10 * time.Second
+	// A node is slow if its appends take minSlowLogLatency, and slowLogFactor times as long as those of a quorum.
+	minSlowLogLatency = 20 * time.Millisecond
+	slowLogFactor     = 4
+)
+
+// logCost orders the candidates for a log.
+type logCost struct {
+	unreachableCount int
+	// avoidedCount includes the unreachable nodes.
+	avoidedCount int
+	// load is the sum of the squares of the nodes' log counts, so the busiest node weighs most.
+	load int
+}
+
+func (a logCost) compare(b logCost) int {
+	return cmp.Or(cmp.Compare(a.unreachableCount, b.unreachableCount), cmp.Compare(a.avoidedCount, b.avoidedCount), cmp.Compare(a.load, b.load))
+}
+
+func (t *logTransport) computeCostLocked(nodeIDs []uint64) (cost logCost) {
+	now := time.Now()
+	latencies := make([]time.Duration, len(nodeIDs))
+	for index, nodeID := range nodeIDs {
+		latencies[index] = t.getNodeLocked(nodeID).getLatency(now)
+	}
+	slowLatency := logQuorumTimeout
+	if quorumLatency := slices.Sorted(slices.Values(latencies))[wire.LogQuorum-1]; quorumLatency > 0 {
+		slowLatency = min(slowLatency, max(minSlowLogLatency, slowLogFactor*quorumLatency))
+	}
+	for index, nodeID := range nodeIDs {
+		node := t.getNodeLocked(nodeID)
+		if now.Sub(node.reportTime) > logReportLifetime {
+			node.reportTime, node.logCount, node.avoidsLogs, node.latency = now, 0, false, 0
+		}
+		address, isKnown := t.client.getAddress(nodeID)
+		isReachable := isKnown && t.client.rpc.IsReachable(address)
+		if !isReachable {
+			cost.unreachableCount++
+		}
+		if !isReachable || node.avoidsLogs || latencies[index] >= slowLatency || now.Sub(node.refusalTime) < logReportLifetime || t.client.isSlow(nodeID) {
+			cost.avoidedCount++
+		}
+		cost.load += node.logCount * node.logCount
+	}
+	return cost
+}
+
+func listNodeIDs(descriptor *wire.RangeDescriptor) (nodeIDs []uint64) {
+	for _, replica := range descriptor.Replicas {
+		nodeIDs = append(nodeIDs, replica.NodeId)
+	}
+	return nodeIDs
+}
+
+func drawDataGroup() uint64 {
+	return wire.FirstDataGroup | rand.Uint64()
+}
+
+// findBestRangeLocked compares the cached ranges from firstGroup on, except those of excludedGroups. It may return nil.
+func (t *logTransport) findBestRangeLocked(firstGroup uint64, excludedGroups []uint64) (best *wire.RangeDescriptor, bestCost logCost) {
+	candidateCount := 0
+	for _, startGroup := range []uint64{firstGroup, wire.FirstDataGroup} {
+		t.client.routes.Ascend(startGroup, func(route *wire.Route) bool {
+			if route.Range.AcceptsLogs() && !slices.ContainsFunc(excludedGroups, route.Range.ContainsGroup) {
+				cost := t.computeCostLocked(listNodeIDs(route.Range))
+				if cost.unreachableCount <= wire.LogNodeCount-wire.LogQuorum && (best == nil || cost.compare(bestCost) < 0) {
+					best, bestCost = route.Range, cost
+				}
+			}
+			candidateCount++
+			return candidateCount < logCandidateCount
+		})
+	}
+	return best, bestCost
+}
+
+// chooseLogGroup counts the new log at its nodes at once, so that concurrent calls choose different ones.
+func (c *Client) chooseLogGroup(ctx context.Context, excludedGroups []uint64) (uint64, error) {
+	firstGroup := drawDataGroup()
+	for _, group := range []uint64{wire.FirstDataGroup, firstGroup} {
+		if _, err := c.findRoute(ctx, group); err != nil {
+			return 0, err
+		}
+	}
+	t := c.logs
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	best, _ := t.findBestRangeLocked(firstGroup, excludedGroups)
+	// Nothing else corrects the route of a range that is never chosen.
+	if time.Since(t.refreshTime) > logReportLifetime || best == nil {
+		t.refreshTime = time.Now()
+		c.refreshRouteInBackground(wire.FirstDataGroup)
+		c.refreshRouteInBackground(firstGroup)
+	}
+	if best == nil {
+		return 0, ErrNoLogRange
+	}
+	for _, replica := range best.Replicas {
+		t.getNodeLocked(replica.NodeId).logCount++
+	}
+	return best.LastGroup - rand.Uint64N(best.LastGroup-max(best.FirstGroup, wire.FirstDataGroup)+1), nil
+}
+
+// IsReturnRequested reports whether the holder should continue in another log: a move waits
+// for this one, a node refuses its records, or a range with fewer slow nodes exists.
+func (w *LogWriter) IsReturnRequested() bool {
+	t := w.transport
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if w.isReturnRequested || time.Since(w.reviewTime) < logQuorumTimeout {
+		return w.isReturnRequested
+	}
+	w.reviewTime = time.Now()
+	if w.countRefusals() > 0 {
+		w.isReturnRequested = true
+	} else if cost := t.computeCostLocked(w.log.NodeIds); cost.avoidedCount > 0 {
+		best, bestCost := t.findBestRangeLocked(drawDataGroup(), nil)
+		w.isReturnRequested = best != nil && bestCost.avoidedCount < cost.avoidedCount
+	}
+	return w.isReturnRequested
+}

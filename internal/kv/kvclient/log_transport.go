@@ -1,0 +1,163 @@
+package kvclient
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// maxLogCallCount limits the appends in flight to one node. Records that find none free share the next.
+	maxLogCallCount = 4
+	// maxLogCallBytes is the size at which a call takes no further record.
+	maxLogCallBytes = 1 << 20
+	// latencyWeight is the inverse of the share of one call in the average latency.
+	latencyWeight = 16
+)
+
+// logTransport joins the records of all logs of a client into calls to their nodes.
+type logTransport struct {
+	client *Client
+
+	// mutex guards the remaining fields and every logNode, logMember and LogWriter. No data is copied under it.
+	mutex sync.Mutex
+	nodes map[uint64]*logNode
+	// refreshTime is when the routes of the candidates for a log were last requested.
+	refreshTime time.Time
+}
+
+// logNode is what a client knows of one node of its logs.
+type logNode struct {
+	id uint64
+	// queue holds the members with unsent records. It holds no data, so a paused node costs only its calls.
+	queue     []*logMember
+	callCount int
+	// progressTime is when a call last ended, or began as the only one.
+	progressTime time.Time
+	// latency is an average over the calls. It, logCount and avoidsLogs were current at reportTime.
+	latency     time.Duration
+	logCount    int
+	avoidsLogs  bool
+	reportTime  time.Time
+	refusalTime time.Time
+}
+
+// getLatency includes the age of the calls in flight. It returns 0 if nothing is known.
+func (n *logNode) getLatency(now time.Time) time.Duration {
+	if n.callCount > 0 {
+		return max(n.latency, now.Sub(n.progressTime))
+	}
+	return n.latency
+}
+
+func (t *logTransport) getNodeLocked(nodeID uint64) *logNode {
+	if t.nodes[nodeID] == nil {
+		t.nodes[nodeID] = &logNode{id: nodeID}
+	}
+	return t.nodes[nodeID]
+}
+
+// logCall is one AppendLogsRequest. members is parallel to its appends.
+type logCall struct {
+	node      *logNode
+	members   []*logMember
+	request   wire.AppendLogsRequest
+	response  wire.AppendLogsResponse
+	data      [][]byte
+	dataBytes int
+	startTime time.Time
+}
+
+func (c *logCall) isFull() bool {
+	return c.dataBytes+len(c.data)*wire.LogRecordOverheadBytes >= maxLogCallBytes
+}
+
+func (c *logCall) addRecords(member *logMember) {
+	records := member.listUnsentRecords()
+	if len(records) == 0 {
+		return
+	}
+	request := &wire.LogAppend{Log: member.writer.log, TruncatedSequence: member.writer.truncatedSequence}
+	for ; len(records) > 0 && !c.isFull(); records = records[1:] {
+		record := records[0]
+		request.Headers, request.DataLengths = append(request.Headers, record.header), append(request.DataLengths, uint32(len(record.data)))
+		c.data, c.dataBytes, member.sentSequence = append(c.data, record.data), c.dataBytes+len(record.data), record.header.Sequence
+	}
+	c.members, c.request.Appends = append(c.members, member), append(c.request.Appends, request)
+}
+
+// takeCall returns the next call to node, or nil if nothing is queued or no call is free.
+func (t *logTransport) takeCall(node *logNode) *logCall {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(node.queue) == 0 || node.callCount >= maxLogCallCount || t.client.lifetime.Err() != nil {
+		return nil
+	}
+	call := &logCall{node: node, request: wire.AppendLogsRequest{NodeId: node.id}, startTime: time.Now()}
+	for len(node.queue) > 0 && !call.isFull() {
+		member := node.queue[0]
+		node.queue[0], node.queue, member.isQueued = nil, node.queue[1:], false
+		call.addRecords(member)
+		member.enqueueLocked()
+	}
+	if len(call.members) == 0 {
+		return nil
+	}
+	if node.callCount++; node.callCount == 1 {
+		node.progressTime = call.startTime
+	}
+	return call
+}
+
+// sendQueued starts as many calls to node as it can. It does not wait for the network.
+func (t *logTransport) sendQueued(node *logNode) {
+	for call := t.takeCall(node); call != nil; call = t.takeCall(node) {
+		address, isKnown := t.client.getAddress(node.id)
+		if !isKnown {
+			t.client.refreshRouteInBackground(call.members[0].writer.log.Group)
+		}
+		if !isKnown || !t.client.rpc.IsReachable(address) {
+			t.finishCall(call, rpc.ErrNotSent)
+			continue
+		}
+		t.client.startBackground(func() {
+			attachment := buffer.Allocate(call.dataBytes)
+			content := attachment.Bytes()[:0]
+			for _, data := range call.data {
+				content = append(content, data...)
+			}
+			_, err := t.client.rpc.Call(t.client.lifetime, address, MethodAppendLogs, &call.request, &call.response, attachment)
+			attachment.Release()
+			t.finishCall(call, err)
+			t.sendQueued(node)
+		})
+	}
+}
+
+func (t *logTransport) finishCall(call *logCall, err error) {
+	node, response, now := call.node, &call.response, time.Now()
+	isAnswered := err == nil && len(response.Replies) == len(call.members)
+	if isAnswered {
+		t.client.ObserveTimestamp(response.Timestamp)
+	} else if remote, isRemote := errors.AsType[*rpc.RemoteError](err); isRemote {
+		t.client.logger.Debug("a node refused log records", "error", remote)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	node.callCount, node.progressTime = node.callCount-1, now
+	if isAnswered {
+		node.latency += (now.Sub(call.startTime) - node.latency) / latencyWeight
+		node.logCount, node.avoidsLogs, node.reportTime = int(response.LogCount), response.AvoidsLogs, now
+	}
+	for index, member := range call.members {
+		var reply *wire.LogReply
+		if isAnswered {
+			reply = response.Replies[index]
+		}
+		member.observeReplyLocked(reply)
+	}
+}

@@ -1,0 +1,248 @@
+package kvclient
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// logQuorumTimeout is how long a record waits while no quorum acknowledges any.
+const logQuorumTimeout = time.Second
+
+// pendingRecord is a record in the form in which it is sent.
+type pendingRecord struct {
+	header *wire.LogRecord
+	data   []byte
+}
+
+// LogWriter sends the records of one log to its nodes. It is safe for concurrent use.
+type LogWriter struct {
+	transport *logTransport
+	log       *wire.LogDescriptor
+
+	// transport.mutex guards the remaining fields.
+	members []*logMember
+	// records ends at lastSequence, and holds every record that a member may still need.
+	records           []pendingRecord
+	lastSequence      uint64
+	truncatedSequence uint64
+	// quorumSequence is the last record that a quorum has synced with all earlier ones.
+	quorumSequence uint64
+	// changed, if not nil, is closed when quorumSequence or err changes.
+	changed chan struct{}
+	// err is permanent. Nothing is sent once it is set.
+	err               error
+	isReturnRequested bool
+	// reviewTime is when the log was last compared with other ranges.
+	reviewTime time.Time
+}
+
+// logMember is the progress of one log on one node.
+type logMember struct {
+	writer *LogWriter
+	node   *logNode
+	// The records up to sentSequence are synced, in a call or truncated.
+	syncedSequence, sentSequence uint64
+	// failureCount is the number of retries since the last acknowledgement.
+	failureCount int
+	// A member is queued at its node, delayed until its retry, or neither. One that has refused gets no more records.
+	isQueued, isDelayed, hasRefused bool
+}
+
+// NewLogWriter returns the only writer of log, which OpenLog has returned.
+func (c *Client) NewLogWriter(log *wire.LogDescriptor) *LogWriter {
+	w := &LogWriter{transport: c.logs, log: log, reviewTime: time.Now()}
+	c.logs.mutex.Lock()
+	defer c.logs.mutex.Unlock()
+	for _, nodeID := range log.NodeIds {
+		w.members = append(w.members, &logMember{writer: w, node: c.logs.getNodeLocked(nodeID)})
+	}
+	return w
+}
+
+// Append starts to send record, which has the next sequence and must never be modified. It does not wait for the network.
+func (w *LogWriter) Append(record *wire.LogRecord) {
+	header := &wire.LogRecord{
+		Sequence: record.Sequence, Timestamp: record.Timestamp, Offset: record.Offset,
+		MapLength: record.MapLength, CoveredBytes: record.CoveredBytes, Checksum: record.Checksum,
+	}
+	t := w.transport
+	t.mutex.Lock()
+	if record.Sequence != w.lastSequence+1 {
+		w.failLocked(fmt.Errorf("%w: record %d follows record %d", ErrLogUnavailable, record.Sequence, w.lastSequence))
+	}
+	if w.err == nil {
+		w.records, w.lastSequence = append(w.records, pendingRecord{header, record.Data}), record.Sequence
+		for _, member := range w.members {
+			member.enqueueLocked()
+		}
+	}
+	t.mutex.Unlock()
+	for _, member := range w.members {
+		t.sendQueued(member.node)
+	}
+}
+
+// Wait returns nil once a quorum has synced the records up to sequence. It
+// fails with ErrLogFenced, ErrLogUnavailable or the error of ctx.
+func (w *LogWriter) Wait(ctx context.Context, sequence uint64) error {
+	var timer *time.Timer
+	for isOverdue := false; ; {
+		changed, err := w.checkSequence(sequence, isOverdue)
+		if changed == nil {
+			return err
+		}
+		if timer == nil {
+			timer = time.NewTimer(logQuorumTimeout)
+			defer timer.Stop()
+		} else {
+			timer.Reset(logQuorumTimeout)
+		}
+		select {
+		case <-changed:
+		case <-timer.C:
+			isOverdue = true
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// checkSequence returns the result of Wait, or a channel to wait for.
+func (w *LogWriter) checkSequence(sequence uint64, isOverdue bool) (<-chan struct{}, error) {
+	w.transport.mutex.Lock()
+	defer w.transport.mutex.Unlock()
+	if sequence <= w.quorumSequence {
+		return nil, nil
+	}
+	if isOverdue {
+		w.failLocked(fmt.Errorf("%w: record %d has had no quorum of the nodes %016x for %v", ErrLogUnavailable, w.quorumSequence+1, w.log.NodeIds, logQuorumTimeout))
+	}
+	if w.err == nil && w.changed == nil {
+		w.changed = make(chan struct{})
+	}
+	return w.changed, w.err
+}
+
+// Truncate declares that a committed checkpoint covers the records up to sequence. The nodes learn it with the next record.
+func (w *LogWriter) Truncate(sequence uint64) {
+	w.transport.mutex.Lock()
+	defer w.transport.mutex.Unlock()
+	w.truncatedSequence = max(w.truncatedSequence, min(sequence, w.lastSequence))
+	w.advanceLocked()
+}
+
+// Close sends nothing further, and fails the waits for unacknowledged records with ErrLogUnavailable.
+func (w *LogWriter) Close() {
+	w.transport.mutex.Lock()
+	defer w.transport.mutex.Unlock()
+	w.failLocked(fmt.Errorf("%w: its writer is closed", ErrLogUnavailable))
+}
+
+func (w *LogWriter) failLocked(err error) {
+	if w.err != nil {
+		return
+	}
+	w.err, w.records = err, nil
+	w.wakeWaitersLocked()
+	for _, member := range w.members {
+		member.node.logCount = max(member.node.logCount-1, 0)
+	}
+}
+
+func (w *LogWriter) wakeWaitersLocked() {
+	if w.changed != nil {
+		close(w.changed)
+		w.changed = nil
+	}
+}
+
+func (w *LogWriter) countRefusals() (refusalCount int) {
+	for _, member := range w.members {
+		if member.hasRefused {
+			refusalCount++
+		}
+	}
+	return refusalCount
+}
+
+// listRecordsAfter returns the records above sequence that the writer still has.
+func (w *LogWriter) listRecordsAfter(sequence uint64) []pendingRecord {
+	return w.records[len(w.records)-int(min(w.lastSequence-sequence, uint64(len(w.records)))):]
+}
+
+// advanceLocked updates quorumSequence, and drops the records that no member needs.
+func (w *LogWriter) advanceLocked() {
+	sequences, unneededSequence := make([]uint64, 0, wire.LogNodeCount), w.lastSequence
+	for _, member := range w.members {
+		if sequences = append(sequences, member.syncedSequence); !member.hasRefused {
+			unneededSequence = min(unneededSequence, member.syncedSequence)
+		}
+	}
+	needed := w.listRecordsAfter(max(unneededSequence, w.truncatedSequence))
+	clear(w.records[:len(w.records)-len(needed)])
+	w.records = needed
+	slices.Sort(sequences)
+	// A truncated record is no longer sent, and its checkpoint has made it durable and visible.
+	if sequence := max(sequences[len(sequences)-wire.LogQuorum], w.truncatedSequence); sequence > w.quorumSequence {
+		w.quorumSequence = sequence
+		w.wakeWaitersLocked()
+	}
+}
+
+func (m *logMember) listUnsentRecords() []pendingRecord {
+	if m.isDelayed || m.hasRefused {
+		return nil
+	}
+	return m.writer.listRecordsAfter(m.sentSequence)
+}
+
+func (m *logMember) enqueueLocked() {
+	if !m.isQueued && len(m.listUnsentRecords()) > 0 {
+		m.isQueued, m.node.queue = true, append(m.node.queue, m)
+	}
+}
+
+// observeReplyLocked takes nil for a call that has failed.
+func (m *logMember) observeReplyLocked(reply *wire.LogReply) {
+	w := m.writer
+	if w.err != nil {
+		return
+	}
+	w.isReturnRequested = w.isReturnRequested || reply.GetIsReturnRequested()
+	switch reply.GetStatus() {
+	case wire.LogReply_OPEN:
+		m.syncedSequence, m.failureCount = max(m.syncedSequence, min(reply.Tail.GetSequence(), w.lastSequence)), 0
+		m.sentSequence = max(m.sentSequence, m.syncedSequence)
+		w.advanceLocked()
+	case wire.LogReply_FENCED, wire.LogReply_CLOSED:
+		w.failLocked(fmt.Errorf("%w on node %016x", ErrLogFenced, m.node.id))
+	case wire.LogReply_REFUSED:
+		if m.hasRefused, m.node.refusalTime = true, time.Now(); w.countRefusals() > wire.LogNodeCount-wire.LogQuorum {
+			w.failLocked(fmt.Errorf("%w: %d of the nodes %016x are full or have restarted", ErrLogUnavailable, w.countRefusals(), w.log.NodeIds))
+		}
+	default:
+		if !m.isDelayed {
+			m.isDelayed = true
+			time.AfterFunc(getLogRetryDelay(m.failureCount), m.resendRecords)
+			m.failureCount++
+		}
+	}
+}
+
+// getLogRetryDelay starts low, because the usual failure is a node that is about to apply the key or to sync a record.
+func getLogRetryDelay(failureCount int) time.Duration {
+	return min(maxRetryDelay, 250*time.Microsecond<<min(failureCount, 10))
+}
+
+func (m *logMember) resendRecords() {
+	t := m.writer.transport
+	t.mutex.Lock()
+	m.isDelayed, m.sentSequence = false, m.syncedSequence
+	m.enqueueLocked()
+	t.mutex.Unlock()
+	t.sendQueued(m.node)
+}

@@ -1,0 +1,117 @@
+package kvserver_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+// testLog is a log without a delegation, and the records that its holder has sent.
+type testLog struct {
+	t          *testing.T
+	cluster    *testcluster.Cluster
+	holder     *testcluster.Client
+	reader     *kvclient.Client
+	descriptor *wire.LogDescriptor
+	writer     *kvclient.LogWriter
+	// nodeIndexes begins with the leader of the log's range.
+	nodeIndexes []int
+	records     []*wire.LogRecord
+}
+
+func runLogTest(t *testing.T, config testcluster.Config, test func(*testing.T, *testLog)) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, config)
+		waitForCatchUp(cluster)
+		test(t, openLog(t, cluster, cluster.StartClient()))
+	})
+}
+
+// waitForCatchUp returns once every running node accepts records of new logs.
+func waitForCatchUp(cluster *testcluster.Cluster) {
+	for index := range cluster.CountNodes() {
+		if store := cluster.GetStore(index); store != nil {
+			<-store.GetHost().LogsCaughtUp()
+		}
+	}
+	synctest.Wait()
+}
+
+func openLog(t *testing.T, cluster *testcluster.Cluster, holder *testcluster.Client) *testLog {
+	id, err := holder.KV.NewRequestID(t.Context())
+	require.NoError(t, err)
+	descriptor, err := holder.KV.OpenLog(t.Context(), getGroup(0), id)
+	require.NoError(t, err)
+	leaderIndex := cluster.WaitForLeader(descriptor.Group)
+	followerIndexes := slices.DeleteFunc(cluster.ListReplicaNodes(descriptor.Group), func(index int) bool { return index == leaderIndex })
+	return &testLog{
+		t: t, cluster: cluster, holder: holder, reader: cluster.NewClient(), descriptor: descriptor,
+		writer: holder.KV.NewLogWriter(descriptor), nodeIndexes: append([]int{leaderIndex}, followerIndexes...),
+	}
+}
+
+func newLogRecord(sequence uint64, length int) *wire.LogRecord {
+	data := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{byte(sequence), byte(sequence >> 8)}).Read(data)
+	return &wire.LogRecord{
+		Sequence: sequence, Timestamp: time.Now().UnixNano(), Offset: int64(sequence), MapLength: 2 * int64(sequence),
+		CoveredBytes: 3 * int64(sequence), Data: data, Checksum: wire.ComputeChecksum(data),
+	}
+}
+
+// sendRecords appends a record of each length, and waits for the last.
+func (l *testLog) sendRecords(lengths ...int) error {
+	for _, length := range lengths {
+		l.records = append(l.records, newLogRecord(uint64(len(l.records)+1), length))
+		l.writer.Append(l.records[len(l.records)-1])
+	}
+	return l.writer.Wait(l.t.Context(), uint64(len(l.records)))
+}
+
+func (l *testLog) writeRecords(lengths ...int) {
+	l.t.Helper()
+	require.NoError(l.t, l.sendRecords(lengths...))
+}
+
+// requireFence expects the records (afterSequence, lastSequence].
+func (l *testLog) requireFence(afterSequence, lastSequence int) {
+	l.t.Helper()
+	records, err := l.reader.FenceLog(l.t.Context(), l.descriptor, uint64(afterSequence))
+	require.NoError(l.t, err)
+	require.Equal(l.t, lastSequence, afterSequence+len(records))
+	for index, record := range records {
+		require.True(l.t, proto.Equal(l.records[afterSequence+index], record), "record %d differs", record.Sequence)
+	}
+}
+
+func (l *testLog) readTail() *wire.LogRecord {
+	ctx, cancel := context.WithTimeout(l.t.Context(), time.Second)
+	defer cancel()
+	return l.reader.ReadLogTails(ctx, []*wire.LogDescriptor{l.descriptor})[0]
+}
+
+// blockHolder keeps the holder's records from the node nodeIndex.
+func (l *testLog) blockHolder(nodeIndex int) {
+	l.cluster.Network.Block(l.holder.Name, l.cluster.GetNodeName(nodeIndex))
+}
+
+func (l *testLog) waitForNoLogs() {
+	l.cluster.WaitUntil("no node has a log", func() bool {
+		for index := range l.cluster.CountNodes() {
+			if store := l.cluster.GetStore(index); store != nil && store.CountLogs() > 0 {
+				return false
+			}
+		}
+		return true
+	})
+}
