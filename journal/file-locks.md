@@ -21,3 +21,17 @@ need no index of their own. The first lock on an inode costs one more commit, wh
 
 **Not built.** Deadlock detection (EDEADLK) needs a graph of waiters across all inodes and clients. Linux itself
 detects no deadlock for OFD locks or `flock`. Waiters are not served in order.
+
+## A late close and a reused owner ID
+
+The owner ID of an `flock` or OFD lock is a hash of the address of `struct file`. RELEASE is a background
+request (`fuse_file_put` in `fs/fuse/file.c`, 6.1.197), so behind queued asynchronous writes it arrives after the
+kernel has reused that address. The close then released the lock of the new holder.
+
+| Option | Verdict |
+|---|---|
+| The handle ID as the owner | Right for `flock`. An OFD request is identical to a POSIX one (`fuse_lk_fill`), whose owner spans handles. |
+| Read the `fcntl` command from the caller | Fails for callers that cannot be inspected. |
+| Record the intervals that each open file has locked, and at a close release only the others | Chosen. It serves both kinds, and changes no stored format. |
+
+A lock on a directory stays local: `fuse_dir_operations` (`fs/fuse/dir.c`, 6.12.124) has neither `lock` nor `flock`.

@@ -49,3 +49,26 @@ writes cannot skip it, because `RWF_APPEND` shows nowhere else.
 
 `--allow-split-calls` gains a mount where inspection is impossible, such as a container without
 `CAP_SYS_PTRACE`. It is off because the first paragraph then applies.
+
+## Reading a buffer can block
+
+- **A killed mount hung** if its thread had faulted on a file of the same mount. `request_wait_answer` (`fs/fuse/dev.c`, 6.1.197) ignores SIGKILL once a request has been read, and the thread kept the device open. Such reads now run on pooled threads with their own, nearly empty descriptor table. That adds two thread switches to each piece of 1 MiB, which has not been timed. Paths and vectors, which the kernel has just read, skip the switch until the mount has served a page. A second process that aborts the connection was not built, because a kill of the control group ends it too.
+- **A slow fault held the staging budget.** A read that takes over 100 ms now releases its share until it ends. Reading before the budget is taken would cost 1 MiB for each waiting writer, and the parallel copy.
+
+## What the kernel leaves undecidable
+
+Functions are those of `fs/fuse/file.c` in Linux 6.1.197, and in mainline commit 637315cb400e.
+
+| Caveat | Source |
+|---|---|
+| AIO and io_uring overwrites and reads are atomic per request | `fuse_direct_IO` returns `-EIOCBQUEUED`, so the arguments can be gone before the request arrives. `fuse_send_read` and `fuse_send_write` mark no request as first or last. |
+| So are the calls of a caller that cannot be inspected, or whose descriptor or buffer changes | The same two functions. `fuse_get_req` (`dev.c`) reports PID 0 for a caller in an outer namespace. |
+| So are `sendfile` and `splice` into a file | `fuse_splice_write` writes one pipe load at a time. The later bytes of a pipe need not exist yet. |
+| A short count after the death of the mount, or the loss of the cluster | `fuse_direct_io` ends with `return res > 0 ? res : err`. |
+| The position after an append | `fuse_direct_io` computes it from the cached size. A reply has only a count. |
+
+In the first three, every byte is at its right offset. Refusing them was rejected: any request of 256 bytes can be
+part of a longer call, so it would refuse ordinary programs. Ending a read early when the version changes was
+rejected too, because programs take a short count for the end of the file.
+
+A 32-bit x86 call is now decoded. Its numbers collide with no 64-bit call that transfers data. 32-bit ARM is not decoded, for lack of a machine to test on.

@@ -43,7 +43,7 @@ type Lock struct {
 	MappingID uint64
 }
 
-// lockHolder records that owner has set a lock through file, and may still hold one.
+// lockHolder records that owner has set a lock or written through file, and may still hold a lock.
 type lockHolder struct {
 	file  *File
 	owner locktable.Owner
@@ -195,6 +195,12 @@ func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock, 
 		err = fmt.Errorf("another owner has a lock on inode %#x: %w", file.GetInode(), syscall.EAGAIN)
 	}
 	return timestamp, err
+}
+
+// InheritFence fences the file's later changes if owner loses the record locks that it has
+// set through another file. A POSIX lock belongs to a process, and covers all its descriptors.
+func (file *File) InheritFence(owner uint64) {
+	file.fileSystem.openTable.inheritHolder(file, owner)
 }
 
 // ReleaseLocks releases the record locks of owner on the file's inode, as

@@ -170,3 +170,18 @@ func TestLateCloseKeepsLocksOfNewHolderWithSameOwner(t *testing.T) {
 		assert.NoError(t, remote.SetLock(ctx, makeRecordLock(fs.LockWrite, 1, 0, math.MaxInt64), false))
 	})
 }
+
+func TestLostRecordLockFencesOtherFilesOfItsOwner(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		locked, ofOwner, ofOther := client.openFile("file"), client.openFile("file"), client.openFile("file")
+		require.NoError(t, locked.SetLock(t.Context(), makeRecordLock(fs.LockWrite, 1, 0, 99), false))
+		cluster.Network.Isolate(client.process.Name)
+		cluster.WaitUntil("the session is removed", func() bool { return cluster.countSessionKeys() == 0 })
+		cluster.Heal()
+		ofOwner.InheritFence(1)
+		ofOther.InheritFence(2)
+		assert.ErrorIs(t, writeAt(t, ofOwner, []byte("stale"), 0), fs.ErrSessionExpired)
+		assert.NoError(t, writeAt(t, ofOther, []byte("data"), 0))
+	})
+}

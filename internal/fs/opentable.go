@@ -195,6 +195,24 @@ func (t *openTable) recordLock(file *File, request locktable.Lock, isConfirmed b
 	}
 }
 
+// inheritHolder makes file a holder for the newest owner of record locks with ownerID, unless it is a holder.
+func (t *openTable) inheritHolder(file *File, ownerID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var owner *locktable.Owner
+	for index, holder := range file.open.holders {
+		if holder.file == file {
+			return
+		}
+		if holder.owner.ID == ownerID && !holder.owner.IsFlock {
+			owner = &file.open.holders[index].owner
+		}
+	}
+	if owner != nil {
+		file.open.holders = append(file.open.holders, lockHolder{file: file, owner: *owner})
+	}
+}
+
 // listRetainedLocks returns the locks of its owner that release must keep.
 func (t *openTable) listRetainedLocks(open *openInode, release lockRelease) (retained []locktable.Lock) {
 	t.mutex.Lock()

@@ -60,6 +60,10 @@ func (w *directWrite) serveWithoutCall(ctx context.Context, single *caller.Call,
 	if isServed, err := w.resumeSplitAppend(); isServed {
 		return err
 	}
+	if err := w.server.checkPosition(w.handle, w.request, w.input.Flags); err != nil {
+		return err
+	}
+	w.handle.position.recordTransfer(w.request.Offset, w.request.Length)
 	if w.request.Offset < w.offsets.lowest {
 		return w.commitAtOffset(single, inspectionError)
 	}
@@ -148,7 +152,7 @@ func (w *directWrite) serveUnknownIntent(ctx context.Context, single *caller.Cal
 		}
 	}
 	if err != nil {
-		w.server.countAndLog(&w.server.unknownWriteFailureCount, "a write failed whose arguments the mount cannot read", fmt.Errorf("%w; %w", err, inspectionError))
+		w.server.countAndLog(&w.server.refusedRequestCount, "a write failed whose arguments the mount cannot read", fmt.Errorf("%w; %w", err, inspectionError))
 		return err
 	}
 	state.recordWrite(offset+single.Length, w.offsets)
@@ -166,7 +170,10 @@ func (s *server) checkTruncation(threadID uint32, handle *fileHandle, size int64
 	followsFailure := failedWrite != nil && (failedWrite.isPossible(size) || handle.node.cache.appends.getOffsets().isRecent(size))
 	if source == caller.TruncatedByKernel || source == caller.TruncatedByEither && followsFailure {
 		handle.node.cache.appends.recordSize(size)
-		return fmt.Errorf("truncation to %d bytes may be the rollback of an asynchronous write: %w", size, syscall.ESTALE)
+		err = fmt.Errorf("truncation to %d bytes may be the rollback of an asynchronous write: %w", size, syscall.ESTALE)
+	}
+	if transaction := handle.transaction.Load(); transaction != nil && err != nil {
+		transaction.Fail(err)
 	}
 	return err
 }

@@ -76,6 +76,7 @@ func (s *server) changeAttributes(ctx context.Context, input *fuse.SetAttrIn, ta
 	changes := decodeChanges(input)
 	if handleID, hasHandle := input.GetFh(); hasHandle && changes.Size != nil {
 		if handle := s.files.find(handleID); handle != nil {
+			handle.file.InheritFence(input.LockOwner)
 			if err := s.checkTruncation(input.Pid, handle, *changes.Size); err != nil {
 				return nil, err
 			}

@@ -27,6 +27,7 @@ type fileHandle struct {
 	// transaction receives the writes and truncations between the begin ioctl and the commit or abort ioctl.
 	transaction atomic.Pointer[fs.Transaction]
 	async       asyncState
+	position    positionState
 }
 
 func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {

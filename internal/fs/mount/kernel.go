@@ -3,6 +3,7 @@ package mount
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,20 +11,37 @@ import (
 // minKernelVersion is the oldest Linux that the mount is tested on. Earlier ones lack O_TMPFILE in FUSE.
 var minKernelVersion = []int{6, 1}
 
-func checkKernel() error {
+// lastSynchronousVersion is the last Linux that is known to run AIO and io_uring calls without O_DIRECT as it runs read and write.
+var lastSynchronousVersion = []int{6, 12}
+
+// isAlwaysAsynchronous reports whether the kernel is later than lastSynchronousVersion.
+var isAlwaysAsynchronous = sync.OnceValue(func() bool {
+	version, _ := parseKernelRelease(getKernelRelease()) // checkKernel has accepted it.
+	return slices.Compare(version, lastSynchronousVersion) > 0
+})
+
+func getKernelRelease() string {
 	var system unix.Utsname
-	if err := unix.Uname(&system); err != nil {
-		return fmt.Errorf("get the kernel release: %w", err)
-	}
-	return checkKernelRelease(unix.ByteSliceToString(system.Release[:]))
+	_ = unix.Uname(&system) // Only a wrong address fails.
+	return unix.ByteSliceToString(system.Release[:])
 }
 
-func checkKernelRelease(release string) error {
+func parseKernelRelease(release string) ([]int, error) {
 	var major, minor int
 	if _, err := fmt.Sscanf(release, "%d.%d", &major, &minor); err != nil {
-		return fmt.Errorf("parse kernel release %q: %w", release, err)
+		return nil, fmt.Errorf("parse kernel release %q: %w", release, err)
 	}
-	if slices.Compare([]int{major, minor}, minKernelVersion) < 0 {
+	return []int{major, minor}, nil
+}
+
+func checkKernel() error { return checkKernelRelease(getKernelRelease()) }
+
+func checkKernelRelease(release string) error {
+	version, err := parseKernelRelease(release)
+	if err != nil {
+		return err
+	}
+	if slices.Compare(version, minKernelVersion) < 0 {
 		return fmt.Errorf("a mount needs Linux %d.%d or later, and this kernel is %s", minKernelVersion[0], minKernelVersion[1], release)
 	}
 	return nil

@@ -65,10 +65,10 @@ type server struct {
 	// lacksHandles reports that the mount may not open its nodes by handle.
 	lacksHandles atomic.Bool
 
-	heldWriteBytes           atomic.Int64
-	uninspectedRequestCount  atomic.Uint64
-	unknownWriteFailureCount atomic.Uint64
-	failedOwnCallCount       atomic.Uint64
+	heldWriteBytes          atomic.Int64
+	uninspectedRequestCount atomic.Uint64
+	refusedRequestCount     atomic.Uint64
+	failedOwnCallCount      atomic.Uint64
 }
 
 func newServer(fileSystem *fs.FileSystem, connection *connection, kernel kernelBehavior, logger *slog.Logger) *server {

@@ -51,6 +51,9 @@ func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *f
 		} else if err != nil {
 			return 0, err
 		}
+		if err != nil || request.Length < caller.MinFragmentLength {
+			return s.readWithoutCall(ctx, input, handle, request, destination)
+		}
 		if call.Length == int64(request.Length) {
 			return handle.file.ReadAt(ctx, destination, request.Offset)
 		}
@@ -69,6 +72,15 @@ func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *f
 	return length, nil
 }
 
+func (s *server) readWithoutCall(ctx context.Context, input *fuse.ReadIn, handle *fileHandle, request caller.Request, destination []byte) (int, error) {
+	if err := s.checkPosition(handle, request, input.Flags); err != nil {
+		return 0, err
+	}
+	length, err := handle.file.ReadAt(ctx, destination, request.Offset)
+	handle.position.recordTransfer(request.Offset, length)
+	return length, err
+}
+
 func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	status := s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
 		offset := int64(input.Offset)
@@ -78,6 +90,7 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 		if input.Flags&unix.O_APPEND != 0 {
 			handle.node.cache.recordExclusiveRequest()
 		}
+		handle.file.InheritFence(input.LockOwner)
 		write := s.newDirectWrite(input, handle, data)
 		if err := write.serve(ctx); err != nil {
 			handle.async.failedWrite.Store(new(write.offsets))

@@ -95,7 +95,7 @@ func (c *Call) hasSameData(other *Call, request Request) bool {
 // matchSubmission returns the ways in which candidate can contain request, by the offset of its first byte.
 func matchSubmission(request Request, candidate submission, isAppend bool, sizeLimit int64) (map[int64]*Call, error) {
 	hasOffset := !isAppend && candidate.offset != currentPosition
-	if candidate.isTruncation || hasOffset && candidate.offset > request.Offset {
+	if candidate.isRead || candidate.isTruncation || hasOffset && candidate.offset > request.Offset {
 		return nil, nil
 	}
 	segments, err := candidate.listSegments(request.ThreadID)

@@ -23,8 +23,11 @@ const (
 	aioWrite       = 1
 	aioWriteVector = 8
 
+	ringReadVector       = 1
 	ringWriteVector      = 2
+	ringReadFixed        = 4
 	ringWriteFixed       = 5
+	ringRead             = 22
 	ringWrite            = 23
 	ringTruncate         = 55
 	ringWriteVectorFixed = 61
@@ -33,9 +36,9 @@ const (
 	ringEntriesOffset = 0x10000000
 )
 
-// submission is an asynchronous write or truncation, which may have completed or not yet begun.
+// submission is an asynchronous read, write or truncation, which may have completed or not yet begun.
 type submission struct {
-	isTruncation bool
+	isRead, isTruncation bool
 	// descriptor is an index in the ring's own table of files if hasFixedFile.
 	descriptor   int32
 	hasFixedFile bool
@@ -113,11 +116,12 @@ func decodeRingEntries(entries []byte) (submissions []submission) {
 	order := binary.NativeEndian
 	for entry := range slices.Chunk(entries, entryLength) {
 		switch opcode := entry[0]; opcode {
-		case ringWrite, ringWriteFixed, ringWriteVector, ringWriteVectorFixed, ringTruncate:
+		case ringRead, ringReadFixed, ringReadVector, ringWrite, ringWriteFixed, ringWriteVector, ringWriteVectorFixed, ringTruncate:
 			submissions = append(submissions, submission{
 				hasFixedFile: entry[1]&ringFixedFile != 0, descriptor: int32(order.Uint32(entry[4:])), offset: int64(order.Uint64(entry[8:])),
 				address: order.Uint64(entry[16:]), length: uint64(order.Uint32(entry[24:])), flags: order.Uint32(entry[28:]),
-				isVector: opcode == ringWriteVector || opcode == ringWriteVectorFixed, isTruncation: opcode == ringTruncate,
+				isVector: opcode == ringReadVector || opcode == ringWriteVector || opcode == ringWriteVectorFixed,
+				isRead:   opcode == ringRead || opcode == ringReadFixed || opcode == ringReadVector, isTruncation: opcode == ringTruncate,
 			})
 		}
 	}
