@@ -31,6 +31,8 @@ type splitAppend struct {
 	call           *caller.Call
 	mayBeginAppend func(offset int64) bool
 	arrivedLength  atomic.Int64
+	// arrivedOffsets is a set. A repeated offset belongs to a later call.
+	arrivedOffsets sync.Map
 
 	commit sync.Once
 	err    error
@@ -47,12 +49,29 @@ func (w *directWrite) resumeSplitAppend() (isServed bool, _ error) {
 		w.unrelatedAppend = split
 		return err != nil, err
 	}
+	if _, isRepeated := split.arrivedOffsets.LoadOrStore(w.request.Offset, nil); isRepeated {
+		w.unrelatedAppend = split
+		return false, nil
+	}
 	if split.arrivedLength.Add(int64(w.request.Length)) >= split.call.Length {
 		w.handle.async.splitAppend.CompareAndSwap(split, nil)
 	}
 	discardPages(w.request.Data)
 	split.commit.Do(func() { split.err = w.commitCall(split.call) })
 	return true, split.err
+}
+
+// recordFailure follows any error of w.
+func (w *directWrite) recordFailure(err error) {
+	async := &w.handle.async
+	async.failedWrite.Store(new(w.offsets))
+	// A kernel that sends the requests one by one sends no further one.
+	if split := async.splitAppend.Load(); split != nil && split.threadID == w.request.ThreadID && !isAsynchronous(w.input.Flags) {
+		async.splitAppend.CompareAndSwap(split, nil)
+	}
+	if w.transaction != nil {
+		w.transaction.Fail(err)
+	}
 }
 
 // serveWithoutCall serves a request for which FindCall has returned single and inspectionError.

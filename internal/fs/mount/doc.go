@@ -7,7 +7,8 @@
 //
 //   - The kernel splits a large read or write into several requests. The first
 //     request recovers the whole call (package caller), and commits it or opens
-//     its snapshot. See transfer.go and splitcall.go.
+//     its snapshot. See transfer.go and splitcall.go, and for AIO and io_uring,
+//     asyncwrite.go and position.go.
 //   - The kernel uses its cached file size without a request. See kernelcache.go and sizereply.go.
 //   - The kernel decides some renames from the identity of its own inodes, so
 //     every name gets its own node ID. See nodes.go. It also assumes that a call

@@ -20,6 +20,11 @@ var isAlwaysAsynchronous = sync.OnceValue(func() bool {
 	return slices.Compare(version, lastSynchronousVersion) > 0
 })
 
+// isAsynchronous reports whether the kernel sends all requests of an AIO or io_uring call at once, on a file with fileFlags.
+func isAsynchronous(fileFlags uint32) bool {
+	return fileFlags&unix.O_DIRECT != 0 || isAlwaysAsynchronous()
+}
+
 func getKernelRelease() string {
 	var system unix.Utsname
 	_ = unix.Uname(&system) // Only a wrong address fails.

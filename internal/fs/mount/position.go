@@ -28,7 +28,7 @@ func (p *positionState) recordTransfer(offset int64, length int) {
 // of a longer call arrive in any order, so such a call is checked without a repetition.
 func (s *server) checkPosition(handle *fileHandle, request caller.Request, fileFlags uint32) error {
 	isRepeated := handle.position.lastOffset.Load() == request.Offset+1
-	if !isRepeated && !caller.IsFullRequest(request.Length) || fileFlags&syscall.O_DIRECT == 0 && !isAlwaysAsynchronous() {
+	if !isRepeated && !caller.IsFullRequest(request.Length) || !isAsynchronous(fileFlags) {
 		return nil
 	}
 	usesPosition, err := s.inspector.UsesRingAtPosition(request)

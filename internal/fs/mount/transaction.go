@@ -54,14 +54,6 @@ func beginTransaction(ctx context.Context, credentials fs.Credentials, handle *f
 	return nil
 }
 
-// failTransaction returns err, after which the transaction of the write, if any, can only abort.
-func (w *directWrite) failTransaction(err error) error {
-	if err != nil && w.transaction != nil {
-		w.transaction.Fail(err)
-	}
-	return err
-}
-
 // truncateInTransaction stages a truncation, and returns the committed attributes, which it leaves unchanged.
 func (s *server) truncateInTransaction(ctx context.Context, transaction *fs.Transaction, target *node, size int64) (*fs.Attributes, error) {
 	attributes, err := s.fileSystem.GetAttributes(ctx, target.inode)

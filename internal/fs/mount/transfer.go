@@ -92,12 +92,15 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 		}
 		handle.file.InheritFence(input.LockOwner)
 		write := s.newDirectWrite(input, handle, data)
-		if err := write.serve(ctx); err != nil {
-			handle.async.failedWrite.Store(new(write.offsets))
-			return write.failTransaction(err)
+		err := write.serve(ctx)
+		if endOffset := offset + int64(len(data)); err == nil {
+			handle.node.cache.appends.recordWrite(endOffset, write.offsets)
+			err = s.getCache(handle.node).completeChange(ctx, input.Pid, endOffset)
 		}
-		handle.node.cache.appends.recordWrite(offset+int64(len(data)), write.offsets)
-		return write.failTransaction(s.getCache(handle.node).completeChange(ctx, input.Pid, offset+int64(len(data))))
+		if err != nil {
+			write.recordFailure(err)
+		}
+		return err
 	})
 	return uint32(len(data)), status
 }
