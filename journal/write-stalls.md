@@ -115,6 +115,30 @@ knew, and its engine could then neither flush nor delete, for good. Refusing onl
 entry that would use the last half of its reserve, unless the entry stays uncommitted for 0.5 s (`replication/space.go`). The longest call
 then took 0.66 s, and a write of 16 MiB succeeded 4.5 s after the deletion.
 
+## No space at all
+
+An earlier run had left an engine stuck, and a create had failed with EIO although two nodes were healthy. The runs below used three nodes,
+with 256 MiB of tmpfs under some of them. Each figure is from one run on a loaded machine.
+
+**Wrong guesses.** Neither 32 writers of 30 kB files nor one foreign file that filled the disk reproduced it: the ballast sufficed.
+It took a program that keeps taking every freed byte of one node, beside 32 threads that rename.
+
+| Build | Renames with EIO after 25 s | Later deletions with EIO |
+|---|---|---|
+| Before | 13 | 13 |
+| A node whose engine waits for space stops its heartbeats | 1 | 0 |
+| It also drops its connections (kept) | 0 | 0 |
+
+The stall detector timed only the syncs of the log writer. A worker that waits inside a commit holds its replica's lock, so it cannot transfer the
+leadership, and the node's heartbeats kept the followers bound. Without heartbeats a new leader is elected, but a request that is already at the old one
+waits for good, because that node still answers pings. Cancelling such requests is not enough, since readers wait for a mutex.
+
+Two more changes keep a node from getting there by its own writes. Each has a test that fails without it. With 600 writers of 100 kB files on two small
+followers the cluster recovered both with and without them, and a disk still touched zero with them, so no gain was measured.
+
+- A full follower tells its leader. If no quorum has space, the leader yields, and its full successor drops the refused entries. The followers used to accept them after 0.5 s.
+- A flush, or a compaction of deletions, that gets ENOSPC releases the ballast. Only the log could, although only they free space.
+
 ## One hour
 
 `make soak DURATION=1h` on f7be47e, each seed on its own saturated machine with 8 cores. **Both runs failed**, with no violation of a promise and with clean fscks.
@@ -143,6 +167,5 @@ These later runs all passed, with seeds 21 and 22, each on its own machine:
 
 - No run of an hour has passed. None has run since the fixes for returning nodes and for the memory.
 - A call that waits for a directory's lock in the kernel adds its queue to a failover, or to a timeout: one `mkdir` took 50 s in an outage ([faults.md](faults.md)).
-- An engine with no space at all, as when two full followers must accept a burst, stays stuck until space is added. In one such run a create failed with EIO after 25 s although two nodes were healthy; the cause was not established.
 - Catch-up from the log is not paced by CPU time, and moves for balance continue meanwhile.
 - The planner limits copies by count. Only the receiver limits their bytes, to a fixed 256 MiB/s.

@@ -10,6 +10,10 @@ import (
 func (i *instance) openEndpoints() (err error) {
 	config := i.config
 	serverConfig := rpc.ServerConfig{Network: config.Network, Address: config.ListenAddress, Credential: config.Credential, Logger: config.Logger}
+	serverConfig.IsStalled = func() bool {
+		m := i.member.Load()
+		return m != nil && m.store.GetHost().IsStalled()
+	}
 	if err := i.openClient(); err != nil {
 		return err
 	}

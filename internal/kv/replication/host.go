@@ -56,6 +56,7 @@ type Host struct {
 	firstVoteTime time.Duration
 	// avoidsLeadership is true while the clock is skewed or the disk is slow.
 	avoidsLeadership      atomic.Bool
+	isStalled             atomic.Bool
 	syncMonitor           support.SyncMonitor
 	wonElectionCount      atomic.Uint64
 	failoverCampaignCount atomic.Uint64

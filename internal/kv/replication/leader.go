@@ -54,6 +54,8 @@ type memberState struct {
 	isBehind     bool
 	matchIndex   uint64
 	progressTime time.Duration
+	// refusedIndex is the last entry for which the member had no space.
+	refusedIndex uint64
 	// lacksRows is what the member reported in its last response.
 	lacksRows bool
 	// cancelSnapshot is nil unless a snapshot is queued or in flight. snapshotIndex is 0 unless one is in flight.

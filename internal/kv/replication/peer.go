@@ -147,6 +147,7 @@ func (h *Host) runHeartbeats() {
 
 func (h *Host) tickPeers() {
 	h.syncMonitor.Tick()
+	h.isStalled.Store(h.syncMonitor.GetCurrentLatency(h.readClock()) >= diskStallTimeout || h.config.Engine.IsBlockedBySpace())
 	for _, p := range h.listPeers() {
 		now := h.readClock()
 		p.mutex.Lock()
@@ -171,6 +172,11 @@ func (h *Host) tickPeers() {
 	}
 }
 
+// IsStalled reports whether the disk blocks the replicas for an unknown time. The node then sends no heartbeat.
+func (h *Host) IsStalled() bool {
+	return h.isStalled.Load()
+}
+
 // announceStart tells the peers at once that the replicas run.
 func (h *Host) announceStart() {
 	for _, p := range h.listPeers() {
@@ -185,7 +191,7 @@ func (h *Host) announceStart() {
 // sendHeartbeat requires p.mutex.
 func (h *Host) sendHeartbeat(p *peer, now time.Duration) {
 	address, isKnown := h.config.ResolveAddress(p.nodeID)
-	if !isKnown || h.syncMonitor.GetCurrentLatency(now) >= diskStallTimeout {
+	if !isKnown || h.IsStalled() {
 		return
 	}
 	heartbeat := &wire.NodeHeartbeat{

@@ -18,6 +18,9 @@ func (r *Replica) receiveMessage(message *wire.RaftMessage) error {
 		return r.destroy()
 	case message.ToReplicaId < r.replicaID:
 		return nil
+	case message.Kind == wire.RaftMessage_SPACE_REFUSAL:
+		r.receiveSpaceRefusal(message)
+		return nil
 	case message.Kind == wire.RaftMessage_REMOVAL:
 		if message.Range.GetRangeId() == r.rangeID && provesRemoval(message.Range, r.replicaID) {
 			return r.destroy()

@@ -25,7 +25,7 @@ type spaceRefusal struct {
 // A leader stops its writers only once gossip has told it of a full follower, and
 // cannot recall the backlog of one that lags. An engine without any space cannot
 // even delete. So the follower falls behind instead, and later gets a snapshot.
-// It accepts an entry that does not commit without it, which would block the deletions behind it.
+// It finally accepts an entry that is neither committed nor dropped, which would block the deletions behind it.
 func (r *Replica) refuseForSpace(message *wire.RaftMessage) bool {
 	position := slices.IndexFunc(message.Entries, func(entry *wire.RaftEntry) bool { return len(entry.Data) > maxReserveWriteBytes })
 	if position < 0 || r.host.config.Payloads.CheckReplicationSpace(measureEntries(message)) == nil {
@@ -39,5 +39,32 @@ func (r *Replica) refuseForSpace(message *wire.RaftMessage) bool {
 	if r.spaceRefusal.index <= message.Commit {
 		r.spaceRefusal = spaceRefusal{index: index, time: now}
 	}
-	return now-r.spaceRefusal.time < spaceRefusalTimeout
+	if now-r.spaceRefusal.time >= spaceRefusalTimeout {
+		return false
+	}
+	refusal := newReply(message, wire.RaftMessage_SPACE_REFUSAL)
+	refusal.Term, refusal.Index = message.Term, index
+	r.host.sendMessage(refusal)
+	return true
+}
+
+// receiveSpaceRefusal leaves the leadership to the full members if no quorum has space. The
+// successor overwrites the refused entries, and knows at once that it must refuse the writers.
+// A leader that is full itself stays, because it has proposed only what a full disk must accept.
+func (r *Replica) receiveSpaceRefusal(refusal *wire.RaftMessage) {
+	l, descriptor := r.leader, r.GetDescriptor()
+	if l == nil || refusal.Term != l.term {
+		return
+	}
+	l.getMember(refusal.FromReplicaId).refusedIndex = refusal.Index
+	mayAccept := func(member *wire.ReplicaDescriptor) bool {
+		return member.ReplicaId == r.replicaID || r.host.isMemberLive(member) && l.getMember(member.ReplicaId).refusedIndex <= r.raftStatus.GetCommit()
+	}
+	isOtherLive := func(member *wire.ReplicaDescriptor) bool {
+		return member.ReplicaId != r.replicaID && r.host.isMemberLive(member)
+	}
+	if !HasQuorum(descriptor, mayAccept) && HasQuorum(descriptor, isOtherLive) && r.host.config.Payloads.GetUsage().AvailableBytes > 0 {
+		r.stepDown()
+		r.election.campaignBackoffEndTime = r.host.readClock() + campaignBackoff
+	}
 }

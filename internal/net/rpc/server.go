@@ -37,6 +37,9 @@ type ServerConfig struct {
 	AdmitPeer func(certificate.Peer) error
 	// AuthorizeCall is optional, and may refuse a call of a client with a certificate before its handler runs.
 	AuthorizeCall func(caller certificate.Identity, request Message) error
+	// IsStalled is optional. While it returns true, each frame ends its connection, so that
+	// callers turn to other servers instead of waiting for handlers that cannot return.
+	IsStalled func() bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -47,6 +50,7 @@ type Server struct {
 	credential    *certificate.Credential
 	admitPeer     func(certificate.Peer) error
 	authorizeCall func(certificate.Identity, Message) error
+	isStalled     func() bool
 	tlsConfig     *tls.Config
 	logger        *slog.Logger
 	handlers      [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
@@ -77,6 +81,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 		credential:    config.Credential,
 		admitPeer:     config.AdmitPeer,
 		authorizeCall: config.AuthorizeCall,
+		isStalled:     config.IsStalled,
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		budgets:       newClassBudgets(),
 		idleWorkers:   make(chan *serverCall),

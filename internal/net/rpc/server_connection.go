@@ -98,6 +98,9 @@ func (c *serverConnection) receiveFrame() error {
 	if err != nil {
 		return err
 	}
+	if c.server.isStalled != nil && c.server.isStalled() {
+		return fmt.Errorf("%w: the server is stalled", errTransport)
+	}
 	if err := c.checkFrameSize(header); err != nil {
 		return err
 	}

@@ -19,4 +19,3 @@ func (d *RangeDescriptor) FindReplica(nodeID uint64) *ReplicaDescriptor {
 	}
 	return nil
 }
-

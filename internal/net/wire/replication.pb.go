@@ -33,6 +33,8 @@ const (
 	RaftMessage_PROBE RaftMessage_Kind = 2
 	// REMOVAL says that range is a committed descriptor that excludes the receiver.
 	RaftMessage_REMOVAL RaftMessage_Kind = 3
+	// SPACE_REFUSAL says that the sender has no space for the entry at index of the leader of term.
+	RaftMessage_SPACE_REFUSAL RaftMessage_Kind = 4
 )
 
 // Enum value maps for RaftMessage_Kind.
@@ -42,12 +44,14 @@ var (
 		1: "RESIGNATION",
 		2: "PROBE",
 		3: "REMOVAL",
+		4: "SPACE_REFUSAL",
 	}
 	RaftMessage_Kind_value = map[string]int32{
-		"RAFT":        0,
-		"RESIGNATION": 1,
-		"PROBE":       2,
-		"REMOVAL":     3,
+		"RAFT":          0,
+		"RESIGNATION":   1,
+		"PROBE":         2,
+		"REMOVAL":       3,
+		"SPACE_REFUSAL": 4,
 	}
 )
 
@@ -1077,7 +1081,7 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\twall_time\x18\v \x01(\x03R\bwallTime\x12+\n" +
 	"\x11avoids_leadership\x18\f \x01(\bR\x10avoidsLeadership\x12)\n" +
 	"\x10declines_support\x18\r \x01(\bR\x0fdeclinesSupport\x12!\n" +
-	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\"\xa1\x06\n" +
+	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\"\xb4\x06\n" +
 	"\vRaftMessage\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.nereid.wire.RaftMessage.KindR\x04kind\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x06R\arangeId\x12 \n" +
@@ -1104,12 +1108,13 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\x0eis_leader_idle\x18\x13 \x01(\bR\fisLeaderIdle\x122\n" +
 	"\x05range\x18\x14 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12\x1d\n" +
 	"\n" +
-	"lacks_rows\x18\x19 \x01(\bR\tlacksRows\"9\n" +
+	"lacks_rows\x18\x19 \x01(\bR\tlacksRows\"L\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\x0f\n" +
 	"\vRESIGNATION\x10\x01\x12\t\n" +
 	"\x05PROBE\x10\x02\x12\v\n" +
-	"\aREMOVAL\x10\x03\"\x86\x01\n" +
+	"\aREMOVAL\x10\x03\x12\x11\n" +
+	"\rSPACE_REFUSAL\x10\x04\"\x86\x01\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x120\n" +
 	"\x14is_membership_change\x18\x02 \x01(\bR\x12isMembershipChange\x12\x12\n" +

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,17 +23,19 @@ const (
 //
 // The engine stops after a failed write to the log or the manifest. Such a write
 // instead deletes a file of zeros, whose space lets the node apply
-// deletions, and then waits until there is space. Tables get neither, because
-// Pebble repeats a failed flush or compaction by itself.
+// deletions, and then waits until there is space. A write to a table fails, and
+// Pebble repeats its flush or compaction.
 type ballastFS struct {
 	vfs.FS
 	path   string
 	length int64
 	logger *slog.Logger
+	// waiterCount is the number of writes that wait for space.
+	waiterCount atomic.Int64
 }
 
 // restoreBallast creates the ballast file if it is absent and the disk has ample space for it.
-func (b ballastFS) restoreBallast() error {
+func (b *ballastFS) restoreBallast() error {
 	if _, err := b.Stat(b.path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -47,15 +50,25 @@ func (b ballastFS) restoreBallast() error {
 	return errors.Join(err, file.Close())
 }
 
-func (b ballastFS) retryWithoutSpace(operation func() error) error {
+// releaseBallast reports whether there was a ballast file to delete.
+func (b *ballastFS) releaseBallast() bool {
+	err := b.Remove(b.path)
+	if err == nil {
+		b.logger.Warn("the disk is full: deleted the ballast file", "path", b.path)
+	}
+	return err == nil
+}
+
+func (b *ballastFS) retryWithoutSpace(operation func() error) error {
 	err := operation()
 	for waitTime := time.Duration(0); errors.Is(err, syscall.ENOSPC) && waitTime < spaceTimeout; err = operation() {
-		if b.Remove(b.path) == nil {
-			b.logger.Warn("the disk is full: deleted the ballast file", "path", b.path)
+		if b.releaseBallast() {
 			continue
 		}
 		if waitTime == 0 {
 			b.logger.Error("the disk is full: waiting for space", "error", err)
+			b.waiterCount.Add(1)
+			defer b.waiterCount.Add(-1)
 		}
 		time.Sleep(spaceRetryInterval)
 		waitTime += spaceRetryInterval
@@ -63,22 +76,22 @@ func (b ballastFS) retryWithoutSpace(operation func() error) error {
 	return err
 }
 
-func (b ballastFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (b *ballastFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == compactionCategory || category == flushCategory {
 		return b.FS.Create(name, category)
 	}
 	return b.openFile(func() (vfs.File, error) { return b.FS.Create(name, category) })
 }
 
-func (b ballastFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (b *ballastFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	return b.openFile(func() (vfs.File, error) { return b.FS.OpenReadWrite(name, category, options...) })
 }
 
-func (b ballastFS) Rename(oldName, newName string) error {
+func (b *ballastFS) Rename(oldName, newName string) error {
 	return b.retryWithoutSpace(func() error { return b.FS.Rename(oldName, newName) })
 }
 
-func (b ballastFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
+func (b *ballastFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
 	file := &retryingFile{fileSystem: b}
 	if err := b.retryWithoutSpace(func() (err error) {
 		file.File, err = open()
@@ -89,14 +102,14 @@ func (b ballastFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
 	return file, nil
 }
 
-func (b ballastFS) Unwrap() vfs.FS {
+func (b *ballastFS) Unwrap() vfs.FS {
 	return b.FS
 }
 
 // retryingFile continues a write that failed for lack of space.
 type retryingFile struct {
 	vfs.File
-	fileSystem ballastFS
+	fileSystem *ballastFS
 }
 
 func (f *retryingFile) Write(data []byte) (writtenBytes int, err error) {
@@ -114,6 +127,12 @@ func (f *retryingFile) WriteAt(data []byte, offset int64) (writtenBytes int, err
 		return err
 	})
 	return writtenBytes, err
+}
+
+// IsBlockedBySpace reports whether commits wait, or are about to, until the disk has space.
+func (e *Engine) IsBlockedBySpace() bool {
+	return e.ballast.waiterCount.Load() > 0 ||
+		e.flushLacksSpace.Load() && (e.admission.backlog.Load() == maxMemTableCount-1 || e.stalls.startTime.Load() != nil)
 }
 
 // RestoreBallast creates the ballast file again after a full disk has consumed it.

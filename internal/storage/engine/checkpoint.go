@@ -3,6 +3,7 @@ package engine
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -94,6 +95,10 @@ type flushOrderFS struct {
 
 func (f flushOrderFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == flushCategory {
+		// Only a flush releases log segments. Pebble repeats a failed one without a delay.
+		if f.engine.flushLacksSpace.Load() && !f.engine.ballast.releaseBallast() {
+			time.Sleep(spaceRetryInterval)
+		}
 		if err := f.engine.Sync(); err != nil {
 			return nil, err
 		}

@@ -2,8 +2,10 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
+	"syscall"
 )
 
 // minGarbageDivisor spares a pass that would free less than the tables' size divided by it.
@@ -49,6 +51,9 @@ func (e *Engine) CompactDeletions(ctx context.Context) error {
 	for index := 1; index < len(boundaries) && ctx.Err() == nil; index++ {
 		// A canceled compaction would outlast the call, and so the engine's Close.
 		if err := e.Compact(context.WithoutCancel(ctx), Span{Start: boundaries[index-1], End: boundaries[index]}); err != nil {
+			if errors.Is(err, syscall.ENOSPC) {
+				e.ballast.releaseBallast() // The next call needs space in order to free any.
+			}
 			return err
 		}
 	}

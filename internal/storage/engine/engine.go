@@ -8,6 +8,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -65,9 +66,11 @@ type Engine struct {
 	db      *pebble.DB
 	config  Config
 	options *pebble.Options
-	ballast ballastFS
+	ballast *ballastFS
 	lock    *pebble.Lock
 	stalls  stallMeter
+	// flushLacksSpace is true if the last flush failed with ENOSPC.
+	flushLacksSpace atomic.Bool
 
 	log *wal.Log
 	// commitSlots holds the commit slots that no commit is using.
@@ -121,7 +124,7 @@ func lockEngine(config Config) (*Engine, error) {
 		backlogSignal:    newSignal(),
 		closing:          make(chan struct{}),
 	}
-	engine.ballast = ballastFS{
+	engine.ballast = &ballastFS{
 		FS:     config.FS,
 		path:   config.FS.PathJoin(config.Directory, ballastFileName),
 		length: min(maxBallastBytes, 4*memTableBytes),
@@ -222,6 +225,7 @@ func (e *Engine) buildOptions(memTableBytes int64) *pebble.Options {
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { e.reportCorruption(info.Path, info.Details) },
 			FlushEnd: func(info pebble.FlushInfo) {
+				e.flushLacksSpace.Store(errors.Is(info.Err, syscall.ENOSPC))
 				e.admission.observeFlush(info)
 				e.backlogSignal.notify()
 				e.checkpointSignal.notify()

@@ -16,6 +16,7 @@ type (
 
 // The values of Op.Kind.
 const (
+	OpCreate       = errorfs.OpCreate
 	OpFileRead     = errorfs.OpFileRead
 	OpFileReadAt   = errorfs.OpFileReadAt
 	OpFileSync     = errorfs.OpFileSync
