@@ -30,6 +30,10 @@ type LostSpan struct {
 // A table of replicated rows that is beyond its parity becomes a LostSpan, unless a
 // read has failed, which may be temporary. Any other such damage is an error.
 func Repair(config Config, cause error) (err error) {
+	// If the disk has been unmounted, a new engine would hide that.
+	if _, err := config.FS.Stat(config.Directory); err != nil {
+		return markCorruption(err)
+	}
 	config.OnCorruption = func(error) {}
 	e, err := lockEngine(config)
 	if err != nil {

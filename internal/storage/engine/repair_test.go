@@ -240,3 +240,7 @@ func TestParityIsDeletedWithItsTable(t *testing.T) {
 		require.True(t, slices.Contains(names, strings.TrimSuffix(name, paritySuffix)), name)
 	}
 }
+
+func TestRepairCreatesNoEngine(t *testing.T) {
+	require.ErrorIs(t, Repair(newTestConfig(vfs.NewMem()), nil), ErrCorrupt)
+}
