@@ -232,10 +232,13 @@ func exerciseFile(t *testing.T, mounts mountPair, seed uint64) {
 // The test works in the manner of fsx, and never calls stat on a mount.
 func TestRandomCallsOnTwoMountsAgreeWithLocalFile(t *testing.T) {
 	runOnMounts(t, func(mounts mountPair) {
-		seedCount, err := strconv.ParseUint(cmp.Or(os.Getenv(exerciserSeedsVariable), "5"), 10, 16)
+		seedCount, err := strconv.ParseUint(cmp.Or(os.Getenv(exerciserSeedsVariable), "10"), 10, 16)
 		require.NoError(t, err)
-		for seed := range seedCount {
-			exerciseFile(t, mounts, seed)
-		}
+		const workerCount = 5
+		runConcurrently(workerCount, func(index int) {
+			for seed := uint64(index); seed < seedCount; seed += workerCount {
+				exerciseFile(t, mounts, seed)
+			}
+		})
 	})
 }

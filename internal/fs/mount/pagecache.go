@@ -127,9 +127,7 @@ func (c nodeCache) admitSize(size int64, record func()) {
 	for c.shortReadEnd < size {
 		c.dropPagesLocked(c.shortReadEnd)
 	}
-	if c.maxSize = max(c.maxSize, size); size > c.loweredSize {
-		c.loweredSize = noLimit
-	}
+	c.allowSizeLocked(size)
 	record()
 }
 

@@ -253,3 +253,20 @@ func TestRecordLocksGuardOneWritableMappingAtATime(t *testing.T) {
 		require.EqualValues(t, 2, secondMapping[0], "the unlock has written the store back")
 	})
 }
+
+func TestTruncationExtendsFileThatAnotherMountHasShrunk(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		localPath, remotePath := mounts.getPaths("file")
+		writeFile(t, localPath, make([]byte, 40000))
+		local, destination := openFile(t, localPath, unix.O_RDWR), openFile(t, t.TempDir()+"/copy", unix.O_WRONLY|unix.O_CREAT)
+		requireCopiedLength := func(expected int) {
+			length, err := unix.Sendfile(destination, local, new(int64), mebibyte)
+			require.NoError(t, err)
+			require.Equal(t, expected, length)
+		}
+		requireCopiedLength(40000)
+		require.NoError(t, os.Truncate(remotePath, 7000))
+		require.NoError(t, unix.Ftruncate(local, 18000))
+		requireCopiedLength(18000)
+	})
+}

@@ -52,6 +52,13 @@ func (c *kernelCache) recordSizeLocked(size int64) {
 	c.appends.recordSize(size)
 }
 
+// allowSizeLocked records that the cached size will rightly be as high as size.
+func (s *sizeState) allowSizeLocked(size int64) {
+	if s.maxSize = max(s.maxSize, size); size > s.loweredSize {
+		s.loweredSize = noLimit
+	}
+}
+
 // recordReply must be called before the kernel gets attributes.
 func (c *kernelCache) recordReply(attributes *fs.Attributes) {
 	c.lastAttributes.Store(attributes)

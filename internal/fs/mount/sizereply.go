@@ -165,6 +165,7 @@ func (c nodeCache) applyUpdate(
 	update.size, update.replyTime = c.version.Length, time.Now()
 	c.exactReplyCount++
 	c.recordSizeLocked(update.size)
+	c.allowSizeLocked(update.size)
 	c.recordRaiseLocked(threadID, update.size)
 	return replaceSize(attributes, update.size), nil
 }
