@@ -38,7 +38,7 @@ The cost is that a copy stays unusable while one of its peers is down. `Config.T
 operator's override. It is off by default, because it brings the stale read back if the copy is old.
 
 A block-level snapshot, or a restore into the existing `store` directory, keeps the fingerprint. It is then detected
-only if a witness is reachable.
+only if a witness is reachable. [Markers](restored-disks.md) have since replaced this fingerprint.
 
 ## What went wrong
 

@@ -16,7 +16,7 @@ The times are for the command of one small write, which has 11 messages (`go tes
 | Scan the encoded bytes against the descriptors | Not built | A handler gets the decoded request, and wrapping its type would have bypassed the authorization, which switches on that type. |
 | Walk the generated structs with a plan for each type | 0.67 µs and no allocation | Chosen. |
 
-`wire.CheckKnown` runs on each request before anything is proposed, on each command before it is evaluated, on entry headers, and on the state and the locks that a snapshot brings. Its test derives every field from the schema, so it covers fields that are added later.
+`wire.CheckKnown` runs on each request before anything is proposed, on each command before it is evaluated, on entry headers, and on the state, the locks and the values that a snapshot brings. Its test derives every field from the schema, so it covers fields that are added later.
 
 A reserved field passes. A log that an earlier version wrote would otherwise stop the version that removed the field.
 

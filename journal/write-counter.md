@@ -23,3 +23,5 @@ A leader's heartbeat with a commit index beyond the follower's log proves the sa
 - If no peer that saw the lost writes is reachable, the node runs until one returns. `RequiresAllPeers` closes this gap for a directory that is known to be a copy, at the cost of availability.
 - If every such peer crashes within 100 ms of the write, they forget it. Storing the counter before the commit would put a second sync on the path of each write.
 - Concurrent writes draw their values before they commit. A copy taken between two of them may hold the higher value without the lower one's write, and is detected only through a later write.
+
+[Log floors](restored-disks.md#the-last-writes-before-a-crash) have since covered the last two limits.

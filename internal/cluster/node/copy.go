@@ -31,7 +31,8 @@ const (
 type copyDetector struct {
 	config Config
 	// internal is in the store, and reveals restored files. external is in Config.MarkerDirectory,
-	// or nil without one, and reveals a rollback of the store's whole filesystem.
+	// or nil without one, and reveals a rollback of the store's whole filesystem. Its errors
+	// are only logged, because a full system disk must not stop a node.
 	internal, external *marker
 	// durableEnd is a wal.Position.
 	durableEnd atomic.Uint64
@@ -64,7 +65,7 @@ func (d *copyDetector) examineStore(nodeID uint64, recoveredEnd wal.Position) er
 	if d.config.MarkerDirectory != "" {
 		d.external = newMarker(d.config, d.config.FS.PathJoin(d.config.MarkerDirectory, ID(nodeID).String()))
 		if externalOriginals, externalCopies, err = d.external.listNames(); err != nil {
-			return fmt.Errorf("read the marker directory: %w", err)
+			d.external.logError(err)
 		}
 	}
 	isAhead := func(name markerName) bool { return name.position > recoveredEnd }
@@ -87,7 +88,7 @@ func (d *copyDetector) examineStore(nodeID uint64, recoveredEnd wal.Position) er
 func (d *copyDetector) activateMarkers() error {
 	if d.external != nil {
 		if err := d.external.activate(d.getDurableEnd()); err != nil {
-			return err
+			d.external.logError(err)
 		}
 	}
 	return d.internal.activate(d.getDurableEnd())

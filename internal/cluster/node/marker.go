@@ -165,7 +165,7 @@ func (m *marker) advanceTo(position wal.Position, minInterval time.Duration) wal
 
 func (m *marker) logError(err error) {
 	m.errorRate.Do(func() {
-		m.logger.Error("advancing the marker failed, so only peers can detect a restore of this node", "directory", m.directory, "error", err)
+		m.logger.Error("the marker cannot be written, so it would not reveal a restore of this node", "directory", m.directory, "error", err)
 	})
 }
 

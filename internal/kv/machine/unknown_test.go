@@ -64,3 +64,15 @@ func TestLoadStopsOnContentOfALaterVersion(t *testing.T) {
 	require.NoError(t, r.engine.Set(encodeRequestKey(engine.TableLock, group, id), encoded, engine.NoSync))
 	require.ErrorIs(t, r.Load(r.descriptor, nil), wire.ErrUnknownContent)
 }
+
+func TestApplyStopsOnAValueOfALaterVersion(t *testing.T) {
+	r := newTestRange(t)
+	value, err := addUnknownField(&wire.Value{Timestamp: 1}).MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, r.engine.Set(engine.EncodeKey(engine.TableLatest, group, counterKey), value, engine.NoSync))
+	commit := &wire.CommitCommand{Operations: []*wire.Operation{kvclient.Update(group, counterKey, kvclient.AddToField(0, 1))}}
+	command, err := (&wire.Command{Group: group, Body: &wire.Command_Commit{Commit: commit}}).MarshalVT()
+	require.NoError(t, err)
+	_, err = r.Apply(r.engine.NewIndexedBatch(0), r.descriptor, command)
+	require.ErrorIs(t, err, wire.ErrUnknownContent)
+}

@@ -103,7 +103,7 @@ func (r *Reader) decodeValue(encoded []byte) *wire.Value {
 
 func (r *Reader) decodeValueWith(unmarshal func(*wire.Value, []byte) error, encoded []byte) *wire.Value {
 	value := &wire.Value{}
-	if err := unmarshal(value, encoded); err != nil {
+	if err := cmp.Or(unmarshal(value, encoded), wire.CheckKnown(value)); err != nil {
 		r.recordError(fmt.Errorf("decode stored value: %w", err))
 	}
 	return value

@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
 )
 
@@ -143,5 +145,25 @@ func TestLogFloorOfAnOriginalDiskDoesNotBlockAMajority(t *testing.T) {
 		c.writeValue(1, "newer")
 		c.healNetwork()
 		c.requireConvergence()
+	})
+}
+
+func TestCopiedDiskKeepsTheLogFloorOfAReplicaThatItPredates(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		const rangeID = 99
+		loseLastWrite(c)
+		c.nodes[0].requiresAllPeers = true
+		c.startNode(0)
+		host := c.getProcess(0).Host
+		host.raiseLogFloors([]*wire.ReplicaPosition{{NodeId: getNodeID(1), Range: &wire.RangeDescriptor{RangeId: rangeID}, LastTerm: 2, LastIndex: 3}})
+		c.startNode(1)
+		c.startNode(2)
+		c.waitUntil("node 0 has caught up", func() bool { return isClosed(host.LogsCaughtUp()) })
+
+		replica := host.replicas.findOrCreate(host, rangeID, 1)
+		replica.mutex.Lock()
+		defer replica.mutex.Unlock()
+		assert.True(t, replica.isExcludedByFloor(&wire.RaftMessage{Type: int32(raftpb.MsgVote), LogTerm: 2, Index: 2}))
+		assert.False(t, replica.isExcludedByFloor(&wire.RaftMessage{Type: int32(raftpb.MsgVote), LogTerm: 2, Index: 3}))
 	})
 }

@@ -49,7 +49,7 @@ type Host struct {
 
 	// diskConfirmed is closed when the replicas start to run.
 	diskConfirmed chan struct{}
-	// logFloors is replaced as the peers answer, and is nil once logsCaughtUp is closed.
+	// logFloors is replaced as the peers answer. It is nil while no floor applies.
 	logFloors    atomic.Pointer[logFloors]
 	logsCaughtUp chan struct{}
 	// firstVoteTime is when the promises of the previous incarnation have expired.

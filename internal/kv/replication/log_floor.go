@@ -111,23 +111,37 @@ func (h *Host) runLogFloors() {
 		}
 	}
 	fetches.Wait()
+	unreached := logFloors{}
+	if floors := h.logFloors.Load(); floors != nil {
+		maps.Copy(unreached, *floors)
+	}
 	isBelowFloor := func(r *Replica) bool {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		return !r.isShutDown && r.findUnreachedFloor() != nil
+		if !r.isShutDown && r.findUnreachedFloor() != nil {
+			return true
+		}
+		delete(unreached, r.rangeID)
+		return false
 	}
 	for slices.ContainsFunc(h.ListReplicas(), isBelowFloor) {
 		if !clock.Sleep(ctx, logFloorPollInterval) {
 			break
 		}
 	}
-	if h.ctx.Err() == nil {
-		h.logFloors.Store(nil)
-		close(h.logsCaughtUp)
+	if h.ctx.Err() != nil {
+		return
 	}
+	if h.config.RequiresAllPeers && len(unreached) > 0 {
+		// The copy predates these replicas. They may never be created again, so nothing waits for them.
+		h.logFloors.Store(&unreached)
+	} else {
+		h.logFloors.Store(nil)
+	}
+	close(h.logsCaughtUp)
 }
 
-// LogsCaughtUp returns a channel that is closed after DiskConfirmed, once the replicas vote by their own logs.
+// LogsCaughtUp returns a channel that is closed once the initialized replicas vote by their own logs.
 // With Config.RequiresAllPeers, these then have every entry that the node can have acknowledged before this start.
 func (h *Host) LogsCaughtUp() <-chan struct{} {
 	return h.logsCaughtUp
