@@ -151,7 +151,7 @@ func TestFileIsPinnedAlthoughAPinRoundPrecededItsCreation(t *testing.T) {
 		// Only the first store request is late, and that is the creation.
 		var isDelayed atomic.Bool
 		cluster.Network.SetMessageFaults(memnet.MessageFaults{
-			DelayProbability: 1, MaxDelay: 15 * time.Second,
+			DelayProbability: 1, MinDelay: 3 * time.Second, MaxDelay: 15 * time.Second,
 			Matches: func(source, _ string, method rpc.Method) bool {
 				return source == client.process.Name && method == kvclient.MethodExecute && !isDelayed.Swap(true)
 			},

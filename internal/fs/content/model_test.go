@@ -77,16 +77,18 @@ func TestRandomCallsMatchByteSlice(t *testing.T) {
 // scanMarksRarely repeats each scan for longer than the delays of the handlers,
 // so that every step also runs late and more than once.
 func (f *fixture) scanMarksRarely() maintenance.ScanMarksFunc {
-	var (
-		staleRows []*wire.Row
-		scanTime  time.Time
-	)
+	type scan struct {
+		rows []*wire.Row
+		time time.Time
+	}
+	// Several schedulers scan concurrently.
+	var lastScan atomic.Pointer[scan]
 	return func(ctx context.Context, visit func(*wire.Row) bool) error {
 		time.Sleep(time.Second)
-		if time.Since(scanTime) > 2*content.RetentionTime {
-			staleRows, scanTime = f.listMarks(), time.Now()
+		if last := lastScan.Load(); last == nil || time.Since(last.time) > 2*content.RetentionTime {
+			lastScan.Store(&scan{f.listMarks(), time.Now()})
 		}
-		return replayRows(staleRows)(ctx, visit)
+		return replayRows(lastScan.Load().rows)(ctx, visit)
 	}
 }
 

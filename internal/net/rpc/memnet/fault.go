@@ -13,8 +13,8 @@ type MessageFaults struct {
 	DropResponseProbability float64
 	DelayProbability        float64
 	DuplicateProbability    float64
-	// MaxDelay bounds the random delay of a delayed message and of a duplicate.
-	MaxDelay time.Duration
+	// MinDelay and MaxDelay bound the random delay of a delayed message and of a duplicate.
+	MinDelay, MaxDelay time.Duration
 	// Matches restricts the faults to some messages, given the name of the sending
 	// endpoint and the destination address. nil matches all. It must not call the Network.
 	Matches func(source, address string, method rpc.Method) bool
@@ -41,7 +41,7 @@ func (e *Endpoint) DrawFault(address string, method rpc.Method) rpc.Fault {
 		if !drawBool(probability) {
 			return 0
 		}
-		return network.drawDurationLocked(faults.MaxDelay) + time.Nanosecond
+		return faults.MinDelay + network.drawDurationLocked(faults.MaxDelay-faults.MinDelay) + time.Nanosecond
 	}
 	return rpc.Fault{
 		DropsRequest:   drawBool(faults.DropRequestProbability),
