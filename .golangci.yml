@@ -171,6 +171,7 @@ linters:
           files: ["**/internal/fs/schema/**", "**/internal/fs/locktable/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/fs/content, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/delegation, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs$, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/maintenance, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/fsck, desc: it is at a higher level }
@@ -178,11 +179,19 @@ linters:
         fs-level-2:
           files: ["**/internal/fs/content/**", "!$test"]
           deny:
+            - { pkg: github.com/nereidfs/nereid/internal/fs/delegation, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs$, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/maintenance, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/fsck, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/mount, desc: it is at a higher level }
         fs-level-3:
+          files: ["**/internal/fs/delegation/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/fs$, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/maintenance, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/fsck, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mount, desc: it is at a higher level }
+        fs-level-4:
           files: ["**/internal/fs/*.go", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/fs/maintenance, desc: it is at a higher level }

@@ -44,12 +44,21 @@ func (f *FileSystem) newFile(inode uint64, flags int) *File {
 // GetInode returns the inode of the file.
 func (file *File) GetInode() uint64 { return file.open.inode }
 
-// Close releases the locks that were set through the file. It makes no request otherwise.
+// Flush returns the write delegation of the inode, if the file is open for writing. That
+// spares the inode's next user a revocation. Every write is durable without it.
+func (file *File) Flush(ctx context.Context) {
+	if file.flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+		file.open.stream.Flush(ctx)
+	}
+}
+
+// Close calls Flush, and releases the locks that were set through the file.
 func (file *File) Close(ctx context.Context) error {
 	if file.isClosed.Swap(true) {
 		return file.checkOpen()
 	}
 	defer file.fileSystem.openTable.removeHandle(file.open)
+	file.Flush(ctx)
 	return file.releaseHolders(ctx, func(holder lockHolder) bool { return holder.file == file })
 }
 
@@ -153,6 +162,11 @@ func (file *File) write(ctx context.Context, credentials Credentials, request co
 		request.Operations = append(request.Operations, file.buildWriteOperations(credentials.clearsPrivilegeBits())...)
 	} else if err := file.checkFence(ctx); err != nil {
 		return 0, err
+	}
+	// A record has no conditions, so a write with operations of its own takes the ordinary path.
+	if request.Length > 0 && fenceIndex == 0 {
+		size, err := file.open.stream.Write(ctx, file.writer, request, file.getLockSession())
+		return size, convertFenceError(err, fenceIndex)
 	}
 	result, err := file.writer.Write(ctx, request)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/delegation"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -24,12 +25,13 @@ type Config struct {
 // FileSystem is one client of the filesystem, with its own session. It is safe for concurrent use.
 type FileSystem struct {
 	*transactor
-	content    *content.Store
-	logger     *slog.Logger
-	allocator  *inodeAllocator
-	session    *session
-	openTable  *openTable
-	prefetcher *prefetcher
+	content     *content.Store
+	delegations *delegation.Manager
+	logger      *slog.Logger
+	allocator   *inodeAllocator
+	session     *session
+	openTable   *openTable
+	prefetcher  *prefetcher
 
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup
@@ -56,6 +58,8 @@ func Open(ctx context.Context, config Config) (*FileSystem, error) {
 		prefetcher:     newPrefetcher(config.KV),
 		stopBackground: stop,
 	}
+	fileSystem.delegations = delegation.NewManager(config.KV, fileSystem.content, logger)
+	fileSystem.openTable.newStream = fileSystem.delegations.NewStream
 	fileSystem.background.Go(func() { fileSystem.runHeartbeats(lifetime) })
 	return fileSystem, nil
 }
@@ -71,6 +75,7 @@ func getLogger(logger *slog.Logger) *slog.Logger {
 // unavailable, the session expires instead.
 func (f *FileSystem) Close() {
 	f.closeOnce.Do(func() {
+		f.delegations.Close()
 		f.stopBackground()
 		f.background.Wait()
 		f.prefetcher.close()
@@ -82,6 +87,9 @@ func (f *FileSystem) Close() {
 		}
 	})
 }
+
+// GetDelegationCounts returns what the client has done with write delegations.
+func (f *FileSystem) GetDelegationCounts() delegation.Counts { return f.delegations.GetCounts() }
 
 // GetSpace returns the capacity and the free space of the cluster, in bytes of files.
 func (f *FileSystem) GetSpace(ctx context.Context) (*Space, error) {

@@ -7,11 +7,14 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nereidfs/nereid/internal/fs/delegation"
 	"github.com/nereidfs/nereid/internal/fs/locktable"
 )
 
 // openTable holds the inodes that this client has open or pinned.
 type openTable struct {
+	newStream func(inode uint64) *delegation.Stream
+
 	mutex sync.Mutex
 	// generation rises after each read of the epoch.
 	generation uint64
@@ -21,7 +24,8 @@ type openTable struct {
 // openInode is shared by all handles of an inode. It is in the table while it
 // has a handle or may have a pin.
 type openInode struct {
-	inode uint64
+	inode  uint64
+	stream *delegation.Stream
 	// semaphore serializes the changes to the inode's pin and locks.
 	semaphore *semaphore.Weighted
 	// cacheMutex guards cacheSet, which is nil while the inode has no Cache.
@@ -81,7 +85,7 @@ func (t *openTable) addHandle(inode uint64) *openInode {
 	defer t.mutex.Unlock()
 	open := t.inodes[inode]
 	if open == nil {
-		open = &openInode{inode: inode, semaphore: semaphore.NewWeighted(1)}
+		open = &openInode{inode: inode, stream: t.newStream(inode), semaphore: semaphore.NewWeighted(1)}
 		t.inodes[inode] = open
 	}
 	if open.handleCount == 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/cluster/placement"
+	"github.com/nereidfs/nereid/internal/fs/delegation"
 	"github.com/nereidfs/nereid/internal/fs/maintenance"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/kvserver"
@@ -30,6 +31,7 @@ type member struct {
 	manifest  *wire.ClusterManifest
 	directory *gossip.Directory
 	router    *kvclient.Client
+	revoker   *delegation.Revoker
 	store     *kvserver.Store
 	exchange  *payload.Exchange
 
@@ -38,6 +40,7 @@ type member struct {
 }
 
 func (m *member) close() {
+	m.revoker.Close()
 	m.router.Close()
 	m.store.Close()
 }
@@ -121,6 +124,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 		Logger: config.Logger,
 	})
 	m.router = kvclient.New(kvclient.Config{RPC: i.client, SeedAddresses: []string{i.self.Address}, Logger: config.Logger})
+	m.revoker = delegation.NewRevoker(m.router)
 	m.exchange = payload.NewExchange(i.payloads, i.client, i.server)
 	isCopy := i.copyDetector.isCopy()
 	m.store, err = kvserver.Open(kvserver.Config{
@@ -139,13 +143,15 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 			OnRouteChange:    m.directory.InsertRoute,
 			OnFailure:        i.fail,
 		},
-		Router:          m.router,
-		SplitBytes:      config.SplitBytes,
-		IsPeerFull:      m.directory.IsFull,
-		HasLiveMajority: m.directory.HasLiveMajority,
-		GetClusterSpace: m.directory.GetSpace,
+		Router:           m.router,
+		RevokeDelegation: m.revoker.Revoke,
+		SplitBytes:       config.SplitBytes,
+		IsPeerFull:       m.directory.IsFull,
+		HasLiveMajority:  m.directory.HasLiveMajority,
+		GetClusterSpace:  m.directory.GetSpace,
 	})
 	if err != nil {
+		m.revoker.Close()
 		m.router.Close()
 		return err
 	}

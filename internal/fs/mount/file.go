@@ -117,6 +117,7 @@ func (s *server) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
 		cache := s.getCache(handle.node)
 		cache.recordRequest(input.Pid)
+		handle.file.Flush(ctx)
 		return errors.Join(cache.publishWritebacks(ctx), handle.file.ReleaseLocks(ctx, input.LockOwner))
 	})
 }

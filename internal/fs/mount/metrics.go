@@ -64,6 +64,7 @@ func (m *Mount) WriteMetrics(w metrics.Writer) {
 	for index, errno := range faultErrnos {
 		w.WriteCounter("mount_faults_total", "FUSE requests that failed because of the cluster.", float64(measured.faultCounts[index].Load()), "errno", unix.ErrnoName(errno))
 	}
+	m.server.fileSystem.GetDelegationCounts().WriteMetrics(w)
 	w.WriteCounter("mount_read_bytes_total", "Bytes that applications have read.", float64(measured.readBytes.Load()))
 	w.WriteCounter("mount_written_bytes_total", "Bytes that applications have written.", float64(measured.writtenBytes.Load()))
 	w.WriteCounter("mount_uninspected_requests_total", "Reads and writes that were atomic only in pieces.", float64(m.GetUninspectedRequestCount()))

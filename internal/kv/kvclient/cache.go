@@ -87,7 +87,9 @@ func (c *leaseCache) findValues(group uint64, values []*wire.Value, keys [][]byt
 	now := clock.Now()
 	for index, key := range keys {
 		if entry := c.entries[cacheKey{group, string(key)}]; entry != nil && now.Before(entry.expiry) {
-			values[index] = entry.result.Value
+			if values[index] = entry.result.Value; entry.result.DelegationId != nil {
+				return false
+			}
 		} else if values[index] = nil; c.findExcludingFilter(group, key, now) == nil {
 			return false
 		}
@@ -118,7 +120,7 @@ func (c *leaseCache) addEntry(key cacheKey) *cacheEntry {
 
 // selectResult answers read from a leased result, or returns nil if that lacks the extents.
 func selectResult(leased *wire.ReadResult, read *wire.Read) *wire.ReadResult {
-	result := &wire.ReadResult{Value: leased.Value, Timestamp: leased.Timestamp}
+	result := &wire.ReadResult{Value: leased.Value, Timestamp: leased.Timestamp, DelegationId: leased.DelegationId, CheckpointSequence: leased.CheckpointSequence}
 	scan, window := read.GetExtentScan(), leased.Window
 	if scan == nil {
 		return result
@@ -145,9 +147,9 @@ func (c *leaseCache) fillEntry(entry *cacheEntry, read *wire.Read, result *wire.
 	if c.entries[cacheKey{read.Group, string(read.Key)}] != entry || c.sizeBytes >= maxCacheBytes {
 		return
 	}
-	leased := &wire.ReadResult{Value: result.Value, Timestamp: result.Timestamp, Window: result.Window}
-	// Every change to the extents makes a new version of their header.
-	if leased.Window == nil && entry.result.GetValue().GetTimestamp() == result.Value.GetTimestamp() {
+	leased := &wire.ReadResult{Value: result.Value, Timestamp: result.Timestamp, Window: result.Window, DelegationId: result.DelegationId, CheckpointSequence: result.CheckpointSequence}
+	// Every change to the extents makes a new version of their header, unless that is delegated.
+	if leased.Window == nil && leased.DelegationId == nil && entry.result.GetValue().GetTimestamp() == result.Value.GetTimestamp() {
 		leased.Window = entry.result.GetWindow()
 	}
 	sizeBytes := cacheEntryBytes + len(read.Key) + leased.SizeVT()
@@ -187,7 +189,7 @@ func (c *leaseCache) findLease(key cacheKey) (*wire.Value, clock.Instant) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry := c.entries[key]; entry != nil {
+	if entry := c.entries[key]; entry != nil && entry.result.GetDelegationId() == nil {
 		return entry.result.GetValue(), entry.expiry
 	}
 	return nil, clock.Instant{}

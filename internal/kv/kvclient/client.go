@@ -72,6 +72,11 @@ type Client struct {
 	observationTime   atomic.Int64
 	startTime         time.Time
 
+	// timestampOffset is the timestamp of that response, less discountElapsed of observationTime.
+	timestampOffset atomic.Int64
+	// holders maps a group to the Holder of its delegation.
+	holders sync.Map
+
 	logs      *logTransport
 	unsettled unsettledSet
 	// cache is nil without Config.UsesLeases.
@@ -130,7 +135,9 @@ func (c *Client) ObserveTimestamp(timestamp int64) {
 
 func (c *Client) observeResponse(response *wire.RangeResponse) {
 	c.ObserveTimestamp(response.Timestamp)
-	c.observationTime.Store(int64(time.Since(c.startTime)))
+	elapsed := time.Since(c.startTime)
+	c.observationTime.Store(int64(elapsed))
+	c.timestampOffset.Store(response.Timestamp - discountElapsed(elapsed))
 }
 
 // maxObservationAge limits how much older than the truth a new request appears.

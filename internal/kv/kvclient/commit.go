@@ -32,6 +32,9 @@ func (c *Client) Commit(ctx context.Context, transaction *wire.Transaction, leas
 			return nil, err
 		}
 	}
+	if err := c.waitForHolders(ctx, transaction); err != nil {
+		return nil, err
+	}
 	if transaction.Id != nil {
 		return c.commitRequest(ctx, transaction, leasedOperations)
 	}

@@ -71,6 +71,8 @@ type readBatch struct {
 	results   []*wire.ReadResult
 	// cacheEntries is nil unless the call uses leases.
 	cacheEntries []*cacheEntry
+	// held has an element for each group whose delegation the client holds.
+	held map[uint64]heldRecords
 }
 
 func (c *Client) executeReads(ctx context.Context, batch *readBatch) ([]*wire.ReadResult, error) {
@@ -80,9 +82,16 @@ func (c *Client) executeReads(ctx context.Context, batch *readBatch) ([]*wire.Re
 		indexes[index] = index
 	}
 	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(batch.reads[a].Group, batch.reads[b].Group) })
+	if err := batch.captureRecords(ctx); err != nil {
+		return nil, err
+	}
 	// A call waits for the unsettled writes to its groups, even if they concern other keys than the cached ones.
 	if batch.cacheEntries != nil && !c.unsettled.hasGroupOf(batch.reads) {
-		if indexes = c.cache.findResults(batch.reads, indexes, batch.results, batch.cacheEntries); len(indexes) == 0 {
+		if missingIndexes := c.cache.findResults(batch.reads, indexes, batch.results, batch.cacheEntries); !batch.lacksRecords() {
+			indexes = missingIndexes
+		}
+		if len(indexes) == 0 {
+			batch.overlayRecords()
 			return batch.results, nil
 		}
 	}
@@ -96,6 +105,7 @@ func (c *Client) executeReads(ctx context.Context, batch *readBatch) ([]*wire.Re
 	if err := batch.readRanges(ctx, indexes); err != nil {
 		return nil, err
 	}
+	batch.overlayRecords()
 	return batch.results, nil
 }
 
@@ -127,6 +137,9 @@ func (b *readBatch) readRange(ctx context.Context, indexes []int) error {
 	request := &wire.ReadRequest{Timestamp: b.timestamp, Reads: make([]*wire.Read, len(indexes))}
 	for position, index := range indexes {
 		request.Reads[position] = b.reads[index]
+		if delegation := b.held[b.reads[index].Group].delegation; delegation != nil {
+			request.HeldDelegationIds = append(request.HeldDelegationIds, delegation.GetID())
+		}
 	}
 	call := rangeCall{
 		request:   &wire.RangeRequest{Group: request.Reads[0].Group, Body: &wire.RangeRequest_Read{Read: request}},

@@ -74,6 +74,10 @@ func (c *Client) Subscribe(group uint64, key []byte, subscriber Subscriber) *Sub
 		s.isLeased, s.latest = true, value.GetHeaderVersion()
 		s.setExpiry(expiry)
 	}
+	// The leader knows only the last checkpoint.
+	if holder := c.findHolder(group); holder != nil {
+		s.observeVersion(holder.GetVersion())
+	}
 	return s
 }
 

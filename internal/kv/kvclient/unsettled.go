@@ -78,15 +78,24 @@ func (c *Client) SettleInBackground(transaction *wire.Transaction) {
 	markSettled, write := c.unsettled.add(transaction), c.cache.beginWrite(transaction, nil)
 	anchorGroup, id := transaction.AnchorGroup, transaction.Id
 	c.startBackground(func() {
-		for retry := (retryState{}); retry.wait(c.lifetime) == nil; {
-			if _, err := c.Settle(c.lifetime, anchorGroup, id, false); err == nil {
-				write.end()
-				markSettled()
-				return
-			} else if errors.Is(err, rpc.ErrRevoked) {
-				markSettled() // The waiting calls can only fail, as can every later one. The keys stay uncached.
-				return
-			}
+		_, err := c.WaitUntilSettled(c.lifetime, anchorGroup, id)
+		if err == nil {
+			write.end()
+			markSettled()
+		} else if errors.Is(err, rpc.ErrRevoked) {
+			markSettled() // The waiting calls can only fail, as can every later one. The keys stay uncached.
 		}
 	})
+}
+
+// WaitUntilSettled is a Settle that outlasts any outage. It fails only when ctx ends, or the credential is revoked.
+func (c *Client) WaitUntilSettled(ctx context.Context, anchorGroup uint64, id *wire.RequestID) (*wire.Outcome, error) {
+	for retry := (retryState{}); ; {
+		if err := retry.wait(ctx); err != nil {
+			return nil, err
+		}
+		if outcome, err := c.Settle(ctx, anchorGroup, id, false); err == nil || errors.Is(err, rpc.ErrRevoked) {
+			return outcome, err
+		}
+	}
 }

@@ -83,6 +83,8 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, at
 	case *wire.RangeRequest_Transaction:
 		if body.Transaction.MayShareCommand {
 			response.Outcome, err = r.commitSharedAppend(ctx, body.Transaction)
+		} else if grant := wire.FindGrant(body.Transaction.Operations); grant != nil {
+			response.Outcome, err = r.commitWithGrant(ctx, body.Transaction, grant)
 		} else {
 			response.Outcome, err = r.commitTransaction(ctx, body.Transaction, attachment)
 		}

@@ -27,8 +27,8 @@ func (r *rangeServer) changeHold(ctx context.Context, firstGroup uint64, request
 	return result.Outcome, result.LastGroup, err
 }
 
-// waitForOlderLocks returns the range's timestamp once the locks from before a hold are
-// resolved. It covers every commit that was acknowledged before the hold, and every
+// waitForOlderLocks returns the range's timestamp once the locks from before a hold are resolved,
+// and its delegations revoked. It covers every write that was acknowledged before the hold, and every
 // increment that was applied out of timestamp order.
 func (r *rangeServer) waitForOlderLocks(ctx context.Context, span mvcc.Span, holdTimestamp int64) (int64, error) {
 	return r.retryReadUntilUnlocked(ctx, func() (timestamp int64, conflict *machine.Lock, err error) {
@@ -37,7 +37,7 @@ func (r *rangeServer) waitForOlderLocks(ctx context.Context, span mvcc.Span, hol
 				return machine.ErrOutOfBounds
 			}
 			timestamp, conflict = r.GetState().Timestamp, r.FindReadConflict(span, holdTimestamp)
-			return nil
+			return r.checkDelegations(snapshotRequest{spans: []mvcc.Span{span}})
 		})
 		return timestamp, conflict, err
 	})

@@ -1,6 +1,7 @@
 package kvserver
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"slices"
@@ -110,7 +111,12 @@ func listWrittenKeys(command *wire.Command) (keys []readlease.Key, writerID uint
 	if prepare := command.GetPrepare(); prepare != nil {
 		operations, id = prepare.Operations, prepare.RequestId
 	}
+	// A checkpoint changes no file, and only the holder has a lease on its header.
+	isCheckpoint := wire.FindCheckpoint(operations) != nil
 	for _, operation := range operations {
+		if isCheckpoint && bytes.Equal(operation.Key, operations[0].Key) {
+			continue
+		}
 		if operation.IsMutation() && isLeasable(operation.Group) {
 			key := string(operation.Key)
 			keys = append(keys, readlease.Key{Group: operation.Group, Key: key})

@@ -26,8 +26,18 @@ func getRangeServer(replica *replication.Replica) *rangeServer {
 	return replica.GetStateMachine().(*rangeServer)
 }
 
-// proposeCommand applies command once. A lock conflict is part of the result.
+// proposeCommand applies command once, after it has revoked the delegations that conflict with it.
+// A lock conflict is part of the result.
 func (r *rangeServer) proposeCommand(ctx context.Context, command *wire.Command, payloads ...*wire.PayloadReference) (*machine.Result, error) {
+	for {
+		result, err := r.tryCommand(ctx, command, payloads...)
+		if mayRepeat, err := r.store.revokeConflicts(ctx, err); !mayRepeat {
+			return result, err
+		}
+	}
+}
+
+func (r *rangeServer) tryCommand(ctx context.Context, command *wire.Command, payloads ...*wire.PayloadReference) (*machine.Result, error) {
 	if keys, writerID := listWrittenKeys(command); len(keys) > 0 {
 		defer r.store.leases.EndWrite(keys)
 		recall := slowlog.BeginStep()

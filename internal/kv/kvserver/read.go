@@ -50,7 +50,7 @@ func getReadSpans(reads []*wire.Read) []mvcc.Span {
 	return spans
 }
 
-func (r *rangeServer) readKeys(ctx context.Context, request *wire.ReadRequest) ([]*wire.ReadResult, error) {
+func (r *rangeServer) readStoredKeys(ctx context.Context, request *wire.ReadRequest, delegated *delegatedReads) ([]*wire.ReadResult, error) {
 	spans := getReadSpans(request.Reads)
 	results := make([]*wire.ReadResult, len(request.Reads))
 	leaseDurations := r.grantLeases(request)
@@ -62,7 +62,7 @@ func (r *rangeServer) readKeys(ctx context.Context, request *wire.ReadRequest) (
 	}
 	for reservedBytes := unreservedResponseBytes; ; {
 		builder := resultBuilder{ctx: ctx, reservedBytes: reservedBytes}
-		timestamp, err := r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: request.Timestamp}, func(reader *mvcc.Reader) {
+		timestamp, err := r.readSnapshot(ctx, snapshotRequest{spans: spans, timestamp: request.Timestamp, delegated: delegated}, func(reader *mvcc.Reader) {
 			for index := 0; index < len(spans) && builder.byteCount <= maxResponseBytes && builder.reserveMemory(); index++ {
 				results[index] = builder.buildResult(reader, request.Reads[index], spans[index], leaseDurations[index])
 			}

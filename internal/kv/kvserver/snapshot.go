@@ -25,6 +25,8 @@ type snapshotRequest struct {
 	timestamp int64
 	// acceptsStale lets any replica answer without confirming leadership.
 	acceptsStale bool
+	// delegated is nil if every delegation of a header in spans must be revoked.
+	delegated *delegatedReads
 }
 
 // readSnapshot calls read on a state in which no transaction on the spans is
@@ -39,6 +41,10 @@ func (r *rangeServer) retryReadUntilUnlocked(ctx context.Context, tryRead func()
 	defer waiter.finish()
 	for {
 		timestamp, conflict, err := tryRead()
+		mayRepeat, err := r.store.revokeConflicts(ctx, err)
+		if mayRepeat {
+			continue
+		}
 		if err != nil || conflict == nil {
 			r.store.clock.observeTimestamp(timestamp)
 			return timestamp, err
@@ -100,5 +106,5 @@ func (r *rangeServer) checkSpans(descriptor *wire.RangeDescriptor, request snaps
 			return lock, nil
 		}
 	}
-	return nil, nil
+	return nil, r.checkDelegations(request)
 }

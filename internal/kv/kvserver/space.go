@@ -12,7 +12,8 @@ import (
 // A follower cannot refuse a log entry, so its leader must. Every other
 // transaction may use the reserve, so that deletion and its bookkeeping still work.
 func (s *Store) checkSpace(descriptor *wire.RangeDescriptor, transaction *wire.Transaction) error {
-	if !slices.ContainsFunc(transaction.Operations, needsSpace) {
+	// The bytes of a checkpoint have been acknowledged.
+	if !slices.ContainsFunc(transaction.Operations, needsSpace) || wire.FindCheckpoint(transaction.Operations) != nil {
 		return nil
 	}
 	for _, replica := range descriptor.Replicas {

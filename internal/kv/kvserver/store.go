@@ -29,6 +29,8 @@ type Config struct {
 	Replication replication.Config
 	// Router sends the commit protocol's requests to other ranges.
 	Router *kvclient.Client
+	// RevokeDelegation ends the write delegations that requests conflict with.
+	RevokeDelegation RevokeFunc
 	// SplitBytes is the size at which a range splits. 0 selects DefaultSplitBytes.
 	SplitBytes int64
 	// IsPeerFull reports whether another node is live and has no available bytes.
@@ -57,6 +59,7 @@ type Store struct {
 	attempts        attemptSet
 	leases          *readlease.Table
 	logs            *recordlog.Store
+	revocations     *revocationSet
 
 	requestMetrics RequestMetrics
 
@@ -81,6 +84,7 @@ func Open(config Config) (*Store, error) {
 		getClusterSpace: config.GetClusterSpace,
 		clock:           &nodeClock{source: config.Replication.Clock},
 		leases:          readlease.NewTable(config.Replication.Clock),
+		revocations:     newRevocationSet(config.RevokeDelegation),
 		attempts:        attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},
 	}
 	config.Replication.NewStateMachine = func(replica *replication.Replica) replication.StateMachine {

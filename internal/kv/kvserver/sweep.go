@@ -55,9 +55,9 @@ func (m *maintenanceState) takeResolvedAttempts() []*wire.RequestID {
 
 // sweepLimits are the thresholds of one sweep over all ranges.
 type sweepLimits struct {
-	// Locks, commit records and holds that are older than these timestamps are abandoned.
-	recoveryTimestamp, holdTimestamp int64
-	dataSplitBytes                   int64
+	// Locks, commit records, holds and delegations that are older than these timestamps are abandoned.
+	recoveryTimestamp, holdTimestamp, delegationTimestamp int64
+	dataSplitBytes                                        int64
 }
 
 type sweepTask func(ctx context.Context) error
@@ -72,9 +72,10 @@ func (s *Store) runSweeps(ctx context.Context) {
 		s.clock.recordSample()
 		s.leases.DropExpired()
 		limits := sweepLimits{
-			recoveryTimestamp: s.clock.getPastTimestamp(recoveryDelay),
-			holdTimestamp:     s.clock.getPastTimestamp(holdTimeout),
-			dataSplitBytes:    s.getDataSplitBytes(),
+			recoveryTimestamp:   s.clock.getPastTimestamp(recoveryDelay),
+			holdTimestamp:       s.clock.getPastTimestamp(holdTimeout),
+			delegationTimestamp: s.clock.getPastTimestamp(activityTimeout),
+			dataSplitBytes:      s.getDataSplitBytes(),
 		}
 		for _, replica := range s.host.ListReplicas() {
 			if replica.IsLeader() {
@@ -123,7 +124,7 @@ func (r *rangeServer) startSweep(limits sweepLimits, slots *semaphore.Weighted) 
 
 // planRecovery returns the tasks that finish what coordinators and clients have left behind.
 func (r *rangeServer) planRecovery(firstGroup uint64, limits sweepLimits) []sweepTask {
-	var tasks []sweepTask
+	tasks := r.planRevocations(limits.delegationTimestamp)
 	propose := func(command *wire.Command) {
 		tasks = append(tasks, func(ctx context.Context) error {
 			_, err := r.proposeCommand(ctx, command)

@@ -2,6 +2,7 @@ package kvserver
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -67,7 +68,7 @@ func validateTransaction(group uint64, transaction *wire.Transaction) error {
 		return fmt.Errorf("a transaction anchored at group %#x was sent to group %#x", transaction.AnchorGroup, group)
 	}
 	for index, operation := range transaction.Operations {
-		err := mvcc.ValidateOperation(operation)
+		err := cmp.Or(mvcc.ValidateOperation(operation), validateDelegationChange(transaction, index))
 		switch {
 		case err != nil:
 		case operation.GetPut().GetPayload() != nil && len(transaction.Operations) > 1:
@@ -111,6 +112,9 @@ func validateSharedAppend(transaction *wire.Transaction) error {
 }
 
 func validatePreparable(operation *wire.Operation) error {
+	if operation.GetDelegate() != nil || operation.GetCheckpoint() != nil {
+		return errors.New("a grant or a checkpoint cannot be prepared")
+	}
 	if operation.ReturnsValue || operation.GetClearMarks() != nil || operation.GetPut().GetPayload() != nil {
 		return errors.New("returns_value, clear_marks and payloads are limited to the anchor group")
 	}

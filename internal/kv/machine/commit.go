@@ -35,6 +35,9 @@ func (e *evaluation) evaluateCommit(commit *wire.CommitCommand) *Result {
 			return &Result{Err: ErrOutOfBounds}
 		}
 	}
+	if refusal := e.checkDelegations(commit.Operations); refusal != nil {
+		return refusal
+	}
 	if lock := e.findWriteConflict(commit.Operations); lock != nil {
 		return &Result{Conflict: lock}
 	}
@@ -46,6 +49,7 @@ func (e *evaluation) evaluateCommit(commit *wire.CommitCommand) *Result {
 	}
 	outcome := e.newOutcome(wire.Outcome_COMMITTED)
 	outcome.Values = e.writer.Mutate(commit.Operations)
+	e.changeDelegation(commit.Operations, outcome)
 	if commit.AttemptId != nil {
 		e.addLockRow(&wire.LockRow{AttemptId: commit.AttemptId, ParticipantGroups: commit.ParticipantGroups})
 	}

@@ -15,6 +15,8 @@
 //     anchor is elsewhere.
 //   - Commit records (also storage.TableLock) of the multi-range transactions
 //     anchored here. One is deleted only when every participant has applied it.
+//   - Write delegations (also storage.TableLock). A command that conflicts with one
+//     has no effect. The ID of a delegation gets an outcome when it ends.
 //   - Holds, in wire.RangeState, which keep superseded versions.
 //
 // Every row belongs to a group, and both halves of a split start from the same

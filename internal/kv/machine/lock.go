@@ -123,6 +123,10 @@ func (m *Machine) indexLockRow(row *wire.LockRow) {
 		m.logs[row.Log.GetKey()] = row
 		return
 	}
+	if row.Delegation != nil {
+		m.delegations[row.Group] = row
+		return
+	}
 	if row.Prepare == nil {
 		m.commitRecords[row.AttemptId.GetKey()] = row
 		return

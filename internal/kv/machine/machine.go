@@ -47,7 +47,9 @@ type Machine struct {
 	// locks and commitRecords mirror the range's rows of storage.TableLock.
 	locks         map[uint64][]*Lock
 	commitRecords map[wire.RequestKey]*wire.LockRow
-	watches       watchSet
+	// delegations mirrors them too, by group.
+	delegations map[uint64]*wire.LockRow
+	watches     watchSet
 	// cache and outcomes only spare engine lookups during Apply.
 	cache    mvcc.Cache
 	outcomes outcomeFilter
@@ -73,6 +75,7 @@ func (m *Machine) Load(descriptor *wire.RangeDescriptor, encodedState []byte) er
 	}
 	m.logs = map[wire.LogKey]*wire.LockRow{}
 	m.watches.notifyAll()
+	m.delegations = map[uint64]*wire.LockRow{}
 	m.locks, m.commitRecords = map[uint64][]*Lock{}, map[wire.RequestKey]*wire.LockRow{}
 	reader := mvcc.NewReader(m.engine, 0)
 	for engineKey, encoded := range reader.ScanEngine(engine.GetGroupSpan(engine.TableLock, descriptor.FirstGroup, descriptor.LastGroup)) {

@@ -23,6 +23,9 @@ func (m *Machine) readOutcome(source engine.Reader, group uint64, id *wire.Reque
 	if record := m.commitRecords[id.GetKey()]; record != nil {
 		return &wire.Outcome{Status: wire.Outcome_COMMITTED, Timestamp: record.Timestamp}, nil
 	}
+	if row := m.delegations[group]; row.GetDelegation().HasID(id) {
+		return &wire.Outcome{Status: wire.Outcome_IN_PROGRESS, Timestamp: row.Timestamp}, nil
+	}
 	if !m.outcomes.mayContain(id) {
 		return m.inferOutcome(id), nil
 	}
@@ -65,6 +68,9 @@ func (e *evaluation) storeOutcome(id *wire.RequestID, outcome *wire.Outcome) {
 
 // updateUndecided stores status for id unless it is decided, and returns the resulting outcome.
 func (e *evaluation) updateUndecided(id *wire.RequestID, status wire.Outcome_Status) *Result {
+	if delegation := e.FindDelegation(e.group); delegation.HasID(id) {
+		return newDelegatedResult(delegation)
+	}
 	outcome := e.findDecision(id)
 	if outcome == nil {
 		outcome = e.newOutcome(status)

@@ -9,6 +9,9 @@ func (e *evaluation) applyPrepare(prepare *wire.PrepareRequest) *Result {
 	if lock := e.findLock(prepare.AttemptId); lock != nil {
 		return &Result{Outcome: &wire.Outcome{Timestamp: lock.Timestamp}}
 	}
+	if delegation := e.findDelegationConflict(prepare.Operations, true); delegation != nil {
+		return newDelegatedResult(delegation)
+	}
 	if lock := e.findWriteConflict(prepare.Operations); lock != nil {
 		return &Result{Conflict: lock}
 	}

@@ -1,0 +1,150 @@
+package kvserver
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/base/slowlog"
+	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/kv/readlease"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// regrantDelay is how long a group gets no delegation after a request has needed a revocation there.
+	regrantDelay = 10 * time.Second
+	// maxContendedGroupCount bounds the groups whose last revocation a node remembers.
+	maxContendedGroupCount = 4096
+	// maxParallelRevocations bounds the memory for the records of fenced logs.
+	maxParallelRevocations = 16
+)
+
+// RevokeFunc fences the log of a delegation and commits its records. If it returns
+// nil, the delegation has ended or has a later checkpoint than the argument.
+type RevokeFunc func(context.Context, *wire.Delegation) error
+
+// revocationSet holds the revocations of one node.
+type revocationSet struct {
+	revoke RevokeFunc
+	calls  singleflight.Group
+	slots  *semaphore.Weighted
+	// contentionTimes holds the time at which a request last met a delegation of each group.
+	contentionTimes *lru.Cache[uint64, time.Time]
+}
+
+func newRevocationSet(revoke RevokeFunc) *revocationSet {
+	contentionTimes, _ := lru.New[uint64, time.Time](maxContendedGroupCount) // Only a non-positive capacity fails.
+	return &revocationSet{revoke: revoke, slots: semaphore.NewWeighted(maxParallelRevocations), contentionTimes: contentionTimes}
+}
+
+// revokeDelegation is a RevokeFunc that shares the work of concurrent callers, and that outlasts ctx.
+func (s *Store) revokeDelegation(ctx context.Context, delegation *wire.Delegation) error {
+	key := delegation.GetID().GetKey()
+	finished := s.revocations.calls.DoChan(string(key[:]), func() (any, error) {
+		if !s.tasks.BeginTask() {
+			return nil, errClosed
+		}
+		defer s.tasks.EndTask()
+		if err := s.revocations.slots.Acquire(s.lifetime, 1); err != nil {
+			return nil, err
+		}
+		defer s.revocations.slots.Release(1)
+		return nil, s.revocations.revoke(s.lifetime, delegation)
+	})
+	select {
+	case result := <-finished:
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// revokeConflicts returns true if cause is a *machine.DelegatedError and its request
+// may be repeated now. Otherwise it returns cause, or the error of a revocation.
+func (s *Store) revokeConflicts(ctx context.Context, cause error) (mayRepeat bool, err error) {
+	conflict, isConflict := errors.AsType[*machine.DelegatedError](cause)
+	if !isConflict {
+		return false, cause
+	}
+	defer slowlog.BeginStep().End(ctx, "revoke a write delegation")
+	err = cmp.Or(concurrent.Map(conflict.Delegations, maxParallelRevocations, func(delegation *wire.Delegation) error {
+		s.revocations.contentionTimes.Add(delegation.GetGroup(), time.Now())
+		return s.revokeDelegation(ctx, delegation)
+	})...)
+	if err != nil {
+		return false, fmt.Errorf("revoke a write delegation: %w", err)
+	}
+	return true, nil
+}
+
+// commitWithGrant is commitTransaction for a transaction that asks for grant.
+func (r *rangeServer) commitWithGrant(ctx context.Context, transaction *wire.Transaction, grant *wire.Delegation) (*wire.Outcome, error) {
+	contentionTime, isContended := r.store.revocations.contentionTimes.Peek(grant.GetGroup())
+	if isContended && time.Since(contentionTime) < regrantDelay || r.mayHaveOtherSubscribers(ctx, grant) {
+		operations := transaction.Operations[:len(transaction.Operations)-1]
+		transaction = &wire.Transaction{Id: transaction.Id, AnchorGroup: transaction.AnchorGroup, Operations: operations}
+	}
+	outcome, err := r.commitTransaction(ctx, transaction, nil)
+	// Records notify nobody. A client that subscribes after this test reads the header, and so revokes.
+	if outcome.GetIsDelegated() && r.mayHaveOtherSubscribers(ctx, grant) {
+		outcome = outcome.CloneVT()
+		outcome.IsDelegated = false // The client then settles the delegation, which ends it.
+	}
+	return outcome, err
+}
+
+func (r *rangeServer) mayHaveOtherSubscribers(ctx context.Context, grant *wire.Delegation) bool {
+	return r.inheritSubscribers(ctx, &wire.Change{Group: grant.GetGroup(), Key: grant.HeaderKey}) != nil ||
+		r.store.leases.HasSubscribers(grant.GetID().SenderId, readlease.Key{Group: grant.GetGroup(), Key: string(grant.HeaderKey)})
+}
+
+// planRevocations returns the tasks that end the delegations without a checkpoint since abandonedTimestamp.
+func (r *rangeServer) planRevocations(abandonedTimestamp int64) (tasks []sweepTask) {
+	for row := range r.ListDelegations() {
+		if row.Timestamp < abandonedTimestamp && len(tasks) < maxRecoveryCount {
+			tasks = append(tasks, func(ctx context.Context) error {
+				// An unavailable log must not delay the other work of the range.
+				ctx, cancel := context.WithTimeout(ctx, sweepInterval)
+				defer cancel()
+				return r.store.revokeDelegation(ctx, row.Delegation)
+			})
+		}
+	}
+	return tasks
+}
+
+// validateDelegationChange checks the operation at index of transaction, if it is a grant or a checkpoint.
+func validateDelegationChange(transaction *wire.Transaction, index int) error {
+	operation := transaction.Operations[index]
+	grant, checkpoint := operation.GetDelegate(), operation.GetCheckpoint()
+	switch {
+	case grant == nil && checkpoint == nil:
+		return nil
+	case transaction.Id == nil || transaction.MayShareCommand || len(operation.Guards) > 0 ||
+		slices.ContainsFunc(transaction.Operations, func(other *wire.Operation) bool { return other.Group != transaction.AnchorGroup }):
+		return errors.New("a grant or a checkpoint needs an unshared transaction with an ID and one group, and takes no guard")
+	case checkpoint != nil && (index > 0 || checkpoint.Sequence < checkpoint.BaseSequence):
+		return errors.New("a checkpoint must be the first operation, and its sequence must be at least its base_sequence")
+	case checkpoint != nil:
+		return validateID(checkpoint.DelegationId)
+	case index < len(transaction.Operations)-1 || grant.GetGroup() != operation.Group || !bytes.Equal(grant.HeaderKey, operation.Key):
+		return errors.New("a grant must be the last operation, and must name the group and the key of that operation")
+	case slices.ContainsFunc(grant.TimestampFieldIndexes, func(fieldIndex uint32) bool { return fieldIndex >= wire.MaxFieldCount }):
+		return fmt.Errorf("the timestamp field indexes %v of a grant are not all below %d", grant.TimestampFieldIndexes, wire.MaxFieldCount)
+	case slices.ContainsFunc(grant.Requirements, func(requirement *wire.Operation) bool {
+		return requirement.Group != operation.Group || requirement.IsMutation()
+	}):
+		return errors.New("the requirements of a grant may only test keys of its group")
+	}
+	return validateID(grant.GetID())
+}
