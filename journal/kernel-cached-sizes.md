@@ -2,6 +2,8 @@
 
 All figures are from Linux 7.3 on a shared VM. Counts are stale results in 1,500 checks.
 
+[page-cache.md](page-cache.md) continues this entry. The mount now checks the result of its own `fstat` instead of making two, and falls back to `/proc/TID/fd` without the capability.
+
 ## Problem
 
 With zero timeouts the kernel asks for the attributes every time, and still prefers its cached size in
