@@ -1,6 +1,6 @@
 TOOLS := bin/tools
 
-.PHONY: build package test test-kernel lint generate demo bench soak simulate replay planted-bugs
+.PHONY: race build package test test-kernel lint generate demo bench soak simulate replay planted-bugs
 
 build:
 	CGO_ENABLED=0 go build -buildvcs=auto -o bin/nereid ./cmd/nereid
@@ -17,6 +17,9 @@ test:
 test-kernel:
 	scripts/install-packages.sh
 	scripts/test-kernel.sh -test.run='$(TESTS)'
+
+race:
+	scripts/race.sh $(PACKAGES)
 
 lint: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run ./...
