@@ -44,6 +44,7 @@ var workloadKinds = []workloadKind{
 	{"moves", newMoveWorkload},
 	{"locks", newLockWorkload},
 	{"unlinked-files", newUnlinkedFileWorkload},
+	{"streams", newStreamWorkload},
 }
 
 // client is one process that uses the filesystem.
@@ -95,6 +96,9 @@ func (s *simulation) openFileSystem(c *client) (err error) {
 	if c.fileSystem == nil {
 		logger := slog.New(expiryCounter{s.logger.With("process", c.Name).Handler(), c})
 		c.fileSystem, err = fs.Open(c.ctx, fs.Config{KV: c.KV, Logger: logger, CacheBytes: drawElement[int64](0, 1<<20)})
+		if err == nil {
+			s.fileSystems = append(s.fileSystems, c.fileSystem)
+		}
 	}
 	return err
 }

@@ -33,6 +33,10 @@ type sharedFile struct {
 	name      string
 	inode     uint64
 	unitBytes int
+	// credentials are those of the writes and appends.
+	credentials fs.Credentials
+	// checkAttributes, if set, receives the result of each stat.
+	checkAttributes func(*fs.Attributes)
 }
 
 func newFileWorkload(s *simulation, creator *client) workload {
@@ -63,7 +67,7 @@ func newAppendWorkload(s *simulation, creator *client) workload {
 }
 
 func (w *fileWorkload) addFile(creator *client, name string, unitBytes int) {
-	w.files = append(w.files, sharedFile{name, w.createInode(creator, name, superuser, false), unitBytes})
+	w.files = append(w.files, sharedFile{name: name, inode: w.createInode(creator, name, superuser, false), unitBytes: unitBytes})
 }
 
 func (w *fileWorkload) drawStep(action fileAction) fileStep {
@@ -131,9 +135,9 @@ func (w *fileWorkload) executeStep(c *client, file *fs.File, shared sharedFile, 
 	}
 	switch step.action {
 	case actionWrite:
-		return "", file.Write(c.ctx, superuser, bytes.NewReader(encodeUnits(step.firstTag, step.length, shared.unitBytes)), offset, length)
+		return "", file.Write(c.ctx, shared.credentials, bytes.NewReader(encodeUnits(step.firstTag, step.length, shared.unitBytes)), offset, length)
 	case actionAppend:
-		offset, err := file.Append(c.ctx, superuser, bytes.NewReader(encodeUnits(step.firstTag, step.length, shared.unitBytes)), length)
+		offset, err := file.Append(c.ctx, shared.credentials, bytes.NewReader(encodeUnits(step.firstTag, step.length, shared.unitBytes)), length)
 		return formatUnits(offset), err
 	case actionTruncate:
 		_, err := c.fileSystem.SetAttributes(c.ctx, superuser, shared.inode, fs.AttributeChanges{Size: &offset})
@@ -144,6 +148,9 @@ func (w *fileWorkload) executeStep(c *client, file *fs.File, shared sharedFile, 
 		attributes, err := c.fileSystem.GetAttributes(c.ctx, shared.inode)
 		if err != nil {
 			return "", err
+		}
+		if shared.checkAttributes != nil {
+			shared.checkAttributes(attributes)
 		}
 		return formatUnits(attributes.Size), nil
 	default:

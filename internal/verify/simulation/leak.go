@@ -70,6 +70,8 @@ func isPermanentRow(engineKey []byte) bool {
 	switch engine.Table(engineKey[0]) {
 	case engine.TableEngine, engine.TableNode, engine.TableReplica, engine.TableLog:
 		return true
+	case engine.TableDelegationLog:
+		return len(engineKey) == 1 // The state of the node, and not of a log.
 	case engine.TablePayload:
 		return engineKey[1] == payloadSegmentKind
 	case engine.TableLatest, engine.TableMark:

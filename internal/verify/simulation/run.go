@@ -19,6 +19,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
@@ -51,7 +52,9 @@ type simulation struct {
 	// clients holds the clients that have not crashed.
 	clients            []*client
 	startedClientCount int
-	// lockHolder is the last client that took a lock, for faults to aim at.
+	// fileSystems holds that of every client, for its counters.
+	fileSystems []*fs.FileSystem
+	// lockHolder is the last client that took a lock or began a stream, for faults to aim at.
 	lockHolder *client
 	// inodes holds the inodes that workloads have created, for range faults to aim at.
 	inodes []uint64
@@ -78,8 +81,8 @@ func Run(t *testing.T, seed uint64, scheduler Scheduler, logOutput io.Writer) {
 	debug.SetGCPercent(200)
 	undecidedCount := s.history.checkLinearizability(s.reportViolation)
 	// lastRandom depends on the number of scheduling decisions, so it reveals a divergence that no call saw.
-	fmt.Printf("summary: digest=%x-%x calls=%d unknown=%d faults=%d undecided=%d\n",
-		s.history.digest.Sum(nil)[:8], lastRandom, s.history.callCount, s.history.unknownCount, s.faults.count, undecidedCount)
+	fmt.Printf("summary: digest=%x-%x calls=%d unknown=%d faults=%d %s undecided=%d\n",
+		s.history.digest.Sum(nil)[:8], lastRandom, s.history.callCount, s.history.unknownCount, s.faults.count, s.formatDelegationCounts(), undecidedCount)
 }
 
 // newLogger formats every record even if output discards it, so that printing does not change the run.
@@ -145,7 +148,7 @@ func (s *simulation) runScenario(seed uint64) {
 	s.startCluster(seed)
 	s.createWorkloads()
 	s.runFaultPhase()
-	for _, check := range []func(){s.checkLiveness, s.checkSessions, s.checkFilesystem, s.checkLeaks} {
+	for _, check := range []func(){s.checkLiveness, s.checkSessions, s.checkFilesystem, s.checkDelegationsEnd, s.checkLeaks} {
 		if !s.t.Failed() {
 			check()
 		}
@@ -199,6 +202,7 @@ func (s *simulation) runFaultPhase() {
 	for range s.scenario.ClientCount {
 		s.startClient()
 	}
+	s.workers.Go(s.monitorLogVoters)
 	s.injectFaults()
 	<-s.faultPhase.Done()
 	time.Sleep(time.Until(s.faults.lastDeliveryTime))

@@ -14,10 +14,11 @@ func TestSeedsPassAndReplay(t *testing.T) {
 	const seedCount, replayCount = 40, 8
 	binary, err := Build(t.Context(), t.TempDir())
 	require.NoError(t, err)
-	summaries := map[uint64]string{}
+	summaries, coverage := map[uint64]string{}, Coverage{}
 	var undecidedSeeds []uint64
 	binary.RunSeeds(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result Result) bool {
 		summaries[result.Seed] = result.Summary
+		coverage.AddResult(result)
 		if result.IsUndecided {
 			undecidedSeeds = append(undecidedSeeds, result.Seed)
 		}
@@ -25,6 +26,7 @@ func TestSeedsPassAndReplay(t *testing.T) {
 	})
 	require.Len(t, summaries, seedCount)
 	require.NoError(t, CheckUndecidedSeeds(undecidedSeeds, seedCount))
+	require.NoError(t, coverage.CheckEvents(seedCount))
 
 	// Printing the log changes the timing and the addresses of the process, and must change nothing else.
 	for seed := uint64(1); seed <= replayCount; seed++ {
@@ -39,6 +41,15 @@ func TestUndecidedSeedsFailARunPastTheLimit(t *testing.T) {
 	require.ErrorContains(t, CheckUndecidedSeeds([]uint64{7, 9}, 40), "2 of 40 seeds had an undecided history, and the limit is 1: [7 9]")
 	require.NoError(t, CheckUndecidedSeeds(make([]uint64, 11), 5000))
 	require.Error(t, CheckUndecidedSeeds(make([]uint64, 12), 5000))
+}
+
+func TestRunWithoutRevocationsFails(t *testing.T) {
+	coverage := Coverage{}
+	coverage.AddResult(Result{Summary: "digest=12-34 grants=2 records=9 checkpoints=1 returns=2 revocations=0 undecided=0"})
+	require.NoError(t, coverage.CheckEvents(1))
+	require.EqualError(t, coverage.CheckEvents(40), "40 seeds had no revocations")
+	coverage.AddResult(Result{Summary: "digest=56-78 revocations=1 undecided=0"})
+	require.NoError(t, coverage.CheckEvents(40))
 }
 
 func TestEveryPlantedBugApplies(t *testing.T) {

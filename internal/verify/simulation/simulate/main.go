@@ -68,9 +68,11 @@ func runSeeds(ctx context.Context, binary runner.Binary) error {
 	var runCount, failureCount int
 	var undecidedSeeds []uint64
 	var cpuTime time.Duration
+	coverage := runner.Coverage{}
 	startTime := time.Now()
 	binary.RunSeeds(ctx, *firstSeed, *seedCount, *processCount, func(result runner.Result) bool {
 		runCount++
+		coverage.AddResult(result)
 		cpuTime += result.CPUTime
 		if result.IsUndecided {
 			undecidedSeeds = append(undecidedSeeds, result.Seed)
@@ -86,13 +88,14 @@ func runSeeds(ctx context.Context, binary runner.Binary) error {
 	})
 	fmt.Printf("ran %d seeds from %d in %.0f s, with %.2f s of CPU time each; %d had an undecided history\n",
 		runCount, *firstSeed, time.Since(startTime).Seconds(), cpuTime.Seconds()/float64(max(runCount, 1)), len(undecidedSeeds))
+	fmt.Println("totals:", coverage)
 	switch {
 	case *expectsFailure && failureCount == 0:
 		return errors.New("no seed failed, but -expect-failure is set")
 	case !*expectsFailure && failureCount > 0:
 		return fmt.Errorf("%d seeds failed; replay one with: make replay SEED=number", failureCount)
 	case !*expectsFailure:
-		return errors.Join(runner.CheckUndecidedSeeds(undecidedSeeds, runCount), ctx.Err())
+		return errors.Join(runner.CheckUndecidedSeeds(undecidedSeeds, runCount), coverage.CheckEvents(runCount), ctx.Err())
 	}
 	return ctx.Err()
 }

@@ -1,0 +1,78 @@
+package simulation
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/fs/delegation"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// delegationTable is the part of a range's state machine that the checks of this file read.
+type delegationTable interface {
+	ListLogs() iter.Seq[*wire.LockRow]
+	ListDelegations() iter.Seq[*wire.LockRow]
+}
+
+// visitDelegationTables calls visit for each readable replica of the running nodes, under its read lock.
+func (s *simulation) visitDelegationTables(visit func(*wire.RangeDescriptor, delegationTable)) {
+	for index := range s.cluster.CountNodes() {
+		nodeStore := s.cluster.GetStore(index)
+		if nodeStore == nil {
+			continue
+		}
+		for _, replica := range nodeStore.GetHost().ListReplicas() {
+			_ = replica.View(func(descriptor *wire.RangeDescriptor) error {
+				visit(descriptor, replica.GetStateMachine().(delegationTable))
+				return nil
+			})
+		}
+	}
+}
+
+// monitorLogVoters requires during the fault phase that the nodes of each open log are members of its range.
+// A fence does not wait for a node that has left, but a history would show that only after two more faults.
+func (s *simulation) monitorLogVoters() {
+	for clock.Sleep(s.faultPhase, retryInterval) && !s.t.Failed() {
+		s.visitDelegationTables(func(descriptor *wire.RangeDescriptor, table delegationTable) {
+			for row := range table.ListLogs() {
+				if slices.ContainsFunc(row.Log.NodeIds, func(nodeID uint64) bool { return descriptor.FindReplica(nodeID) == nil }) {
+					s.reportViolation("log membership", "range %x has the members %v, and an open log on the nodes %d", descriptor.RangeId, descriptor.Replicas, row.Log.NodeIds)
+				}
+			}
+		})
+	}
+}
+
+// checkDelegationsEnd requires that no delegation and no log outlasts the writes, even if its holder has crashed.
+func (s *simulation) checkDelegationsEnd() {
+	s.retryUntilSuccess("bounded logs", livenessTimeout, func() (err error) {
+		for index := range s.cluster.CountNodes() {
+			if nodeStore := s.cluster.GetStore(index); nodeStore != nil && nodeStore.CountLogs() > 0 {
+				return fmt.Errorf("node%d still has %d logs", index, nodeStore.CountLogs())
+			}
+		}
+		s.visitDelegationTables(func(_ *wire.RangeDescriptor, table delegationTable) {
+			for row := range table.ListDelegations() {
+				err = fmt.Errorf("inode %#x still has a delegation", row.Group)
+			}
+		})
+		return err
+	})
+}
+
+// formatDelegationCounts sums over all clients, those that have crashed included.
+func (s *simulation) formatDelegationCounts() string {
+	var total delegation.Counts
+	for _, fileSystem := range s.fileSystems {
+		counts := fileSystem.GetDelegationCounts()
+		total.Grants += counts.Grants
+		total.Records += counts.Records
+		total.Checkpoints += counts.Checkpoints
+		total.Returns += counts.Returns
+		total.Revocations += counts.Revocations
+	}
+	return fmt.Sprintf("grants=%d records=%d checkpoints=%d returns=%d revocations=%d", total.Grants, total.Records, total.Checkpoints, total.Returns, total.Revocations)
+}

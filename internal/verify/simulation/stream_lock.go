@@ -1,0 +1,47 @@
+package simulation
+
+import (
+	"context"
+	"math"
+	"syscall"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+var streamLock = fs.Lock{Type: fs.LockWrite, IsFlock: true, Owner: 1, LastOffset: math.MaxInt64}
+
+// takeOverLock ends the session of the writer of target, and takes its lock. Other faults
+// rarely get there, because whatever expires a session ends its delegations first.
+func (w *streamWorkload) takeOverLock(c *client, target *stream) {
+	if c == target.writer || !w.scenario.permitsErrors() || c.endPinningSession(target.inode) != nil {
+		return
+	}
+	file, _, err := c.fileSystem.OpenFile(c.ctx, superuser, target.inode, syscall.O_RDONLY)
+	if err != nil {
+		w.checkError(c, "open", err)
+		return
+	}
+	defer file.Close(c.ctx)
+	ctx, cancel := context.WithTimeout(c.ctx, lockWaitTimeout)
+	defer cancel()
+	err = file.SetLock(ctx, streamLock, true)
+	target.isLockLost = err == nil
+	w.recordEvent("%s took the lock of %s: %v", c.Name, target.name, err)
+}
+
+// endPinningSession commits what maintenance does for a silent session, for the first one that has pinned inode.
+func (c *client) endPinningSession(inode uint64) error {
+	results, err := c.KV.Read(c.ctx, kvclient.ScanKeys(inode, schema.PinKey(0), schema.PinKey(math.MaxUint64), 1))
+	if err != nil || len(results[0].Rows) == 0 {
+		return err
+	}
+	sessionID := schema.ParseTrailingID(results[0].Rows[0].Key)
+	group := schema.GetSessionGroup(sessionID)
+	_, err = c.KV.CommitIdempotent(c.ctx,
+		kvclient.Delete(group, schema.HeartbeatKey(sessionID)).WithConditions(kvclient.Exists()),
+		kvclient.Put(group, schema.EndedSessionKey(sessionID), &wire.Value{}).WithMark())
+	return err
+}
