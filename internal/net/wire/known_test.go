@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,17 +13,22 @@ import (
 const unknownNumber = 999
 
 // visitUnknownContent puts unknown content into each field of message in turn, at any depth, and calls visit meanwhile.
-func visitUnknownContent(message protoreflect.Message, visit func(protoreflect.FullName)) {
+// It does not enter a type that is among its ancestors, because the schema is recursive.
+func visitUnknownContent(message protoreflect.Message, visit func(protoreflect.FullName), ancestors ...protoreflect.FullName) {
 	message.SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, unknownNumber, protowire.VarintType), 1))
 	visit(message.Descriptor().FullName())
 	message.SetUnknown(nil)
+	if slices.Contains(ancestors, message.Descriptor().FullName()) {
+		return
+	}
+	ancestors = append(ancestors, message.Descriptor().FullName())
 	fields := message.Descriptor().Fields()
 	for index := range fields.Len() {
 		switch field := fields.Get(index); {
 		case field.Message() != nil && field.IsList():
-			visitUnknownContent(message.Mutable(field).List().AppendMutable().Message(), visit)
+			visitUnknownContent(message.Mutable(field).List().AppendMutable().Message(), visit, ancestors...)
 		case field.Message() != nil:
-			visitUnknownContent(message.Mutable(field).Message(), visit)
+			visitUnknownContent(message.Mutable(field).Message(), visit, ancestors...)
 		case field.Enum() != nil:
 			message.Set(field, protoreflect.ValueOfEnum(unknownNumber))
 			visit(field.Enum().FullName())
