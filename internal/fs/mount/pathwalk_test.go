@@ -21,8 +21,8 @@ func TestStatOfChangingDirectoryIsCurrentThroughEveryPath(t *testing.T) {
 		require.NoError(t, os.Symlink(readerPath, localLink))
 		require.NoError(t, unix.Chdir(mounts[1]))
 		for index, path := range []string{"a", "a/", "a//.", "a/a/..", "a/link", "a/absolute", readerPath, readerPath + "/link", localLink} {
+			require.NoFileExists(t, readerPath+"/absent") // The mount follows the walk after this one.
 			require.NoError(t, os.Mkdir(fmt.Sprintf("%s/%d", writerPath, index), 0o755))
-			require.NoFileExists(t, readerPath+"/absent")
 			var status unix.Stat_t
 			require.NoError(t, unix.Stat(path, &status))
 			require.EqualValues(t, 4+index, status.Nlink, path)
