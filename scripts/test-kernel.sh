@@ -49,7 +49,7 @@ cat >"$root/tests/run" <<END
 export PATH=/usr/sbin:/usr/bin:/sbin:/bin
 trap 'busybox poweroff -f' EXIT
 uname -sr
-for binary in /tmp/tests/*.test; do "\$binary" -test.timeout=30m -test.parallel=2 ${*@Q} || exit; done
+for binary in /tmp/tests/*.test; do "\$binary" -test.timeout=30m -test.parallel=1 ${*@Q} || exit; done
 echo 'All tests passed'
 END
 chmod +x "$root/init"

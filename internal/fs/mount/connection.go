@@ -44,6 +44,7 @@ func openConnection(mountPoint, subtype string, flags Flags) (*connection, error
 	if c.device, err = getDevice(unix.AT_FDCWD, mountPoint); err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor), Detach(mountPoint))
 	}
+	caller.RecordMount(c.device)
 	return c, nil
 }
 

@@ -1,9 +1,9 @@
 // Package mount serves an fs.FileSystem through FUSE.
 //
-// Package fs holds every POSIX rule and permission check. This package only
-// translates requests, and prevents the kernel from weakening what fs promises.
-// Every file uses direct I/O and every kernel timeout is zero, which leaves
-// four kinds of kernel state:
+// Package fs holds every POSIX rule. This package only translates requests, and
+// prevents the kernel from weakening what fs promises. Every file uses direct I/O
+// (but see bufferedread.go) and every kernel timeout is zero, which leaves five
+// kinds of kernel state:
 //
 //   - The kernel splits a large read or write into several requests. The first
 //     request recovers the whole call (package caller), and commits it or opens
@@ -12,7 +12,10 @@
 //   - The kernel uses its cached file size without a request. See kernelcache.go and sizereply.go.
 //   - The kernel decides some renames from the identity of its own inodes, so
 //     every name gets its own node ID. See nodes.go. It also assumes that a call
-//     removed the directory that it looked up. See victim.go.
+//     removed the directory that it looked up, and resolves ".." by itself. See
+//     victim.go and ascent.go.
+//   - The kernel checks permissions against its cached mode and owner. See
+//     permissions.go, credentials.go, and for the cost, pathwalk.go.
 //   - Mappings, exec and sendfile use the page cache. See kernelcache.go, and
 //     for stores to a mapping, writeback.go and sharedmemory.go.
 //

@@ -6,7 +6,6 @@ package caller
 
 import (
 	"fmt"
-	"math"
 	"os"
 	"runtime"
 	"slices"
@@ -32,7 +31,12 @@ var (
 	isolatedTasks = make(chan isolatedTask)
 	// hasServedPages reports that memory which the kernel has just read may be a page of a mount of this process.
 	hasServedPages atomic.Bool
+	// servedDevices holds st_dev of each filesystem that this process has mounted.
+	servedDevices sync.Map
 )
+
+// RecordMount must be called before this process serves the filesystem of device.
+func RecordMount(device uint64) { servedDevices.Store(device, true) }
 
 // RecordPageRead must be called before this process fills a page of the kernel's cache.
 func RecordPageRead() { hasServedPages.Store(true) }
@@ -58,12 +62,16 @@ func serveIsolatedTasks(task isolatedTask) {
 		return
 	}
 	timer := time.NewTimer(idleThreadTimeout)
-	if err := dropDescriptors(); err != nil {
+	holdsServedFile, err := dropDescriptors()
+	if err != nil {
 		task.result <- fmt.Errorf("isolate a thread: %v", err) //nolint:errorlint // The errno must not reach the caller.
 		return
 	}
 	for {
 		task.result <- task.run()
+		if holdsServedFile {
+			return
+		}
 		timer.Reset(idleThreadTimeout)
 		select {
 		case task = <-isolatedTasks:
@@ -74,21 +82,33 @@ func serveIsolatedTasks(task isolatedTask) {
 }
 
 // dropDescriptors gives this thread its own descriptor table, with only those that the Go runtime uses on any thread.
-func dropDescriptors() error {
+// It also keeps the files that this process serves: on Linux 6.1, closing one waits for the write that needs this thread.
+func dropDescriptors() (holdsServedFile bool, err error) {
 	retained, err := listRuntimeDescriptors()
 	if err != nil {
-		return err
+		return false, err
 	}
-	lastRetained := slices.Max(retained)
-	if err := unix.CloseRange(uint(lastRetained+1), math.MaxUint32, unix.CLOSE_RANGE_UNSHARE); err != nil {
-		return err
+	if err := unix.Unshare(unix.CLONE_FILES); err != nil {
+		return false, err
 	}
-	for descriptor := range lastRetained {
-		if !slices.Contains(retained, descriptor) {
-			_ = unix.Close(descriptor) // It need not be open.
+	entries, err := os.ReadDir("/proc/thread-self/fd")
+	for _, entry := range entries {
+		switch descriptor, _ := strconv.Atoi(entry.Name()); {
+		case slices.Contains(retained, descriptor):
+		case isServedFile(descriptor):
+			holdsServedFile = true
+		default:
+			_ = unix.Close(descriptor) // That of the listing is closed already.
 		}
 	}
-	return nil
+	return holdsServedFile, err
+}
+
+func isServedFile(descriptor int) bool {
+	var status unix.Statx_t
+	err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status)
+	_, isServed := servedDevices.Load(unix.Mkdev(status.Dev_major, status.Dev_minor))
+	return err == nil && isServed
 }
 
 // listRuntimeDescriptors returns standard error and the descriptors of the network poller.
