@@ -1,0 +1,31 @@
+# The caveats on names, listings and permissions
+
+**Problem.** A caveat that can return wrong bytes or lose a write may stay only if the kernel leaves no choice. Sources are those of Debian's Linux 6.1.197, unless marked. [page-cache.md](page-cache.md) covers sizes and pages.
+
+## Removed
+
+`connect` ignored a socket's mode, other errors came before `EACCES`, `.` and `..` needed no search permission, `chown(-1, -1)` kept setuid bits, and capabilities and some callers' groups were ignored. See [kernel-permissions.md](kernel-permissions.md).
+
+## Wrong bytes or a lost write
+
+| Caveat | Source | Outcome |
+|---|---|---|
+| `../name` in a directory that another mount has moved was a file of the former parent | `fs/namei.c`, `follow_dotdot`, takes `d_parent` and calls no filesystem | Now `ESTALE`: the permission checks reveal the step. Moving the kernel's entry instead needs the rename lock, which the caller may hold. |
+| The same for a final `..` with `O_PATH`, or in `chmod`, `chown` and `utimensat` | No permission request follows the step | Stays |
+| The same for a caller that is not inspectable | Its two requests equal those of two `fstat` calls, where `ESTALE` would be a false error | Stays |
+| A bind mount on a remotely renamed name is detached, so later writes go beneath it | `fs/namei.c`, `lookup_fast`; `fs/dcache.c`, `d_invalidate`, calls `detach_mounts` | Stays. The only other reply says that the old name still exists. |
+| A FIFO or socket connects only one name on one mount | `fs/pipe.c`, `fifo_open`, uses the inode's `i_pipe`. No byte reaches the filesystem. | Stays. Hard links on one mount could share an inode, but the kernel then skips renames between its names. |
+
+## Errors without effect, and local behavior
+
+| Caveat | Source |
+|---|---|
+| A path is resolved step by step | The same on a local filesystem |
+| False `EINVAL`, `ENOTEMPTY`, `ENOTDIR` or `EISDIR` from `rename` | `fs/namei.c`, `do_renameat2` and `may_delete`, before any request |
+| `ESTALE` from `rmdir` after two remote moves | `fs/namei.c`, `vfs_rmdir`, marks the directory that it looked up as dead |
+| False `EPERM` on a descriptor | `fs/attr.c`, `setattr_prepare`; `fs/namei.c`, `safe_hardlink_source`. Both test the cached inode first. |
+| inotify and `ETXTBSY` cover one kernel inode | Both are state of that inode, and send no request |
+| `AT_STATX_DONT_SYNC` | `fs/fuse/dir.c`, `fuse_update_get_attr` (6.12). The caller asks for the cache. |
+| `.go-fuse-epoll-hack` is reserved | go-fuse answers for it, and fails every read and write |
+| A long listing fails with `EIO` after a long outage | It never mixes snapshots |
+| No access control lists, and no `atime` updates | An error, and the behavior of `noatime` |
