@@ -24,6 +24,8 @@ type Buffer struct {
 	// arena is nil if data is on the heap.
 	arena       *arena
 	arenaOffset int
+	// parent owns data if the buffer is a slice.
+	parent *Buffer
 }
 
 // Allocate returns a buffer of length bytes with one reference. Its content is arbitrary.
@@ -69,6 +71,22 @@ func (b *Buffer) Resize(length int) {
 	b.data = b.data[:length]
 }
 
+// Slice returns a buffer with one reference that shares [offset, offset+length) of b, and
+// retains b until its release. Both numbers must be multiples of Alignment.
+func (b *Buffer) Slice(offset, length int) *Buffer {
+	slice := &Buffer{data: b.data[offset:][:length:length], parent: b.Retain()}
+	slice.referenceCount.Store(1)
+	return slice
+}
+
+// Trim reduces the content to its bytes [offset, offset+length).
+func (b *Buffer) Trim(offset, length int) {
+	if offset > 0 {
+		copy(b.data, b.data[offset:offset+length])
+	}
+	b.Resize(length)
+}
+
 // Retain adds a reference and returns b. It accepts nil.
 func (b *Buffer) Retain() *Buffer {
 	if b != nil {
@@ -83,6 +101,8 @@ func (b *Buffer) Release() {
 		return
 	}
 	switch referenceCount := b.referenceCount.Add(-1); {
+	case referenceCount == 0 && b.parent != nil:
+		b.parent.Release()
 	case referenceCount == 0 && b.arena != nil:
 		b.arena.freeSlot(b.arenaOffset)
 	case referenceCount == 0:

@@ -267,7 +267,7 @@ func TestRecoveryDuringJointConsensus(t *testing.T) {
 		f.TransferLeadership(testGroup, 1)
 		leader, _ := f.FindLeader(testGroup)
 		outgoingID, incomingID := f.GetNode(2).GetID(), f.GetNode(f.AddNode()).GetID()
-		require.NoError(t, leader.AddLearner(t.Context(), leader.GetDescriptor().Generation, incomingID))
+		require.NoError(t, leader.AddLearner(t.Context(), leader.GetDescriptor().Generation, incomingID, outgoingID))
 		time.Sleep(2 * time.Second)
 		go func() {
 			_ = leader.ReplaceVoter(t.Context(), leader.GetDescriptor().Generation, outgoingID, incomingID)

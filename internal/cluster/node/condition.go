@@ -25,7 +25,7 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 	if m == nil {
 		return nil, nil, errNotMember
 	}
-	health, statistics := m.store.GetHost().GetNodeHealth(), m.exchange.GetStatistics()
+	health, statistics := m.store.GetHost().GetNodeHealth(), m.store.GetPayloadServer().GetStatistics()
 	response := &wire.ConditionResponse{
 		SeesMajority:           hasLiveMajority(m.directory.ListMembers()),
 		ClockOffsetNanoseconds: int64(health.ClockOffset),

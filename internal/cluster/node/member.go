@@ -17,8 +17,6 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/kvserver"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/wire"
-	"github.com/nereidfs/nereid/internal/storage/engine"
-	"github.com/nereidfs/nereid/internal/storage/payload"
 )
 
 const exclusionCheckInterval = 10 * time.Second
@@ -33,7 +31,6 @@ type member struct {
 	router    *kvclient.Client
 	revoker   *delegation.Revoker
 	store     *kvserver.Store
-	exchange  *payload.Exchange
 
 	placementMetrics   *placement.Metrics
 	maintenanceMetrics maintenance.Metrics
@@ -125,14 +122,11 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 	})
 	m.router = kvclient.New(kvclient.Config{RPC: i.client, SeedAddresses: []string{i.self.Address}, Logger: config.Logger})
 	m.revoker = delegation.NewRevoker(m.router)
-	m.exchange = payload.NewExchange(i.payloads, i.client, i.server)
 	isCopy := i.copyDetector.isCopy()
 	m.store, err = kvserver.Open(kvserver.Config{
 		Replication: replication.Config{
 			NodeID:           i.self.NodeId,
 			Engine:           i.engine,
-			Payloads:         i.payloads,
-			Exchange:         m.exchange,
 			Client:           i.client,
 			Server:           i.server,
 			Clock:            config.Clock,
@@ -143,6 +137,8 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 			OnRouteChange:    m.directory.InsertRoute,
 			OnFailure:        i.fail,
 		},
+		Payloads:         i.payloads,
+		Routes:           m.directory,
 		Router:           m.router,
 		RevokeDelegation: m.revoker.Revoke,
 		SplitBytes:       config.SplitBytes,
@@ -188,7 +184,7 @@ func (i *instance) startBackgroundTasks(m *member) {
 	if !i.config.DisablesMaintenance {
 		config := maintenance.Config{KV: m.router, ScanMarks: m.store.ScanMarks, Metrics: &m.maintenanceMetrics, Logger: i.config.Logger}
 		i.tasks.Go(func() { maintenance.Run(i.lifetime, config) })
-		i.tasks.Go(func() { m.exchange.RunScrub(i.lifetime, i.config.ScrubInterval, m.listHolderPeers) })
+		i.tasks.Go(func() { i.payloads.RunScrub(i.lifetime, i.config.ScrubInterval) })
 	}
 }
 
@@ -204,16 +200,4 @@ func (m *member) removeExcludedReplicas(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// listHolderPeers returns the addresses of the other replicas of a row that holds a payload.
-func (m *member) listHolderPeers(holder []byte) []string {
-	if len(holder) < engine.GroupPrefixLength || engine.Table(holder[0]) != engine.TableReference {
-		return nil
-	}
-	group, _ := engine.DecodeKey(holder)
-	if replica := m.store.GetHost().FindReplica(group); replica != nil {
-		return replica.GetPeerAddresses()
-	}
-	return nil
 }

@@ -26,7 +26,7 @@ func (n *Node) WriteMetrics(w metrics.Writer) {
 	}
 	i.server.WriteMetrics(w)
 	i.engine.WriteMetrics(w)
-	m.exchange.WriteMetrics(w)
+	m.store.GetPayloadServer().WriteMetrics(w)
 	m.store.WriteMetrics(w)
 	m.store.GetHost().WriteMetrics(w)
 	m.placementMetrics.WriteMetrics(w)

@@ -156,7 +156,9 @@ func (e *executor) addVoter(ctx context.Context, replica *replication.Replica, g
 	if targetNodeID == 0 || replica.GetDescriptor().FindReplica(targetNodeID) != nil {
 		return fmt.Errorf("target node %016x is 0 or already a member", targetNodeID)
 	}
-	if err := runStep(ctx, func(ctx context.Context) error { return replica.AddLearner(ctx, generation, targetNodeID) }); err != nil {
+	if err := runStep(ctx, func(ctx context.Context) error {
+		return replica.AddLearner(ctx, generation, targetNodeID, replacedNodeID)
+	}); err != nil {
 		return err
 	}
 	sizeBytes := ListLeaderSizes(e.store)[replica.GetDescriptor().RangeId]
@@ -164,14 +166,30 @@ func (e *executor) addVoter(ctx context.Context, replica *replication.Replica, g
 		return err
 	}
 
-	// A split may have raised the generation. The move continues with the left half.
-	generation = replica.GetDescriptor().Generation
+	generation, err := e.waitForPayloads(ctx, replica, targetNodeID)
+	if err != nil {
+		return err
+	}
 	return runStep(ctx, func(ctx context.Context) error {
 		if replacedNodeID == 0 {
 			return replica.PromoteLearner(ctx, generation, targetNodeID)
 		}
 		return replica.ReplaceVoter(ctx, generation, replacedNodeID, targetNodeID)
 	})
+}
+
+// waitForPayloads returns the current generation once the learner on nodeID has the range's bytes.
+func (e *executor) waitForPayloads(ctx context.Context, replica *replication.Replica, nodeID uint64) (uint64, error) {
+	before := replica.GetDescriptor()
+	if err := e.store.GetPayloadServer().WaitForMember(ctx, before, nodeID); err != nil {
+		return 0, err
+	}
+	// A split may have raised the generation. The move continues with the left half.
+	after := replica.GetDescriptor()
+	if after.FindReplica(nodeID).GetReplicaId() != before.FindReplica(nodeID).GetReplicaId() {
+		return 0, replication.ErrDescriptorChanged
+	}
+	return after.Generation, nil
 }
 
 func getCatchUpTimeout(sizeBytes int64) time.Duration {

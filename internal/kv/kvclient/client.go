@@ -88,6 +88,7 @@ type Client struct {
 	overdueBytes *semaphore.Weighted
 	// slowUntil maps a node ID to the time.Time until which no writer waits for it, and readers prefer the leader.
 	slowUntil sync.Map
+	coding    codingState
 }
 
 // New returns a client. It connects on first use.

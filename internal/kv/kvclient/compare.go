@@ -80,7 +80,7 @@ func (s *Snapshot) compareRange(
 				continue
 			}
 			difference := ReplicaDifference{RangeID: route.Range.RangeId, NodeID: replica.NodeId}
-			response, _, err := s.client.sendAttempt(ctx, replica.NodeId, request, nil)
+			response, _, err := s.client.sendAttempt(ctx, replica.NodeId, request)
 			if err == nil && response.LastGroup < expected.LastGroup {
 				return nil, errRangeSplit
 			} else if err == nil && response.LastGroup > expected.LastGroup {

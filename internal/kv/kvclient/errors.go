@@ -21,6 +21,8 @@ var (
 	ErrReadOnly = rpc.ErrAccessDenied
 	// ErrSnapshotExpired reports a read at a timestamp that no hold covers.
 	ErrSnapshotExpired = errors.New("snapshot has expired")
+	// ErrNotCoded reports a payload that must be stored in the replicated space instead. Its key may exist in the coded space.
+	ErrNotCoded = errors.New("payload cannot be erasure-coded now")
 	// ErrBytesMissing reports that the leader has no payload for part of a ReadBytes call.
 	ErrBytesMissing = errors.New("bytes are missing")
 )

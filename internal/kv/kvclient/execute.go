@@ -74,8 +74,7 @@ func (r *retryState) describe() string {
 type rangeCall struct {
 	request *wire.RangeRequest
 	// lastGroup, if above request.Group, must be in the same range.
-	lastGroup  uint64
-	attachment *buffer.Buffer
+	lastGroup uint64
 	// acceptsFollower sends the first attempt to a random replica.
 	acceptsFollower bool
 	// beforeAttempt, if set, runs when the node of an attempt is chosen.
@@ -122,7 +121,7 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 		if address, isKnown := c.getAddress(route.LeaderNodeId); nodeID != route.LeaderNodeId && isKnown && !c.rpc.IsReachable(address) {
 			call.request.UnreachableNodeId = route.LeaderNodeId
 		}
-		response, attachment, err := c.sendAttempt(ctx, nodeID, call.request, call.attachment)
+		response, attachment, err := c.sendAttempt(ctx, nodeID, call.request)
 		if err == nil {
 			if nodeID != route.LeaderNodeId && !call.acceptsFollower && !response.IsForwarded {
 				// A different leader implies a later term.
@@ -178,14 +177,14 @@ func (c *Client) chooseNode(route *wire.Route, failedNodeID uint64, ignoresLeade
 }
 
 // Forward sends another client's request to nodeID once, and returns that node's answer, which may be a refusal.
-func (c *Client) Forward(ctx context.Context, nodeID uint64, request *wire.RangeRequest, attachment *buffer.Buffer) (*wire.RangeResponse, *buffer.Buffer, error) {
+func (c *Client) Forward(ctx context.Context, nodeID uint64, request *wire.RangeRequest) (*wire.RangeResponse, *buffer.Buffer, error) {
 	if _, isKnown := c.getAddress(nodeID); !isKnown {
 		if err := c.refreshRoute(ctx, request.Group); err != nil {
 			return nil, nil, err
 		}
 	}
 	c.ObserveTimestamp(request.ObservedTimestamp)
-	response, responseAttachment, err := c.sendAttempt(ctx, nodeID, request, attachment)
+	response, responseAttachment, err := c.sendAttempt(ctx, nodeID, request)
 	if response.GetError() != nil {
 		return response, nil, nil
 	}
@@ -194,7 +193,7 @@ func (c *Client) Forward(ctx context.Context, nodeID uint64, request *wire.Range
 
 // sendAttempt calls one node once. If that node refuses the request, it returns the response with the error.
 func (c *Client) sendAttempt(
-	ctx context.Context, nodeID uint64, request *wire.RangeRequest, attachment *buffer.Buffer,
+	ctx context.Context, nodeID uint64, request *wire.RangeRequest,
 ) (*wire.RangeResponse, *buffer.Buffer, error) {
 	address, isKnown := c.getAddress(nodeID)
 	if !isKnown {
@@ -202,13 +201,13 @@ func (c *Client) sendAttempt(
 	}
 	request.ObservedTimestamp = c.observedTimestamp.Load()
 	response := &wire.RangeResponse{}
-	method := getMethod(request, attachment)
-	if method == MethodExecuteBulk {
+	method := getMethod(request)
+	if method == MethodExecuteBulk && wire.GetSpace(request.Group) != wire.SpaceCoded {
 		var stop func()
 		ctx, stop = c.cancelIfSlowFollower(ctx, nodeID, request.Group)
 		defer stop()
 	}
-	responseAttachment, err := c.rpc.Call(ctx, address, method, request, response, attachment)
+	responseAttachment, err := c.rpc.Call(ctx, address, method, request, response, nil)
 	if err != nil {
 		return nil, nil, fmt.Errorf("node %s: %w", address, err)
 	}
@@ -226,8 +225,8 @@ func (c *Client) sendAttempt(
 	return response, nil, err
 }
 
-func getMethod(request *wire.RangeRequest, attachment *buffer.Buffer) rpc.Method {
-	if attachment != nil || request.GetReadBytes() != nil {
+func getMethod(request *wire.RangeRequest) rpc.Method {
+	if request.GetReadBytes() != nil {
 		return MethodExecuteBulk
 	}
 	if request.GetWatch() != nil {

@@ -94,7 +94,7 @@ func (r *rangeServer) commitWithGrant(ctx context.Context, transaction *wire.Tra
 		operations := transaction.Operations[:len(transaction.Operations)-1]
 		transaction = &wire.Transaction{Id: transaction.Id, AnchorGroup: transaction.AnchorGroup, Operations: operations}
 	}
-	outcome, err := r.commitTransaction(ctx, transaction, nil)
+	outcome, err := r.commitTransaction(ctx, transaction)
 	// Records notify nobody. A client that subscribes after this test reads the header, and so revokes.
 	if outcome.GetIsDelegated() && r.mayHaveOtherSubscribers(ctx, grant) {
 		outcome = outcome.CloneVT()

@@ -13,7 +13,7 @@ import (
 //
 // The client cannot tell that from a failed leader. The call therefore ends
 // when this replica's leader changes, so that it never prolongs a failover.
-func (s *Store) forwardRequest(ctx context.Context, request *wire.RangeRequest, attachment *buffer.Buffer) (*wire.RangeResponse, *buffer.Buffer, error) {
+func (s *Store) forwardRequest(ctx context.Context, request *wire.RangeRequest) (*wire.RangeResponse, *buffer.Buffer, error) {
 	replica := s.host.FindReplica(request.Group)
 	if replica == nil {
 		return nil, nil, errNoReplica
@@ -36,7 +36,7 @@ func (s *Store) forwardRequest(ctx context.Context, request *wire.RangeRequest, 
 		// The client could not poll for recalls.
 		read.LeaseClientId = 0
 	}
-	response, responseAttachment, err := s.router.Forward(ctx, route.LeaderNodeId, request, attachment)
+	response, responseAttachment, err := s.router.Forward(ctx, route.LeaderNodeId, request)
 	if err != nil {
 		return nil, nil, fmt.Errorf("forward to the leader: %w", err)
 	}

@@ -31,12 +31,13 @@ var errorCodes = []struct {
 	{replication.ErrNotLeader, wire.RangeError_MISROUTED},
 	{machine.ErrOutOfBounds, wire.RangeError_MISROUTED},
 	{errInvalidRequest, wire.RangeError_INVALID_REQUEST},
+	{machine.ErrPayloadRefused, wire.RangeError_INVALID_REQUEST},
 	{machine.ErrNotHeld, wire.RangeError_SNAPSHOT_EXPIRED},
 	{errBytesMissing, wire.RangeError_BYTES_MISSING},
 	{payload.ErrNoSpace, wire.RangeError_NO_SPACE},
 }
 
-func (s *Store) handleRequest(ctx context.Context, request *wire.RangeRequest, attachment *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+func (s *Store) handleRequest(ctx context.Context, request *wire.RangeRequest) (rpc.Message, *buffer.Buffer, error) {
 	if !s.tasks.BeginTask() {
 		return nil, nil, errClosed
 	}
@@ -44,14 +45,10 @@ func (s *Store) handleRequest(ctx context.Context, request *wire.RangeRequest, a
 	trace := &slowlog.Trace{}
 	trace.Begin(ctx)
 	ctx = trace
-	if request.UnreachableNodeId != 0 {
-		// Serving a payload ends the borrowing of its attachment.
-		defer attachment.Retain().Release()
-	}
 	response := &wire.RangeResponse{}
-	responseAttachment, err := s.serveRequest(ctx, request, attachment, response)
+	responseAttachment, err := s.serveRequest(ctx, request, response)
 	if request.UnreachableNodeId != 0 && errors.Is(err, replication.ErrNotLeader) {
-		response, responseAttachment, err = s.forwardRequest(ctx, request, attachment)
+		response, responseAttachment, err = s.forwardRequest(ctx, request)
 	}
 	if trace.IsSlow() && request.GetWatch() == nil {
 		s.slowLog.Write(trace, "kind", request.GetKindName(), "group", fmt.Sprintf("%#x", request.Group), "error", err)
@@ -63,7 +60,7 @@ func (s *Store) handleRequest(ctx context.Context, request *wire.RangeRequest, a
 	return response, responseAttachment, nil
 }
 
-func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, attachment *buffer.Buffer, response *wire.RangeResponse) (*buffer.Buffer, error) {
+func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, response *wire.RangeResponse) (*buffer.Buffer, error) {
 	if err := cmp.Or(validateRequest(request), wire.CheckKnown(request)); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidRequest, err)
 	}
@@ -86,7 +83,7 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, at
 		} else if grant := wire.FindGrant(body.Transaction.Operations); grant != nil {
 			response.Outcome, err = r.commitWithGrant(ctx, body.Transaction, grant)
 		} else {
-			response.Outcome, err = r.commitTransaction(ctx, body.Transaction, attachment)
+			response.Outcome, err = r.commitTransaction(ctx, body.Transaction)
 		}
 		if response.Outcome.GetStatus() == wire.Outcome_COMMITTED {
 			response.ReadResults = r.leaseAfterCommit(ctx, body.Transaction.Id, request.LeasedReads)
@@ -95,9 +92,7 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, at
 	case *wire.RangeRequest_Read:
 		response.ReadResults, err = r.readKeys(ctx, body.Read)
 	case *wire.RangeRequest_ReadBytes:
-		data, err := r.readBytes(ctx, group, body.ReadBytes)
-		response.Checksum = wire.ComputeChecksum(data.Bytes())
-		return data, err
+		return r.readBytes(ctx, group, body.ReadBytes, response)
 	case *wire.RangeRequest_Watch:
 		err = r.watchKey(ctx, group, body.Watch)
 	case *wire.RangeRequest_Settle:

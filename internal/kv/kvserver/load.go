@@ -43,7 +43,7 @@ func (m *loadMeter) findSplitGroup(descriptor *wire.RangeDescriptor, now time.Du
 	}
 	rate := float64(requestCount-m.windowStartCount) / duration.Seconds()
 	m.windowStartTime, m.windowStartCount = now, requestCount
-	isSystem := descriptor.FirstGroup < wire.FirstMetadataGroup
+	isSystem := wire.GetSpace(descriptor.FirstGroup) == wire.SpaceSystem
 	if rate < systemSplitRate || !isSystem && rate < loadSplitRate {
 		return 0, false
 	}

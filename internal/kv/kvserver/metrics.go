@@ -46,9 +46,9 @@ type RequestMetrics struct {
 // GetRequestMetrics returns the live counters of the store.
 func (s *Store) GetRequestMetrics() *RequestMetrics { return &s.requestMetrics }
 
-func (s *Store) handleMeasuredRequest(ctx context.Context, request *wire.RangeRequest, attachment *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+func (s *Store) handleMeasuredRequest(ctx context.Context, request *wire.RangeRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	startTime := time.Now()
-	message, responseAttachment, err := s.handleRequest(ctx, request, attachment)
+	message, responseAttachment, err := s.handleRequest(ctx, request)
 	if response, hasResponse := message.(*wire.RangeResponse); hasResponse && s.isServedElsewhere(response) {
 		s.requestMetrics.misroutedCount.Add(1)
 	} else if hasResponse {

@@ -35,6 +35,6 @@ func TestWriterSendsPayloadsToFollowersThatHaveMoved(t *testing.T) {
 
 		startTime := time.Now()
 		commitPayload()
-		require.Less(t, time.Since(startTime), 100*time.Millisecond, "virtual time; a follower waits 200 ms before it pulls")
+		require.Less(t, time.Since(startTime), 100*time.Millisecond, "virtual time")
 	})
 }

@@ -1,6 +1,10 @@
 package kvserver
 
 import (
+	"time"
+
+	"github.com/nereidfs/nereid/internal/storage/engine"
+
 	"context"
 
 	"github.com/nereidfs/nereid/internal/base/slowlog"
@@ -28,16 +32,16 @@ func getRangeServer(replica *replication.Replica) *rangeServer {
 
 // proposeCommand applies command once, after it has revoked the delegations that conflict with it.
 // A lock conflict is part of the result.
-func (r *rangeServer) proposeCommand(ctx context.Context, command *wire.Command, payloads ...*wire.PayloadReference) (*machine.Result, error) {
+func (r *rangeServer) proposeCommand(ctx context.Context, command *wire.Command) (*machine.Result, error) {
 	for {
-		result, err := r.tryCommand(ctx, command, payloads...)
+		result, err := r.tryCommand(ctx, command)
 		if mayRepeat, err := r.store.revokeConflicts(ctx, err); !mayRepeat {
 			return result, err
 		}
 	}
 }
 
-func (r *rangeServer) tryCommand(ctx context.Context, command *wire.Command, payloads ...*wire.PayloadReference) (*machine.Result, error) {
+func (r *rangeServer) tryCommand(ctx context.Context, command *wire.Command) (*machine.Result, error) {
 	if keys, writerID := listWrittenKeys(command); len(keys) > 0 {
 		defer r.store.leases.EndWrite(keys)
 		recall := slowlog.BeginStep()
@@ -55,7 +59,7 @@ func (r *rangeServer) tryCommand(ctx context.Context, command *wire.Command, pay
 		return nil, err
 	}
 	defer slowlog.BeginStep().End(ctx, "replicate")
-	applied, err := r.replica.Propose(ctx, encoded, payloads)
+	applied, err := r.replica.Propose(ctx, encoded, isUrgent(command))
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +80,7 @@ func (r *rangeServer) proposeForOutcome(ctx context.Context, command *wire.Comma
 // proposeUntilUnlocked applies command, and waits for each lock that it meets.
 // lockHolderID is the request that holds locks elsewhere meanwhile, if any.
 func (r *rangeServer) proposeUntilUnlocked(
-	ctx context.Context, command *wire.Command, lockHolderID *wire.RequestID, payloads ...*wire.PayloadReference,
+	ctx context.Context, command *wire.Command, lockHolderID *wire.RequestID,
 ) (*machine.Result, error) {
 	waiter := lockWaiter{server: r, lockHolderID: lockHolderID}
 	defer waiter.finish()
@@ -86,7 +90,7 @@ func (r *rangeServer) proposeUntilUnlocked(
 				return nil, err
 			}
 		}
-		result, err := r.proposeCommand(ctx, command, payloads...)
+		result, err := r.proposeCommand(ctx, command)
 		if err != nil || result.Conflict == nil {
 			return result, err
 		}
@@ -94,4 +98,21 @@ func (r *rangeServer) proposeUntilUnlocked(
 			return nil, err
 		}
 	}
+}
+
+// isUrgent reports whether the followers have requests that wait for command.
+func isUrgent(command *wire.Command) bool {
+	operations := command.GetCommit().GetOperations()
+	return command.GetLogKey() != nil || len(operations) > 0 && operations[0].GetPut().GetPayload() != nil
+}
+
+// AddReference implements mvcc.ReferenceCounter.
+func (r *rangeServer) AddReference(batch *engine.Batch, reference *wire.PayloadReference, holder []byte) error {
+	age := time.Duration(r.store.clock.getTimestamp() - r.GetState().Timestamp)
+	return r.store.payloadServer.AddKey(batch, r.replica.GetDescriptor(), holder, reference, age)
+}
+
+// RemoveReference implements mvcc.ReferenceCounter.
+func (r *rangeServer) RemoveReference(batch *engine.Batch, reference *wire.PayloadReference, holder []byte) error {
+	return r.store.payloadServer.RemoveKey(batch, r.replica.GetDescriptor(), holder, reference)
 }

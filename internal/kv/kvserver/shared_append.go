@@ -47,7 +47,7 @@ func (r *rangeServer) commitSharedAppend(ctx context.Context, transaction *wire.
 	queued := r.appends.Admit(key, transaction, len(getAppendedData(transaction)))
 	if queued == nil {
 		defer r.appends.PassSlot(key, r.store.tasks, func() { r.commitAppendBatch(key) })
-		return r.commitTransaction(ctx, transaction, nil)
+		return r.commitTransaction(ctx, transaction)
 	}
 	select {
 	case <-queued.Done:
@@ -57,7 +57,7 @@ func (r *rangeServer) commitSharedAppend(ctx context.Context, transaction *wire.
 		return nil, errClosed
 	}
 	if errors.Is(queued.Err, machine.ErrNotShared) {
-		return r.commitTransaction(ctx, transaction, nil)
+		return r.commitTransaction(ctx, transaction)
 	}
 	return queued.Response, queued.Err
 }

@@ -42,12 +42,8 @@ func TestBulkCallsLeaveNodeWhosePayloadDiskIsStalled(t *testing.T) {
 		stallEnd.Store(new(make(chan struct{})))
 		defer close(*stallEnd.Load())
 
-		result := make(chan error, 1)
-		go func() { result <- commitPayload("b") }()
-		time.Sleep(2 * time.Second)
-		require.Empty(t, result, "a call to the leader is not abandoned")
+		require.NoError(t, commitPayload("b"), "the followers are a majority")
 		cluster.TransferLeadership(group, 1)
-		require.NoError(t, <-result)
 
 		reader := cluster.NewClient()
 		for range 50 {

@@ -24,8 +24,7 @@ func (s *Store) checkSpace(descriptor *wire.RangeDescriptor, transaction *wire.T
 	return nil
 }
 
-// needsSpace omits payloads, which each replica checks when it stages them.
 func needsSpace(operation *wire.Operation) bool {
 	write := operation.GetWriteExtent()
-	return operation.NeedsSpace || len(write.GetExtent().GetData()) > 0 && write.Mode != wire.WriteExtent_REPLACE
+	return operation.NeedsSpace || operation.GetPut().GetPayload() != nil || len(write.GetExtent().GetData()) > 0 && write.Mode != wire.WriteExtent_REPLACE
 }

@@ -30,7 +30,7 @@ func computeDataSplitBytes(nodeUsedBytes, clusterUsedBytes uint64) int64 {
 // planSplit returns the task that measures or splits the range, or nil.
 func (r *rangeServer) planSplit(descriptor *wire.RangeDescriptor, limits sweepLimits) sweepTask {
 	threshold := r.store.splitBytes
-	if descriptor.FirstGroup >= wire.FirstDataGroup {
+	if wire.GetSpace(descriptor.FirstGroup).HoldsPayloads() {
 		threshold = limits.dataSplitBytes
 	}
 	// Hashed ranges grow in step. Up to 25% of jitter keeps them from splitting together.

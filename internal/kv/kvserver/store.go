@@ -11,6 +11,7 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
+	"github.com/nereidfs/nereid/internal/kv/payloadserver"
 	"github.com/nereidfs/nereid/internal/kv/readlease"
 	"github.com/nereidfs/nereid/internal/kv/recordlog"
 	"github.com/nereidfs/nereid/internal/kv/replication"
@@ -25,8 +26,11 @@ const DefaultSplitBytes = 96 << 20
 
 // Config configures a Store.
 type Config struct {
-	// Replication is passed to replication.Open. The store sets NewStateMachine.
+	// Replication is passed to replication.Open. The store sets NewStateMachine, IsFull, CheckSpace and RowObserver.
 	Replication replication.Config
+	Payloads    *payload.Store
+	// Routes is what the node has heard of all ranges.
+	Routes payloadserver.RouteDirectory
 	// Router sends the commit protocol's requests to other ranges.
 	Router *kvclient.Client
 	// RevokeDelegation ends the write delegations that requests conflict with.
@@ -47,7 +51,7 @@ type Store struct {
 	host            *replication.Host
 	engine          *engine.Engine
 	payloads        *payload.Store
-	exchange        *payload.Exchange
+	payloadServer   *payloadserver.Server
 	router          *kvclient.Client
 	logger          *slog.Logger
 	slowLog         *slowlog.Log
@@ -73,8 +77,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		nodeID:          config.Replication.NodeID,
 		engine:          config.Replication.Engine,
-		payloads:        config.Replication.Payloads,
-		exchange:        config.Replication.Exchange,
+		payloads:        config.Payloads,
 		router:          config.Router,
 		logger:          cmp.Or(config.Replication.Logger, slog.Default()),
 		slowLog:         slowlog.New(cmp.Or(config.Replication.Logger, slog.Default())),
@@ -87,8 +90,21 @@ func Open(config Config) (*Store, error) {
 		revocations:     newRevocationSet(config.RevokeDelegation),
 		attempts:        attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},
 	}
+	s.payloadServer = payloadserver.New(payloadserver.Config{
+		NodeID:         s.nodeID,
+		Engine:         s.engine,
+		Store:          s.payloads,
+		Client:         config.Replication.Client,
+		ResolveAddress: config.Replication.ResolveAddress,
+		Routes:         config.Routes,
+		Logger:         s.logger,
+	})
+	config.Replication.CheckSpace, config.Replication.RowObserver = s.payloads.CheckReplicationSpace, s.payloadServer
+	config.Replication.IsFull = func() bool { return s.payloads.GetUsage().AvailableBytes == 0 }
 	config.Replication.NewStateMachine = func(replica *replication.Replica) replication.StateMachine {
-		return &rangeServer{Machine: machine.New(s.engine, s.payloads), store: s, replica: replica, appends: newAppendBatcher()}
+		r := &rangeServer{store: s, replica: replica, appends: newAppendBatcher()}
+		r.Machine = machine.New(s.engine, r)
+		return r
 	}
 	err := s.loadLogs(&config.Replication)
 	if err != nil {
@@ -102,6 +118,7 @@ func Open(config Config) (*Store, error) {
 	rpc.Handle(config.Replication.Server, kvclient.MethodExecuteBulk, s.handleMeasuredRequest)
 	rpc.Handle(config.Replication.Server, kvclient.MethodWatch, s.handleMeasuredRequest)
 	rpc.Handle(config.Replication.Server, kvclient.MethodPollRecalls, s.handleRecallPoll)
+	s.payloadServer.Start(s.host, config.Replication.Server)
 	s.startTask(s.runSweeps)
 	s.serveLogs(config.Replication.Server)
 	return s, nil
@@ -111,6 +128,7 @@ func Open(config Config) (*Store, error) {
 func (s *Store) Close() {
 	s.tasks.Cancel()
 	s.host.Close()
+	s.payloadServer.Close()
 	s.tasks.Wait()
 }
 
@@ -122,6 +140,11 @@ func (s *Store) startTask(task func(ctx context.Context)) {
 // GetHost returns the replication layer.
 func (s *Store) GetHost() *replication.Host {
 	return s.host
+}
+
+// GetPayloadServer returns the payload layer.
+func (s *Store) GetPayloadServer() *payloadserver.Server {
+	return s.payloadServer
 }
 
 // RangeStatus describes one replica.

@@ -34,6 +34,9 @@ func (e *evaluation) evaluateCommit(commit *wire.CommitCommand) *Result {
 		if !e.descriptor.ContainsGroup(operation.Group) {
 			return &Result{Err: ErrOutOfBounds}
 		}
+		if reference := operation.GetPut().GetPayload(); reference != nil && !e.descriptor.AcceptsPayload(operation.Group, reference) {
+			return &Result{Err: ErrPayloadRefused}
+		}
 	}
 	if refusal := e.checkDelegations(commit.Operations); refusal != nil {
 		return refusal

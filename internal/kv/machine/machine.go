@@ -15,6 +15,8 @@ var (
 	ErrOutOfBounds = errors.New("group is outside the range")
 	// ErrAttemptAborted reports an attempt that was aborted before its commit. The request is still undecided.
 	ErrAttemptAborted = errors.New("attempt was aborted")
+	// ErrPayloadRefused reports a payload for a sealed range, or with another erasure code than its range.
+	ErrPayloadRefused = errors.New("range is sealed, or has another erasure code than the payload")
 	// ErrNotHeld reports a hold that has expired or was never acquired.
 	ErrNotHeld = errors.New("no hold covers the request")
 )

@@ -233,5 +233,5 @@ func GetRowSize(key []byte, value *wire.Value) int64 {
 	if value == nil {
 		return 0
 	}
-	return int64(engine.GroupPrefixLength+len(key)+value.SizeVT()) + int64(value.Payload.GetLength())
+	return int64(engine.GroupPrefixLength+len(key)+value.SizeVT()) + int64(value.Payload.GetStoredLength())
 }

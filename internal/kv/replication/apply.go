@@ -114,7 +114,7 @@ func (r *Replica) applyChange(entry *raftpb.Entry, change *wire.RaftEntryHeader)
 	case change.RightRange != nil:
 		err = r.applySplit(entry.GetIndex(), change.Range, change.RightRange)
 	default:
-		err = r.applyMembershipChange(entry.GetIndex(), change.Range)
+		err = r.applyDescriptorChange(entry, change.Range)
 	}
 	if err != nil {
 		outcome = ErrUnknownOutcome

@@ -117,7 +117,7 @@ func BenchmarkPropose(b *testing.B) {
 				proposers.Go(func() {
 					for i := startedCount.Add(1) - 1; i < int64(b.N); i = startedCount.Add(1) - 1 {
 						start := time.Now()
-						_, err := leader.Propose(b.Context(), encodeCommand(codeSwap, leader.GetDescriptor().FirstGroup, []byte(value)), nil)
+						_, err := leader.Propose(b.Context(), encodeCommand(codeSwap, leader.GetDescriptor().FirstGroup, []byte(value)), false)
 						latencies[i] = time.Since(start)
 						assert.NoError(b, err)
 					}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -23,10 +22,10 @@ func newRequestContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), requestTimeout)
 }
 
-func proposeCommand(replica *Replica, command []byte, payloads ...*wire.PayloadReference) (string, error) {
+func proposeCommand(replica *Replica, command []byte) (string, error) {
 	ctx, cancel := newRequestContext()
 	defer cancel()
-	result, err := replica.Propose(ctx, command, payloads)
+	result, err := replica.Propose(ctx, command, command[0] == codePutMirroredRow)
 	if resultErr, isError := result.(error); isError || err != nil {
 		return "", errors.Join(err, resultErr)
 	}
@@ -48,30 +47,6 @@ func readValue(replica *Replica, group uint64) (value string, err error) {
 		return err
 	})
 	return value, err
-}
-
-func encodePayloadCommand(code byte, group uint64, reference *wire.PayloadReference) []byte {
-	argument, _ := reference.MarshalVT()
-	return encodeCommand(code, group, argument)
-}
-
-// stagePayload stores new random bytes on hosts.
-func stagePayload(length int, hosts ...*Host) (*wire.PayloadReference, error) {
-	data := buffer.Allocate(length)
-	defer data.Release()
-	rand.Read(data.Bytes())
-	reference := wire.NewPayloadReference(data.Bytes())
-	var err error
-	for _, host := range hosts {
-		err = errors.Join(err, host.config.Payloads.Stage(context.Background(), reference, data))
-	}
-	return reference, err
-}
-
-func hasPayload(host *Host, reference *wire.PayloadReference) bool {
-	data, err := host.config.Payloads.Read(context.Background(), reference, 0, int(reference.Length))
-	data.Release()
-	return err == nil
 }
 
 func hasLease(replica *Replica) bool {
@@ -113,23 +88,6 @@ func (c *testCluster) requireValue(group uint64, expected string) {
 	value, err := readValue(c.waitForLeader(group), group)
 	require.NoError(c.t, err)
 	require.Equal(c.t, expected, value)
-}
-
-// writePayload stages a payload on the leader alone, and commits it.
-func (c *testCluster) writePayload(group uint64) *wire.PayloadReference {
-	c.t.Helper()
-	leader := c.waitForLeader(group)
-	reference, err := stagePayload(8<<10, leader.host)
-	require.NoError(c.t, err)
-	_, err = proposeCommand(leader, encodePayloadCommand(codePutPayload, group, reference), reference)
-	require.NoError(c.t, err)
-	return reference
-}
-
-func (c *testCluster) deletePayload(group uint64, reference *wire.PayloadReference) {
-	c.t.Helper()
-	_, err := proposeCommand(c.waitForLeader(group), encodePayloadCommand(codeDeletePayload, group, reference))
-	require.NoError(c.t, err)
 }
 
 func (c *testCluster) waitForEmptyLog(replica *Replica) time.Duration {
@@ -177,7 +135,7 @@ func (c *testCluster) isRangeConverged(leader *Replica) bool {
 	return true
 }
 
-// requireConvergence needs every node to be up. It also checks that each replica can read its payloads.
+// requireConvergence needs every node to be up. It also checks that each replica has observed its rows.
 func (c *testCluster) requireConvergence() {
 	c.t.Helper()
 	for group := uint64(0); ; {
@@ -189,11 +147,12 @@ func (c *testCluster) requireConvergence() {
 		descriptor := leader.GetDescriptor()
 		for _, member := range descriptor.Replicas {
 			host := c.getProcess(int(member.NodeId - 1)).Host
-			require.NoError(c.t, scanReferences(host.config.Engine, descriptor, func(key []byte, reference *wire.PayloadReference) error {
-				if !hasPayload(host, reference) {
-					return fmt.Errorf("node %d lacks the payload of key %x", member.NodeId-1, key)
+			start, end := engine.GetGroupSpan(engine.TableReference, descriptor.FirstGroup, descriptor.LastGroup)
+			require.NoError(c.t, raftlog.ScanRows(host.config.Engine, start, end, func(key, _ []byte) (bool, error) {
+				if !hasMirroredRow(host, key) {
+					return false, fmt.Errorf("node %d has not observed the row %x", member.NodeId-1, key)
 				}
-				return nil
+				return true, nil
 			}))
 		}
 		if descriptor.LastGroup == math.MaxUint64 {
@@ -201,4 +160,24 @@ func (c *testCluster) requireConvergence() {
 		}
 		group = descriptor.LastGroup + 1
 	}
+}
+
+func hasMirroredRow(host *Host, key []byte) bool {
+	isPresent, _ := hasKey(host.config.Engine, encodeMirrorKey(key))
+	return isPresent
+}
+
+// writeMirroredRow commits an urgent command, and returns the engine key of its new row.
+func (c *testCluster) writeMirroredRow(group uint64) []byte {
+	c.t.Helper()
+	name := []byte(rand.Text())
+	_, err := proposeCommand(c.waitForLeader(group), encodeCommand(codePutMirroredRow, group, name))
+	require.NoError(c.t, err)
+	return engine.EncodeKey(engine.TableReference, group, name)
+}
+
+func (c *testCluster) deleteMirroredRow(group uint64, key []byte) {
+	c.t.Helper()
+	_, err := proposeCommand(c.waitForLeader(group), encodeCommand(codeDeleteMirroredRow, group, key[engine.GroupPrefixLength:]))
+	require.NoError(c.t, err)
 }

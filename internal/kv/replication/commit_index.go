@@ -2,19 +2,7 @@ package replication
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 )
-
-// observeEntries receives the new entries of a Ready. Followers serve reads of
-// payloads and take part in splits and membership changes, so those entries are urgent.
-func (l *leaderState) observeEntries(entries []*raftpb.Entry) {
-	for _, entry := range entries {
-		if !raftlog.IsPlainCommand(entry) {
-			l.urgentIndex = entry.GetIndex()
-		}
-	}
-}
 
 // withholdCommitIndex reports whether to drop message, because it only announces
 // the commit of entries that are not urgent. The next append or the next tick

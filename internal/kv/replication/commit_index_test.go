@@ -38,7 +38,7 @@ func TestWithheldCommitIndexArrivesWithTick(t *testing.T) {
 	for name, hasDeadFollower := range map[string]bool{"all followers live": false, "one follower dead": true} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
-				c.writePayload(1)
+				c.writeMirroredRow(1)
 				if hasDeadFollower {
 					c.crashNode(2)
 					time.Sleep(2 * probeInterval)
@@ -55,12 +55,12 @@ func TestWithheldCommitIndexArrivesWithTick(t *testing.T) {
 	}
 }
 
-func TestCommitOfPayloadIsAnnouncedAtOnce(t *testing.T) {
+func TestCommitOfUrgentCommandIsAnnouncedAtOnce(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		c.writeValue(1, "first")
-		c.writePayload(1)
+		c.writeMirroredRow(1)
 		leader := c.waitForLeader(1)
-		duration := c.waitUntil("the followers have applied the payload", func() bool { return c.isRangeConverged(leader) })
+		duration := c.waitUntil("the followers have applied the command", func() bool { return c.isRangeConverged(leader) })
 		assert.Less(t, duration, leaderTickInterval/4)
 	})
 }

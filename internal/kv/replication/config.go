@@ -8,17 +8,14 @@ import (
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
-	"github.com/nereidfs/nereid/internal/storage/payload"
 	"github.com/nereidfs/nereid/internal/storage/wal"
 )
 
 // Config holds the dependencies of a Host.
 type Config struct {
-	NodeID   uint64
-	Engine   *engine.Engine
-	Payloads *payload.Store
-	Exchange *payload.Exchange
-	Client   *rpc.Client
+	NodeID uint64
+	Engine *engine.Engine
+	Client *rpc.Client
 	// Server receives the handlers of the host.
 	Server *rpc.Server
 	Clock  clock.Clock
@@ -34,6 +31,11 @@ type Config struct {
 	// DetachOldRecords, if not nil, is the other owner of attachments in the engine. It
 	// replaces its old ones by rows, and returns the position of the oldest that it keeps.
 	DetachOldRecords func(context.Context) (wal.Position, error)
+	// IsFull reports whether the disk has only its reserve.
+	IsFull func() bool
+	// CheckSpace returns an error if the disk cannot take length bytes from another replica.
+	CheckSpace  func(length int) error
+	RowObserver RowObserver
 	// NewStateMachine is called once for each replica, before its first Load.
 	NewStateMachine func(*Replica) StateMachine
 	// OnRouteChange, if not nil, is called when the descriptor, the term or the
@@ -49,9 +51,6 @@ type Config struct {
 // storage.GroupTables, and a small encoded state. Every method runs under the
 // replica's write lock, which is held from the first Apply of a batch until that
 // batch is committed. An error stops the host.
-//
-// Each row of storage.TableReference holds a wire.PayloadReference, and its key
-// is a holder of that payload.
 type StateMachine interface {
 	// Load is called after a start, a snapshot and a split (on both halves), once
 	// the engine holds the rows. state is nil for a new range.
@@ -62,4 +61,15 @@ type StateMachine interface {
 	EncodeState() []byte
 	// EncodeSplitState returns the state with which both halves of a split begin.
 	EncodeSplitState() []byte
+}
+
+// RowObserver is told when rows enter or leave the node other than by a command,
+// so that it can keep records of its own in step with them. An error stops the host.
+type RowObserver interface {
+	// ObserveDeletion precedes the deletion of the rows of descriptor in batch. A snapshot may bring them back.
+	ObserveDeletion(batch *engine.Batch, descriptor *wire.RangeDescriptor) error
+	// ObserveInstalledRow receives each row that batch takes from a snapshot of descriptor.
+	ObserveInstalledRow(batch *engine.Batch, descriptor *wire.RangeDescriptor, key, value []byte) error
+	// ObserveLoss is called during Open for the keys of a lost table, with the node's ranges in group order.
+	ObserveLoss(lost engine.Span, descriptors []*wire.RangeDescriptor) error
 }

@@ -11,7 +11,7 @@
 //	                  \-> leader's logWriter -------------------------------/
 //
 // The followers learn of the commit with the next append or tick, unless the entry
-// has payloads or changes the descriptor (commit_index.go).
+// is urgent or changes the descriptor (commit_index.go).
 //
 // Logs and state share one engine and so one write-ahead log. Only appends, terms
 // and votes are synced. Whatever a crash leaves is a prefix of what was written,
@@ -43,12 +43,10 @@
 // it campaigns or probes, a bound replica that hears this probes its leader, and a
 // leader that has stepped down answers with a resignation.
 //
-// # Payloads
+// # Slots
 //
-// An entry may name payloads. Raft sees a proposal or an append only once they
-// are durable and pinned on this node (gate.go), and the stored entry references
-// them until it is truncated (packages raftlog and truncation). A leader whose
-// only copy of an uncommitted payload is corrupt yields to another member (audit.go).
+// Raft orders only keys: no entry or snapshot waits for a payload (see package payloadserver).
+// The descriptor tells writers which member has which slot, and which learner is about to vote (slots.go).
 //
 // # Snapshots, splits and members
 //

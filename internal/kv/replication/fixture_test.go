@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,7 +21,6 @@ import (
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
-	"github.com/nereidfs/nereid/internal/storage/payload"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
 	"github.com/nereidfs/nereid/internal/storage/vfs/errorfs"
 )
@@ -144,13 +144,15 @@ func startProcess(tb testing.TB, engineConfig engine.Config, config Config, desc
 	config.Engine, err = engine.Open(engineConfig)
 	require.NoError(tb, err)
 	require.NoError(tb, Bootstrap(config.Engine, config.NodeID, descriptors))
-	config.Payloads, err = payload.Open(payload.Config{
-		Engine: config.Engine, FS: engineConfig.FS, Directory: engineConfig.Directory + "-payloads",
-		CapacityBytes: 4 << 30, SegmentBytes: 256 << 10, Logger: config.Logger,
-	})
-	require.NoError(tb, err)
-	config.Exchange = payload.NewExchange(config.Payloads, config.Client, config.Server)
-	config.NewStateMachine = func(*Replica) StateMachine { return &registerMachine{payloads: config.Payloads} }
+	config.RowObserver = rowMirror{config.Engine}
+	config.CheckSpace = func(int) error {
+		if usage, err := engineConfig.FS.GetDiskUsage(engineConfig.Directory); err == nil && usage.AvailBytes == 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	config.IsFull = func() bool { return config.CheckSpace(0) != nil }
+	config.NewStateMachine = func(*Replica) StateMachine { return &registerMachine{} }
 	host, err := Open(config)
 	require.NoError(tb, err)
 	config.Server.Start()
@@ -164,7 +166,6 @@ func stopServing(host *Host) {
 }
 
 func closeStores(tb testing.TB, host *Host) {
-	assert.NoError(tb, host.config.Payloads.Close())
 	assert.NoError(tb, host.config.Engine.Close())
 }
 

@@ -68,7 +68,7 @@ func (r *Replica) observeLeader(message *wire.RaftMessage) {
 		return
 	}
 	if message.Term > r.raftStatus.GetTerm() || r.raftStatus.RaftState != raft.StateFollower {
-		// An append may wait for payloads, and a bound replica must not win an election meanwhile.
+		// An append may wait in the gate, and a bound replica must not win an election meanwhile.
 		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &message.FromReplicaId, To: &message.ToReplicaId, Term: &message.Term})
 	}
 	now := r.host.readClock()

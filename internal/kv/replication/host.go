@@ -86,7 +86,7 @@ func Open(config Config) (*Host, error) {
 		config:         config,
 		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		replicas:       newReplicaTable(),
-		logs:           raftlog.NewStore(config.Engine, config.Payloads, maxEntryCacheBytes),
+		logs:           raftlog.NewStore(config.Engine, maxEntryCacheBytes),
 		scheduler:      newScheduler(),
 		history:        history,
 		peers:          map[uint64]*peer{},

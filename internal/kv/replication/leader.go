@@ -42,8 +42,6 @@ type leaderState struct {
 	// reads is in order of arrival.
 	reads      []*readBatch
 	lastReadID uint64
-
-	audit payloadAudit
 }
 
 // memberState is what a leader knows of another member beyond Raft's progress.
@@ -135,11 +133,6 @@ func (r *Replica) maintainLeader(now time.Duration, hasPeerChange bool) (time.Du
 		r.stepDown()
 		return noDeadline, nil
 	}
-	if isTickDue {
-		if r.auditPayloads(now); r.leader == nil {
-			return noDeadline, nil
-		}
-	}
 	if r.maintainTransfer(now); r.leader == nil {
 		return noDeadline, nil
 	}
@@ -161,7 +154,7 @@ func (r *Replica) tickLeader(now time.Duration, isTickDue bool) error {
 		if l.isIdle() && (r.hasPendingRequests() || r.appliedIndex != l.evaluatedIndex || r.hasLaggingMember()) {
 			l.nextTickTime = now + leaderTickInterval
 		}
-		if entryBytes, _ := r.log.MeasureSuffix(l.evaluatedIndex); entryBytes < truncationStepBytes {
+		if r.log.MeasureSuffix(l.evaluatedIndex) < truncationStepBytes {
 			return nil
 		}
 		_, err := r.truncateLeaderLog(now)
@@ -201,8 +194,7 @@ func (r *Replica) hasLaggingMember() (isLagging bool) {
 func (r *Replica) truncateLeaderLog(now time.Duration) (isFinal bool, err error) {
 	var members []truncation.Member
 	addMember := func(index uint64, stallDuration time.Duration) {
-		entryBytes, payloadBytes := r.log.MeasureSuffix(index)
-		members = append(members, truncation.Member{Index: index, SuffixBytes: entryBytes, SuffixPayloadBytes: payloadBytes, StallDuration: stallDuration})
+		members = append(members, truncation.Member{Index: index, SuffixBytes: r.log.MeasureSuffix(index), StallDuration: stallDuration})
 	}
 	r.visitMembers(func(_ *wire.ReplicaDescriptor, state *memberState, progress tracker.Progress) {
 		if !state.isBehind || progress.Match != state.matchIndex {

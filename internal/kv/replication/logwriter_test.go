@@ -66,7 +66,7 @@ func TestSnapshotIsAcknowledgedAfterSync(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 4}, func(t *testing.T, c *testCluster) {
 		c.dropMessages(func(_, _ string, method rpc.Method) bool { return method == methodOfferSnapshot })
 		leader := c.waitForLeader(0)
-		require.NoError(t, leader.AddLearner(context.Background(), 0, getNodeID(3)))
+		require.NoError(t, leader.AddLearner(context.Background(), 0, getNodeID(3), 0))
 		time.Sleep(time.Second)
 		resume := c.stallDisk(3)
 		// The leader's own offer is lost, so the test makes one.

@@ -27,9 +27,12 @@ func markLostRows(config Config, records map[uint64]*storedReplica) error {
 		}
 	}
 	slices.SortFunc(replicas, func(a, b *storedReplica) int { return cmp.Compare(a.descriptor.FirstGroup, b.descriptor.FirstGroup) })
+	var descriptors []*wire.RangeDescriptor
+	for _, stored := range replicas {
+		descriptors = append(descriptors, stored.descriptor)
+	}
 	for _, lost := range lostSpans {
-		// The snapshot releases the payloads of the rows that it replaces, so these rows must exist.
-		if err := config.Payloads.RestoreReferenceRows(lost.Span); err != nil {
+		if err := config.RowObserver.ObserveLoss(lost.Span, descriptors); err != nil {
 			return err
 		}
 		err := config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {

@@ -86,7 +86,7 @@ func TestReplicasWithoutRowsKeepTheirLogs(t *testing.T) {
 
 func TestLostRowsOutlastRestartAndSplit(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
-		deleted, kept := c.writePayload(1), c.writePayload(2)
+		deleted, kept := c.writeMirroredRow(1), c.writeMirroredRow(2)
 		large := c.writeLargeValue(600)
 		c.blockSnapshots()
 		c.loseTables(2)
@@ -96,7 +96,7 @@ func TestLostRowsOutlastRestartAndSplit(t *testing.T) {
 			_, err := swapValue(c.findReplica(0, 1), 3, "new")
 			return err == nil
 		})
-		c.deletePayload(1, deleted)
+		c.deleteMirroredRow(1, deleted)
 		require.NoError(t, c.waitForLeader(1).Split(t.Context(), 500))
 		c.writeValue(601, "right")
 		require.Error(t, c.waitForLeader(1).TransferLeadership(t.Context(), getNodeID(2)))
@@ -111,8 +111,8 @@ func TestLostRowsOutlastRestartAndSplit(t *testing.T) {
 		c.startNode(1)
 		c.waitForRows(1, 600)
 		c.requireValue(600, large)
-		c.waitUntil("the deleted payload is freed", func() bool { return !hasPayload(c.getProcess(2).Host, deleted) })
-		assert.True(t, hasPayload(c.getProcess(2).Host, kept))
+		c.waitUntil("the deleted row has left the mirror", func() bool { return !hasMirroredRow(c.getProcess(2).Host, deleted) })
+		assert.True(t, hasMirroredRow(c.getProcess(2).Host, kept))
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
-	"github.com/nereidfs/nereid/internal/storage/payload"
 )
 
 var errWrongRange = errors.New("group is outside the range")
@@ -16,20 +15,19 @@ var errWrongRange = errors.New("group is outside the range")
 const (
 	// codeSwap stores the argument in the group's register, and returns the previous value.
 	codeSwap byte = iota
-	// codePutPayload stores the payload reference in the argument, under its ID.
-	codePutPayload
-	// codeDeletePayload undoes codePutPayload.
-	codeDeletePayload
+	// codePutMirroredRow stores a row that rowMirror observes, with the argument as its key.
+	codePutMirroredRow
+	// codeDeleteMirroredRow undoes codePutMirroredRow.
+	codeDeleteMirroredRow
 )
 
 func encodeCommand(code byte, group uint64, argument []byte) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{code}, group), argument...)
 }
 
-// registerMachine has one register and a set of payloads in each group. Its
+// registerMachine has one register and a set of mirrored rows in each group. Its
 // encoded state is a checksum of all commands, so replicas that diverge differ.
 type registerMachine struct {
-	payloads *payload.Store
 	checksum uint32
 }
 
@@ -54,16 +52,38 @@ func (m *registerMachine) Apply(batch *engine.Batch, descriptor *wire.RangeDescr
 		previous, err := readRegister(batch, group)
 		return previous, errors.Join(err, batch.Set(engine.EncodeKey(engine.TableLatest, group, nil), argument))
 	}
-	reference := &wire.PayloadReference{}
-	if err := reference.UnmarshalVT(argument); err != nil {
-		return nil, err
+	key := engine.EncodeKey(engine.TableReference, group, argument)
+	if code == codePutMirroredRow {
+		return "", errors.Join(batch.Set(key, nil), batch.Set(encodeMirrorKey(key), nil))
 	}
-	id := reference.GetID()
-	key := engine.EncodeKey(engine.TableReference, group, id[:])
-	if code == codePutPayload {
-		return "", errors.Join(batch.Set(key, argument), m.payloads.AddReference(batch, reference, key))
+	return "", errors.Join(batch.Delete(key), batch.Delete(encodeMirrorKey(key)))
+}
+
+// rowMirror is a RowObserver that keeps a record outside the replicated tables for each row of engine.TableReference.
+type rowMirror struct {
+	db *engine.Engine
+}
+
+func encodeMirrorKey(key []byte) []byte {
+	return append([]byte{byte(engine.TablePayload)}, key...)
+}
+
+func (rowMirror) ObserveDeletion(batch *engine.Batch, descriptor *wire.RangeDescriptor) error {
+	start, end := engine.GetGroupSpan(engine.TableReference, descriptor.FirstGroup, descriptor.LastGroup)
+	return batch.DeleteRange(encodeMirrorKey(start), encodeMirrorKey(end))
+}
+
+func (rowMirror) ObserveInstalledRow(batch *engine.Batch, _ *wire.RangeDescriptor, key, _ []byte) error {
+	if engine.Table(key[0]) != engine.TableReference {
+		return nil
 	}
-	return "", errors.Join(batch.Delete(key), m.payloads.RemoveReference(batch, reference, key))
+	return batch.Set(encodeMirrorKey(key), nil)
+}
+
+func (m rowMirror) ObserveLoss(lost engine.Span, _ []*wire.RangeDescriptor) error {
+	return m.db.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
+		return batch.DeleteRange(encodeMirrorKey(lost.Start), encodeMirrorKey(lost.End))
+	})
 }
 
 func readRegister(reader engine.Reader, group uint64) (string, error) {

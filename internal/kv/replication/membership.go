@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"go.etcd.io/raft/v3/raftpb"
+
 	"context"
 	"fmt"
 	"slices"
@@ -12,11 +14,10 @@ import (
 
 // AddLearner adds a replica without a vote on nodeID, if the descriptor has
 // generation. The leader then sends it a snapshot; GetStatus shows its progress.
-func (r *Replica) AddLearner(ctx context.Context, generation, nodeID uint64) error {
+// It is to replace the voter on replacedNodeID, or to be an additional one if that is 0.
+func (r *Replica) AddLearner(ctx context.Context, generation, nodeID, replacedNodeID uint64) error {
 	_, err := r.changeMembers(ctx, generation, func(next *wire.RangeDescriptor) error {
-		next.Replicas = append(next.Replicas, &wire.ReplicaDescriptor{ReplicaId: next.NextReplicaId, NodeId: nodeID, Role: roleLearner})
-		next.NextReplicaId++
-		return nil
+		return addJoiningLearner(next, nodeID, replacedNodeID)
 	})
 	return err
 }
@@ -24,7 +25,7 @@ func (r *Replica) AddLearner(ctx context.Context, generation, nodeID uint64) err
 // PromoteLearner makes the learner on nodeID a voter, if the descriptor has generation.
 func (r *Replica) PromoteLearner(ctx context.Context, generation, nodeID uint64) error {
 	_, err := r.changeMembers(ctx, generation, func(next *wire.RangeDescriptor) error {
-		return changeRole(next, nodeID, roleLearner, roleIncoming)
+		return promoteLearner(next, nodeID, 0)
 	})
 	return err
 }
@@ -37,7 +38,7 @@ func (r *Replica) ReplaceVoter(ctx context.Context, generation, voterNodeID, lea
 		if err := changeRole(next, voterNodeID, roleVoter, roleOutgoing); err != nil {
 			return err
 		}
-		return changeRole(next, learnerNodeID, roleLearner, roleIncoming)
+		return promoteLearner(next, learnerNodeID, next.FindReplica(voterNodeID).ReplicaId)
 	})
 	if err != nil {
 		return err
@@ -53,6 +54,9 @@ func (r *Replica) ReplaceVoter(ctx context.Context, generation, voterNodeID, lea
 func (r *Replica) RemoveReplica(ctx context.Context, generation, nodeID uint64) (err error) {
 	if isVoter(r.GetDescriptor().FindReplica(nodeID)) {
 		generation, err = r.changeMembers(ctx, generation, func(next *wire.RangeDescriptor) error {
+			if next.Code != nil {
+				return fmt.Errorf("range %x has an erasure code, so its voters can only be replaced", r.rangeID)
+			}
 			return changeRole(next, nodeID, roleVoter, roleOutgoing)
 		})
 		if err != nil {
@@ -161,7 +165,8 @@ func (r *Replica) leaveJointConsensus() error {
 	return err
 }
 
-func (r *Replica) applyMembershipChange(index uint64, next *wire.RangeDescriptor) error {
+func (r *Replica) applyDescriptorChange(entry *raftpb.Entry, next *wire.RangeDescriptor) error {
+	index := entry.GetIndex()
 	if provesRemoval(next, r.replicaID) {
 		return r.destroy()
 	}
@@ -181,6 +186,9 @@ func (r *Replica) applyMembershipChange(index uint64, next *wire.RangeDescriptor
 	r.stateMutex.Lock()
 	r.setDescriptor(next)
 	r.stateMutex.Unlock()
+	if entry.GetType() != raftpb.EntryConfChangeV2 {
+		return nil
+	}
 	r.raft.ApplyConfChange(buildConfChange(current, next))
 	r.observeRole()
 	if r.leader != nil {

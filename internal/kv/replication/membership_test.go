@@ -15,7 +15,7 @@ import (
 func (c *testCluster) addLearner(group uint64, index int) {
 	c.t.Helper()
 	leader := c.waitForLeader(group)
-	require.NoError(c.t, leader.AddLearner(context.Background(), leader.GetDescriptor().Generation, getNodeID(index)))
+	require.NoError(c.t, leader.AddLearner(context.Background(), leader.GetDescriptor().Generation, getNodeID(index), 0))
 	c.waitUntil("the learner is initialized", func() bool { return c.findReplica(index, group) != nil })
 }
 
@@ -26,9 +26,9 @@ func (c *testCluster) moveReplica(group uint64, sourceIndex, destinationIndex in
 	require.NoError(c.t, leader.ReplaceVoter(context.Background(), leader.GetDescriptor().Generation, getNodeID(sourceIndex), getNodeID(destinationIndex)))
 }
 
-func TestMovedReplicaTakesRowsAndPayloads(t *testing.T) {
+func TestMovedReplicaTakesRows(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 4}, func(t *testing.T, c *testCluster) {
-		reference := c.writePayload(1)
+		key := c.writeMirroredRow(1)
 		c.writeValue(1, "value")
 		removed := c.findReplica(1, 0)
 		start := time.Now()
@@ -36,7 +36,7 @@ func TestMovedReplicaTakesRowsAndPayloads(t *testing.T) {
 		c.requireConvergence()
 		assert.Less(t, time.Since(start), 200*time.Millisecond)
 		assert.ErrorIs(t, removed.View(func(*wire.RangeDescriptor) error { return nil }), ErrReplicaRemoved)
-		c.waitUntil("the payload is freed", func() bool { return !hasPayload(removed.host, reference) })
+		c.waitUntil("the row has left the mirror", func() bool { return !hasMirroredRow(removed.host, key) })
 
 		// The node can join again, under a new replica ID.
 		c.moveReplica(0, 2, 1)
@@ -69,11 +69,11 @@ func TestMembershipGrowsAndShrinks(t *testing.T) {
 func TestInvalidMembershipChangesAreRefused(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 4}, func(t *testing.T, c *testCluster) {
 		ctx, leader := context.Background(), c.waitForLeader(0)
-		assert.ErrorIs(t, leader.AddLearner(ctx, 7, getNodeID(3)), ErrDescriptorChanged)
-		assert.ErrorContains(t, leader.AddLearner(ctx, 0, getNodeID(1)), "twice")
+		assert.ErrorIs(t, leader.AddLearner(ctx, 7, getNodeID(3), 0), ErrDescriptorChanged)
+		assert.ErrorContains(t, leader.AddLearner(ctx, 0, getNodeID(1), 0), "twice")
 		assert.ErrorContains(t, leader.PromoteLearner(ctx, 0, getNodeID(1)), "has no LEARNER")
 		assert.ErrorContains(t, leader.RemoveReplica(ctx, 0, getNodeID(0)), "transfer the leadership")
-		assert.ErrorIs(t, c.findReplica(1, 0).AddLearner(ctx, 0, getNodeID(3)), ErrNotLeader)
+		assert.ErrorIs(t, c.findReplica(1, 0).AddLearner(ctx, 0, getNodeID(3), 0), ErrNotLeader)
 		c.crashNode(2)
 		time.Sleep(2 * time.Second)
 		assert.ErrorContains(t, leader.RemoveReplica(ctx, 0, getNodeID(1)), "no live quorum")
@@ -147,7 +147,7 @@ func TestNodeRejoinsBeforeItLearnsOfRemoval(t *testing.T) {
 		c.isolateNode(1)
 		c.moveReplica(0, 1, 3)
 		leader := c.waitForLeader(0)
-		require.NoError(t, leader.AddLearner(context.Background(), leader.GetDescriptor().Generation, getNodeID(1)))
+		require.NoError(t, leader.AddLearner(context.Background(), leader.GetDescriptor().Generation, getNodeID(1), 0))
 		c.getProcess(1).ObserveDescriptor(leader.GetDescriptor())
 		c.healNetwork()
 		c.requireConvergence()
@@ -156,12 +156,12 @@ func TestNodeRejoinsBeforeItLearnsOfRemoval(t *testing.T) {
 
 func TestSplitDiscardsRightHalfThatWasRemoved(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 4}, func(t *testing.T, c *testCluster) {
-		c.writePayload(splitGroup)
+		c.writeMirroredRow(splitGroup)
 		resume := freezeReplica(c.findReplica(1, 0))
 		c.splitRange(splitGroup)
 		c.moveReplica(splitGroup, 1, 3)
 		right := c.waitForLeader(splitGroup)
-		require.NoError(t, right.AddLearner(context.Background(), right.GetDescriptor().Generation, getNodeID(1)))
+		require.NoError(t, right.AddLearner(context.Background(), right.GetDescriptor().Generation, getNodeID(1), 0))
 		time.Sleep(time.Second)
 		resume()
 		c.requireConvergence()

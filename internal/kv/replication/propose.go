@@ -24,10 +24,10 @@ type proposal struct {
 	entry *raftpb.Entry
 	// descriptor is the descriptor that the entry proposes, or nil.
 	descriptor *wire.RangeDescriptor
-	// pinnedPayloads stay pinned until the entry is in the engine or rejected.
-	pinnedPayloads []*wire.PayloadReference
-	budgetBytes    int64
-	index          uint64
+	// isUrgent makes the followers learn of the commit at once, as they do for a descriptor.
+	isUrgent    bool
+	budgetBytes int64
+	index       uint64
 
 	result any
 	err    error
@@ -35,25 +35,20 @@ type proposal struct {
 }
 
 // Propose replicates command, and returns what Apply returned for it on this
-// replica. Every replica appends the entry only when it has payloads.
+// replica. The followers apply it with the next entry or tick, or at once if isUrgent.
 //
 // After ErrNotLeader the command is certainly not applied. After any other error
 // it may be. Propose never repeats a proposal, and fails as soon as the replica
 // loses leadership.
-func (r *Replica) Propose(ctx context.Context, command []byte, payloads []*wire.PayloadReference) (any, error) {
+func (r *Replica) Propose(ctx context.Context, command []byte, isUrgent bool) (any, error) {
 	if len(command) > MaxCommandBytes {
 		return nil, fmt.Errorf("command of %d bytes exceeds the limit of %d", len(command), MaxCommandBytes)
 	}
-	for _, reference := range payloads {
-		if err := reference.Validate(); err != nil {
-			return nil, err
-		}
-	}
-	entry, err := raftlog.NewEntry(&wire.RaftEntryHeader{Payloads: payloads}, command)
+	entry, err := raftlog.NewEntry(&wire.RaftEntryHeader{}, command)
 	if err != nil {
 		return nil, err
 	}
-	return r.propose(&proposal{ctx: ctx, entry: entry, pinnedPayloads: payloads})
+	return r.propose(&proposal{ctx: ctx, entry: entry, isUrgent: isUrgent})
 }
 
 func (r *Replica) propose(p *proposal) (any, error) {
@@ -64,14 +59,8 @@ func (r *Replica) propose(p *proposal) (any, error) {
 	if err := h.config.Engine.Admit(p.ctx, engine.Foreground, len(p.entry.Data)); err != nil {
 		return nil, err
 	}
-	if len(p.pinnedPayloads) > 0 {
-		if err := h.acquirePayloads(p.ctx, p.pinnedPayloads, r.GetPeerAddresses(), h.config.Exchange.Acquire); err != nil {
-			return nil, err
-		}
-	}
 	p.budgetBytes, p.done = min(int64(len(p.entry.Data))+proposalOverheadBytes, maxProposalBytes), make(chan struct{})
 	if err := h.proposalBudget.Acquire(p.ctx, p.budgetBytes); err != nil {
-		h.unpinPayloads(p.pinnedPayloads)
 		return nil, err
 	}
 	if !r.post(func(inbox *inbox) { inbox.proposals = append(inbox.proposals, p) }) {
@@ -86,7 +75,6 @@ func (r *Replica) propose(p *proposal) (any, error) {
 }
 
 func (r *Replica) completeProposal(p *proposal, result any, err error) {
-	r.host.unpinPayloads(p.pinnedPayloads)
 	r.host.proposalBudget.Release(p.budgetBytes)
 	p.result, p.err = result, err
 	close(p.done)
@@ -143,11 +131,8 @@ func (r *Replica) submitRequests() {
 			r.completeProposal(p, nil, err)
 			continue
 		}
-		if payloads := p.pinnedPayloads; len(payloads) > 0 {
-			r.roundCleanups = append(r.roundCleanups, func() { r.host.unpinPayloads(payloads) })
-		}
 		entries, l.appended = append(entries, p.entry), append(l.appended, p)
-		p.entry, p.pinnedPayloads = nil, nil
+		p.entry = nil
 	}
 	l.waiting = nil
 	l.unassignedCount += len(entries)
@@ -159,8 +144,14 @@ func (r *Replica) submitRequests() {
 
 // assignIndexes receives the new entries of a Ready, which end with the stepped proposals.
 func (l *leaderState) assignIndexes(entries []*raftpb.Entry) {
+	if l.urgentIndex == 0 && len(entries) > 0 {
+		l.urgentIndex = entries[len(entries)-1].GetIndex() // The first entry of the term commits the earlier ones.
+	}
 	for ; l.unassignedCount > 0; l.unassignedCount-- {
-		l.appended[len(l.appended)-l.unassignedCount].index = entries[len(entries)-l.unassignedCount].GetIndex()
+		p := l.appended[len(l.appended)-l.unassignedCount]
+		if p.index = entries[len(entries)-l.unassignedCount].GetIndex(); p.isUrgent || p.descriptor != nil {
+			l.urgentIndex = p.index
+		}
 	}
 }
 

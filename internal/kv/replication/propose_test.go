@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/net/rpc"
-	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 func TestProposalReturnsResultOfApply(t *testing.T) {
@@ -34,7 +33,6 @@ func TestFollowerRefusesProposalsAndReads(t *testing.T) {
 		_, err = readValue(follower, 1)
 		assert.ErrorIs(t, err, ErrNotLeader)
 		assert.Equal(t, getNodeID(0), follower.GetRoute().LeaderNodeId)
-		assert.Equal(t, []string{"node0", "node2"}, follower.GetPeerAddresses())
 	})
 }
 
@@ -43,8 +41,6 @@ func TestInvalidProposalsAreRefused(t *testing.T) {
 		leader := c.waitForLeader(0)
 		_, err := proposeCommand(leader, make([]byte, MaxCommandBytes+1))
 		assert.ErrorContains(t, err, "exceeds the limit")
-		_, err = proposeCommand(leader, encodeCommand(codeSwap, 1, nil), &wire.PayloadReference{})
-		assert.ErrorContains(t, err, "payload length 0")
 	})
 }
 
@@ -103,7 +99,7 @@ func TestPowerLossKeepsAcknowledgedWrites(t *testing.T) {
 	runCluster(t, clusterOptions{rangeCount: 3}, func(t *testing.T, c *testCluster) {
 		for round := range 5 {
 			value := strings.Repeat(fmt.Sprint(round), 10_000)
-			reference := c.writePayload(groupsPerRange)
+			key := c.writeMirroredRow(groupsPerRange)
 			c.writeValue(1, value)
 			for index := range c.nodes {
 				c.crashNode(index)
@@ -114,7 +110,7 @@ func TestPowerLossKeepsAcknowledgedWrites(t *testing.T) {
 			c.requireValue(1, value)
 			c.startNode((round + 2) % 3)
 			c.requireConvergence()
-			assert.True(t, hasPayload(c.getProcess(0).Host, reference))
+			assert.True(t, hasMirroredRow(c.getProcess(0).Host, key))
 		}
 	})
 }

@@ -159,7 +159,11 @@ func (h *Host) loadReplica(rangeID uint64, stored *storedReplica, log *raftlog.L
 		h.replicas.tombstones[rangeID] = nextReplicaID
 	}
 	if stored.isInstalling || stored.hasStagedRows {
-		if err := h.snapshotReceiver.drainStagedRows(rangeID, stored.isInstalling); err != nil {
+		var installed *wire.RangeDescriptor
+		if stored.isInstalling {
+			installed = stored.descriptor
+		}
+		if err := h.snapshotReceiver.drainStagedRows(rangeID, installed); err != nil {
 			return err
 		}
 	}

@@ -77,6 +77,7 @@ func (h *Host) buildRecoveredRanges(step *wire.RecoveryStep, listCommands func(*
 			step.Source != nil && (!step.Source.ContainsGroup(bounds.FirstGroup) || !step.Source.ContainsGroup(bounds.LastGroup)) {
 			return nil, fmt.Errorf("groups [%#x, %#x] are out of order or outside the source {%v}", bounds.FirstGroup, bounds.LastGroup, step.Source)
 		}
+		inheritSlots(descriptor, step.Source)
 		commands, err := listCommands(descriptor)
 		if err != nil {
 			return nil, err

@@ -62,41 +62,15 @@ func (r *Replica) replaceWithTombstone(durability engine.Durability, disposeRows
 	return nil
 }
 
-// deleteRows deletes the rows of descriptor, which may be nil, and their references to payloads.
+// deleteRows deletes the rows of descriptor, which may be nil.
 func (h *Host) deleteRows(batch *engine.Batch, descriptor *wire.RangeDescriptor) error {
 	if descriptor == nil {
 		return nil
 	}
-	err := scanReferences(h.config.Engine, descriptor, func(holder []byte, reference *wire.PayloadReference) error {
-		return h.config.Payloads.RemoveReference(batch, reference, holder)
-	})
+	err := h.config.RowObserver.ObserveDeletion(batch, descriptor)
 	for _, table := range engine.GroupTables {
 		start, end := engine.GetGroupSpan(table, descriptor.FirstGroup, descriptor.LastGroup)
 		err = errors.Join(err, batch.DeleteRange(start, end))
 	}
 	return err
-}
-
-// scanReferences visits the rows of storage.TableReference within descriptor.
-func scanReferences(reader engine.Reader, descriptor *wire.RangeDescriptor, visit func(holder []byte, reference *wire.PayloadReference) error) error {
-	start, end := engine.GetGroupSpan(engine.TableReference, descriptor.FirstGroup, descriptor.LastGroup)
-	return raftlog.ScanRows(reader, start, end, func(key, value []byte) (bool, error) {
-		reference, err := decodeReference(key, value)
-		if err != nil {
-			return false, err
-		}
-		return true, visit(key, reference)
-	})
-}
-
-// decodeReference returns the payload of a row, or nil if key is not in storage.TableReference.
-func decodeReference(key, value []byte) (*wire.PayloadReference, error) {
-	if engine.Table(key[0]) != engine.TableReference {
-		return nil, nil
-	}
-	reference := &wire.PayloadReference{}
-	if err := reference.UnmarshalVT(value); err != nil {
-		return nil, fmt.Errorf("decode the payload reference at key %x: %w", key, err)
-	}
-	return reference, reference.Validate()
 }

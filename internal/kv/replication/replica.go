@@ -53,9 +53,7 @@ type Replica struct {
 	needsSync bool
 	// senderNodeIDs holds the nodes of the senders that the descriptor does not list.
 	senderNodeIDs map[uint64]uint64
-	// roundCleanups release payloads once the entries of this round are in the engine.
-	roundCleanups []func()
-	// gate holds the appends that wait for payloads, in arrival order.
+	// gate holds the appends that wait for admission, in arrival order.
 	gate         []*gatedAppend
 	spaceRefusal spaceRefusal
 	// leader is nil unless the replica leads.
@@ -109,26 +107,11 @@ func (r *Replica) GetStateMachine() StateMachine {
 	return r.stateMachine
 }
 
-// GetPeerAddresses returns the known addresses of the other members, the leader first.
-func (r *Replica) GetPeerAddresses() []string {
-	return r.host.listAddresses(r.GetDescriptor(), r.lease.getLeadership().route.LeaderNodeId)
-}
-
-// listAddresses returns the addresses of firstNodeID, which may be 0, and of the other remote members of descriptor.
-func (h *Host) listAddresses(descriptor *wire.RangeDescriptor, firstNodeID uint64) []string {
-	var addresses []string
-	addNode := func(nodeID uint64) {
-		if nodeID == 0 || nodeID == h.config.NodeID {
-			return
-		}
-		if address, isKnown := h.config.ResolveAddress(nodeID); isKnown {
+// GetPeerAddresses returns the known addresses of the other members.
+func (r *Replica) GetPeerAddresses() (addresses []string) {
+	for _, member := range r.GetDescriptor().GetReplicas() {
+		if address, isKnown := r.host.config.ResolveAddress(member.NodeId); isKnown && member.ReplicaId != r.replicaID {
 			addresses = append(addresses, address)
-		}
-	}
-	addNode(firstNodeID)
-	for _, member := range descriptor.GetReplicas() {
-		if member.NodeId != firstNodeID {
-			addNode(member.NodeId)
 		}
 	}
 	return addresses
@@ -210,7 +193,6 @@ func (r *Replica) shutDown() {
 	inbox := r.takeInbox(true)
 	r.rejectRequests(inbox.proposals, inbox.read)
 	r.clearGate()
-	r.runRoundCleanups()
 	if r.timer != nil {
 		r.timer.Stop()
 	}

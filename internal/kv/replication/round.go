@@ -39,7 +39,6 @@ func (r *Replica) process() {
 		r.host.stop(fmt.Errorf("range %x: %w", r.rangeID, err))
 	}
 	r.rejectRequests(inbox.proposals, inbox.read)
-	r.runRoundCleanups()
 }
 
 // catchCorruption returns the error of action, or the storage.ErrCorrupt with which
@@ -186,13 +185,6 @@ func (r *Replica) handleTimer() {
 	r.post(func(inbox *inbox) { inbox.hasTimerFired = true })
 }
 
-func (r *Replica) runRoundCleanups() {
-	for _, cleanup := range r.roundCleanups {
-		cleanup()
-	}
-	r.roundCleanups = nil
-}
-
 // drainReady performs the work that Raft has accumulated.
 func (r *Replica) drainReady() error {
 	for !r.isShutDown && r.raft.HasReady() {
@@ -221,7 +213,6 @@ func (r *Replica) handleReady(offer *wire.RaftSnapshotOffer) error {
 	ready := r.raft.Ready()
 	if r.leader != nil {
 		r.leader.assignIndexes(ready.Entries)
-		r.leader.observeEntries(ready.Entries)
 		r.leader.confirmReads(ready.ReadStates)
 	}
 	// The library sends vote requests at once, and the votes of the others can then elect a candidate whose

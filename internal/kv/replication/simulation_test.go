@@ -119,14 +119,12 @@ func (s *simulation) checkDelegation(_ *rand.Rand, leader *Replica, _ uint64) {
 	}
 }
 
-// writePayload ignores failures: requireConvergence checks whatever was committed.
-func (s *simulation) writePayload(random *rand.Rand, leader *Replica, group uint64) {
-	reference, err := stagePayload(4096, leader.host)
-	if err == nil {
-		_, err = proposeCommand(leader, encodePayloadCommand(codePutPayload, group, reference), reference)
-	}
+// writeMirroredRow ignores failures: requireConvergence checks whatever was committed.
+func (s *simulation) writeMirroredRow(random *rand.Rand, leader *Replica, group uint64) {
+	name := fmt.Append(nil, random.Uint64())
+	_, err := proposeCommand(leader, encodeCommand(codePutMirroredRow, group, name))
 	if err == nil && random.IntN(3) > 0 {
-		_, _ = proposeCommand(leader, encodePayloadCommand(codeDeletePayload, group, reference))
+		_, _ = proposeCommand(leader, encodeCommand(codeDeleteMirroredRow, group, name))
 	}
 }
 
@@ -146,7 +144,7 @@ func (s *simulation) reconfigure(random *rand.Rand, leader *Replica, group uint6
 	case choice == 0:
 		_ = leader.Split(ctx, group)
 	case member == nil:
-		_ = leader.AddLearner(ctx, descriptor.Generation, nodeID)
+		_ = leader.AddLearner(ctx, descriptor.Generation, nodeID, 0)
 	case member.Role == roleLearner && choice == 1:
 		_ = leader.PromoteLearner(ctx, descriptor.Generation, nodeID)
 	case member.Role == roleLearner && choice < 5:
@@ -242,7 +240,7 @@ func TestRandomFaults(t *testing.T) {
 					s.runLoop(&workers, 100*time.Millisecond, s.callRegister)
 				}
 				s.runLoop(&workers, time.Second, s.checkDelegation)
-				s.runLoop(&workers, 300*time.Millisecond, s.writePayload)
+				s.runLoop(&workers, 300*time.Millisecond, s.writeMirroredRow)
 				s.runLoop(&workers, 500*time.Millisecond, s.reconfigure)
 				s.runLoop(&workers, time.Second, s.reconfigure)
 				for range simulatedFaultCount {

@@ -17,7 +17,7 @@ import (
 
 var errHostNotRunning = errors.New("replication is not running on this node")
 
-// snapshotBytesPerSecond limits the rows and payloads that a node receives through snapshots.
+// snapshotBytesPerSecond limits the rows that a node receives through snapshots.
 const snapshotBytesPerSecond = 256 << 20
 
 // snapshotReceiver stages and installs the snapshots of all replicas of a node.
@@ -48,7 +48,7 @@ func (s *snapshotReceiver) handleSnapshotOffer(ctx context.Context, offer *wire.
 }
 
 func (s *snapshotReceiver) validateOffer(message *wire.RaftMessage) error {
-	if err := errors.Join(validateAddressing(message), validateDescriptor(message.GetRange())); err != nil {
+	if err := errors.Join(validateAddressing(message), validateDescriptor(message.GetRange()), wire.CheckKnown(message.GetRange())); err != nil {
 		return err
 	}
 	member := message.Range.FindReplica(s.host.config.NodeID)
@@ -91,7 +91,7 @@ func (s *snapshotReceiver) receiveSnapshot(ctx context.Context, offer *wire.Raft
 	if s.host.ctx.Err() != nil {
 		return errHostNotRunning // The next start completes or discards the staged rows.
 	}
-	if drainErr := s.drainStagedRows(message.RangeId, false); drainErr != nil {
+	if drainErr := s.drainStagedRows(message.RangeId, nil); drainErr != nil {
 		s.host.stop(fmt.Errorf("discard the staged snapshot of range %x: %w", message.RangeId, drainErr))
 	}
 	return err
@@ -165,7 +165,7 @@ func (s *snapshotReceiver) installRows(r *Replica, offer *wire.RaftSnapshotOffer
 	if err != nil {
 		return err
 	}
-	if err := s.drainStagedRows(r.rangeID, true); err != nil {
+	if err := s.drainStagedRows(r.rangeID, message.Range); err != nil {
 		return err
 	}
 	r.needsSync = true

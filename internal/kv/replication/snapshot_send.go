@@ -89,19 +89,6 @@ func (s *snapshotSender) sendSnapshot(ctx context.Context, r *Replica, l *leader
 	}
 	s.addSource(source)
 	defer s.closeSource(source)
-
-	// Later entries may delete rows of the snapshot, and the receiver still needs their payloads.
-	var pinned []*wire.PayloadReference
-	defer func() { h.unpinPayloads(pinned) }()
-	err = scanReferences(source.rows, source.offer.Message.Range, func(_ []byte, reference *wire.PayloadReference) error {
-		if h.config.Payloads.Pin(reference) {
-			pinned = append(pinned, reference)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
 	return h.callNode(ctx, source.offer.Message.ToNodeId, methodOfferSnapshot, source.offer, nil)
 }
 

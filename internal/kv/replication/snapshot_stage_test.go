@@ -24,14 +24,12 @@ func FuzzDecodePage(f *testing.F) {
 		if page.UnmarshalVT(encoded) != nil {
 			return
 		}
-		references, err := decodePage(page, descriptor)
-		if err != nil {
+		if validatePage(page, descriptor) != nil {
 			return
 		}
-		for index, key := range page.Keys {
+		for _, key := range page.Keys {
 			group, _ := engine.DecodeKey(key)
 			require.True(t, descriptor.ContainsGroup(group))
-			require.Equal(t, engine.Table(key[0]) == engine.TableReference, references[index].Validate() == nil)
 		}
 	})
 }

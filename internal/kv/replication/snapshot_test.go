@@ -13,7 +13,6 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/kv/replication/truncation"
 	"github.com/nereidfs/nereid/internal/net/rpc"
-	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
 )
@@ -40,16 +39,16 @@ func (c *testCluster) writePages() {
 	c.waitForEmptyLog(c.waitForLeader(0))
 }
 
-func TestSnapshotReplacesStateAndPullsMissingPayloads(t *testing.T) {
+func TestSnapshotReplacesState(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
-		deleted := c.writePayload(1)
-		c.writePayload(2)
+		deleted := c.writeMirroredRow(1)
+		c.writeMirroredRow(2)
 		c.requireConvergence()
 		c.writeValue(1, "a later sync makes the applied payloads durable")
 		c.requireConvergence()
 		c.crashNode(2)
-		c.deletePayload(1, deleted)
-		c.writePayload(3)
+		c.deleteMirroredRow(1, deleted)
+		c.writeMirroredRow(3)
 		start := time.Now()
 		c.writePages()
 		assert.Less(t, time.Since(start), truncation.StallTimeout+time.Second)
@@ -58,8 +57,7 @@ func TestSnapshotReplacesStateAndPullsMissingPayloads(t *testing.T) {
 		c.startNode(2)
 		c.requireConvergence()
 		assert.Equal(t, int64(writtenPageCount), pageCount.Load())
-		assert.Equal(t, uint64(1), c.getProcess(2).config.Exchange.GetStatistics().PullCount)
-		c.waitUntil("the deleted payload is freed", func() bool { return !hasPayload(c.getProcess(2).Host, deleted) })
+		c.waitUntil("the deleted row has left the mirror", func() bool { return !hasMirroredRow(c.getProcess(2).Host, deleted) })
 	})
 }
 
@@ -77,7 +75,7 @@ func TestElectionDuringOutageNeedsNoSnapshot(t *testing.T) {
 func TestSlowSnapshotIsFollowedByLog(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		c.crashNode(2)
-		deleted := c.writePayload(1)
+		deleted := c.writeMirroredRow(1)
 		c.writePages()
 		pageCount := c.countSnapshotPages()
 		c.startNode(2)
@@ -86,45 +84,21 @@ func TestSlowSnapshotIsFollowedByLog(t *testing.T) {
 		limiter.SetLimit(snapshotPageBytes / 10)
 		limiter.ReserveN(time.Now(), limiter.Burst())
 		c.waitUntil("the snapshot has begun", func() bool { return pageCount.Load() > 0 })
-		c.deletePayload(1, deleted)
-		c.writePayload(2)
+		c.deleteMirroredRow(1, deleted)
+		c.writeMirroredRow(2)
 		assert.Greater(t, c.waitForEmptyLog(c.waitForLeader(0)), truncation.StallTimeout)
 		c.requireConvergence()
 		assert.Equal(t, int64(writtenPageCount), pageCount.Load())
 	})
 }
 
-func TestInterruptedSnapshotPullsNoPayloadTwice(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
-		const payloadCount = 40
-		c.crashNode(2)
-		for group := range uint64(payloadCount) {
-			c.writePayload(100 + group)
-		}
-		c.writePages()
-		c.startNode(2)
-		receiver := c.getProcess(2)
-		getPullCount := func() uint64 { return receiver.config.Exchange.GetStatistics().PullCount }
-		limiter := receiver.snapshotReceiver.limiter
-		limiter.SetLimit(snapshotPageBytes / 10)
-		limiter.ReserveN(time.Now(), limiter.Burst())
-		c.waitUntil("some payloads are pulled", func() bool { return getPullCount() > payloadCount/4 })
-		c.isolateNode(2)
-		require.Less(t, getPullCount(), uint64(payloadCount))
-		time.Sleep(30 * time.Second)
-		c.healNetwork()
-		c.requireConvergence()
-		assert.Equal(t, uint64(payloadCount), getPullCount())
-	})
-}
-
-// stageRowsWithoutInstalling leaves node 2 as if it had crashed after it staged a snapshot of one register and one payload.
-func stageRowsWithoutInstalling(t *testing.T, c *testCluster) (*wire.PayloadReference, *Replica) {
+// stageRowsWithoutInstalling leaves node 2 as if it had crashed after it staged a snapshot of one register and one mirrored row.
+func stageRowsWithoutInstalling(t *testing.T, c *testCluster) ([]byte, *Replica) {
 	c.writeValue(1, "old")
 	c.requireConvergence()
 	replica := c.findReplica(2, 0)
 	c.isolateNode(2)
-	reference := c.writePayload(1)
+	key := c.writeMirroredRow(1)
 	c.writeValue(1, "new")
 	leader := c.waitForLeader(0)
 	source, err := captureSnapshot(leader, leader.leader, replica.replicaID)
@@ -134,15 +108,14 @@ func stageRowsWithoutInstalling(t *testing.T, c *testCluster) (*wire.PayloadRefe
 	require.NoError(t, err)
 	c.network.Heal()
 	c.dropMessages(func(_, _ string, method rpc.Method) bool { return method == methodLogMessage })
-	references, err := decodePage(page, source.offer.Message.Range)
-	require.NoError(t, err)
-	require.NoError(t, replica.host.snapshotReceiver.stagePage(t.Context(), source.offer.Message, page, references))
-	return reference, replica
+	require.NoError(t, validatePage(page, source.offer.Message.Range))
+	require.NoError(t, replica.host.snapshotReceiver.stagePage(t.Context(), source.offer.Message, page))
+	return key, replica
 }
 
 func TestRestartDiscardsStagedSnapshot(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
-		reference, replica := stageRowsWithoutInstalling(t, c)
+		key, replica := stageRowsWithoutInstalling(t, c)
 		require.NoError(t, replica.host.config.Engine.Sync())
 		c.crashNode(2)
 		c.isolateNode(2)
@@ -150,13 +123,13 @@ func TestRestartDiscardsStagedSnapshot(t *testing.T) {
 		value, err := readRegister(c.getProcess(2).config.Engine, 1)
 		require.NoError(t, err)
 		assert.Equal(t, "old", value)
-		c.waitUntil("the staged payload is freed", func() bool { return !hasPayload(c.getProcess(2).Host, reference) })
+		c.waitUntil("the staged row has left the mirror", func() bool { return !hasMirroredRow(c.getProcess(2).Host, key) })
 	})
 }
 
 func TestRestartCompletesInstallation(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
-		reference, replica := stageRowsWithoutInstalling(t, c)
+		key, replica := stageRowsWithoutInstalling(t, c)
 		status := c.waitForLeader(0).GetStatus()
 		require.NoError(t, replica.host.config.Engine.WriteBatch(engine.Sync, func(batch *engine.Batch) error {
 			return errors.Join(
@@ -171,7 +144,7 @@ func TestRestartCompletesInstallation(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, "new", value)
 		time.Sleep(time.Minute)
-		assert.True(t, hasPayload(host, reference))
+		assert.True(t, hasMirroredRow(host, key))
 		start, end := encodeRecordKey(recordInstalling, 0), encodeRecordKey(recordTombstone, 0)
 		assert.NoError(t, raftlog.ScanRows(host.config.Engine, start, end, func(key, _ []byte) (bool, error) {
 			return false, errors.New("a staged row or its marker remains")

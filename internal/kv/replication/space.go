@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// campaignBackoff is how long a leader that has stepped down for lack of space leaves the election to the others.
+	campaignBackoff = 3 * time.Second
 	// maxReserveWriteBytes is the largest entry or snapshot page that a replica always accepts.
 	maxReserveWriteBytes = 4 << 10
 	// spaceRefusalTimeout is how long a full follower leaves an entry to the other members.
@@ -28,7 +30,7 @@ type spaceRefusal struct {
 // It finally accepts an entry that is neither committed nor dropped, which would block the deletions behind it.
 func (r *Replica) refuseForSpace(message *wire.RaftMessage) bool {
 	position := slices.IndexFunc(message.Entries, func(entry *wire.RaftEntry) bool { return len(entry.Data) > maxReserveWriteBytes })
-	if position < 0 || r.host.config.Payloads.CheckReplicationSpace(measureEntries(message)) == nil {
+	if position < 0 || r.host.config.CheckSpace(measureEntries(message)) == nil {
 		return false
 	}
 	index, now := message.Index+1+uint64(position), r.host.readClock()
@@ -63,7 +65,7 @@ func (r *Replica) receiveSpaceRefusal(refusal *wire.RaftMessage) {
 	isOtherLive := func(member *wire.ReplicaDescriptor) bool {
 		return member.ReplicaId != r.replicaID && r.host.isMemberLive(member)
 	}
-	if !HasQuorum(descriptor, mayAccept) && HasQuorum(descriptor, isOtherLive) && r.host.config.Payloads.GetUsage().AvailableBytes > 0 {
+	if !HasQuorum(descriptor, mayAccept) && HasQuorum(descriptor, isOtherLive) && !r.host.config.IsFull() {
 		r.stepDown()
 		r.election.campaignBackoffEndTime = r.host.readClock() + campaignBackoff
 	}

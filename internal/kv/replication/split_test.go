@@ -23,7 +23,7 @@ func TestSplitGivesRightHalfLeaderAtOnce(t *testing.T) {
 		pageCount := c.countSnapshotPages()
 		c.writeValue(1, "left")
 		c.writeValue(splitGroup, "right")
-		c.writePayload(splitGroup)
+		c.writeMirroredRow(splitGroup)
 		left := c.waitForLeader(0)
 		c.splitRange(splitGroup)
 		start := time.Now()
@@ -65,18 +65,18 @@ func TestSplitPreservesVoteOfRightHalf(t *testing.T) {
 
 func TestFollowerMissesSplitThroughSnapshot(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
-		deleted := c.writePayload(splitGroup)
+		deleted := c.writeMirroredRow(splitGroup)
 		c.requireConvergence()
 		c.crashNode(2)
 		c.splitRange(splitGroup)
 		c.splitRange(2 * splitGroup)
-		c.deletePayload(splitGroup, deleted)
-		c.writePayload(2 * splitGroup)
+		c.deleteMirroredRow(splitGroup, deleted)
+		c.writeMirroredRow(2 * splitGroup)
 		c.writePages()
 		c.startNode(2)
 		c.requireConvergence()
 		assert.Len(t, c.getProcess(2).ListReplicas(), 3)
-		c.waitUntil("the deleted payload is freed", func() bool { return !hasPayload(c.getProcess(2).Host, deleted) })
+		c.waitUntil("the deleted row has left the mirror", func() bool { return !hasMirroredRow(c.getProcess(2).Host, deleted) })
 	})
 }
 

@@ -68,3 +68,36 @@ func (r *PayloadReference) GetStoredPart(slot uint32) *PayloadReference {
 func (d *RangeDescriptor) AcceptsPayload(group uint64, reference *PayloadReference) bool {
 	return !d.IsSealed && d.Code.HasShape(reference.Code) && (reference.Code != nil) == (GetSpace(group) == SpaceCoded)
 }
+
+// IsRecipient reports whether a writer sends its payloads to the member.
+func (m *ReplicaDescriptor) IsRecipient() bool {
+	return m.Role != ReplicaDescriptor_LEARNER || m.IsJoining
+}
+
+// HasWriteQuorum reports whether the members for which isIncluded holds give every majority enough to
+// restore a payload: that of the voters, and that of the voters after the move in progress.
+func (d *RangeDescriptor) HasWriteQuorum(isIncluded func(*ReplicaDescriptor) bool) bool {
+	var replacedID uint64
+	for _, member := range d.Replicas {
+		if member.IsJoining {
+			replacedID = member.ReplacedReplicaId
+		}
+	}
+	hasQuorum := func(isVoter func(*ReplicaDescriptor) bool) bool {
+		var voterCount, includedCount int
+		for _, member := range d.Replicas {
+			if !isVoter(member) {
+				continue
+			}
+			if voterCount++; isIncluded(member) {
+				includedCount++
+			}
+		}
+		return includedCount >= max(voterCount/2+1, d.Code.GetFragmentCount())
+	}
+	return hasQuorum(func(m *ReplicaDescriptor) bool {
+		return m.Role == ReplicaDescriptor_VOTER || m.Role == ReplicaDescriptor_OUTGOING_VOTER
+	}) && hasQuorum(func(m *ReplicaDescriptor) bool {
+		return m.IsRecipient() && m.Role != ReplicaDescriptor_OUTGOING_VOTER && m.ReplicaId != replacedID
+	})
+}

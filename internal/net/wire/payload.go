@@ -76,3 +76,15 @@ func (r *PayloadReference) Validate() error {
 func countBlocks(length int) int {
 	return (length + ChecksumBlockSize - 1) / ChecksumBlockSize
 }
+
+// VerifyBlocks checks the whole checksum blocks that start at offset. r has no code, and contains them.
+func (r *PayloadReference) VerifyBlocks(offset int, data []byte) error {
+	blockIndex := offset / ChecksumBlockSize
+	for block := range slices.Chunk(data, ChecksumBlockSize) {
+		if checksum, expected := ComputeChecksum(block), r.BlockChecksums[blockIndex]; checksum != expected {
+			return fmt.Errorf("block %d of %x has checksum %08x, expected %08x", blockIndex, r.GetID(), checksum, expected)
+		}
+		blockIndex++
+	}
+	return nil
+}

@@ -21,12 +21,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type StorePayloadResponse_Status int32
+
+const (
+	// KEY_ABSENT means that the node has the bytes, but has not applied the key or the generation.
+	StorePayloadResponse_KEY_ABSENT StorePayloadResponse_Status = 0
+	// DURABLE means that the key and the bytes are synced, and that the descriptor had generation once both were present.
+	StorePayloadResponse_DURABLE  StorePayloadResponse_Status = 1
+	StorePayloadResponse_NO_SPACE StorePayloadResponse_Status = 2
+)
+
+// Enum value maps for StorePayloadResponse_Status.
+var (
+	StorePayloadResponse_Status_name = map[int32]string{
+		0: "KEY_ABSENT",
+		1: "DURABLE",
+		2: "NO_SPACE",
+	}
+	StorePayloadResponse_Status_value = map[string]int32{
+		"KEY_ABSENT": 0,
+		"DURABLE":    1,
+		"NO_SPACE":   2,
+	}
+)
+
+func (x StorePayloadResponse_Status) Enum() *StorePayloadResponse_Status {
+	p := new(StorePayloadResponse_Status)
+	*p = x
+	return p
+}
+
+func (x StorePayloadResponse_Status) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StorePayloadResponse_Status) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_net_wire_payload_proto_enumTypes[0].Descriptor()
+}
+
+func (StorePayloadResponse_Status) Type() protoreflect.EnumType {
+	return &file_internal_net_wire_payload_proto_enumTypes[0]
+}
+
+func (x StorePayloadResponse_Status) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StorePayloadResponse_Status.Descriptor instead.
+func (StorePayloadResponse_Status) EnumDescriptor() ([]byte, []int) {
+	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // PayloadLocation is a node's index record of one payload.
 type PayloadLocation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reference     *PayloadReference      `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
-	SegmentId     uint64                 `protobuf:"varint,2,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
-	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reference *PayloadReference      `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	SegmentId uint64                 `protobuf:"varint,2,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
+	Offset    int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// is_corrupt is true from a failed read until the repair.
+	IsCorrupt     bool `protobuf:"varint,4,opt,name=is_corrupt,json=isCorrupt,proto3" json:"is_corrupt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,29 +135,41 @@ func (x *PayloadLocation) GetOffset() int64 {
 	return 0
 }
 
-// StagePayloadResponse answers a PayloadReference with the payload attached.
-type StagePayloadResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// is_full means that the node refused the payload for lack of space.
-	IsFull        bool `protobuf:"varint,1,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+func (x *PayloadLocation) GetIsCorrupt() bool {
+	if x != nil {
+		return x.IsCorrupt
+	}
+	return false
+}
+
+// StorePayloadRequest asks a member to store its copy or fragment under a key, which the
+// sender proposes meanwhile. The bytes are attached, unless an earlier request has delivered them.
+type StorePayloadRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Group  uint64                 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`
+	Key    []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Part   *PayloadReference      `protobuf:"bytes,4,opt,name=part,proto3" json:"part,omitempty"`
+	// The member waits for a descriptor of at least this generation.
+	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StagePayloadResponse) Reset() {
-	*x = StagePayloadResponse{}
+func (x *StorePayloadRequest) Reset() {
+	*x = StorePayloadRequest{}
 	mi := &file_internal_net_wire_payload_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StagePayloadResponse) String() string {
+func (x *StorePayloadRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StagePayloadResponse) ProtoMessage() {}
+func (*StorePayloadRequest) ProtoMessage() {}
 
-func (x *StagePayloadResponse) ProtoReflect() protoreflect.Message {
+func (x *StorePayloadRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_net_wire_payload_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -116,30 +181,452 @@ func (x *StagePayloadResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StagePayloadResponse.ProtoReflect.Descriptor instead.
-func (*StagePayloadResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use StorePayloadRequest.ProtoReflect.Descriptor instead.
+func (*StorePayloadRequest) Descriptor() ([]byte, []int) {
 	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *StagePayloadResponse) GetIsFull() bool {
+func (x *StorePayloadRequest) GetNodeId() uint64 {
 	if x != nil {
-		return x.IsFull
+		return x.NodeId
 	}
-	return false
+	return 0
+}
+
+func (x *StorePayloadRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *StorePayloadRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *StorePayloadRequest) GetPart() *PayloadReference {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *StorePayloadRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+type StorePayloadResponse struct {
+	state      protoimpl.MessageState      `protogen:"open.v1"`
+	Status     StorePayloadResponse_Status `protobuf:"varint,1,opt,name=status,proto3,enum=nereid.wire.StorePayloadResponse_Status" json:"status,omitempty"`
+	Generation uint64                      `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// route is set if its generation is above the requested one.
+	Route         *Route `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StorePayloadResponse) Reset() {
+	*x = StorePayloadResponse{}
+	mi := &file_internal_net_wire_payload_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StorePayloadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StorePayloadResponse) ProtoMessage() {}
+
+func (x *StorePayloadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_payload_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StorePayloadResponse.ProtoReflect.Descriptor instead.
+func (*StorePayloadResponse) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StorePayloadResponse) GetStatus() StorePayloadResponse_Status {
+	if x != nil {
+		return x.Status
+	}
+	return StorePayloadResponse_KEY_ABSENT
+}
+
+func (x *StorePayloadResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *StorePayloadResponse) GetRoute() *Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+// FetchPayloadRequest reads [offset, offset+length) of a copy or a fragment from any node that stores it.
+type FetchPayloadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Part          *PayloadReference      `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
+	Offset        uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchPayloadRequest) Reset() {
+	*x = FetchPayloadRequest{}
+	mi := &file_internal_net_wire_payload_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchPayloadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchPayloadRequest) ProtoMessage() {}
+
+func (x *FetchPayloadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_payload_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchPayloadRequest.ProtoReflect.Descriptor instead.
+func (*FetchPayloadRequest) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FetchPayloadRequest) GetPart() *PayloadReference {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *FetchPayloadRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *FetchPayloadRequest) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+// SurveyPayloadsRequest asks which copies or fragments a node stores intact.
+type SurveyPayloadsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Parts  []*PayloadReference    `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	// group, if not 0, asks for the generation of its range.
+	Group         uint64 `protobuf:"fixed64,3,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyPayloadsRequest) Reset() {
+	*x = SurveyPayloadsRequest{}
+	mi := &file_internal_net_wire_payload_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyPayloadsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyPayloadsRequest) ProtoMessage() {}
+
+func (x *SurveyPayloadsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_payload_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyPayloadsRequest.ProtoReflect.Descriptor instead.
+func (*SurveyPayloadsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SurveyPayloadsRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *SurveyPayloadsRequest) GetParts() []*PayloadReference {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *SurveyPayloadsRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+type SurveyPayloadsResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	IsStored []bool                 `protobuf:"varint,1,rep,packed,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
+	// is_stored includes whatever the node acknowledges under a generation below this one, even later.
+	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyPayloadsResponse) Reset() {
+	*x = SurveyPayloadsResponse{}
+	mi := &file_internal_net_wire_payload_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyPayloadsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyPayloadsResponse) ProtoMessage() {}
+
+func (x *SurveyPayloadsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_payload_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyPayloadsResponse.ProtoReflect.Descriptor instead.
+func (*SurveyPayloadsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SurveyPayloadsResponse) GetIsStored() []bool {
+	if x != nil {
+		return x.IsStored
+	}
+	return nil
+}
+
+func (x *SurveyPayloadsResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+// CatchUpPayloadsRequest returns once the member of range on node_id has synced
+// every payload that was acknowledged under an earlier generation and can be restored.
+type CatchUpPayloadsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Range         *RangeDescriptor       `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatchUpPayloadsRequest) Reset() {
+	*x = CatchUpPayloadsRequest{}
+	mi := &file_internal_net_wire_payload_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatchUpPayloadsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatchUpPayloadsRequest) ProtoMessage() {}
+
+func (x *CatchUpPayloadsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_payload_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatchUpPayloadsRequest.ProtoReflect.Descriptor instead.
+func (*CatchUpPayloadsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CatchUpPayloadsRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *CatchUpPayloadsRequest) GetRange() *RangeDescriptor {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+// PayloadBacklog describes the payloads that one member of a range lacks.
+type PayloadBacklog struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	MissingCount int64                  `protobuf:"varint,1,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	// lost_count is the part of missing_count that the reachable members cannot restore.
+	LostCount int64 `protobuf:"varint,2,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
+	// min_spare_count is the number of further failures that the least protected one survives, or -1 if it is lost.
+	MinSpareCount int32 `protobuf:"zigzag32,3,opt,name=min_spare_count,json=minSpareCount,proto3" json:"min_spare_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayloadBacklog) Reset() {
+	*x = PayloadBacklog{}
+	mi := &file_internal_net_wire_payload_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayloadBacklog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayloadBacklog) ProtoMessage() {}
+
+func (x *PayloadBacklog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_payload_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayloadBacklog.ProtoReflect.Descriptor instead.
+func (*PayloadBacklog) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_payload_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PayloadBacklog) GetMissingCount() int64 {
+	if x != nil {
+		return x.MissingCount
+	}
+	return 0
+}
+
+func (x *PayloadBacklog) GetLostCount() int64 {
+	if x != nil {
+		return x.LostCount
+	}
+	return 0
+}
+
+func (x *PayloadBacklog) GetMinSpareCount() int32 {
+	if x != nil {
+		return x.MinSpareCount
+	}
+	return 0
 }
 
 var File_internal_net_wire_payload_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_payload_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/payload.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\x85\x01\n" +
+	"\x1finternal/net/wire/payload.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xa4\x01\n" +
 	"\x0fPayloadLocation\x12;\n" +
 	"\treference\x18\x01 \x01(\v2\x1d.nereid.wire.PayloadReferenceR\treference\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x02 \x01(\x04R\tsegmentId\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x03R\x06offset\"/\n" +
-	"\x14StagePayloadResponse\x12\x17\n" +
-	"\ais_full\x18\x01 \x01(\bR\x06isFullB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x1d\n" +
+	"\n" +
+	"is_corrupt\x18\x04 \x01(\bR\tisCorrupt\"\xa9\x01\n" +
+	"\x13StorePayloadRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x121\n" +
+	"\x04part\x18\x04 \x01(\v2\x1d.nereid.wire.PayloadReferenceR\x04part\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\"\xd7\x01\n" +
+	"\x14StorePayloadResponse\x12@\n" +
+	"\x06status\x18\x01 \x01(\x0e2(.nereid.wire.StorePayloadResponse.StatusR\x06status\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12(\n" +
+	"\x05route\x18\x03 \x01(\v2\x12.nereid.wire.RouteR\x05route\"3\n" +
+	"\x06Status\x12\x0e\n" +
+	"\n" +
+	"KEY_ABSENT\x10\x00\x12\v\n" +
+	"\aDURABLE\x10\x01\x12\f\n" +
+	"\bNO_SPACE\x10\x02\"x\n" +
+	"\x13FetchPayloadRequest\x121\n" +
+	"\x04part\x18\x01 \x01(\v2\x1d.nereid.wire.PayloadReferenceR\x04part\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"{\n" +
+	"\x15SurveyPayloadsRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x123\n" +
+	"\x05parts\x18\x02 \x03(\v2\x1d.nereid.wire.PayloadReferenceR\x05parts\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\x06R\x05group\"U\n" +
+	"\x16SurveyPayloadsResponse\x12\x1b\n" +
+	"\tis_stored\x18\x01 \x03(\bR\bisStored\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"e\n" +
+	"\x16CatchUpPayloadsRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x122\n" +
+	"\x05range\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\"|\n" +
+	"\x0ePayloadBacklog\x12#\n" +
+	"\rmissing_count\x18\x01 \x01(\x03R\fmissingCount\x12\x1d\n" +
+	"\n" +
+	"lost_count\x18\x02 \x01(\x03R\tlostCount\x12&\n" +
+	"\x0fmin_spare_count\x18\x03 \x01(\x11R\rminSpareCountB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_payload_proto_rawDescOnce sync.Once
@@ -153,19 +640,35 @@ func file_internal_net_wire_payload_proto_rawDescGZIP() []byte {
 	return file_internal_net_wire_payload_proto_rawDescData
 }
 
-var file_internal_net_wire_payload_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_net_wire_payload_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_net_wire_payload_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_net_wire_payload_proto_goTypes = []any{
-	(*PayloadLocation)(nil),      // 0: nereid.wire.PayloadLocation
-	(*StagePayloadResponse)(nil), // 1: nereid.wire.StagePayloadResponse
-	(*PayloadReference)(nil),     // 2: nereid.wire.PayloadReference
+	(StorePayloadResponse_Status)(0), // 0: nereid.wire.StorePayloadResponse.Status
+	(*PayloadLocation)(nil),          // 1: nereid.wire.PayloadLocation
+	(*StorePayloadRequest)(nil),      // 2: nereid.wire.StorePayloadRequest
+	(*StorePayloadResponse)(nil),     // 3: nereid.wire.StorePayloadResponse
+	(*FetchPayloadRequest)(nil),      // 4: nereid.wire.FetchPayloadRequest
+	(*SurveyPayloadsRequest)(nil),    // 5: nereid.wire.SurveyPayloadsRequest
+	(*SurveyPayloadsResponse)(nil),   // 6: nereid.wire.SurveyPayloadsResponse
+	(*CatchUpPayloadsRequest)(nil),   // 7: nereid.wire.CatchUpPayloadsRequest
+	(*PayloadBacklog)(nil),           // 8: nereid.wire.PayloadBacklog
+	(*PayloadReference)(nil),         // 9: nereid.wire.PayloadReference
+	(*Route)(nil),                    // 10: nereid.wire.Route
+	(*RangeDescriptor)(nil),          // 11: nereid.wire.RangeDescriptor
 }
 var file_internal_net_wire_payload_proto_depIdxs = []int32{
-	2, // 0: nereid.wire.PayloadLocation.reference:type_name -> nereid.wire.PayloadReference
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	9,  // 0: nereid.wire.PayloadLocation.reference:type_name -> nereid.wire.PayloadReference
+	9,  // 1: nereid.wire.StorePayloadRequest.part:type_name -> nereid.wire.PayloadReference
+	0,  // 2: nereid.wire.StorePayloadResponse.status:type_name -> nereid.wire.StorePayloadResponse.Status
+	10, // 3: nereid.wire.StorePayloadResponse.route:type_name -> nereid.wire.Route
+	9,  // 4: nereid.wire.FetchPayloadRequest.part:type_name -> nereid.wire.PayloadReference
+	9,  // 5: nereid.wire.SurveyPayloadsRequest.parts:type_name -> nereid.wire.PayloadReference
+	11, // 6: nereid.wire.CatchUpPayloadsRequest.range:type_name -> nereid.wire.RangeDescriptor
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_payload_proto_init() }
@@ -179,13 +682,14 @@ func file_internal_net_wire_payload_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_payload_proto_rawDesc), len(file_internal_net_wire_payload_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   2,
+			NumEnums:      1,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_net_wire_payload_proto_goTypes,
 		DependencyIndexes: file_internal_net_wire_payload_proto_depIdxs,
+		EnumInfos:         file_internal_net_wire_payload_proto_enumTypes,
 		MessageInfos:      file_internal_net_wire_payload_proto_msgTypes,
 	}.Build()
 	File_internal_net_wire_payload_proto = out.File

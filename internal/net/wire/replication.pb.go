@@ -577,8 +577,7 @@ func (x *RaftEntry) GetIsAttached() bool {
 
 // RaftEntryHeader is the part of an entry that the replication layer interprets.
 type RaftEntryHeader struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Payloads []*PayloadReference    `protobuf:"bytes,1,rep,name=payloads,proto3" json:"payloads,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
 	// range replaces the descriptor whose generation is one lower.
 	Range *RangeDescriptor `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
 	// right_range is the right half of a split.
@@ -615,13 +614,6 @@ func (x *RaftEntryHeader) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RaftEntryHeader.ProtoReflect.Descriptor instead.
 func (*RaftEntryHeader) Descriptor() ([]byte, []int) {
 	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *RaftEntryHeader) GetPayloads() []*PayloadReference {
-	if x != nil {
-		return x.Payloads
-	}
-	return nil
 }
 
 func (x *RaftEntryHeader) GetRange() *RangeDescriptor {
@@ -1120,12 +1112,11 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\x14is_membership_change\x18\x02 \x01(\bR\x12isMembershipChange\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1f\n" +
 	"\vis_attached\x18\x04 \x01(\bR\n" +
-	"isAttached\"\xbf\x01\n" +
-	"\x0fRaftEntryHeader\x129\n" +
-	"\bpayloads\x18\x01 \x03(\v2\x1d.nereid.wire.PayloadReferenceR\bpayloads\x122\n" +
+	"isAttached\"\x8a\x01\n" +
+	"\x0fRaftEntryHeader\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12=\n" +
 	"\vright_range\x18\x03 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\n" +
-	"rightRange\"~\n" +
+	"rightRangeJ\x04\b\x01\x10\x02\"~\n" +
 	"\x11RaftSnapshotOffer\x122\n" +
 	"\amessage\x18\x01 \x01(\v2\x18.nereid.wire.RaftMessageR\amessage\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
@@ -1185,7 +1176,6 @@ var file_internal_net_wire_replication_proto_goTypes = []any{
 	(*RaftAppliedState)(nil),        // 11: nereid.wire.RaftAppliedState
 	(*RaftTruncatedState)(nil),      // 12: nereid.wire.RaftTruncatedState
 	(*RangeDescriptor)(nil),         // 13: nereid.wire.RangeDescriptor
-	(*PayloadReference)(nil),        // 14: nereid.wire.PayloadReference
 }
 var file_internal_net_wire_replication_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.NodeHeartbeat.sender_counter:type_name -> nereid.wire.WriteCounter
@@ -1194,15 +1184,14 @@ var file_internal_net_wire_replication_proto_depIdxs = []int32{
 	1,  // 3: nereid.wire.RaftMessage.sender_counter:type_name -> nereid.wire.WriteCounter
 	4,  // 4: nereid.wire.RaftMessage.entries:type_name -> nereid.wire.RaftEntry
 	13, // 5: nereid.wire.RaftMessage.range:type_name -> nereid.wire.RangeDescriptor
-	14, // 6: nereid.wire.RaftEntryHeader.payloads:type_name -> nereid.wire.PayloadReference
-	13, // 7: nereid.wire.RaftEntryHeader.range:type_name -> nereid.wire.RangeDescriptor
-	13, // 8: nereid.wire.RaftEntryHeader.right_range:type_name -> nereid.wire.RangeDescriptor
-	3,  // 9: nereid.wire.RaftSnapshotOffer.message:type_name -> nereid.wire.RaftMessage
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 6: nereid.wire.RaftEntryHeader.range:type_name -> nereid.wire.RangeDescriptor
+	13, // 7: nereid.wire.RaftEntryHeader.right_range:type_name -> nereid.wire.RangeDescriptor
+	3,  // 8: nereid.wire.RaftSnapshotOffer.message:type_name -> nereid.wire.RaftMessage
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_replication_proto_init() }

@@ -128,7 +128,7 @@ func (x HoldRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldRequest_Action.Descriptor instead.
 func (HoldRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // RangeRequest is addressed to the range that contains group. Without a body,
@@ -410,6 +410,8 @@ type RangeResponse struct {
 	Checksum uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// is_forwarded reports that the node passed the request to its leader.
 	IsForwarded bool `protobuf:"varint,7,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	// coded_slices answers a ReadBytesRequest without the attachment, which the sender must assemble from fragments.
+	CodedSlices []*PayloadSlice `protobuf:"bytes,8,rep,name=coded_slices,json=codedSlices,proto3" json:"coded_slices,omitempty"`
 	// pending_changes are those of a committed transaction that a subscriber may not have acknowledged yet.
 	PendingChanges []*Change `protobuf:"bytes,30,rep,name=pending_changes,json=pendingChanges,proto3" json:"pending_changes,omitempty"`
 	// log answers a LogKeyRequest if the key exists. It lists only the nodes that are still members of the range.
@@ -495,6 +497,13 @@ func (x *RangeResponse) GetIsForwarded() bool {
 		return x.IsForwarded
 	}
 	return false
+}
+
+func (x *RangeResponse) GetCodedSlices() []*PayloadSlice {
+	if x != nil {
+		return x.CodedSlices
+	}
+	return nil
 }
 
 func (x *RangeResponse) GetPendingChanges() []*Change {
@@ -1506,10 +1515,12 @@ func (x *RecallResponse) GetChanges() []*Change {
 // consists of the payloads of the keys made by AppendOffset(prefix, end offset
 // of the payload). Those payloads must be immutable, because any replica may answer.
 type ReadBytesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	// omits_fragment asks for coded_slices even from the member whose fragment has all the bytes.
+	OmitsFragment bool `protobuf:"varint,4,opt,name=omits_fragment,json=omitsFragment,proto3" json:"omits_fragment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1565,6 +1576,74 @@ func (x *ReadBytesRequest) GetLength() uint32 {
 	return 0
 }
 
+func (x *ReadBytesRequest) GetOmitsFragment() bool {
+	if x != nil {
+		return x.OmitsFragment
+	}
+	return false
+}
+
+// PayloadSlice is [offset, offset+length) of a payload.
+type PayloadSlice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reference     *PayloadReference      `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	Offset        uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayloadSlice) Reset() {
+	*x = PayloadSlice{}
+	mi := &file_internal_net_wire_request_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayloadSlice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayloadSlice) ProtoMessage() {}
+
+func (x *PayloadSlice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_request_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayloadSlice.ProtoReflect.Descriptor instead.
+func (*PayloadSlice) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PayloadSlice) GetReference() *PayloadReference {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
+func (x *PayloadSlice) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *PayloadSlice) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 // WatchRequest returns when the key's Value.timestamp differs from timestamp,
 // which is 0 for an absent key.
 type WatchRequest struct {
@@ -1581,7 +1660,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[16]
+	mi := &file_internal_net_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1672,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[16]
+	mi := &file_internal_net_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1685,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchRequest) GetKey() []byte {
@@ -1652,7 +1731,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[17]
+	mi := &file_internal_net_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1743,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[17]
+	mi := &file_internal_net_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1756,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SettleRequest) GetId() *RequestID {
@@ -1711,7 +1790,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[18]
+	mi := &file_internal_net_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1802,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[18]
+	mi := &file_internal_net_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1815,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HeartbeatRequest) GetId() *RequestID {
@@ -1761,7 +1840,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[19]
+	mi := &file_internal_net_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1852,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[19]
+	mi := &file_internal_net_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1865,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HoldRequest) GetAction() HoldRequest_Action {
@@ -1831,7 +1910,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[20]
+	mi := &file_internal_net_wire_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1922,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[20]
+	mi := &file_internal_net_wire_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1935,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{20}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PrepareRequest) GetAttemptId() *RequestID {
@@ -1899,7 +1978,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[21]
+	mi := &file_internal_net_wire_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1990,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[21]
+	mi := &file_internal_net_wire_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2003,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{21}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ResolveRequest) GetAttemptId() *RequestID {
@@ -1952,7 +2031,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[22]
+	mi := &file_internal_net_wire_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2043,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[22]
+	mi := &file_internal_net_wire_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2056,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{22}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChecksumRequest) GetTimestamp() int64 {
@@ -2010,7 +2089,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\alog_key\x182 \x01(\v2\x1a.nereid.wire.LogKeyRequestH\x00R\x06logKey\x12.\n" +
 	"\x13unreachable_node_id\x18\r \x01(\x06R\x11unreachableNodeId\x124\n" +
 	"\fleased_reads\x18\x14 \x03(\v2\x11.nereid.wire.ReadR\vleasedReadsB\x06\n" +
-	"\x04body\"\x92\x03\n" +
+	"\x04body\"\xd0\x03\n" +
 	"\rRangeResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12-\n" +
 	"\x05error\x18\x02 \x01(\v2\x17.nereid.wire.RangeErrorR\x05error\x12.\n" +
@@ -2020,6 +2099,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"last_group\x18\x05 \x01(\x06R\tlastGroup\x12\x1a\n" +
 	"\bchecksum\x18\x06 \x01(\aR\bchecksum\x12!\n" +
 	"\fis_forwarded\x18\a \x01(\bR\visForwarded\x12<\n" +
+	"\fcoded_slices\x18\b \x03(\v2\x19.nereid.wire.PayloadSliceR\vcodedSlices\x12<\n" +
 	"\x0fpending_changes\x18\x1e \x03(\v2\x13.nereid.wire.ChangeR\x0ependingChanges\x12,\n" +
 	"\x03log\x182 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03log\"\xf6\x01\n" +
 	"\n" +
@@ -2108,10 +2188,15 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x0eRecallResponse\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12%\n" +
 	"\x04keys\x18\x02 \x03(\v2\x11.nereid.wire.ReadR\x04keys\x12-\n" +
-	"\achanges\x18\x1e \x03(\v2\x13.nereid.wire.ChangeR\achanges\"Z\n" +
+	"\achanges\x18\x1e \x03(\v2\x13.nereid.wire.ChangeR\achanges\"\x81\x01\n" +
 	"\x10ReadBytesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\x12%\n" +
+	"\x0eomits_fragment\x18\x04 \x01(\bR\romitsFragment\"{\n" +
+	"\fPayloadSlice\x12;\n" +
+	"\treference\x18\x01 \x01(\v2\x1d.nereid.wire.PayloadReferenceR\treference\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\"\x97\x01\n" +
 	"\fWatchRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
@@ -2163,7 +2248,7 @@ func file_internal_net_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_net_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_net_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_net_wire_request_proto_goTypes = []any{
 	(RangeError_Code)(0),     // 0: nereid.wire.RangeError.Code
 	(HoldRequest_Action)(0),  // 1: nereid.wire.HoldRequest.Action
@@ -2183,72 +2268,76 @@ var file_internal_net_wire_request_proto_goTypes = []any{
 	(*RecallRequest)(nil),    // 15: nereid.wire.RecallRequest
 	(*RecallResponse)(nil),   // 16: nereid.wire.RecallResponse
 	(*ReadBytesRequest)(nil), // 17: nereid.wire.ReadBytesRequest
-	(*WatchRequest)(nil),     // 18: nereid.wire.WatchRequest
-	(*SettleRequest)(nil),    // 19: nereid.wire.SettleRequest
-	(*HeartbeatRequest)(nil), // 20: nereid.wire.HeartbeatRequest
-	(*HoldRequest)(nil),      // 21: nereid.wire.HoldRequest
-	(*PrepareRequest)(nil),   // 22: nereid.wire.PrepareRequest
-	(*ResolveRequest)(nil),   // 23: nereid.wire.ResolveRequest
-	(*ChecksumRequest)(nil),  // 24: nereid.wire.ChecksumRequest
-	(*Transaction)(nil),      // 25: nereid.wire.Transaction
-	(*LogKeyRequest)(nil),    // 26: nereid.wire.LogKeyRequest
-	(*Outcome)(nil),          // 27: nereid.wire.Outcome
-	(*LogDescriptor)(nil),    // 28: nereid.wire.LogDescriptor
-	(*Route)(nil),            // 29: nereid.wire.Route
-	(*RequestID)(nil),        // 30: nereid.wire.RequestID
-	(*Value)(nil),            // 31: nereid.wire.Value
-	(*Extent)(nil),           // 32: nereid.wire.Extent
-	(*Operation)(nil),        // 33: nereid.wire.Operation
+	(*PayloadSlice)(nil),     // 18: nereid.wire.PayloadSlice
+	(*WatchRequest)(nil),     // 19: nereid.wire.WatchRequest
+	(*SettleRequest)(nil),    // 20: nereid.wire.SettleRequest
+	(*HeartbeatRequest)(nil), // 21: nereid.wire.HeartbeatRequest
+	(*HoldRequest)(nil),      // 22: nereid.wire.HoldRequest
+	(*PrepareRequest)(nil),   // 23: nereid.wire.PrepareRequest
+	(*ResolveRequest)(nil),   // 24: nereid.wire.ResolveRequest
+	(*ChecksumRequest)(nil),  // 25: nereid.wire.ChecksumRequest
+	(*Transaction)(nil),      // 26: nereid.wire.Transaction
+	(*LogKeyRequest)(nil),    // 27: nereid.wire.LogKeyRequest
+	(*Outcome)(nil),          // 28: nereid.wire.Outcome
+	(*LogDescriptor)(nil),    // 29: nereid.wire.LogDescriptor
+	(*Route)(nil),            // 30: nereid.wire.Route
+	(*RequestID)(nil),        // 31: nereid.wire.RequestID
+	(*Value)(nil),            // 32: nereid.wire.Value
+	(*Extent)(nil),           // 33: nereid.wire.Extent
+	(*PayloadReference)(nil), // 34: nereid.wire.PayloadReference
+	(*Operation)(nil),        // 35: nereid.wire.Operation
 }
 var file_internal_net_wire_request_proto_depIdxs = []int32{
-	25, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
+	26, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
 	5,  // 1: nereid.wire.RangeRequest.read:type_name -> nereid.wire.ReadRequest
 	17, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
-	18, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
-	19, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
-	20, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
-	21, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
-	22, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
-	23, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
-	24, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
-	26, // 10: nereid.wire.RangeRequest.log_key:type_name -> nereid.wire.LogKeyRequest
+	19, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
+	20, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
+	21, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
+	22, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
+	23, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
+	24, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
+	25, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
+	27, // 10: nereid.wire.RangeRequest.log_key:type_name -> nereid.wire.LogKeyRequest
 	6,  // 11: nereid.wire.RangeRequest.leased_reads:type_name -> nereid.wire.Read
 	4,  // 12: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
-	27, // 13: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
+	28, // 13: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
 	13, // 14: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
-	8,  // 15: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
-	28, // 16: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
-	0,  // 17: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
-	29, // 18: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
-	6,  // 19: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
-	30, // 20: nereid.wire.ReadRequest.held_delegation_ids:type_name -> nereid.wire.RequestID
-	10, // 21: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
-	11, // 22: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
-	9,  // 23: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
-	7,  // 24: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
-	31, // 25: nereid.wire.Row.value:type_name -> nereid.wire.Value
-	31, // 26: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
-	12, // 27: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
-	32, // 28: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
-	14, // 29: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
-	30, // 30: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
-	32, // 31: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
-	6,  // 32: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
-	8,  // 33: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
-	8,  // 34: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
-	30, // 35: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
-	30, // 36: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
-	30, // 37: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
-	1,  // 38: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
-	30, // 39: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
-	30, // 40: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
-	33, // 41: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
-	30, // 42: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	18, // 15: nereid.wire.RangeResponse.coded_slices:type_name -> nereid.wire.PayloadSlice
+	8,  // 16: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
+	29, // 17: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
+	0,  // 18: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
+	30, // 19: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
+	6,  // 20: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
+	31, // 21: nereid.wire.ReadRequest.held_delegation_ids:type_name -> nereid.wire.RequestID
+	10, // 22: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
+	11, // 23: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
+	9,  // 24: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
+	7,  // 25: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
+	32, // 26: nereid.wire.Row.value:type_name -> nereid.wire.Value
+	32, // 27: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
+	12, // 28: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
+	33, // 29: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
+	14, // 30: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
+	31, // 31: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
+	33, // 32: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
+	6,  // 33: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
+	8,  // 34: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
+	34, // 35: nereid.wire.PayloadSlice.reference:type_name -> nereid.wire.PayloadReference
+	8,  // 36: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
+	31, // 37: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
+	31, // 38: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
+	31, // 39: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
+	1,  // 40: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
+	31, // 41: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
+	31, // 42: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
+	35, // 43: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
+	31, // 44: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_request_proto_init() }
@@ -2284,7 +2373,7 @@ func file_internal_net_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_request_proto_rawDesc), len(file_internal_net_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -451,9 +451,6 @@ type Transaction struct {
 	// anchor_group is the group whose log decides the outcome.
 	AnchorGroup uint64       `protobuf:"fixed64,2,opt,name=anchor_group,json=anchorGroup,proto3" json:"anchor_group,omitempty"`
 	Operations  []*Operation `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
-	// payload_node_ids names the nodes to which the sender sends the payload of the
-	// transaction. If it is not empty, a leader with a replica on another node answers MISROUTED.
-	PayloadNodeIds []uint64 `protobuf:"fixed64,4,rep,packed,name=payload_node_ids,json=payloadNodeIds,proto3" json:"payload_node_ids,omitempty"`
 	// may_share_command lets the leader join the transaction with others that differ
 	// only in the bytes that they append. The conditions are then tested once, and the
 	// other operations run once, for up to MaxSharedAppendLength bytes.
@@ -512,13 +509,6 @@ func (x *Transaction) GetAnchorGroup() uint64 {
 func (x *Transaction) GetOperations() []*Operation {
 	if x != nil {
 		return x.Operations
-	}
-	return nil
-}
-
-func (x *Transaction) GetPayloadNodeIds() []uint64 {
-	if x != nil {
-		return x.PayloadNodeIds
 	}
 	return nil
 }
@@ -1694,15 +1684,14 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\tRequestID\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x1b\n" +
 	"\tsender_id\x18\x02 \x01(\x06R\bsenderId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe6\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xc2\x01\n" +
 	"\vTransaction\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\x02id\x12!\n" +
 	"\fanchor_group\x18\x02 \x01(\x06R\vanchorGroup\x126\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x16.nereid.wire.OperationR\n" +
-	"operations\x12(\n" +
-	"\x10payload_node_ids\x18\x04 \x03(\x06R\x0epayloadNodeIds\x12*\n" +
-	"\x11may_share_command\x18\x05 \x01(\bR\x0fmayShareCommand\"\x9e\x06\n" +
+	"operations\x12*\n" +
+	"\x11may_share_command\x18\x05 \x01(\bR\x0fmayShareCommandJ\x04\b\x04\x10\x05\"\x9e\x06\n" +
 	"\tOperation\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x126\n" +

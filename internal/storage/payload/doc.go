@@ -3,11 +3,11 @@
 //
 // # Life of a payload
 //
-// A writer calls Send for every replica while it proposes a log entry with the
-// payload's reference. Each replica calls Exchange.Acquire, which returns with
-// the payload durable and pinned, and then appends the entry in a batch with
-// Store.AddReference. Log entries and keys are the payload's holders. It is
-// freed when it has no holder, no pin and no staging timeout.
+// The keys that name a payload are its holders. A holder and the bytes arrive in
+// either order: AddReference records the payload as missing, Stage or Backfill writes
+// it, and ConfirmStored deletes that record. A read that finds corruption writes the record
+// again. A payload is freed when it has no holder, no pin and no staging timeout.
+// A fragment of a coded payload is a payload like any other.
 //
 // # Files and index
 //
@@ -24,8 +24,8 @@
 // Everything follows from the order of the engine's one write-ahead log:
 //
 //  1. The bytes are synced before the location record is committed.
-//  2. The location record is committed before any holder. If a crash loses it,
-//     the crash loses the holders too, and the extent is free.
+//  2. The location record is committed before the missing record is deleted. If a
+//     crash loses it, the payload is missing again, and the extent is free.
 //  3. A batch that may leave a payload without a holder also writes a candidate
 //     record. The collector examines only candidates, and a crash leaks nothing.
 //  4. The collector deletes a location after it sees no holder, and syncs the

@@ -2,6 +2,7 @@ package payload
 
 import (
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"strings"
@@ -130,7 +131,10 @@ func (f *fixture) holdPayload(payload testPayload, holder string) {
 	defer f.Unpin(payload.PayloadReference)
 	batch := f.engine.NewBatch()
 	require.NoError(f.t, f.AddReference(batch, payload.PayloadReference, []byte(holder)))
-	require.NoError(f.t, f.engine.Apply(batch, engine.Sync))
+	require.NoError(f.t, f.engine.Apply(batch, engine.NoSync))
+	isStored, err := f.ConfirmStored(payload.PayloadReference, []byte(holder))
+	require.NoError(f.t, errors.Join(err, f.engine.Sync()))
+	require.True(f.t, isStored)
 }
 
 // removeHolder does not sync.
@@ -198,7 +202,7 @@ func (f *fixture) requireEmpty() {
 	require.Zero(f.t, f.allocator.getUsedBytes())
 	fileCount, _ := f.measureSegments()
 	require.Zero(f.t, fileCount)
-	for _, kind := range []recordKind{kindLocation, kindHolder, kindCandidate, kindExtent, kindSegment} {
+	for _, kind := range []recordKind{kindLocation, kindHolder, kindCandidate, kindExtent, kindSegment, kindMissing, kindRetained} {
 		require.Zero(f.t, f.countRecords(kind), "records of kind %c", kind)
 	}
 	require.Empty(f.t, f.entries)

@@ -2,8 +2,8 @@ package payload
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -43,18 +43,13 @@ func (s *Store) Read(ctx context.Context, reference *wire.PayloadReference, offs
 	})
 	if err != nil {
 		data.Release()
+		if errors.Is(err, ErrCorrupt) {
+			s.markCorrupt(pinned, err)
+		}
 		return nil, err
 	}
-	trimBuffer(data, offset-start, length)
+	data.Trim(offset-start, length)
 	return data, nil
-}
-
-// trimBuffer reduces data to the bytes [offset, offset+length).
-func trimBuffer(data *buffer.Buffer, offset, length int) {
-	if offset > 0 {
-		copy(data.Bytes(), data.Bytes()[offset:offset+length])
-	}
-	data.Resize(length)
 }
 
 func verifyPayload(reference *wire.PayloadReference, data *buffer.Buffer) error {
@@ -64,14 +59,9 @@ func verifyPayload(reference *wire.PayloadReference, data *buffer.Buffer) error 
 	return verifyBlocks(reference, 0, data.Bytes())
 }
 
-// verifyBlocks checks the whole checksum blocks that start at offset.
 func verifyBlocks(reference *wire.PayloadReference, offset int, data []byte) error {
-	blockIndex := offset / wire.ChecksumBlockSize
-	for block := range slices.Chunk(data, wire.ChecksumBlockSize) {
-		if checksum, expected := wire.ComputeChecksum(block), reference.BlockChecksums[blockIndex]; checksum != expected {
-			return fmt.Errorf("%w: block %d of %x has checksum %08x, expected %08x", ErrCorrupt, blockIndex, reference.GetID(), checksum, expected)
-		}
-		blockIndex++
+	if err := reference.VerifyBlocks(offset, data); err != nil {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return nil
 }

@@ -17,10 +17,8 @@ type entry struct {
 	// stagingDeadline protects a payload that awaits its first reference.
 	stagingDeadline time.Time
 	// location is nil while the payload is absent or its record is not yet
-	// read. It is set once, and only after the bytes are durable.
+	// read. It is set only after the bytes are durable, and then only IsCorrupt changes.
 	location *wire.PayloadLocation
-	// stored is closed when location is set. The first waiter creates it.
-	stored chan struct{}
 	// writeDone is not nil while a goroutine writes the payload.
 	writeDone chan struct{}
 	// deletionDone is not nil while the collector owns the entry, which then has no pin.
@@ -34,9 +32,6 @@ func (e *entry) isProtected() bool {
 func (e *entry) setLocation(location *wire.PayloadLocation) {
 	if e.location == nil && location != nil {
 		e.location = location
-		if e.stored != nil {
-			close(e.stored)
-		}
 	}
 }
 
@@ -45,6 +40,9 @@ func (e *entry) setLocation(location *wire.PayloadLocation) {
 func (s *Store) pinEntry(reference *wire.PayloadReference) (*entry, *wire.PayloadLocation, error) {
 	if err := reference.Validate(); err != nil {
 		return nil, nil, err
+	}
+	if reference.Code != nil {
+		return nil, nil, fmt.Errorf("payload %x has an erasure code, expected a copy or a fragment", reference.GetID())
 	}
 	id := reference.GetID()
 	s.mutex.Lock()
@@ -92,19 +90,6 @@ func (s *Store) getLocation(pinned *entry) *wire.PayloadLocation {
 	return pinned.location
 }
 
-// watchEntry returns the channels of a pinned entry. writeDone may be nil.
-func (s *Store) watchEntry(pinned *entry) (stored, writeDone <-chan struct{}) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if pinned.stored == nil {
-		pinned.stored = make(chan struct{})
-		if pinned.location != nil {
-			close(pinned.stored)
-		}
-	}
-	return pinned.stored, pinned.writeDone
-}
-
 func (s *Store) unpinEntry(pinned *entry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -133,18 +118,7 @@ func (s *Store) Pin(reference *wire.PayloadReference) bool {
 	return location != nil
 }
 
-// Restage gives the payload a new staging timeout, if it is present.
-func (s *Store) Restage(reference *wire.PayloadReference) {
-	if !s.Pin(reference) {
-		return
-	}
-	defer s.Unpin(reference)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.entries[reference.GetID()].stagingDeadline = time.Now().Add(StagingTimeout)
-}
-
-// Unpin ends one successful Pin, Exchange.Acquire or Exchange.Pull.
+// Unpin ends one successful Pin.
 func (s *Store) Unpin(reference *wire.PayloadReference) {
 	s.mutex.Lock()
 	pinned := s.entries[reference.GetID()]
@@ -156,27 +130,32 @@ func (s *Store) Unpin(reference *wire.PayloadReference) {
 	s.unpinEntry(pinned)
 }
 
-// AddReference records in batch that holder needs the payload, and ends its
-// staging timeout. Until batch is committed, the caller keeps a pin or another
-// committed reference. Adding a holder twice equals adding it once.
-//
-// The location record precedes batch in the engine's log, so it is durable no later.
+// AddReference records in batch that holder needs the payload, which counts as missing
+// until ConfirmStored. Adding a holder twice equals adding it once.
 func (s *Store) AddReference(batch *engine.Batch, reference *wire.PayloadReference, holder []byte) error {
 	id := reference.GetID()
-	s.mutex.Lock()
-	if staged := s.entries[id]; staged != nil {
-		staged.stagingDeadline = time.Time{}
-		s.evictEntry(staged)
-	}
-	s.mutex.Unlock()
-	return batch.Set(encodeHolderKey(id, holder), nil)
+	return errors.Join(batch.Set(encodeHolderKey(id, holder), nil), batch.Set(encodeMissingKey(holder, id), nil))
 }
 
 // RemoveReference records in batch that holder, which may be absent, no longer
 // needs the payload. The collector frees a payload with no holder and no pin.
 func (s *Store) RemoveReference(batch *engine.Batch, reference *wire.PayloadReference, holder []byte) error {
-	id := reference.GetID()
-	return errors.Join(batch.Delete(encodeHolderKey(id, holder)), s.putCandidate(batch, id))
+	s.endStaging(reference.GetID())
+	return s.RemoveHolder(batch, reference.GetID(), holder)
+}
+
+// RemoveHolder is RemoveReference for a caller that knows only the ID.
+func (s *Store) RemoveHolder(batch *engine.Batch, id wire.PayloadID, holder []byte) error {
+	return errors.Join(batch.Delete(encodeHolderKey(id, holder)), batch.Delete(encodeMissingKey(holder, id)), s.putCandidate(batch, id))
+}
+
+func (s *Store) endStaging(id wire.PayloadID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if staged := s.entries[id]; staged != nil {
+		staged.stagingDeadline = time.Time{}
+		s.evictEntry(staged)
+	}
 }
 
 // putCandidate uses a new key each time, so that the collector cannot delete a

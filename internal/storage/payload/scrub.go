@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -23,28 +21,24 @@ const (
 	scrubBatchSize  = 256
 )
 
-// PeerResolver returns the addresses of the other nodes that have holder.
-type PeerResolver func(holder []byte) (peerAddresses []string)
-
 // scrubResult describes one pass.
 type scrubResult struct {
-	payloadCount, corruptCount, unrepairedCount int
+	payloadCount, corruptCount int
 }
 
 // RunScrub verifies the engine's tables and every payload once per interval, at a
-// limited rate, and repairs the corrupt payloads. It returns when ctx ends, which
+// limited rate, and records the corrupt payloads as missing. It returns when ctx ends, which
 // must precede Store.Close.
-func (e *Exchange) RunScrub(ctx context.Context, interval time.Duration, resolvePeers PeerResolver) {
+func (s *Store) RunScrub(ctx context.Context, interval time.Duration) {
 	for delay := min(interval, firstScrubDelay); clock.Sleep(ctx, delay); delay = interval {
-		if err := e.store.engine.VerifyTables(func(tableBytes int64) error { return paceScrub(ctx, tableBytes) }); err != nil && ctx.Err() == nil {
-			e.store.config.Logger.Error("scrub of the tables failed", "error", err)
+		if err := s.engine.VerifyTables(func(tableBytes int64) error { return paceScrub(ctx, tableBytes) }); err != nil && ctx.Err() == nil {
+			s.config.Logger.Error("scrub of the tables failed", "error", err)
 		}
-		result, err := e.scrubPayloads(ctx, resolvePeers)
+		result, err := s.scrubPayloads(ctx)
 		if err == nil {
-			e.store.config.Logger.Info("scrub completed", "payload_count", result.payloadCount,
-				"corrupt_count", result.corruptCount, "unrepaired_count", result.unrepairedCount)
+			s.config.Logger.Info("scrub completed", "payload_count", result.payloadCount, "corrupt_count", result.corruptCount)
 		} else if ctx.Err() == nil {
-			e.store.config.Logger.Error("scrub failed", "error", err)
+			s.config.Logger.Error("scrub failed", "error", err)
 		}
 	}
 }
@@ -57,18 +51,18 @@ func paceScrub(ctx context.Context, length int64) error {
 
 // scrubPayloads starts at a random ID and wraps around, so that restarts which
 // interrupt every pass neglect no payload.
-func (e *Exchange) scrubPayloads(ctx context.Context, resolvePeers PeerResolver) (result scrubResult, err error) {
+func (s *Store) scrubPayloads(ctx context.Context) (result scrubResult, err error) {
 	var firstID wire.PayloadID
 	rand.Read(firstID[:])
 	all, firstKey := engine.GetPrefixSpan(encodeNumericKey(kindLocation)), encodeLocationKey(firstID)
 	for _, bounds := range []engine.Span{{Start: firstKey, End: all.End}, {Start: all.Start, End: firstKey}} {
 		for {
-			references, err := readReferences(e.store.engine, bounds, scrubBatchSize)
+			references, err := readReferences(s.engine, bounds, scrubBatchSize)
 			if err != nil {
 				return result, err
 			}
 			for _, reference := range references {
-				if err := e.scrubPayload(ctx, reference, resolvePeers, &result); err != nil {
+				if err := s.scrubPayload(ctx, reference, &result); err != nil {
 					return result, err
 				}
 			}
@@ -81,12 +75,12 @@ func (e *Exchange) scrubPayloads(ctx context.Context, resolvePeers PeerResolver)
 	return result, nil
 }
 
-func (e *Exchange) scrubPayload(ctx context.Context, reference *wire.PayloadReference, resolvePeers PeerResolver, result *scrubResult) error {
+func (s *Store) scrubPayload(ctx context.Context, reference *wire.PayloadReference, result *scrubResult) error {
 	if err := paceScrub(ctx, int64(reference.Length)); err != nil {
 		return err
 	}
 	result.payloadCount++
-	data, err := e.store.Read(ctx, reference, 0, int(reference.Length))
+	data, err := s.Read(ctx, reference, 0, int(reference.Length))
 	data.Release()
 	if errors.Is(err, ErrNotFound) {
 		return nil // It was freed meanwhile.
@@ -96,20 +90,5 @@ func (e *Exchange) scrubPayload(ctx context.Context, reference *wire.PayloadRefe
 	}
 
 	result.corruptCount++
-	var peerAddresses []string
-	err = scanHolders(e.store.engine, reference.GetID(), func(holder []byte) bool {
-		peerAddresses = append(peerAddresses, resolvePeers(slices.Clone(holder))...)
-		return true
-	})
-	if err != nil {
-		return fmt.Errorf("read holders of payload %x: %w", reference.GetID(), err)
-	}
-	slices.Sort(peerAddresses)
-	data, err = e.Read(ctx, reference, 0, int(reference.Length), slices.Compact(peerAddresses))
-	data.Release()
-	if errors.Is(err, ErrCorrupt) {
-		result.unrepairedCount++
-		e.store.config.Logger.Error("scrub cannot repair payload", "error", err)
-	}
-	return ctx.Err()
+	return nil
 }

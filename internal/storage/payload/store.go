@@ -25,7 +25,7 @@ const (
 	// StagingTimeout is how long Stage keeps a payload that gets no reference.
 	StagingTimeout = time.Minute
 	// pressuredStagingTimeout replaces it for pressureDuration after a refusal for lack of space, because
-	// such payloads are then mostly copies of writes that another replica refused. Any other is pulled again.
+	// such payloads are then mostly copies of writes that another replica refused. Any other is sent again.
 	pressuredStagingTimeout = 500 * time.Millisecond
 	pressureDuration        = 5 * time.Second
 	// releaseInterval is the period of releasing segments and of measuring the engine.
@@ -69,6 +69,10 @@ type Store struct {
 	refusalTime atomic.Pointer[time.Time]
 	// lastSequenceNumber is that of the newest candidate record.
 	lastSequenceNumber atomic.Uint64
+
+	// corruptionMutex orders the changes of PayloadLocation.IsCorrupt with those of the missing records.
+	corruptionMutex           sync.RWMutex
+	corruptCount, repairCount atomic.Uint64
 
 	// mutex guards entries and their fields.
 	mutex sync.Mutex

@@ -13,8 +13,8 @@ import (
 )
 
 // Stage verifies data against reference and makes it durable. It borrows data
-// and is idempotent. A payload that gets no reference is freed after
-// StagingTimeout, or by a restart.
+// and is idempotent. A payload without a holder is freed after
+// StagingTimeout, or by a restart. Its location is durable after the next sync of the engine.
 func (s *Store) Stage(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer) error {
 	pinned, _, err := s.pinEntry(reference)
 	if err != nil {
@@ -27,8 +27,31 @@ func (s *Store) Stage(ctx context.Context, reference *wire.PayloadReference, dat
 	return s.storePayload(ctx, pinned, reference, data, admitNew)
 }
 
+// Backfill stores or repairs a payload that has a holder. It borrows data, and may use half of the reserve.
+func (s *Store) Backfill(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer) error {
+	pinned, location, err := s.pinEntry(reference)
+	if err != nil {
+		return err
+	}
+	defer s.unpinEntry(pinned)
+	if err := verifyPayload(reference, data); err != nil {
+		return err
+	}
+	if !location.GetIsCorrupt() {
+		return s.storePayload(ctx, pinned, reference, data, admitReplicated)
+	}
+	if err := s.repairPayload(location, data); err != nil {
+		return err
+	}
+	s.corruptionMutex.Lock()
+	defer s.corruptionMutex.Unlock()
+	s.setCorrupt(pinned, false)
+	s.repairCount.Add(1)
+	return nil
+}
+
 // storePayload writes verified data unless the payload is present. Only a new
-// payload gets a staging timeout: the caller of a replicated one holds a pin.
+// payload gets a staging timeout: a backfilled one has a holder.
 func (s *Store) storePayload(ctx context.Context, pinned *entry, reference *wire.PayloadReference, data *buffer.Buffer, level admission) (err error) {
 	s.mutex.Lock()
 	for pinned.writeDone != nil {
@@ -62,8 +85,8 @@ func (s *Store) storePayload(ctx context.Context, pinned *entry, reference *wire
 	return err
 }
 
-// writePayload makes the bytes durable and then records them. The records need
-// no sync: if a crash loses them it loses every reference too, and the extent is free.
+// writePayload makes the bytes durable and then records them. If a crash
+// loses the records, the extent is free and the payload is still missing.
 func (s *Store) writePayload(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, level admission) (*wire.PayloadLocation, error) {
 	length := alignUp(int64(reference.Length), buffer.Alignment)
 	segmentID, allocated, err := s.allocator.allocateExtent(ctx, length, func() error { return s.checkSpace(length, level) })

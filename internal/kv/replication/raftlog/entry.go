@@ -59,11 +59,6 @@ func DecodeEntry(entry *raftpb.Entry) (header *wire.RaftEntryHeader, command []b
 	return header, command, nil
 }
 
-// IsPlainCommand reports whether entry has a command and an empty header.
-func IsPlainCommand(entry *raftpb.Entry) bool {
-	return entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 && entry.Data[0] == 0
-}
-
 // ConvertToWire returns the form of entry that is sent and stored. It shares the data.
 func ConvertToWire(entry *raftpb.Entry) *wire.RaftEntry {
 	return &wire.RaftEntry{Term: entry.GetTerm(), IsMembershipChange: entry.GetType() == raftpb.EntryConfChangeV2, Data: entry.Data}

@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
@@ -16,11 +15,9 @@ const entryOverheadBytes = 256
 
 // summary is what a log keeps in memory of one entry.
 type summary struct {
-	term     uint64
-	payloads []*wire.PayloadReference
-	// totalBytes and totalPayloadBytes are running sums that include this entry.
-	totalBytes        uint64
-	totalPayloadBytes uint64
+	term uint64
+	// totalBytes is a running sum that includes this entry.
+	totalBytes uint64
 	// attachment is zero unless the entry's data is in the engine's write-ahead log.
 	attachment engine.Attachment
 	// cached is nil if the entry must be read from the engine.
@@ -57,20 +54,11 @@ func (l *Log) getSummary(index uint64) *summary {
 	return &l.summaries[index-l.truncatedIndex-1]
 }
 
-// MeasureSuffix returns the size of the retained entries after index, and that of their payloads.
-func (l *Log) MeasureSuffix(index uint64) (entryBytes, payloadBytes uint64) {
+// MeasureSuffix returns the size of the retained entries after index.
+func (l *Log) MeasureSuffix(index uint64) uint64 {
 	lastIndex := l.GetLastIndex()
 	base, last := l.getSummary(min(max(index, l.truncatedIndex), lastIndex)), l.getSummary(lastIndex)
-	return last.totalBytes - base.totalBytes, last.totalPayloadBytes - base.totalPayloadBytes
-}
-
-// ListPayloads returns the payloads of the retained entries after index, up to the entry that exceeds maxBytes of them.
-func (l *Log) ListPayloads(index, maxBytes uint64) (references []*wire.PayloadReference) {
-	index = max(index, l.truncatedIndex)
-	for next := index + 1; next <= l.GetLastIndex() && l.getSummary(next-1).totalPayloadBytes-l.getSummary(index).totalPayloadBytes <= maxBytes; next++ {
-		references = append(references, l.getSummary(next).payloads...)
-	}
-	return references
+	return last.totalBytes - base.totalBytes
 }
 
 // Term implements raft.Storage.
@@ -131,9 +119,8 @@ func (l *Log) readEntry(index uint64) (*raftpb.Entry, error) {
 	return entry, err
 }
 
-// Append replaces the suffix that begins at the first of entries. The caller
-// pins their payloads until batch is committed.
-func (l *Log) Append(batch *engine.Batch, entries []*raftpb.Entry) error {
+// Append replaces the suffix that begins at the first of entries.
+func (l *Log) Append(batch *engine.Batch, entries []*raftpb.Entry) (err error) {
 	if len(entries) == 0 {
 		return nil
 	}
@@ -141,10 +128,7 @@ func (l *Log) Append(batch *engine.Batch, entries []*raftpb.Entry) error {
 		return err
 	}
 	for _, entry := range entries {
-		summary, err := l.addSummary(entry)
-		if err != nil {
-			return err
-		}
+		summary := l.addSummary(entry)
 		row := ConvertToWire(entry)
 		if len(entry.Data) >= engine.MinAttachmentBytes {
 			if summary.attachment, err = l.store.engine.Attach(entry.Data); err != nil {
@@ -154,11 +138,6 @@ func (l *Log) Append(batch *engine.Batch, entries []*raftpb.Entry) error {
 		}
 		if err := WriteMessage(batch, encodeKey(l.rangeID, entry.GetIndex()), row); err != nil {
 			return err
-		}
-		for _, reference := range summary.payloads {
-			if err := l.store.payloads.AddReference(batch, reference, encodeHolder(l.rangeID, entry.GetIndex(), summary.term)); err != nil {
-				return err
-			}
 		}
 		if l.store.cacheBytes.Add(measureEntry(entry)) <= l.store.maxCacheBytes {
 			summary.cached = entry
@@ -173,23 +152,10 @@ func measureEntry(entry *raftpb.Entry) int64 {
 	return int64(len(entry.Data)) + entryOverheadBytes
 }
 
-func (l *Log) addSummary(entry *raftpb.Entry) (*summary, error) {
-	header, _, err := DecodeEntry(entry)
-	if err != nil {
-		return nil, err
-	}
-	var payloadBytes uint64
-	for _, reference := range header.GetPayloads() {
-		payloadBytes += uint64(reference.Length)
-	}
+func (l *Log) addSummary(entry *raftpb.Entry) *summary {
 	previous := l.getSummary(l.GetLastIndex())
-	l.summaries = append(l.summaries, summary{
-		term:              entry.GetTerm(),
-		payloads:          header.GetPayloads(),
-		totalBytes:        previous.totalBytes + uint64(measureEntry(entry)),
-		totalPayloadBytes: previous.totalPayloadBytes + payloadBytes,
-	})
-	return &l.summaries[len(l.summaries)-1], nil
+	l.summaries = append(l.summaries, summary{term: entry.GetTerm(), totalBytes: previous.totalBytes + uint64(measureEntry(entry))})
+	return &l.summaries[len(l.summaries)-1]
 }
 
 // Truncate deletes the entries up to index, which is in (GetTruncatedIndex(), GetLastIndex()].
@@ -252,14 +218,7 @@ func (l *Log) deleteSuffix(batch *engine.Batch, index uint64) error {
 // the next reader of that memtable rebuild its fragments.
 func (l *Log) deleteEntries(batch *engine.Batch, firstIndex, lastIndex uint64) error {
 	for index := firstIndex; index <= lastIndex; index++ {
-		summary := l.getSummary(index)
-		for _, reference := range summary.payloads {
-			if err := l.store.payloads.RemoveReference(batch, reference, encodeHolder(l.rangeID, index, summary.term)); err != nil {
-				return err
-			}
-		}
-		summary.payloads = nil
-		l.evictEntry(summary)
+		l.evictEntry(l.getSummary(index))
 		if err := batch.Delete(encodeKey(l.rangeID, index)); err != nil {
 			return err
 		}

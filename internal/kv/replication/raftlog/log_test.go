@@ -48,7 +48,7 @@ func TestLogMatchesMemoryStorage(t *testing.T) {
 	require.NoError(t, err)
 	defer db.Close()
 	rapid.Check(t, func(t *rapid.T) {
-		store := NewStore(db, nil, testCacheBytes)
+		store := NewStore(db, testCacheBytes)
 		log, model := store.NewLog(testRangeID), raft.NewMemoryStorage()
 		term := uint64(1)
 		commitBatch := func(write func(*engine.Batch) error) {
@@ -85,7 +85,7 @@ func TestLogMatchesMemoryStorage(t *testing.T) {
 			"reset": resetLog,
 			"evict": func(*rapid.T) { log.EvictEntries(log.GetLastIndex()) },
 			"reload": func(t *rapid.T) {
-				store = NewStore(db, nil, testCacheBytes)
+				store = NewStore(db, testCacheBytes)
 				logs, err := store.LoadLogs()
 				require.NoError(t, err)
 				log = logs[testRangeID]
@@ -115,7 +115,7 @@ func TestEmptyCommandDiffersFromEmptyEntry(t *testing.T) {
 }
 
 func FuzzDecodeEntry(f *testing.F) {
-	entry, err := NewEntry(&wire.RaftEntryHeader{Payloads: []*wire.PayloadReference{{Length: 1}}}, []byte("command"))
+	entry, err := NewEntry(&wire.RaftEntryHeader{Range: &wire.RangeDescriptor{RangeId: 1}}, []byte("command"))
 	require.NoError(f, err)
 	f.Add(entry.Data, false)
 	f.Add([]byte{0xff, 0xff}, true)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
-	"github.com/nereidfs/nereid/internal/storage/payload"
 )
 
 const (
@@ -20,14 +19,13 @@ const (
 // Store holds what the logs of one node share.
 type Store struct {
 	engine        *engine.Engine
-	payloads      *payload.Store
 	maxCacheBytes int64
 	cacheBytes    atomic.Int64
 }
 
 // NewStore returns a store whose logs cache maxCacheBytes of entries in all.
-func NewStore(engine *engine.Engine, payloads *payload.Store, maxCacheBytes int64) *Store {
-	return &Store{engine: engine, payloads: payloads, maxCacheBytes: maxCacheBytes}
+func NewStore(engine *engine.Engine, maxCacheBytes int64) *Store {
+	return &Store{engine: engine, maxCacheBytes: maxCacheBytes}
 }
 
 // NewLog returns a log with no entries and a truncated index of 0.
@@ -66,11 +64,8 @@ func (l *Log) loadRow(index uint64, value []byte) error {
 	if err != nil {
 		return err
 	}
-	summary, err := l.addSummary(entry)
-	if err == nil {
-		summary.attachment = attachment
-	}
-	return err
+	l.addSummary(entry).attachment = attachment
+	return nil
 }
 
 // WriteTruncatedState stores the index and term of the entry before the log of rangeID.
@@ -85,11 +80,6 @@ func encodeKey(rangeID, index uint64) []byte {
 
 func decodeIndex(key []byte) uint64 {
 	return binary.BigEndian.Uint64(key[keyLength-8:])
-}
-
-// encodeHolder includes term, so that an entry and the one that overwrites it are distinct holders.
-func encodeHolder(rangeID, index, term uint64) []byte {
-	return binary.BigEndian.AppendUint64(encodeKey(rangeID, index), term)
 }
 
 // decodeRow reads the attachment of the row, if it has one.

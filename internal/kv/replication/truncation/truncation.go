@@ -2,7 +2,7 @@
 // no I/O and reads no clock.
 //
 // An applied entry is useful only to a member that lacks it, and it costs disk
-// space, a flush if it outlives the memtable, and the space of its payloads.
+// space, and a flush if it outlives the memtable.
 // The log is therefore deleted up to the slowest member that is worth waiting for.
 package truncation
 
@@ -12,13 +12,12 @@ const (
 	// StallTimeout is how long the log waits for a member that makes no progress.
 	// It covers a restart.
 	StallTimeout = 10 * time.Second
-	// SmallSuffixBytes is the size up to which a suffix without payloads is kept
+	// SmallSuffixBytes is the size up to which a suffix is kept
 	// indefinitely. Each election appends an entry, so without this rule a node that
 	// returns from an outage would need a snapshot of every range that it led.
 	SmallSuffixBytes = 64 << 10
-	// MaxSuffixBytes and MaxSuffixPayloadBytes are the most that is kept for one member.
-	MaxSuffixBytes        = 256 << 20
-	MaxSuffixPayloadBytes = 4 << 30
+	// MaxSuffixBytes is the most that is kept for one member.
+	MaxSuffixBytes = 256 << 20
 )
 
 // Member is the progress of a follower or a learner. A snapshot in flight counts
@@ -26,9 +25,8 @@ const (
 type Member struct {
 	// Index is the last entry that the member has.
 	Index uint64
-	// SuffixBytes and SuffixPayloadBytes measure the retained entries after Index.
-	SuffixBytes        uint64
-	SuffixPayloadBytes uint64
+	// SuffixBytes measures the retained entries after Index.
+	SuffixBytes uint64
 	// StallDuration is the time for which the member has been behind without progress.
 	StallDuration time.Duration
 }
@@ -39,8 +37,8 @@ func ChooseIndex(appliedIndex uint64, members []Member) (index uint64, isFinal b
 	index, isFinal = appliedIndex, true
 	for _, member := range members {
 		switch {
-		case member.Index >= appliedIndex || member.SuffixBytes > MaxSuffixBytes || member.SuffixPayloadBytes > MaxSuffixPayloadBytes:
-		case member.SuffixBytes <= SmallSuffixBytes && member.SuffixPayloadBytes == 0:
+		case member.Index >= appliedIndex || member.SuffixBytes > MaxSuffixBytes:
+		case member.SuffixBytes <= SmallSuffixBytes:
 			index = min(index, member.Index)
 		case member.StallDuration < StallTimeout:
 			index, isFinal = min(index, member.Index), false

@@ -21,9 +21,7 @@ func TestChooseIndex(t *testing.T) {
 		"stalled member":                {[]Member{{Index: 50, SuffixBytes: 2 << 20, StallDuration: StallTimeout}}, appliedIndex, true},
 		"stalled member beside healthy": {[]Member{healthy, {Index: 50, SuffixBytes: 2 << 20, StallDuration: StallTimeout}}, 90, false},
 		"small suffix":                  {[]Member{{Index: 99, SuffixBytes: SmallSuffixBytes, StallDuration: 100 * StallTimeout}}, 99, true},
-		"small suffix with a payload":   {[]Member{{Index: 99, SuffixBytes: 500, SuffixPayloadBytes: 1, StallDuration: StallTimeout}}, appliedIndex, true},
 		"too many entry bytes":          {[]Member{healthy, {Index: 1, SuffixBytes: MaxSuffixBytes + 1}}, 90, false},
-		"too many payload bytes":        {[]Member{{Index: 1, SuffixBytes: 1 << 20, SuffixPayloadBytes: MaxSuffixPayloadBytes + 1}}, appliedIndex, true},
 	}
 	for name, testCase := range cases {
 		t.Run(name, func(t *testing.T) {

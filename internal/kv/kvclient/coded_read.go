@@ -1,0 +1,132 @@
+package kvclient
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/payloadclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// Decoding reads several bytes for each one, so a hot file would amplify its own overload. One read
+// in earlyDecodePeriod may decode after earlyDecodeDelay, with bursts of earlyDecodeBurst. The others wait for maxFragmentWait.
+const (
+	earlyDecodeDelay  = 200 * time.Millisecond
+	earlyDecodePeriod = 32
+	earlyDecodeBurst  = 8
+	maxFragmentWait   = 1200 * time.Millisecond
+)
+
+// readCodedBytes guesses that the bytes are in a payload of the largest size, which begins at a multiple of that size.
+func (c *Client) readCodedBytes(ctx context.Context, group uint64, prefix []byte, offset int64, length int) (*buffer.Buffer, error) {
+	if offset < 0 || length <= 0 || length > wire.MaxPayloadSize {
+		return nil, fmt.Errorf("%w: cannot read %d bytes at offset %d", ErrInvalidRequest, length, offset)
+	}
+	route, err := c.findRoute(ctx, group)
+	if err != nil {
+		return nil, err
+	}
+	guess, start := &wire.PayloadReference{Length: wire.MaxPayloadSize, Code: route.Range.Code}, offset-offset%wire.MaxPayloadSize
+	if guess.Code != nil {
+		guess.FirstSlot = getFirstSlot(prefix, guess.Code)
+	}
+	return payloadclient.JoinSlices(payloadclient.SplitInterval(guess, int(offset-start), length), func(interval payloadclient.Interval) (*buffer.Buffer, error) {
+		read := &wire.ReadBytesRequest{Prefix: prefix, Offset: start + int64(interval.Index*guess.GetStoredLength()+interval.Offset), Length: uint32(interval.Length)}
+		request := &wire.RangeRequest{Group: group, Body: &wire.RangeRequest_ReadBytes{ReadBytes: read}}
+		for _, member := range route.Range.Replicas {
+			if member.Role != wire.ReplicaDescriptor_LEARNER && guess.GetFragmentIndex(member.Slot) == interval.Index && c.isResponsive(member) {
+				return c.readFromOwner(ctx, request, member.NodeId)
+			}
+		}
+		return c.assembleBytes(ctx, request, nil, 0)
+	})
+}
+
+// readFromOwner asks the node whose fragment probably holds all the bytes of request.
+func (c *Client) readFromOwner(ctx context.Context, request *wire.RangeRequest, nodeID uint64) (*buffer.Buffer, error) {
+	debt := &c.coding.decodeDebt
+	if debt.Load() > 0 {
+		debt.Add(-1)
+	}
+	attemptContext, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(earlyDecodeDelay, func() {
+		if debt.Load() < earlyDecodeBurst*earlyDecodePeriod {
+			debt.Add(earlyDecodePeriod)
+		} else if clock.Sleep(attemptContext, maxFragmentWait-earlyDecodeDelay) {
+			c.markLate(nodeID)
+		}
+		cancel()
+	})
+	response, data, err := c.sendAttempt(attemptContext, nodeID, request)
+	timer.Stop()
+	cancel()
+	if len(data.Bytes()) == int(request.GetReadBytes().Length) {
+		return data, nil
+	}
+	data.Release()
+	if response.GetError().GetCode() == wire.RangeError_MISROUTED {
+		c.refreshRouteInBackground(request.Group)
+	}
+	if err == nil {
+		nodeID = 0
+	}
+	return c.assembleBytes(ctx, request, response.GetCodedSlices(), nodeID)
+}
+
+// assembleBytes answers request from fragments, at first without the node failedNodeID. It asks for parts if that is nil.
+func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, parts []*wire.PayloadSlice, failedNodeID uint64) (*buffer.Buffer, error) {
+	request.GetReadBytes().OmitsFragment = true
+	for retry := (retryState{}); ; parts, failedNodeID = nil, 0 {
+		if err := retry.wait(ctx); err != nil {
+			return nil, fmt.Errorf("group %#x: %w", request.Group, err)
+		}
+		if parts == nil {
+			// A follower may still have a key whose fragments the others have freed, so a repetition asks the leader.
+			response, _, err := c.executeCall(ctx, rangeCall{request: request, acceptsFollower: retry.attemptCount == 1})
+			if err != nil {
+				return nil, err
+			}
+			parts = response.CodedSlices
+		}
+		route, err := c.findRoute(ctx, request.Group)
+		if err != nil {
+			return nil, err
+		}
+		members := slices.DeleteFunc(slices.Concat(route.Range.Replicas, route.Range.FormerReplicas), func(member *wire.ReplicaDescriptor) bool {
+			return member.NodeId == failedNodeID || retry.attemptCount == 1 && !c.isResponsive(member)
+		})
+		rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+		data, err := payloadclient.JoinSlices(parts, func(part *wire.PayloadSlice) (*buffer.Buffer, error) { return c.restoreSlice(ctx, members, part) })
+		if length := request.GetReadBytes().Length; err == nil && len(data.Bytes()) != int(length) {
+			data.Release()
+			err = fmt.Errorf("the slices of the response do not have %d bytes", length)
+		}
+		if err == nil {
+			return data, nil
+		}
+		retry.record(c.refreshRoute(ctx, request.Group))
+		retry.record(err)
+	}
+}
+
+func (c *Client) restoreSlice(ctx context.Context, members []*wire.ReplicaDescriptor, part *wire.PayloadSlice) (*buffer.Buffer, error) {
+	reference := part.Reference
+	if err := reference.Validate(); err != nil || uint64(part.Offset)+uint64(part.Length) > uint64(reference.Length) {
+		return nil, cmp.Or(err, fmt.Errorf("%d bytes at offset %d are outside a payload of %d bytes", part.Length, part.Offset, reference.GetLength()))
+	}
+	var sources []payloadclient.Source
+	for _, member := range members {
+		if address, isKnown := c.getAddress(member.NodeId); isKnown {
+			sources = append(sources, payloadclient.Source{Address: address, Index: reference.GetFragmentIndex(member.Slot)})
+		}
+	}
+	return payloadclient.JoinSlices(payloadclient.SplitInterval(reference, int(part.Offset), int(part.Length)), func(interval payloadclient.Interval) (*buffer.Buffer, error) {
+		return payloadclient.Restore(ctx, c.rpc, reference, sources, interval)
+	})
+}

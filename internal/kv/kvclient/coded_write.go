@@ -1,0 +1,121 @@
+package kvclient
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/net/erasure"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// A coded write gives up once the last members have taken this long after the
+	// majority, and also twice as long as the majority took.
+	lateFragmentDelay = 400 * time.Millisecond
+	// lateKeyDelay is how long a coded write waits for its key. It overlaps the elections after a failure.
+	lateKeyDelay = time.Second
+	// latePeriod is how long a node that was late gets no coded write, and is the last choice for a read.
+	latePeriod = 2 * time.Second
+	// codeCheckInterval is the least time between two refreshes of routes that do not allow coding.
+	codeCheckInterval = time.Second
+)
+
+// codingState is what a client remembers between its calls on the coded space.
+type codingState struct {
+	// lateUntil maps a node ID to the time.Time at which its latePeriod ends.
+	lateUntil sync.Map
+	// nextCheckTime is relative to Client.startTime.
+	nextCheckTime atomic.Int64
+	// decodeDebt is about the number of reads that must pass before a late one may decode early.
+	decodeDebt atomic.Int64
+}
+
+func (c *Client) markLate(nodeID uint64) {
+	c.coding.lateUntil.Store(nodeID, time.Now().Add(latePeriod))
+}
+
+// isResponsive reports whether the member's node is reachable and has not just been late.
+func (c *Client) isResponsive(member *wire.ReplicaDescriptor) bool {
+	if lateUntil, wasLate := c.coding.lateUntil.Load(member.NodeId); wasLate && time.Now().Before(lateUntil.(time.Time)) {
+		return false
+	}
+	address, isKnown := c.getAddress(member.NodeId)
+	return !isKnown || c.rpc.IsReachable(address)
+}
+
+// CanCode reports whether CommitCodedPayload is likely to succeed in group, which is in the coded space.
+func (c *Client) CanCode(ctx context.Context, group uint64) bool {
+	return c.findUsableCode(ctx, group) != nil
+}
+
+// findUsableCode returns nil unless the range of group accepts payloads and all its members are responsive.
+func (c *Client) findUsableCode(ctx context.Context, group uint64) *wire.ErasureCode {
+	route := c.routes.Find(group)
+	if route == nil && c.refreshRoute(ctx, group) == nil {
+		route = c.routes.Find(group)
+	}
+	if descriptor := route.GetRange(); descriptor.GetCode() != nil && !descriptor.IsSealed && descriptor.HasWriteQuorum(c.isResponsive) {
+		return descriptor.Code
+	}
+	if now, next := time.Since(c.startTime), c.coding.nextCheckTime.Load(); int64(now) >= next && c.coding.nextCheckTime.CompareAndSwap(next, int64(now+codeCheckInterval)) {
+		c.refreshRouteInBackground(group)
+	}
+	return nil
+}
+
+// getFirstSlot rotates the fragments by chunk, so that every member serves reads.
+func getFirstSlot(prefix []byte, code *wire.ErasureCode) uint32 {
+	return wire.ComputeChecksum(prefix) % uint32(code.GetFragmentCount())
+}
+
+// CommitCodedPayload is CommitPayload for the coded space. It returns once every member has synced its
+// fragment. It fails with ErrNotCoded, and promptly, if the range has no code or a member is down, late or full.
+func (c *Client) CommitCodedPayload(ctx context.Context, operation *wire.Operation, data *buffer.Buffer) error {
+	code := c.findUsableCode(ctx, operation.Group)
+	if code == nil {
+		return fmt.Errorf("%w: the range of group %#x has no code, is sealed or lacks a member", ErrNotCoded, operation.Group)
+	}
+	reference, fragments, err := erasure.Encode(data, code)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	defer erasure.ReleaseFragments(fragments)
+	const offsetLength = 8
+	reference.FirstSlot = getFirstSlot(operation.Key[:max(len(operation.Key)-offsetLength, 0)], code)
+	if err = c.writePayload(ctx, operation, reference, fragments); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w: %s", ErrNotCoded, err.Error())
+	}
+	return err
+}
+
+// checkCodedProgress returns the reason for which the write should use the replicated space instead, or nil.
+func (w *payloadWrite) checkCodedProgress(descriptor *wire.RangeDescriptor) error {
+	var pendingNodeIDs []uint64
+	for _, member := range descriptor.Replicas {
+		if transfer := w.findTransfer(member); member.IsRecipient() && !transfer.hasStatus(wire.StorePayloadResponse_DURABLE) {
+			if pendingNodeIDs = append(pendingNodeIDs, member.NodeId); transfer.isFinished() && transfer.err != nil {
+				w.client.markLate(member.NodeId)
+				return transfer.err
+			}
+		}
+	}
+	if w.majorityTime.IsZero() && 2*len(pendingNodeIDs) < len(w.parts) {
+		w.majorityTime = time.Now()
+	}
+	switch {
+	case !descriptor.AcceptsPayload(w.operation.Group, w.reference) || !descriptor.HasWriteQuorum(w.client.isResponsive):
+		return fmt.Errorf("range %016x is sealed, or a member is down or late", descriptor.RangeId)
+	case !w.isKeyCommitted && time.Since(w.startTime) >= lateKeyDelay:
+		return fmt.Errorf("range %016x has not committed the key within %v", descriptor.RangeId, lateKeyDelay)
+	case !w.majorityTime.IsZero() && time.Since(w.majorityTime) >= max(lateFragmentDelay, 2*w.majorityTime.Sub(w.startTime)):
+		for _, nodeID := range pendingNodeIDs {
+			w.client.markLate(nodeID)
+		}
+		return fmt.Errorf("the nodes %016x are late", pendingNodeIDs)
+	}
+	return nil
+}

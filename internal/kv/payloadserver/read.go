@@ -1,0 +1,30 @@
+package payloadserver
+
+import (
+	"context"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/payload"
+)
+
+// ReadSlice returns the verified bytes of slice if this node's member of descriptor stores all
+// of them. Otherwise it fails with payload.ErrNotFound or payload.ErrCorrupt.
+func (s *Server) ReadSlice(ctx context.Context, descriptor *wire.RangeDescriptor, slice *wire.PayloadSlice) (*buffer.Buffer, error) {
+	s.pacer.observeForeground()
+	part := s.getOwnPart(descriptor, slice.Reference)
+	offset := int(slice.Offset) - slice.Reference.GetFragmentIndex(s.getOwnSlot(descriptor))*int(part.Length)
+	if offset < 0 || offset+int(slice.Length) > int(part.Length) {
+		return nil, payload.ErrNotFound
+	}
+	return s.store.Read(ctx, part, offset, int(slice.Length))
+}
+
+func (s *Server) handleFetch(ctx context.Context, request *wire.FetchPayloadRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	if err := rpc.ReserveResponse(ctx, int(request.Length)); err != nil {
+		return nil, nil, err
+	}
+	data, err := s.store.Read(ctx, request.Part, int(request.Offset), int(request.Length))
+	return nil, data, err
+}

@@ -1,0 +1,123 @@
+package payloadserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/kv/mvcc"
+	"github.com/nereidfs/nereid/internal/net/payloadclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/storage/payload"
+)
+
+var errTooFewSources = errors.New("too few members have the payload")
+
+// missingPart is a copy or a fragment that this member lacks.
+type missingPart struct {
+	holder []byte
+	// reference is that of the key. index is the fragment of this member.
+	reference *wire.PayloadReference
+	index     int
+	sources   []payloadclient.Source
+}
+
+// getSpareCount returns how many of the sources may fail before the payload is lost. It is negative if there are too few.
+func (p *missingPart) getSpareCount() int {
+	if p.reference.Code == nil {
+		return len(p.sources) - 1
+	}
+	var indexMask uint
+	for _, source := range p.sources {
+		indexMask |= 1 << source.Index
+	}
+	return bits.OnesCount(indexMask) - p.reference.GetRequiredCount()
+}
+
+func (p *missingPart) hasDirectSource() bool {
+	return slices.ContainsFunc(p.sources, func(source payloadclient.Source) bool { return source.Index == p.index })
+}
+
+// restoreParts adds the parts that remain missing to summary. It returns an error if one of them may be restorable.
+func (s *Server) restoreParts(ctx context.Context, descriptor *wire.RangeDescriptor, parts []*missingPart, summary *passSummary) (err error) {
+	isConclusive := s.surveyPeers(ctx, descriptor, parts)
+	slices.SortStableFunc(parts, func(a, b *missingPart) int { return cmp.Compare(a.getSpareCount(), b.getSpareCount()) })
+	failures := concurrent.Map(parts, idleRestoreCount, func(part *missingPart) error { return s.restorePart(ctx, descriptor, part) })
+	for index, part := range parts {
+		switch failure := failures[index]; {
+		case failure == nil:
+		case !isConclusive || !errors.Is(failure, errTooFewSources):
+			err = cmp.Or(err, failure)
+			summary.missingCount, summary.minSpareCount = summary.missingCount+1, min(summary.minSpareCount, max(part.getSpareCount(), 0))
+		case s.mayBeAbandoned(part.holder):
+			summary.abandonedCount++
+		default:
+			summary.missingCount, summary.lostCount, summary.minSpareCount = summary.missingCount+1, summary.lostCount+1, -1
+		}
+	}
+	return err
+}
+
+// mayBeAbandoned reports whether the key of holder is marked, or has been deleted since its listing.
+func (s *Server) mayBeAbandoned(holder []byte) bool {
+	value := mvcc.NewReader(s.config.Engine, 0).Get(engine.DecodeKey(holder))
+	return value == nil || value.IsMarked
+}
+
+func (s *Server) restorePart(ctx context.Context, descriptor *wire.RangeDescriptor, part *missingPart) error {
+	if err := s.pacer.acquireSlot(ctx, part.getSpareCount()); err != nil {
+		return err
+	}
+	defer s.pacer.releaseSlot()
+	ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
+	defer cancel()
+	own := s.getOwnPart(descriptor, part.reference)
+	if isStored, err := s.store.ConfirmStored(own, part.holder); isStored || err != nil {
+		return err // The writer's bytes have arrived.
+	}
+	data, err := s.fetchPart(ctx, own, part)
+	if err != nil {
+		return err
+	}
+	defer data.Release()
+	if err := s.store.Backfill(ctx, own, data); err != nil {
+		return err
+	}
+	if isStored, err := s.store.ConfirmStored(own, part.holder); !isStored {
+		return cmp.Or(err, payload.ErrNotFound)
+	}
+	return nil
+}
+
+func (s *Server) fetchPart(ctx context.Context, own *wire.PayloadReference, part *missingPart) (*buffer.Buffer, error) {
+	if part.getSpareCount() < 0 && !part.hasDirectSource() {
+		// The read error that made the part count as corrupt may have been transient.
+		if data, err := s.store.Read(ctx, own, 0, int(own.Length)); err == nil {
+			return data, nil
+		}
+		return nil, errTooFewSources
+	}
+	// A node that cannot store the part does not fetch it. A repair overwrites the part in place.
+	if s.store.Pin(own) {
+		s.store.Unpin(own)
+	} else if err := s.store.CheckReplicationSpace(int(own.Length)); err != nil {
+		return nil, err
+	}
+	rand.Shuffle(len(part.sources), func(i, j int) { part.sources[i], part.sources[j] = part.sources[j], part.sources[i] })
+	data, err := payloadclient.Restore(ctx, s.config.Client, part.reference, part.sources, payloadclient.Interval{Index: part.index, Length: int(own.Length)})
+	if err != nil {
+		return nil, err
+	}
+	s.pullCount.Add(1)
+	s.pulledBytes.Add(uint64(own.Length))
+	if !part.hasDirectSource() {
+		s.reconstructionCount.Add(1)
+	}
+	return data, nil
+}

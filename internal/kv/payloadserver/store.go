@@ -1,0 +1,98 @@
+package payloadserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/storage/payload"
+)
+
+const (
+	// keyTimeout is how long a request waits for its key. The writer then asks again, without the bytes.
+	keyTimeout = 2 * time.Second
+	// descriptorPollInterval is the period in which a waiting request looks for a new replica or generation.
+	descriptorPollInterval = 20 * time.Millisecond
+)
+
+func (s *Server) handleStore(ctx context.Context, request *wire.StorePayloadRequest, data *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	if err := cmp.Or(request.Part.Validate(), s.waitUntilServing(ctx, request.NodeId)); err != nil {
+		return nil, nil, err
+	}
+	s.pacer.observeForeground()
+	if data != nil {
+		// The bytes have crossed the network, so they are kept even if the writer has left.
+		err := s.store.Stage(context.WithoutCancel(ctx), request.Part, data)
+		if errors.Is(err, payload.ErrNoSpace) {
+			return &wire.StorePayloadResponse{Status: wire.StorePayloadResponse_NO_SPACE}, nil, nil
+		} else if err != nil {
+			return nil, nil, err
+		}
+		rpc.ReleaseAttachment(ctx)
+	}
+	response, err := s.acknowledgePart(ctx, request)
+	return response, nil, err
+}
+
+// acknowledgePart runs once a survey would report the part, so the generation that it reads is late enough.
+func (s *Server) acknowledgePart(ctx context.Context, request *wire.StorePayloadRequest) (*wire.StorePayloadResponse, error) {
+	if !s.store.Pin(request.Part) {
+		return nil, fmt.Errorf("%w: %x must be sent again", payload.ErrNotFound, request.Part.GetID())
+	}
+	defer s.store.Unpin(request.Part)
+	holder := engine.EncodeKey(engine.TableReference, request.Group, request.Key)
+	route, hasKey, err := s.waitForKey(ctx, request, holder)
+	response := &wire.StorePayloadResponse{Generation: route.GetRange().GetGeneration()}
+	if response.Generation > request.Generation {
+		response.Route = route
+	}
+	if err != nil || !hasKey {
+		return response, err
+	}
+	if isStored, err := s.store.ConfirmStored(request.Part, holder); err != nil || !isStored {
+		return nil, cmp.Or(err, payload.ErrCorrupt)
+	}
+	s.arrivals.forgetPart(request.Part.GetID())
+	response.Status = wire.StorePayloadResponse_DURABLE
+	return response, s.host.SyncWrites()
+}
+
+// waitForKey returns the route of the local replica, if there is one, and whether
+// that replica has the requested generation and stores the part under holder.
+func (s *Server) waitForKey(ctx context.Context, request *wire.StorePayloadRequest, holder []byte) (route *wire.Route, hasKey bool, err error) {
+	applied, stop := s.arrivals.watchKey(request.Part.GetID())
+	defer stop()
+	for deadline := time.Now().Add(keyTimeout); ; {
+		if replica := s.host.FindReplica(request.Group); replica != nil {
+			// A replica that is removed or lacks its rows has no key.
+			_ = replica.View(func(descriptor *wire.RangeDescriptor) error {
+				if route = replica.GetRoute(); descriptor.ContainsGroup(request.Group) && descriptor.Generation >= request.Generation {
+					var reference *wire.PayloadReference
+					reference, err = s.readReference(holder)
+					hasKey = reference != nil && isSamePart(s.getOwnPart(descriptor, reference), request.Part)
+				}
+				return nil
+			})
+		}
+		if err != nil || hasKey || time.Now().After(deadline) {
+			return route, hasKey, err
+		}
+		select {
+		case <-applied:
+		case <-time.After(descriptorPollInterval):
+		case <-ctx.Done():
+			return nil, false, ctx.Err()
+		}
+	}
+}
+
+func isSamePart(a, b *wire.PayloadReference) bool {
+	return a.GetID() == b.GetID() && a.Length == b.Length && slices.Equal(a.BlockChecksums, b.BlockChecksums)
+}

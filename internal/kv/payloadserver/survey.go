@@ -1,0 +1,73 @@
+package payloadserver
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/payloadclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// surveyTimeout moves on from a peer that is alive but whose disk is stalled.
+const surveyTimeout = 2 * time.Second
+
+func (s *Server) handleSurvey(ctx context.Context, request *wire.SurveyPayloadsRequest, _ *buffer.Buffer) (_ rpc.Message, _ *buffer.Buffer, err error) {
+	if len(request.Parts) > payloadclient.MaxSurveyCount {
+		return nil, nil, fmt.Errorf("the survey has %d parts, and the limit is %d", len(request.Parts), payloadclient.MaxSurveyCount)
+	}
+	if err := s.waitUntilServing(ctx, request.NodeId); err != nil {
+		return nil, nil, err
+	}
+	response := &wire.SurveyPayloadsResponse{IsStored: make([]bool, len(request.Parts))}
+	if replica := s.host.FindReplica(request.Group); request.Group != 0 && replica != nil {
+		response.Generation = replica.GetDescriptor().Generation
+		// A crash must not take the replica back to a generation under which it could still acknowledge.
+		if err := s.config.Engine.Sync(); err != nil {
+			return nil, nil, err
+		}
+	}
+	for index, part := range request.Parts {
+		if response.IsStored[index], err = s.store.IsStored(part); err != nil {
+			return nil, nil, err
+		}
+	}
+	return response, nil, nil
+}
+
+// surveyPeers sets the sources of parts. It reports whether these include all that a majority,
+// this member included if it votes, will ever acknowledge under a generation below that of descriptor.
+func (s *Server) surveyPeers(ctx context.Context, descriptor *wire.RangeDescriptor, parts []*missingPart) (isConclusive bool) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	self := descriptor.FindReplica(s.config.NodeID)
+	peers := slices.DeleteFunc(slices.Concat(descriptor.Replicas, descriptor.FormerReplicas), func(member *wire.ReplicaDescriptor) bool { return member == self })
+	responses := concurrent.Map(peers, wire.MaxFragmentCount, func(peer *wire.ReplicaDescriptor) *wire.SurveyPayloadsResponse {
+		address, isKnown := s.config.ResolveAddress(peer.NodeId)
+		if !isKnown {
+			return nil
+		}
+		request := &wire.SurveyPayloadsRequest{NodeId: peer.NodeId, Group: descriptor.FirstGroup}
+		for _, part := range parts {
+			request.Parts = append(request.Parts, part.reference.GetStoredPart(peer.Slot))
+		}
+		response, _ := payloadclient.Survey(ctx, s.config.Client, address, request) // A failure is no report.
+		return response
+	})
+	for peerIndex, peer := range peers {
+		address, _ := s.config.ResolveAddress(peer.NodeId)
+		for index, isStored := range responses[peerIndex].GetIsStored() {
+			if part := parts[index]; isStored {
+				part.sources = append(part.sources, payloadclient.Source{Address: address, Index: part.reference.GetFragmentIndex(peer.Slot)})
+			}
+		}
+	}
+	return replication.HasQuorum(descriptor, func(member *wire.ReplicaDescriptor) bool {
+		return member == self || responses[slices.Index(peers, member)].GetGeneration() >= max(descriptor.Generation, 1)
+	})
+}

@@ -1,0 +1,120 @@
+package payloadserver_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+var testLengths = []int{1, 4097, 300_000, 1 << 20}
+
+func TestWriteSurvivesPowerLossAndAnyMinority(t *testing.T) {
+	test := func(_ *testing.T, f *fixture) {
+		f.writePayloads(append(testLengths, wire.MaxPayloadSize)...)
+		all := f.ListReplicaNodes(f.group)
+		f.CrashNode(all...)
+		for _, index := range all {
+			f.RestartNode(index)
+		}
+		for firstIndex := range f.voterCount {
+			for _, index := range f.listMinority(firstIndex) {
+				f.IsolateNode(index)
+			}
+			f.requireContent()
+			f.Heal()
+		}
+	}
+	runInBothSpaces(t, test)
+	t.Run("5+3", func(t *testing.T) {
+		runFixture(t, &wire.ErasureCode{DataFragmentCount: 5, ParityFragmentCount: 3}, test)
+	})
+}
+
+func TestHealthyWriteSendsEachPartOnce(t *testing.T) {
+	runInBothSpaces(t, func(t *testing.T, f *fixture) {
+		f.writePayloads(testLengths...)
+		time.Sleep(time.Minute)
+		for index := range f.voterCount {
+			require.Equal(t, len(testLengths), f.countStoredParts(index))
+			require.Zero(t, f.getServer(index).GetStatistics())
+		}
+		for _, written := range f.payloads {
+			require.NoError(t, f.client.KV.CommitByGroup(t.Context(), []*wire.Operation{kvclient.Delete(f.group, written.getKey())}))
+		}
+		for index := range f.voterCount {
+			f.waitForParts(index, 0)
+		}
+	})
+}
+
+func TestWriteFailsWithoutItsQuorum(t *testing.T) {
+	runInBothSpaces(t, func(t *testing.T, f *fixture) {
+		expectedError, blockedNames := kvclient.ErrUnavailable, []string{"node1", "node2"}
+		if f.group == codedGroup {
+			expectedError, blockedNames = kvclient.ErrNotCoded, blockedNames[:1]
+		}
+		f.Network.Partition([]string{f.client.Name}, blockedNames)
+		_, err := f.tryWrite(f.group, 5000)
+		require.ErrorIs(t, err, expectedError)
+	})
+}
+
+func TestBytesWithoutKeyAreNotAcknowledgedAndAreFreed(t *testing.T) {
+	runInBothSpaces(t, func(t *testing.T, f *fixture) {
+		f.dropCalls("", kvclient.MethodExecute)
+		written, err := f.tryWrite(f.group, 5000)
+		require.Error(t, err)
+		f.payloads = append(f.payloads, written)
+		require.Equal(t, 1, f.countStoredParts(0))
+		f.waitForParts(0, 0)
+	})
+}
+
+func TestStalledDiskDelaysNoCallForTwoSeconds(t *testing.T) {
+	runInBothSpaces(t, func(t *testing.T, f *fixture) {
+		f.writePayloads(wire.MaxPayloadSize, wire.MaxPayloadSize)
+		f.stallEnd.Store(new(make(chan struct{})))
+		defer close(*f.stallEnd.Load())
+		startTime := time.Now()
+		if _, err := f.tryWrite(f.group, 5000); f.group == codedGroup {
+			require.ErrorIs(t, err, kvclient.ErrNotCoded)
+			require.False(t, f.client.KV.CanCode(t.Context(), f.group))
+		} else {
+			require.NoError(t, err)
+		}
+		for _, written := range f.payloads {
+			require.Less(t, time.Since(startTime), 2*time.Second, "virtual time")
+			startTime = time.Now()
+			data, err := f.NewClient().ReadBytes(t.Context(), f.group, written.prefix, 0, len(written.data))
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(written.data, data.Bytes()))
+		}
+	})
+}
+
+func TestSealedRangeRefusesPayloadsAndLosesItsCodeOnlyWhenEmpty(t *testing.T) {
+	runCoded(t, func(t *testing.T, f *fixture) {
+		f.writePayloads(5000)
+		leader := f.getReplica(0)
+		setCode := func(code *wire.ErasureCode, isSealed bool) error {
+			return leader.SetCode(t.Context(), leader.GetDescriptor().Generation, code, isSealed)
+		}
+		require.ErrorContains(t, setCode(nil, false), "must be sealed")
+		require.ErrorContains(t, leader.RemoveReplica(t.Context(), leader.GetDescriptor().Generation, f.GetNode(1).GetID()), "can only be replaced")
+		require.NoError(t, setCode(leader.GetDescriptor().Code, true))
+		_, err := f.tryWrite(f.group, 5000)
+		require.ErrorIs(t, err, kvclient.ErrNotCoded)
+		count, err := f.getServer(0).CountPayloads(leader.GetDescriptor())
+		require.NoError(t, err)
+		require.EqualValues(t, 1, count)
+		require.ErrorContains(t, setCode(nil, false), "not empty")
+		f.requireContent()
+		require.NoError(t, f.client.KV.CommitByGroup(t.Context(), []*wire.Operation{kvclient.Delete(f.group, f.payloads[0].getKey())}))
+		require.NoError(t, setCode(nil, false))
+	})
+}

@@ -1,0 +1,134 @@
+package payloadclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/net/erasure"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// ErrNotRestorable reports that too few sources supplied intact bytes.
+var ErrNotRestorable = errors.New("too few nodes supplied the payload")
+
+// lateFetchDelay is the time without any answer after which further sources are asked.
+const lateFetchDelay = time.Second
+
+// Source is a node that may store the fragment at Index. Index is 0 for a copy.
+type Source struct {
+	Address string
+	Index   int
+}
+
+// Interval is [Offset, Offset+Length) of the fragment at Index, or of a copy if Index is 0 and there is no code.
+type Interval struct {
+	Index, Offset, Length int
+}
+
+// SplitInterval returns the intervals of data fragments that hold [offset, offset+length) of a payload.
+func SplitInterval(reference *wire.PayloadReference, offset, length int) (intervals []Interval) {
+	for fragmentLength := reference.GetStoredLength(); length > 0; {
+		interval := Interval{offset / fragmentLength, offset % fragmentLength, min(length, fragmentLength-offset%fragmentLength)}
+		intervals, offset, length = append(intervals, interval), offset+interval.Length, length-interval.Length
+	}
+	return intervals
+}
+
+type fetchResult struct {
+	index int
+	data  *buffer.Buffer
+	err   error
+}
+
+// Restore returns interval, verified against reference. It asks the sources that have that very
+// fragment, and then, in their order, enough others to reconstruct it. The caller releases the buffer.
+func Restore(ctx context.Context, client *rpc.Client, reference *wire.PayloadReference, sources []Source, interval Interval) (*buffer.Buffer, error) {
+	start := interval.Offset - interval.Offset%wire.ChecksumBlockSize
+	end := min((interval.Offset+interval.Length+wire.ChecksumBlockSize-1)/wire.ChecksumBlockSize*wire.ChecksumBlockSize, reference.GetStoredLength())
+	fetched := make([]*buffer.Buffer, max(reference.Code.GetFragmentCount(), 1))
+	defer erasure.ReleaseFragments(fetched)
+	err := gatherBlocks(ctx, client, reference, sources, Interval{interval.Index, start, end - start}, fetched)
+	if err != nil {
+		return nil, err
+	}
+	data := fetched[interval.Index].Retain()
+	if data == nil {
+		if data, err = erasure.Reconstruct(reference, fetched, interval.Index, start, end-start); err != nil {
+			return nil, err
+		}
+	}
+	data.Trim(interval.Offset-start, interval.Length)
+	return data, nil
+}
+
+// gatherBlocks fills fetched, by index, until it holds blocks or enough to reconstruct them.
+func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.PayloadReference, sources []Source, blocks Interval, fetched []*buffer.Buffer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	results, runningCount := make(chan fetchResult), 0
+	defer func() {
+		for cancel(); runningCount > 0; runningCount-- {
+			(<-results).data.Release()
+		}
+	}()
+	// Each mask has a bit for each index. A fetch is expected until it fails or is late.
+	var fetchedMask, expectedMask uint
+	suffices := func(mask uint) bool {
+		return mask>>blocks.Index&1 != 0 || bits.OnesCount(mask) >= reference.GetRequiredCount()
+	}
+	sources = slices.Clone(sources)
+	var failures []string
+	for !suffices(fetchedMask) {
+		next := slices.IndexFunc(sources, func(source Source) bool { return source.Index == blocks.Index })
+		if next < 0 {
+			next = slices.IndexFunc(sources, func(source Source) bool { return (fetchedMask|expectedMask)>>source.Index&1 == 0 })
+		}
+		if next >= 0 && !suffices(fetchedMask|expectedMask) {
+			source := sources[next]
+			sources, expectedMask, runningCount = slices.Delete(sources, next, next+1), expectedMask|1<<source.Index, runningCount+1
+			go func() { results <- fetchBlocks(ctx, client, reference, source, blocks) }()
+			continue
+		}
+		if runningCount == 0 {
+			return cmp.Or(ctx.Err(), fmt.Errorf("%w %x: %q", ErrNotRestorable, reference.GetID(), failures))
+		}
+		select {
+		case result := <-results:
+			runningCount, expectedMask = runningCount-1, expectedMask&^(1<<result.index)
+			if result.err != nil {
+				failures = append(failures, result.err.Error())
+			} else {
+				fetched[result.index].Release()
+				fetched[result.index], fetchedMask = result.data, fetchedMask|1<<result.index
+			}
+		case <-time.After(lateFetchDelay):
+			expectedMask = 0
+		}
+	}
+	return nil
+}
+
+func fetchBlocks(ctx context.Context, client *rpc.Client, reference *wire.PayloadReference, source Source, blocks Interval) fetchResult {
+	request := &wire.FetchPayloadRequest{Part: reference, Offset: uint32(blocks.Offset), Length: uint32(blocks.Length)}
+	if reference.Code != nil {
+		request.Part = reference.GetFragment(source.Index)
+	}
+	data, err := client.Call(ctx, source.Address, MethodFetch, request, nil, nil)
+	if err == nil && len(data.Bytes()) != blocks.Length {
+		err = fmt.Errorf("the response has %d bytes, expected %d", len(data.Bytes()), blocks.Length)
+	}
+	if err == nil {
+		err = request.Part.VerifyBlocks(blocks.Offset, data.Bytes())
+	}
+	if err != nil {
+		data.Release()
+		return fetchResult{index: source.Index, err: fmt.Errorf("node %s: %w", source.Address, err)}
+	}
+	return fetchResult{index: source.Index, data: data}
+}

@@ -1,0 +1,51 @@
+package payload
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+)
+
+// Retention keeps a payload whose key has left the node without being deleted.
+type Retention struct {
+	// Generation is that of the range that had the key in Group.
+	Group, Generation uint64
+	ID                wire.PayloadID
+}
+
+func (r Retention) encodeKey() []byte {
+	return append(encodeNumericKey(kindRetained, r.Group, r.Generation), r.ID[:]...)
+}
+
+// Retain records in batch that retention replaces holder.
+func (s *Store) Retain(batch *engine.Batch, holder []byte, retention Retention) error {
+	key := retention.encodeKey()
+	return errors.Join(batch.Set(key, nil), batch.Set(encodeHolderKey(retention.ID, key), nil), s.RemoveHolder(batch, retention.ID, holder))
+}
+
+// EndRetention undoes Retain in batch.
+func (s *Store) EndRetention(batch *engine.Batch, retention Retention) error {
+	key := retention.encodeKey()
+	return errors.Join(batch.Delete(key), s.RemoveHolder(batch, retention.ID, key))
+}
+
+// ScanRetentions visits the retentions in group order, until visit returns an error.
+func (s *Store) ScanRetentions(visit func(Retention) error) (err error) {
+	scanErr := scanRecords(s.engine, engine.GetPrefixSpan(encodeNumericKey(kindRetained)), func(key, _ []byte) bool {
+		numbers := key[kindPrefixLength:]
+		err = visit(Retention{binary.BigEndian.Uint64(numbers), binary.BigEndian.Uint64(numbers[8:]), wire.PayloadID(numbers[16:])})
+		return err == nil
+	})
+	return errors.Join(err, scanErr)
+}
+
+// ScanAllHolders reads the whole index, until visit returns an error. holder is valid only during the call.
+func (s *Store) ScanAllHolders(visit func(holder []byte, id wire.PayloadID) error) (err error) {
+	scanErr := scanRecords(s.engine, engine.GetPrefixSpan(encodeNumericKey(kindHolder)), func(key, _ []byte) bool {
+		err = visit(key[kindPrefixLength+idLength:], wire.PayloadID(key[kindPrefixLength:]))
+		return err == nil
+	})
+	return errors.Join(err, scanErr)
+}
