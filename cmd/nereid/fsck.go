@@ -71,6 +71,11 @@ func runFsck(ctx context.Context, options fsckOptions) error {
 	for _, warning := range report.Warnings {
 		fmt.Println("Warning:", warning)
 	}
+	if chunks := report.Chunks; chunks.MinSpareCount < 0 {
+		fmt.Printf("%d of %d chunks lack a copy or a fragment, and the nodes that answer cannot restore the worst\n", chunks.IncompleteCount, chunks.Count)
+	} else if chunks.Count > 0 {
+		fmt.Printf("%d of %d chunks lack a copy or a fragment; further failures that the worst survives: %d\n", chunks.IncompleteCount, chunks.Count, chunks.MinSpareCount)
+	}
 	for _, problem := range report.Problems {
 		fmt.Println("Problem:", problem)
 	}

@@ -91,6 +91,11 @@ func (f *FileSystem) Close() {
 // GetDelegationCounts returns what the client has done with write delegations.
 func (f *FileSystem) GetDelegationCounts() delegation.Counts { return f.delegations.GetCounts() }
 
+// GetStagedBytes returns the bytes that this client has stored in chunks, by space.
+func (f *FileSystem) GetStagedBytes() content.StagedBytes {
+	return f.content.GetStagedBytes()
+}
+
 // GetSpace returns the capacity and the free space of the cluster, in bytes of files.
 func (f *FileSystem) GetSpace(ctx context.Context) (*Space, error) {
 	space, err := f.kv.GetSpace(ctx)

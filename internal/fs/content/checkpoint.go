@@ -54,7 +54,7 @@ func (s *Store) CommitExtents(ctx context.Context, commit ExtentCommit) (*wire.V
 		for _, extent := range staged {
 			transaction.Operations = append(transaction.Operations, buildWriteExtent(inode, &wire.WriteExtent{Extent: extent}))
 		}
-		transaction.Id, transaction.Operations = stage.id, appendCommitRecord(transaction.Operations, stage)
+		transaction.Id, transaction.Operations = stage.id, stage.completeMutations(transaction.Operations)
 	}
 	for _, span := range inlineSpans {
 		extent := &wire.Extent{Offset: span.Offset, Length: span.EndOffset - span.Offset, Data: make([]byte, span.EndOffset-span.Offset)}

@@ -109,19 +109,27 @@ func (s *Store) commitStaged(ctx context.Context, stage *staging, write change) 
 	if err := stage.waitForPieces(ctx); err != nil {
 		return nil, err
 	}
-	write.mutations = appendCommitRecord(write.mutations, stage)
+	write.mutations = stage.completeMutations(write.mutations)
 	return s.commitChange(ctx, stage.id, write)
 }
 
-// appendCommitRecord adds the record of the source extents that mutations write.
-func appendCommitRecord(mutations []*wire.Operation, stage *staging) []*wire.Operation {
+// completeMutations divides each source extent that mutations write by the space of
+// its bytes, and adds the commit record. It must follow waitForPieces.
+func (s *staging) completeMutations(mutations []*wire.Operation) (completed []*wire.Operation) {
 	var record wire.CommitRecord
 	for _, mutation := range mutations {
-		if extent := mutation.GetWriteExtent().GetExtent(); extent.GetSourceId() != 0 {
-			record.Extents = append(record.Extents, extent)
+		write := mutation.GetWriteExtent()
+		if write == nil || write.Extent.IsInline() {
+			completed = append(completed, mutation)
+			continue
+		}
+		for _, part := range s.coded.splitBySpace(write.Extent) {
+			partMutation := mutation.CloneVT()
+			partMutation.GetWriteExtent().Extent = part
+			completed, record.Extents = append(completed, partMutation), append(record.Extents, part)
 		}
 	}
-	return append(mutations, kvclient.Put(stage.inode, schema.CommitRecordKey(stage.id), &wire.Value{Data: encodeMessage(&record)}).WithMark())
+	return append(completed, kvclient.Put(s.inode, schema.CommitRecordKey(s.id), &wire.Value{Data: encodeMessage(&record)}).WithMark())
 }
 
 // commitChange reports a failed condition of the caller with an index into callerOperations.

@@ -5,8 +5,8 @@
 // A file is one extent map in the group of its inode, and the stat key is the
 // header of that map. An extent either holds its bytes inline, or names an
 // interval of a source. A source is a random ID under which a writer stages each
-// offset at most once. The staged bytes are intents: immutable payloads of up
-// to 1 MiB, in data groups that are spread over the cluster (schema/chunk.go).
+// offset at most once. The staged bytes are intents: immutable payloads
+// in data groups that are spread over the cluster (schema/chunk.go).
 //
 // A write of up to 128 KiB is one log entry that inserts an inline extent. A
 // larger write stages its intents in parallel, and once all are acknowledged,
@@ -20,10 +20,19 @@
 // changes, so no replica and no cache can return a stale one. A byte that an
 // extent references and that no replica has is an error, never a hole.
 //
+// # Two spaces
+//
+// An intent is either replicated, in pieces of up to 1 MiB, or erasure-coded, as
+// one key for its part of a chunk. A writer codes each part of MinCodedLength or
+// more, and stages it again as replicated pieces if a member of its range is down
+// or late (stage_coded.go). The commit has one extent for each run of bytes in one
+// space. A coded key that was abandoned is in no extent, so resolve leaves it
+// marked, and settle deletes it once the commit record has gone.
+//
 // # Invariants
 //
-//  1. A source offset is staged at most once, under one request ID, and is
-//     inserted at one file offset, from which it never moves.
+//  1. A source offset is staged at most once in each space, under one request ID,
+//     and is inserted at one file offset, from which it never moves.
 //  2. A request commits only after all of its intents are acknowledged. The
 //     client echoes their timestamps, so its commit timestamp is above them all.
 //  3. A commit inserts or releases every byte that its request staged, and

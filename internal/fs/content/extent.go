@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"sort"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
@@ -11,16 +12,13 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// ReadFunc is the Read method of a kv.Client or of a kv.Snapshot.
-type ReadFunc func(ctx context.Context, reads ...*wire.Read) ([]*wire.ReadResult, error)
-
 func BuildExtentRead(inode uint64, scan *wire.ExtentScan) *wire.Read {
 	return kvclient.ScanExtents(inode, schema.StatKey(), scan)
 }
 
 // ScanExtents yields the pages of the extents that scan selects. They are from
 // one snapshot only if read belongs to a kv.Snapshot. An error ends the sequence.
-func ScanExtents(ctx context.Context, read ReadFunc, inode uint64, scan *wire.ExtentScan) iter.Seq2[*wire.ReadResult, error] {
+func ScanExtents(ctx context.Context, read kvclient.ReadFunc, inode uint64, scan *wire.ExtentScan) iter.Seq2[*wire.ReadResult, error] {
 	return func(yield func(*wire.ReadResult, error) bool) {
 		for remaining := scan; ; {
 			results, err := read(ctx, BuildExtentRead(inode, remaining))
@@ -54,8 +52,26 @@ func FindOverlapping(extents []*wire.Extent, offset, endOffset int64) []*wire.Ex
 	return extents[:sort.Search(len(extents), func(index int) bool { return extents[index].Offset >= endOffset })]
 }
 
-// splitSource yields the parts of a source extent between the source offsets that are multiples of alignment.
-func splitSource(extent *wire.Extent, alignment int64) iter.Seq[*wire.Extent] {
+// intervalSet holds extents of one source whose offsets equal their source
+// offsets. They are sorted, and neither overlap nor touch.
+type intervalSet []*wire.Extent
+
+// insertExtent joins extent to its neighbors, and returns the change in the number of extents.
+func (s *intervalSet) insertExtent(extent *wire.Extent) int {
+	extents := *s
+	firstIndex := sort.Search(len(extents), func(index int) bool { return extents[index].GetEndOffset() >= extent.Offset })
+	endIndex := firstIndex
+	for ; endIndex < len(extents) && extents[endIndex].Offset <= extent.GetEndOffset(); endIndex++ {
+		extent.Offset = min(extent.Offset, extents[endIndex].Offset)
+		extent.Length += extents[endIndex].Length
+	}
+	extent.SourceOffset = extent.Offset
+	*s = slices.Replace(extents, firstIndex, endIndex, extent)
+	return 1 - (endIndex - firstIndex)
+}
+
+// SplitSource yields the parts of a source extent between the source offsets that are multiples of alignment.
+func SplitSource(extent *wire.Extent, alignment int64) iter.Seq[*wire.Extent] {
 	return func(yield func(*wire.Extent) bool) {
 		for position := int64(0); position < extent.Length; {
 			endPosition := GetNextBoundary(extent.SourceOffset+position, alignment) - extent.SourceOffset

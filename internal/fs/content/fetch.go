@@ -32,7 +32,7 @@ func (s *Store) ReadExtents(ctx context.Context, inode uint64, extents []*wire.E
 			copy(destination[part.Offset-offset:], part.Data)
 			continue
 		}
-		for piece := range splitSource(part, PieceSize) {
+		for piece := range SplitSource(part, PieceSize) {
 			pieces = append(pieces, piece)
 		}
 	}
@@ -73,7 +73,7 @@ func (s *Store) readPiece(ctx context.Context, inode uint64, piece *wire.Extent,
 }
 
 func (s *Store) fetchPiece(ctx context.Context, inode uint64, piece *wire.Extent) (*buffer.Buffer, error) {
-	data, err := s.kv.ReadBytes(ctx, schema.GetDataGroup(inode, piece.SourceOffset),
+	data, err := s.kv.ReadBytes(ctx, schema.GetExtentGroup(inode, piece),
 		schema.IntentPrefix(inode, piece.SourceId, piece.SourceOffset), piece.SourceOffset, int(piece.Length))
 	if err != nil {
 		return nil, fmt.Errorf("read %d bytes at offset %d of inode %#x: %w", piece.Length, piece.Offset, inode, err)
@@ -88,7 +88,7 @@ func (s *Store) prefetchExtents(inode uint64, extents []*wire.Extent, offset, en
 		if extent.SourceId == 0 {
 			continue
 		}
-		for piece := range splitSource(extent.Slice(offset, endOffset), PieceSize) {
+		for piece := range SplitSource(extent.Slice(offset, endOffset), PieceSize) {
 			entry, hasRoom := s.cache.reserveEntry(inode, piece)
 			if !hasRoom {
 				return piece.Offset

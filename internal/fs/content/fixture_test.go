@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -85,7 +84,7 @@ func (f *fixture) listMarks() (rows []*wire.Row) {
 
 // startMaintenance runs maintenance until the test ends.
 func (f *fixture) startMaintenance(scanMarks maintenance.ScanMarksFunc) {
-	config := maintenance.Config{KV: f.cluster.NewClient(), ScanMarks: scanMarks, Logger: f.cluster.GetLogger()}
+	config := maintenance.Config{KV: f.cluster.NewClient(), ScanMarks: scanMarks, ListLedRanges: f.listLedRanges, Logger: f.cluster.GetLogger()}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { maintenance.Run(f.ctx, config) })
 	f.t.Cleanup(tasks.Wait)
@@ -182,11 +181,11 @@ func (f *fixture) readExtentMap() (header *wire.Value, extents []*wire.Extent) {
 // listIntents returns every row of the data ranges.
 func (f *fixture) listIntents() (rows []*wire.Row) {
 	f.t.Helper()
-	for group := wire.FirstDataGroup; group != 0; {
-		results, err := f.kv.Read(f.ctx, &wire.Read{Group: group, Selection: &wire.Read_Scan{Scan: &wire.Scan{SpansGroups: true}}})
-		require.NoError(f.t, err)
-		require.False(f.t, results[0].IsTruncated)
-		rows, group = slices.Concat(rows, results[0].Rows), results[0].LastGroup+1
+	for _, bounds := range [][2]uint64{{wire.FirstCodedGroup, wire.FirstMetadataGroup - 1}, {wire.FirstDataGroup, math.MaxUint64}} {
+		require.NoError(f.t, kvclient.VisitGroups(f.ctx, f.kv.Read, bounds[0], bounds[1], 0, func(row *wire.Row) error {
+			rows = append(rows, row)
+			return nil
+		}))
 	}
 	return rows
 }

@@ -12,7 +12,7 @@ import (
 // BuildUnmarkOperations returns the idempotent operations that unmark the intents of extent that are older than timestamp.
 func BuildUnmarkOperations(inode uint64, extent *wire.Extent, timestamp int64) []*wire.Operation {
 	var operations []*wire.Operation
-	for part := range splitSource(extent, schema.ChunkSize) {
+	for part := range SplitSource(extent, schema.ChunkSize) {
 		group, key, endKey := getIntentBounds(inode, part)
 		operations = append(operations, kvclient.ClearMarks(group, key, endKey, timestamp))
 	}
@@ -23,7 +23,7 @@ func BuildUnmarkOperations(inode uint64, extent *wire.Extent, timestamp int64) [
 func (s *Store) DeleteIntents(ctx context.Context, inode uint64, deadExtents []*wire.Extent) error {
 	parts := func(yield func(*wire.Extent) bool) {
 		for _, extent := range deadExtents {
-			for part := range splitSource(extent, schema.ChunkSize) {
+			for part := range SplitSource(extent, schema.ChunkSize) {
 				if !yield(part) {
 					return
 				}
@@ -60,9 +60,10 @@ func (s *Store) DeleteIntents(ctx context.Context, inode uint64, deadExtents []*
 func (s *Store) ReadBoundaryIntents(ctx context.Context, inode uint64, extents []*wire.Extent) ([][]*wire.Extent, error) {
 	var reads []*wire.Read
 	for _, extent := range extents {
-		for _, sourceOffset := range []int64{extent.SourceOffset, extent.GetSourceEndOffset() - 1} {
-			prefix := schema.IntentPrefix(inode, extent.SourceId, sourceOffset)
-			reads = append(reads, kvclient.ScanKeys(schema.GetDataGroup(inode, sourceOffset), wire.AppendOffset(prefix, sourceOffset+1), wire.GetPrefixEnd(prefix), 1))
+		for _, offset := range []int64{extent.Offset, extent.GetEndOffset() - 1} {
+			boundary := extent.Slice(offset, offset+1)
+			group, key, _ := getIntentBounds(inode, boundary)
+			reads = append(reads, kvclient.ScanKeys(group, key, wire.GetPrefixEnd(schema.IntentPrefix(inode, extent.SourceId, boundary.SourceOffset)), 1))
 		}
 	}
 	results, err := s.kv.Read(ctx, reads...)
@@ -89,12 +90,15 @@ func locateIntent(row *wire.Row, overlapping *wire.Extent) *wire.Extent {
 	_, sourceEndOffset, _ := schema.ParseIntentKey(row.Key)
 	length := int64(row.Value.GetPayload().GetLength())
 	sourceOffset := sourceEndOffset - length
-	return &wire.Extent{Offset: overlapping.Offset + sourceOffset - overlapping.SourceOffset, Length: length, SourceId: overlapping.SourceId, SourceOffset: sourceOffset}
+	return &wire.Extent{
+		Offset: overlapping.Offset + sourceOffset - overlapping.SourceOffset, Length: length,
+		SourceId: overlapping.SourceId, SourceOffset: sourceOffset, IsCoded: overlapping.IsCoded,
+	}
 }
 
 // getIntentBounds returns the keys [key, endKey) of the intents that end within
 // a source extent, which must not cross a chunk boundary.
 func getIntentBounds(inode uint64, part *wire.Extent) (group uint64, key, endKey []byte) {
 	prefix := schema.IntentPrefix(inode, part.SourceId, part.SourceOffset)
-	return schema.GetDataGroup(inode, part.SourceOffset), wire.AppendOffset(prefix, part.SourceOffset+1), wire.AppendOffset(prefix, part.GetSourceEndOffset()+1)
+	return schema.GetExtentGroup(inode, part), wire.AppendOffset(prefix, part.SourceOffset+1), wire.AppendOffset(prefix, part.GetSourceEndOffset()+1)
 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -15,7 +16,7 @@ type Piece struct {
 }
 
 // ScanPieces yields the pieces of inode in order of offset, and omits holes. An error ends the sequence.
-func ScanPieces(ctx context.Context, read ReadFunc, inode uint64) iter.Seq2[Piece, error] {
+func ScanPieces(ctx context.Context, read kvclient.ReadFunc, inode uint64) iter.Seq2[Piece, error] {
 	return func(yield func(Piece, error) bool) {
 		for page, err := range ScanExtents(ctx, read, inode, &wire.ExtentScan{EndOffset: MaxFileSize, OmitsData: true}) {
 			if err != nil {
@@ -29,8 +30,8 @@ func ScanPieces(ctx context.Context, read ReadFunc, inode uint64) iter.Seq2[Piec
 					}
 					continue
 				}
-				for part := range splitSource(extent, schema.ChunkSize) {
-					if !yield(Piece{part.Offset, part.Length, schema.GetDataGroup(inode, part.SourceOffset)}, nil) {
+				for part := range SplitSource(extent, schema.ChunkSize) {
+					if !yield(Piece{part.Offset, part.Length, schema.GetExtentGroup(inode, part)}, nil) {
 						return
 					}
 				}

@@ -44,7 +44,7 @@ func (s *Store) RewriteSpans(ctx context.Context, inode uint64, page *wire.ReadR
 		for _, extent := range staged {
 			transaction.Operations = append(transaction.Operations, BuildReplace(inode, extent, page))
 		}
-		transaction.Id, transaction.Operations = stage.id, appendCommitRecord(transaction.Operations, stage)
+		transaction.Id, transaction.Operations = stage.id, stage.completeMutations(transaction.Operations)
 	}
 	transaction.Operations = append(transaction.Operations, trailingOperations...)
 	_, err := s.kv.Commit(ctx, transaction)

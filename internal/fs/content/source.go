@@ -1,12 +1,14 @@
 package content
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -23,11 +25,22 @@ func ReadWithinBudget(budget *semaphore.Weighted, data io.ReaderAt, destination 
 		onSlowRead()
 		budget.Release(length)
 	})
-	err := readFull(data, destination, position)
+	err := readInParallel(data, destination, position)
 	if !timer.Stop() {
 		_ = budget.Acquire(context.Background(), length) // Every holder has a timeout.
 	}
 	return err
+}
+
+// readInParallel makes one call of data for each piece.
+func readInParallel(data io.ReaderAt, destination []byte, position int64) error {
+	var reads errgroup.Group
+	for start := PieceSize; start < len(destination); start += PieceSize {
+		reads.Go(func() error {
+			return readFull(data, destination[start:min(start+PieceSize, len(destination))], position+int64(start))
+		})
+	}
+	return cmp.Or(readFull(data, destination[:min(PieceSize, len(destination))], position), reads.Wait())
 }
 
 func readFull(data io.ReaderAt, destination []byte, position int64) error {

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
@@ -18,7 +20,7 @@ import (
 )
 
 // maxPiecesInFlight limits one staging, so that it leaves part of the store's budget to others.
-const maxPiecesInFlight = 24
+const maxPiecesInFlight = 32
 
 // discardTimeout limits each of the two steps after ErrNoSpace: finishing the pieces in flight, and deleting the intents.
 const discardTimeout = 500 * time.Millisecond
@@ -37,9 +39,10 @@ type staging struct {
 	cancelPieces context.CancelFunc
 	// sourceExtents holds the source intervals that were sent.
 	sourceExtents []*wire.Extent
-	// slots holds one element for each piece in flight.
-	slots  chan struct{}
+	// slots counts the pieces in flight.
+	slots  *semaphore.Weighted
 	pieces sync.WaitGroup
+	coded  codedIntervals
 }
 
 // beginStaging starts the heartbeats of a new request. The caller must call end.
@@ -48,7 +51,7 @@ func (s *Store) beginStaging(ctx context.Context, inode uint64) (*staging, error
 	if err != nil {
 		return nil, err
 	}
-	stage := &staging{store: s, inode: inode, id: id, encodedID: encodeMessage(id), slots: make(chan struct{}, maxPiecesInFlight)}
+	stage := &staging{store: s, inode: inode, id: id, encodedID: encodeMessage(id), slots: semaphore.NewWeighted(maxPiecesInFlight)}
 	stage.ctx, stage.cancel = context.WithCancelCause(s.lifetime)
 	stage.pieceContext, stage.cancelPieces = context.WithCancel(s.lifetime)
 	context.AfterFunc(stage.ctx, stage.endPieces)
@@ -68,7 +71,7 @@ func (s *staging) end() {
 	if errors.Is(context.Cause(s.ctx), kvclient.ErrNoSpace) {
 		ctx, cancel := context.WithTimeout(s.store.lifetime, discardTimeout)
 		defer cancel()
-		_ = s.store.DeleteIntents(ctx, s.inode, s.sourceExtents) // Maintenance deletes what remains.
+		_ = s.store.DeleteIntents(ctx, s.inode, s.coded.appendAttempts(s.sourceExtents)) // Maintenance deletes what remains.
 	}
 }
 
@@ -116,62 +119,70 @@ func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.
 	s.recordExtent(extent)
 	var reads sync.WaitGroup
 	var hasSlowRead atomic.Bool
-	for position := int64(0); position < extent.Length; {
+	for intent := range s.planIntents(extent) {
 		if hasSlowRead.Swap(false) {
 			reads.Wait() // The memory of a slow read is outside the budget.
 		}
-		sourceOffset := extent.SourceOffset + position
-		length := min(extent.Length-position, GetNextBoundary(sourceOffset, PieceSize)-sourceOffset)
-		if !s.reservePiece(length) {
+		if !s.reserveMemory(intent.Length) {
 			break
 		}
-		piece, piecePosition := buffer.Allocate(int(length)), position
+		payload := buffer.Allocate(int(intent.Length))
 		reads.Add(1)
 		s.pieces.Go(func() {
-			defer s.releasePiece(piece)
-			err := ReadWithinBudget(s.store.stagingBudget, data, piece.Bytes(), piecePosition, func() { hasSlowRead.Store(true) })
+			defer s.releaseMemory(payload)
+			err := ReadWithinBudget(s.store.stagingBudget, data, payload.Bytes(), intent.Offset-extent.Offset, func() { hasSlowRead.Store(true) })
 			if err != nil {
 				s.cancel(err)
 			}
 			reads.Done()
-			if err == nil {
-				s.commitPiece(extent.SourceId, sourceOffset, piece)
+			if err == nil && intent.IsCoded {
+				s.commitCodedChunk(intent, payload)
+			} else if err == nil {
+				s.commitPiece(intent, payload)
 			}
 		})
-		position += length
 	}
 	reads.Wait()
 	return context.Cause(s.ctx)
 }
 
-func (s *staging) commitPiece(sourceID uint64, sourceOffset int64, piece *buffer.Buffer) {
-	length := int64(len(piece.Bytes()))
-	if err := s.store.kv.CommitPayload(s.pieceContext, s.buildIntent(sourceID, sourceOffset, length), piece); err != nil {
-		s.cancel(fmt.Errorf("stage %d bytes at source offset %d of inode %#x: %w", length, sourceOffset, s.inode, err))
+func (s *staging) commitPiece(piece *wire.Extent, payload *buffer.Buffer) {
+	if err := s.store.kv.CommitPayload(s.pieceContext, s.buildIntent(piece), payload); err != nil {
+		s.failIntent(piece, err)
+		return
 	}
+	s.store.counters.replicatedBytes.Add(piece.Length)
 }
 
-// reservePiece waits for a slot and for memory. It reports false if the staging has failed.
-func (s *staging) reservePiece(length int64) bool {
-	s.slots <- struct{}{}
+func (s *staging) failIntent(intent *wire.Extent, err error) {
+	s.cancel(fmt.Errorf("stage %d bytes at source offset %d of inode %#x: %w", intent.Length, intent.SourceOffset, s.inode, err))
+}
+
+func countPieces(length int64) int64 { return (length + PieceSize - 1) / PieceSize }
+
+// reserveMemory waits for slots and for the budget. It reports false if the staging has failed.
+func (s *staging) reserveMemory(length int64) bool {
+	if s.slots.Acquire(s.ctx, countPieces(length)) != nil {
+		return false
+	}
 	if s.store.stagingBudget.Acquire(s.ctx, length) != nil {
-		<-s.slots
+		s.slots.Release(countPieces(length))
 		return false
 	}
 	return true
 }
 
-func (s *staging) releasePiece(piece *buffer.Buffer) {
-	length := int64(len(piece.Bytes()))
-	piece.Release()
+func (s *staging) releaseMemory(payload *buffer.Buffer) {
+	length := int64(len(payload.Bytes()))
+	payload.Release()
 	s.store.stagingBudget.Release(length)
-	<-s.slots
+	s.slots.Release(countPieces(length))
 }
 
 // buildIntent is guarded, so that a retry changes neither the timestamp nor the mark of the intent.
-func (s *staging) buildIntent(sourceID uint64, sourceOffset, length int64) *wire.Operation {
-	key := wire.AppendOffset(schema.IntentPrefix(s.inode, sourceID, sourceOffset), sourceOffset+length)
-	return kvclient.Put(schema.GetDataGroup(s.inode, sourceOffset), key, &wire.Value{Data: s.encodedID}).WithGuards(kvclient.IsAbsent()).WithMark()
+func (s *staging) buildIntent(intent *wire.Extent) *wire.Operation {
+	key := wire.AppendOffset(schema.IntentPrefix(s.inode, intent.SourceId, intent.SourceOffset), intent.GetSourceEndOffset())
+	return kvclient.Put(schema.GetExtentGroup(s.inode, intent), key, &wire.Value{Data: s.encodedID}).WithGuards(kvclient.IsAbsent()).WithMark()
 }
 
 // waitForPieces returns nil only if every intent is acknowledged.
@@ -180,38 +191,4 @@ func (s *staging) waitForPieces(ctx context.Context) error {
 	defer slowlog.BeginStep().End(ctx, "wait for the staged pieces")
 	s.pieces.Wait()
 	return context.Cause(s.ctx)
-}
-
-// maxSourceAllocationCount limits the writes that join into one extent. Each
-// join leaves an engine tombstone, which a read of that extent steps over until
-// it is compacted (journal/extent-tombstones.md).
-const maxSourceAllocationCount = 64
-
-// SourceAllocator continues one source while its offsets ascend, so that the
-// store joins the extents of sequential writes. It is safe for concurrent use.
-type SourceAllocator struct {
-	mutex    sync.Mutex
-	sourceID uint64
-	// endOffset is above every offset allocated under sourceID, whether or not its write succeeded.
-	endOffset       int64
-	allocationCount int
-}
-
-// allocateAt returns an extent whose source offset is offset, and whose source interval is unused.
-func (a *SourceAllocator) allocateAt(offset, length int64) *wire.Extent {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.sourceID == 0 || offset < a.endOffset || a.allocationCount == maxSourceAllocationCount {
-		a.sourceID, a.allocationCount = newRandomID(), 0
-	}
-	a.allocationCount++
-	a.endOffset = offset + length
-	return &wire.Extent{Offset: offset, Length: length, SourceId: a.sourceID, SourceOffset: offset}
-}
-
-// getEndOffset returns 0 before the first allocation.
-func (a *SourceAllocator) getEndOffset() int64 {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.endOffset
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -21,7 +22,7 @@ const NoCache = -1
 const MaxFileSize = 1 << 62
 
 const (
-	// PieceSize is the size and alignment, in source offsets, of a full intent.
+	// PieceSize is the size and alignment, in source offsets, of a full replicated intent and of a fetch.
 	PieceSize = 1 << 20
 	// maxInlineLength is the longest write that is committed as an inline extent.
 	maxInlineLength = 128 << 10
@@ -55,6 +56,8 @@ type Config struct {
 	StagingBytes int64
 	// CacheBytes limits the cache of prefetched bytes and small reads. 0 selects 48 MiB.
 	CacheBytes int64
+	// RequiresCode makes staging fail with kvclient.ErrNotCoded instead of falling back to the replicated space.
+	RequiresCode bool
 }
 
 // Store reads and writes the bytes of files. It is safe for concurrent use.
@@ -65,6 +68,8 @@ type Store struct {
 	fetchBudget   *semaphore.Weighted
 	cache         *cache
 	appends       appendBatcher
+	requiresCode  bool
+	counters      stagingCounters
 
 	// lifetime ends at Close.
 	lifetime context.Context
@@ -75,7 +80,8 @@ type Store struct {
 func New(config Config) *Store {
 	store := &Store{
 		kv:            config.KV,
-		stagingBudget: semaphore.NewWeighted(max(cmp.Or(config.StagingBytes, defaultStagingBytes), PieceSize)),
+		stagingBudget: semaphore.NewWeighted(max(cmp.Or(config.StagingBytes, defaultStagingBytes), schema.ChunkSize)),
+		requiresCode:  config.RequiresCode,
 		appends:       appendBatcher{MaxSlotCount: 1, MaxBatchLength: wire.MaxSharedAppendLength},
 		inlineBudget:  semaphore.NewWeighted(inlineBytes),
 		fetchBudget:   semaphore.NewWeighted(fetchBytes),

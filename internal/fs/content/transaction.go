@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sort"
 
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -41,8 +39,7 @@ type layer struct {
 	// sourceID is 0 for a truncation to size.
 	sourceID uint64
 	size     int64
-	// extents are sorted, and neither overlap nor touch.
-	extents []*wire.Extent
+	extents  intervalSet
 }
 
 // Begin returns a Transaction on inode. The caller must call Commit or Abort.
@@ -189,7 +186,7 @@ func (t *Transaction) stageBytes(ctx context.Context, data []byte, offset int64)
 	length := int64(len(data))
 	target := t.chooseLayer(offset, offset+length)
 	extent := &wire.Extent{Offset: offset, Length: length, SourceId: target.sourceID, SourceOffset: offset}
-	if err := t.addIntervalCount(target.insertExtent(extent.CloneVT())); err != nil {
+	if err := t.addIntervalCount(target.extents.insertExtent(extent.CloneVT())); err != nil {
 		return err
 	}
 	return t.stage.stageExtent(ctx, extent, bytes.NewReader(data))
@@ -213,17 +210,4 @@ func (t *Transaction) addIntervalCount(increase int) error {
 		return fmt.Errorf("transaction has more than %d discontiguous intervals: %w", maxTransactionIntervalCount, ErrTooLarge)
 	}
 	return nil
-}
-
-// insertExtent joins extent to its neighbors, and returns the change in the number of extents.
-func (l *layer) insertExtent(extent *wire.Extent) int {
-	firstIndex := sort.Search(len(l.extents), func(index int) bool { return l.extents[index].GetEndOffset() >= extent.Offset })
-	endIndex := firstIndex
-	for ; endIndex < len(l.extents) && l.extents[endIndex].Offset <= extent.GetEndOffset(); endIndex++ {
-		extent.Offset = min(extent.Offset, l.extents[endIndex].Offset)
-		extent.Length += l.extents[endIndex].Length
-	}
-	extent.SourceOffset = extent.Offset
-	l.extents = slices.Replace(l.extents, firstIndex, endIndex, extent)
-	return 1 - (endIndex - firstIndex)
 }

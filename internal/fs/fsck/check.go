@@ -68,6 +68,9 @@ func runCheck(ctx context.Context, config Config, finish func(context.Context, *
 	if err := c.checkDirectories(ctx); err != nil {
 		return nil, fmt.Errorf("check directories: %w", err)
 	}
+	if c.report.Chunks, err = config.KV.SurveyPayloads(ctx, c.rangeConcurrency); err != nil {
+		return nil, fmt.Errorf("count the copies and fragments of chunks: %w", err)
+	}
 	c.checkLinkCounts()
 	c.checkReachability()
 	return &c.report, finish(ctx, c)

@@ -115,33 +115,18 @@ func (c *checker) listInodes() iter.Seq[*inodeRecord] {
 // scanGroups visits firstGroup and the groups up to lastGroup that have rows, in order.
 func (c *checker) scanGroups(ctx context.Context, firstGroup, lastGroup uint64, visit func(groupSummary)) error {
 	current := groupSummary{inode: firstGroup}
-	for group, key := firstGroup, []byte(nil); firstGroup <= group && group <= lastGroup; {
-		read := kvclient.ScanKeys(group, key, nil, scanPageSize)
-		read.GetScan().SpansGroups = true
-		results, err := c.snapshot.Read(ctx, read)
-		if err != nil {
-			return err
+	err := kvclient.VisitGroups(ctx, c.snapshot.Read, firstGroup, lastGroup, scanPageSize, func(row *wire.Row) error {
+		if row.Group != current.inode {
+			visit(current)
+			current = groupSummary{inode: row.Group}
 		}
-		page := results[0]
-		for _, row := range page.Rows {
-			if row.Group > lastGroup {
-				break
-			}
-			if row.Group != current.inode {
-				visit(current)
-				current = groupSummary{inode: row.Group}
-			}
-			current.addRow(row)
-		}
-		// After the last range, the group wraps to 0.
-		group, key = page.LastGroup+1, nil
-		if page.IsTruncated {
-			lastRow := page.Rows[len(page.Rows)-1]
-			group, key = lastRow.Group, slices.Concat(lastRow.Key, []byte{0})
-		}
+		current.addRow(row)
+		return nil
+	})
+	if err == nil {
+		visit(current)
 	}
-	visit(current)
-	return nil
+	return err
 }
 
 func (c *checker) checkGroup(group groupSummary) (record inodeRecord, isComplete bool) {

@@ -1,6 +1,10 @@
 package fsck
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+)
 
 // maxListedProblems bounds Report.Problems.
 const maxListedProblems = 1000
@@ -51,6 +55,8 @@ type Report struct {
 	DirectoryCount int64 `json:"directory_count"`
 	// VerifiedBytes counts the file bytes that were read from data ranges.
 	VerifiedBytes int64 `json:"verified_bytes"`
+	// Chunks describes the present redundancy. A missing copy or fragment is no problem, because nodes restore it.
+	Chunks kvclient.PayloadRedundancy `json:"chunks"`
 	// ProblemCount is 0 for an undamaged filesystem. Problems lists the first 1000.
 	ProblemCount int       `json:"problem_count"`
 	Problems     []Problem `json:"problems"`

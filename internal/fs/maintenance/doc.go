@@ -16,6 +16,9 @@
 //	header           compact inline extents into intents         compact.go
 //	view lease       delete it if it is no longer renewed        resolve.go
 //
+// Recoding (recode.go) depends on the state of the cluster, so no key is marked for
+// it. It scans the keys of the data ranges that have changed.
+//
 // Every step is conditional or idempotent, so it may run twice, concurrently, or
 // late on a deposed leader, from a stale row. Package fs gives the argument for
 // sessions and orphans, and package content the one for intents.

@@ -26,6 +26,8 @@ type Metrics struct {
 	// sessionCount is 0 unless the node advances the epoch.
 	sessionCount        atomic.Int64
 	expiredSessionCount atomic.Uint64
+	// encodedBytes were rewritten out of the replicated space, and evacuatedBytes out of sealed ranges.
+	encodedBytes, evacuatedBytes atomic.Int64
 }
 
 // measureBacklog wraps the scans of a caller that visits every mark.
@@ -56,11 +58,19 @@ func (m *Metrics) measureBacklog(scanMarks ScanMarksFunc) ScanMarksFunc {
 // GetSessionCount returns the live sessions of the cluster on the node that advances the epoch, and 0 on the others.
 func (m *Metrics) GetSessionCount() int64 { return m.sessionCount.Load() }
 
-// WriteMetrics writes the backlogs and the sessions.
+// GetRecodedBytes returns the bytes that were rewritten out of the replicated space, and out of sealed ranges.
+func (m *Metrics) GetRecodedBytes() (encodedBytes, evacuatedBytes int64) {
+	return m.encodedBytes.Load(), m.evacuatedBytes.Load()
+}
+
+// WriteMetrics writes the backlogs, the recoded bytes and the sessions.
 func (m *Metrics) WriteMetrics(w metrics.Writer) {
 	for index, kind := range backlogKinds {
 		w.WriteGauge("maintenance_backlog", "Keys that await background work in the ranges that the node leads.", float64(m.backlogLengths[index].Load()), "kind", kind.name)
 	}
+	const recodedHelp = "File bytes that the node rewrote to change their space."
+	w.WriteCounter("recoded_bytes_total", recodedHelp, float64(m.encodedBytes.Load()), "from", "replicated")
+	w.WriteCounter("recoded_bytes_total", recodedHelp, float64(m.evacuatedBytes.Load()), "from", "coded")
 	w.WriteGauge("sessions", "Live client sessions. One node reports them all, and the others report 0.", float64(m.GetSessionCount()))
 	w.WriteCounter("sessions_expired_total", "Sessions that the node ended because their client was silent.", float64(m.expiredSessionCount.Load()))
 }

@@ -70,7 +70,7 @@ func decodeReleasedExtents(rows []*wire.Row) ([]*wire.Extent, error) {
 	joined := extents[:1]
 	for _, extent := range extents[1:] {
 		last := joined[len(joined)-1]
-		if last.SourceId == extent.SourceId && last.GetSourceEndOffset() == extent.SourceOffset && last.GetEndOffset() == extent.Offset {
+		if last.IsContinuedBy(extent) {
 			last.Length += extent.Length
 		} else {
 			joined = append(joined, extent)

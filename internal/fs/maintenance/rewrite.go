@@ -9,6 +9,16 @@ import (
 // a sequence of extents without a hole, within one aligned window of content.PieceSize file bytes.
 const MaxFragmentCount = 32
 
+// getFirstRun returns the leading extents that have no hole between them, and begin in one aligned window.
+func getFirstRun(extents []*wire.Extent, windowSize int64) []*wire.Extent {
+	windowEndOffset := content.GetNextBoundary(extents[0].Offset, windowSize)
+	count := 1
+	for count < len(extents) && extents[count].Offset == extents[count-1].GetEndOffset() && extents[count].Offset < windowEndOffset {
+		count++
+	}
+	return extents[:count]
+}
+
 // planRewrite returns the sorted spans to copy into new intents: the selected
 // extents, and every run that would otherwise exceed MaxFragmentCount. No span
 // includes a hole.
@@ -16,11 +26,8 @@ func planRewrite(extents []*wire.Extent, isSelected func(*wire.Extent) bool) []c
 	var spans []content.Span
 	for len(extents) > 0 {
 		windowEndOffset := content.GetNextBoundary(extents[0].Offset, content.PieceSize)
-		count := 1
-		for count < len(extents) && extents[count].Offset == extents[count-1].GetEndOffset() && extents[count].Offset < windowEndOffset {
-			count++
-		}
-		run := extents[:count]
+		run := getFirstRun(extents, content.PieceSize)
+		count := len(run)
 		extents = extents[count:]
 
 		var runSpans []content.Span

@@ -28,6 +28,8 @@ const (
 type Config struct {
 	KV        *kvclient.Client
 	ScanMarks ScanMarksFunc
+	// ListLedRanges may be nil, which disables recoding.
+	ListLedRanges func() []LedRange
 	// Metrics and Logger may be nil.
 	Metrics *Metrics
 	Logger  *slog.Logger
@@ -47,11 +49,14 @@ func Run(ctx context.Context, config Config) {
 	var schedulers sync.WaitGroup
 	for _, s := range []*scheduler{
 		newBatchScheduler(config, "advance the epoch", epochDuration, schema.EpochGroup, isEpochRow, sessions.advanceEpoch),
-		newBatchScheduler(config, "remove ended sessions", batchScanInterval, wire.FirstMetadataGroup-1, isEndedSessionRow, sessions.removeEndedSessions),
+		newBatchScheduler(config, "remove ended sessions", batchScanInterval, wire.FirstCodedGroup-1, isEndedSessionRow, sessions.removeEndedSessions),
 		newBatchScheduler(config, "reclaim orphans", batchScanInterval, wire.FirstDataGroup-1, isOrphanRow, NewReclaimer(config.KV).reclaimOrphans),
 		{config: measuredConfig, interval: contentScanInterval, lastGroup: math.MaxUint64, handlers: NewCollector(config.KV, store).listHandlers()},
 	} {
 		schedulers.Go(func() { s.run(ctx) })
+	}
+	if config.ListLedRanges != nil {
+		schedulers.Go(func() { runRecoder(ctx, config, store) })
 	}
 	schedulers.Wait()
 }

@@ -67,5 +67,10 @@ func (m *Mount) WriteMetrics(w metrics.Writer) {
 	m.server.fileSystem.GetDelegationCounts().WriteMetrics(w)
 	w.WriteCounter("mount_read_bytes_total", "Bytes that applications have read.", float64(measured.readBytes.Load()))
 	w.WriteCounter("mount_written_bytes_total", "Bytes that applications have written.", float64(measured.writtenBytes.Load()))
+	staged := m.server.fileSystem.GetStagedBytes()
+	const stagedHelp = "Bytes that the mount has stored in chunks."
+	w.WriteCounter("mount_staged_bytes_total", stagedHelp, float64(staged.Coded), "space", "coded")
+	w.WriteCounter("mount_staged_bytes_total", stagedHelp, float64(staged.Replicated), "space", "replicated")
+	w.WriteCounter("mount_fallback_bytes_total", "Bytes that were replicated after a coded write had failed.", float64(staged.Fallback))
 	w.WriteCounter("mount_uninspected_requests_total", "Reads and writes that were atomic only in pieces.", float64(m.GetUninspectedRequestCount()))
 }

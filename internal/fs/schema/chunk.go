@@ -6,7 +6,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// A data group holds the intents of one stripe of one inode:
+// A data group holds the intents of one stripe of one inode, in the replicated or the coded space:
 //
 //	inode, chunk index, source ID, end offset *    payload; data is the wire.RequestID of the commit
 //
@@ -20,9 +20,26 @@ const (
 
 const intentKeyLength = 4 * 8
 
-// GetDataGroup returns the group of the stripe that contains sourceOffset.
+// GetDataGroup returns the group, in the replicated space, of the stripe that contains sourceOffset.
 func GetDataGroup(inode uint64, sourceOffset int64) uint64 {
-	return wire.FirstDataGroup | mixBits(mixBits(inode)+uint64(sourceOffset/StripeSize))>>1
+	return wire.FirstDataGroup | hashStripe(inode, sourceOffset)>>1
+}
+
+// GetCodedGroup is GetDataGroup for the coded space.
+func GetCodedGroup(inode uint64, sourceOffset int64) uint64 {
+	return wire.FirstCodedGroup | hashStripe(inode, sourceOffset)>>3
+}
+
+// GetExtentGroup returns the group that holds the first byte of a source extent of inode.
+func GetExtentGroup(inode uint64, extent *wire.Extent) uint64 {
+	if extent.IsCoded {
+		return GetCodedGroup(inode, extent.SourceOffset)
+	}
+	return GetDataGroup(inode, extent.SourceOffset)
+}
+
+func hashStripe(inode uint64, sourceOffset int64) uint64 {
+	return mixBits(mixBits(inode) + uint64(sourceOffset/StripeSize))
 }
 
 // mixBits is the finalizer of SplitMix64. It is part of the stored format.
@@ -33,7 +50,7 @@ func mixBits(bits uint64) uint64 {
 }
 
 // IsDataGroup reports whether group holds intents.
-func IsDataGroup(group uint64) bool { return group >= wire.FirstDataGroup }
+func IsDataGroup(group uint64) bool { return wire.GetSpace(group).HoldsPayloads() }
 
 // IntentPrefix returns the prefix of the intents of sourceID in the chunk that
 // contains sourceOffset. wire.AppendOffset with an end offset completes a key.

@@ -66,3 +66,35 @@ func (c *Client) VisitPrefix(ctx context.Context, group uint64, prefix []byte, v
 	scans := []*wire.Read{ScanKeys(group, prefix, wire.GetPrefixEnd(prefix), scanPageLength)}
 	return c.VisitPages(ctx, scans, func(_ int, rows []*wire.Row) error { return visit(rows) })
 }
+
+// VisitGroups visits the rows of the groups [firstGroup, lastGroup] in order. firstGroup must
+// not be 0. The pages share a snapshot only if read is the method of a Snapshot.
+func VisitGroups(ctx context.Context, read ReadFunc, firstGroup, lastGroup uint64, pageLength int, visit func(*wire.Row) error) error {
+	for group, key := firstGroup, []byte(nil); firstGroup <= group && group <= lastGroup; {
+		scan := ScanKeys(group, key, nil, pageLength)
+		scan.GetScan().SpansGroups = true
+		results, err := read(ctx, scan)
+		if err != nil {
+			return err
+		}
+		page := results[0]
+		for _, row := range page.Rows {
+			if row.Group > lastGroup {
+				return nil
+			}
+			if err := visit(row); err != nil {
+				return err
+			}
+		}
+		// After the last range, the group wraps to 0.
+		group, key = page.LastGroup+1, nil
+		if page.IsTruncated {
+			lastRow := page.Rows[len(page.Rows)-1]
+			group, key = lastRow.Group, slices.Concat(lastRow.Key, []byte{0})
+		}
+	}
+	return nil
+}
+
+// ReadFunc is the Read method of a Client or of a Snapshot.
+type ReadFunc func(ctx context.Context, reads ...*wire.Read) ([]*wire.ReadResult, error)

@@ -18,6 +18,8 @@ const (
 	extentFieldSourceOffset
 	// extentFieldWriteTimestamp is when the newest byte was written. Clipping keeps it.
 	extentFieldWriteTimestamp
+	// extentFieldIsCoded is 1 or absent.
+	extentFieldIsCoded
 )
 
 // The two kinds have separate keys, because a source extent that replaces many
@@ -54,6 +56,7 @@ func decodeExtent(endOffset int64, value *wire.Value) (storedExtent, bool) {
 		Data:         value.GetData(),
 		SourceId:     uint64(value.GetField(extentFieldSourceID)),
 		SourceOffset: value.GetField(extentFieldSourceOffset),
+		IsCoded:      value.GetField(extentFieldIsCoded) != 0,
 	}
 	extent.Offset = endOffset - extent.Length
 	return storedExtent{extent, value}, validateExtent(extent) == nil
@@ -202,7 +205,7 @@ func (m *extentMap) removePart(extent storedExtent, offset, endOffset int64) *wi
 func (m *extentMap) insert(extent *wire.Extent) {
 	if extent.SourceId != 0 {
 		predecessor, isValid := decodeExtent(extent.Offset, m.writer.Get(m.group, encodeExtentKey(m.prefix, sourceKind, extent.Offset)))
-		if isValid && predecessor.SourceId == extent.SourceId && predecessor.SourceOffset+predecessor.Length == extent.SourceOffset {
+		if isValid && predecessor.IsContinuedBy(extent) {
 			m.deleteExtent(predecessor)
 			predecessor.Length += extent.Length
 			extent = predecessor.Extent
@@ -218,6 +221,9 @@ func (m *extentMap) putExtent(extent *wire.Extent, writeTimestamp int64) {
 		extentFieldSourceOffset:   extent.SourceOffset,
 		extentFieldWriteTimestamp: writeTimestamp,
 	}}
+	if extent.IsCoded {
+		value.Fields = append(value.Fields, 1)
+	}
 	m.writer.writeVersion(m.group, getExtentKey(m.prefix, extent), nil, value)
 	m.countExtent(extent, 1)
 }

@@ -76,6 +76,8 @@ func validateExtent(extent *wire.Extent) error {
 		return fmt.Errorf("an extent of %d bytes at offset %d and source offset %d is out of bounds", extent.Length, extent.Offset, extent.SourceOffset)
 	case extent.SourceId != 0 && len(extent.Data) > 0:
 		return errors.New("the extent has both a source and inline data")
+	case extent.SourceId == 0 && extent.IsCoded:
+		return errors.New("a coded extent has no source")
 	case extent.SourceId == 0 && (extent.Length != int64(len(extent.Data)) || extent.Length > wire.MaxDataSize):
 		return fmt.Errorf("an inline extent of length %d has %d bytes, and the limit is %d", extent.Length, len(extent.Data), wire.MaxDataSize)
 	}

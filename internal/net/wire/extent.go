@@ -66,6 +66,11 @@ func (e *Extent) ContainsSource(inner *Extent) bool {
 	return e.SourceOffset <= inner.SourceOffset && inner.GetSourceEndOffset() <= e.GetSourceEndOffset()
 }
 
+// IsContinuedBy reports whether next follows the source extent in the file and in its source, in the same space.
+func (e *Extent) IsContinuedBy(next *Extent) bool {
+	return e.SourceId == next.SourceId && e.IsCoded == next.IsCoded && e.GetSourceEndOffset() == next.SourceOffset && e.GetEndOffset() == next.Offset
+}
+
 // HasSameLocation compares two extents apart from their data.
 func (e *Extent) HasSameLocation(other *Extent) bool {
 	return e.Offset == other.Offset && e.Length == other.Length && e.SourceId == other.SourceId && e.SourceOffset == other.SourceOffset
@@ -75,7 +80,7 @@ func (e *Extent) HasSameLocation(other *Extent) bool {
 // overlap it. The result shares Data.
 func (e *Extent) Slice(offset, endOffset int64) *Extent {
 	offset, endOffset = max(offset, e.Offset), min(endOffset, e.GetEndOffset())
-	part := &Extent{Offset: offset, Length: endOffset - offset, SourceId: e.SourceId}
+	part := &Extent{Offset: offset, Length: endOffset - offset, SourceId: e.SourceId, IsCoded: e.IsCoded}
 	if e.SourceId == 0 {
 		part.Data = e.Data[offset-e.Offset : endOffset-e.Offset]
 	} else {

@@ -1,0 +1,12 @@
+package node
+
+import "github.com/nereidfs/nereid/internal/fs/maintenance"
+
+func (m *member) listLedRanges() (ranges []maintenance.LedRange) {
+	for _, replica := range m.store.GetHost().ListReplicas() {
+		if replica.IsLeader() {
+			ranges = append(ranges, maintenance.LedRange{AppliedIndex: replica.GetStatus().AppliedIndex, Descriptor: replica.GetDescriptor()})
+		}
+	}
+	return ranges
+}

@@ -1,0 +1,116 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// recodeFile rewrites the bytes of inode that are in stripes, and reports whether it had none to rewrite.
+// The key of an appended chunk does not give its file offset, so it reads the whole extent map.
+func (r *recoder) recodeFile(ctx context.Context, inode uint64, stripes stripeSet) (isFinished bool, err error) {
+	var windowOffsets []int64
+	scan := &wire.ExtentScan{EndOffset: content.MaxFileSize, OmitsData: true, AcceptsCheckpoint: true}
+	for page, err := range content.ScanExtents(ctx, r.config.KV.Read, inode, scan) {
+		if err != nil {
+			return false, err
+		}
+		for _, span := range slices.Concat(planEncoding(inode, page.Extents, stripes), planEvacuation(inode, page.Extents, stripes)) {
+			windowOffsets = append(windowOffsets, span.Offset-span.Offset%schema.StripeSize)
+		}
+	}
+	slices.Sort(windowOffsets)
+	var sources content.SourceAllocator
+	for _, offset := range slices.Compact(windowOffsets) {
+		// A lost chunk must not keep the rest of the file where it is.
+		windowError := r.recodeWindow(ctx, inode, offset, stripes, &sources)
+		if err = cmp.Or(err, windowError); windowError != nil && !errors.Is(windowError, kvclient.ErrBytesMissing) {
+			break
+		}
+	}
+	return len(windowOffsets) == 0, err
+}
+
+// recodeWindow plans again from the current extents of the schema.StripeSize bytes at offset.
+func (r *recoder) recodeWindow(ctx context.Context, inode uint64, offset int64, stripes stripeSet, sources *content.SourceAllocator) error {
+	scan := &wire.ExtentScan{Offset: offset, EndOffset: offset + schema.StripeSize, AcceptsCheckpoint: true}
+	for page, err := range content.ScanExtents(ctx, r.config.KV.Read, inode, scan) {
+		if err != nil {
+			return err
+		}
+		spans := planEvacuation(inode, page.Extents, stripes)
+		if err := r.store.RewriteSpans(ctx, inode, page, spans, sources); err != nil {
+			return err
+		}
+		r.config.Metrics.evacuatedBytes.Add(countSpanBytes(spans))
+
+		if spans = planEncoding(inode, page.Extents, stripes); len(spans) == 0 || !r.config.KV.CanCode(ctx, schema.GetCodedGroup(inode, offset)) {
+			continue
+		}
+		startTime := time.Now()
+		if err := r.codedStore.RewriteSpans(ctx, inode, page, spans, sources); err != nil {
+			return err
+		}
+		r.config.Metrics.encodedBytes.Add(countSpanBytes(spans))
+		// Encoding only saves space, so it runs half of the time, and slows down with the cluster.
+		clock.Sleep(ctx, time.Since(startTime))
+	}
+	return nil
+}
+
+// planEvacuation returns the spans of the coded bytes in stripes. None crosses a multiple of schema.ChunkSize.
+func planEvacuation(inode uint64, extents []*wire.Extent, stripes stripeSet) (spans []content.Span) {
+	for _, extent := range splitAtChunkWindows(extents) {
+		if !extent.IsCoded {
+			continue
+		}
+		for part := range content.SplitSource(extent, schema.StripeSize) {
+			if stripes[schema.GetExtentGroup(inode, part)] != nil {
+				spans = append(spans, content.Span{Offset: part.Offset, EndOffset: part.GetEndOffset()})
+			}
+		}
+	}
+	return spans
+}
+
+// planEncoding returns the runs of uncoded bytes that each make one coded intent.
+// A run belongs to the leader of the stripe that holds its first replicated byte.
+func planEncoding(inode uint64, extents []*wire.Extent, stripes stripeSet) (spans []content.Span) {
+	extents = splitAtChunkWindows(slices.DeleteFunc(slices.Clone(extents), (*wire.Extent).GetIsCoded))
+	for len(extents) > 0 {
+		run := getFirstRun(extents, schema.ChunkSize)
+		extents = extents[len(run):]
+		span := content.Span{Offset: run[0].Offset, EndOffset: run[len(run)-1].GetEndOffset()}
+		index := slices.IndexFunc(run, func(extent *wire.Extent) bool { return !extent.IsInline() })
+		if index >= 0 && span.EndOffset-span.Offset >= content.MinCodedLength && stripes[schema.GetExtentGroup(inode, run[index])] != nil {
+			spans = append(spans, span)
+		}
+	}
+	return spans
+}
+
+// splitAtChunkWindows cuts extents at the file offsets that are multiples of schema.ChunkSize.
+func splitAtChunkWindows(extents []*wire.Extent) (parts []*wire.Extent) {
+	for _, extent := range extents {
+		for offset := extent.Offset; offset < extent.GetEndOffset(); {
+			endOffset := content.GetNextBoundary(offset, schema.ChunkSize)
+			parts, offset = append(parts, extent.Slice(offset, endOffset)), endOffset
+		}
+	}
+	return parts
+}
+
+func countSpanBytes(spans []content.Span) (byteCount int64) {
+	for _, span := range spans {
+		byteCount += span.EndOffset - span.Offset
+	}
+	return byteCount
+}

@@ -1,0 +1,129 @@
+package kvclient
+
+import (
+	"context"
+	"math"
+	"sync"
+
+	"github.com/nereidfs/nereid/internal/net/payloadclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// PayloadRedundancy counts the copies and fragments that nodes report.
+type PayloadRedundancy struct {
+	Count int64 `json:"count"`
+	// IncompleteCount is the number of payloads that lack a copy or a fragment.
+	IncompleteCount int64 `json:"incomplete_count"`
+	// MinSpareCount is the number of further failures that the least protected payload
+	// survives. It is negative if the nodes that answer cannot restore that payload.
+	MinSpareCount int `json:"min_spare_count"`
+}
+
+// payloadSurvey is the state of one SurveyPayloads.
+type payloadSurvey struct {
+	client *Client
+	mutex  sync.Mutex
+	result PayloadRedundancy
+}
+
+// SurveyPayloads asks the voters of every data range which payloads they store. It omits
+// marked keys, whose bytes may be in flight. A node that does not answer counts as empty.
+func (c *Client) SurveyPayloads(ctx context.Context, concurrency int) (PayloadRedundancy, error) {
+	s := &payloadSurvey{client: c}
+	if err := c.VisitRanges(ctx, wire.FirstCodedGroup, wire.FirstMetadataGroup-1, concurrency, s.surveyGroups); err != nil {
+		return PayloadRedundancy{}, err
+	}
+	err := c.VisitRanges(ctx, wire.FirstDataGroup, math.MaxUint64, concurrency, s.surveyGroups)
+	return s.result, err
+}
+
+func (s *payloadSurvey) surveyGroups(ctx context.Context, firstGroup, lastGroup uint64) error {
+	var rows []*wire.Row
+	err := VisitGroups(ctx, s.client.Read, firstGroup, lastGroup, payloadclient.MaxSurveyCount, func(row *wire.Row) (err error) {
+		if row.Value.Payload != nil && !row.Value.IsMarked {
+			rows = append(rows, row)
+		}
+		if len(rows) == payloadclient.MaxSurveyCount {
+			rows, err = nil, s.surveyRows(ctx, rows)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.surveyRows(ctx, rows)
+}
+
+// surveyRows reads each key and its route again after the survey, so that
+// a payload that was deleted or moved meanwhile does not count as incomplete.
+func (s *payloadSurvey) surveyRows(ctx context.Context, rows []*wire.Row) error {
+	c := s.client
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	for len(rows) > 0 {
+		route, err := c.findRoute(ctx, rows[0].Group)
+		if err != nil {
+			return err
+		}
+		var reads []*wire.Read
+		for _, row := range rows {
+			if route.Range.ContainsGroup(row.Group) {
+				reads = append(reads, ReadKey(row.Group, row.Key))
+			}
+		}
+		storedCounts, voterCount := s.countParts(ctx, route.Range, rows[:len(reads)])
+		results, err := c.Read(ctx, reads...)
+		if err != nil {
+			return err
+		}
+		_ = c.refreshRoute(ctx, rows[0].Group) // After a failure, the known route is the best one.
+		if c.routes.Find(rows[0].Group).GetRange().GetGeneration() != route.Range.Generation {
+			continue
+		}
+		for index, result := range results {
+			if result.Value.GetTimestamp() == rows[index].Value.Timestamp {
+				s.recordPayload(result.Value.Payload, storedCounts[index], voterCount)
+			}
+		}
+		rows = rows[len(reads):]
+	}
+	return nil
+}
+
+// countParts returns the number of voters that store their part of each row's payload.
+func (s *payloadSurvey) countParts(ctx context.Context, descriptor *wire.RangeDescriptor, rows []*wire.Row) (storedCounts []int, voterCount int) {
+	storedCounts = make([]int, len(rows))
+	for _, member := range descriptor.Replicas {
+		if member.Role == wire.ReplicaDescriptor_LEARNER || member.Role == wire.ReplicaDescriptor_OUTGOING_VOTER {
+			continue
+		}
+		voterCount++
+		address, isKnown := s.client.getAddress(member.NodeId)
+		if !isKnown {
+			continue
+		}
+		request := &wire.SurveyPayloadsRequest{NodeId: member.NodeId}
+		for _, row := range rows {
+			request.Parts = append(request.Parts, row.Value.Payload.GetStoredPart(member.Slot))
+		}
+		response, _ := payloadclient.Survey(ctx, s.client.rpc, address, request) // A node that does not answer counts as empty.
+		for index, isStored := range response.GetIsStored() {
+			if isStored {
+				storedCounts[index]++
+			}
+		}
+	}
+	return storedCounts, voterCount
+}
+
+func (s *payloadSurvey) recordPayload(reference *wire.PayloadReference, storedCount, voterCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if spareCount := storedCount - reference.GetRequiredCount(); s.result.Count == 0 || spareCount < s.result.MinSpareCount {
+		s.result.MinSpareCount = spareCount
+	}
+	s.result.Count++
+	if storedCount < max(voterCount, reference.Code.GetFragmentCount()) {
+		s.result.IncompleteCount++
+	}
+}
