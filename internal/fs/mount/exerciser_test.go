@@ -3,6 +3,7 @@ package mount_test
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -145,7 +146,12 @@ var writeOperations = exerciserOperations{
 	"io_uring write": func(s exerciserStep) []byte { return s.writeAsynchronously(runIOURing) },
 	"truncate":       func(s exerciserStep) []byte { return fmt.Append(nil, unix.Ftruncate(s.descriptor, s.offset)) },
 	"extend": func(s exerciserStep) []byte {
-		return fmt.Append(nil, unix.Fallocate(s.descriptor, 0, s.offset, int64(len(s.data))))
+		for {
+			// Any signal interrupts this call on a local file in tmpfs.
+			if err := unix.Fallocate(s.descriptor, 0, s.offset, int64(len(s.data))); !errors.Is(err, unix.EINTR) {
+				return fmt.Append(nil, err)
+			}
+		}
 	},
 	"punch": func(s exerciserStep) []byte {
 		return fmt.Append(nil, unix.Fallocate(s.descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, s.offset, int64(len(s.data))))

@@ -3,10 +3,12 @@ package mount_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"unsafe"
 
@@ -162,16 +164,23 @@ func TestCopyOfChangingFileHasNoUnwrittenBytes(t *testing.T) {
 		writerPath, readerPath := mounts.getPaths("log")
 		writer := openFile(t, writerPath, unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND)
 		appender, reader := openFile(t, readerPath, unix.O_WRONLY|unix.O_APPEND), openFile(t, readerPath, unix.O_RDONLY)
+		// A sendfile that is slower than the appender would never reach the end of an unbounded log.
+		const maxAppendsPerCopy = 5
+		var remainingAppendCount atomic.Int64
 		defer repeatInBackground(t, func() {
-			_, err := unix.Write(appender, []byte("record"))
-			assert.NoError(t, err)
+			if remainingAppendCount.Add(-1) >= 0 {
+				_, err := unix.Write(appender, []byte("record"))
+				assert.NoError(t, err)
+			}
 		})()
 		copyPath := t.TempDir() + "/copy"
 		for range 200 {
+			remainingAppendCount.Store(math.MaxInt64)
 			writeAt(t, writer, bytes.Repeat([]byte("x"), 20000), 0)
 			require.NoError(t, unix.Ftruncate(writer, 0))
 			writeAt(t, writer, []byte("marker"), 0)
 			destination := openFile(t, copyPath, unix.O_RDWR|unix.O_CREAT)
+			remainingAppendCount.Store(maxAppendsPerCopy)
 			length, err := unix.Sendfile(destination, reader, new(int64), mebibyte)
 			require.NoError(t, err)
 			copied := string(readAt(t, destination, length, 0))
