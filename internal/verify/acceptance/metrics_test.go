@@ -2,59 +2,50 @@ package acceptance
 
 import (
 	"encoding/json"
-	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/verify/clusterdriver"
 )
 
 const alertRulesPath = "../../../examples/monitoring/alerts.yml"
 
 var metricNamePattern = regexp.MustCompile(`nereid_\w+`)
 
-// scrapeMetrics finds the metrics address of a member in its log, of which every line must be JSON.
 func (c *cluster) scrapeMetrics(memberName string) string {
 	c.t.Helper()
-	var address string
-	for line := range strings.Lines(string(readFile(c.t, c.getPath("log", memberName+".log")))) {
-		var entry struct{ Msg, Address string }
-		if strings.HasSuffix(line, "\n") {
-			require.NoError(c.t, json.Unmarshal([]byte(line), &entry), line)
-		}
-		if entry.Msg == "serving metrics" {
-			address = entry.Address
-		}
-	}
-	response, err := http.Get("http://" + address + "/metrics")
+	exposition, err := c.driver.ScrapeMetrics(memberName)
 	require.NoError(c.t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	require.NoError(c.t, err)
-	require.Equal(c.t, http.StatusOK, response.StatusCode, "%s", body)
-	return string(body)
+	return exposition
 }
 
 // sumSeries adds the values of series, which is a name with its labels, over the members.
 func (c *cluster) sumSeries(series string, memberNames ...string) (sum float64) {
 	c.t.Helper()
 	for _, memberName := range memberNames {
-		for line := range strings.Lines(c.scrapeMetrics(memberName)) {
-			if text, isSeries := strings.CutPrefix(line, series+" "); isSeries {
-				value, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
-				require.NoError(c.t, err)
-				sum += value
-			}
-		}
+		value, err := clusterdriver.FindSeriesValue(c.scrapeMetrics(memberName), series)
+		require.NoError(c.t, err)
+		sum += value
 	}
 	return sum
+}
+
+// requireJSONLogs requires that every complete line in the log of each member is a JSON object.
+func (c *cluster) requireJSONLogs() {
+	require.NoError(c.t, c.driver.VisitLogs(func(_ string, content []byte) {
+		for line := range strings.Lines(string(content)) {
+			if strings.HasSuffix(line, "\n") {
+				require.NoError(c.t, json.Unmarshal([]byte(line), &map[string]any{}), line)
+			}
+		}
+	}))
 }
 
 func TestMetricsFollowWorkloadAndFaults(t *testing.T) {
@@ -90,6 +81,7 @@ func TestMetricsFollowWorkloadAndFaults(t *testing.T) {
 	assert.GreaterOrEqual(t, c.sumSeries("nereid_elections_won_total", nodeNames[:2]...), rangeCount)
 	c.control("kill-node", "1")
 	waitUntil(t, "every range is unavailable", func() bool { return c.sumSeries("nereid_replicas_unavailable", "node-0") == rangeCount })
+	c.requireJSONLogs()
 }
 
 // checkMetricNames compares the exported metrics with the alert rules and the documentation.

@@ -135,7 +135,7 @@ func (w *streamWorkload) writeSeries(target *stream, maxWriteCount int) {
 		w.drawSideCalls(target)
 		w.changeStream(target.writer, target, w.drawWrite(target))
 		switch sinceBurst := time.Since(time.Now().Truncate(w.scenario.BurstInterval)); {
-		case drawBool(0.005):
+		case drawBool(0.01):
 			target.file.Flush(target.writer.ctx)
 		case drawBool(0.005):
 			clock.Sleep(w.faultPhase, time.Second+drawDuration(time.Second))

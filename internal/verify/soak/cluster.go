@@ -17,7 +17,7 @@ const (
 )
 
 // startFlags make ranges split at a small size, and move after a fault of a few seconds.
-var startFlags = []string{"--debug", "--node-flag=--split-size=8MiB", "--node-flag=--repair-delay=5s", "--node-flag=--cache-size=32MiB"}
+var startFlags = []string{"--debug", "--mount-flag=--metrics-address=127.0.0.1:0", "--node-flag=--split-size=8MiB", "--node-flag=--repair-delay=5s", "--node-flag=--cache-size=32MiB"}
 
 // failureMarkers includes a corrupt engine: no fault damages one, and the node would hide it by rebuilding itself.
 var failureMarkers = []string{"stopping after a fatal error", "engine is corrupt"}

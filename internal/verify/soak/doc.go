@@ -48,6 +48,8 @@
 //	An unlinked open file stays usable         CheckFile on such a file; ESTALE is accepted only
 //	                                           on a mount that was cut off
 //	An append lands whole, once, at the end    CheckLog, with readers that follow the end
+//	A delegated write is durable and visible,  CheckStream, with stat and reads from other
+//	and keeps its mtime                        mounts at random moments
 //	A listing is one snapshot at any size      CheckTree; CheckWindow on 2,500 names
 //	A renamed result is complete at once       handoffRound.verify, during and after the rename
 //	Locks exclude across mounts, and a         CheckCounter, with flock and OFD locks

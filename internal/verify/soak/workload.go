@@ -27,6 +27,7 @@ var workloads = []workloadSchedule{
 	{"watched-file", 1500 * time.Millisecond, 4, fileWorkload{maxBlockLength: 2 * kibibyte, maxPause: 600 * time.Millisecond, hasOneWriter: true}.execute},
 	{"tree", 400 * time.Millisecond, 6, executeTree},
 	{"log", 1500 * time.Millisecond, 4, localLog.execute},
+	{"stream", time.Second, 5, executeStream},
 	{"lock", 1500 * time.Millisecond, 4, executeLock},
 	{"listing", time.Second, 1, executeListing},
 	{"small-handoff", 100 * time.Millisecond, 8, handoffWorkload{minLength: 64, maxLength: 256 * kibibyte}.execute},
