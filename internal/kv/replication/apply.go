@@ -62,6 +62,10 @@ func (r *Replica) writeCommands(entries []*raftpb.Entry) (results []any, change 
 	defer batch.Close()
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
+	if r.applyError != nil {
+		return nil, nil, r.applyError
+	}
+	defer func() { r.applyError = err }()
 	results = make([]any, 0, len(entries))
 	var sources []engine.Source
 	for _, entry := range entries {

@@ -18,7 +18,7 @@ func (r *Replica) View(view func(*wire.RangeDescriptor) error) error {
 	if r.isShutDown {
 		return ErrReplicaRemoved
 	}
-	if r.LacksRows() {
+	if r.LacksRows() || r.applyError != nil {
 		return ErrNotLeader
 	}
 	return view(r.GetDescriptor())

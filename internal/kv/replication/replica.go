@@ -31,6 +31,9 @@ type Replica struct {
 	stateMachine StateMachine
 	// isShutDown changes under mutex and stateMutex.
 	isShutDown bool
+	// applyError changes under mutex and stateMutex, and is permanent. The state machine may then hold
+	// the effects of entries that the rows lack, and Raft does not deliver those entries again.
+	applyError error
 	// lacksRows changes under mutex. While it is true, the replica votes and appends as
 	// any other, but skips commands, keeps its whole log, and shows its rows to nobody.
 	lacksRows atomic.Bool

@@ -210,6 +210,10 @@ func (r *Replica) drainReadyUntilInput() error {
 // first, so a leader's appends travel while it syncs. offer is the snapshot that
 // was just stepped, if any.
 func (r *Replica) handleReady(offer *wire.RaftSnapshotOffer) error {
+	// An error stops the host and leaves the rest of its Ready undone, so no other Ready may follow.
+	if err := r.host.ctx.Err(); err != nil {
+		return err
+	}
 	ready := r.raft.Ready()
 	if r.leader != nil {
 		r.leader.assignIndexes(ready.Entries)
