@@ -11,7 +11,7 @@ import (
 
 const streamMode = 0o777
 
-// streamUser makes the writes of streams, which therefore clear the setuid bit.
+// streamUser makes most writes of streams. Unlike those of the superuser, they clear the setuid bit.
 var streamUser = fs.Credentials{UserID: 1000, GroupID: 1000}
 
 // attributeHistory holds what the calls on one stream imply for its later attributes.
@@ -21,7 +21,7 @@ type attributeHistory struct {
 	latestModifyTime  time.Time
 	// mayRepeatSize is true once a change other than an append has begun.
 	mayRepeatSize bool
-	// The setuid bit is set at most once. isSetuidCleared means that a write began after that, and has returned.
+	// The setuid bit is set at most once. isSetuidCleared means that a write of streamUser began after that, and has returned.
 	isSetuidRequested, isSetuidSet, isSetuidCleared bool
 }
 
@@ -39,7 +39,10 @@ func (w *streamWorkload) runStreamStep(c *client, target *stream, step fileStep)
 	return w.recordCall(c, target.name, input, func() (string, error) {
 		before, isFenced := target.attributeHistory, target.isLockLost && file == target.file
 		shared := target.sharedFile
-		shared.credentials = streamUser
+		clearsSetuid := false
+		if !drawBool(target.superuserProbability) {
+			shared.credentials, clearsSetuid = streamUser, target.isSetuidSet
+		}
 		shared.checkAttributes = func(attributes *fs.Attributes) {
 			if err := target.observeAttributes(before, attributes); err != nil {
 				w.reportViolation("attributes", "%s: stat of %s: %v", c.Name, target.name, err)
@@ -47,7 +50,7 @@ func (w *streamWorkload) runStreamStep(c *client, target *stream, step fileStep)
 		}
 		result, err := w.executeStep(c, file, shared, step)
 		if err == nil && (step.action == actionWrite || step.action == actionAppend) {
-			if target.isSetuidCleared = target.isSetuidCleared || before.isSetuidSet; isFenced {
+			if target.isSetuidCleared = target.isSetuidCleared || clearsSetuid; isFenced {
 				w.reportViolation("lock exclusion", "%s wrote to %s after another client had taken its lock", c.Name, target.name)
 			}
 		}

@@ -44,7 +44,7 @@ type stream struct {
 	// endOffset counts the units of the appends and sequential writes that have begun.
 	endOffset int
 	// Each of these applies to one write.
-	overwriteProbability, observationProbability, interferenceProbability float64
+	overwriteProbability, observationProbability, interferenceProbability, superuserProbability float64
 
 	// isLockLost means that another client has since got the lock that writer took.
 	isLocked, isLockLost, isUnlinked bool
@@ -93,8 +93,11 @@ func (w *streamWorkload) drawStream(c *client) *stream {
 }
 
 func (w *streamWorkload) runStream(c *client) (err error) {
-	target := w.drawStream(c)
-	file, attributes, err := c.fileSystem.OpenPath(c.ctx, superuser, "/streams/"+target.name, syscall.O_RDWR|syscall.O_CREAT, streamMode)
+	target, mode := w.drawStream(c), uint32(streamMode)
+	if drawBool(0.15) {
+		mode, target.isSetuidRequested, target.isSetuidSet, target.superuserProbability = mode|syscall.S_ISUID, true, true, 0.95
+	}
+	file, attributes, err := c.fileSystem.OpenPath(c.ctx, superuser, "/streams/"+target.name, syscall.O_RDWR|syscall.O_CREAT, mode)
 	if err != nil {
 		return err
 	}
