@@ -13,6 +13,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/delegation"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // testStream is a file with one writer, and the bytes that it must have.
@@ -184,5 +185,44 @@ func TestFileWithPrivilegeBitsGetsNoDelegation(t *testing.T) {
 			stream.extend(1000)
 		}
 		assert.Zero(t, writer.GetDelegationCounts().Grants)
+	})
+}
+
+func TestDeferredWritesSurviveRevocationInOrder(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		writer, reader := cluster.openConfiguredClient(fs.Config{DefersDurability: true}), cluster.openClient()
+		stream := writer.startStream("/file")
+		require.NoError(t, stream.file.Sync(t.Context()))
+		stream.requireContent(reader, "/file")
+
+		// The log is fenced, so the holder must repeat each of these.
+		startTime := time.Now()
+		for index := range 20 {
+			stream.writeAt(index*500, 30_000-index*1000)
+		}
+		require.Zero(t, time.Since(startTime), "virtual time of deferred writes")
+		writer.renamePath("/file", "/renamed")
+		writer.process.Crash()
+		stream.requireContent(reader, "/renamed")
+		assert.EqualValues(t, 1, writer.GetDelegationCounts().Revocations)
+	})
+}
+
+func TestLostDeferredWriteFailsLaterCalls(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		writer := cluster.openConfiguredClient(fs.Config{DefersDurability: true})
+		stream := writer.startStream("/file")
+		require.NoError(t, stream.file.Sync(t.Context()))
+		cluster.Network.Isolate(writer.process.Name)
+		require.NoError(t, writeAt(t, stream.file, []byte("lost"), 0))
+		time.Sleep(4 * wire.OutcomeRetention)
+		cluster.Heal()
+
+		assertErrno(t, syscall.EIO, stream.file.Sync(t.Context()))
+		assertErrno(t, syscall.EIO, writeAt(t, stream.file, []byte("later"), 10))
+		assertErrno(t, syscall.EIO, getError(writer.Rename(t.Context(), superuser, fs.RootInode, "file", fs.RootInode, "renamed", 0)))
+		assertErrno(t, syscall.EIO, stream.file.Close(t.Context()))
+		writer.renamePath("/file", "/renamed")
+		stream.requireContent(writer, "/renamed")
 	})
 }

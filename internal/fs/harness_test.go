@@ -51,9 +51,12 @@ type testClient struct {
 	process *testcluster.Client
 }
 
-func (c *testCluster) openClient() *testClient {
+func (c *testCluster) openClient() *testClient { return c.openConfiguredClient(fs.Config{}) }
+
+func (c *testCluster) openConfiguredClient(config fs.Config) *testClient {
 	process := c.StartClient()
-	fileSystem, err := fs.Open(c.t.Context(), fs.Config{KV: process.KV, Logger: c.GetLogger().With("process", process.Name)})
+	config.KV, config.Logger = process.KV, c.GetLogger().With("process", process.Name)
+	fileSystem, err := fs.Open(c.t.Context(), config)
 	require.NoError(c.t, err)
 	c.t.Cleanup(fileSystem.Close)
 	return &testClient{FileSystem: fileSystem, t: c.t, process: process}

@@ -32,6 +32,8 @@ type Options struct {
 	Logger  *slog.Logger
 	// UsesLeases is kv.Config.UsesLeases.
 	UsesLeases bool
+	// DefersDurability is that of fs.Config.
+	DefersDurability bool
 	// OmitsSession connects to the store only, so that an idle connection sends no heartbeats.
 	OmitsSession bool
 	// Name follows the host name in the lists of clients. It defaults to the program and its process ID.
@@ -53,7 +55,7 @@ func Open(ctx context.Context, client config.Client, options Options) (*Connecti
 	kvClient := kvclient.New(kvConfig)
 	var fileSystem *fs.FileSystem
 	if err = fs.WaitUntilFormatted(ctx, kvClient); err == nil && !options.OmitsSession {
-		fileSystem, err = fs.Open(ctx, fs.Config{KV: kvClient, Logger: options.Logger})
+		fileSystem, err = fs.Open(ctx, fs.Config{KV: kvClient, Logger: options.Logger, DefersDurability: options.DefersDurability})
 	}
 	if err != nil {
 		kvClient.Close()

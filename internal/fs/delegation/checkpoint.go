@@ -42,11 +42,14 @@ func (h *holder) run(ctx context.Context) {
 	if h.outcomeError == nil {
 		m.closeLog(h.grant.Log)
 	}
+	h.lossError = h.replayDeferredWrites(ctx)
 	h.dropRecords(math.MaxUint64)
-	m.kv.RemoveHolder(h)
 	m.holders.Delete(h)
 	m.holderCount.Add(-1)
-	h.stream.removeHolder(isReturned && !committer.lacksSpace && h.lastSequence >= minProfitableRecordCount)
+	if h.lossError == nil {
+		m.kv.RemoveHolder(h)
+		h.stream.removeHolder(isReturned && !committer.lacksSpace && h.lastSequence >= minProfitableRecordCount)
+	}
 	close(h.ended)
 }
 
@@ -133,6 +136,7 @@ func (h *holder) dropRecords(sequence uint64) {
 		byteCount += getRecordBytes(h.records[count])
 	}
 	h.records = slices.Clone(h.records[count:]) // Readers may still use the old slice.
+	h.deferredWrites = slices.Delete(h.deferredWrites, 0, min(count, len(h.deferredWrites)))
 	h.bufferedBytes -= byteCount
 	h.releaseMemory(byteCount)
 }

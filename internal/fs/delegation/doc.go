@@ -20,6 +20,9 @@
 // apply, package kvserver answers stat from the tail of the log, and package kvclient
 // adds the holder's records to its own reads.
 //
+// With Config.DefersDurability a write does not wait for its record, and the
+// holder repeats the writes that a revocation has omitted (deferred.go).
+//
 // # Invariants
 //
 //  1. While a delegation exists, no other request reads or changes what it covers,

@@ -40,6 +40,8 @@ type holder struct {
 	// records holds the records after the last checkpoint. They are immutable.
 	records       []*wire.LogRecord
 	bufferedBytes int64
+	// deferredWrites is parallel to records with Config.DefersDurability, and otherwise empty.
+	deferredWrites []deferredWrite
 	// last is the last record that was sent, and durable the last that is known to be durable.
 	// Until the first record, they describe the header at the grant.
 	last, durable *wire.LogRecord
@@ -49,10 +51,12 @@ type holder struct {
 	// isEnding refuses further records. mustRevoke also keeps the holder from committing those that it has sent.
 	isEnding, mustRevoke bool
 
-	// lastSequence and outcomeError are valid once ended is closed.
+	// The remaining fields are valid once ended is closed.
 	ended        chan struct{}
 	lastSequence uint64
 	outcomeError error
+	// lossError reports a lost deferred write. The holder then stays, and fails each change of the file.
+	lossError error
 }
 
 // startHolder returns nil if the manager is closed. header is the result of the write that carried grant.
@@ -91,13 +95,15 @@ func (h *holder) write(ctx context.Context, request content.WriteRequest) (int64
 	err := content.ReadWithinBudget(h.manager.budget, request.Data, record.Data, 0, func() {})
 	if err == nil {
 		record.Checksum = wire.ComputeChecksum(record.Data)
-		err = h.sendRecord(record, request.IsAppend)
+		err = h.sendRecord(record, request)
 	}
 	if err != nil {
 		h.releaseMemory(getRecordBytes(record))
 		return 0, err
 	}
-	if err := h.waitForRecord(ctx, record); err != nil {
+	if h.manager.defersDurability {
+		h.publishRecord(record)
+	} else if err := h.waitForRecord(ctx, record); err != nil {
 		return 0, err
 	}
 	return record.MapLength, nil
@@ -136,10 +142,10 @@ func (h *holder) releaseMemory(byteCount int64) {
 }
 
 // sendRecord completes record, which gives it its position in the order of the file's writes.
-func (h *holder) sendRecord(record *wire.LogRecord, isAppend bool) error {
+func (h *holder) sendRecord(record *wire.LogRecord, request content.WriteRequest) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if isAppend {
+	if request.IsAppend {
 		record.Offset = h.last.MapLength
 	}
 	length := int64(len(record.Data))
@@ -150,6 +156,9 @@ func (h *holder) sendRecord(record *wire.LogRecord, isAppend bool) error {
 	record.MapLength, record.CoveredBytes = computeLengths(h.last, record)
 	h.records, h.last, h.lastWriteTime = append(h.records, record), record, time.Now()
 	h.bufferedBytes += getRecordBytes(record)
+	if h.manager.defersDurability {
+		h.deferredWrites = append(h.deferredWrites, deferredWrite{record, request.IsAppend, request.Operations})
+	}
 	h.log.Append(record)
 	h.manager.recordCount.Add(1)
 
@@ -192,8 +201,13 @@ func (h *holder) waitForRecord(ctx context.Context, record *wire.LogRecord) erro
 		h.durable = record
 	}
 	h.mutex.Unlock()
-	h.manager.kv.ObserveOwnChange(&wire.Change{Group: h.grant.GetGroup(), Key: h.grant.HeaderKey, Timestamp: record.Timestamp, Length: record.MapLength})
+	h.publishRecord(record)
 	return nil
+}
+
+// publishRecord tells the client's own subscription, which is the only one.
+func (h *holder) publishRecord(record *wire.LogRecord) {
+	h.manager.kv.ObserveOwnChange(&wire.Change{Group: h.grant.GetGroup(), Key: h.grant.HeaderKey, Timestamp: record.Timestamp, Length: record.MapLength})
 }
 
 // handleLogError ends the delegation. A return needs no log, but it must not commit a record that the log has refused.
@@ -247,11 +261,18 @@ func (h *holder) GetDelegation() *wire.Delegation { return h.grant }
 func (h *holder) GetVersion() wire.HeaderVersion {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return wire.HeaderVersion{Timestamp: h.durable.Timestamp, Length: h.durable.MapLength}
+	record := h.durable
+	if h.manager.defersDurability {
+		record = h.last
+	}
+	return wire.HeaderVersion{Timestamp: record.Timestamp, Length: record.MapLength}
 }
 
 // WaitForRecords implements kvclient.Holder.
 func (h *holder) WaitForRecords(ctx context.Context) (records []*wire.LogRecord, isHeld bool, err error) {
+	if h.isReplaying(ctx) {
+		return nil, false, nil
+	}
 	h.mutex.Lock()
 	records, last, isDurable, isEnding := h.records, h.last, h.last.Sequence == h.durable.Sequence, h.isEnding
 	h.mutex.Unlock()
@@ -269,6 +290,12 @@ func (h *holder) WaitForRecords(ctx context.Context) (records []*wire.LogRecord,
 
 // Return implements kvclient.Holder.
 func (h *holder) Return(ctx context.Context) error {
+	if h.isReplaying(ctx) {
+		return nil
+	}
 	h.requestEnd(false)
-	return h.waitForEnd(ctx)
+	if err := h.waitForEnd(ctx); err != nil {
+		return err
+	}
+	return h.lossError
 }

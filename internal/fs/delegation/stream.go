@@ -96,8 +96,8 @@ func (s *Stream) Write(ctx context.Context, writer *content.Writer, request cont
 }
 
 // Flush returns the delegation, if there is one, so that the file's next user need not revoke it.
-// Every write is durable without it.
-func (s *Stream) Flush(ctx context.Context) {
+// Its only errors are those of Sync.
+func (s *Stream) Flush(ctx context.Context) error {
 	s.mutex.Lock()
 	held := s.holder
 	s.writeCount = 0
@@ -106,6 +106,7 @@ func (s *Stream) Flush(ctx context.Context) {
 	if held != nil {
 		held.flush(ctx)
 	}
+	return s.Sync(ctx)
 }
 
 // waitForHolder returns the holder, or nil, once the grant that is in progress has ended.

@@ -117,8 +117,7 @@ func (s *server) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
 		cache := s.getCache(handle.node)
 		cache.recordRequest(input.Pid)
-		handle.file.Flush(ctx)
-		return errors.Join(cache.publishWritebacks(ctx), handle.file.ReleaseLocks(ctx, input.LockOwner))
+		return errors.Join(handle.file.Flush(ctx), cache.publishWritebacks(ctx), handle.file.ReleaseLocks(ctx, input.LockOwner))
 	})
 }
 
@@ -141,9 +140,15 @@ func (s *server) closeFile(ctx context.Context, handle *fileHandle) error {
 	return handle.file.Close(ctx)
 }
 
-// Fsync has nothing to store, because every change is durable when it returns.
+// Fsync has nothing to store, unless the mount defers durability.
 func (s *server) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
+		// The mount's own descriptors have no handle.
+		if handle := s.files.find(input.Fh); handle != nil {
+			if err := handle.file.Sync(ctx); err != nil {
+				return err
+			}
+		}
 		return s.getCache(target).publishWritebacks(ctx)
 	})
 }

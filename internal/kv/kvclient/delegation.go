@@ -16,7 +16,7 @@ const maxClockRateError = 1000
 type Holder interface {
 	// GetDelegation returns the grant.
 	GetDelegation() *wire.Delegation
-	// GetVersion returns the version of the header after the last write that is known to be durable.
+	// GetVersion returns the version of the header after the last write that has returned.
 	GetVersion() wire.HeaderVersion
 	// WaitForRecords returns the records that no checkpoint covered at the time of
 	// the call, once they are all durable. isHeld is false once the delegation has ended.
