@@ -14,6 +14,9 @@ import (
 const (
 	// preferredCallLength is st_blksize, from which many programs size their buffers.
 	preferredCallLength = 4 << 20
+	// preferredReadLength replaces it while a file is open only for reading. A buffered reader
+	// fills its whole buffer after each seek, and readahead serves a sequential one at any length.
+	preferredReadLength = 128 << 10
 	// sectorLength is the unit of st_blocks.
 	sectorLength = 512
 	// spaceBlockLength is the unit of statfs.
@@ -164,6 +167,9 @@ func fillAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
 		Owner:   fuse.Owner{Uid: attributes.UserID, Gid: attributes.GroupID},
 		Rdev:    attributes.Device,
 		Blksize: preferredCallLength,
+	}
+	if target.isRegular && target.cache.hasOnlyReaders() {
+		out.Blksize = preferredReadLength
 	}
 	out.SetTimes(&attributes.AccessTime, &attributes.ModifyTime, &attributes.ChangeTime)
 }

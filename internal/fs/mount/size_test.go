@@ -82,6 +82,7 @@ func TestWriteIsVisibleAtOnce(t *testing.T) {
 			require.Equal(t, data, readAt(t, reader, 8192, index*1000))
 			require.Equal(t, index*1000+4096, getStatus(t, readerPath).Size)
 		}
-		require.EqualValues(t, 4*mebibyte, getStatus(t, readerPath).Blksize)
+		require.EqualValues(t, 4*mebibyte, getStatus(t, writerPath).Blksize)
+		require.EqualValues(t, mebibyte/8, getStatus(t, readerPath).Blksize)
 	})
 }
