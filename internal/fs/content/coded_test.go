@@ -171,6 +171,16 @@ func TestRecodingFollowsTheCodedSpaceInBothDirections(t *testing.T) {
 	})
 }
 
+func TestRecodingIncludesAdjacentInlineBytes(t *testing.T) {
+	runWithFixture(t, 1, func(_ *testing.T, f *fixture) {
+		expected := slices.Concat(f.writeRandom(0, content.MinCodedLength), f.writeRandom(content.MinCodedLength, 100))
+		f.enableCoding()
+		f.startMaintenance(f.scanMarks)
+		f.waitForSpace(wire.SpaceCoded, len(expected))
+		f.requireContent(expected)
+	})
+}
+
 func TestRecodingLeavesShortRunsAlone(t *testing.T) {
 	runWithCodedFixture(t, func(t *testing.T, f *fixture) {
 		for index := range 8 {
