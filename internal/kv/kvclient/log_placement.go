@@ -37,7 +37,11 @@ func (t *logTransport) computeCostLocked(nodeIDs []uint64) (cost logCost) {
 	now := time.Now()
 	latencies := make([]time.Duration, len(nodeIDs))
 	for index, nodeID := range nodeIDs {
-		latencies[index] = t.getNodeLocked(nodeID).getLatency(now)
+		node := t.getNodeLocked(nodeID)
+		if now.Sub(node.reportTime) > logReportLifetime {
+			node.reportTime, node.logCount, node.avoidsLogs, node.latency = now, 0, false, 0
+		}
+		latencies[index] = node.getLatency(now)
 	}
 	slowLatency := logQuorumTimeout
 	if quorumLatency := slices.Sorted(slices.Values(latencies))[wire.LogQuorum-1]; quorumLatency > 0 {
@@ -45,15 +49,15 @@ func (t *logTransport) computeCostLocked(nodeIDs []uint64) (cost logCost) {
 	}
 	for index, nodeID := range nodeIDs {
 		node := t.getNodeLocked(nodeID)
-		if now.Sub(node.reportTime) > logReportLifetime {
-			node.reportTime, node.logCount, node.avoidsLogs, node.latency = now, 0, false, 0
-		}
 		address, isKnown := t.client.getAddress(nodeID)
 		isReachable := isKnown && t.client.rpc.IsReachable(address)
 		if !isReachable {
 			cost.unreachableCount++
 		}
-		if !isReachable || node.avoidsLogs || latencies[index] >= slowLatency || now.Sub(node.refusalTime) < logReportLifetime || t.client.isSlow(nodeID) {
+		if latencies[index] >= slowLatency {
+			node.faultTime = now
+		}
+		if !isReachable || node.avoidsLogs || now.Sub(node.faultTime) < logReportLifetime || t.client.isSlow(nodeID) {
 			cost.avoidedCount++
 		}
 		cost.load += node.logCount * node.logCount

@@ -39,11 +39,12 @@ type logNode struct {
 	// progressTime is when a call last ended, or began as the only one.
 	progressTime time.Time
 	// latency is an average over the calls. It, logCount and avoidsLogs were current at reportTime.
-	latency     time.Duration
-	logCount    int
-	avoidsLogs  bool
-	reportTime  time.Time
-	refusalTime time.Time
+	latency    time.Duration
+	logCount   int
+	avoidsLogs bool
+	reportTime time.Time
+	// faultTime is when the node last refused a record, or was far slower than the others of a range.
+	faultTime time.Time
 }
 
 // getLatency includes the age of the calls in flight. It returns 0 if nothing is known.

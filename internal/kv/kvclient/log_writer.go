@@ -221,7 +221,7 @@ func (m *logMember) observeReplyLocked(reply *wire.LogReply) {
 	case wire.LogReply_FENCED, wire.LogReply_CLOSED:
 		w.failLocked(fmt.Errorf("%w on node %016x", ErrLogFenced, m.node.id))
 	case wire.LogReply_REFUSED:
-		if m.hasRefused, m.node.refusalTime = true, time.Now(); w.countRefusals() > wire.LogNodeCount-wire.LogQuorum {
+		if m.hasRefused, m.node.faultTime = true, time.Now(); w.countRefusals() > wire.LogNodeCount-wire.LogQuorum {
 			w.failLocked(fmt.Errorf("%w: %d of the nodes %016x are full or have restarted", ErrLogUnavailable, w.countRefusals(), w.log.NodeIds))
 		}
 	default:

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
@@ -29,10 +30,13 @@ type testLog struct {
 	records     []*wire.LogRecord
 }
 
-func runLogTest(t *testing.T, config testcluster.Config, test func(*testing.T, *testLog)) {
+func runLogTest(t *testing.T, config testcluster.Config, test func(*testing.T, *testLog), preparations ...func(*testcluster.Cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, config)
 		waitForCatchUp(cluster)
+		for _, prepare := range preparations {
+			prepare(cluster)
+		}
 		test(t, openLog(t, cluster, cluster.StartClient()))
 	})
 }
@@ -114,4 +118,47 @@ func (l *testLog) waitForNoLogs() {
 		}
 		return true
 	})
+}
+
+func (l *testLog) getNodeID(nodeIndex int) uint64 {
+	return l.cluster.GetNode(nodeIndex).GetID()
+}
+
+// callAppend sends records to one node, without the holder.
+func (l *testLog) callAppend(nodeIndex int, records ...*wire.LogRecord) (*wire.AppendLogsResponse, error) {
+	logAppend := &wire.LogAppend{Log: l.descriptor}
+	var data []byte
+	for _, record := range records {
+		header := record.CloneVT()
+		header.Data, data = nil, append(data, record.Data...)
+		logAppend.Headers, logAppend.DataLengths = append(logAppend.Headers, header), append(logAppend.DataLengths, uint32(len(record.Data)))
+	}
+	attachment := buffer.Allocate(len(data))
+	defer attachment.Release()
+	copy(attachment.Bytes(), data)
+	request, response := &wire.AppendLogsRequest{NodeId: l.getNodeID(nodeIndex), Appends: []*wire.LogAppend{logAppend}}, &wire.AppendLogsResponse{}
+	_, err := l.cluster.Admin.Call(l.t.Context(), l.cluster.GetNodeName(nodeIndex), kvclient.MethodAppendLogs, request, response, attachment)
+	return response, err
+}
+
+func (l *testLog) appendToNode(nodeIndex int, records ...*wire.LogRecord) *wire.LogReply {
+	l.t.Helper()
+	response, err := l.callAppend(nodeIndex, records...)
+	require.NoError(l.t, err)
+	return response.Replies[0]
+}
+
+func (l *testLog) waitForAllNodes() {
+	for _, index := range l.nodeIndexes {
+		l.cluster.WaitUntil("the node has every record", func() bool { return int(l.appendToNode(index).Tail.GetSequence()) == len(l.records) })
+	}
+}
+
+// withoutLeadershipOf moves the leadership of every range from the node nodeIndex to the next one.
+func withoutLeadershipOf(nodeIndex int) func(*testcluster.Cluster) {
+	return func(cluster *testcluster.Cluster) {
+		for _, replica := range cluster.GetStore(nodeIndex).GetHost().ListReplicas() {
+			cluster.TransferLeadership(replica.GetDescriptor().FirstGroup, nodeIndex+1)
+		}
+	}
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// maxNodeBytes is wire.MaxLogBytes for all logs of a node.
 	maxNodeBytes = 2 << 30
+	// maxRowDataBytes is far below engine.MinAttachmentBytes, because nothing paces these rows into the memtable.
+	maxRowDataBytes = 128
 	// maxTimestampLead is how far the timestamp of a record, which becomes a modification time, may exceed the node's.
 	maxTimestampLead = 10 * time.Second
 )
@@ -94,7 +96,7 @@ func (s *Store) writeRecords(batch *engine.Batch, log *localLog, request Append,
 			return wire.LogReply_FENCED, nil
 		case logBytes > wire.MaxLogBytes || s.chargedBytes+logBytes > maxNodeBytes:
 			return wire.LogReply_REFUSED, nil
-		case len(data) >= engine.MinAttachmentBytes:
+		case len(data) > maxRowDataBytes:
 			record.attachment, err = s.config.Engine.Attach(data)
 		}
 		log.insertRecord(recordIndex, record)

@@ -5,10 +5,15 @@ import (
 	"math"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/wal"
 )
+
+// maxParallelReads suits a fence, for which a reader waits: it reads up to thousands of scattered records that no cache holds.
+const maxParallelReads = 16
 
 // ReadTails returns the durable state of each log. That of a log without a row is UNKNOWN.
 func (s *Store) ReadTails(descriptors []*wire.LogDescriptor) ([]*wire.LogReply, error) {
@@ -34,15 +39,17 @@ func (s *Store) FenceLog(key wire.LogKey, afterSequence uint64) (*wire.LogReply,
 	if err := s.config.SyncWrites(); err != nil {
 		return nil, err
 	}
+	var readers errgroup.Group
+	readers.SetLimit(maxParallelReads)
 	for _, stored := range read.records {
 		record := stored.header.CloneVT()
-		var err error
-		if record.Data, err = s.readData(read, stored); err != nil {
-			return nil, err
-		}
 		reply.Records = append(reply.Records, record)
+		readers.Go(func() (err error) {
+			record.Data, err = s.readData(read, stored)
+			return err
+		})
 	}
-	return reply, nil
+	return reply, readers.Wait()
 }
 
 func (s *Store) writeFence(key wire.LogKey, afterSequence uint64) (*wire.LogReply, *recordRead) {
