@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// maxLogCallCount limits the appends in flight to one node. Records that find none free share the next.
-	maxLogCallCount = 4
+	// No call to a node starts while it has maxLogCallCount in flight, or maxLogFlightBytes
+	// of data in them. Records that wait share the next call.
+	maxLogCallCount   = 32
+	maxLogFlightBytes = 4 << 20
 	// maxLogCallBytes is the size at which a call takes no further record.
 	maxLogCallBytes = 1 << 20
 	// latencyWeight is the inverse of the share of one call in the average latency.
@@ -34,8 +36,8 @@ type logTransport struct {
 type logNode struct {
 	id uint64
 	// queue holds the members with unsent records. It holds no data, so a paused node costs only its calls.
-	queue     []*logMember
-	callCount int
+	queue                  []*logMember
+	callCount, flightBytes int
 	// progressTime is when a call last ended, or began as the only one.
 	progressTime time.Time
 	// latency is an average over the calls. It, logCount and avoidsLogs were current at reportTime.
@@ -95,7 +97,7 @@ func (c *logCall) addRecords(member *logMember) {
 func (t *logTransport) takeCall(node *logNode) *logCall {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(node.queue) == 0 || node.callCount >= maxLogCallCount || t.client.lifetime.Err() != nil {
+	if len(node.queue) == 0 || node.callCount >= maxLogCallCount || node.flightBytes >= maxLogFlightBytes || t.client.lifetime.Err() != nil {
 		return nil
 	}
 	call := &logCall{node: node, request: wire.AppendLogsRequest{NodeId: node.id}, startTime: time.Now()}
@@ -108,6 +110,7 @@ func (t *logTransport) takeCall(node *logNode) *logCall {
 	if len(call.members) == 0 {
 		return nil
 	}
+	node.flightBytes += call.dataBytes
 	if node.callCount++; node.callCount == 1 {
 		node.progressTime = call.startTime
 	}
@@ -149,7 +152,7 @@ func (t *logTransport) finishCall(call *logCall, err error) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	node.callCount, node.progressTime = node.callCount-1, now
+	node.callCount, node.flightBytes, node.progressTime = node.callCount-1, node.flightBytes-call.dataBytes, now
 	if isAnswered {
 		node.latency += (now.Sub(call.startTime) - node.latency) / latencyWeight
 		node.logCount, node.avoidsLogs, node.reportTime = int(response.LogCount), response.AvoidsLogs, now

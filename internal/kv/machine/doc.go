@@ -17,6 +17,7 @@
 //     anchored here. One is deleted only when every participant has applied it.
 //   - Write delegations (also storage.TableLock). A command that conflicts with one
 //     has no effect. The ID of a delegation gets an outcome when it ends.
+//   - The keys of delegations' logs (also storage.TableLock). See package recordlog.
 //   - Holds, in wire.RangeState, which keep superseded versions.
 //
 // Every row belongs to a group, and both halves of a split start from the same

@@ -111,7 +111,7 @@ func TestLogHoldsEachValueOnceAndShrinksAfterRelease(t *testing.T) {
 		require.NoError(t, err)
 
 		engine.ReleaseAttachments(engine.GetLogEnd())
-		time.Sleep(time.Second)
+		time.Sleep(time.Second + wal.SpareLifetime)
 		assert.LessOrEqual(t, engine.Metrics().WAL.PhysicalSize, (maxReleasableSegmentCount+3)*engine.options.MemTableSize/segmentsPerMemTable)
 		require.NoError(t, engine.Close())
 	})

@@ -147,6 +147,7 @@ func (e *Engine) openFiles() (err error) {
 		Directory:     e.config.Directory,
 		SegmentBytes:  int(e.options.MemTableSize/segmentsPerMemTable) &^ (buffer.Alignment - 1),
 		MaxSpareCount: maxReleasableSegmentCount,
+		OnSpareExpiry: e.checkpointSignal.notify,
 		OnSync:        e.config.OnSync,
 		Logger:        e.config.Logger,
 		OnSegmentFull: func() {

@@ -25,8 +25,10 @@ type Config struct {
 	Directory string
 	// SegmentBytes is the size of a new segment, a multiple of 4 KiB. A large record extends it.
 	SegmentBytes int
-	// MaxSpareCount is the number of released segments that are kept for reuse.
+	// MaxSpareCount is the number of released segments that are kept for reuse indefinitely.
 	MaxSpareCount int
+	// OnSpareExpiry is called when Release would delete a further one. It must not block, and may follow Close.
+	OnSpareExpiry func()
 	Logger        *slog.Logger
 	// OnSegmentFull is called when the records continue in the next segment. It must not block.
 	OnSegmentFull func()

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -29,7 +30,7 @@ type testRecord struct {
 }
 
 func recoverLog(fileSystem vfs.FS, start Position) (log *Log, records []testRecord, err error) {
-	log, err = Open(Config{FS: fileSystem, Directory: "/", SegmentBytes: testSegmentBytes, MaxSpareCount: testSpareCount, Logger: slog.New(slog.DiscardHandler), OnSegmentFull: func() {}})
+	log, err = Open(Config{FS: fileSystem, Directory: "/", SegmentBytes: testSegmentBytes, MaxSpareCount: testSpareCount, Logger: slog.New(slog.DiscardHandler), OnSegmentFull: func() {}, OnSpareExpiry: func() {}})
 	if err == nil {
 		err = log.Recover(start, func(position Position, content []byte) error {
 			records = append(records, testRecord{position, bytes.Clone(content)})
@@ -284,4 +285,26 @@ func TestRecoveredRecordSurvivesALaterPowerLoss(t *testing.T) {
 	}
 	requireRecords(disk)
 	requireRecords(disk.CrashClone(vfs.CrashCloneCfg{}))
+}
+
+func TestSurplusSparesAreReusedUntilTheyExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, _, err := recoverLog(vfs.NewMem(), 0)
+		require.NoError(t, err)
+		random := rand.New(rand.NewPCG(1, 0))
+		const burstSegmentCount = 20
+		for burstIndex := range uint64(3) {
+			for log.GetEnd().GetSegmentNumber() <= (burstIndex+1)*burstSegmentCount {
+				appendRecord(t, log, random, 5000)
+				require.NoError(t, log.SyncTo(log.GetEnd()))
+			}
+			synctest.Wait()
+			require.NoError(t, log.Release(log.GetEnd()))
+			require.Equal(t, burstSegmentCount+2, log.segments.countFiles())
+		}
+		time.Sleep(SpareLifetime)
+		require.NoError(t, log.Release(log.GetEnd()))
+		require.Equal(t, testSpareCount+2, log.segments.countFiles())
+		require.NoError(t, log.Close())
+	})
 }

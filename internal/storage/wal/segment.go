@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,11 +21,16 @@ const (
 	segmentNameFormat = "%08x-%08x.wal"
 	// zeroFillBytes is the size of each write that fills a new segment.
 	zeroFillBytes = 256 << 10
+	// SpareLifetime is how long a spare beyond Config.MaxSpareCount waits for reuse. A busy log releases
+	// dozens of segments at once. Replacing them with new ones would write each byte twice, first as zeros.
+	SpareLifetime = 10 * time.Second
 )
 
 type segment struct {
 	number uint64
 	salt   uint32
+	// releaseTime is set in a spare.
+	releaseTime time.Time
 }
 
 type openSegment struct {
@@ -47,7 +53,8 @@ type segmentSet struct {
 
 	mutex sync.Mutex
 	// live is in order of number, and ends with the prepared segment.
-	live   []segment
+	live []segment
+	// spares is in order of release, and the last is reused first.
 	spares []segment
 
 	// prepared receives the result of the one preparation in progress. It is nil
@@ -168,16 +175,18 @@ func fillWithZeros(file vfs.File, length int64) error {
 	return file.SyncData()
 }
 
-// release retires the segments before firstNumber.
+// release retires the segments before firstNumber, and deletes the expired spares.
 func (s *segmentSet) release(firstNumber uint64) error {
 	var excess []segment
 	s.mutex.Lock()
 	for ; len(s.live) > 0 && s.live[0].number < firstNumber; s.live = s.live[1:] {
-		if len(s.spares) < s.config.MaxSpareCount {
-			s.spares = append(s.spares, s.live[0])
-		} else {
-			excess = append(excess, s.live[0])
+		s.live[0].releaseTime = time.Now()
+		if s.spares = append(s.spares, s.live[0]); len(s.spares) > s.config.MaxSpareCount {
+			time.AfterFunc(SpareLifetime, s.config.OnSpareExpiry)
 		}
+	}
+	for ; len(s.spares) > s.config.MaxSpareCount && time.Since(s.spares[0].releaseTime) >= SpareLifetime; s.spares = s.spares[1:] {
+		excess = append(excess, s.spares[0])
 	}
 	s.mutex.Unlock()
 	return s.removeFiles(excess)

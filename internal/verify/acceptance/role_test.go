@@ -184,11 +184,13 @@ func TestNodesEnforceRolesOnRawRequests(t *testing.T) {
 		assertDenied(caller, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Resolve{Resolve: &wire.ResolveRequest{AttemptId: otherID}}})
 	}
 
-	// The IDs are those of replication, the catch-up of payloads, gossip, placement, installing a cluster, node operations, and the registry.
-	for _, id := range []uint8{19, 20, 35, 48, 56, 65, 72, 73, 74, 75, 76, 77, 78, 79, 83, 84, 85, 86} {
+	// The IDs are those of replication, the catch-up of payloads, reading a log, gossip, placement, installing a cluster, node operations, and the registry.
+	for _, id := range []uint8{19, 20, 35, 41, 42, 48, 56, 65, 72, 73, 74, 75, 76, 77, 78, 79, 83, 84, 85, 86} {
 		err := sendRequest(worker, d.addresses[0], rpc.Method{ID: id}, nil)
 		assert.ErrorIs(t, err, rpc.ErrAccessDenied, "method %d", id)
 	}
+	assertDenied(reader, &wire.RangeRequest{Group: wire.FirstDataGroup, Body: &wire.RangeRequest_LogKey{LogKey: &wire.LogKeyRequest{Action: wire.LogKeyRequest_CLOSE, DelegationId: otherID}}})
+	assert.ErrorIs(t, sendRequest(reader, d.addresses[0], kvclient.MethodAppendLogs, nil), rpc.ErrAccessDenied)
 	err = sendRequest(reader, d.addresses[0], rpc.Method{ID: 32, Name: "stage a payload"}, nil)
 	assert.ErrorIs(t, err, rpc.ErrAccessDenied)
 }
