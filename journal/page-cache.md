@@ -20,8 +20,10 @@ All by reasoning, except where a figure is given.
 | Drop the pages in the recall of the read lease, before the commit | Not built. An invalidation waits for page reads, which would wait for a lease, which waits for the write. A dirty page needs a commit of its own inside the recall. |
 | Commit, and then wait for the subscribers | Chosen. Page reads never wait, and one invalidation suffices. A mapping can lag a `read` while the write has not returned, which the Visible promise allows. |
 | Subscriptions that end with the leader's lease | Only for the first second. Every transfer or split would drop the pages of every mount. |
-| A key per subscriber, which a new leader reads during its first 4 s | Chosen. Without names, a new leader would have to outwait everybody. |
+| A key per subscriber, which a new leader reads during its first 1.7 s | Chosen. Without names, a new leader would have to outwait everybody. |
 | 4 s for every registered subscription | Built first. A dead mount may stall others for only 2 s, so a file that has changed within a minute now gets 1.7 s. The longest call in a soak with a killed mount took 1.68 s. |
+| 4 s for idle files only | Built second, and it broke the same limit: 3.5 s in `TestDeadSubscriberDelaysOneWrite`. Every subscription now lasts 1.7 s. An idle one is renewed every 0.5 s instead of 1.5 s, and outlasts an outage of 1.03 s instead of 2.1 s. |
+| A long expiry per file, and a short one per client and range | Not built. It would shrink the renewals, but not their number. |
 
 A writeback cannot always wait for other caches: two mounts with dirty pages would each wait for a refresh
 that waits for its own writeback. It stops waiting once a local refresh has lasted 2 ms, and `fsync` and

@@ -15,7 +15,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// maxHeartbeatAge is the age of the last heartbeat up to which a session outlasts wire.MaxSubscriptionDuration.
+// maxHeartbeatAge is the age of the last heartbeat up to which a session outlasts wire.SubscriptionDuration.
 const maxHeartbeatAge = 5 * time.Second
 
 // ContentVersion identifies a state of a file's bytes, and holds its size.
@@ -52,7 +52,6 @@ type CacheSet struct {
 type registration struct {
 	sessionID uint64
 	timestamp int64
-	duration  time.Duration
 }
 
 // AddCache adds cache to the set of inode, which must be open. The caller must call Confirm before
@@ -119,33 +118,28 @@ func (s *CacheSet) Expire() {
 	workers.Wait()
 }
 
-// GetRegisteredDuration implements kvclient.Subscriber.
-func (s *CacheSet) GetRegisteredDuration() time.Duration {
-	if clock.Now().Sub(*s.fileSystem.session.heartbeatTime.Load()) >= maxHeartbeatAge {
-		return 0
-	}
-	return s.getStoredDuration()
+// IsRegistered implements kvclient.Subscriber.
+func (s *CacheSet) IsRegistered() bool {
+	return clock.Now().Sub(*s.fileSystem.session.heartbeatTime.Load()) < maxHeartbeatAge && s.hasStoredKey()
 }
 
-func (s *CacheSet) getStoredDuration() time.Duration {
-	if stored := s.registration.Load(); stored != nil && stored.sessionID == s.fileSystem.session.id.Load() {
-		return stored.duration
-	}
-	return 0
+func (s *CacheSet) hasStoredKey() bool {
+	stored := s.registration.Load()
+	return stored != nil && stored.sessionID == s.fileSystem.session.id.Load()
 }
 
 // Register implements kvclient.Subscriber. The key depends on the session's pin, and is deleted with it at the latest.
-func (s *CacheSet) Register(ctx context.Context, clientID uint64, duration time.Duration) error {
+func (s *CacheSet) Register(ctx context.Context, clientID uint64) error {
 	f, inode := s.fileSystem, s.open.inode
 	return s.open.runExclusively(ctx, func(ctx context.Context) error {
-		if len(*s.caches.Load()) == 0 || s.getStoredDuration() == duration {
+		if len(*s.caches.Load()) == 0 || s.hasStoredKey() {
 			return nil
 		}
 		sessionID, err := f.pinInode(ctx, s.open)
 		if err != nil {
 			return err
 		}
-		fields := []int64{wire.SubscriberFieldClientID: int64(clientID), wire.SubscriberFieldNanoseconds: int64(duration)}
+		fields := []int64{wire.SubscriberFieldClientID: int64(clientID)}
 		outcome, err := f.kv.Commit(ctx, &wire.Transaction{AnchorGroup: inode, Operations: []*wire.Operation{
 			kvclient.Check(inode, schema.PinKey(sessionID), kvclient.Exists()),
 			kvclient.Put(inode, schema.SubscriberKey(sessionID), &wire.Value{Fields: fields}),
@@ -153,7 +147,7 @@ func (s *CacheSet) Register(ctx context.Context, clientID uint64, duration time.
 		if err != nil {
 			return kvclient.IgnoreConditionError(err) // Without a pin, the subscription stays unregistered.
 		}
-		if s.registration.Store(&registration{sessionID, outcome.Timestamp, duration}); len(*s.caches.Load()) == 0 {
+		if s.registration.Store(&registration{sessionID, outcome.Timestamp}); len(*s.caches.Load()) == 0 {
 			s.unregister()
 		}
 		return nil

@@ -13,13 +13,12 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // refreshDuration is long against a commit, so a writer that does not wait returns before the refresh.
 const refreshDuration = 20 * time.Millisecond
 
-// idleDuration gives the subscriptions of an unchanged file their longest duration.
+// idleDuration gives the subscriptions of an unchanged file their longest renewal interval.
 const idleDuration = 65 * time.Second
 
 // testCache is an fs.Cache that holds a version.
@@ -142,12 +141,12 @@ func TestCachesAreCurrentOrDisabledUnderFaults(t *testing.T) {
 
 func TestDeadSubscriberDelaysOneWrite(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		for age, maxDelay := range map[time.Duration]time.Duration{5 * time.Second: 2 * time.Second, idleDuration: wire.MaxSubscriptionDuration + refreshDuration} {
+		for _, age := range []time.Duration{5 * time.Second, idleDuration} {
 			file, reader := cluster.openClient().openFile(age.String()), cluster.openClient()
 			cache := reader.addCache(age.String(), true)
 			time.Sleep(age)
 			reader.process.Crash()
-			assert.Less(t, appendAndCheck(t, file, cache), maxDelay)
+			assert.Less(t, appendAndCheck(t, file, cache), 2*time.Second)
 			assert.Less(t, appendAndCheck(t, file, cache), refreshDuration)
 		}
 	})

@@ -22,10 +22,10 @@ type Subscriber interface {
 	// Expire disables the cache, because writers are about to stop waiting for it. It can overlap
 	// Refresh, and is followed by one when the subscription has been renewed.
 	Expire()
-	// Register stores clientID and duration in a key under wire.SubscriberPrefix, in the group of the subscription.
-	Register(ctx context.Context, clientID uint64, duration time.Duration) error
-	// GetRegisteredDuration returns the stored duration, or 0 unless that key will exist for as long. It must not block.
-	GetRegisteredDuration() time.Duration
+	// Register stores clientID in a key under wire.SubscriberPrefix, in the group of the subscription.
+	Register(ctx context.Context, clientID uint64) error
+	// IsRegistered reports whether that key will exist for wire.SubscriptionDuration. It must not block.
+	IsRegistered() bool
 }
 
 // Subscription makes the other clients that change one header wait for a Subscriber. It passes
@@ -137,7 +137,7 @@ func (s *Subscription) Close() {
 	}
 	s.client.subscriptions.remove(s)
 	// Any other subscription is left to expire, like a read lease.
-	if s.wasAwaited || s.subscriber.GetRegisteredDuration() > 0 {
+	if s.wasAwaited || s.subscriber.IsRegistered() {
 		s.client.cancelSubscription(s.key, s.client.sequence.Add(1))
 	}
 }
@@ -153,13 +153,11 @@ func (s *Subscription) observeVersion(version wire.HeaderVersion) {
 
 // setExpiry needs the mutex.
 func (s *Subscription) setExpiry(expiry clock.Instant) {
-	// The registered duration may be about to fall to that of the schedule.
-	now, schedule := clock.Now(), s.chooseSchedule()
-	remaining := min(expiry.Sub(now), time.Duration(float64(schedule.duration)*leaseSafetyFactor))
-	s.expiry = now.Add(remaining)
+	remaining, interval := expiry.Sub(clock.Now()), s.chooseRenewalInterval()
+	s.expiry = expiry
 	resetTimer(&s.expiryTimer, remaining, s.expire)
 	// The registered subscriptions of a client are due at the same time, and so share their requests.
-	s.scheduleRenewal(min(remaining/2, schedule.interval-time.Since(s.client.startTime)%schedule.interval))
+	s.scheduleRenewal(min(remaining/2, interval-time.Since(s.client.startTime)%interval))
 }
 
 // scheduleRenewal needs the mutex.

@@ -13,6 +13,10 @@ import (
 )
 
 const (
+	// A registered subscription outlasts an outage of 0.9 * wire.SubscriptionDuration
+	// less its renewal interval. That must exceed a failover.
+	activeRenewalInterval = 375 * time.Millisecond
+	idleRenewalInterval   = 500 * time.Millisecond
 	// idleAge is the age from which a header is presumed to stay unchanged.
 	idleAge = time.Minute
 	// registrationDelay is the age at which a subscription is worth the commits that register it.
@@ -23,18 +27,12 @@ const (
 	maxRenewalCount = 1024
 )
 
-// renewalSchedule is that of a registered subscription. A writer waits for up to
-// duration for a dead subscriber. A live one outlasts an outage of 0.9 * duration - interval.
-type renewalSchedule struct {
-	duration, interval time.Duration
-}
-
-// chooseSchedule needs the mutex.
-func (s *Subscription) chooseSchedule() renewalSchedule {
+// chooseRenewalInterval needs the mutex.
+func (s *Subscription) chooseRenewalInterval() time.Duration {
 	if time.Duration(s.client.observedTimestamp.Load()-s.latest.Timestamp) < idleAge {
-		return renewalSchedule{duration: 1700 * time.Millisecond, interval: 375 * time.Millisecond}
+		return activeRenewalInterval
 	}
-	return renewalSchedule{duration: wire.MaxSubscriptionDuration, interval: 1500 * time.Millisecond}
+	return idleRenewalInterval
 }
 
 func (c *Client) queueRenewal(s *Subscription) {
@@ -144,7 +142,7 @@ func (s *Subscription) buildRequest() *wire.Subscribe {
 		AcknowledgedTimestamp: s.acknowledged.Timestamp,
 		AcknowledgedLength:    s.acknowledged.Length,
 		IsGrowthOnly:          !s.needsEveryChange,
-		RegisteredNanoseconds: int64(min(s.subscriber.GetRegisteredDuration(), s.chooseSchedule().duration)),
+		IsRegistered:          s.subscriber.IsRegistered(),
 	}
 	s.mayBeGrowthOnly = s.mayBeGrowthOnly || request.IsGrowthOnly
 	return request
@@ -169,21 +167,14 @@ func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadRes
 	if s.observeVersion(result.Value.GetHeaderVersion()); s.latest.IsAfter(s.acknowledged) {
 		s.startRefresh()
 	}
-	isRegistered := s.subscriber.GetRegisteredDuration() == s.chooseSchedule().duration
-	if !isRegistered && !s.isRegistering && (!isGranted || sendTime.Sub(s.startTime) >= registrationDelay) {
+	if !s.subscriber.IsRegistered() && !s.isRegistering && (!isGranted || sendTime.Sub(s.startTime) >= registrationDelay) {
 		s.isRegistering = true
 		s.client.startBackground(s.registerAndRenew)
 	}
 }
 
 func (s *Subscription) register(ctx context.Context) error {
-	s.mutex.Lock()
-	duration := s.chooseSchedule().duration
-	if !s.isClosed && clock.Now().Before(s.expiry) {
-		s.setExpiry(s.expiry)
-	}
-	s.mutex.Unlock()
-	return s.subscriber.Register(ctx, s.client.senderID, duration)
+	return s.subscriber.Register(ctx, s.client.senderID)
 }
 
 // registerAndRenew is repeated by the next renewal if it fails.
@@ -191,7 +182,7 @@ func (s *Subscription) registerAndRenew() {
 	err := s.register(s.client.lifetime)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isRegistering = false; err == nil && s.subscriber.GetRegisteredDuration() == s.chooseSchedule().duration {
+	if s.isRegistering = false; err == nil && s.subscriber.IsRegistered() {
 		s.scheduleRenewal(0)
 	}
 }

@@ -43,8 +43,8 @@ func (r *rangeServer) addSubscriber(clientID uint64, key readlease.Key, request 
 	if !isLeasable(key.Group) || tenure == (readlease.Tenure{}) {
 		return 0
 	}
-	if request.RegisteredNanoseconds > 0 {
-		leaseDuration = min(time.Duration(request.RegisteredNanoseconds), wire.MaxSubscriptionDuration)
+	if request.IsRegistered {
+		leaseDuration = wire.SubscriptionDuration
 	}
 	r.store.leases.Subscribe(clientID, key, request, tenure, leaseDuration)
 	return leaseDuration
@@ -56,14 +56,14 @@ func (r *rangeServer) inheritSubscribers(ctx context.Context, change *wire.Chang
 	if tenure == (readlease.Tenure{}) || !r.replica.GetDescriptor().ContainsGroup(change.Group) {
 		return replication.ErrNotLeader
 	}
-	if startTime+wire.MaxSubscriptionDuration <= r.store.clock.source.ReadMonotonic() {
+	expiry := startTime + wire.SubscriptionDuration
+	if expiry <= r.store.clock.source.ReadMonotonic() {
 		return nil
 	}
 	key := readlease.Key{Group: change.Group, Key: string(change.Key)}
 	span := mvcc.NewSpan(change.Group, wire.SubscriberPrefix(), wire.GetPrefixEnd(wire.SubscriberPrefix()))
 	_, err := r.readSnapshot(ctx, snapshotRequest{spans: []mvcc.Span{span}}, func(reader *mvcc.Reader) {
 		for row := range reader.Scan(span) {
-			expiry := startTime + min(time.Duration(row.Value.GetField(wire.SubscriberFieldNanoseconds)), wire.MaxSubscriptionDuration)
 			r.store.leases.InheritSubscriber(uint64(row.Value.GetField(wire.SubscriberFieldClientID)), key, tenure, expiry)
 		}
 	})

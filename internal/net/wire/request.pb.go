@@ -796,12 +796,12 @@ type Subscribe struct {
 	AcknowledgedLength    int64 `protobuf:"varint,3,opt,name=acknowledged_length,json=acknowledgedLength,proto3" json:"acknowledged_length,omitempty"`
 	// is_growth_only omits the changes that leave the length at most acknowledged_length.
 	IsGrowthOnly bool `protobuf:"varint,4,opt,name=is_growth_only,json=isGrowthOnly,proto3" json:"is_growth_only,omitempty"`
-	// registered_nanoseconds, if not 0, asks for that duration, which can outlast
-	// the leader. The client has stored at least as much in a key under SubscriberPrefix.
-	RegisteredNanoseconds int64 `protobuf:"varint,5,opt,name=registered_nanoseconds,json=registeredNanoseconds,proto3" json:"registered_nanoseconds,omitempty"`
-	IsCanceled            bool  `protobuf:"varint,6,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// is_registered asks for SubscriptionDuration, which can outlast the
+	// leader. The client has stored its ID in a key under SubscriberPrefix.
+	IsRegistered  bool `protobuf:"varint,5,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"`
+	IsCanceled    bool `protobuf:"varint,6,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -862,11 +862,11 @@ func (x *Subscribe) GetIsGrowthOnly() bool {
 	return false
 }
 
-func (x *Subscribe) GetRegisteredNanoseconds() int64 {
+func (x *Subscribe) GetIsRegistered() bool {
 	if x != nil {
-		return x.RegisteredNanoseconds
+		return x.IsRegistered
 	}
-	return 0
+	return false
 }
 
 func (x *Subscribe) GetIsCanceled() bool {
@@ -2127,13 +2127,13 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"extentScan\x12>\n" +
 	"\rkey_hash_scan\x18\x05 \x01(\v2\x18.nereid.wire.KeyHashScanH\x00R\vkeyHashScan\x126\n" +
 	"\tsubscribe\x18\x1e \x01(\v2\x16.nereid.wire.SubscribeH\x00R\tsubscribeB\v\n" +
-	"\tselection\"\x8d\x02\n" +
+	"\tselection\"\xfb\x01\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
 	"\x16acknowledged_timestamp\x18\x02 \x01(\x03R\x15acknowledgedTimestamp\x12/\n" +
 	"\x13acknowledged_length\x18\x03 \x01(\x03R\x12acknowledgedLength\x12$\n" +
-	"\x0eis_growth_only\x18\x04 \x01(\bR\fisGrowthOnly\x125\n" +
-	"\x16registered_nanoseconds\x18\x05 \x01(\x03R\x15registeredNanoseconds\x12\x1f\n" +
+	"\x0eis_growth_only\x18\x04 \x01(\bR\fisGrowthOnly\x12#\n" +
+	"\ris_registered\x18\x05 \x01(\bR\fisRegistered\x12\x1f\n" +
 	"\vis_canceled\x18\x06 \x01(\bR\n" +
 	"isCanceled\"f\n" +
 	"\x06Change\x12\x14\n" +

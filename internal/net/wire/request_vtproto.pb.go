@@ -313,7 +313,7 @@ func (m *Subscribe) CloneVT() *Subscribe {
 	r.AcknowledgedTimestamp = m.AcknowledgedTimestamp
 	r.AcknowledgedLength = m.AcknowledgedLength
 	r.IsGrowthOnly = m.IsGrowthOnly
-	r.RegisteredNanoseconds = m.RegisteredNanoseconds
+	r.IsRegistered = m.IsRegistered
 	r.IsCanceled = m.IsCanceled
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1448,8 +1448,13 @@ func (m *Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.RegisteredNanoseconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegisteredNanoseconds))
+	if m.IsRegistered {
+		i--
+		if m.IsRegistered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x28
 	}
@@ -2900,8 +2905,8 @@ func (m *Subscribe) SizeVT() (n int) {
 	if m.IsGrowthOnly {
 		n += 2
 	}
-	if m.RegisteredNanoseconds != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RegisteredNanoseconds))
+	if m.IsRegistered {
+		n += 2
 	}
 	if m.IsCanceled {
 		n += 2
@@ -4859,9 +4864,9 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 			m.IsGrowthOnly = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RegisteredNanoseconds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRegistered", wireType)
 			}
-			m.RegisteredNanoseconds = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4871,11 +4876,12 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RegisteredNanoseconds |= int64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.IsRegistered = bool(v != 0)
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsCanceled", wireType)

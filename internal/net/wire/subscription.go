@@ -2,15 +2,12 @@ package wire
 
 import "time"
 
-// MaxSubscriptionDuration limits Subscribe.RegisteredNanoseconds.
-const MaxSubscriptionDuration = 4 * time.Second
+// SubscriptionDuration is that of a registered subscription, and so the longest wait
+// of a writer for a dead subscriber. One failure may stall a call for at most 2 s.
+const SubscriptionDuration = 1700 * time.Millisecond
 
-// The fields of a key under SubscriberPrefix.
-const (
-	SubscriberFieldClientID = iota
-	// SubscriberFieldNanoseconds is the longest subscription that the client may rely on.
-	SubscriberFieldNanoseconds
-)
+// SubscriberFieldClientID is the field of a key under SubscriberPrefix.
+const SubscriberFieldClientID = 0
 
 // SubscriberPrefix returns the prefix of the keys that name the registered subscribers of a group's headers.
 func SubscriberPrefix() []byte { return []byte{'u'} }
