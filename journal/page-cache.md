@@ -117,6 +117,10 @@ Linux 6.12.124, and for splices upstream commit 637315cb. The source of 7.3 was 
 | A descheduled splice can see zeros | `filemap_splice_read` takes the page, and then reads the size, without a lock or a check that the page is still cached. `fuse_notify_store` (fs/fuse/notify.c) raises the size before it copies. The mount waits for the threads that it knows, but a cache hit sends no request. 6.1 and 6.12.124 splice from a handle with direct I/O without the page cache. |
 | Each `mmap` drops the file's pages | `fuse_file_mmap` (fs/fuse/file.c), for any handle with direct I/O. Programs are opened without it. |
 
-Two limits are the mount's own. Without `CAP_DAC_READ_SEARCH` it never inflates a size, because it can
-lower one only through a caller's descriptor. And where it cannot observe that the kernel has applied a
-reply, it presumes so after 1 s, or after 10 ms if the cached size already matches.
+One limit is the mount's own. Where it cannot observe that the kernel has applied a reply, it presumes so
+after 1 s, after 0.4 s once it is cut off, or after 10 ms if the cached size already matches.
+
+A cut-off mount first inflated a size only after a call on itself had taken the inode lock. So it kept the old
+size without `CAP_DAC_READ_SEARCH`, and also while a write that waited for the cluster held that lock
+(`TestIsolatedMountReportsNoOutdatedEndOfFile`). It now needs no such call. An unprivileged mount may be
+unable to lower the size at once afterwards, which is harmless.

@@ -22,6 +22,9 @@ const (
 	// microseconds. The wait would not end if the waiter held a lock that the kernel needs.
 	kernelTimeout      = time.Second
 	kernelPollInterval = 100 * time.Microsecond
+	// outageReplyTimeout replaces kernelTimeout once the subscription has expired. A cut-off
+	// mount has sent its last reply, under a read lease, about that long before the expiry.
+	outageReplyTimeout = 400 * time.Millisecond
 	// maxGrowthCount is the number of times that writers wait for a node that only follows the size of a growing file.
 	maxGrowthCount = 4
 	// maxStatCount allows for replies that the kernel discards because of a concurrent write.
@@ -44,6 +47,8 @@ type sizeState struct {
 	grownSize   int64
 	// exactReplyCount counts the replies that an inflation must not overtake: those to lseek and SETATTR.
 	exactReplyCount int
+	// exactReplyTime is that of the last one.
+	exactReplyTime time.Time
 	unappliedReplies
 }
 
@@ -211,18 +216,32 @@ func (c *kernelCache) needsInflationLocked() bool {
 	return c.readerCount > 0 && (c.set == nil || c.set.HasExpired())
 }
 
-// inflateSize raises the cached size to fs.MaxFileSize if the subscription has expired, or so that it can end.
-func (c nodeCache) inflateSize() {
+func (s *sizeState) recordExactReplyLocked() {
+	s.exactReplyCount, s.exactReplyTime = s.exactReplyCount+1, time.Now()
+}
+
+// prepareInflation waits until the kernel has applied exactReplyCount replies, and reports whether an inflation may follow.
+func (c nodeCache) prepareInflation() (exactReplyCount int, mayInflate bool) {
 	c.mutex.Lock()
-	exactReplyCount := c.exactReplyCount
+	exactReplyCount, replyTime, isRequired := c.exactReplyCount, c.exactReplyTime, c.needsInflationLocked()
 	c.mutex.Unlock()
-	// A call by handle also proves that the mount will be able to lower the size again.
-	if !c.callOwnMount(&ownCall{}, unix.O_RDONLY, func(descriptor int) error {
+	if isRequired {
+		// A call that waits for the cluster can hold the inode lock throughout the outage.
+		return exactReplyCount, clock.Sleep(c.server.ctx, max(0, outageReplyTimeout-time.Since(replyTime)))
+	}
+	// An optional inflation needs a call by handle, which can lower the size again at any time.
+	return exactReplyCount, c.callOwnMount(&ownCall{}, unix.O_RDONLY, func(descriptor int) error {
 		if exactReplyCount == 0 {
 			return nil
 		}
 		return waitForInodeLock(descriptor)
-	}) || c.server.lacksHandles.Load() {
+	}) && !c.server.lacksHandles.Load()
+}
+
+// inflateSize raises the cached size to fs.MaxFileSize if the subscription has expired, or so that it can end.
+func (c nodeCache) inflateSize() {
+	exactReplyCount, mayInflate := c.prepareInflation()
+	if !mayInflate {
 		return
 	}
 	c.refreshLock.lock()

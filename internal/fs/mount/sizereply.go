@@ -116,7 +116,8 @@ func (c nodeCache) prepareSeekReply(ctx context.Context, attributes *fs.Attribut
 	size := c.correctCache(noLimit).Length
 	c.mutex.Lock()
 	mayBeHigher := c.maxSize > size
-	c.exactReplyCount, c.growthCount = c.exactReplyCount+1, 0
+	c.recordExactReplyLocked()
+	c.growthCount = 0
 	c.mutex.Unlock()
 	if mayBeHigher {
 		c.setExactSize(size)
@@ -163,7 +164,7 @@ func (c nodeCache) applyUpdate(
 	defer c.mutex.Unlock()
 	// A refresh has not waited for this reply so far, so the reply must have the latest size.
 	update.size, update.replyTime = c.version.Length, time.Now()
-	c.exactReplyCount++
+	c.recordExactReplyLocked()
 	c.recordSizeLocked(update.size)
 	c.allowSizeLocked(update.size)
 	c.recordRaiseLocked(threadID, update.size)

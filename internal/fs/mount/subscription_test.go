@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -72,6 +73,45 @@ func TestIsolatedMountStopsUsingItsKernelCache(t *testing.T) {
 	require.Equal(t, len(appended), runAIO(t, asyncRequest{descriptor: descriptor, data: appended, offset: mebibyte}))
 	require.Equal(t, data[mebibyte:][:len(appended)], appended)
 	requireMapped(t, data[:mebibyte], mapping)
+}
+
+func TestIsolatedMountReportsNoOutdatedEndOfFile(t *testing.T) {
+	for name, scenario := range map[string]struct{ lacksHandles, holdsInodeLock bool }{
+		"unprivileged":  {lacksHandles: true},
+		"blocked write": {holdsInodeLock: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := startRemoteFile(t)
+			if scenario.lacksHandles {
+				file.mount.DisableHandles()
+			}
+			file.write(t, []byte("old"), 0)
+			descriptor := openFile(t, file.path, unix.O_RDWR|unix.O_DIRECT)
+			endOffset, err := unix.Seek(descriptor, 0, unix.SEEK_END)
+			require.NoError(t, err)
+
+			file.cluster.Network.Isolate(file.mountClient.Name)
+			var blockedCalls errgroup.Group
+			if scenario.holdsInodeLock {
+				blockedCalls.Go(func() error {
+					_, err := unix.Pwrite(descriptor, []byte("old"), 0)
+					return err
+				})
+			}
+			file.write(t, []byte("new"), endOffset)
+			var cached unix.Statx_t
+			require.NoError(t, unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached))
+			file.cluster.Heal()
+			require.NoError(t, blockedCalls.Wait())
+			require.GreaterOrEqual(t, cached.Size, uint64(len("oldnew")), "an asynchronous read ends at the cached size without a request")
+
+			data := make([]byte, 100)
+			require.Equal(t, "oldnew", string(data[:runAIO(t, asyncRequest{descriptor: descriptor, data: data})]))
+			endOffset, err = unix.Seek(descriptor, 0, unix.SEEK_END)
+			require.NoError(t, err)
+			require.EqualValues(t, len("oldnew"), endOffset)
+		})
+	}
 }
 
 func TestTailingReaderEndsItsSubscription(t *testing.T) {
