@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
@@ -27,9 +28,24 @@ func (s *Server) handleStore(ctx context.Context, request *wire.StorePayloadRequ
 		return nil, nil, err
 	}
 	s.pacer.observeForeground()
+	ctx, cancel := context.WithCancel(ctx)
+	holder := engine.EncodeKey(engine.TableReference, request.Group, request.Key)
+	var keySync sync.WaitGroup
+	var hasKey bool
+	var keyErr error
+	startKeySync := sync.OnceFunc(func() {
+		keySync.Go(func() {
+			if hasKey, keyErr = s.waitForKey(ctx, request, holder); hasKey {
+				keyErr = s.host.SyncWrites()
+			}
+		})
+	})
+	defer keySync.Wait()
+	defer cancel()
+
 	if data != nil {
 		// The bytes have crossed the network, so they are kept even if the writer has left.
-		err := s.store.Stage(context.WithoutCancel(ctx), request.Part, data)
+		err := s.store.StageAndNotify(context.WithoutCancel(ctx), request.Part, data, startKeySync)
 		if errors.Is(err, payload.ErrNoSpace) {
 			return &wire.StorePayloadResponse{Status: wire.StorePayloadResponse_NO_SPACE}, nil, nil
 		} else if err != nil {
@@ -37,23 +53,26 @@ func (s *Server) handleStore(ctx context.Context, request *wire.StorePayloadRequ
 		}
 		rpc.ReleaseAttachment(ctx)
 	}
-	response, err := s.acknowledgePart(ctx, request)
+	if !s.store.Pin(request.Part) {
+		return nil, nil, fmt.Errorf("%w: %x must be sent again", payload.ErrNotFound, request.Part.GetID())
+	}
+	defer s.store.Unpin(request.Part)
+	startKeySync()
+	if keySync.Wait(); keyErr != nil {
+		return nil, nil, keyErr
+	}
+	response, err := s.acknowledgePart(request, holder, hasKey)
 	return response, nil, err
 }
 
 // acknowledgePart runs once a survey would report the part, so the generation that it reads is late enough.
-func (s *Server) acknowledgePart(ctx context.Context, request *wire.StorePayloadRequest) (*wire.StorePayloadResponse, error) {
-	if !s.store.Pin(request.Part) {
-		return nil, fmt.Errorf("%w: %x must be sent again", payload.ErrNotFound, request.Part.GetID())
-	}
-	defer s.store.Unpin(request.Part)
-	holder := engine.EncodeKey(engine.TableReference, request.Group, request.Key)
-	route, hasKey, err := s.waitForKey(ctx, request, holder)
+func (s *Server) acknowledgePart(request *wire.StorePayloadRequest, holder []byte, isKeySynced bool) (*wire.StorePayloadResponse, error) {
+	route, hasKey, err := s.findKey(request, holder)
 	response := &wire.StorePayloadResponse{Generation: route.GetRange().GetGeneration()}
 	if response.Generation > request.Generation {
 		response.Route = route
 	}
-	if err != nil || !hasKey {
+	if err != nil || !hasKey || !isKeySynced {
 		return response, err
 	}
 	if isStored, err := s.store.ConfirmStored(request.Part, holder); err != nil || !isStored {
@@ -61,36 +80,43 @@ func (s *Server) acknowledgePart(ctx context.Context, request *wire.StorePayload
 	}
 	s.arrivals.forgetPart(request.Part.GetID())
 	response.Status = wire.StorePayloadResponse_DURABLE
-	return response, s.host.SyncWrites()
+	return response, nil
 }
 
-// waitForKey returns the route of the local replica, if there is one, and whether
-// that replica has the requested generation and stores the part under holder.
-func (s *Server) waitForKey(ctx context.Context, request *wire.StorePayloadRequest, holder []byte) (route *wire.Route, hasKey bool, err error) {
+// waitForKey reports false after keyTimeout.
+func (s *Server) waitForKey(ctx context.Context, request *wire.StorePayloadRequest, holder []byte) (bool, error) {
 	applied, stop := s.arrivals.watchKey(request.Part.GetID())
 	defer stop()
 	for deadline := time.Now().Add(keyTimeout); ; {
-		if replica := s.host.FindReplica(request.Group); replica != nil {
-			// A replica that is removed or lacks its rows has no key.
-			_ = replica.View(func(descriptor *wire.RangeDescriptor) error {
-				if route = replica.GetRoute(); descriptor.ContainsGroup(request.Group) && descriptor.Generation >= request.Generation {
-					var reference *wire.PayloadReference
-					reference, err = s.readReference(holder)
-					hasKey = reference != nil && isSamePart(s.getOwnPart(descriptor, reference), request.Part)
-				}
-				return nil
-			})
-		}
-		if err != nil || hasKey || time.Now().After(deadline) {
-			return route, hasKey, err
+		if _, hasKey, err := s.findKey(request, holder); err != nil || hasKey || time.Now().After(deadline) {
+			return hasKey, err
 		}
 		select {
 		case <-applied:
 		case <-time.After(descriptorPollInterval):
 		case <-ctx.Done():
-			return nil, false, ctx.Err()
+			return false, ctx.Err()
 		}
 	}
+}
+
+// findKey returns the route of the local replica, if there is one, and whether
+// that replica has the requested generation and stores the part under holder.
+func (s *Server) findKey(request *wire.StorePayloadRequest, holder []byte) (route *wire.Route, hasKey bool, err error) {
+	replica := s.host.FindReplica(request.Group)
+	if replica == nil {
+		return nil, false, nil
+	}
+	// A replica that is removed or lacks its rows has no key.
+	_ = replica.View(func(descriptor *wire.RangeDescriptor) error {
+		if route = replica.GetRoute(); descriptor.ContainsGroup(request.Group) && descriptor.Generation >= request.Generation {
+			var reference *wire.PayloadReference
+			reference, err = s.readReference(holder)
+			hasKey = reference != nil && isSamePart(s.getOwnPart(descriptor, reference), request.Part)
+		}
+		return nil
+	})
+	return route, hasKey, err
 }
 
 func isSamePart(a, b *wire.PayloadReference) bool {

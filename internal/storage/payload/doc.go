@@ -23,7 +23,8 @@
 //
 // Everything follows from the order of the engine's one write-ahead log:
 //
-//  1. The bytes are synced before the location record is committed.
+//  1. The bytes are synced before the location record is committed. A pending record
+//     precedes them, from which Open recovers the location if their checksums match.
 //  2. The location record is committed before the missing record is deleted. If a
 //     crash loses it, the payload is missing again, and the extent is free.
 //  3. A batch that may leave a payload without a holder also writes a candidate

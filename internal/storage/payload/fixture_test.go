@@ -202,7 +202,7 @@ func (f *fixture) requireEmpty() {
 	require.Zero(f.t, f.allocator.getUsedBytes())
 	fileCount, _ := f.measureSegments()
 	require.Zero(f.t, fileCount)
-	for _, kind := range []recordKind{kindLocation, kindHolder, kindCandidate, kindExtent, kindSegment, kindMissing, kindRetained} {
+	for _, kind := range []recordKind{kindLocation, kindHolder, kindCandidate, kindExtent, kindSegment, kindPending, kindMissing, kindRetained} {
 		require.Zero(f.t, f.countRecords(kind), "records of kind %c", kind)
 	}
 	require.Empty(f.t, f.entries)

@@ -24,6 +24,8 @@ const (
 	kindExtent recordKind = 'e'
 	// kindSegment: segment ID -> counter of the bytes in its extent records.
 	kindSegment recordKind = 's'
+	// kindPending: payload ID -> wire.PayloadLocation to which the bytes are being written.
+	kindPending recordKind = 'p'
 	// kindMissing: holder, payload ID -> nothing. It exists at least while the payload is absent or corrupt.
 	kindMissing recordKind = 'm'
 	// kindRetained: group, generation, payload ID -> nothing. Its key is a holder of the payload.

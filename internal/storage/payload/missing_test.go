@@ -85,3 +85,25 @@ func TestScrubRecordsCorruptPayloadsAsMissingUntilTheirRepair(t *testing.T) {
 		}
 	})
 }
+
+func TestPendingRecordRecoversOnlyCompleteWrite(t *testing.T) {
+	runStoreTest(t, func(t *testing.T, f *fixture) {
+		payload := generatePayload(1, 100_000)
+		var diskBeforeWrite *vfs.MemFS
+		require.NoError(t, f.StageAndNotify(t.Context(), payload.PayloadReference, payload.data, func() {
+			require.NoError(t, f.engine.WriteBatch(engine.Sync, func(batch *engine.Batch) error { return f.AddReference(batch, payload.PayloadReference, []byte("a")) }))
+			diskBeforeWrite = f.disk.CrashClone(vfs.CrashCloneCfg{})
+		}))
+		f.crashStore(vfs.CrashCloneCfg{})
+		f.stagePayload(generatePayload(2, 100_000))
+		advanceTime(2 * StagingTimeout)
+		f.requireContent(payload)
+		f.requireConsistentIndex()
+
+		f.closeStore()
+		f.openMemoryStore(diskBeforeWrite, 0)
+		f.requireAbsent(payload)
+		f.removeHolder(payload, "a")
+		f.requireEmpty()
+	})
+}

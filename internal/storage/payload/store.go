@@ -107,10 +107,12 @@ func Open(config Config) (*Store, error) {
 		releaseTimes:   make(map[*segment]time.Time),
 	}
 	lastSequenceNumber, err := readLastSequenceNumber(s.engine)
+	if s.lastSequenceNumber.Store(lastSequenceNumber); err == nil {
+		err = s.resolvePendingWrites()
+	}
 	if err = errors.Join(err, s.allocator.loadSegments()); err != nil {
 		return nil, fmt.Errorf("open payload store in %s: %w", config.Directory, err)
 	}
-	s.lastSequenceNumber.Store(lastSequenceNumber)
 	s.updateEngineBytes()
 
 	ctx, cancel := context.WithCancel(context.Background())

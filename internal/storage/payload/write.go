@@ -16,6 +16,12 @@ import (
 // and is idempotent. A payload without a holder is freed after
 // StagingTimeout, or by a restart. Its location is durable after the next sync of the engine.
 func (s *Store) Stage(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer) error {
+	return s.StageAndNotify(ctx, reference, data, func() {})
+}
+
+// StageAndNotify is Stage, and may call onRecorded before it writes the bytes. If it then succeeds,
+// any sync of the engine that began after that call suffices, so the two syncs can overlap.
+func (s *Store) StageAndNotify(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, onRecorded func()) error {
 	pinned, _, err := s.pinEntry(reference)
 	if err != nil {
 		return err
@@ -24,7 +30,7 @@ func (s *Store) Stage(ctx context.Context, reference *wire.PayloadReference, dat
 	if err := verifyPayload(reference, data); err != nil {
 		return err
 	}
-	return s.storePayload(ctx, pinned, reference, data, admitNew)
+	return s.storePayload(ctx, pinned, reference, data, admitNew, onRecorded)
 }
 
 // Backfill stores or repairs a payload that has a holder. It borrows data, and may use half of the reserve.
@@ -38,7 +44,7 @@ func (s *Store) Backfill(ctx context.Context, reference *wire.PayloadReference, 
 		return err
 	}
 	if !location.GetIsCorrupt() {
-		return s.storePayload(ctx, pinned, reference, data, admitReplicated)
+		return s.storePayload(ctx, pinned, reference, data, admitReplicated, func() {})
 	}
 	if err := s.repairPayload(location, data); err != nil {
 		return err
@@ -52,7 +58,7 @@ func (s *Store) Backfill(ctx context.Context, reference *wire.PayloadReference, 
 
 // storePayload writes verified data unless the payload is present. Only a new
 // payload gets a staging timeout: a backfilled one has a holder.
-func (s *Store) storePayload(ctx context.Context, pinned *entry, reference *wire.PayloadReference, data *buffer.Buffer, level admission) (err error) {
+func (s *Store) storePayload(ctx context.Context, pinned *entry, reference *wire.PayloadReference, data *buffer.Buffer, level admission, onRecorded func()) (err error) {
 	s.mutex.Lock()
 	for pinned.writeDone != nil {
 		writeDone := pinned.writeDone
@@ -69,7 +75,7 @@ func (s *Store) storePayload(ctx context.Context, pinned *entry, reference *wire
 	s.mutex.Unlock()
 
 	if location == nil {
-		location, err = s.writePayload(ctx, reference, data, level)
+		location, err = s.writePayload(ctx, reference, data, level, onRecorded)
 	} else {
 		err = checkIdentity(reference, location)
 	}
@@ -86,20 +92,24 @@ func (s *Store) storePayload(ctx context.Context, pinned *entry, reference *wire
 }
 
 // writePayload makes the bytes durable and then records them. If a crash
-// loses the records, the extent is free and the payload is still missing.
-func (s *Store) writePayload(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, level admission) (*wire.PayloadLocation, error) {
+// leaves only the pending record, the next Open decides by the checksums.
+func (s *Store) writePayload(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, level admission, onRecorded func()) (*wire.PayloadLocation, error) {
 	length := alignUp(int64(reference.Length), buffer.Alignment)
 	segmentID, allocated, err := s.allocator.allocateExtent(ctx, length, func() error { return s.checkSpace(length, level) })
 	if err != nil {
 		return nil, classifyWriteError(err)
 	}
 	location := &wire.PayloadLocation{Reference: reference.CloneVT(), SegmentId: segmentID, Offset: allocated.offset}
+	pendingKey, batch := encodePendingKey(reference.GetID()), s.engine.NewBatch()
+	s.commitBatch(batch, batch.SetEncoded(pendingKey, location.SizeVT(), location.MarshalToSizedBufferVT))
+	onRecorded()
+	batch = s.engine.NewBatch()
 	if err := s.writeExtent(location, data); err != nil {
+		s.commitBatch(batch, batch.SingleDelete(pendingKey))
 		s.allocator.freeExtent(segmentID, allocated)
 		return nil, err
 	}
-	batch := s.engine.NewBatch()
-	s.commitBatch(batch, errors.Join(putLocation(batch, location), s.putCandidate(batch, reference.GetID())))
+	s.commitBatch(batch, errors.Join(batch.SingleDelete(pendingKey), putLocation(batch, location), s.putCandidate(batch, reference.GetID())))
 	s.allocator.confirmExtent(segmentID, allocated)
 	return location, nil
 }
