@@ -18,7 +18,11 @@ func (s *Server) ReadSlice(ctx context.Context, descriptor *wire.RangeDescriptor
 	if offset < 0 || offset+int(slice.Length) > int(part.Length) {
 		return nil, payload.ErrNotFound
 	}
-	return s.store.Read(ctx, part, offset, int(slice.Length))
+	read := func() (*buffer.Buffer, error) { return s.store.Read(ctx, part, offset, int(slice.Length)) }
+	if slice.Reference.Code == nil {
+		return read()
+	}
+	return s.cache.readThrough(cacheKey{part.GetID(), offset, int(slice.Length)}, read)
 }
 
 func (s *Server) handleFetch(ctx context.Context, request *wire.FetchPayloadRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {

@@ -47,6 +47,7 @@ type Server struct {
 
 	arrivals arrivalTable
 	pacer    pacer
+	cache    *fragmentCache
 	backlogs backlogTable
 	// needsBackfill and hasRetentions spare an idle node the scans of those records.
 	needsBackfill, hasRetentions atomic.Bool
@@ -58,7 +59,7 @@ var errNotServing = errors.New("node is stopping, or its peers have not yet conf
 
 // New returns a server that can observe rows. It serves after Start.
 func New(config Config) *Server {
-	s := &Server{config: config, store: config.Store}
+	s := &Server{config: config, store: config.Store, cache: newFragmentCache()}
 	s.arrivals.waiters, s.arrivals.deadlines = map[wire.PayloadID][]chan struct{}{}, map[wire.PayloadID]time.Time{}
 	s.backlogs.entries = map[*replication.Replica]*backlog{}
 	s.tasks, s.lifetime = concurrent.NewGroup()
@@ -89,6 +90,7 @@ func (s *Server) Start(host *replication.Host, server *rpc.Server) {
 func (s *Server) Close() {
 	s.tasks.Cancel()
 	s.tasks.Wait()
+	s.cache.dropEntries()
 }
 
 // waitUntilServing refuses a request for an earlier node at this address. It keeps a disk that may be old from answering.
