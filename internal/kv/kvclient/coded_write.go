@@ -18,7 +18,10 @@ const (
 	lateFragmentDelay = 400 * time.Millisecond
 	// lateKeyDelay is how long a coded write waits for its key. It overlaps the elections after a failure.
 	lateKeyDelay = time.Second
-	// latePeriod is how long a node that was late gets no coded write, and is the last choice for a read.
+	// A node that is late again between minLateGap and maxLateGap after it was first late gets no coded write
+	// for latePeriod, and is the last choice for a read. One pause must not triple the traffic of a saturated network.
+	minLateGap = 200 * time.Millisecond
+	maxLateGap = 4 * time.Second
 	latePeriod = 2 * time.Second
 	// codeCheckInterval is the least time between two refreshes of routes that do not allow coding.
 	codeCheckInterval = time.Second
@@ -26,21 +29,33 @@ const (
 
 // codingState is what a client remembers between its calls on the coded space.
 type codingState struct {
-	// lateUntil maps a node ID to the time.Time at which its latePeriod ends.
-	lateUntil sync.Map
+	// lateNodes maps a node ID to its lateness.
+	lateNodes sync.Map
 	// nextCheckTime is relative to Client.startTime.
 	nextCheckTime atomic.Int64
 	// decodeDebt is about the number of reads that must pass before a late one may decode early.
 	decodeDebt atomic.Int64
 }
 
+
+type lateness struct {
+	time       time.Time
+	isRepeated bool
+}
+
 func (c *Client) markLate(nodeID uint64) {
-	c.coding.lateUntil.Store(nodeID, time.Now().Add(latePeriod))
+	gap := maxLateGap
+	if previous, wasLate := c.coding.lateNodes.Load(nodeID); wasLate {
+		gap = time.Since(previous.(lateness).time)
+	}
+	if gap >= minLateGap {
+		c.coding.lateNodes.Store(nodeID, lateness{time.Now(), gap < maxLateGap})
+	}
 }
 
 // isResponsive reports whether the member's node is reachable and has not just been late.
 func (c *Client) isResponsive(member *wire.ReplicaDescriptor) bool {
-	if lateUntil, wasLate := c.coding.lateUntil.Load(member.NodeId); wasLate && time.Now().Before(lateUntil.(time.Time)) {
+	if late, wasLate := c.coding.lateNodes.Load(member.NodeId); wasLate && late.(lateness).isRepeated && time.Since(late.(lateness).time) < latePeriod {
 		return false
 	}
 	address, isKnown := c.getAddress(member.NodeId)

@@ -83,6 +83,9 @@ func TestStalledDiskDelaysNoCallForTwoSeconds(t *testing.T) {
 		startTime := time.Now()
 		if _, err := f.tryWrite(f.group, 5000); f.group == codedGroup {
 			require.ErrorIs(t, err, kvclient.ErrNotCoded)
+			require.True(t, f.client.KV.CanCode(t.Context(), f.group), "one delay may be a pause")
+			_, err = f.tryWrite(f.group, 5000)
+			require.ErrorIs(t, err, kvclient.ErrNotCoded)
 			require.False(t, f.client.KV.CanCode(t.Context(), f.group))
 		} else {
 			require.NoError(t, err)
