@@ -23,7 +23,7 @@ const (
 	maxFragmentWait   = 1200 * time.Millisecond
 )
 
-// readCodedBytes guesses that the bytes are in a payload of the largest size, which begins at a multiple of that size.
+// readCodedBytes asks the members that have the bytes if their payload has the expected bounds.
 func (c *Client) readCodedBytes(ctx context.Context, group uint64, prefix []byte, offset int64, length int) (*buffer.Buffer, error) {
 	if offset < 0 || length <= 0 || length > wire.MaxPayloadSize {
 		return nil, fmt.Errorf("%w: cannot read %d bytes at offset %d", ErrInvalidRequest, length, offset)
@@ -32,11 +32,16 @@ func (c *Client) readCodedBytes(ctx context.Context, group uint64, prefix []byte
 	if err != nil {
 		return nil, err
 	}
-	guess, start := &wire.PayloadReference{Length: wire.MaxPayloadSize, Code: route.Range.Code}, offset-offset%wire.MaxPayloadSize
+	bounds := c.coding.layouts.guessBounds(group, prefix, offset)
+	guess, start := &wire.PayloadReference{Length: bounds.length, Code: route.Range.Code}, bounds.offset
+	intervals := payloadclient.SplitInterval(guess, int(offset-start), length)
+	if !bounds.containsOffset(offset + int64(length) - 1) {
+		intervals = []payloadclient.Interval{{Index: intervals[0].Index, Offset: intervals[0].Offset, Length: length}}
+	}
 	if guess.Code != nil {
 		guess.FirstSlot = getFirstSlot(prefix, guess.Code)
 	}
-	return payloadclient.JoinSlices(payloadclient.SplitInterval(guess, int(offset-start), length), func(interval payloadclient.Interval) (*buffer.Buffer, error) {
+	return payloadclient.JoinSlices(intervals, func(interval payloadclient.Interval) (*buffer.Buffer, error) {
 		read := &wire.ReadBytesRequest{Prefix: prefix, Offset: start + int64(interval.Index*guess.GetStoredLength()+interval.Offset), Length: uint32(interval.Length)}
 		request := &wire.RangeRequest{Group: group, Body: &wire.RangeRequest_ReadBytes{ReadBytes: read}}
 		for _, member := range route.Range.Replicas {
@@ -108,6 +113,7 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 			err = fmt.Errorf("the slices of the response do not have %d bytes", length)
 		}
 		if err == nil {
+			c.coding.layouts.recordSlices(request.Group, request.GetReadBytes(), parts)
 			return data, nil
 		}
 		retry.record(c.refreshRoute(ctx, request.Group))

@@ -35,8 +35,8 @@ type codingState struct {
 	nextCheckTime atomic.Int64
 	// decodeDebt is about the number of reads that must pass before a late one may decode early.
 	decodeDebt atomic.Int64
+	layouts    *layoutCache
 }
-
 
 type lateness struct {
 	time       time.Time

@@ -113,7 +113,7 @@ func (w *payloadWrite) collectAcknowledgements(ctx context.Context) error {
 		}
 		if err := w.checkSpace(descriptor); err != nil {
 			if !w.isKeyCommitted {
-				<-keyResult // The caller may delete the key, which must not commit after that.
+				err = cmp.Or(err, <-keyResult) // The caller may delete the key, which must not commit after that.
 			}
 			return err
 		}

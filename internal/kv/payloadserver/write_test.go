@@ -2,12 +2,15 @@ package payloadserver_test
 
 import (
 	"bytes"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -119,5 +122,29 @@ func TestSealedRangeRefusesPayloadsAndLosesItsCodeOnlyWhenEmpty(t *testing.T) {
 		f.requireContent()
 		require.NoError(t, f.client.KV.CommitByGroup(t.Context(), []*wire.Operation{kvclient.Delete(f.group, f.payloads[0].getKey())}))
 		require.NoError(t, setCode(nil, false))
+	})
+}
+
+func TestSmallReadTakesOneCallOnceThePayloadIsKnown(t *testing.T) {
+	runCoded(t, func(t *testing.T, f *fixture) {
+		const readLength = 4096
+		f.writePayloads(300_000)
+		f.requireContent()
+		f.writePayloads(wire.MaxPayloadSize)
+		var callCount atomic.Int64
+		f.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(source, _ string, method rpc.Method) bool {
+			if source == f.client.Name && method.Class == rpc.ClassBulk {
+				callCount.Add(1)
+			}
+			return false
+		}})
+		for _, written := range f.payloads {
+			for offset := 0; offset+readLength <= len(written.data); offset += 7 * readLength {
+				data, err := f.client.KV.ReadBytes(t.Context(), f.group, written.prefix, int64(offset), readLength)
+				require.NoError(t, err)
+				require.Equal(t, written.data[offset:][:readLength], data.Bytes())
+				require.EqualValues(t, 1, callCount.Swap(0))
+			}
+		}
 	})
 }
