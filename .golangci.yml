@@ -141,6 +141,11 @@ linters:
           files: ["**/internal/net/wire/**", "**/internal/net/certificate/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/net/rpc, desc: it is at a higher level }
+        net-level-2:
+          files: ["**/internal/net/rpc/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/net/erasure, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/net/payloadclient, desc: it is at a higher level }
         storage-level-1:
           files: ["**/internal/storage/directio/**", "!$test"]
           deny:
@@ -162,10 +167,12 @@ linters:
             - { pkg: github.com/nereidfs/nereid/internal/kv/kvclient, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/machine, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/replication, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/kv/payloadserver, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/kvserver, desc: it is at a higher level }
         kv-level-2:
           files: ["**/internal/kv/kvclient/**", "**/internal/kv/machine/**", "**/internal/kv/replication/**", "!$test"]
           deny:
+            - { pkg: github.com/nereidfs/nereid/internal/kv/payloadserver, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/kv/kvserver, desc: it is at a higher level }
         fs-level-1:
           files: ["**/internal/fs/schema/**", "**/internal/fs/locktable/**", "!$test"]
