@@ -10,3 +10,11 @@ func (m *member) listLedRanges() (ranges []maintenance.LedRange) {
 	}
 	return ranges
 }
+
+// GetMaintenanceMetrics returns nil until the node is a member of a cluster.
+func (n *Node) GetMaintenanceMetrics() *maintenance.Metrics {
+	if m := n.current.Load().member.Load(); m != nil {
+		return &m.maintenanceMetrics
+	}
+	return nil
+}

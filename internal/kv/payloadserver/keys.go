@@ -12,7 +12,11 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/storage/payload"
 )
+
+// GetStore returns the node's copies and fragments.
+func (s *Server) GetStore() *payload.Store { return s.store }
 
 // AddKey records in batch that holder, a row of engine.TableReference in the range of
 // descriptor, names reference. age is about the time since the proposal of that row.

@@ -40,6 +40,7 @@ type workloadKind struct {
 var workloadKinds = []workloadKind{
 	{"files", newFileWorkload},
 	{"appends", newAppendWorkload},
+	{"chunks", newChunkWorkload},
 	{"namespace", newNamespaceWorkload},
 	{"moves", newMoveWorkload},
 	{"locks", newLockWorkload},

@@ -59,6 +59,8 @@ type faultState struct {
 	lastDeliveryTime time.Time
 	// victimIndex is the only node that loses its disk or its payloads, because a range survives the loss of one replica.
 	victimIndex int
+	// hasCorruptPayloads is set once those of the victim have been damaged.
+	hasCorruptPayloads bool
 	// damagedIndexes holds the nodes whose engines a fault has damaged or made unreadable.
 	damagedIndexes []int
 	// flippedFiles names the engine files that have had a bit flipped.

@@ -80,7 +80,7 @@ func (s *simulation) loseTables() {
 func (s *simulation) canSupplyRows(index int, crashed replication.Status) bool {
 	descriptor := crashed.Route.Range
 	// A change of the members that is under way could remove the voter.
-	isChanging := len(descriptor.Replicas)%2 == 0 ||
+	isChanging := len(descriptor.Replicas)%2 == 0 && descriptor.Code == nil ||
 		slices.ContainsFunc(descriptor.Replicas, func(member *wire.ReplicaDescriptor) bool { return member.Role != wire.ReplicaDescriptor_VOTER })
 	nodeStore := s.cluster.GetStore(index)
 	if isChanging || nodeStore == nil {

@@ -25,7 +25,8 @@ func (s *simulation) drawInode() uint64 {
 // drawGroup prefers the groups that calls use.
 func (s *simulation) drawGroup() uint64 {
 	return drawElement(s.drawInode(), s.drawInode(), s.inodes[len(s.inodes)-1],
-		wire.FirstDataGroup|rand.Uint64(), schema.GetSessionGroup(rand.Uint64()))
+		schema.GetDataGroup(s.drawInode(), 0), schema.GetCodedGroup(s.drawInode(), 0), schema.GetCodedGroup(s.drawInode(), 0),
+		schema.GetSessionGroup(rand.Uint64()))
 }
 
 func (s *simulation) splitRange() {

@@ -66,6 +66,15 @@ func newAppendWorkload(s *simulation, creator *client) workload {
 	return w
 }
 
+// newChunkWorkload stages most of its writes, and has enough files that many are resolved before their overwrite.
+func newChunkWorkload(s *simulation, creator *client) workload {
+	w := &fileWorkload{simulation: s, spanLength: 4, readLength: 6, actions: []fileAction{actionWrite, actionWrite, actionStat, actionRead}}
+	for index := range 5 {
+		w.addFile(creator, fmt.Sprintf("chunks%d", index), 66<<10)
+	}
+	return w
+}
+
 func (w *fileWorkload) addFile(creator *client, name string, unitBytes int) {
 	w.files = append(w.files, sharedFile{name: name, inode: w.createInode(creator, name, superuser, false), unitBytes: unitBytes})
 }

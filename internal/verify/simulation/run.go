@@ -49,6 +49,7 @@ type simulation struct {
 	history   *history
 	workloads []workload
 	faults    faultState
+	coding    codingObservations
 	// clients holds the clients that have not crashed.
 	clients            []*client
 	startedClientCount int
@@ -68,7 +69,7 @@ type simulation struct {
 // Run simulates one seed, and prints each violation and a summary. It must be the only test of its process.
 func Run(t *testing.T, seed uint64, scheduler Scheduler, logOutput io.Writer) {
 	cryptotest.SetGlobalRandom(t, seed)
-	s := &simulation{scheduler: scheduler, history: newHistory()}
+	s := &simulation{scheduler: scheduler, history: newHistory(), coding: newCodingObservations()}
 	var lastRandom uint64
 	synctest.Test(t, func(t *testing.T) {
 		scheduler.SetSeed(seed)
@@ -81,8 +82,9 @@ func Run(t *testing.T, seed uint64, scheduler Scheduler, logOutput io.Writer) {
 	debug.SetGCPercent(200)
 	undecidedCount := s.history.checkLinearizability(s.reportViolation)
 	// lastRandom depends on the number of scheduling decisions, so it reveals a divergence that no call saw.
-	fmt.Printf("summary: digest=%x-%x calls=%d unknown=%d faults=%d %s undecided=%d\n",
-		s.history.digest.Sum(nil)[:8], lastRandom, s.history.callCount, s.history.unknownCount, s.faults.count, s.formatDelegationCounts(), undecidedCount)
+	fmt.Printf("summary: digest=%x-%x calls=%d unknown=%d faults=%d %s %s undecided=%d\n",
+		s.history.digest.Sum(nil)[:8], lastRandom, s.history.callCount, s.history.unknownCount, s.faults.count,
+		s.formatDelegationCounts(), s.formatCodingCounts(), undecidedCount)
 }
 
 // newLogger formats every record even if output discards it, so that printing does not change the run.
@@ -147,8 +149,13 @@ func (s *simulation) runScenario(seed uint64) {
 	s.scheduler.SetYieldPeriod(s.scenario.YieldPeriod)
 	s.startCluster(seed)
 	s.createWorkloads()
+	ctx, stopMonitor := context.WithCancel(context.Background())
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	defer stopMonitor()
+	monitor.Go(func() { s.monitorPayloads(ctx) })
 	s.runFaultPhase()
-	for _, check := range []func(){s.checkLiveness, s.checkSessions, s.checkFilesystem, s.checkDelegationsEnd, s.checkLeaks} {
+	for _, check := range []func(){s.checkLiveness, s.checkSessions, s.checkRecoding, s.checkFilesystem, s.checkDelegationsEnd, stopMonitor, s.checkLeaks} {
 		if !s.t.Failed() {
 			check()
 		}

@@ -32,13 +32,13 @@ type scenario struct {
 	Workloads     []string
 	Faults        []string
 	// FaultInterval bounds the time between two faults of one injector.
-	FaultInterval time.Duration
-	ChecksLeaks   bool
+	FaultInterval               time.Duration
+	ChecksRecoding, ChecksLeaks bool
 }
 
 func drawScenario() scenario {
 	s := scenario{
-		NodeCount:           drawElement(3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6),
+		NodeCount:           drawElement(3, 3, 3, 3, 3, 4, 5, 6, 6, 6, 7, 7, 7, 7, 7, 7, 8),
 		MetadataRangeCount:  drawElement(1, 2, 4, 4, 6),
 		DataRangeCount:      1 + rand.IntN(2),
 		AddsNode:            drawBool(0.15),
@@ -54,6 +54,7 @@ func drawScenario() scenario {
 		BurstCount:          20 + rand.IntN(20),
 		BurstInterval:       drawElement(200*time.Millisecond, 400*time.Millisecond, 700*time.Millisecond, 1500*time.Millisecond),
 		FaultInterval:       drawElement(time.Second, 3*time.Second, 8*time.Second),
+		ChecksRecoding:      drawBool(0.4),
 		ChecksLeaks:         drawBool(0.2),
 	}
 	for _, kind := range drawSubset(0.4, workloadKinds...) {

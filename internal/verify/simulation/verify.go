@@ -55,7 +55,7 @@ func (s *simulation) checkSessions() {
 	}
 }
 
-// checkFilesystem requires that fsck finds no damage, and that it can compare every replica.
+// checkFilesystem requires that fsck finds no damage, can compare every replica, and finds every copy and fragment.
 func (s *simulation) checkFilesystem() {
 	store := s.cluster.NewClient()
 	s.retryUntilSuccess("repair", repairTimeout, func() error {
@@ -67,6 +67,8 @@ func (s *simulation) checkFilesystem() {
 			s.reportViolation("fsck", "%v", report.Problems)
 		case len(report.Warnings) > 0:
 			return errors.New(report.Warnings[0])
+		case report.Chunks.IncompleteCount > 0:
+			return fmt.Errorf("%d chunks lack a copy or a fragment", report.Chunks.IncompleteCount)
 		}
 		return nil
 	})
