@@ -1,0 +1,99 @@
+package payloadserver_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/net/payloadclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// Each pair of disks is lost at another step of the change, which may therefore fail.
+func TestAnyTwoOfSixDisksMayBeLost(t *testing.T) {
+	const latency = time.Millisecond
+	for name, startChange := range map[string]func(*fixture, *sync.WaitGroup){
+		"write": nil,
+		"move": func(f *fixture, changes *sync.WaitGroup) {
+			sourceNodeID, targetIndex := f.GetNode(3).GetID(), f.AddNode()
+			f.dropCalls("", payloadclient.MethodFetch)
+			changes.Go(func() { _ = f.sendAction(wire.PlacementAction_MOVE_REPLICA, sourceNodeID, targetIndex) })
+			f.WaitUntil("the learner lacks bytes", func() bool { return len(f.getServer(targetIndex).GetBacklog()) > 0 })
+			f.writePayloads(70_000)
+			f.dropCalls("")
+			for f.getServer(targetIndex).GetStatistics().PullCount == 0 {
+				time.Sleep(latency)
+			}
+		},
+		"split": func(f *fixture, changes *sync.WaitGroup) {
+			leader := f.getReplica(0)
+			changes.Go(func() { _ = leader.Split(f.t.Context(), f.group) })
+		},
+	} {
+		var delay time.Duration
+		for firstIndex := range 6 {
+			for secondIndex := range firstIndex {
+				delay += latency / 2
+				lossDelay := delay
+				t.Run(fmt.Sprintf("%s/%d and %d", name, secondIndex, firstIndex), func(t *testing.T) {
+					runCoded(t, func(_ *testing.T, f *fixture) {
+						f.Network.SetLatency(latency, latency)
+						f.writePayloads(1, 100_001, 300_000)
+						var changes sync.WaitGroup
+						if startChange != nil {
+							startChange(f, &changes)
+							time.Sleep(lossDelay)
+						}
+						f.CrashNode(firstIndex, secondIndex)
+						f.requireContent()
+						changes.Wait()
+						time.Sleep(10 * time.Second) // A member that has been replaced frees its fragments.
+						f.requireContent()
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestRestoredDiskLosesNoAcknowledgedPart(t *testing.T) {
+	runInBothSpaces(t, func(t *testing.T, f *fixture) {
+		f.writePayloads(testLengths...)
+		backup, oldNodeID := f.CopyDisk(2), f.GetNode(2).GetID()
+		f.writePayloads(testLengths...)
+		f.waitForParts(2, len(f.payloads))
+		f.CrashNode(2)
+		f.RestoreDisk(2, backup)
+		f.RestartNode(2)
+		f.requireContent()
+		f.WaitUntil("the node has a new ID", func() bool { return f.GetNode(2).GetID() != oldNodeID && f.GetStore(2) != nil })
+		f.WaitUntil("the leader knows it", func() bool {
+			_, isKnown := f.GetNode(0).GetDirectory().FindMember(f.GetNode(2).GetID())
+			return isKnown
+		})
+		require.NoError(t, f.sendAction(wire.PlacementAction_MOVE_REPLICA, oldNodeID, 2))
+		require.Equal(t, len(f.payloads), f.countStoredParts(2))
+		f.CrashNode(f.listMinority(0)...)
+		f.requireContent()
+	})
+}
+
+func TestThreeCorruptFragmentsGiveAnErrorAndNoBytes(t *testing.T) {
+	runCoded(t, func(t *testing.T, f *fixture) {
+		f.writePayloads(slices.Repeat([]int{300_000}, 6)...)
+		for index := range 3 {
+			f.corruptParts(index)
+		}
+		for _, written := range f.payloads {
+			_, err := f.client.KV.ReadBytes(t.Context(), f.group, written.prefix, 0, len(written.data))
+			require.ErrorContains(t, err, payloadclient.ErrNotRestorable.Error())
+		}
+		// The inversion of the same bytes restores them, so nothing may have been deleted or overwritten.
+		f.corruptParts(0)
+		f.requireContent()
+	})
+}
