@@ -102,6 +102,7 @@ func (c *Client) CommitCodedPayload(ctx context.Context, operation *wire.Operati
 	const offsetLength = 8
 	reference.FirstSlot = getFirstSlot(operation.Key[:max(len(operation.Key)-offsetLength, 0)], code)
 	if err = c.writePayload(ctx, operation, reference, fragments); err != nil && ctx.Err() == nil {
+		c.refreshRouteInBackground(operation.Group) // The write may have ended before any member could report a newer route.
 		return fmt.Errorf("%w: %s", ErrNotCoded, err.Error())
 	}
 	return err

@@ -70,12 +70,7 @@ func TestRestoredDiskLosesNoAcknowledgedPart(t *testing.T) {
 		f.RestoreDisk(2, backup)
 		f.RestartNode(2)
 		f.requireContent()
-		f.WaitUntil("the node has a new ID", func() bool { return f.GetNode(2).GetID() != oldNodeID && f.GetStore(2) != nil })
-		f.WaitUntil("the leader knows it", func() bool {
-			_, isKnown := f.GetNode(0).GetDirectory().FindMember(f.GetNode(2).GetID())
-			return isKnown
-		})
-		require.NoError(t, f.sendAction(wire.PlacementAction_MOVE_REPLICA, oldNodeID, 2))
+		f.replaceOldMember(oldNodeID, 2)
 		require.Equal(t, len(f.payloads), f.countStoredParts(2))
 		f.CrashNode(f.listMinority(0)...)
 		f.requireContent()
@@ -96,4 +91,28 @@ func TestThreeCorruptFragmentsGiveAnErrorAndNoBytes(t *testing.T) {
 		f.corruptParts(0)
 		f.requireContent()
 	})
+}
+
+func TestRareWriterLearnsThatAMemberWasReplacedAtItsAddress(t *testing.T) {
+	runCoded(t, func(t *testing.T, f *fixture) {
+		f.Network.SetLatency(time.Millisecond, time.Millisecond)
+		oldNodeID := f.GetNode(5).GetID()
+		f.CrashNode(5)
+		f.WipeDisk(5)
+		f.RestartNode(5)
+		f.replaceOldMember(oldNodeID, 5)
+		_, _ = f.tryWrite(f.group, 5000) // Its route may be outdated.
+		time.Sleep(10 * time.Second)
+		f.writePayloads(5000)
+	})
+}
+
+// replaceOldMember moves the voter of oldNodeID to the node that has succeeded it at index.
+func (f *fixture) replaceOldMember(oldNodeID uint64, index int) {
+	f.WaitUntil("the leader knows the new ID of the node", func() bool {
+		nodeID := f.GetNode(index).GetID()
+		_, isKnown := f.GetNode(0).GetDirectory().FindMember(nodeID)
+		return nodeID != oldNodeID && isKnown
+	})
+	require.NoError(f.t, f.sendAction(wire.PlacementAction_MOVE_REPLICA, oldNodeID, index))
 }
