@@ -11,11 +11,13 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/config"
 	"github.com/nereidfs/nereid/internal/cluster/localcluster"
+	"github.com/nereidfs/nereid/internal/cluster/node"
 )
 
 type clusterStartOptions struct {
 	nodeCount    int
 	mountCount   int
+	erasureCode  node.ErasureCode
 	nodeFlags    []string
 	mountFlags   []string
 	enablesDebug bool
@@ -35,6 +37,7 @@ The other settings keep their previous values unless they are passed again.`,
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.nodeCount, "nodes", localcluster.DefaultNodeCount, "number of nodes of a new cluster, at least 3")
+	addErasureCodeFlag(flags, &options.erasureCode)
 	flags.IntVar(&options.mountCount, "mounts", localcluster.DefaultMountCount, "number of mounts")
 	flags.StringArrayVar(&options.nodeFlags, "node-flag", nil, "extra `flag` for each node, such as --node-flag=--capacity=10GiB; repeatable")
 	flags.StringArrayVar(&options.mountFlags, "mount-flag", nil, "extra `flag` for each mount, such as --mount-flag=--allow-split-calls; repeatable")
@@ -63,6 +66,7 @@ func runClusterStart(ctx context.Context, options clusterStartOptions, flags *pf
 		NodeCount:    getIfPassed(flags, "nodes", options.nodeCount),
 		MountCount:   getIfPassed(flags, "mounts", options.mountCount),
 		EnablesDebug: getIfPassed(flags, "debug", options.enablesDebug),
+		ErasureCode:  getIfPassed(flags, "erasure-code", options.erasureCode),
 		NodeFlags:    options.nodeFlags,
 		MountFlags:   options.mountFlags,
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/config"
 	"github.com/nereidfs/nereid/internal/cluster/access"
 	"github.com/nereidfs/nereid/internal/cluster/bootstrap"
+	"github.com/nereidfs/nereid/internal/cluster/node"
 )
 
 const startNodeAdvice = "Start the node with 'systemctl enable --now nereid-node', or run 'nereid node'."
@@ -19,6 +20,7 @@ const startNodeAdvice = "Start the node with 'systemctl enable --now nereid-node
 type initOptions struct {
 	machine       bootstrap.Machine
 	nodeCount     int
+	erasureCode   node.ErasureCode
 	tokenLifetime time.Duration
 }
 
@@ -38,9 +40,14 @@ The cluster forms by itself once --nodes nodes have joined and run 'nereid node'
 	flags := command.Flags()
 	addMachineFlags(flags, &options.machine)
 	flags.IntVar(&options.nodeCount, "nodes", 3, "number of nodes, this one included, over which the cluster first spreads its ranges")
+	addErasureCodeFlag(flags, &options.erasureCode)
 	addDurationFlag(flags, &options.tokenLifetime, "token-lifetime", access.DefaultTokenLifetime, "time after which the token expires")
 	requireFlags(command, "listen-address")
 	return command
+}
+
+func addErasureCodeFlag(flags *pflag.FlagSet, code *node.ErasureCode) {
+	flags.StringVar((*string)(code), "erasure-code", string(node.DefaultErasureCode), "`code` for the large files of a new cluster: 4+2 (from 6 nodes on), 5+3 (from 8 on), or off for three copies")
 }
 
 // addMachineFlags adds the flags that init and join share.
@@ -52,7 +59,7 @@ func addMachineFlags(flags *pflag.FlagSet, machine *bootstrap.Machine) {
 }
 
 func runInit(options initOptions) error {
-	token, err := bootstrap.Initialize(options.machine, options.nodeCount, options.tokenLifetime)
+	token, err := bootstrap.Initialize(options.machine, options.nodeCount, options.erasureCode, options.tokenLifetime)
 	if err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func (m Machine) GetCredentialPath() string {
 
 // Initialize makes machine the first node of a new cluster, and returns a token for
 // the other nodes. The cluster forms when nodeCount nodes run.
-func Initialize(machine Machine, nodeCount int, tokenLifetime time.Duration) (access.Token, error) {
+func Initialize(machine Machine, nodeCount int, code node.ErasureCode, tokenLifetime time.Duration) (access.Token, error) {
 	enrollment, err := machine.buildEnrollmentRequest(certificate.RoleNode)
 	if err != nil {
 		return access.Token{}, err
@@ -57,7 +57,7 @@ func Initialize(machine Machine, nodeCount int, tokenLifetime time.Duration) (ac
 		return access.Token{}, fmt.Errorf("%s exists, so this machine already belongs to a cluster: 'nereid token create' prints a new token for it",
 			machine.GetCredentialPath())
 	}
-	if err := node.RequestFormation(machine.DataDirectory, nodeCount); err != nil {
+	if err := node.RequestFormation(machine.DataDirectory, nodeCount, code); err != nil {
 		return access.Token{}, err
 	}
 	credential, token, err := access.CreateAuthority(machine.DataDirectory, enrollment, tokenLifetime)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/cluster/node"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 
 // state is the content of cluster.toml.
 type state struct {
+	ErasureCode node.ErasureCode `toml:"erasure_code"`
 	// NodeAddresses is indexed by node. An address is empty until its node first starts.
 	NodeAddresses []string `toml:"node_addresses"`
 	MountCount    int      `toml:"mount_count"`

@@ -47,7 +47,7 @@ func (c *Cluster) initializeFirstNode() error {
 	if c.state.IsInitialized || hasCredential(c.getFirstNode()) {
 		return nil
 	}
-	_, err := bootstrap.Initialize(c.getFirstNode(), c.GetNodeCount(), tokenLifetime)
+	_, err := bootstrap.Initialize(c.getFirstNode(), c.GetNodeCount(), c.state.ErasureCode, tokenLifetime)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type StartConfig struct {
 	// NodeCount applies only to a new cluster, because nodes hold data.
 	NodeCount  *int
 	MountCount *int
+	// ErasureCode cannot be changed in an existing cluster.
+	ErasureCode *node.ErasureCode
 	// NodeFlags and MountFlags are appended to the command lines of the members.
 	NodeFlags    []string
 	MountFlags   []string
@@ -46,6 +49,9 @@ func (s StartConfig) validate() error {
 	if s.MountCount != nil && (*s.MountCount < 0 || *s.MountCount > maximumCount) {
 		return fmt.Errorf("the number of mounts must be between 0 and %d, got %d", maximumCount, *s.MountCount)
 	}
+	if s.ErasureCode != nil {
+		return s.ErasureCode.Validate()
+	}
 	return nil
 }
 
@@ -54,6 +60,9 @@ func (s StartConfig) applyTo(state *state) {
 		state.NodeAddresses, state.MountCount = make([]string, DefaultNodeCount), DefaultMountCount
 		if s.NodeCount != nil {
 			state.NodeAddresses = make([]string, *s.NodeCount)
+		}
+		if s.ErasureCode != nil {
+			state.ErasureCode = *s.ErasureCode
 		}
 	}
 	if s.MountCount != nil {
@@ -90,6 +99,9 @@ func Start(ctx context.Context, directory string, startConfig StartConfig) (*Clu
 		}
 		previous, previousMounts := c.state, c.listMembers(KindMount)
 		startConfig.applyTo(&c.state)
+		if code := cmp.Or(c.state.ErasureCode, node.DefaultErasureCode); startConfig.ErasureCode != nil && cmp.Or(*startConfig.ErasureCode, code) != code {
+			return fmt.Errorf("the cluster in %s has the erasure code %s, which cannot be changed", c.directory, code)
+		}
 		if err := stopMembers(previousMounts[min(len(previousMounts), c.GetMountCount()):]); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -18,15 +19,18 @@ import (
 )
 
 const (
-	// formationFileName holds the number of nodes for which the first node waits. It is
-	// in the data directory, so that a node that has lost its disk never forms a second cluster.
+	// formationFileName holds the number of nodes for which the first node waits, a space and the erasure code.
+	// It is in the data directory, so that a node that has lost its disk never forms a second cluster.
 	formationFileName = "formation"
 	// formationTimeout ends an attempt during which a node has stopped.
 	formationTimeout = 2 * time.Minute
 )
 
 // RequestFormation makes the node of dataDirectory form a cluster once at least nodeCount nodes have joined.
-func RequestFormation(dataDirectory string, nodeCount int) error {
+func RequestFormation(dataDirectory string, nodeCount int, code ErasureCode) error {
+	if err := code.Validate(); err != nil {
+		return err
+	}
 	if nodeCount < gossip.ReplicaCount {
 		return fmt.Errorf("a cluster needs at least %d nodes, got %d", gossip.ReplicaCount, nodeCount)
 	}
@@ -36,7 +40,7 @@ func RequestFormation(dataDirectory string, nodeCount int) error {
 	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
 		return fmt.Errorf("%w; run the command as root, or pass --data-directory", err)
 	}
-	return config.ReplaceFile(filepath.Join(dataDirectory, formationFileName), []byte(strconv.Itoa(nodeCount)), 0o600)
+	return config.ReplaceFile(filepath.Join(dataDirectory, formationFileName), fmt.Appendf(nil, "%d %s", nodeCount, code), 0o600)
 }
 
 // formCluster carries out a RequestFormation. It takes every node that has joined,
@@ -47,12 +51,13 @@ func (i *instance) formCluster() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	nodeCount, parseErr := strconv.Atoi(string(content))
+	countText, code, _ := strings.Cut(string(content), " ")
+	nodeCount, parseErr := strconv.Atoi(countText)
 	if err := errors.Join(err, parseErr); err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
 	for lastCause, startTime := "", time.Now(); ; {
-		err := i.attemptFormation(nodeCount)
+		err := i.attemptFormation(nodeCount, ErasureCode(code))
 		if err == nil {
 			i.config.Logger.Info("formed the cluster")
 			return os.Remove(path)
@@ -67,7 +72,7 @@ func (i *instance) formCluster() error {
 	}
 }
 
-func (i *instance) attemptFormation(nodeCount int) error {
+func (i *instance) attemptFormation(nodeCount int, code ErasureCode) error {
 	addresses := i.access.ListNodeAddresses()
 	if len(addresses) < nodeCount {
 		return fmt.Errorf("%d of %d nodes have joined: run 'nereid join' and 'nereid node' on the others", len(addresses), nodeCount)
@@ -81,5 +86,5 @@ func (i *instance) attemptFormation(nodeCount int) error {
 	if err := cmp.Or(errs...); err != nil {
 		return fmt.Errorf("%w; start that node, or revoke its credential", err)
 	}
-	return Initialize(ctx, i.client, addresses)
+	return InitializeWithLayout(ctx, i.client, addresses, Layout{ErasureCode: code})
 }

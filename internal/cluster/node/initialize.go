@@ -29,6 +29,9 @@ const (
 type Layout struct {
 	MetadataRangeCount int
 	DataRangeCount     int
+	// CodedRangeCount applies once the cluster has enough nodes for ErasureCode.
+	CodedRangeCount int
+	ErasureCode     ErasureCode
 }
 
 // Initialize is InitializeWithLayout with the default layout.
@@ -130,7 +133,14 @@ func buildManifest(nodes []*wire.NodeRecord, layout Layout) (*wire.ClusterManife
 		return nil, fmt.Errorf("range counts are %d and %d, expected 1 to %d", metadataRangeCount, dataRangeCount, placement.MaxInitialRangeCount)
 	}
 
-	manifest := &wire.ClusterManifest{Nodes: nodes}
+	if layout.CodedRangeCount < 0 || layout.CodedRangeCount > placement.MaxInitialRangeCount {
+		return nil, fmt.Errorf("coded range count is %d, expected 0 to %d", layout.CodedRangeCount, placement.MaxInitialRangeCount)
+	}
+	if err := layout.ErasureCode.Validate(); err != nil {
+		return nil, err
+	}
+
+	manifest := &wire.ClusterManifest{Nodes: nodes, ErasureCode: string(cmp.Or(layout.ErasureCode, DefaultErasureCode)), CodedRangeCount: uint32(layout.CodedRangeCount)}
 	seed, err := manifest.MarshalVT()
 	if err != nil {
 		return nil, fmt.Errorf("encode the manifest: %w", err)
@@ -138,6 +148,6 @@ func buildManifest(nodes []*wire.NodeRecord, layout Layout) (*wire.ClusterManife
 	seed = binary.AppendVarint(binary.AppendVarint(seed, int64(metadataRangeCount)), int64(dataRangeCount))
 	random := rand.New(rand.NewChaCha8(sha256.Sum256(seed)))
 	manifest.ClusterId = max(random.Uint64(), 1)
-	manifest.Ranges = placement.BuildInitialRanges(nodes, metadataRangeCount, dataRangeCount, random)
+	manifest.Ranges = placement.BuildInitialRanges(nodes, metadataRangeCount, dataRangeCount, getCoding(manifest), random)
 	return manifest, nil
 }

@@ -80,7 +80,7 @@ func validateManifest(manifest *wire.ClusterManifest) error {
 	if manifest.GetClusterId() == 0 || countGaps(routes) > 0 {
 		return errors.New("manifest has no cluster ID, or its ranges do not cover all groups")
 	}
-	return nil
+	return ErasureCode(manifest.ErasureCode).Validate()
 }
 
 // saveMembership stores the manifest before it creates any replica, so that an
@@ -178,7 +178,7 @@ func (i *instance) startBackgroundTasks(m *member) {
 	i.tasks.Go(func() { i.deleteStaleStores(m.directory) })
 	i.tasks.Go(func() { m.removeExcludedReplicas(i.lifetime) })
 	if !i.config.DisablesPlacement {
-		config := placement.CoordinatorConfig{NodeID: i.self.NodeId, Directory: m.directory, Client: i.client, Logger: i.config.Logger}
+		config := placement.CoordinatorConfig{NodeID: i.self.NodeId, Directory: m.directory, Coding: getCoding(m.manifest), Client: i.client, Logger: i.config.Logger}
 		i.tasks.Go(func() { placement.RunCoordinator(i.lifetime, config) })
 	}
 	if !i.config.DisablesMaintenance {

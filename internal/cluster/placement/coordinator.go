@@ -31,6 +31,7 @@ const (
 type CoordinatorConfig struct {
 	NodeID    uint64
 	Directory *gossip.Directory
+	Coding    Coding
 	Client    *rpc.Client
 	Logger    *slog.Logger
 }
@@ -112,6 +113,7 @@ func (c *coordinator) runRound(ctx context.Context) {
 		Members:           c.Directory.ListMembers(),
 		Routes:            c.Directory.ListRoutes(),
 		SizeBytes:         c.sizeBytes,
+		Coding:            c.Coding,
 		RunningActions:    c.runningActions,
 		IsDeferred:        map[uint64]bool{},
 		RefusesLeadership: map[uint64]bool{},

@@ -108,6 +108,12 @@ func (e *executor) executeAction(ctx context.Context, replica *replication.Repli
 		return runStep(ctx, func(ctx context.Context) error {
 			return replica.RemoveReplica(ctx, descriptor.Generation, action.SourceNodeId)
 		})
+	case wire.PlacementAction_SPLIT:
+		return runStep(ctx, func(ctx context.Context) error { return replica.Split(ctx, action.SplitGroup) })
+	case wire.PlacementAction_SET_CODE:
+		return runStep(ctx, func(ctx context.Context) error {
+			return replica.SetCode(ctx, descriptor.Generation, action.Code, action.IsSealed)
+		})
 	default:
 		return errors.New("unknown kind of action")
 	}

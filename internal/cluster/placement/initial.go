@@ -21,10 +21,11 @@ const (
 
 // BuildInitialRanges returns one system range, and ranges of equal width in the
 // metadata and data spaces. The first replica of each is its intended leader.
+// If nodes can hold the code, so has the coded space; otherwise it is part of the system range.
 // The result is a function of the arguments.
 //
 // There must be at least gossip.ReplicaCount nodes, and both counts must be in [1, MaxInitialRangeCount].
-func BuildInitialRanges(nodes []*wire.NodeRecord, metadataRangeCount, dataRangeCount int, random *rand.Rand) []*wire.RangeDescriptor {
+func BuildInitialRanges(nodes []*wire.NodeRecord, metadataRangeCount, dataRangeCount int, coding Coding, random *rand.Rand) []*wire.RangeDescriptor {
 	firstGroups := slices.Concat(
 		[]uint64{wire.FirstSystemGroup},
 		divideSpace(wire.FirstMetadataGroup, wire.FirstDataGroup-1, metadataRangeCount),
@@ -35,29 +36,63 @@ func BuildInitialRanges(nodes []*wire.NodeRecord, metadataRangeCount, dataRangeC
 		permutations[index] = shuffleByDomain(nodes, random)
 	}
 
-	descriptors := make([]*wire.RangeDescriptor, len(firstGroups))
-	for index, firstGroup := range firstGroups {
-		descriptor := &wire.RangeDescriptor{RangeId: random.Uint64() | 1, FirstGroup: firstGroup, LastGroup: math.MaxUint64, Generation: 1, NextReplicaId: 1}
-		if index+1 < len(firstGroups) {
-			descriptor.LastGroup = firstGroups[index+1] - 1
-		}
+	descriptors := buildDescriptors(firstGroups, math.MaxUint64, random)
+	for index, descriptor := range descriptors {
 		// Counting from the end keeps the system range, which has more voters, out of the complete rounds.
 		position := len(firstGroups) - 1 - index
 		permutation := permutations[position/len(nodes)%permutationCount]
-		for _, node := range chooseCopyset(permutation, position%len(nodes), getExpectedVoterCount(descriptor, len(nodes))) {
-			descriptor.Replicas = append(descriptor.Replicas, &wire.ReplicaDescriptor{ReplicaId: descriptor.NextReplicaId, NodeId: node.NodeId})
-			descriptor.NextReplicaId++
+		assignVoters(descriptor, permutation, position%len(nodes))
+	}
+	if !gossip.CanPlaceCode(nodes, coding.Code) {
+		return descriptors
+	}
+	descriptors[0].LastGroup = wire.FirstCodedGroup - 1
+	return slices.Insert(descriptors, 1, buildCodedRanges(permutations[:], coding, random)...)
+}
+
+func buildCodedRanges(permutations [][]*wire.NodeRecord, coding Coding, random *rand.Rand) []*wire.RangeDescriptor {
+	nodeCount := len(permutations[0])
+	// A permutation gives a node one copyset if the fragment count divides nodeCount, and otherwise up to one for each fragment.
+	copysetsPerPermutation := 1
+	for copysetsPerPermutation*nodeCount%coding.Code.GetFragmentCount() != 0 {
+		copysetsPerPermutation++
+	}
+	permutations = permutations[:max(1, permutationCount/copysetsPerPermutation)]
+	descriptors := buildDescriptors(divideSpace(wire.FirstCodedGroup, wire.FirstMetadataGroup-1, coding.getRangeCount(nodeCount)), wire.FirstMetadataGroup-1, random)
+	for index, descriptor := range descriptors {
+		descriptor.Code = coding.Code.CloneVT()
+		assignVoters(descriptor, permutations[index/nodeCount%len(permutations)], index%nodeCount)
+		for slot, replica := range descriptor.Replicas {
+			replica.Slot = uint32(slot)
 		}
-		descriptors[index] = descriptor
 	}
 	return descriptors
 }
 
+// buildDescriptors returns adjacent ranges without members, of which the last ends at lastGroup.
+func buildDescriptors(firstGroups []uint64, lastGroup uint64, random *rand.Rand) []*wire.RangeDescriptor {
+	descriptors := make([]*wire.RangeDescriptor, len(firstGroups))
+	for index, firstGroup := range firstGroups {
+		descriptors[index] = &wire.RangeDescriptor{RangeId: random.Uint64() | 1, FirstGroup: firstGroup, LastGroup: lastGroup, Generation: 1, NextReplicaId: 1}
+		if index > 0 {
+			descriptors[index-1].LastGroup = firstGroup - 1
+		}
+	}
+	return descriptors
+}
+
+func assignVoters(descriptor *wire.RangeDescriptor, permutation []*wire.NodeRecord, firstIndex int) {
+	for _, node := range chooseCopyset(permutation, firstIndex, getExpectedVoterCount(descriptor, len(permutation))) {
+		descriptor.Replicas = append(descriptor.Replicas, &wire.ReplicaDescriptor{ReplicaId: descriptor.NextReplicaId, NodeId: node.NodeId})
+		descriptor.NextReplicaId++
+	}
+}
+
 func getExpectedVoterCount(descriptor *wire.RangeDescriptor, nodeCount int) int {
-	if descriptor.FirstGroup < wire.FirstMetadataGroup && nodeCount >= SystemReplicaCount {
+	if wire.GetSpace(descriptor.FirstGroup) == wire.SpaceSystem && nodeCount >= SystemReplicaCount {
 		return SystemReplicaCount
 	}
-	return gossip.ReplicaCount
+	return max(gossip.ReplicaCount, descriptor.Code.GetFragmentCount())
 }
 
 // divideSpace returns the first group of each of rangeCount intervals.

@@ -25,15 +25,20 @@ type space int
 const (
 	metadataSpace space = iota
 	dataSpace
+	codedSpace
 	systemSpace
 	spaceCount
 )
 
+func (s space) holdsPayloads() bool { return s == dataSpace || s == codedSpace }
+
 func getSpace(descriptor *wire.RangeDescriptor) space {
-	switch {
-	case descriptor.FirstGroup >= wire.FirstDataGroup:
+	switch wire.GetSpace(descriptor.FirstGroup) {
+	case wire.SpaceReplicated:
 		return dataSpace
-	case descriptor.FirstGroup >= wire.FirstMetadataGroup:
+	case wire.SpaceCoded:
+		return codedSpace
+	case wire.SpaceMetadata:
 		return metadataSpace
 	default:
 		return systemSpace
@@ -65,7 +70,7 @@ func (n *nodeModel) isServing() bool { return n.isLive() && n.mode == wire.NodeM
 func (n *nodeModel) getExcessWeight(s space) int64 { return n.weight[s] - n.fairWeight[s] }
 
 func (n *nodeModel) countLeaders() int {
-	return n.leaderCount[metadataSpace] + n.leaderCount[dataSpace] + n.leaderCount[systemSpace]
+	return n.leaderCount[metadataSpace] + n.leaderCount[dataSpace] + n.leaderCount[codedSpace] + n.leaderCount[systemSpace]
 }
 
 // rangeModel is a range as it will be once its action, if it has one, is complete.
@@ -96,7 +101,7 @@ func (r *rangeModel) countLiveVoters() int {
 
 // isBalanceable reports whether the range may be changed for a reason other than repair.
 func (r *rangeModel) isBalanceable() bool {
-	return r.isChangeable && len(r.descriptor.Replicas) == r.countLiveVoters()
+	return r.isChangeable && !r.descriptor.IsSealed && len(r.descriptor.Replicas) == r.countLiveVoters()
 }
 
 // countDomainVoters counts the voters other than excluded in the domain of node.
@@ -127,11 +132,13 @@ type model struct {
 	baseWeight [spaceCount]int64
 	meanWeight [spaceCount]int64
 	copysets   map[uint64]bool
+	coding     Coding
+	codingGoal codingGoal
 	actions    []Assignment
 }
 
 func buildModel(view View) *model {
-	m := &model{nodes: map[uint64]*nodeModel{}, copysets: map[uint64]bool{}}
+	m := &model{nodes: map[uint64]*nodeModel{}, copysets: map[uint64]bool{}, coding: view.Coding}
 	var servingRecords []*wire.NodeRecord
 	for _, member := range view.Members {
 		node := m.getNode(member.Record.NodeId)
@@ -146,13 +153,15 @@ func buildModel(view View) *model {
 		totalBytes[getSpace(route.Range)] += view.SizeBytes[route.Range.RangeId]
 		rangeCount[getSpace(route.Range)]++
 	}
-	meanDataBytes, meanMetadataBytes := totalBytes[dataSpace]/max(rangeCount[dataSpace], 1), totalBytes[metadataSpace]/max(rangeCount[metadataSpace], 1)
-	m.baseWeight[dataSpace] = max(minBaseWeight, meanDataBytes/8)
+	getMeanBytes := func(s space) int64 { return totalBytes[s] / max(rangeCount[s], 1) }
+	for _, s := range []space{dataSpace, codedSpace} {
+		m.baseWeight[s] = max(minBaseWeight, getMeanBytes(s)/8)
+		m.meanWeight[s] = m.baseWeight[s] + getMeanBytes(s)
+	}
 	// While the bytes are mostly data, the size of a metadata range matters less than its requests.
-	m.baseWeight[metadataSpace] = max(minMetadataBaseWeight, meanMetadataBytes/8, meanDataBytes)
+	m.baseWeight[metadataSpace] = max(minMetadataBaseWeight, getMeanBytes(metadataSpace)/8, getMeanBytes(dataSpace), getMeanBytes(codedSpace))
 	m.baseWeight[systemSpace], m.meanWeight[systemSpace] = minMetadataBaseWeight, minMetadataBaseWeight
-	m.meanWeight[dataSpace] = m.baseWeight[dataSpace] + meanDataBytes
-	m.meanWeight[metadataSpace] = m.baseWeight[metadataSpace] + meanMetadataBytes
+	m.meanWeight[metadataSpace] = m.baseWeight[metadataSpace] + getMeanBytes(metadataSpace)
 
 	for _, route := range view.Routes {
 		r := m.addRange(route, view.SizeBytes[route.Range.RangeId])
@@ -165,6 +174,7 @@ func buildModel(view View) *model {
 		m.assignFairWeights(s, servingRecords)
 		m.assignTolerances(s, view.ToleratesNoise)
 	}
+	m.codingGoal = m.chooseCodingGoal(view.Members)
 	return m
 }
 
@@ -235,7 +245,7 @@ func (m *model) applyAction(r *rangeModel, action *wire.PlacementAction) {
 		r.setLeader(target)
 	case wire.PlacementAction_MOVE_REPLICA, wire.PlacementAction_ADD_REPLICA:
 		target := m.getNode(action.TargetNodeId)
-		if r.leader != nil {
+		if r.leader != nil && r.isSentByLeader() {
 			r.leader.outgoingCopyCount++
 		}
 		target.incomingCopyCount++
@@ -243,7 +253,7 @@ func (m *model) applyAction(r *rangeModel, action *wire.PlacementAction) {
 		r.removeVoter(m.nodes[action.SourceNodeId])
 		r.addVoter(target)
 		m.copysets[r.getCopyset()] = true
-	case wire.PlacementAction_REMOVE_LEARNER, wire.PlacementAction_REMOVE_VOTER:
+	case wire.PlacementAction_REMOVE_LEARNER, wire.PlacementAction_REMOVE_VOTER, wire.PlacementAction_SPLIT, wire.PlacementAction_SET_CODE:
 		r.removeVoter(m.nodes[action.SourceNodeId])
 		if r.leader != nil {
 			r.leader.transferCount++
@@ -264,7 +274,7 @@ func (m *model) assignFairWeights(s space, records []*wire.NodeRecord) {
 		replicaWeight += node.weight[s]
 	}
 	proportions := slices.Repeat([]float64{1}, len(records))
-	if s == dataSpace {
+	if s.holdsPayloads() {
 		proportions = gossip.ListCapacities(records)
 	}
 	for index, share := range gossip.ComputeShares(records, proportions, float64(replicaWeight)/float64(max(rangeWeight, 1))) {

@@ -17,6 +17,7 @@ type View struct {
 	Members   []gossip.Member
 	Routes    []*wire.Route
 	SizeBytes map[uint64]int64
+	Coding    Coding
 	// ToleratesNoise accepts the imbalance of the data that hashing causes by chance.
 	ToleratesNoise bool
 	// RunningActions count as complete, and against the limits of their nodes.
@@ -39,6 +40,7 @@ func Plan(view View) []Assignment {
 	m.planLearnerRemovals()
 	m.planRepairs()
 	m.planDecommissions()
+	m.planCoding()
 	m.planDomainSeparation()
 	for s := range spaceCount {
 		m.planReplicaBalance(s)
@@ -48,10 +50,11 @@ func Plan(view View) []Assignment {
 }
 
 // addAction plans an action on r, which must be changeable. An ID that kind does not use is 0.
-func (m *model) addAction(r *rangeModel, kind wire.PlacementAction_Kind, sourceNodeID, targetNodeID uint64) {
+func (m *model) addAction(r *rangeModel, kind wire.PlacementAction_Kind, sourceNodeID, targetNodeID uint64) *wire.PlacementAction {
 	action := &wire.PlacementAction{Kind: kind, Range: r.descriptor, SourceNodeId: sourceNodeID, TargetNodeId: targetNodeID}
 	m.actions = append(m.actions, Assignment{Action: action, LeaderNodeID: r.leader.id})
 	m.applyAction(r, action)
+	return action
 }
 
 // canHold reports whether node is eligible for a new voter of r, regardless of failure domains and throttling.
@@ -66,6 +69,9 @@ func HasSpaceForReplica(availableBytes, sizeBytes int64) bool {
 
 func (n *nodeModel) canReceiveCopy() bool { return n.incomingCopyCount < maxCopiesPerNode }
 
+// isSentByLeader is false in the coded space, where a new member fetches its fragments from any of the others.
+func (r *rangeModel) isSentByLeader() bool { return r.space != codedSpace }
+
 func (r *rangeModel) canSendCopy() bool {
-	return r.isChangeable && r.leader.outgoingCopyCount < maxCopiesPerNode
+	return r.isChangeable && (!r.isSentByLeader() || r.leader.outgoingCopyCount < maxCopiesPerNode)
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
@@ -22,21 +23,30 @@ func (m *model) planLearnerRemovals() {
 }
 
 // planRepairs restores the voters of lost nodes first, because those of decommissioned nodes usually still work.
+// It begins with the ranges that survive the fewest further failures.
 func (m *model) planRepairs() {
-	for _, r := range m.ranges {
+	ranges := slices.DeleteFunc(slices.Clone(m.ranges), func(r *rangeModel) bool { return r.countLiveVoters() >= max(len(r.voters), m.getExpectedVoterCount(r)) })
+	slices.SortStableFunc(ranges, func(a, b *rangeModel) int { return cmp.Compare(a.countSpareVoters(), b.countSpareVoters()) })
+	for _, r := range ranges {
 		if !r.canSendCopy() {
 			continue
 		}
 		lostIndex := slices.IndexFunc(r.voters, func(voter *nodeModel) bool { return voter.liveness == gossip.Lost })
 		switch {
+		case r.space == codedSpace && len(r.voters) > m.getExpectedVoterCount(r): // planCoding removes the voter.
 		case lostIndex >= 0:
 			m.planReplacement(r, r.voters[lostIndex])
-		case len(r.voters) < getExpectedVoterCount(r.descriptor, len(m.servingNodes)):
+		case len(r.voters) < m.getExpectedVoterCount(r):
 			if target := m.chooseRepairTarget(r, nil); target != nil {
 				m.addAction(r, wire.PlacementAction_ADD_REPLICA, 0, target.id)
 			}
 		}
 	}
+}
+
+// countSpareVoters returns the number of live voters beyond a majority.
+func (r *rangeModel) countSpareVoters() int {
+	return r.countLiveVoters() - max(len(r.voters)/2+1, int(r.descriptor.Code.GetDataFragmentCount()))
 }
 
 // planDecommissions moves the voters of decommissioned nodes. Such a node gives up its leadership by itself.
@@ -46,7 +56,7 @@ func (m *model) planDecommissions() {
 			if voter.mode != wire.NodeMode_DECOMMISSIONED || voter == r.leader || !r.canSendCopy() {
 				continue
 			}
-			if len(r.voters) > getExpectedVoterCount(r.descriptor, len(m.servingNodes)) {
+			if len(r.voters) > m.getExpectedVoterCount(r) {
 				m.addAction(r, wire.PlacementAction_REMOVE_VOTER, voter.id, 0)
 			} else {
 				m.planReplacement(r, voter)

@@ -27,7 +27,7 @@ type simulation struct {
 func newSimulation(tb testing.TB, domains []string, metadataRangeCount, dataRangeCount int) *simulation {
 	s := &simulation{t: tb, random: rand.New(rand.NewPCG(1, 2)), routesByID: map[uint64]*wire.Route{}, memberIndexes: map[uint64]int{}}
 	s.SizeBytes, s.RunningActions = map[uint64]int64{}, map[uint64]*wire.PlacementAction{}
-	for _, descriptor := range BuildInitialRanges(s.addNodes(domains), metadataRangeCount, dataRangeCount, s.random) {
+	for _, descriptor := range BuildInitialRanges(s.addNodes(domains), metadataRangeCount, dataRangeCount, Coding{}, s.random) {
 		route := &wire.Route{Range: descriptor, LeaderNodeId: descriptor.Replicas[0].NodeId}
 		s.Routes, s.routesByID[descriptor.RangeId] = append(s.Routes, route), route
 	}

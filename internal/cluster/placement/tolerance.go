@@ -32,7 +32,7 @@ func (n *nodeModel) getMinTolerance(s space) int64 {
 func (m *model) assignTolerances(s space, toleratesNoise bool) {
 	for _, node := range m.servingNodes {
 		node.tolerance[s] = node.getMinTolerance(s)
-		if s == dataSpace && toleratesNoise {
+		if s.holdsPayloads() && toleratesNoise {
 			node.tolerance[s] = max(node.tolerance[s], int64(noiseSigmaCount*math.Sqrt(float64(node.fairWeight[s])*stripeBytes)))
 		}
 	}

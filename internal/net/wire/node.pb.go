@@ -86,12 +86,16 @@ func (x *NodeIdentity) GetIsBootstrapped() bool {
 
 // ClusterManifest is the initial state of a cluster. It never changes, and every member stores it.
 type ClusterManifest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Nodes         []*NodeRecord          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Ranges        []*RangeDescriptor     `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Nodes     []*NodeRecord          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Ranges    []*RangeDescriptor     `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// erasure_code is a node.ErasureCode.
+	ErasureCode string `protobuf:"bytes,4,opt,name=erasure_code,json=erasureCode,proto3" json:"erasure_code,omitempty"`
+	// coded_range_count is the number of ranges with which the coded space begins, or 0 to derive it from the nodes.
+	CodedRangeCount uint32 `protobuf:"varint,5,opt,name=coded_range_count,json=codedRangeCount,proto3" json:"coded_range_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterManifest) Reset() {
@@ -143,6 +147,20 @@ func (x *ClusterManifest) GetRanges() []*RangeDescriptor {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *ClusterManifest) GetErasureCode() string {
+	if x != nil {
+		return x.ErasureCode
+	}
+	return ""
+}
+
+func (x *ClusterManifest) GetCodedRangeCount() uint32 {
+	if x != nil {
+		return x.CodedRangeCount
+	}
+	return 0
 }
 
 // ClusterMembership is what a node needs to become a member of a cluster.
@@ -507,12 +525,14 @@ const file_internal_net_wire_node_proto_rawDesc = "" +
 	"\fNodeIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x128\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x1c.nereid.wire.ClusterManifestR\bmanifest\x12'\n" +
-	"\x0fis_bootstrapped\x18\x04 \x01(\bR\x0eisBootstrappedJ\x04\b\x03\x10\x04\"\x95\x01\n" +
+	"\x0fis_bootstrapped\x18\x04 \x01(\bR\x0eisBootstrappedJ\x04\b\x03\x10\x04\"\xe4\x01\n" +
 	"\x0fClusterManifest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\x124\n" +
-	"\x06ranges\x18\x03 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06ranges\"|\n" +
+	"\x06ranges\x18\x03 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06ranges\x12!\n" +
+	"\ferasure_code\x18\x04 \x01(\tR\verasureCode\x12*\n" +
+	"\x11coded_range_count\x18\x05 \x01(\rR\x0fcodedRangeCount\"|\n" +
 	"\x11ClusterMembership\x128\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1c.nereid.wire.ClusterManifestR\bmanifest\x12-\n" +
 	"\x05peers\x18\x02 \x03(\v2\x17.nereid.wire.NodeRecordR\x05peers\"\x15\n" +

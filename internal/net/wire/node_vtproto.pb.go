@@ -45,6 +45,8 @@ func (m *ClusterManifest) CloneVT() *ClusterManifest {
 	}
 	r := new(ClusterManifest)
 	r.ClusterId = m.ClusterId
+	r.ErasureCode = m.ErasureCode
+	r.CodedRangeCount = m.CodedRangeCount
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -300,6 +302,18 @@ func (m *ClusterManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CodedRangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CodedRangeCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.ErasureCode) > 0 {
+		i -= len(m.ErasureCode)
+		copy(dAtA[i:], m.ErasureCode)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ErasureCode)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.Ranges) > 0 {
 		for iNdEx := len(m.Ranges) - 1; iNdEx >= 0; iNdEx-- {
@@ -723,6 +737,13 @@ func (m *ClusterManifest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.ErasureCode)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CodedRangeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CodedRangeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1072,6 +1093,57 @@ func (m *ClusterManifest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasureCode", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ErasureCode = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CodedRangeCount", wireType)
+			}
+			m.CodedRangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CodedRangeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

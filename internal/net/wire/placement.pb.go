@@ -34,6 +34,10 @@ const (
 	PlacementAction_REMOVE_LEARNER PlacementAction_Kind = 3
 	// REMOVE_VOTER removes the voter on source_node_id from a range that has more than three.
 	PlacementAction_REMOVE_VOTER PlacementAction_Kind = 4
+	// SPLIT moves the groups from split_group on to a new range.
+	PlacementAction_SPLIT PlacementAction_Kind = 5
+	// SET_CODE gives a range of the coded space code and is_sealed.
+	PlacementAction_SET_CODE PlacementAction_Kind = 6
 )
 
 // Enum value maps for PlacementAction_Kind.
@@ -44,6 +48,8 @@ var (
 		2: "ADD_REPLICA",
 		3: "REMOVE_LEARNER",
 		4: "REMOVE_VOTER",
+		5: "SPLIT",
+		6: "SET_CODE",
 	}
 	PlacementAction_Kind_value = map[string]int32{
 		"TRANSFER_LEADERSHIP": 0,
@@ -51,6 +57,8 @@ var (
 		"ADD_REPLICA":         2,
 		"REMOVE_LEARNER":      3,
 		"REMOVE_VOTER":        4,
+		"SPLIT":               5,
+		"SET_CODE":            6,
 	}
 )
 
@@ -89,6 +97,9 @@ type PlacementAction struct {
 	Range         *RangeDescriptor `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
 	SourceNodeId  uint64           `protobuf:"fixed64,3,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
 	TargetNodeId  uint64           `protobuf:"fixed64,4,opt,name=target_node_id,json=targetNodeId,proto3" json:"target_node_id,omitempty"`
+	SplitGroup    uint64           `protobuf:"fixed64,5,opt,name=split_group,json=splitGroup,proto3" json:"split_group,omitempty"`
+	Code          *ErasureCode     `protobuf:"bytes,6,opt,name=code,proto3" json:"code,omitempty"`
+	IsSealed      bool             `protobuf:"varint,7,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +160,27 @@ func (x *PlacementAction) GetTargetNodeId() uint64 {
 		return x.TargetNodeId
 	}
 	return 0
+}
+
+func (x *PlacementAction) GetSplitGroup() uint64 {
+	if x != nil {
+		return x.SplitGroup
+	}
+	return 0
+}
+
+func (x *PlacementAction) GetCode() *ErasureCode {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
+func (x *PlacementAction) GetIsSealed() bool {
+	if x != nil {
+		return x.IsSealed
+	}
+	return false
 }
 
 // RangeSizesRequest asks a node for the sizes of the ranges that it leads.
@@ -237,18 +269,24 @@ var File_internal_net_wire_placement_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_placement_proto_rawDesc = "" +
 	"\n" +
-	"!internal/net/wire/placement.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xb2\x02\n" +
+	"!internal/net/wire/placement.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xb8\x03\n" +
 	"\x0fPlacementAction\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.nereid.wire.PlacementAction.KindR\x04kind\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12$\n" +
 	"\x0esource_node_id\x18\x03 \x01(\x06R\fsourceNodeId\x12$\n" +
-	"\x0etarget_node_id\x18\x04 \x01(\x06R\ftargetNodeId\"h\n" +
+	"\x0etarget_node_id\x18\x04 \x01(\x06R\ftargetNodeId\x12\x1f\n" +
+	"\vsplit_group\x18\x05 \x01(\x06R\n" +
+	"splitGroup\x12,\n" +
+	"\x04code\x18\x06 \x01(\v2\x18.nereid.wire.ErasureCodeR\x04code\x12\x1b\n" +
+	"\tis_sealed\x18\a \x01(\bR\bisSealed\"\x81\x01\n" +
 	"\x04Kind\x12\x17\n" +
 	"\x13TRANSFER_LEADERSHIP\x10\x00\x12\x10\n" +
 	"\fMOVE_REPLICA\x10\x01\x12\x0f\n" +
 	"\vADD_REPLICA\x10\x02\x12\x12\n" +
 	"\x0eREMOVE_LEARNER\x10\x03\x12\x10\n" +
-	"\fREMOVE_VOTER\x10\x04\"\x13\n" +
+	"\fREMOVE_VOTER\x10\x04\x12\t\n" +
+	"\x05SPLIT\x10\x05\x12\f\n" +
+	"\bSET_CODE\x10\x06\"\x13\n" +
 	"\x11RangeSizesRequest\"\xa1\x01\n" +
 	"\x12RangeSizesResponse\x12M\n" +
 	"\n" +
@@ -278,16 +316,18 @@ var file_internal_net_wire_placement_proto_goTypes = []any{
 	(*RangeSizesResponse)(nil), // 3: nereid.wire.RangeSizesResponse
 	nil,                        // 4: nereid.wire.RangeSizesResponse.SizeBytesEntry
 	(*RangeDescriptor)(nil),    // 5: nereid.wire.RangeDescriptor
+	(*ErasureCode)(nil),        // 6: nereid.wire.ErasureCode
 }
 var file_internal_net_wire_placement_proto_depIdxs = []int32{
 	0, // 0: nereid.wire.PlacementAction.kind:type_name -> nereid.wire.PlacementAction.Kind
 	5, // 1: nereid.wire.PlacementAction.range:type_name -> nereid.wire.RangeDescriptor
-	4, // 2: nereid.wire.RangeSizesResponse.size_bytes:type_name -> nereid.wire.RangeSizesResponse.SizeBytesEntry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 2: nereid.wire.PlacementAction.code:type_name -> nereid.wire.ErasureCode
+	4, // 3: nereid.wire.RangeSizesResponse.size_bytes:type_name -> nereid.wire.RangeSizesResponse.SizeBytesEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_placement_proto_init() }

@@ -31,6 +31,9 @@ type Config struct {
 	// MetadataRangeCount and DataRangeCount default to 2.
 	MetadataRangeCount int
 	DataRangeCount     int
+	// If CodedRangeCount or ErasureCode is set, the cluster codes once it has enough nodes. The other then defaults to 2 or 4+2.
+	CodedRangeCount int
+	ErasureCode     node.ErasureCode
 	// Seed determines the faults of the network, and which unsynced writes survive a crash.
 	Seed            uint64
 	RunsPlacement   bool
@@ -93,6 +96,10 @@ func Start(tb testing.TB, config Config) *Cluster {
 		ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 		defer cancel()
 		layout := node.Layout{MetadataRangeCount: cmp.Or(config.MetadataRangeCount, 2), DataRangeCount: cmp.Or(config.DataRangeCount, 2)}
+		layout.CodedRangeCount, layout.ErasureCode = cmp.Or(config.CodedRangeCount, 2), cmp.Or(config.ErasureCode, node.NarrowErasureCode)
+		if config.CodedRangeCount == 0 {
+			layout.ErasureCode = cmp.Or(config.ErasureCode, node.NoErasureCode)
+		}
 		require.NoError(tb, node.InitializeWithLayout(ctx, c.Admin, c.ListAddresses(), layout))
 	}
 	return c
