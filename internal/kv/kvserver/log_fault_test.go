@@ -14,6 +14,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -169,6 +170,7 @@ func TestLogSurvivesAMissedSplitAndItsSnapshots(t *testing.T) {
 		leaderIndex, laggingIndex, absentIndex := log.nodeIndexes[0], log.nodeIndexes[1], log.nodeIndexes[2]
 		log.writeRecords(4096)
 		log.waitForAllNodes()
+		log.cluster.Network.SetLatency(time.Millisecond, 0)
 		name := log.cluster.GetNodeName
 		log.cluster.Network.Partition([]string{name(absentIndex)}, []string{name(leaderIndex), name(laggingIndex)})
 		log.blockHolder(laggingIndex)
@@ -182,7 +184,17 @@ func TestLogSurvivesAMissedSplitAndItsSnapshots(t *testing.T) {
 		}
 		log.holder.Crash()
 		log.cluster.Network.ResetConnections(name(laggingIndex))
+		log.cluster.Network.ResetConnections(name(absentIndex)) // They still hold the entry of the split.
+		lacksReplica := func() bool {
+			return log.cluster.GetStore(absentIndex).GetHost().FindReplica(log.descriptor.Group) == nil
+		}
+		log.cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(_, _ string, method rpc.Method) bool {
+			return method.Name == "replication.OfferSnapshot" && lacksReplica()
+		}})
 		log.cluster.Heal()
+		log.cluster.WaitUntil("the snapshot of the left half has removed the key", lacksReplica)
+		time.Sleep(600 * time.Millisecond) // A sweep finds the log without a replica.
+		log.cluster.Network.SetMessageFaults(memnet.MessageFaults{})
 		log.cluster.WaitUntil("the node has the right half", func() bool {
 			replica := log.cluster.GetStore(absentIndex).GetHost().FindReplica(log.descriptor.Group)
 			return replica != nil && replica.GetDescriptor().FirstGroup == log.descriptor.Group
