@@ -77,14 +77,14 @@ func (e *Extent) HasSameLocation(other *Extent) bool {
 }
 
 // Slice returns the part of the extent within [offset, endOffset), which must
-// overlap it. The result shares Data.
+// overlap it. The result shares Data, unless a scan has omitted that.
 func (e *Extent) Slice(offset, endOffset int64) *Extent {
 	offset, endOffset = max(offset, e.Offset), min(endOffset, e.GetEndOffset())
 	part := &Extent{Offset: offset, Length: endOffset - offset, SourceId: e.SourceId, IsCoded: e.IsCoded}
-	if e.SourceId == 0 {
-		part.Data = e.Data[offset-e.Offset : endOffset-e.Offset]
-	} else {
+	if !e.IsInline() {
 		part.SourceOffset = e.SourceOffset + offset - e.Offset
+	} else if len(e.Data) > 0 {
+		part.Data = e.Data[offset-e.Offset : endOffset-e.Offset]
 	}
 	return part
 }
