@@ -6,6 +6,8 @@
 
 `connect` ignored a socket's mode, other errors came before `EACCES`, `.` and `..` needed no search permission, `chown(-1, -1)` kept setuid bits, and capabilities and some callers' groups were ignored. See [kernel-permissions.md](kernel-permissions.md).
 
+A write kept a program's `security.capability`, because `fuse_direct_write_iter` (`fs/fuse/file.c`) does not call `file_remove_privs`. Each commit of bytes now marks that key as removed, under a guard, and a delegation requires its absence. Deleting the key would need a read to keep the count of attributes. Checking at `open` would miss a later `setcap` on another mount. The cost, one lookup at apply for each undelegated write, has not been timed.
+
 ## Wrong bytes or a lost write
 
 | Caveat | Source | Outcome |

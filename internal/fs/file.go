@@ -190,7 +190,7 @@ func (file *File) buildWriteOperations(clearsPrivilegeBits bool) []*wire.Operati
 		clearBits := kvclient.Update(file.GetInode(), schema.AccessKey(), kvclient.SetField(schema.AccessFieldPrivilegeBits, 0))
 		operations = append(operations, clearBits.WithGuards(kvclient.FieldAtLeast(schema.AccessFieldPrivilegeBits, 1)))
 	}
-	return operations
+	return append(operations, buildCapabilityRemoval(file.GetInode()))
 }
 
 func convertFenceError(err error, fenceIndex int) error {

@@ -91,6 +91,7 @@ func (a *attempt) truncateFile(credentials Credentials, access accessRecord, siz
 		return err
 	}
 	a.addMutations(content.BuildTruncate(access.inode, size)...)
+	a.addMutations(buildCapabilityRemoval(access.inode))
 	if file == nil {
 		return credentials.checkPermission(access, MayWrite)
 	}

@@ -69,6 +69,16 @@ func newXattrError(inode uint64, name string, errno syscall.Errno) error {
 	return fmt.Errorf("attribute %q of inode %#x: %w", name, inode, errno)
 }
 
+// isXattrSet reports whether the value of an attribute's key, which may be nil, holds the attribute.
+func isXattrSet(value *wire.Value) bool {
+	return value != nil && value.GetField(schema.XattrFieldIsRemoved) == 0
+}
+
+// buildCapabilityRemoval accompanies a change of the bytes of inode. The kernel omits that step for a direct write.
+func buildCapabilityRemoval(inode uint64) *wire.Operation {
+	return kvclient.Update(inode, schema.CapabilityKey(), kvclient.SetField(schema.XattrFieldIsRemoved, 1)).WithGuards(kvclient.Exists())
+}
+
 // hasNoXattrs reports whether a read lease shows that inode is alive and has no extended attribute.
 func (f *FileSystem) hasNoXattrs(inode uint64) bool {
 	var stat [1]*wire.Value
@@ -91,7 +101,7 @@ func (f *FileSystem) GetXattr(ctx context.Context, credentials Credentials, inod
 	if err := credentials.checkXattrPermission(access, name, MayRead); err != nil {
 		return nil, err
 	}
-	if results[0].Value == nil {
+	if !isXattrSet(results[0].Value) {
 		return nil, newXattrError(inode, name, syscall.ENODATA)
 	}
 	return bytes.Clone(results[0].Value.Data), nil
@@ -105,7 +115,7 @@ func (f *FileSystem) ListXattrs(ctx context.Context, credentials Credentials, in
 	var names []string
 	err := f.kv.VisitPrefix(ctx, inode, schema.XattrPrefix(), func(rows []*wire.Row) error {
 		for _, row := range rows {
-			if name := schema.ParseName(row.Key); credentials.isAdministrator() || !strings.HasPrefix(name, trustedXattrPrefix) {
+			if name := schema.ParseName(row.Key); isXattrSet(row.Value) && (credentials.isAdministrator() || !strings.HasPrefix(name, trustedXattrPrefix)) {
 				names = append(names, name)
 			}
 		}
@@ -122,14 +132,14 @@ func (f *FileSystem) SetXattr(ctx context.Context, credentials Credentials, inod
 	if len(value) > MaxXattrValueLength {
 		return fmt.Errorf("attribute value of %d bytes exceeds %d: %w", len(value), MaxXattrValueLength, syscall.E2BIG)
 	}
-	return f.changeXattr(ctx, credentials, inode, name, func(a *attempt, exists bool) error {
+	return f.changeXattr(ctx, credentials, inode, name, func(a *attempt, stored *wire.Value) error {
 		var countDelta int64
-		switch {
+		switch exists := isXattrSet(stored); {
 		case exists && flags&unix.XATTR_CREATE != 0:
 			return newXattrError(inode, name, syscall.EEXIST)
 		case !exists && flags&unix.XATTR_REPLACE != 0:
 			return newXattrError(inode, name, syscall.ENODATA)
-		case !exists:
+		case stored == nil:
 			if isBelowLimit, err := a.isStatFieldWithin(inode, schema.StatFieldXattrCount, 0, MaxXattrCount-1); err != nil {
 				return err
 			} else if !isBelowLimit {
@@ -146,8 +156,8 @@ func (f *FileSystem) SetXattr(ctx context.Context, credentials Credentials, inod
 
 // RemoveXattr removes an extended attribute, or returns ENODATA.
 func (f *FileSystem) RemoveXattr(ctx context.Context, credentials Credentials, inode uint64, name string) error {
-	return f.changeXattr(ctx, credentials, inode, name, func(a *attempt, exists bool) error {
-		if !exists {
+	return f.changeXattr(ctx, credentials, inode, name, func(a *attempt, stored *wire.Value) error {
+		if !isXattrSet(stored) {
 			return newXattrError(inode, name, syscall.ENODATA)
 		}
 		a.addMutations(kvclient.Delete(inode, schema.XattrKey(name)), buildStatUpdate(inode, kvclient.AddToField(schema.StatFieldXattrCount, -1)))
@@ -155,7 +165,7 @@ func (f *FileSystem) RemoveXattr(ctx context.Context, credentials Credentials, i
 	})
 }
 
-func (f *FileSystem) changeXattr(ctx context.Context, credentials Credentials, inode uint64, name string, plan func(a *attempt, exists bool) error) error {
+func (f *FileSystem) changeXattr(ctx context.Context, credentials Credentials, inode uint64, name string, plan func(a *attempt, stored *wire.Value) error) error {
 	if err := validateXattrName(name); err != nil {
 		return err
 	}
@@ -175,7 +185,7 @@ func (f *FileSystem) changeXattr(ctx context.Context, credentials Credentials, i
 		if err != nil {
 			return err
 		}
-		return plan(a, value != nil)
+		return plan(a, value)
 	})
 	return err
 }

@@ -35,7 +35,7 @@
 //  5. The outcome of a delegation holds its last sequence number. A write whose
 //     record is not acknowledged learns from it whether to repeat itself.
 //  6. The delegation covers the keys on which an ordinary write would depend: the
-//     pin that fences a lock holder, and the privilege bits, which must be clear.
+//     pin that fences a lock holder, and the privilege bits and capabilities, which must be clear.
 //  7. Record timestamps increase, and the entry that commits a record has a higher
 //     one. They are the file's mtime for good, and its version while the delegation lasts.
 //

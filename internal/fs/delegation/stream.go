@@ -58,7 +58,7 @@ func (m *Manager) NewStream(inode uint64) *Stream {
 }
 
 // Write has the effect of writer.Write, and returns the resulting size. The operations of request may
-// only clear the privilege bits and, if lockSessionID is not 0, test the pin of that session.
+// only clear the privilege bits and capabilities and, if lockSessionID is not 0, test the pin of that session.
 func (s *Stream) Write(ctx context.Context, writer *content.Writer, request content.WriteRequest, lockSessionID uint64) (int64, error) {
 	isSmall := request.Length <= maxRecordLength
 	held, err := s.waitForHolder(ctx)
@@ -139,7 +139,10 @@ func (s *Stream) beginOrdinaryWrite(isSmall bool) (log *wire.LogDescriptor) {
 }
 
 func buildGrant(log *wire.LogDescriptor, lockSessionID uint64) *wire.Delegation {
-	requirements := []*wire.Operation{kvclient.Check(log.AnchorGroup, schema.AccessKey(), kvclient.FieldEquals(schema.AccessFieldPrivilegeBits, 0))}
+	requirements := []*wire.Operation{
+		kvclient.Check(log.AnchorGroup, schema.AccessKey(), kvclient.FieldEquals(schema.AccessFieldPrivilegeBits, 0)),
+		kvclient.Check(log.AnchorGroup, schema.CapabilityKey(), kvclient.IsAbsent()),
+	}
 	if lockSessionID != 0 {
 		requirements = append(requirements, kvclient.Check(log.AnchorGroup, schema.PinKey(lockSessionID), kvclient.Exists()))
 	}

@@ -107,6 +107,13 @@ func PinKey(sessionID uint64) []byte { return binary.BigEndian.AppendUint64(PinP
 // also the header of its extent map.
 func StatKey() []byte { return []byte{'s'} }
 
+// XattrFieldIsRemoved is 1 in the key of an extended attribute that a write has removed.
+// The key still counts in StatFieldXattrCount, so the write need not read it.
+const XattrFieldIsRemoved = 0
+
+// CapabilityKey returns the key of a program's capabilities, which every change of its bytes removes.
+func CapabilityKey() []byte { return XattrKey("security.capability") }
+
 // SubscriberKey returns the key with which sessionID registers its subscription to an inode's stat key.
 func SubscriberKey(sessionID uint64) []byte {
 	return binary.BigEndian.AppendUint64(wire.SubscriberPrefix(), sessionID)
