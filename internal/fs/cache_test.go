@@ -102,6 +102,12 @@ func TestSharedAppendsWaitForCachesOfAnyAge(t *testing.T) {
 }
 
 func TestCacheSurvivesChangesOfTheLeader(t *testing.T) {
+	for _, age := range []time.Duration{5 * time.Second, idleDuration} {
+		t.Run(age.String(), func(t *testing.T) { checkCacheAcrossLeaders(t, age) })
+	}
+}
+
+func checkCacheAcrossLeaders(t *testing.T, age time.Duration) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		file := cluster.openClient().openFile("file")
 		cache, inode := cluster.openClient().addCache("file", true), file.GetInode()
@@ -110,7 +116,7 @@ func TestCacheSurvivesChangesOfTheLeader(t *testing.T) {
 			func() { cluster.SplitRange(inode) },
 			func() { cluster.CrashNode(cluster.WaitForLeader(inode)) },
 		} {
-			time.Sleep(idleDuration)
+			time.Sleep(age)
 			changeLeader()
 			assert.Less(t, appendAndCheck(t, file, cache), 2*time.Second)
 		}

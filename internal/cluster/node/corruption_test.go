@@ -14,9 +14,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/vfs/errorfs"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
+
+// unflushedKey is the key, and the value, of a write that is only in the logs.
+const unflushedKey = "unflushed"
 
 // invertBytes returns an edit of length bytes, from the first non-zero byte after a third of the non-zero length.
 func invertBytes(length int) func([]byte) []byte {
@@ -66,6 +71,8 @@ func runCorruptibleCluster(t *testing.T, test func(*testing.T, *corruptibleClust
 			c.nodeIDs[index] = c.GetNode(index).GetID()
 		}
 		c.TransferLeadership(testGroup, 0)
+		_, err := c.NewClient().CommitIdempotent(t.Context(), kvclient.Put(testGroup, []byte(unflushedKey), &wire.Value{Data: []byte(unflushedKey)}))
+		require.NoError(t, err)
 		test(t, c)
 	})
 }
@@ -92,6 +99,9 @@ func (c *corruptibleCluster) restartWithDamage(nodeCount int, pattern string, ed
 func (c *corruptibleCluster) assertValue() {
 	c.t.Helper()
 	assert.True(c.t, getValue(c.t, c.NewClient()) == c.value, "the value differs")
+	unflushed, err := c.NewClient().Get(c.t.Context(), testGroup, []byte(unflushedKey))
+	require.NoError(c.t, err)
+	assert.Equal(c.t, unflushedKey, string(unflushed.GetData()))
 }
 
 // checkRepair expects that every node keeps its ID through a scrub, and then serves the value.

@@ -46,8 +46,8 @@ func TestBulkCallsLeaveNodeWhosePayloadDiskIsStalled(t *testing.T) {
 		cluster.TransferLeadership(group, 1)
 
 		reader := cluster.NewClient()
-		for range 50 {
-			actual, err := reader.ReadBytes(t.Context(), group, []byte("a"), 0, 8192)
+		for index := range 100 {
+			actual, err := reader.ReadBytes(t.Context(), group, []byte{"ab"[index%2]}, 0, 8192)
 			require.NoError(t, err)
 			require.Equal(t, data.Bytes(), actual.Bytes())
 		}

@@ -25,7 +25,7 @@ func (c Cluster) VisitLogs(visit func(path string, content []byte)) error {
 
 // FindCrashes quotes each log from its first panic, fatal error and data race, and from the first of each of extraMarkers.
 func (c Cluster) FindCrashes(extraMarkers ...string) (crashes []string, err error) {
-	markers := append([]string{"WARNING: DATA RACE", "panic: ", "fatal error: "}, extraMarkers...)
+	markers := append([]string{"WARNING: DATA RACE", "panic: ", "panic in FS handler", "fatal error: "}, extraMarkers...)
 	err = c.VisitLogs(func(path string, content []byte) {
 		for _, marker := range markers {
 			if index := bytes.Index(content, []byte(marker)); index >= 0 {
