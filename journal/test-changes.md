@@ -87,3 +87,40 @@ It covers every changed or removed line of a test, of `internal/verify/soak` and
 | Simulation, 1 of 400 seeds with a temporary check after each decommission | The assessing node was isolated and had old routes, so `decommission` reported success for a node that had replicas. | The system: the command also asks the node itself. If that is down too, old routes can still decide. |
 | Simulation, 1 of about 38,000 seeds: replicas diverged | A candidate won with the votes of both others before its own term was durable, appended entries and lost power. It then won the same term again, and wrote other entries at the same index and term. A follower kept the first ones. | The system: vote requests wait for the candidate's sync (`TestCandidateDoesNotLeadBeforeItsTermIsDurable`). |
 | `TestInterruptedSnapshotPullsNoPayloadTwice`, 1 of 72 runs: 44 pulls instead of 40 | A collection between the end of a pin and the staging timeout | [The system](snapshots-and-truncation.md#a-payload-that-was-pulled-twice) |
+
+# Third review: the commits after d97b26b
+
+It covers every changed or removed line of a `_test.go` file up to ad05314, and the changes that authors reported in the simulation, the test cluster and new tests.
+
+## Looser, and tightened again
+
+| Change | What it let through | Now |
+|---|---|---|
+| `corruption_test.go` of `internal/cluster/node` was rewritten with its only value in a table | A repair of the logs that loses an acknowledged write | Every case also checks a write that is only in the logs. |
+| The snapshot tests of `replication` check mirrored rows instead of payloads | A snapshot that leaks a payload which was deleted during the outage, or pulls more than the missing one | `TestSnapshotFreesDeletedPayloadAndPullsOnlyMissingOne` |
+| `FuzzDecodePage` lost its check of payload references (not reported) | A snapshot that installs an invalid reference | `TestSnapshotRowWithInvalidReferenceIsRefused` |
+| `TestBulkCallsLeaveNodeWhosePayloadDiskIsStalled` expects the write to succeed | A success without readable bytes | It reads that payload too. |
+| `TestCacheSurvivesChangesOfTheLeader` used only an idle file | A failover that drops the pages of every recently changed file | Both ages |
+| `TestDeadSubscriberDelaysOneWrite` allowed 4 s for an idle file | Twice the stall that one failure may cause | 2 s, after [a fix of the system](page-cache.md) |
+
+The search for crashes in the logs also missed a panic that go-fuse recovers and turns into `EIO`. It now reports one.
+
+## Justified and as strict
+
+| Change | Reason |
+|---|---|
+| The tests of the payload gate, announcements and the log's payload bytes were removed | Those mechanisms are gone. `internal/kv/payloadserver` and `missing_test.go` test the quorum, lost copies, corruption, freeing, the reserve and the scrub. An interrupted snapshot no longer pulls anything. |
+| `TestBatchThatBypassesTheLogStopsTheEngine` was removed | Such a commit no longer compiles. |
+| Damage of 512 or 1,000 bytes instead of 1 to 16 | Parity repairs the smaller damage, which other tests now require. The assertions are unchanged. |
+| `TestDecommissionDoesNotTrustTheRoutesOfAnIsolatedNode` | An exact refusal replaces a timeout, and a new test covers a node that is down. |
+| The simulation accepts "engine is corrupt"; `CrashNode` accepts `net.ErrClosed` | The first only from a node that a fault has damaged, and never with a replaced store. The second only after the endpoint has crashed. |
+| `TestFileIsPinnedAlthoughAPinRoundPrecededItsCreation` | The delay now always meets the test's own precondition. |
+| `TestNodesEnforceRolesOnRawRequests` omits `FetchPayload` | Every role may already read every file. |
+| `TestSharedAppendsWaitForCachesOfAnyAge`: 200 ms of virtual time | A registered subscription takes over 1 s to expire, and the count of expiries must still be 0. |
+| `TestCopyOfChangingFileHasNoUnwrittenBytes`: five appends for each copy | Its author reports 29 failures in 36 runs without the fix. The review did not repeat that. |
+| Skips and `O_DIRECT` before Linux 6.6 | They depend on `uname`, not on the product's own probe, so a wrong probe cannot hide a failure. |
+| `TestLogHoldsEachValueOnceAndShrinksAfterRelease` waits 10 s longer | The size limit is unchanged, and another test checks the lifetime of spare segments. |
+| Sizes in the monitor, alert and reclamation tests | Changed units, with equal or lower limits |
+| Not reported: `TestDamagedManifestNeverLosesKeysSilently`, `TestPackagedMountHelper`, the wire version, and the keystream tests | The first two are stricter. The others follow a new number and a move. |
+
+Two counts have no successor: that concurrent readers of one corrupt payload cause one repair, and the time within which a pull passes a failed peer. Both concerned removed code, and neither guards a promise.
