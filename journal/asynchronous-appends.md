@@ -37,10 +37,22 @@ equals the cached one. An append and a positional write then coincide, and nothi
 - A stale entry for a shorter use of the same buffer makes only the first requests ambiguous. The later ones would commit the whole call again, so they check that no part has been stored.
 - Every unexplained write first took the conditional path. The random test then failed an AIO overwrite after a remote truncation. A submitter that is not blocked cannot be appending.
 
+## A raise between the kernel's two reads
+
+`generic_write_checks` and `fuse_direct_IO` each read the cached size. If it rises between the two, an append does not
+block, its `iocb` is gone, and `RWF_APPEND` looks like an overwrite. We first left this as too rare. But since writers
+correct the kernel's cache, every remote append is such a raise, and `TestConcurrentAsynchronousAppendsAreWhole` failed
+once. Two mounts that only append lost 2 of 80,000 records on a loaded machine.
+
+Failing the writes that arrive just after a raise was rejected: a sequential AIO writer, whose file another mount extends,
+sends exactly such requests. The mount instead raises the size under the inode lock (`appendrace.go`). If a request in
+service holds that lock, it is past both reads. Otherwise the mount takes the lock with an `lseek` of its own. This applies
+only to a file that is open for writing without `O_APPEND` and that grows elsewhere. Its cost was not measured.
+
 ## What remains
 
 - With unreadable arguments, `RWF_APPEND` is identical to a write at the cached size. If the mount raises that size while the request is queued, it looks like an overwrite. Failing writes at every recent size would fail a database that rewrites a page which another mount has just added. A descriptor that has once shown the flag in a ring fails instead.
-- `generic_write_checks` and `fuse_direct_IO` each read the cached size. If it rises between the two, an append does not block, and its `iocb` can be gone. With `RWF_APPEND` it then looks like an overwrite.
+- A submitter that is descheduled for over 250 ms between its two reads of the cached size can still look like an overwrite.
 - With unreadable arguments, `RWF_NOAPPEND` at a cached size of an `O_APPEND` file appends. The alternative is to fail every shared log of such callers.
 - A reused ring entry can explain a request by coincidence, if it has the same file and the same bytes.
 - A caller that cannot be inspected and submits an unmapped buffer sends only the rollback, which is identical to `ftruncate`.

@@ -35,11 +35,20 @@ type aioControlBlock struct {
 
 // runAIO runs request through Linux AIO, and returns its count or a negative errno.
 func runAIO(t *testing.T, request asyncRequest) int {
-	var contextID uintptr
+	contextID, destroyContext := createAIOContext(t)
+	defer destroyContext()
+	return runInAIOContext(t, contextID, request)
+}
+
+func createAIOContext(t *testing.T) (contextID uintptr, destroyContext func()) {
 	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&contextID)), 0)
 	require.Zero(t, errno)
 	// io_destroy takes tens of milliseconds.
-	defer func() { go func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, contextID, 0, 0) }() }()
+	return contextID, func() { go func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, contextID, 0, 0) }() }
+}
+
+func runInAIOContext(t *testing.T, contextID uintptr, request asyncRequest) int {
+	var errno unix.Errno
 	block := &aioControlBlock{flags: request.flags, descriptor: uint32(request.descriptor), buffer: &request.data[0], length: uint64(len(request.data)), offset: request.offset}
 	if request.isWrite {
 		block.opcode = 1

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -77,6 +79,27 @@ func TestConcurrentAsynchronousAppendsAreWhole(t *testing.T) {
 			}
 			require.Empty(t, content)
 		}
+	})
+}
+
+// Each append of one mount raises the cached size on the other, at a random point of its own append.
+func TestRaiseOfCachedSizeHidesNoAppend(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		const fileCount, recordLength, duration = 8, 10, 10 * time.Second
+		runConcurrently(fileCount, func(fileIndex int) {
+			name := fmt.Sprint("/file", fileIndex)
+			var recordCount atomic.Int64
+			runConcurrently(len(mounts), func(mountIndex int) {
+				contextID, destroyContext := createAIOContext(t)
+				defer destroyContext()
+				descriptor := openFile(t, mounts[mountIndex]+name, unix.O_RDWR|unix.O_CREAT|unix.O_DIRECT)
+				request := asyncRequest{descriptor: descriptor, data: generateBytes(recordLength), isWrite: true, flags: unix.RWF_APPEND}
+				for startTime := time.Now(); time.Since(startTime) < duration; recordCount.Add(1) {
+					assert.Equal(t, recordLength, runInAIOContext(t, contextID, request))
+				}
+			})
+			assert.Equal(t, recordCount.Load()*recordLength, getStatus(t, mounts[0]+name).Size)
+		})
 	})
 }
 

@@ -158,6 +158,7 @@ func (s *server) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Stat
 		if handle.transaction.Load() != nil {
 			return syscall.EOPNOTSUPP
 		}
+		defer handle.node.cache.lockedRequests.beginRequest().endRequest()
 		if err := handle.file.Allocate(ctx, getCredentials(&input.InHeader), input.Mode, int64(input.Offset), int64(input.Length)); err != nil {
 			return err
 		}
@@ -171,7 +172,11 @@ func (s *server) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Stat
 
 // Lseek serves SEEK_DATA and SEEK_HOLE.
 func (s *server) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	if s.isOwnThread(&input.InHeader) || int64(input.Offset) < 0 {
+	call := s.findOwnCall(input.Pid)
+	if call != nil && call.holdInodeLock != nil {
+		call.holdInodeLock()
+	}
+	if call != nil || int64(input.Offset) < 0 {
 		return fuse.Status(syscall.ENXIO)
 	}
 	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
@@ -193,6 +198,7 @@ func (s *server) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (
 	length := int64(min(input.Len, uint64(caller.MaxCallLength)))
 	ctx := s.beginRequest(length)
 	defer s.endRequest(ctx, &input.InHeader)
+	defer destination.node.cache.lockedRequests.beginRequest().endRequest()
 	length, err := destination.file.CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), int64(input.OffOut), length)
 	if length > 0 {
 		err = s.getCache(destination.node).completeChange(ctx, input.Pid, int64(input.OffOut)+length)

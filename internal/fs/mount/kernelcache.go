@@ -41,9 +41,10 @@ type kernelCache struct {
 	// deferredChange holds the changes whose request could not wait for other caches.
 	deferredChange fs.PendingChange
 	// loweringCount counts the running stats of lowerSize. Until one ends, it can zero the rest of a page that is read later.
-	loweringCount atomic.Int32
-	copies        pageCopies
-	appends       appendState
+	loweringCount  atomic.Int32
+	copies         pageCopies
+	appends        appendState
+	lockedRequests lockedRequests
 
 	// mutex guards the other fields.
 	mutex                                 sync.Mutex

@@ -20,6 +20,8 @@ type ownCall struct {
 	// setsSize makes the kernel cache the last reply, with size.
 	setsSize atomic.Bool
 	size     int64
+	// holdInodeLock, if set, runs while waitForInodeLock holds that lock.
+	holdInodeLock func()
 }
 
 // newSizingCall returns a call in which a stat sets the cached size to size.

@@ -94,8 +94,15 @@ func pollKernel(ctx context.Context, isDone func() bool) bool {
 func (c nodeCache) storeSize(size int64, store func()) {
 	c.waitForUpdate(size)
 	c.admitSize(size, func() { c.storedSize = size })
-	c.appends.recordRaise(size)
-	store()
+	raise := func() {
+		c.appends.recordRaise(size)
+		store()
+	}
+	if c.mayHideAppend(size) {
+		c.runBetweenAppends(raise)
+	} else {
+		raise()
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.storedSize = 0

@@ -48,6 +48,7 @@ func (s *server) readAttributes(ctx context.Context, threadID uint32, target *no
 		}
 		cache.recordLockedRequest(threadID)
 		cache.recordExclusiveRequest()
+		defer cache.lockedRequests.beginRequest().endRequest()
 	} else if cache.recordRequest(threadID); s.kernel.clampsSize && cache.hasUpdate() && !s.inspector.IsCheckingPermission(threadID) {
 		cache.waitForUpdate(noLimit) // It waits for the inode lock, which a permission check can hold.
 	}
@@ -70,6 +71,9 @@ func (c nodeCache) admitReplySize(version fs.ContentVersion) int64 {
 		size = fs.MaxFileSize
 	}
 	c.mutex.Unlock()
+	if c.mayHideAppend(size) {
+		c.raiseSize(size) // The reply would raise it at any time.
+	}
 	c.admitSize(size, func() { c.recordSizeLocked(size) })
 	return size
 }
@@ -136,6 +140,7 @@ func (c nodeCache) applyUpdate(
 		return change(ctx)
 	}
 	c.recordExclusiveRequest()
+	defer c.lockedRequests.beginRequest().endRequest()
 	update := c.beginUpdate(threadID)
 	// The kernel holds back its writebacks during a truncation, so dropping a dirty page
 	// would deadlock. It drops the pages itself when the reply changes the size.

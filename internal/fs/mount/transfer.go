@@ -92,6 +92,10 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 		}
 		handle.file.InheritFence(input.LockOwner)
 		write := s.newDirectWrite(input, handle, data)
+		if offset+int64(len(data)) > write.offsets.latest {
+			write.recordInodeLock()
+		}
+		defer write.forgetInodeLock()
 		err := write.serve(ctx)
 		if endOffset := offset + int64(len(data)); err == nil {
 			handle.node.cache.appends.recordWrite(endOffset, write.offsets)
@@ -116,6 +120,21 @@ type directWrite struct {
 	offsets     appendOffsets
 	// unrelatedAppend is the splitAppend of the handle of which the request is no part, or nil.
 	unrelatedAppend *splitAppend
+	// hasInodeLock reports that the caller certainly holds that lock. An asynchronous call within the cached size does not.
+	hasInodeLock bool
+}
+
+func (w *directWrite) recordInodeLock() {
+	if !w.hasInodeLock {
+		w.hasInodeLock = true
+		w.handle.node.cache.lockedRequests.beginRequest()
+	}
+}
+
+func (w *directWrite) forgetInodeLock() {
+	if w.hasInodeLock {
+		w.handle.node.cache.lockedRequests.endRequest()
+	}
 }
 
 func (s *server) newDirectWrite(input *fuse.WriteIn, handle *fileHandle, data []byte) directWrite {
@@ -155,6 +174,7 @@ func (w *directWrite) serve(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	w.recordInodeLock()
 	if err := w.commitCall(&call); err != nil {
 		return err
 	}
