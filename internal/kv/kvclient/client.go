@@ -105,7 +105,7 @@ func New(config Config) *Client {
 		ownerID:       config.OwnerID,
 		senderID:      generateID(config.OwnerID),
 		startTime:     time.Now(),
-		coding:        codingState{layouts: newLayoutCache()},
+		coding:        codingState{layouts: newLayoutCache(), openBatches: map[fragmentBatchKey]*fragmentBatch{}},
 		overdueBytes:  semaphore.NewWeighted(maxOverdueBytes),
 		pollers:       recallPollers{lastReadTimes: map[uint64]time.Time{}},
 	}

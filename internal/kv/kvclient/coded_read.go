@@ -44,6 +44,11 @@ func (c *Client) readCodedBytes(ctx context.Context, group uint64, prefix []byte
 	return payloadclient.JoinSlices(intervals, func(interval payloadclient.Interval) (*buffer.Buffer, error) {
 		read := &wire.ReadBytesRequest{Prefix: prefix, Offset: start + int64(interval.Index*guess.GetStoredLength()+interval.Offset), Length: uint32(interval.Length)}
 		request := &wire.RangeRequest{Group: group, Body: &wire.RangeRequest_ReadBytes{ReadBytes: read}}
+		if interval.Offset == 0 && interval.Length == guess.GetStoredLength() && c.lacksDataFragment(route.Range, guess) {
+			if data := c.readFragmentInBatch(ctx, request, guess, interval.Index); data != nil {
+				return data, nil
+			}
+		}
 		for _, member := range route.Range.Replicas {
 			if member.Role != wire.ReplicaDescriptor_LEARNER && guess.GetFragmentIndex(member.Slot) == interval.Index && c.isResponsive(member) {
 				return c.readFromOwner(ctx, request, member.NodeId)
@@ -126,13 +131,17 @@ func (c *Client) restoreSlice(ctx context.Context, members []*wire.ReplicaDescri
 	if err := reference.Validate(); err != nil || uint64(part.Offset)+uint64(part.Length) > uint64(reference.Length) {
 		return nil, cmp.Or(err, fmt.Errorf("%d bytes at offset %d are outside a payload of %d bytes", part.Length, part.Offset, reference.GetLength()))
 	}
-	var sources []payloadclient.Source
+	sources := c.listSources(members, reference)
+	return payloadclient.JoinSlices(payloadclient.SplitInterval(reference, int(part.Offset), int(part.Length)), func(interval payloadclient.Interval) (*buffer.Buffer, error) {
+		return payloadclient.Restore(ctx, c.rpc, reference, sources, interval)
+	})
+}
+
+func (c *Client) listSources(members []*wire.ReplicaDescriptor, reference *wire.PayloadReference) (sources []payloadclient.Source) {
 	for _, member := range members {
 		if address, isKnown := c.getAddress(member.NodeId); isKnown {
 			sources = append(sources, payloadclient.Source{Address: address, Index: reference.GetFragmentIndex(member.Slot)})
 		}
 	}
-	return payloadclient.JoinSlices(payloadclient.SplitInterval(reference, int(part.Offset), int(part.Length)), func(interval payloadclient.Interval) (*buffer.Buffer, error) {
-		return payloadclient.Restore(ctx, c.rpc, reference, sources, interval)
-	})
+	return sources
 }

@@ -36,6 +36,10 @@ type codingState struct {
 	// decodeDebt is about the number of reads that must pass before a late one may decode early.
 	decodeDebt atomic.Int64
 	layouts    *layoutCache
+
+	batchMutex sync.Mutex
+	// openBatches holds the batches that further reads may join.
+	openBatches map[fragmentBatchKey]*fragmentBatch
 }
 
 type lateness struct {

@@ -2,13 +2,16 @@ package payloadserver_test
 
 import (
 	"bytes"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -144,6 +147,36 @@ func TestSmallReadTakesOneCallOnceThePayloadIsKnown(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, written.data[offset:][:readLength], data.Bytes())
 				require.EqualValues(t, 1, callCount.Swap(0))
+			}
+		}
+	})
+}
+
+func TestConcurrentDegradedReadsShareTheirFetches(t *testing.T) {
+	runCoded(t, func(t *testing.T, f *fixture) {
+		const pieceLength = 1 << 20
+		f.writePayloads(wire.MaxPayloadSize, wire.MaxPayloadSize, wire.MaxPayloadSize, 3*pieceLength)
+		f.Network.SetLatency(time.Millisecond, 0)
+		f.CrashNode(2, 4)
+		f.requireContent()
+		var fetchCount atomic.Int64
+		f.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(_, _ string, method rpc.Method) bool {
+			if method == payloadclient.MethodFetch {
+				fetchCount.Add(1)
+			}
+			return false
+		}})
+		for _, written := range f.payloads {
+			var reads sync.WaitGroup
+			for offset := 0; offset < len(written.data); offset += pieceLength {
+				reads.Go(func() {
+					data, err := f.client.KV.ReadBytes(t.Context(), f.group, written.prefix, int64(offset), pieceLength)
+					assert.NoError(t, err)
+					assert.True(t, bytes.Equal(written.data[offset:][:pieceLength], data.Bytes()))
+				})
+			}
+			if reads.Wait(); len(written.data) == wire.MaxPayloadSize {
+				require.LessOrEqual(t, fetchCount.Swap(0), int64(5), "four fragments, and one call that finds a node down")
 			}
 		}
 	})

@@ -52,24 +52,52 @@ type fetchResult struct {
 func Restore(ctx context.Context, client *rpc.Client, reference *wire.PayloadReference, sources []Source, interval Interval) (*buffer.Buffer, error) {
 	start := interval.Offset - interval.Offset%wire.ChecksumBlockSize
 	end := min((interval.Offset+interval.Length+wire.ChecksumBlockSize-1)/wire.ChecksumBlockSize*wire.ChecksumBlockSize, reference.GetStoredLength())
-	fetched := make([]*buffer.Buffer, max(reference.Code.GetFragmentCount(), 1))
-	defer erasure.ReleaseFragments(fetched)
-	err := gatherBlocks(ctx, client, reference, sources, Interval{interval.Index, start, end - start}, fetched)
+	restored, err := restoreBlocks(ctx, client, reference, sources, blockSelection{1 << interval.Index, start, end - start})
 	if err != nil {
 		return nil, err
 	}
-	data := fetched[interval.Index].Retain()
-	if data == nil {
-		if data, err = erasure.Reconstruct(reference, fetched, interval.Index, start, end-start); err != nil {
-			return nil, err
+	restored[interval.Index].Trim(interval.Offset-start, interval.Length)
+	return restored[interval.Index], nil
+}
+
+// RestoreFragments is Restore for the whole fragments whose bits are set in indexMask, which share what it fetches.
+// It returns them by index.
+func RestoreFragments(ctx context.Context, client *rpc.Client, reference *wire.PayloadReference, sources []Source, indexMask uint) ([]*buffer.Buffer, error) {
+	return restoreBlocks(ctx, client, reference, sources, blockSelection{indexMask, 0, reference.GetStoredLength()})
+}
+
+// blockSelection is the whole blocks [offset, offset+length) of each fragment whose bit is set in indexMask.
+type blockSelection struct {
+	indexMask      uint
+	offset, length int
+}
+
+func (s blockSelection) hasIndex(index int) bool {
+	return s.indexMask>>index&1 != 0
+}
+
+func restoreBlocks(ctx context.Context, client *rpc.Client, reference *wire.PayloadReference, sources []Source, blocks blockSelection) ([]*buffer.Buffer, error) {
+	fetched := make([]*buffer.Buffer, max(reference.Code.GetFragmentCount(), 1))
+	defer erasure.ReleaseFragments(fetched)
+	err := gatherBlocks(ctx, client, reference, sources, blocks, fetched)
+	restored := make([]*buffer.Buffer, len(fetched))
+	for index := 0; index < len(fetched) && err == nil; index++ {
+		if !blocks.hasIndex(index) {
+			continue
+		}
+		if restored[index] = fetched[index].Retain(); restored[index] == nil {
+			restored[index], err = erasure.Reconstruct(reference, fetched, index, blocks.offset, blocks.length)
 		}
 	}
-	data.Trim(interval.Offset-start, interval.Length)
-	return data, nil
+	if err != nil {
+		erasure.ReleaseFragments(restored)
+		return nil, err
+	}
+	return restored, nil
 }
 
 // gatherBlocks fills fetched, by index, until it holds blocks or enough to reconstruct them.
-func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.PayloadReference, sources []Source, blocks Interval, fetched []*buffer.Buffer) error {
+func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.PayloadReference, sources []Source, blocks blockSelection, fetched []*buffer.Buffer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	results, runningCount := make(chan fetchResult), 0
 	defer func() {
@@ -80,12 +108,12 @@ func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.Paylo
 	// Each mask has a bit for each index. A fetch is expected until it fails or is late.
 	var fetchedMask, expectedMask uint
 	suffices := func(mask uint) bool {
-		return mask>>blocks.Index&1 != 0 || bits.OnesCount(mask) >= reference.GetRequiredCount()
+		return blocks.indexMask&^mask == 0 || bits.OnesCount(mask) >= reference.GetRequiredCount()
 	}
 	sources = slices.Clone(sources)
 	var failures []string
 	for !suffices(fetchedMask) {
-		next := slices.IndexFunc(sources, func(source Source) bool { return source.Index == blocks.Index })
+		next := slices.IndexFunc(sources, func(source Source) bool { return (blocks.indexMask&^(fetchedMask|expectedMask))>>source.Index&1 != 0 })
 		if next < 0 {
 			next = slices.IndexFunc(sources, func(source Source) bool { return (fetchedMask|expectedMask)>>source.Index&1 == 0 })
 		}
@@ -114,17 +142,17 @@ func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.Paylo
 	return nil
 }
 
-func fetchBlocks(ctx context.Context, client *rpc.Client, reference *wire.PayloadReference, source Source, blocks Interval) fetchResult {
-	request := &wire.FetchPayloadRequest{Part: reference, Offset: uint32(blocks.Offset), Length: uint32(blocks.Length)}
+func fetchBlocks(ctx context.Context, client *rpc.Client, reference *wire.PayloadReference, source Source, blocks blockSelection) fetchResult {
+	request := &wire.FetchPayloadRequest{Part: reference, Offset: uint32(blocks.offset), Length: uint32(blocks.length)}
 	if reference.Code != nil {
 		request.Part = reference.GetFragment(source.Index)
 	}
 	data, err := client.Call(ctx, source.Address, MethodFetch, request, nil, nil)
-	if err == nil && len(data.Bytes()) != blocks.Length {
-		err = fmt.Errorf("the response has %d bytes, expected %d", len(data.Bytes()), blocks.Length)
+	if err == nil && len(data.Bytes()) != blocks.length {
+		err = fmt.Errorf("the response has %d bytes, expected %d", len(data.Bytes()), blocks.length)
 	}
 	if err == nil {
-		err = request.Part.VerifyBlocks(blocks.Offset, data.Bytes())
+		err = request.Part.VerifyBlocks(blocks.offset, data.Bytes())
 	}
 	if err != nil {
 		data.Release()
