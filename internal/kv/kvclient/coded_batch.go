@@ -73,7 +73,7 @@ func (c *Client) readFragmentInBatch(ctx context.Context, request *wire.RangeReq
 	delete(state.openBatches, key)
 	state.batchMutex.Unlock()
 	// Every read of the batch relies on the guessed bounds and fragment length.
-	if parts := response.GetCodedSlices(); len(parts) == 1 && parts[0].Offset == uint32(index)*read.Length {
+	if parts := response.GetPayloadSlices(); len(parts) == 1 && parts[0].Offset == uint32(index)*read.Length {
 		if reference := parts[0].Reference; reference.Validate() == nil && reference.Length == guess.Length && reference.Code.HasShape(guess.Code) {
 			members := slices.DeleteFunc(slices.Clone(c.routes.Find(request.Group).GetRange().GetReplicas()), func(member *wire.ReplicaDescriptor) bool { return !c.isResponsive(member) })
 			rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })

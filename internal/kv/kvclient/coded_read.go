@@ -86,7 +86,7 @@ func (c *Client) readFromOwner(ctx context.Context, request *wire.RangeRequest, 
 	if err == nil {
 		nodeID = 0
 	}
-	return c.assembleBytes(ctx, request, response.GetCodedSlices(), nodeID)
+	return c.assembleBytes(ctx, request, response.GetPayloadSlices(), nodeID)
 }
 
 // assembleBytes answers request from fragments, at first without the node failedNodeID. It asks for parts if that is nil.
@@ -102,7 +102,7 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 			if err != nil {
 				return nil, err
 			}
-			parts = response.CodedSlices
+			parts = response.PayloadSlices
 		}
 		route, err := c.findRoute(ctx, request.Group)
 		if err != nil {

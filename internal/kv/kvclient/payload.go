@@ -23,7 +23,11 @@ func (c *Client) ReadBytes(ctx context.Context, group uint64, prefix []byte, off
 		return c.readCodedBytes(ctx, group, prefix, offset, length)
 	}
 	body := &wire.RangeRequest_ReadBytes{ReadBytes: &wire.ReadBytesRequest{Prefix: prefix, Offset: offset, Length: uint32(length)}}
-	_, data, err := c.executeCall(ctx, rangeCall{request: &wire.RangeRequest{Group: group, Body: body}, acceptsFollower: true})
+	request := &wire.RangeRequest{Group: group, Body: body}
+	response, data, err := c.executeCall(ctx, rangeCall{request: request, acceptsFollower: true})
+	if parts := response.GetPayloadSlices(); parts != nil {
+		return c.assembleBytes(ctx, request, parts, 0)
+	}
 	if err == nil && len(data.Bytes()) != length {
 		defer data.Release()
 		return nil, fmt.Errorf("%w: the response has %d bytes, expected %d", ErrUnavailable, len(data.Bytes()), length)

@@ -16,13 +16,13 @@ import (
 )
 
 // readBytes serves immutable payloads. Any replica that has them answers, but only the leader can tell
-// that their keys are absent. A replica that lacks the bytes of a key fails, and the client asks another.
+// that their keys are absent. A replica that lacks some of the bytes returns the keys, because no one member need have them all.
 func (r *rangeServer) readBytes(ctx context.Context, group uint64, request *wire.ReadBytesRequest, response *wire.RangeResponse) (*buffer.Buffer, error) {
 	if err := rpc.ReserveResponse(ctx, int(request.Length)); err != nil {
 		return nil, err
 	}
 	data, err := r.readPayloads(ctx, group, request, response, true)
-	if errors.Is(err, errBytesMissing) || errors.Is(err, payload.ErrNotFound) {
+	if errors.Is(err, errBytesMissing) {
 		data, err = r.readPayloads(ctx, group, request, response, false)
 	}
 	response.Checksum = wire.ComputeChecksum(data.Bytes())
@@ -50,8 +50,8 @@ func (r *rangeServer) readPayloads(
 			return r.store.payloadServer.ReadSlice(ctx, r.replica.GetDescriptor(), part)
 		})
 	}
-	if data == nil && wire.GetSpace(group) == wire.SpaceCoded {
-		response.CodedSlices, err = parts, nil
+	if request.OmitsFragment || errors.Is(err, payload.ErrNotFound) || errors.Is(err, payload.ErrCorrupt) {
+		response.PayloadSlices, err = parts, nil
 	}
 	return data, err
 }

@@ -1,9 +1,13 @@
 package payloadserver_test
 
 import (
+	"crypto/rand"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,7 +24,9 @@ func TestBacklogOfBytesDelaysNoCommit(t *testing.T) {
 		f.CrashNode(2)
 		f.writePayloads(testLengths...)
 		time.Sleep(5 * time.Second)
-		f.dropCalls("", payloadclient.MethodFetch)
+		f.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
+			return source == "node2" && method == payloadclient.MethodFetch
+		}})
 		f.RestartNode(2)
 		f.WaitUntil("the node reports its backlog", func() bool { return len(f.getServer(2).GetBacklog()) > 0 })
 		require.True(t, f.getServer(2).HasBacklog(f.getReplica(0).GetDescriptor()))
@@ -168,4 +174,45 @@ func TestMemberThatMissesSplitKeepsBytesOfOtherHalf(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReadJoinsCopiesThatNoOneMemberHas(t *testing.T) {
+	runFixture(t, nil, func(t *testing.T, f *fixture) {
+		const length = 5000
+		var expected []byte
+		for index := 1; index <= 2; index++ {
+			f.dropCalls(f.GetNodeName(index), payloadclient.MethodStore)
+			data := buffer.Allocate(length)
+			rand.Read(data.Bytes())
+			expected = append(expected, data.Bytes()...)
+			require.NoError(t, f.client.KV.CommitPayload(t.Context(), kvclient.Put(f.group, wire.AppendOffset(nil, int64(len(expected))), &wire.Value{}), data))
+		}
+		f.dropCalls("", payloadclient.MethodSurvey)
+		f.CrashNode(0)
+		data, err := f.client.KV.ReadBytes(t.Context(), f.group, nil, 0, len(expected))
+		require.NoError(t, err)
+		require.Equal(t, expected, data.Bytes())
+	})
+}
+
+func TestHolderOfFormat1LogEntryIsReleased(t *testing.T) {
+	runFixture(t, nil, func(t *testing.T, f *fixture) {
+		f.writePayloads(5000, 5000)
+		time.Sleep(time.Minute)
+		require.NoError(t, f.GetNode(2).GetEngine().WriteBatch(engine.Sync, func(batch *engine.Batch) error {
+			for _, written := range f.payloads {
+				id := written.reference.GetID()
+				require.NoError(t, batch.Set(slices.Concat([]byte("Ph"), id[:], []byte("L"), make([]byte, 24)), nil))
+			}
+			return batch.Delete([]byte("Npayloadserver/format-1-released"))
+		}))
+		require.NoError(t, f.client.KV.CommitByGroup(t.Context(), []*wire.Operation{kvclient.Delete(f.group, f.payloads[0].getKey())}))
+		time.Sleep(time.Minute)
+		require.Equal(t, 2, f.countStoredParts(2))
+		f.CrashNode(2)
+		f.RestartNode(2)
+		time.Sleep(time.Minute)
+		require.Equal(t, 1, f.countStoredParts(2))
+		require.Zero(t, f.getServer(2).GetStatistics().PullCount)
+	})
 }

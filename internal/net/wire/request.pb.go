@@ -410,8 +410,8 @@ type RangeResponse struct {
 	Checksum uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// is_forwarded reports that the node passed the request to its leader.
 	IsForwarded bool `protobuf:"varint,7,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
-	// coded_slices answers a ReadBytesRequest without the attachment, which the sender must assemble from fragments.
-	CodedSlices []*PayloadSlice `protobuf:"bytes,8,rep,name=coded_slices,json=codedSlices,proto3" json:"coded_slices,omitempty"`
+	// payload_slices answers a ReadBytesRequest without the attachment, which the sender must assemble from other members.
+	PayloadSlices []*PayloadSlice `protobuf:"bytes,8,rep,name=payload_slices,json=payloadSlices,proto3" json:"payload_slices,omitempty"`
 	// pending_changes are those of a committed transaction that a subscriber may not have acknowledged yet.
 	PendingChanges []*Change `protobuf:"bytes,30,rep,name=pending_changes,json=pendingChanges,proto3" json:"pending_changes,omitempty"`
 	// log answers a LogKeyRequest if the key exists. It lists only the nodes that are still members of the range.
@@ -499,9 +499,9 @@ func (x *RangeResponse) GetIsForwarded() bool {
 	return false
 }
 
-func (x *RangeResponse) GetCodedSlices() []*PayloadSlice {
+func (x *RangeResponse) GetPayloadSlices() []*PayloadSlice {
 	if x != nil {
-		return x.CodedSlices
+		return x.PayloadSlices
 	}
 	return nil
 }
@@ -1519,7 +1519,7 @@ type ReadBytesRequest struct {
 	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
-	// omits_fragment asks for coded_slices even from the member whose fragment has all the bytes.
+	// omits_fragment asks for payload_slices even from the member whose fragment has all the bytes.
 	OmitsFragment bool `protobuf:"varint,4,opt,name=omits_fragment,json=omitsFragment,proto3" json:"omits_fragment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2089,7 +2089,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\alog_key\x182 \x01(\v2\x1a.nereid.wire.LogKeyRequestH\x00R\x06logKey\x12.\n" +
 	"\x13unreachable_node_id\x18\r \x01(\x06R\x11unreachableNodeId\x124\n" +
 	"\fleased_reads\x18\x14 \x03(\v2\x11.nereid.wire.ReadR\vleasedReadsB\x06\n" +
-	"\x04body\"\xd0\x03\n" +
+	"\x04body\"\xd4\x03\n" +
 	"\rRangeResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12-\n" +
 	"\x05error\x18\x02 \x01(\v2\x17.nereid.wire.RangeErrorR\x05error\x12.\n" +
@@ -2098,8 +2098,8 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"last_group\x18\x05 \x01(\x06R\tlastGroup\x12\x1a\n" +
 	"\bchecksum\x18\x06 \x01(\aR\bchecksum\x12!\n" +
-	"\fis_forwarded\x18\a \x01(\bR\visForwarded\x12<\n" +
-	"\fcoded_slices\x18\b \x03(\v2\x19.nereid.wire.PayloadSliceR\vcodedSlices\x12<\n" +
+	"\fis_forwarded\x18\a \x01(\bR\visForwarded\x12@\n" +
+	"\x0epayload_slices\x18\b \x03(\v2\x19.nereid.wire.PayloadSliceR\rpayloadSlices\x12<\n" +
 	"\x0fpending_changes\x18\x1e \x03(\v2\x13.nereid.wire.ChangeR\x0ependingChanges\x12,\n" +
 	"\x03log\x182 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03log\"\xf6\x01\n" +
 	"\n" +
@@ -2303,7 +2303,7 @@ var file_internal_net_wire_request_proto_depIdxs = []int32{
 	4,  // 12: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
 	28, // 13: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
 	13, // 14: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
-	18, // 15: nereid.wire.RangeResponse.coded_slices:type_name -> nereid.wire.PayloadSlice
+	18, // 15: nereid.wire.RangeResponse.payload_slices:type_name -> nereid.wire.PayloadSlice
 	8,  // 16: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
 	29, // 17: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
 	0,  // 18: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code

@@ -167,12 +167,12 @@ func (m *RangeResponse) CloneVT() *RangeResponse {
 		}
 		r.ReadResults = tmpContainer
 	}
-	if rhs := m.CodedSlices; rhs != nil {
+	if rhs := m.PayloadSlices; rhs != nil {
 		tmpContainer := make([]*PayloadSlice, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.CodedSlices = tmpContainer
+		r.PayloadSlices = tmpContainer
 	}
 	if rhs := m.PendingChanges; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
@@ -1076,9 +1076,9 @@ func (m *RangeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
-	if len(m.CodedSlices) > 0 {
-		for iNdEx := len(m.CodedSlices) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.CodedSlices[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.PayloadSlices) > 0 {
+		for iNdEx := len(m.PayloadSlices) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PayloadSlices[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -2750,8 +2750,8 @@ func (m *RangeResponse) SizeVT() (n int) {
 	if m.IsForwarded {
 		n += 2
 	}
-	if len(m.CodedSlices) > 0 {
-		for _, e := range m.CodedSlices {
+	if len(m.PayloadSlices) > 0 {
+		for _, e := range m.PayloadSlices {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4087,7 +4087,7 @@ func (m *RangeResponse) UnmarshalVT(dAtA []byte) error {
 			m.IsForwarded = bool(v != 0)
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CodedSlices", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadSlices", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4114,8 +4114,8 @@ func (m *RangeResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.CodedSlices = append(m.CodedSlices, &PayloadSlice{})
-			if err := m.CodedSlices[len(m.CodedSlices)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.PayloadSlices = append(m.PayloadSlices, &PayloadSlice{})
+			if err := m.PayloadSlices[len(m.PayloadSlices)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
