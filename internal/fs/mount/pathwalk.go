@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
 type walkStep int
@@ -26,6 +27,8 @@ type walkPosition struct {
 	step               walkStep
 	startInode, nodeID uint64
 	depth              int
+	// statPath is zero until a step of the walk has located it.
+	statPath caller.StatPath
 }
 
 // pathWalks holds the position of each thread.
@@ -65,14 +68,25 @@ func (w *pathWalks) recordCheck(threadID uint32, directory *node) walkPosition {
 	return slot.walkPosition
 }
 
+// recordStatPath keeps statPath for the later steps of the walk, unless that has left position.
+func (w *pathWalks) recordStatPath(position walkPosition, statPath caller.StatPath) {
+	slot := &w[position.threadID%lookupSlotCount]
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	if slot.walkPosition == position {
+		slot.statPath = statPath
+	}
+}
+
 // isCheckingPermission reports whether a thread at position is certain not to report the attributes of its directory.
 func (s *server) isCheckingPermission(threadID uint32, position walkPosition) bool {
-	if s.inspector.IsCheckingPermission(threadID) {
+	if position.statPath.NameCount == 0 && s.inspector.IsCheckingPermission(threadID) {
 		return true
 	}
 	if position.step != stepChecked {
 		return false
 	}
-	startInode, nameCount := s.inspector.LocateStatPath(threadID, s.connection.device)
-	return startInode == position.startInode && position.depth < nameCount
+	statPath := s.inspector.LocateStatPath(threadID, s.connection.device, position.statPath)
+	s.pathWalks.recordStatPath(position, statPath)
+	return statPath.StartInode == position.startInode && position.depth < statPath.NameCount
 }

@@ -19,17 +19,33 @@ func readStatArguments(threadID uint32, call systemCall) (directory int, path st
 	return 0, ""
 }
 
-// LocateStatPath returns the inode at which the path of a thread's stat call enters the filesystem of device,
-// and the number of names that follow. nameCount is 0 if the thread is in another call, or if either is uncertain.
-func (i *Inspector) LocateStatPath(threadID uint32, device uint64) (inode uint64, nameCount int) {
+// StatPath describes the path of a stat call.
+type StatPath struct {
+	// StartInode is where the path enters the filesystem, and NameCount is the number of names
+	// that follow. NameCount is 0 if the thread is in another call, or if either is uncertain.
+	StartInode uint64
+	NameCount  int
+
+	origin pathOrigin
+}
+
+// pathOrigin is a path and the directory to which it is relative.
+type pathOrigin struct {
+	path           string
+	mountID, inode uint64
+}
+
+// LocateStatPath returns the path of a thread's stat call within the filesystem of device.
+// previous is the result for the last step of the same walk, or zero.
+func (i *Inspector) LocateStatPath(threadID uint32, device uint64, previous StatPath) StatPath {
 	call, err := i.readSystemCall(threadID)
 	if err != nil {
-		return 0, 0
+		return StatPath{}
 	}
 	directory, path := readStatArguments(threadID, call)
 	names := strings.FieldsFunc(path, func(character rune) bool { return character == '/' })
 	if len(names) == 0 || slices.Contains(names, ".") || slices.Contains(names, "..") {
-		return 0, 0
+		return StatPath{}
 	}
 	start := threadFile{threadID, "fd/" + strconv.Itoa(directory)}
 	if path[0] == '/' {
@@ -37,9 +53,23 @@ func (i *Inspector) LocateStatPath(threadID uint32, device uint64) (inode uint64
 	} else if directory == unix.AT_FDCWD {
 		start.name = "cwd"
 	}
-	// None of these calls sends a request to a filesystem.
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, start.getPath(), unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_MNT_ID, &status) != nil {
+		return StatPath{}
+	}
+	located := StatPath{origin: pathOrigin{path, status.Mnt_id, status.Ino}}
+	if located.origin == previous.origin {
+		return previous
+	}
+	located.StartInode, located.NameCount = findFirstInode(start.getPath(), names, device)
+	return located
+}
+
+// findFirstInode resolves names from startPath up to the first inode on device, and returns
+// that and the number of remaining names, or zeros. It sends no request to a filesystem.
+func findFirstInode(startPath string, names []string, device uint64) (inode uint64, nameCount int) {
 	const flags = unix.O_PATH | unix.O_CLOEXEC
-	directory, err = unix.Open(start.getPath(), flags, 0)
+	directory, err := unix.Open(startPath, flags, 0)
 	for ; err == nil; names = names[1:] {
 		defer unix.Close(directory)
 		var status unix.Statx_t
