@@ -31,8 +31,7 @@ type openInode struct {
 	// cacheMutex guards cacheSet, which is nil while the inode has no Cache.
 	cacheMutex sync.Mutex
 	cacheSet   *CacheSet
-	// mergeMutex keeps this client's calls of writeMerged from failing each other.
-	mergeMutex sync.Mutex
+	merges     mergeQueue
 
 	// The other fields are guarded by openTable.mutex.
 	handleCount int
@@ -85,7 +84,7 @@ func (t *openTable) addHandle(inode uint64) *openInode {
 	defer t.mutex.Unlock()
 	open := t.inodes[inode]
 	if open == nil {
-		open = &openInode{inode: inode, stream: t.newStream(inode), semaphore: semaphore.NewWeighted(1)}
+		open = &openInode{inode: inode, stream: t.newStream(inode), semaphore: semaphore.NewWeighted(1), merges: mergeQueue{commitSlot: make(chan struct{}, 1)}}
 		t.inodes[inode] = open
 	}
 	if open.handleCount == 0 {

@@ -38,6 +38,8 @@ type changedBytes struct {
 // WriteChanges writes the bytes of data that differ from those of base, which has the same length.
 // It never changes another byte or the size, so the writeback of a mapped page undoes no other
 // client's write or truncation. It is durable, but not atomic.
+//
+// Concurrent calls on file can share a commit, so their contexts must have the same PendingChange.
 func (file *File) WriteChanges(ctx context.Context, credentials Credentials, data, base []byte, offset int64) error {
 	changes := &changedBytes{data: data, offset: offset, runs: findChangedRuns(data, base)}
 	for attemptCount := 0; len(changes.runs) > maxUnmergedRunCount && attemptCount < maxMergeAttemptCount; attemptCount++ {
@@ -83,27 +85,6 @@ func (c *changedBytes) clipRuns(size int64) {
 	}
 }
 
-// writeMerged writes all runs and the current bytes between them, on condition that the file has not changed since it read those.
-func (file *File) writeMerged(ctx context.Context, credentials Credentials, changes *changedBytes) error {
-	file.open.mergeMutex.Lock()
-	defer file.open.mergeMutex.Unlock()
-	merged := make([]byte, len(changes.data))
-	view, err := file.OpenView(ctx, changes.offset, int64(len(merged)))
-	if err != nil {
-		return err
-	}
-	defer view.Close()
-	length, err := view.ReadAt(ctx, merged, changes.offset)
-	if err != nil || length == 0 {
-		return err
-	}
-	for _, run := range changes.runs {
-		copy(merged[run.start:], changes.data[run.start:run.end])
-	}
-	isUnchanged := kvclient.Check(file.GetInode(), schema.StatKey(), kvclient.IsUnchanged(view.GetHeader()))
-	return file.writeConditionally(ctx, credentials, merged[:length], changes.offset, isUnchanged)
-}
-
 // writeBatch writes and removes the first runs, on condition that they are within the file.
 func (file *File) writeBatch(ctx context.Context, credentials Credentials, changes *changedBytes) error {
 	var operations []*wire.Operation
@@ -112,8 +93,7 @@ func (file *File) writeBatch(ctx context.Context, credentials Credentials, chang
 		if byteCount += run.end - run.start; byteCount > maxBatchBytes {
 			break
 		}
-		extent := &wire.Extent{Offset: changes.offset + run.start, Length: run.end - run.start, Data: bytes.Clone(changes.data[run.start:run.end])}
-		operations = append(operations, kvclient.WriteExtent(file.GetInode(), schema.StatKey(), &wire.WriteExtent{Extent: extent}))
+		operations = append(operations, file.buildInlineWrite(bytes.Clone(changes.data[run.start:run.end]), changes.offset+run.start))
 	}
 	first, last, rest := changes.runs[0], changes.runs[len(operations)], changes.runs[len(operations)+1:]
 	operations = append(operations, kvclient.Check(file.GetInode(), schema.StatKey(), kvclient.FieldAtLeast(wire.ExtentFieldLength, changes.offset+last.end)))
@@ -122,6 +102,12 @@ func (file *File) writeBatch(ctx context.Context, credentials Credentials, chang
 		changes.runs = rest
 	}
 	return err
+}
+
+// buildInlineWrite keeps data, which must not change afterwards.
+func (file *File) buildInlineWrite(data []byte, offset int64) *wire.Operation {
+	extent := &wire.Extent{Offset: offset, Length: int64(len(data)), Data: data}
+	return kvclient.WriteExtent(file.GetInode(), schema.StatKey(), &wire.WriteExtent{Extent: extent})
 }
 
 // writeConditionally returns errFileChanged if a condition of operations fails.
