@@ -50,6 +50,12 @@ func (f *FileSystem) ReadEntry(ctx context.Context, parent uint64, name string) 
 	return decodeEntry(name, results[0].Value), nil
 }
 
+// HasLeasedEntry reports whether a read lease shows that name in parent leads to inode.
+func (f *FileSystem) HasLeasedEntry(parent uint64, name string, inode uint64) bool {
+	entry := f.cache.findValue(parent, schema.EntryKey(name))
+	return entry.isCurrent && decodeEntry(name, entry.value).Inode == inode
+}
+
 // lookUpLeased returns the result of a lookup that succeeds under read leases, or
 // nil. It runs for each component of each path, so it avoids a walk's allocations.
 func (f *FileSystem) lookUpLeased(credentials Credentials, parent uint64, name string, previous *Attributes) *Attributes {

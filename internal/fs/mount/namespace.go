@@ -13,7 +13,7 @@ import (
 func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return s.serveNode(header, func(ctx context.Context, parent *node) error {
 		bound := s.nodes.findBinding(nodeName{parent.id, name})
-		attributes, err := s.lookUpName(ctx, parent, name, bound)
+		attributes, err := s.lookUpName(ctx, header.Pid, parent, name, bound)
 		s.formerParents.Delete(header.Pid)
 		if err != nil {
 			s.pathWalks.recordLookup(header.Pid, parent, nil, nil)

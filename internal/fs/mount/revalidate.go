@@ -12,7 +12,10 @@ import (
 )
 
 // lookUpName returns the attributes of name in parent. bound is the node that the kernel may cache for it, or nil.
-func (s *server) lookUpName(ctx context.Context, parent *node, name string, bound *node) (*fs.Attributes, error) {
+func (s *server) lookUpName(ctx context.Context, threadID uint32, parent *node, name string, bound *node) (*fs.Attributes, error) {
+	if attributes := s.findRepeatableReply(threadID, parent, name, bound); attributes != nil {
+		return attributes, nil
+	}
 	// The kernel asks again before it reports the times or the link count of a directory.
 	var changing, previous *fs.Attributes
 	if bound != nil {

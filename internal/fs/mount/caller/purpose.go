@@ -20,3 +20,20 @@ func (i *Inspector) IsCheckingPermission(threadID uint32) bool {
 	call, err := i.readSystemCall(threadID)
 	return err == nil && slices.Contains(permissionOnlyCalls, call.number)
 }
+
+// WillRequestAttributes reports whether the kernel sends a GETATTR before it uses those of a regular file that a thread is looking up.
+func (i *Inspector) WillRequestAttributes(threadID uint32) bool {
+	call, err := i.readSystemCall(threadID)
+	if err != nil || call.isCompat {
+		return false
+	}
+	switch call.number {
+	case unix.SYS_NEWFSTATAT:
+		return call.arguments[3]&unix.AT_STATX_DONT_SYNC == 0
+	case unix.SYS_STATX:
+		return call.arguments[2]&unix.AT_STATX_DONT_SYNC == 0 && call.arguments[3]&unix.STATX_BASIC_STATS != 0
+	case unix.SYS_OPENAT:
+		return call.arguments[2]&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC|unix.O_PATH) == unix.O_RDONLY
+	}
+	return false
+}
