@@ -5,7 +5,7 @@ set -eu
 
 start_temporary_cluster 3 2
 python3 - "$directory"/mnt/* <<'END'
-import multiprocessing, os, sys, timeit
+import mmap, multiprocessing, os, sys, timeit
 from pathlib import Path
 
 NAME, CALL_COUNT = Path("a/b/c/d/e/file"), 4000
@@ -31,4 +31,9 @@ writer = multiprocessing.get_context("fork").Process(target=change_directories, 
 print_durations("Unchanged directories")
 writer.start()
 print_durations("Changing directories")
+# A mount that has served a page needs more care to read a caller's path.
+(writer_mount / "mapped").write_bytes(b"x")
+with open(reader_mount / "mapped", "rb") as file:
+    assert mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)[:] == b"x"
+print_durations("Changing directories, after mmap")
 END

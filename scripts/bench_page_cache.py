@@ -69,6 +69,11 @@ def measure_file(mount: str) -> None:
             start_time = time.monotonic()
             mapping.flush()
             print(f"msync of 32 MiB: {time.monotonic() - start_time:.3f} s")
+            for offset in range(0, MAPPING_LENGTH, MAPPING_LENGTH // 256):
+                mapping[offset : offset + mmap.PAGESIZE : 8] = os.urandom(mmap.PAGESIZE // 8)
+            start_time = time.monotonic()
+            mapping.flush()
+            print(f"msync of 256 scattered pages: {time.monotonic() - start_time:.3f} s")
 
     def open_and_close() -> None:
         os.close(os.open(path, os.O_RDONLY))

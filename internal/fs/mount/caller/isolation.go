@@ -5,6 +5,7 @@ package caller
 // descriptors, the FUSE device would stay open, and the kernel would never end that wait.
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
 	"runtime"
@@ -40,6 +41,29 @@ func RecordMount(device uint64) { servedDevices.Store(device, true) }
 
 // RecordPageRead must be called before this process fills a page of the kernel's cache.
 func RecordPageRead() { hasServedPages.Store(true) }
+
+// isAnonymousMemory reports whether segments is one span of at most two resident pages that no file backs.
+func isAnonymousMemory(threadID uint32, segments []unix.RemoteIovec) bool {
+	const entryLength, presentBit, fileBit = 8, 1 << 63, 1 << 61 // See proc_pid_pagemap(5).
+	var buffer [2 * entryLength]byte
+	pageLength, address := uint64(os.Getpagesize()), uint64(segments[0].Base)
+	length := (address%pageLength + uint64(segments[0].Len) + pageLength - 1) / pageLength * entryLength
+	if len(segments) > 1 || length > uint64(len(buffer)) {
+		return false
+	}
+	descriptor, err := unix.Open(threadFile{threadID, "pagemap"}.getPath(), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(descriptor)
+	_, _ = unix.Pread(descriptor, buffer[:length], int64(address/pageLength*entryLength)) // An unread entry lacks presentBit.
+	for entry := range slices.Chunk(buffer[:length], entryLength) {
+		if binary.NativeEndian.Uint64(entry)&(presentBit|fileBit) != presentBit {
+			return false
+		}
+	}
+	return true
+}
 
 // runWithoutDescriptors runs function on a thread that holds no file of this process open.
 func runWithoutDescriptors(function func() error) error {

@@ -55,7 +55,7 @@ func sliceSegments(segments []unix.RemoteIovec, offset int64, length int) []unix
 
 // readSegments is copySegments for memory that the kernel has already read for the thread's call.
 func readSegments(threadID uint32, segments []unix.RemoteIovec, destination []byte) error {
-	if hasServedPages.Load() && len(destination) > 0 {
+	if hasServedPages.Load() && len(destination) > 0 && !isAnonymousMemory(threadID, segments) {
 		return runWithoutDescriptors(func() error { return copySegments(threadID, segments, destination) })
 	}
 	return copySegments(threadID, segments, destination)
