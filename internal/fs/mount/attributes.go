@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// preferredCallLength is st_blksize, from which many programs size their buffers.
+	// preferredCallLength is st_blksize, from which many programs size their buffers. A writer usually opens an empty file.
 	preferredCallLength = 4 << 20
-	// preferredReadLength replaces it while a file is open only for reading. A buffered reader
+	// preferredReadLength replaces it for a file that is not empty. A buffered reader
 	// fills its whole buffer after each seek, and readahead serves a sequential one at any length.
 	preferredReadLength = 128 << 10
 	// sectorLength is the unit of st_blocks.
@@ -168,7 +168,7 @@ func fillAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
 		Rdev:    attributes.Device,
 		Blksize: preferredCallLength,
 	}
-	if target.isRegular && target.cache.hasOnlyReaders() {
+	if target.isRegular && attributes.Size > 0 {
 		out.Blksize = preferredReadLength
 	}
 	out.SetTimes(&attributes.AccessTime, &attributes.ModifyTime, &attributes.ChangeTime)

@@ -94,12 +94,6 @@ func (s *server) getCache(target *node) nodeCache {
 	return nodeCache{kernelCache: &target.cache, server: s, node: target}
 }
 
-func (c *kernelCache) hasOnlyReaders() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.readerCount > 0 && c.writerCount == 0
-}
-
 // countHandle records that a handle with the open flags has been added or, with a delta of -1, removed.
 func (c nodeCache) countHandle(flags uint32, delta int) {
 	c.mutex.Lock()

@@ -76,13 +76,13 @@ func TestWriteIsVisibleAtOnce(t *testing.T) {
 		writerPath, readerPath := mounts.getPaths("file")
 		writer := openFile(t, writerPath, unix.O_WRONLY|unix.O_CREAT)
 		reader := openFile(t, readerPath, unix.O_RDONLY)
+		require.EqualValues(t, 4*mebibyte, getStatus(t, writerPath).Blksize)
 		for index := range int64(200) {
 			data := generateBytes(4096)
 			writeAt(t, writer, data, index*1000)
 			require.Equal(t, data, readAt(t, reader, 8192, index*1000))
 			require.Equal(t, index*1000+4096, getStatus(t, readerPath).Size)
 		}
-		require.EqualValues(t, 4*mebibyte, getStatus(t, writerPath).Blksize)
 		require.EqualValues(t, mebibyte/8, getStatus(t, readerPath).Blksize)
 	})
 }
