@@ -165,7 +165,7 @@ func (s *staging) reserveMemory(length int64) bool {
 	if s.slots.Acquire(s.ctx, countPieces(length)) != nil {
 		return false
 	}
-	if s.store.stagingBudget.Acquire(s.ctx, length) != nil {
+	if s.store.stagingBudget.Acquire(s.ctx, int64(buffer.GetCapacity(int(length)))) != nil {
 		s.slots.Release(countPieces(length))
 		return false
 	}
@@ -175,7 +175,7 @@ func (s *staging) reserveMemory(length int64) bool {
 func (s *staging) releaseMemory(payload *buffer.Buffer) {
 	length := int64(len(payload.Bytes()))
 	payload.Release()
-	s.store.stagingBudget.Release(length)
+	s.store.stagingBudget.Release(int64(buffer.GetCapacity(int(length))))
 	s.slots.Release(countPieces(length))
 }
 
