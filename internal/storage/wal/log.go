@@ -165,10 +165,11 @@ func (l *Log) writeNextFrame() (err error) {
 	if l.config.OnSync != nil {
 		l.config.OnSync(next.getEnd())
 	}
-	l.durableEnd.Store(uint64(next.getEnd()))
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	// Append would spin while it found a durable frame in sealed.
+	l.durableEnd.Store(uint64(next.getEnd()))
 	l.sealed[copy(l.sealed, l.sealed[1:])] = frame{}
 	l.sealed = l.sealed[:len(l.sealed)-1]
 	next.memory.Release()
