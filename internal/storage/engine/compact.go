@@ -49,8 +49,8 @@ func (e *Engine) CompactDeletions(ctx context.Context) error {
 	}
 	boundaries = slices.CompactFunc(append(boundaries, []byte{math.MaxUint8}), slices.Equal)
 	for index := 1; index < len(boundaries) && ctx.Err() == nil; index++ {
-		// A canceled compaction would outlast the call, and so the engine's Close.
-		if err := e.Compact(context.WithoutCancel(ctx), Span{Start: boundaries[index-1], End: boundaries[index]}); err != nil {
+		// An automatic compaction that keeps failing starves this one until ctx ends. Close waits for one that has started.
+		if err := e.Compact(ctx, Span{Start: boundaries[index-1], End: boundaries[index]}); err != nil && ctx.Err() == nil {
 			if errors.Is(err, syscall.ENOSPC) {
 				e.ballast.releaseBallast() // The next call needs space in order to free any.
 			}

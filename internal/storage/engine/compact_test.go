@@ -1,0 +1,45 @@
+package engine
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// Pebble repeats a failed automatic compaction before any manual one, and only a closed engine can be repaired.
+func TestCompactDeletionsEndsWhileAnotherCompactionKeepsFailing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newRepairFixture(t, 50, 2000)
+		editFile(t, f.disk, f.replicatedPath, invertBytes(0, 1))
+		config := newTestConfig(errorfs.Wrap(f.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && operation.Path == f.replicatedPath && operation.Offset == 0 {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})))
+		config.OnCorruption = func(error) {}
+		engine := openEngine(t, config)
+		defer engine.Close()
+		for range 8 {
+			for group := range uint64(40) {
+				require.NoError(t, engine.Delete(EncodeKey(TableLatest, 15+group, nil), NoSync))
+			}
+			require.NoError(t, engine.Flush())
+		}
+		synctest.Wait()
+
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		result := make(chan error, 1)
+		go func() { result <- engine.CompactDeletions(ctx) }()
+		select {
+		case <-result:
+		case <-time.After(20 * time.Second):
+			require.Fail(t, "CompactDeletions has outlasted its context")
+		}
+	})
+}
