@@ -110,7 +110,9 @@ type corruptionDetector struct {
 
 func (d corruptionDetector) Write(line []byte) (int, error) {
 	isExpected := func(index int) bool {
-		return bytes.Contains(line, fmt.Appendf(nil, " process=node%d ", index)) && !bytes.Contains(line, []byte("as a new node"))
+		// A caller may log the error with which that node has answered.
+		isOfNode := bytes.Contains(line, fmt.Appendf(nil, " process=node%d ", index)) || bytes.Contains(line, fmt.Appendf(nil, "node%d: %v", index, engine.ErrCorrupt))
+		return isOfNode && !bytes.Contains(line, []byte("as a new node"))
 	}
 	if bytes.Contains(line, []byte(engine.ErrCorrupt.Error())) && !slices.ContainsFunc(d.simulation.faults.damagedIndexes, isExpected) {
 		d.simulation.reportViolation("recovery", "%s", bytes.TrimSpace(line))
