@@ -90,7 +90,7 @@ It covers every changed or removed line of a test, of `internal/verify/soak` and
 
 # Third review: the commits after d97b26b
 
-It covers every changed or removed line of a `_test.go` file up to ad05314, and the changes that authors reported in the simulation, the test cluster and new tests.
+It covers every changed or removed line of a `_test.go` file up to f93338e, and the changes that authors reported in the simulation, the test cluster and new tests.
 
 ## Looser, and tightened again
 
