@@ -106,6 +106,9 @@ A write to one took 164 ms. No subscription expired in these phases. While the 1
 registered, there were 21,884 expiries, each of which would drop a file's pages once. I did not find out why;
 an unregistered subscription tolerates a delay of only about 0.25 s.
 
+That table had idle renewals every 1.5 s, which added 2.2 requests/s for each client. With 0.5 s, one run of
+200 clients added 3.4 each, and none expired. The run with 2,000 has not been repeated.
+
 ## What the kernel does not allow
 
 Linux 6.12.124, and for splices upstream commit 637315cb. The source of 7.3 was not at hand.
