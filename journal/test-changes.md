@@ -124,3 +124,12 @@ The search for crashes in the logs also missed a panic that go-fuse recovers and
 | Not reported: `TestDamagedManifestNeverLosesKeysSilently`, `TestPackagedMountHelper`, the wire version, and the keystream tests | The first two are stricter. The others follow a new number and a move. |
 
 Two counts have no successor: that concurrent readers of one corrupt payload cause one repair, and the time within which a pull passes a failed peer. Both concerned removed code, and neither guards a promise.
+
+## Reported later, up to a7b8260
+
+| Change | Verdict |
+|---|---|
+| `TestBacklogOfBytesDelaysNoCommit` drops only the lagging node's fetches; `TestWriteIsVisibleAtOnce` checks `st_blksize` earlier | As strict. The backlog and both values are still asserted. |
+| The leak check allows the one-byte key of table `D`; a caller may quote a damaged node's error | As strict. Each exception is exact. |
+| `TestManyStreamsFitInTheMemoryOfOneMount` waits for its grants | The memory limit is unchanged, over a longer run. |
+| The stream workload has at most four side calls, and no sequential write beside appends | A narrower workload with the same checks, changed for undecided histories and not for a violation. |
