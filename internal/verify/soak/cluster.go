@@ -11,13 +11,16 @@ import (
 )
 
 const (
-	initialNodeCount = 5
-	maxNodeCount     = 7
+	initialNodeCount = 6
+	maxNodeCount     = 8
 	mountCount       = 4
 )
 
 // startFlags make ranges split at a small size, and move after a fault of a few seconds.
-var startFlags = []string{"--debug", "--mount-flag=--metrics-address=127.0.0.1:0", "--node-flag=--split-size=8MiB", "--node-flag=--repair-delay=5s", "--node-flag=--cache-size=32MiB"}
+var startFlags = []string{
+	"--debug", "--erasure-code=4+2", "--mount-flag=--metrics-address=127.0.0.1:0", "--node-flag=--metrics-address=127.0.0.1:0",
+	"--node-flag=--split-size=8MiB", "--node-flag=--repair-delay=5s", "--node-flag=--cache-size=32MiB",
+}
 
 // failureMarkers includes a corrupt engine: no fault damages one, and the node would hide it by rebuilding itself.
 var failureMarkers = []string{"stopping after a fatal error", "engine is corrupt"}

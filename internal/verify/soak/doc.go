@@ -24,6 +24,9 @@
 // nodes split ranges at 8 MiB and replace a missing node after 5 s, so ranges keep
 // splitting and moving. A fault lasts until `nereid status` is healthy again.
 //
+// The cluster has six to eight nodes, so it codes. A run fails unless it has
+// included each of requiredEvents, such as fallback, recoding and reconstruction.
+//
 // # Promises and their checks
 //
 // Safety findings fail every run.

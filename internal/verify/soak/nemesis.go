@@ -231,6 +231,9 @@ func (n *nemesis) countPlacementChanges(status clusterdriver.Status) {
 		for _, voter := range current.Voters {
 			if isKnown && !slices.Contains(previousVoters, voter) {
 				n.report.addCount("replicas moved", 1)
+				if len(previousVoters) >= codedVoterCount {
+					n.report.addCount(codedMoveEvent, 1)
+				}
 			}
 		}
 		n.voters[current.ID] = current.Voters

@@ -116,7 +116,7 @@ func (r *run) runPhases() error {
 		active.Go(func() { r.startRounds("", schedule, &active, &unfinished) })
 	}
 	active.Go(r.monitorResources)
-	active.Go(func() { runConcurrently(mountCount, r.countDelegationEvents) })
+	active.Go(r.countEvents)
 	if err := n.injectFaults(); err != nil {
 		r.abort(err)
 	}

@@ -55,8 +55,10 @@ func TestSoak(t *testing.T) {
 			t.Errorf("%d %s findings; the first is: %s", report.GetCount("findings: "+string(category)), category, findings[0])
 		}
 	}
-	for _, event := range delegationEvents {
-		assert.Positive(t, report.GetCount("delegation "+event), "delegation %s", event)
+	for _, event := range requiredEvents {
+		if *durationFlag >= event.minDuration {
+			assert.Positive(t, report.GetCount(event.name), event.name)
+		}
 	}
 	for _, schedule := range workloads {
 		assert.Positive(t, report.GetCount("rounds: "+schedule.name), "verified rounds of %s", schedule.name)
