@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -47,7 +48,7 @@ func (s *Store) CommitExtents(ctx context.Context, commit ExtentCommit) (*wire.V
 			return nil, err
 		}
 		defer stage.end()
-		staged, err := stage.stageSpans(ctx, commit.Extents, stagedSpans, commit.Sources)
+		staged, err := stage.stageRuns(ctx, commit, stagedSpans)
 		if err != nil {
 			return nil, err
 		}
@@ -77,6 +78,19 @@ func (s *Store) CommitExtents(ctx context.Context, commit ExtentCommit) (*wire.V
 		return nil, err
 	}
 	return outcome.Values[0], nil
+}
+
+// stageRuns is stageSpans within the budget of checkpoints.
+func (s *staging) stageRuns(ctx context.Context, commit ExtentCommit, runs []Span) ([]*wire.Extent, error) {
+	var byteCount int64
+	for _, run := range runs {
+		byteCount = min(byteCount+int64(buffer.GetCapacity(int(min(run.EndOffset-run.Offset, schema.ChunkSize)))), checkpointBytes)
+	}
+	if err := s.store.checkpointBudget.Acquire(ctx, byteCount); err != nil {
+		return nil, err
+	}
+	defer s.store.checkpointBudget.Release(byteCount)
+	return s.stageSpans(ctx, commit.Extents, runs, commit.Sources)
 }
 
 // planRuns divides the bytes of extents into inline extents and staged runs.

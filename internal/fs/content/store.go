@@ -33,6 +33,8 @@ const (
 	inlineBytes = 8 << 20
 	// fetchBytes limits the bytes in flight for reads that miss the cache.
 	fetchBytes = 32 << 20
+	// checkpointBytes limits what CommitExtents stages at once, because its callers hold those bytes in memory too.
+	checkpointBytes = 5 * schema.ChunkSize
 )
 
 // The errors of this package wrap the errno that a system call reports for them.
@@ -62,14 +64,15 @@ type Config struct {
 
 // Store reads and writes the bytes of files. It is safe for concurrent use.
 type Store struct {
-	kv            *kvclient.Client
-	stagingBudget *semaphore.Weighted
-	inlineBudget  *semaphore.Weighted
-	fetchBudget   *semaphore.Weighted
-	cache         *cache
-	appends       appendBatcher
-	requiresCode  bool
-	counters      stagingCounters
+	kv               *kvclient.Client
+	stagingBudget    *semaphore.Weighted
+	inlineBudget     *semaphore.Weighted
+	fetchBudget      *semaphore.Weighted
+	checkpointBudget *semaphore.Weighted
+	cache            *cache
+	appends          appendBatcher
+	requiresCode     bool
+	counters         stagingCounters
 
 	// lifetime ends at Close.
 	lifetime context.Context
@@ -79,13 +82,14 @@ type Store struct {
 // New returns a Store. The caller must Close it before it closes config.KV.
 func New(config Config) *Store {
 	store := &Store{
-		kv:            config.KV,
-		stagingBudget: semaphore.NewWeighted(max(cmp.Or(config.StagingBytes, defaultStagingBytes), schema.ChunkSize)),
-		requiresCode:  config.RequiresCode,
-		appends:       appendBatcher{MaxSlotCount: 1, MaxBatchLength: wire.MaxSharedAppendLength},
-		inlineBudget:  semaphore.NewWeighted(inlineBytes),
-		fetchBudget:   semaphore.NewWeighted(fetchBytes),
-		cache:         newCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
+		kv:               config.KV,
+		stagingBudget:    semaphore.NewWeighted(max(cmp.Or(config.StagingBytes, defaultStagingBytes), schema.ChunkSize)),
+		requiresCode:     config.RequiresCode,
+		appends:          appendBatcher{MaxSlotCount: 1, MaxBatchLength: wire.MaxSharedAppendLength},
+		inlineBudget:     semaphore.NewWeighted(inlineBytes),
+		fetchBudget:      semaphore.NewWeighted(fetchBytes),
+		checkpointBudget: semaphore.NewWeighted(checkpointBytes),
+		cache:            newCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
 	}
 	store.tasks, store.lifetime = concurrent.NewGroup()
 	return store
