@@ -155,6 +155,7 @@ func printFileSummary(table io.Writer, info *fileInfo) {
 	fmt.Fprintf(table, "Data:\t%s in %s on %s (%s unavailable, %s under-replicated)\n",
 		monitor.FormatCount(info.ChunkCount, "chunk"), monitor.FormatCount(info.RangeCount, "range"), monitor.FormatCount(len(info.Nodes), "node"),
 		formatBytes(info.UnavailableBytes), formatBytes(info.UnderReplicatedBytes))
+	fmt.Fprintf(table, "Degraded:\t%s\n", monitor.DescribeChunks(info.Redundancy))
 }
 
 func printFileLayout(table io.Writer, layout *monitor.Layout, rowLimit int) {
@@ -173,6 +174,8 @@ func printFileLayout(table io.Writer, layout *monitor.Layout, rowLimit int) {
 		storage := "chunk"
 		if chunk.IsInline {
 			storage = "inline"
+		} else if chunk.Range.ErasureCode != "" {
+			storage = chunk.Range.ErasureCode
 		}
 		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\t%s\n", chunk.Offset, chunk.Length, storage, chunk.Range.ID, chunk.Range.State, formatReplicas(chunk.Range))
 	}

@@ -26,7 +26,8 @@ func newNodeRecoverCommand() *cobra.Command {
 
 This is the last resort, and can lose acknowledged writes. Each such range continues
 from its most current surviving replica, or empty if it has none. A named node that
-returns discards its data. Without --accept-data-loss, the command only prints its plan.
+returns hands over the copies and fragments that the cluster lacks, and discards the rest.
+Without --accept-data-loss, the command only prints its plan.
 
 LOST_NODE is an address, a host or an ID from 'nereid status'. None is needed for a range
 of which every replica has lost rows.`,
@@ -60,17 +61,17 @@ func runNodeRecover(ctx context.Context, operator *lifecycle.Operator, options n
 	if err := operator.Recover(ctx, plan); err != nil {
 		return errors.Join(err, errors.New("the recovery is incomplete: repeat the command"))
 	}
-	fmt.Println("Recovered. Run 'nereid fsck --repair', and watch 'nereid status' until every range has three replicas.")
+	fmt.Println("Recovered. Run 'nereid fsck --repair', and watch 'nereid status' until every range has all of its replicas.")
 	return nil
 }
 
 func printRecoveryPlan(plan *lifecycle.RecoveryPlan) error {
 	for _, node := range plan.LostNodes {
-		fmt.Printf("Lost: node %016x at %s. If it returns, it discards its data.\n", node.NodeId, node.Address)
+		fmt.Printf("Lost: node %016x at %s. If it returns, it hands over missing file bytes and discards the rest.\n", node.NodeId, node.Address)
 	}
 	table := newTable(os.Stdout)
 	fmt.Fprintln(table, "\nGROUPS\tCONTENT\tNODE\tACTION")
-	var keptCount, emptyCount int
+	var keptCount, codedCount, emptyCount int
 	for _, step := range plan.Steps {
 		action, ranges := "keep this replica", step.Ranges
 		switch {
@@ -80,21 +81,29 @@ func printRecoveryPlan(plan *lifecycle.RecoveryPlan) error {
 			action, ranges = "discard this older replica", []*wire.RangeDescriptor{step.Source}
 		default:
 			keptCount += len(ranges)
+			if step.Source.Code != nil {
+				codedCount += len(ranges)
+			}
 		}
 		for _, bounds := range ranges {
 			fmt.Fprintf(table, "%016x-%016x\t%s\t%s\t%s\n", bounds.FirstGroup, bounds.LastGroup, describeContent(bounds), plan.Survivors[step.NodeId].Address, action)
 		}
 	}
 	fmt.Fprintf(table, "\nRanges with a surviving replica: %d. They lose the writes that it had not received.\n", keptCount)
+	if codedCount > 0 {
+		fmt.Fprintf(table, "Coded ranges among them: %d. Too few fragments survive, so their bytes are unreadable unless lost nodes return with their disks.\n", codedCount)
+	}
 	fmt.Fprintf(table, "Ranges without one: %d. They lose all of their content.\n", emptyCount)
 	return table.Flush()
 }
 
 func describeContent(bounds *wire.RangeDescriptor) string {
-	switch {
-	case bounds.FirstGroup >= wire.FirstDataGroup:
+	switch wire.GetSpace(bounds.FirstGroup) {
+	case wire.SpaceReplicated:
 		return "file bytes"
-	case bounds.FirstGroup >= wire.FirstMetadataGroup:
+	case wire.SpaceCoded:
+		return "coded file bytes"
+	case wire.SpaceMetadata:
 		return "directories and inodes"
 	default:
 		return "sessions"

@@ -97,6 +97,7 @@ func printSummary(table io.Writer, status *monitor.Status) {
 	fmt.Fprintf(table, "Version:\t%s\n", formatVersions(status.Nodes))
 	fmt.Fprintf(table, "Ranges:\t%d (%d unavailable, %d under-replicated, %d being copied)\n",
 		len(status.Ranges), status.UnavailableRangeCount, status.UnderReplicatedRangeCount, status.Repair.CopyCount)
+	fmt.Fprintf(table, "Chunks:\t%d degraded, %d unreadable\n", status.Chunks.DegradedCount, status.Chunks.UnreadableCount)
 	fmt.Fprintf(table, "Space:\t%s used, %s available for files\n", formatBytes(status.FileSpace.UsedBytes), formatBytes(status.FileSpace.AvailableBytes))
 	fmt.Fprintf(table, "Disks:\t%s used, %s available, %s capacity (all replicas)\n",
 		formatBytes(status.UsedBytes), formatBytes(status.AvailableBytes), formatBytes(status.CapacityBytes))

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/kv/routing"
@@ -25,6 +26,9 @@ type Config struct {
 	// LossTimeout is how long a node is Unreachable before it is Lost.
 	LossTimeout time.Duration
 	GetUsage    func() payload.Usage
+	// Code is the cluster's erasure code. Unless it is nil, CountCodedBytes returns the bytes of this node's fragments.
+	Code            *wire.ErasureCode
+	CountCodedBytes func() uint64
 	// SavePeers receives the result of ListPeers after it changes. It should store it durably.
 	SavePeers func([]*wire.NodeRecord) error
 	Client    *rpc.Client
@@ -45,6 +49,7 @@ type Directory struct {
 	lossSignal chan struct{}
 	// saveMutex orders the calls of SavePeers.
 	saveMutex sync.Mutex
+	lastSpace atomic.Pointer[cachedSpace]
 
 	mutex   sync.RWMutex
 	members map[uint64]memberEntry

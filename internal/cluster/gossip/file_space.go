@@ -6,16 +6,46 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// Redundancy describes how the bytes of files are stored.
-type Redundancy struct {
-	// NodeCount is the number of distinct nodes that each store an equal part of a chunk.
-	NodeCount int
-	// ExpansionFactor is the number of bytes on all disks for one byte of a file.
-	ExpansionFactor float64
+// redundancy describes how the bytes of files are stored.
+type redundancy struct {
+	// Each of nodeCount distinct nodes stores one part of a chunk, and requiredCount parts are as long as the chunk.
+	nodeCount, requiredCount float64
 }
 
-// Replication stores a whole copy on each voter.
-var Replication = Redundancy{NodeCount: ReplicaCount, ExpansionFactor: ReplicaCount}
+// getRedundancy returns that of three copies if code is nil.
+func getRedundancy(code *wire.ErasureCode) redundancy {
+	if code == nil {
+		return redundancy{ReplicaCount, 1}
+	}
+	return redundancy{float64(code.GetFragmentCount()), float64(code.DataFragmentCount)}
+}
+
+// chooseRedundancy returns how nodes store large files.
+func chooseRedundancy(nodes []*wire.NodeRecord, code *wire.ErasureCode) redundancy {
+	if !CanPlaceCode(nodes, code) {
+		code = nil
+	}
+	return getRedundancy(code)
+}
+
+// computeExpansions returns the bytes on each of nodes for one byte of a file.
+func (r redundancy) computeExpansions(nodes []*wire.NodeRecord, weights []float64) []float64 {
+	expansions := ComputeShares(nodes, weights, r.nodeCount)
+	for index := range expansions {
+		expansions[index] /= r.requiredCount
+	}
+	return expansions
+}
+
+// countFileBytes returns the bytes of files that nodes store as fragments, and as copies.
+func countFileBytes(nodes []*wire.NodeRecord, code *wire.ErasureCode) (codedBytes, replicatedBytes float64) {
+	for _, record := range nodes {
+		fragmentBytes := min(record.CodedBytes, record.UsedBytes) // A new replica has its keys before its bytes.
+		codedBytes, replicatedBytes = codedBytes+float64(fragmentBytes), replicatedBytes+float64(record.UsedBytes-fragmentBytes)
+	}
+	coded, nodeCount := getRedundancy(code), float64(len(nodes))
+	return codedBytes * coded.requiredCount / min(coded.nodeCount, nodeCount), replicatedBytes / min(ReplicaCount, nodeCount)
+}
 
 // diskID is equal for the nodes that share their space.
 type diskID struct {
@@ -41,31 +71,49 @@ func ListCapacities(nodes []*wire.NodeRecord) []float64 {
 	return capacities
 }
 
-// ComputeFileSpace converts the space of nodes to bytes of files.
+// ComputeFileSpace converts the space of nodes to bytes of files. New bytes count as coded if nodes can hold code, which may be nil.
 //
 // A chunk's key decides its nodes, so a write cannot avoid a full one. The available
 // bytes are therefore those after which the first disk is full, and not a sum.
-func ComputeFileSpace(nodes []*wire.NodeRecord, redundancy Redundancy) *wire.FileSpace {
+func ComputeFileSpace(nodes []*wire.NodeRecord, code *wire.ErasureCode) *wire.FileSpace {
 	if len(nodes) == 0 {
 		return &wire.FileSpace{}
 	}
-	shares := ComputeShares(nodes, ListCapacities(nodes), float64(redundancy.NodeCount))
+	expansions := chooseRedundancy(nodes, code).computeExpansions(nodes, ListCapacities(nodes))
 	capacityBytes, availableBytes := math.Inf(1), math.Inf(1)
-	var usedDiskBytes, totalExpansion float64
 	for _, indexes := range groupIndexes(nodes, getDiskID) {
 		// expansion is the number of bytes on this disk for one byte of a file.
 		var expansion float64
 		for _, index := range indexes {
-			expansion += shares[index] * redundancy.ExpansionFactor / float64(redundancy.NodeCount)
-			usedDiskBytes += float64(nodes[index].UsedBytes)
+			expansion += expansions[index]
 		}
 		for _, index := range indexes {
 			capacityBytes = min(capacityBytes, float64(nodes[index].CapacityBytes)/expansion)
 			availableBytes = min(availableBytes, float64(nodes[index].AvailableBytes)/expansion)
 		}
-		totalExpansion += expansion
 	}
-	space := &wire.FileSpace{UsedBytes: uint64(math.Round(usedDiskBytes / totalExpansion)), AvailableBytes: uint64(math.Round(availableBytes))}
+	codedBytes, replicatedBytes := countFileBytes(nodes, code)
+	space := &wire.FileSpace{UsedBytes: uint64(math.Round(codedBytes + replicatedBytes)), AvailableBytes: uint64(math.Round(availableBytes))}
 	space.CapacityBytes = max(uint64(math.Round(capacityBytes)), space.UsedBytes+space.AvailableBytes)
 	return space
+}
+
+// computeShortage returns the bytes by which the files on holders exceed the disks of nodes, in the best placement.
+func computeShortage(holders, nodes []*wire.NodeRecord, code *wire.ErasureCode) uint64 {
+	if len(nodes) == 0 {
+		return 0
+	}
+	usableBytes := make([]float64, len(nodes))
+	for _, indexes := range groupIndexes(nodes, getDiskID) {
+		for _, index := range indexes {
+			usableBytes[index] = max(1, float64(nodes[index].UsedBytes)+float64(nodes[index].AvailableBytes)/float64(len(indexes)))
+		}
+	}
+	codedBytes, replicatedBytes := countFileBytes(holders, code)
+	codedExpansions := chooseRedundancy(nodes, code).computeExpansions(nodes, usableBytes)
+	var shortageBytes float64
+	for index, expansion := range getRedundancy(nil).computeExpansions(nodes, usableBytes) {
+		shortageBytes += max(0, replicatedBytes*expansion+codedBytes*codedExpansions[index]-usableBytes[index])
+	}
+	return uint64(math.Round(shortageBytes))
 }

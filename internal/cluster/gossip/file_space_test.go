@@ -22,24 +22,24 @@ func buildEmptyNodes(hosts ...[]uint64) (nodes []*wire.NodeRecord) {
 }
 
 func TestFileSpaceFollowsCapacitiesAndFailureDomains(t *testing.T) {
-	code := Redundancy{NodeCount: 6, ExpansionFactor: 1.5}
+	code := testCode
 	for name, testCase := range map[string]struct {
 		hosts         [][]uint64
-		redundancy    Redundancy
+		code          *wire.ErasureCode
 		expectedBytes uint64
 	}{
-		"no node":                  {nil, Replication, 0},
-		"equal nodes":              {[][]uint64{{900}, {900}, {900}, {900}}, Replication, 1200},
-		"two survivors":            {[][]uint64{{900}, {600}}, Replication, 600},
-		"one small node of three":  {[][]uint64{{900}, {900}, {100}}, Replication, 100},
-		"one large node of four":   {[][]uint64{{9000}, {100}, {100}, {100}}, Replication, 150},
-		"one small host of three":  {[][]uint64{{900, 900}, {900, 900}, {900}}, Replication, 900},
-		"two hosts":                {[][]uint64{{900, 900, 900}, {100}}, Replication, 100},
-		"one host":                 {[][]uint64{{9000, 100, 100, 100}}, Replication, 150},
+		"no node":                  {nil, nil, 0},
+		"equal nodes":              {[][]uint64{{900}, {900}, {900}, {900}}, nil, 1200},
+		"two survivors":            {[][]uint64{{900}, {600}}, nil, 600},
+		"one small node of three":  {[][]uint64{{900}, {900}, {100}}, nil, 100},
+		"one large node of four":   {[][]uint64{{9000}, {100}, {100}, {100}}, nil, 150},
+		"one small host of three":  {[][]uint64{{900, 900}, {900, 900}, {900}}, nil, 900},
+		"two hosts":                {[][]uint64{{900, 900, 900}, {100}}, nil, 100},
+		"one host":                 {[][]uint64{{9000, 100, 100, 100}}, nil, 150},
 		"code on equal nodes":      {[][]uint64{{900, 900}, {900, 900}, {900, 900}}, code, 3600},
 		"code with one small node": {[][]uint64{{900, 900}, {900, 900}, {900, 100}}, code, 400},
 	} {
-		space := ComputeFileSpace(buildEmptyNodes(testCase.hosts...), testCase.redundancy)
+		space := ComputeFileSpace(buildEmptyNodes(testCase.hosts...), testCase.code)
 		assert.Equal(t, []uint64{testCase.expectedBytes, testCase.expectedBytes}, []uint64{space.CapacityBytes, space.AvailableBytes}, name)
 	}
 }
@@ -50,12 +50,39 @@ func TestFileSpaceEndsWithTheFirstFullDisk(t *testing.T) {
 		node.UsedBytes, node.AvailableBytes = 150, 600
 	}
 	nodes[0].AvailableBytes = 30
-	space := ComputeFileSpace(nodes, Replication)
+	space := ComputeFileSpace(nodes, nil)
 	assert.Equal(t, []uint64{1200, 200, 40}, []uint64{space.CapacityBytes, space.UsedBytes, space.AvailableBytes})
 
 	for _, node := range nodes {
 		node.Device, node.AvailableBytes = 1, 270
 	}
-	space = ComputeFileSpace(nodes, Replication)
+	space = ComputeFileSpace(nodes, nil)
 	assert.Equal(t, []uint64{300, 200, 90}, []uint64{space.CapacityBytes, space.UsedBytes, space.AvailableBytes}, "on one filesystem")
+}
+
+var testCode = &wire.ErasureCode{DataFragmentCount: 4, ParityFragmentCount: 2}
+
+func TestUsedSpaceAndShortageCountFragmentsAndCopies(t *testing.T) {
+	nodes := buildEmptyNodes([]uint64{1000, 1000, 1000, 1000, 1000, 1000, 1000})
+	for _, node := range nodes {
+		node.UsedBytes, node.CodedBytes, node.AvailableBytes = 630, 600, 370
+	}
+	assert.EqualValues(t, 2800+70, ComputeFileSpace(nodes, testCode).UsedBytes)
+	assert.Zero(t, computeShortage(nodes, nodes[:6], testCode))
+	assert.EqualValues(t, 3*2870-5000, computeShortage(nodes, nodes[:5], testCode), "five nodes store three copies")
+
+	nodes = buildEmptyNodes([]uint64{9000}, []uint64{9000}, []uint64{100}, []uint64{0})
+	nodes[3].UsedBytes = 900
+	assert.EqualValues(t, 200, computeShortage(nodes, nodes[:3], testCode), "each of three nodes stores every byte")
+}
+
+func TestCodeNeedsNodesAndFailureDomains(t *testing.T) {
+	for expected, layouts := range map[bool][][][]uint64{
+		true:  {{{1, 1, 1, 1, 1, 1}}, {{1, 1}, {1, 1}, {1, 1}}, {{1, 1, 1}, {1}, {1}, {1}, {1}}},
+		false: {{{1, 1, 1, 1, 1}}, {{1, 1, 1}, {1, 1, 1}}, {{1, 1, 1}, {1, 1, 1}, {1}}},
+	} {
+		for _, hosts := range layouts {
+			assert.Equal(t, expected, CanPlaceCode(buildEmptyNodes(hosts...), testCode), "hosts %v", hosts)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -27,10 +28,14 @@ const (
 	urgentThresholdDivisor = 16
 )
 
-// GetSpace returns the space of the live nodes that are not decommissioned.
-// It counts the capacity and the available bytes of a shared filesystem once.
-func (d *Directory) GetSpace() *wire.SpaceResponse {
-	var nodes, returningNodes []*wire.NodeRecord
+// cachedSpace is valid for as long as the directory has the same records, which are immutable.
+type cachedSpace struct {
+	nodes, returningNodes []*wire.NodeRecord
+	space                 *wire.SpaceResponse
+}
+
+// listStorageNodes returns the live nodes and the unreachable ones, without those that are decommissioned.
+func (d *Directory) listStorageNodes() (nodes, returningNodes []*wire.NodeRecord) {
 	for _, member := range d.ListMembers() {
 		switch {
 		case member.GetMode() == wire.NodeMode_DECOMMISSIONED:
@@ -40,8 +45,31 @@ func (d *Directory) GetSpace() *wire.SpaceResponse {
 			returningNodes = append(returningNodes, member.Record)
 		}
 	}
+	return nodes, returningNodes
+}
+
+// ComputeShortage returns the disk space that the cluster would lack without the node nodeID.
+func (d *Directory) ComputeShortage(nodeID uint64) uint64 {
+	var holders []*wire.NodeRecord
+	for _, member := range d.ListMembers() {
+		if !member.HasLeft() { // The bytes of a node that has left may have been rebuilt on the others.
+			holders = append(holders, member.Record)
+		}
+	}
+	nodes, returningNodes := d.listStorageNodes()
+	remainingNodes := slices.DeleteFunc(append(nodes, returningNodes...), func(record *wire.NodeRecord) bool { return record.NodeId == nodeID })
+	return computeShortage(holders, remainingNodes, d.config.Code)
+}
+
+// GetSpace returns the space of the live nodes that are not decommissioned, which the caller must not modify.
+// It counts the capacity and the available bytes of a shared filesystem once.
+func (d *Directory) GetSpace() *wire.SpaceResponse {
+	nodes, returningNodes := d.listStorageNodes()
+	if last := d.lastSpace.Load(); last != nil && slices.Equal(last.nodes, nodes) && slices.Equal(last.returningNodes, returningNodes) {
+		return last.space
+	}
 	// A node that restarts keeps its part of the files, and must store its part of what is written meanwhile.
-	space := &wire.SpaceResponse{Files: ComputeFileSpace(append(returningNodes, nodes...), Replication)}
+	space := &wire.SpaceResponse{Files: ComputeFileSpace(slices.Concat(returningNodes, nodes), d.config.Code)}
 	for _, indexes := range groupIndexes(nodes, getDiskID) {
 		space.CapacityBytes += nodes[indexes[0]].CapacityBytes
 		space.AvailableBytes += nodes[indexes[0]].AvailableBytes
@@ -49,6 +77,7 @@ func (d *Directory) GetSpace() *wire.SpaceResponse {
 			space.UsedBytes += nodes[index].UsedBytes
 		}
 	}
+	d.lastSpace.Store(&cachedSpace{nodes, returningNodes, space})
 	return space
 }
 
@@ -60,21 +89,27 @@ func (d *Directory) IsFull(nodeID uint64) bool {
 
 func (d *Directory) runUsageReports(ctx context.Context) {
 	for clock.Sleep(ctx, usageInterval) {
-		d.publishUsage(d.config.GetUsage())
+		var codedBytes uint64
+		if d.config.Code != nil {
+			codedBytes = d.config.CountCodedBytes()
+		}
+		d.publishUsage(d.config.GetUsage(), codedBytes)
 	}
 }
 
-func (d *Directory) publishUsage(usage payload.Usage) {
+func (d *Directory) publishUsage(usage payload.Usage, codedBytes uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	self := d.members[d.nodeID].record
 	availableChange := getDistance(self.AvailableBytes, usage.AvailableBytes)
-	hasChanged := getDistance(self.UsedBytes, usage.UsedBytes) >= usageThresholdBytes || availableChange > usage.AvailableBytes/availableThresholdDivisor
+	usedChange := max(getDistance(self.UsedBytes, usage.UsedBytes), getDistance(self.CodedBytes, codedBytes))
+	hasChanged := usedChange >= usageThresholdBytes || availableChange > usage.AvailableBytes/availableThresholdDivisor
 	isDue := time.Since(d.members[d.nodeID].changeTime) > usageInterval*time.Duration(len(d.members)/nodesPerUsageInterval)
 	if hasChanged && isDue || availableChange > usage.AvailableBytes/urgentThresholdDivisor {
 		self = self.CloneVT()
 		self.Version++
 		setUsage(self, usage)
+		self.CodedBytes = codedBytes
 		d.storeRecordLocked(self, 0)
 	}
 }

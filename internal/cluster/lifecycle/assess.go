@@ -41,7 +41,7 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 	}
 
 	assessment, absentIDs := assessRanges(request.NodeId, ranges, reports)
-	assessment.Node = subject.Record
+	assessment.Node, assessment.ShortageBytes = subject.Record, s.Directory.ComputeShortage(request.NodeId)
 	assessment.IsAbsenceUnconfirmed = assessment.ReplicaCount == 0 && assessment.StartId == 0 && !s.confirmAbsence(ctx, request)
 	for _, member := range s.Directory.ListMembers() {
 		record := member.Record
@@ -50,7 +50,6 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 		}
 		if record.NodeId != request.NodeId && member.Liveness == gossip.Live && member.GetMode() == wire.NodeMode_SERVING {
 			assessment.ServingNodeCount++
-			assessment.ServingAvailableBytes += record.AvailableBytes
 		}
 	}
 	slices.Sort(assessment.AbsentAddresses)
@@ -95,7 +94,11 @@ func assessRanges(subjectID uint64, ranges map[uint64]*wire.PeerReport_LedRange,
 	}
 	absentIDs := map[uint64]bool{}
 	for _, r := range ranges {
-		isCurrent := func(nodeID uint64) bool { return slices.Contains(r.CurrentNodeIds, nodeID) }
+		isCurrent := func(nodeID uint64) bool {
+			completeIndex, isComplete := reports[nodeID].GetCompleteIndexes()[r.Range.RangeId]
+			hasBytes := !wire.GetSpace(r.Range.FirstGroup).HoldsPayloads() || isComplete && completeIndex >= r.CommitIndex
+			return hasBytes && slices.Contains(r.CurrentNodeIds, nodeID)
+		}
 		if !hasMajority(r.Range, answers) {
 			assessment.UnavailableRangeCount++
 		}

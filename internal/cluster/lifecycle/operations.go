@@ -147,16 +147,16 @@ func (o *Operator) getConfirmationProgress(assessment *wire.NodeAssessment) stri
 }
 
 func checkDecommission(assessment *wire.NodeAssessment) error {
-	switch usedBytes := assessment.Node.UsedBytes; {
+	switch {
 	case assessment.UnavailableRangeCount > 0:
 		return fmt.Errorf("%w: %d ranges have no majority, so their replicas cannot move; first start this node or %s",
 			ErrRefused, assessment.UnavailableRangeCount, strings.Join(assessment.AbsentAddresses, ", "))
 	case assessment.ServingNodeCount < gossip.ReplicaCount:
 		return fmt.Errorf("%w: %d serving nodes would remain, and each range needs %d; first add, start or resume a node",
 			ErrRefused, assessment.ServingNodeCount, gossip.ReplicaCount)
-	case assessment.ServingAvailableBytes < usedBytes:
-		return fmt.Errorf("%w: the node holds %s, and the serving nodes have %s available; first add a node or delete files",
-			ErrRefused, humanize.IBytes(usedBytes), humanize.IBytes(assessment.ServingAvailableBytes))
+	case assessment.ShortageBytes > 0:
+		return fmt.Errorf("%w: the node holds %s, and the other nodes would need %s more to store all files; first add a node or delete files",
+			ErrRefused, humanize.IBytes(assessment.Node.UsedBytes), humanize.IBytes(assessment.ShortageBytes))
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ type interval struct {
 type intervalList []interval
 
 func divideGroups(descriptors []*wire.RangeDescriptor) intervalList {
-	firstGroups := []uint64{0, wire.FirstMetadataGroup, wire.FirstDataGroup}
+	firstGroups := []uint64{0, wire.FirstCodedGroup, wire.FirstMetadataGroup, wire.FirstDataGroup}
 	for _, descriptor := range descriptors {
 		// After the last range, the group wraps to 0.
 		firstGroups = append(firstGroups, descriptor.FirstGroup, descriptor.LastGroup+1)

@@ -35,8 +35,10 @@ type ServiceConfig struct {
 	NodeID    uint64
 	Directory *gossip.Directory
 	Host      *replication.Host
-	Client    *rpc.Client
-	Logger    *slog.Logger
+	// HasBacklog reports whether the node has yet to backfill bytes of the range.
+	HasBacklog func(*wire.RangeDescriptor) bool
+	Client     *rpc.Client
+	Logger     *slog.Logger
 	// RequestRestart must not block.
 	RequestRestart func()
 }
@@ -108,10 +110,12 @@ func (s *service) handleRestart(_ context.Context, request *wire.RestartNodeRequ
 
 func (s *service) handleGetReport(ctx context.Context, request *wire.NodeRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	replicas := s.Host.ListReplicas()
-	report := &wire.PeerReport{NodeId: s.NodeID, StartId: s.startID, Mode: s.Directory.GetOwnMode(), ReplicaCount: uint32(len(replicas))}
+	report := &wire.PeerReport{NodeId: s.NodeID, StartId: s.startID, Mode: s.Directory.GetOwnMode(), ReplicaCount: uint32(len(replicas)), CompleteIndexes: map[uint64]uint64{}}
 	replicas = slices.DeleteFunc(replicas, func(replica *replication.Replica) bool {
-		return !replica.IsLeader() || replica.GetDescriptor().FindReplica(request.NodeId) == nil
+		return replica.GetDescriptor().FindReplica(request.NodeId) == nil
 	})
+	sharedReplicas := slices.Clone(replicas)
+	replicas = slices.DeleteFunc(replicas, func(replica *replication.Replica) bool { return !replica.IsLeader() })
 	commitIndexes := make([]uint64, len(replicas))
 	for index, replica := range replicas {
 		commitIndexes[index] = replica.GetStatus().CommitIndex
@@ -119,13 +123,19 @@ func (s *service) handleGetReport(ctx context.Context, request *wire.NodeRequest
 	clock.Sleep(ctx, maxLag)
 	for index, replica := range replicas {
 		status := replica.GetStatus()
-		ledRange := &wire.PeerReport_LedRange{Range: status.Route.Range}
+		ledRange := &wire.PeerReport_LedRange{Range: status.Route.Range, CommitIndex: commitIndexes[index]}
 		for _, member := range status.Members {
 			if member.IsLive && member.MatchIndex >= commitIndexes[index] {
 				ledRange.CurrentNodeIds = append(ledRange.CurrentNodeIds, member.Replica.NodeId)
 			}
 		}
 		report.LedRanges = append(report.LedRanges, ledRange)
+	}
+	for _, replica := range sharedReplicas {
+		// The index is read first, because a replica learns what bytes it lacks as it applies their keys.
+		if status := replica.GetStatus(); !s.HasBacklog(status.Route.Range) {
+			report.CompleteIndexes[status.Route.Range.RangeId] = status.AppliedIndex
+		}
 	}
 	return report, nil, nil
 }

@@ -21,6 +21,8 @@ type Layout struct {
 	InlineBytes          int64 `json:"inline_bytes"`
 	UnderReplicatedBytes int64 `json:"under_replicated_bytes"`
 	UnavailableBytes     int64 `json:"unavailable_bytes"`
+	// Redundancy assumes that the degraded chunks of a range are those of this file, so its counts are upper bounds.
+	Redundancy node.ChunkStatus `json:"redundancy"`
 	// Nodes is ordered by bytes, the most first.
 	Nodes []NodeShare `json:"nodes"`
 	// Chunks is a window of the chunks. NextOffset is that of the first chunk after it, or 0.
@@ -33,6 +35,8 @@ type RangeLocation struct {
 	ID node.ID `json:"id"`
 	// State is "available", "under-replicated" or "unavailable".
 	State string `json:"state"`
+	// ErasureCode is a text such as "4+2", or empty if each voter has a copy.
+	ErasureCode string `json:"erasure_code,omitempty"`
 	// LeaderAddress is empty if the range is unavailable.
 	LeaderAddress string `json:"leader_address"`
 	// Addresses lists the voters, and DownAddresses those of them that are not live.
@@ -48,7 +52,7 @@ type Chunk struct {
 	Range    RangeLocation `json:"range"`
 }
 
-// NodeShare is the part of a file of which one node has a replica.
+// NodeShare is the bytes of the copies and fragments of a file on one node.
 type NodeShare struct {
 	Address  string `json:"address"`
 	Liveness string `json:"liveness"`
@@ -64,7 +68,7 @@ func DescribeLayout(status *Status, inode uint64, pieces iter.Seq2[content.Piece
 		return nil, err
 	}
 	layout := &Layout{MetadataRange: locateRange(metadataRange, members), Chunks: []Chunk{}, Nodes: []NodeShare{}}
-	rangeBytes := map[*node.RangeStatus]int64{}
+	rangeBytes, chunkCounts := map[*node.RangeStatus]int64{}, map[*node.RangeStatus]int64{}
 	for piece, err := range pieces {
 		if err != nil {
 			return nil, err
@@ -74,6 +78,7 @@ func DescribeLayout(status *Status, inode uint64, pieces iter.Seq2[content.Piece
 			return nil, err
 		}
 		layout.ChunkCount++
+		chunkCounts[r]++
 		rangeBytes[r] += piece.Length
 		if piece.Group == inode {
 			layout.InlineBytes += piece.Length
@@ -87,6 +92,11 @@ func DescribeLayout(status *Status, inode uint64, pieces iter.Seq2[content.Piece
 		}
 	}
 	layout.addRanges(rangeBytes, members)
+	for r, chunkCount := range chunkCounts {
+		chunks := r.Chunks
+		chunks.DegradedCount, chunks.UnreadableCount = min(chunks.DegradedCount, chunkCount), min(chunks.UnreadableCount, chunkCount)
+		layout.Redundancy.AddChunks(chunks)
+	}
 	return layout, nil
 }
 
@@ -100,7 +110,7 @@ func (l *Layout) addRanges(rangeBytes map[*node.RangeStatus]int64, members map[n
 			l.UnderReplicatedBytes += length
 		}
 		for _, voter := range r.Voters {
-			nodeBytes[voter] += length
+			nodeBytes[voter] += length / int64(max(r.DataFragmentCount, 1))
 		}
 	}
 	for nodeID, length := range nodeBytes {
@@ -125,6 +135,9 @@ func locateRange(r *node.RangeStatus, members map[node.ID]node.MemberStatus) Ran
 		location.State = "unavailable"
 	} else if r.IsUnderReplicated {
 		location.State = "under-replicated"
+	}
+	if r.DataFragmentCount > 0 {
+		location.ErasureCode = fmt.Sprintf("%d+%d", r.DataFragmentCount, r.ParityFragmentCount)
 	}
 	for _, voter := range r.Voters {
 		location.Addresses = append(location.Addresses, members[voter].Address)

@@ -145,6 +145,8 @@ func findProblems(status *Status) []Problem {
 		problems = append(problems, check.buildProblems(status, listAddresses(status, check.isAffected))...)
 	}
 	problems = append(problems, findUnderReplicatedRanges(status)...)
+	problems = append(problems, findDegradedChunks(status)...)
+	problems = append(problems, findSealedRanges(status)...)
 	problems = append(problems, findSharedDomains(status)...)
 	problems = append(problems, lostNodeCheck.buildProblems(status, status.LostAddresses)...)
 	slices.SortStableFunc(problems, func(a, b Problem) int {

@@ -24,8 +24,8 @@ func findUnderReplicatedRanges(status *Status) []Problem {
 			continue
 		}
 		rangeCount++
-		// A range that already has its new member needs no further node, and no further space.
-		if len(r.OutgoingVoters) > 0 || slices.ContainsFunc(r.Learners, func(learner node.ID) bool { return members[learner].IsLive() }) {
+		// A range that already has its new member needs no further node, and no further space. A sealed one is rewritten instead.
+		if r.IsSealed || len(r.OutgoingVoters) > 0 || slices.ContainsFunc(r.Learners, func(learner node.ID) bool { return members[learner].IsLive() }) {
 			continue
 		}
 		targetIndex := slices.IndexFunc(targets, func(m node.MemberStatus) bool { return !slices.Contains(r.Voters, m.ID) })

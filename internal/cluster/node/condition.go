@@ -44,7 +44,7 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 		}
 	}
 	if request.IncludesRangeSizes {
-		response.RangeSizeBytes = placement.ListLeaderSizes(m.store)
+		response.RangeSizeBytes, response.Backlogs = placement.ListLeaderSizes(m.store), m.listDegradedChunks()
 	}
 	return response, nil, nil
 }

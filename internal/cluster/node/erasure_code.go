@@ -13,9 +13,8 @@ type ErasureCode string
 
 // The codes of a cluster. journal/coded-placement.md compares them.
 const (
-	DefaultErasureCode = NoErasureCode
-	// NarrowErasureCode survives any two lost disks.
-	NarrowErasureCode ErasureCode = "4+2"
+	// DefaultErasureCode survives any two lost disks.
+	DefaultErasureCode ErasureCode = "4+2"
 	// WideErasureCode survives any three lost disks. It is not the default, because it needs eight nodes and 7% more space.
 	WideErasureCode ErasureCode = "5+3"
 	// NoErasureCode keeps three copies of everything.
@@ -23,15 +22,15 @@ const (
 )
 
 var erasureCodeShapes = map[ErasureCode]*wire.ErasureCode{
-	NarrowErasureCode: {DataFragmentCount: 4, ParityFragmentCount: 2},
-	WideErasureCode:   {DataFragmentCount: 5, ParityFragmentCount: 3},
-	NoErasureCode:     nil,
+	DefaultErasureCode: {DataFragmentCount: 4, ParityFragmentCount: 2},
+	WideErasureCode:    {DataFragmentCount: 5, ParityFragmentCount: 3},
+	NoErasureCode:      nil,
 }
 
 // Validate returns an error unless c is empty or names a code.
 func (c ErasureCode) Validate() error {
 	if _, isKnown := erasureCodeShapes[cmp.Or(c, DefaultErasureCode)]; !isKnown {
-		return fmt.Errorf("erasure code is %q, expected %s, %s or %s", string(c), NarrowErasureCode, WideErasureCode, NoErasureCode)
+		return fmt.Errorf("erasure code is %q, expected %s, %s or %s", string(c), DefaultErasureCode, WideErasureCode, NoErasureCode)
 	}
 	return nil
 }

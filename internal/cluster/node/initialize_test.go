@@ -47,9 +47,13 @@ func TestDefaultLayoutIsBalancedAndSpreadsALargeWrite(t *testing.T) {
 			require.Len(t, status.Nodes, nodeCount)
 			assert.Len(t, status.Ranges[0].Voters, systemVoterCount)
 			assert.Zero(t, status.UnavailableRangeCount+status.UnderReplicatedRangeCount)
+			replicaCount := 3 * len(status.Ranges)
+			if nodeCount == 6 {
+				replicaCount += 3 * 48 // The coded ranges have six voters.
+			}
 			for _, member := range status.Nodes {
 				assert.InDelta(t, len(status.Ranges)/nodeCount, member.LeaderCount, 1)
-				assert.InDelta(t, 3*len(status.Ranges)/nodeCount, member.ReplicaCount, 1)
+				assert.InDelta(t, replicaCount/nodeCount, member.ReplicaCount, 1)
 			}
 
 			routes, isWritten := cluster.GetNode(0).GetDirectory(), map[uint64]bool{}

@@ -39,6 +39,17 @@ func buildEngineConfig(config Config) engine.Config {
 	}
 }
 
+func openPayloads(config Config, storeEngine *engine.Engine, storeDirectory string) (*payload.Store, error) {
+	return payload.Open(payload.Config{
+		Engine:        storeEngine,
+		FS:            config.FS,
+		Directory:     config.FS.PathJoin(storeDirectory, payloadDirectoryName),
+		CapacityBytes: config.CapacityBytes,
+		SegmentBytes:  config.SegmentBytes,
+		Logger:        config.Logger,
+	})
+}
+
 // instance is a node with one node ID, from the opening of its store to the closing.
 type instance struct {
 	config Config
@@ -90,14 +101,7 @@ func (i *instance) open() (err error) {
 		return err
 	}
 	i.tasks.Go(func() { i.copyDetector.runMarkers(i.lifetime) })
-	i.payloads, err = payload.Open(payload.Config{
-		Engine:        i.engine,
-		FS:            config.FS,
-		Directory:     config.FS.PathJoin(storeDirectory, payloadDirectoryName),
-		CapacityBytes: config.CapacityBytes,
-		SegmentBytes:  config.SegmentBytes,
-		Logger:        config.Logger,
-	})
+	i.payloads, err = openPayloads(config, i.engine, storeDirectory)
 	if err != nil {
 		return err
 	}

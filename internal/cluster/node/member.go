@@ -26,12 +26,14 @@ var ErrForeignCluster = errors.New("node belongs to another cluster")
 
 // member holds the services of a node that belongs to a cluster.
 type member struct {
+	nodeID    uint64
 	manifest  *wire.ClusterManifest
 	directory *gossip.Directory
 	router    *kvclient.Client
 	revoker   *delegation.Revoker
 	store     *kvserver.Store
 
+	chunkCounts        chunkCounts
 	placementMetrics   *placement.Metrics
 	maintenanceMetrics maintenance.Metrics
 }
@@ -105,14 +107,16 @@ func (i *instance) saveMembership(membership *wire.ClusterMembership) error {
 
 func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 	config := i.config
-	m := &member{manifest: membership.Manifest}
+	m := &member{nodeID: i.self.NodeId, manifest: membership.Manifest}
 	m.directory = gossip.New(gossip.Config{
-		ClusterID:     m.manifest.ClusterId,
-		Self:          i.self,
-		Peers:         slices.Concat(membership.Peers, m.manifest.Nodes),
-		SeedAddresses: config.JoinAddresses,
-		LossTimeout:   config.RepairDelay,
-		GetUsage:      i.payloads.GetUsage,
+		ClusterID:       m.manifest.ClusterId,
+		Self:            i.self,
+		Peers:           slices.Concat(membership.Peers, m.manifest.Nodes),
+		SeedAddresses:   config.JoinAddresses,
+		LossTimeout:     config.RepairDelay,
+		GetUsage:        i.payloads.GetUsage,
+		Code:            getCoding(m.manifest).Code,
+		CountCodedBytes: m.countCodedBytes,
 		SavePeers: func(peers []*wire.NodeRecord) error {
 			return i.writeMembershipFile(&wire.ClusterMembership{Manifest: m.manifest, Peers: peers})
 		},
@@ -161,6 +165,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 		Host:           m.store.GetHost(),
 		Client:         i.client,
 		Logger:         config.Logger,
+		HasBacklog:     m.store.GetPayloadServer().HasBacklog,
 		RequestRestart: config.OnRestartRequest,
 	})
 	i.member.Store(m)
@@ -175,7 +180,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 func (i *instance) startBackgroundTasks(m *member) {
 	i.tasks.Go(func() { m.directory.Run(i.lifetime) })
 	i.tasks.Go(func() { i.failOnDeclaredLoss(m.directory) })
-	i.tasks.Go(func() { i.deleteStaleStores(m.directory) })
+	i.tasks.Go(func() { i.deleteStaleStores(m) })
 	i.tasks.Go(func() { m.removeExcludedReplicas(i.lifetime) })
 	if !i.config.DisablesPlacement {
 		config := placement.CoordinatorConfig{NodeID: i.self.NodeId, Directory: m.directory, Coding: getCoding(m.manifest), Client: i.client, Logger: i.config.Logger}

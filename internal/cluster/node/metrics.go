@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+
 	"github.com/nereidfs/nereid/internal/base/metrics"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -32,15 +34,24 @@ func (n *Node) WriteMetrics(w metrics.Writer) {
 	m.placementMetrics.WriteMetrics(w)
 	m.maintenanceMetrics.WriteMetrics(w)
 	m.writeReplicaMetrics(w)
+	m.writeChunkMetrics(w)
+}
+
+func (m *member) writeChunkMetrics(w metrics.Writer) {
+	chunks := ChunkStatus{SpareCount: new(gossip.ReplicaCount - 1)}
+	for _, backlog := range m.listDegradedChunks() {
+		chunks.AddChunks(buildChunkStatus(backlog))
+	}
+	w.WriteGauge("chunks_degraded", "Chunks of which the node, or a voter that is not live, lacks a copy or a fragment.", float64(chunks.DegradedCount))
+	w.WriteGauge("chunks_tolerated_failures", "Further disk losses that the least protected chunk survives, up to 2, or -1 if one is unreadable.", float64(*chunks.SpareCount))
 }
 
 // writeReplicaMetrics visits only the local replicas, so its cost does not grow with the cluster.
 func (m *member) writeReplicaMetrics(w metrics.Writer) {
 	var nodeCounts [gossip.Lost + 1]int
-	isLive := map[uint64]bool{}
+	isLive := m.getLiveness()
 	for _, member := range m.directory.ListMembers() {
 		nodeCounts[member.Liveness]++
-		isLive[member.Record.NodeId] = member.Liveness == gossip.Live
 	}
 	for liveness, count := range nodeCounts {
 		w.WriteGauge("known_nodes", "Nodes of the cluster, as this node sees them.", float64(count), "liveness", gossip.Liveness(liveness).String())
@@ -67,17 +78,19 @@ func (m *member) writeReplicaMetrics(w metrics.Writer) {
 	w.WriteGauge("replicas", "Replicas on the node.", float64(len(replicas)))
 	w.WriteGauge("replicas_unavailable", "Replicas on the node whose range has no live leader or no live majority.", unavailableCount)
 	w.WriteGauge("ranges_led", "Ranges that the node leads.", leaderCount)
-	w.WriteGauge("ranges_under_replicated", "Ranges that the node leads with a voter that is not live, or fewer than three.", underReplicatedCount)
+	w.WriteGauge("ranges_under_replicated", "Ranges that the node leads with a voter that is not live, or too few voters.", underReplicatedCount)
 	w.WriteGauge("ranges_copying", "Ranges that the node leads and copies to another node, for a repair or for balance.", copyingCount)
 }
 
 // rangeCondition is the state of a range, as far as the liveness of its nodes determines it.
 type rangeCondition struct {
 	isAvailable, isUnderReplicated, hasLearner bool
+	liveVoterCount                             int
+	firstLiveVoterID                           uint64
 }
 
 func assessRange(route *wire.Route, isLive map[uint64]bool) (condition rangeCondition) {
-	voterCount, liveVoterCount := 0, 0
+	voterCount := 0
 	for _, replica := range route.Range.Replicas {
 		if replica.Role == wire.ReplicaDescriptor_LEARNER {
 			condition.hasLearner = true
@@ -85,10 +98,11 @@ func assessRange(route *wire.Route, isLive map[uint64]bool) (condition rangeCond
 		}
 		voterCount++
 		if isLive[replica.NodeId] {
-			liveVoterCount++
+			condition.liveVoterCount++
+			condition.firstLiveVoterID = cmp.Or(condition.firstLiveVoterID, replica.NodeId)
 		}
 	}
-	condition.isAvailable = isLive[route.LeaderNodeId] && liveVoterCount > voterCount/2
-	condition.isUnderReplicated = liveVoterCount < max(voterCount, gossip.ReplicaCount)
+	condition.isAvailable = isLive[route.LeaderNodeId] && condition.liveVoterCount > voterCount/2
+	condition.isUnderReplicated = condition.liveVoterCount < max(voterCount, gossip.ReplicaCount, route.Range.Code.GetFragmentCount())
 	return condition
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/kv/payloadserver"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -80,17 +81,22 @@ func loadStaleMembership(config Config) (*wire.ClusterMembership, error) {
 	return saved.GetMembership(), err
 }
 
-// deleteStaleStores deletes each retired store once no range has a replica on its node ID.
-func (i *instance) deleteStaleStores(cache *gossip.Directory) {
-	for {
+// deleteStaleStores deletes each retired store once no range has a replica on its node ID, or needs its bytes.
+func (i *instance) deleteStaleStores(m *member) {
+	for delay := staleCheckInterval; ; {
 		nodeIDs, err := listStaleNodeIDs(i.config)
-		if err == nil && len(nodeIDs) == 0 || !clock.Sleep(i.lifetime, staleCheckInterval) {
+		if err == nil && len(nodeIDs) == 0 || !clock.Sleep(i.lifetime, delay) {
 			return
 		}
-		routes := cache.ListRoutes()
+		routes, startTime := m.directory.ListRoutes(), time.Now()
 		for _, nodeID := range nodeIDs {
 			hasReplica := slices.ContainsFunc(routes, func(route *wire.Route) bool { return route.Range.FindReplica(nodeID) != nil })
-			if !hasReplica && countGaps(routes) == 0 {
+			if hasReplica || countGaps(routes) > 0 {
+				continue
+			}
+			if cause := i.offerStaleParts(m, nodeID); cause != nil && !errors.Is(cause, engine.ErrCorrupt) {
+				i.config.Logger.Warn("keeping a stale store, because the cluster may need its bytes", "node", ID(nodeID), "cause", cause)
+			} else {
 				i.config.Logger.Info("deleting a stale store", "node", ID(nodeID))
 				err = errors.Join(err, i.config.FS.RemoveAll(getStaleDirectory(i.config, nodeID)))
 			}
@@ -98,7 +104,29 @@ func (i *instance) deleteStaleStores(cache *gossip.Directory) {
 		if err != nil {
 			i.config.Logger.Error("deleting the stale stores failed", "error", err)
 		}
+		delay = staleCheckInterval + time.Since(startTime)
 	}
+}
+
+// offerStaleParts returns nil once the cluster needs no copy or fragment in the retired store of nodeID.
+// Only a recovery drops a member without first restoring its bytes elsewhere.
+func (i *instance) offerStaleParts(m *member, nodeID uint64) (err error) {
+	if former, _ := m.directory.FindMember(nodeID); !gossip.IsDeclaredLost(former.Record) {
+		return nil
+	}
+	directory := getStaleDirectory(i.config, nodeID)
+	engineConfig := buildEngineConfig(i.config)
+	engineConfig.Directory, engineConfig.CacheBytes = i.config.FS.PathJoin(directory, engineDirectoryName), engine.MinCacheBytes
+	engineConfig.OnCorruption = func(error) {} // The read returns the error.
+	retired := payloadserver.RetiredStore{GetValue: m.router.Get}
+	if retired.Engine, err = engine.Open(engineConfig); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, retired.Engine.Close()) }()
+	if retired.Store, err = openPayloads(i.config, retired.Engine, directory); err != nil {
+		return err
+	}
+	return errors.Join(m.store.GetPayloadServer().OfferRetiredParts(i.lifetime, retired), retired.Store.Close())
 }
 
 // countGaps returns the number of intervals of groups that routes, which are in order, do not cover.

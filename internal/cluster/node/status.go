@@ -33,6 +33,7 @@ type Status struct {
 	// Ranges is ordered by group.
 	Ranges    []RangeStatus `json:"ranges,omitempty"`
 	FileSpace FileSpace     `json:"file_space"`
+	Chunks    ChunkStatus   `json:"chunks"`
 	// These three counters are sums over the live nodes, so a stored byte counts once per replica.
 	CapacityBytes  uint64 `json:"capacity_bytes"`
 	UsedBytes      uint64 `json:"used_bytes"`
@@ -40,7 +41,7 @@ type Status struct {
 	// UnavailableRangeCount counts the ranges without a live leader or a live majority,
 	// and the intervals of groups for which the node knows no range.
 	UnavailableRangeCount int `json:"unavailable_range_count"`
-	// UnderReplicatedRangeCount counts the ranges with a voter that is not live, or fewer than three.
+	// UnderReplicatedRangeCount counts the ranges with a voter that is not live, or too few voters.
 	UnderReplicatedRangeCount int `json:"under_replicated_range_count"`
 	// SessionCount is the number of connected clients. It is nil while the system range is unavailable.
 	SessionCount *int64 `json:"session_count"`
@@ -91,7 +92,7 @@ func (m MemberStatus) IsLive() bool { return m.Liveness == gossip.Live.String() 
 // RangeStatus describes one range.
 type RangeStatus struct {
 	ID ID `json:"id"`
-	// Space is "system", "metadata" or "data".
+	// Space is "system", "coded", "metadata" or "data".
 	Space      string `json:"space"`
 	FirstGroup ID     `json:"first_group"`
 	LastGroup  ID     `json:"last_group"`
@@ -105,6 +106,11 @@ type RangeStatus struct {
 	// SizeBytes is 0 if the leader did not answer.
 	SizeBytes         int64 `json:"size_bytes"`
 	IsUnderReplicated bool  `json:"is_under_replicated"`
+	// The fragment counts are 0 in a range without an erasure code. IsSealed means that its chunks are being rewritten as copies.
+	DataFragmentCount   uint32      `json:"data_fragment_count,omitempty"`
+	ParityFragmentCount uint32      `json:"parity_fragment_count,omitempty"`
+	IsSealed            bool        `json:"is_sealed,omitempty"`
+	Chunks              ChunkStatus `json:"chunks,omitzero"`
 }
 
 // GetStatus returns the view of one node in addresses, with what every live node reports about itself.
@@ -164,7 +170,11 @@ func buildStatus(response *wire.ClusterStatusResponse, conditions map[uint64]*wi
 		UnavailableRangeCount: countGaps(response.Routes),
 	}
 	sizeBytes, sessionCount := map[uint64]int64{}, int64(0)
+	backlogs := map[uint64]*wire.PayloadBacklog{}
 	for _, condition := range conditions {
+		for rangeID, backlog := range condition.GetBacklogs() {
+			mergeBacklog(backlogs, rangeID, backlog)
+		}
 		maps.Copy(sizeBytes, condition.GetRangeSizeBytes())
 		sessionCount = max(sessionCount, condition.GetSessionCount())
 	}
@@ -194,6 +204,8 @@ func buildStatus(response *wire.ClusterStatusResponse, conditions map[uint64]*wi
 		if rangeStatus.IsUnderReplicated = condition.isUnderReplicated; condition.isUnderReplicated {
 			status.UnderReplicatedRangeCount++
 		}
+		rangeStatus.Chunks = buildChunkStatus(backlogs[route.Range.RangeId])
+		status.Chunks.AddChunks(rangeStatus.Chunks)
 		status.Ranges = append(status.Ranges, rangeStatus)
 	}
 	if len(status.Ranges) > 0 && status.Ranges[0].Leader != 0 {
@@ -260,6 +272,10 @@ func buildRangeStatus(route *wire.Route, sizeBytes int64) RangeStatus {
 		Generation: descriptor.Generation,
 		Learners:   []ID{},
 		SizeBytes:  sizeBytes,
+
+		DataFragmentCount:   descriptor.Code.GetDataFragmentCount(),
+		ParityFragmentCount: descriptor.Code.GetParityFragmentCount(),
+		IsSealed:            descriptor.IsSealed,
 	}
 	for _, replica := range descriptor.Replicas {
 		if replica.Role == wire.ReplicaDescriptor_LEARNER {
@@ -276,10 +292,12 @@ func buildRangeStatus(route *wire.Route, sizeBytes int64) RangeStatus {
 
 // GetSpaceName returns the value of RangeStatus.Space for a range that begins at group.
 func GetSpaceName(group uint64) string {
-	switch {
-	case group < wire.FirstMetadataGroup:
+	switch wire.GetSpace(group) {
+	case wire.SpaceSystem:
 		return "system"
-	case group < wire.FirstDataGroup:
+	case wire.SpaceCoded:
+		return "coded"
+	case wire.SpaceMetadata:
 		return "metadata"
 	default:
 		return "data"

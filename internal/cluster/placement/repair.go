@@ -126,6 +126,9 @@ func (m *model) chooseRepairTarget(r *rangeModel, source *nodeModel) *nodeModel 
 		if !node.canReceiveCopy() || !node.canHold(r) || r.countDomainVoters(node, source) > minVoterCount {
 			continue
 		}
+		if slices.ContainsFunc(r.descriptor.FormerReplicas, func(former *wire.ReplicaDescriptor) bool { return former.NodeId == node.id }) {
+			return node // It has retained its bytes.
+		}
 		if m.copysets[remainingCopyset^node.id] && node.getExcessWeight(r.space)+r.weight <= node.getMinTolerance(r.space) {
 			return node
 		}

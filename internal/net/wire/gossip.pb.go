@@ -92,7 +92,9 @@ type NodeRecord struct {
 	// filesystem, and otherwise 0. Nodes with one host and one device share their space.
 	Device uint64 `protobuf:"varint,9,opt,name=device,proto3" json:"device,omitempty"`
 	// mode is merged by itself, because an administrator sets it at any node.
-	Mode          *NodeMode `protobuf:"bytes,10,opt,name=mode,proto3" json:"mode,omitempty"`
+	Mode *NodeMode `protobuf:"bytes,10,opt,name=mode,proto3" json:"mode,omitempty"`
+	// coded_bytes is the part of used_bytes that is fragments.
+	CodedBytes    uint64 `protobuf:"varint,11,opt,name=coded_bytes,json=codedBytes,proto3" json:"coded_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,13 @@ func (x *NodeRecord) GetMode() *NodeMode {
 		return x.Mode
 	}
 	return nil
+}
+
+func (x *NodeRecord) GetCodedBytes() uint64 {
+	if x != nil {
+		return x.CodedBytes
+	}
+	return 0
 }
 
 // NodeMode is what an administrator has decided for a node. Modes are ordered by (version, value).
@@ -502,7 +511,7 @@ var File_internal_net_wire_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xd5\x02\n" +
+	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xf6\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
@@ -516,7 +525,9 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\b \x01(\x04R\x0eavailableBytes\x12\x16\n" +
 	"\x06device\x18\t \x01(\x04R\x06device\x12)\n" +
 	"\x04mode\x18\n" +
-	" \x01(\v2\x15.nereid.wire.NodeModeR\x04mode\"\x8e\x01\n" +
+	" \x01(\v2\x15.nereid.wire.NodeModeR\x04mode\x12\x1f\n" +
+	"\vcoded_bytes\x18\v \x01(\x04R\n" +
+	"codedBytes\"\x8e\x01\n" +
 	"\bNodeMode\x121\n" +
 	"\x05value\x18\x01 \x01(\x0e2\x1b.nereid.wire.NodeMode.ValueR\x05value\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"5\n" +

@@ -35,6 +35,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.AvailableBytes = m.AvailableBytes
 	r.Device = m.Device
 	r.Mode = m.Mode.CloneVT()
+	r.CodedBytes = m.CodedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -181,6 +182,11 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CodedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CodedBytes))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Mode != nil {
 		size, err := m.Mode.MarshalToSizedBufferVT(dAtA[:i])
@@ -567,6 +573,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 		l = m.Mode.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CodedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CodedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -927,6 +936,25 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CodedBytes", wireType)
+			}
+			m.CodedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CodedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

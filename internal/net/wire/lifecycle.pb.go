@@ -218,9 +218,12 @@ type PeerReport struct {
 	ReplicaCount uint32         `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// led_ranges holds the ranges that the node leads, and that have a member on the requested node.
 	// In an absence report, it holds the bounds of those that have none.
-	LedRanges     []*PeerReport_LedRange `protobuf:"bytes,5,rep,name=led_ranges,json=ledRanges,proto3" json:"led_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LedRanges []*PeerReport_LedRange `protobuf:"bytes,5,rep,name=led_ranges,json=ledRanges,proto3" json:"led_ranges,omitempty"`
+	// complete_indexes maps the ID of each range with a member on the requested node to the index
+	// that this node has applied. It omits the ranges of which this node has yet to backfill bytes.
+	CompleteIndexes map[uint64]uint64 `protobuf:"bytes,6,rep,name=complete_indexes,json=completeIndexes,proto3" json:"complete_indexes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerReport) Reset() {
@@ -288,6 +291,13 @@ func (x *PeerReport) GetLedRanges() []*PeerReport_LedRange {
 	return nil
 }
 
+func (x *PeerReport) GetCompleteIndexes() map[uint64]uint64 {
+	if x != nil {
+		return x.CompleteIndexes
+	}
+	return nil
+}
+
 // NodeAssessment says what the cluster would lose if one node stopped.
 type NodeAssessment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -307,9 +317,10 @@ type NodeAssessment struct {
 	UnsettledRangeCount uint32 `protobuf:"varint,8,opt,name=unsettled_range_count,json=unsettledRangeCount,proto3" json:"unsettled_range_count,omitempty"`
 	// absent_addresses names the voters of the endangered ranges that do not answer or are drained.
 	AbsentAddresses []string `protobuf:"bytes,9,rep,name=absent_addresses,json=absentAddresses,proto3" json:"absent_addresses,omitempty"`
-	// These describe the other nodes that can receive replicas.
-	ServingNodeCount      uint32 `protobuf:"varint,10,opt,name=serving_node_count,json=servingNodeCount,proto3" json:"serving_node_count,omitempty"`
-	ServingAvailableBytes uint64 `protobuf:"varint,11,opt,name=serving_available_bytes,json=servingAvailableBytes,proto3" json:"serving_available_bytes,omitempty"`
+	// serving_node_count counts the other nodes that can receive replicas.
+	ServingNodeCount uint32 `protobuf:"varint,10,opt,name=serving_node_count,json=servingNodeCount,proto3" json:"serving_node_count,omitempty"`
+	// shortage_bytes is the disk space that the other nodes lack to store all files.
+	ShortageBytes uint64 `protobuf:"varint,11,opt,name=shortage_bytes,json=shortageBytes,proto3" json:"shortage_bytes,omitempty"`
 	// is_absence_unconfirmed says that replica_count is 0 only by routes that may be old:
 	// the node does not answer, and neither does the leader of some range.
 	IsAbsenceUnconfirmed bool `protobuf:"varint,20,opt,name=is_absence_unconfirmed,json=isAbsenceUnconfirmed,proto3" json:"is_absence_unconfirmed,omitempty"`
@@ -417,9 +428,9 @@ func (x *NodeAssessment) GetServingNodeCount() uint32 {
 	return 0
 }
 
-func (x *NodeAssessment) GetServingAvailableBytes() uint64 {
+func (x *NodeAssessment) GetShortageBytes() uint64 {
 	if x != nil {
-		return x.ServingAvailableBytes
+		return x.ShortageBytes
 	}
 	return 0
 }
@@ -479,8 +490,9 @@ func (x *RestartNodeRequest) GetStartId() uint64 {
 type PeerReport_LedRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	// current_node_ids names the members that answer and have caught up.
+	// current_node_ids names the members that answer and have the log up to commit_index.
 	CurrentNodeIds []uint64 `protobuf:"fixed64,2,rep,packed,name=current_node_ids,json=currentNodeIds,proto3" json:"current_node_ids,omitempty"`
+	CommitIndex    uint64   `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -529,6 +541,13 @@ func (x *PeerReport_LedRange) GetCurrentNodeIds() []uint64 {
 	return nil
 }
 
+func (x *PeerReport_LedRange) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
 var File_internal_net_wire_lifecycle_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
@@ -543,7 +562,7 @@ const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
 	"\n" +
 	"lost_nodes\x18\x02 \x03(\v2\x17.nereid.wire.NodeRecordR\tlostNodes\"&\n" +
 	"\vNodeRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\"\xc1\x02\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\"\x82\x04\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
@@ -551,10 +570,15 @@ const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
 	"\x04mode\x18\x03 \x01(\x0e2\x1b.nereid.wire.NodeMode.ValueR\x04mode\x12#\n" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12?\n" +
 	"\n" +
-	"led_ranges\x18\x05 \x03(\v2 .nereid.wire.PeerReport.LedRangeR\tledRanges\x1ah\n" +
+	"led_ranges\x18\x05 \x03(\v2 .nereid.wire.PeerReport.LedRangeR\tledRanges\x12W\n" +
+	"\x10complete_indexes\x18\x06 \x03(\v2,.nereid.wire.PeerReport.CompleteIndexesEntryR\x0fcompleteIndexes\x1a\x8b\x01\n" +
 	"\bLedRange\x122\n" +
 	"\x05range\x18\x01 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12(\n" +
-	"\x10current_node_ids\x18\x02 \x03(\x06R\x0ecurrentNodeIds\"\xb9\x04\n" +
+	"\x10current_node_ids\x18\x02 \x03(\x06R\x0ecurrentNodeIds\x12!\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x1aB\n" +
+	"\x14CompleteIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa8\x04\n" +
 	"\x0eNodeAssessment\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.nereid.wire.NodeRecordR\x04node\x12\x19\n" +
 	"\bstart_id\x18\x02 \x01(\x06R\astartId\x12#\n" +
@@ -566,8 +590,8 @@ const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
 	"\x15unsettled_range_count\x18\b \x01(\rR\x13unsettledRangeCount\x12)\n" +
 	"\x10absent_addresses\x18\t \x03(\tR\x0fabsentAddresses\x12,\n" +
 	"\x12serving_node_count\x18\n" +
-	" \x01(\rR\x10servingNodeCount\x126\n" +
-	"\x17serving_available_bytes\x18\v \x01(\x04R\x15servingAvailableBytes\x124\n" +
+	" \x01(\rR\x10servingNodeCount\x12%\n" +
+	"\x0eshortage_bytes\x18\v \x01(\x04R\rshortageBytes\x124\n" +
 	"\x16is_absence_unconfirmed\x18\x14 \x01(\bR\x14isAbsenceUnconfirmed\"/\n" +
 	"\x12RestartNodeRequest\x12\x19\n" +
 	"\bstart_id\x18\x01 \x01(\x06R\astartIdB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
@@ -584,7 +608,7 @@ func file_internal_net_wire_lifecycle_proto_rawDescGZIP() []byte {
 	return file_internal_net_wire_lifecycle_proto_rawDescData
 }
 
-var file_internal_net_wire_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_net_wire_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_net_wire_lifecycle_proto_goTypes = []any{
 	(*SetNodeModeRequest)(nil),  // 0: nereid.wire.SetNodeModeRequest
 	(*ListNodesRequest)(nil),    // 1: nereid.wire.ListNodesRequest
@@ -594,23 +618,25 @@ var file_internal_net_wire_lifecycle_proto_goTypes = []any{
 	(*NodeAssessment)(nil),      // 5: nereid.wire.NodeAssessment
 	(*RestartNodeRequest)(nil),  // 6: nereid.wire.RestartNodeRequest
 	(*PeerReport_LedRange)(nil), // 7: nereid.wire.PeerReport.LedRange
-	(NodeMode_Value)(0),         // 8: nereid.wire.NodeMode.Value
-	(*NodeRecord)(nil),          // 9: nereid.wire.NodeRecord
-	(*RangeDescriptor)(nil),     // 10: nereid.wire.RangeDescriptor
+	nil,                         // 8: nereid.wire.PeerReport.CompleteIndexesEntry
+	(NodeMode_Value)(0),         // 9: nereid.wire.NodeMode.Value
+	(*NodeRecord)(nil),          // 10: nereid.wire.NodeRecord
+	(*RangeDescriptor)(nil),     // 11: nereid.wire.RangeDescriptor
 }
 var file_internal_net_wire_lifecycle_proto_depIdxs = []int32{
-	8,  // 0: nereid.wire.SetNodeModeRequest.mode:type_name -> nereid.wire.NodeMode.Value
-	9,  // 1: nereid.wire.ListNodesResponse.nodes:type_name -> nereid.wire.NodeRecord
-	9,  // 2: nereid.wire.ListNodesResponse.lost_nodes:type_name -> nereid.wire.NodeRecord
-	8,  // 3: nereid.wire.PeerReport.mode:type_name -> nereid.wire.NodeMode.Value
+	9,  // 0: nereid.wire.SetNodeModeRequest.mode:type_name -> nereid.wire.NodeMode.Value
+	10, // 1: nereid.wire.ListNodesResponse.nodes:type_name -> nereid.wire.NodeRecord
+	10, // 2: nereid.wire.ListNodesResponse.lost_nodes:type_name -> nereid.wire.NodeRecord
+	9,  // 3: nereid.wire.PeerReport.mode:type_name -> nereid.wire.NodeMode.Value
 	7,  // 4: nereid.wire.PeerReport.led_ranges:type_name -> nereid.wire.PeerReport.LedRange
-	9,  // 5: nereid.wire.NodeAssessment.node:type_name -> nereid.wire.NodeRecord
-	10, // 6: nereid.wire.PeerReport.LedRange.range:type_name -> nereid.wire.RangeDescriptor
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 5: nereid.wire.PeerReport.complete_indexes:type_name -> nereid.wire.PeerReport.CompleteIndexesEntry
+	10, // 6: nereid.wire.NodeAssessment.node:type_name -> nereid.wire.NodeRecord
+	11, // 7: nereid.wire.PeerReport.LedRange.range:type_name -> nereid.wire.RangeDescriptor
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_lifecycle_proto_init() }
@@ -626,7 +652,7 @@ func file_internal_net_wire_lifecycle_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_lifecycle_proto_rawDesc), len(file_internal_net_wire_lifecycle_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -107,6 +107,7 @@ func (m *PeerReport_LedRange) CloneVT() *PeerReport_LedRange {
 	}
 	r := new(PeerReport_LedRange)
 	r.Range = m.Range.CloneVT()
+	r.CommitIndex = m.CommitIndex
 	if rhs := m.CurrentNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -139,6 +140,13 @@ func (m *PeerReport) CloneVT() *PeerReport {
 		}
 		r.LedRanges = tmpContainer
 	}
+	if rhs := m.CompleteIndexes; rhs != nil {
+		tmpContainer := make(map[uint64]uint64, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.CompleteIndexes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -164,7 +172,7 @@ func (m *NodeAssessment) CloneVT() *NodeAssessment {
 	r.UnavailableRangeCount = m.UnavailableRangeCount
 	r.UnsettledRangeCount = m.UnsettledRangeCount
 	r.ServingNodeCount = m.ServingNodeCount
-	r.ServingAvailableBytes = m.ServingAvailableBytes
+	r.ShortageBytes = m.ShortageBytes
 	r.IsAbsenceUnconfirmed = m.IsAbsenceUnconfirmed
 	if rhs := m.AbsentAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -402,6 +410,11 @@ func (m *PeerReport_LedRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.CurrentNodeIds) > 0 {
 		for iNdEx := len(m.CurrentNodeIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -453,6 +466,22 @@ func (m *PeerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CompleteIndexes) > 0 {
+		for k := range m.CompleteIndexes {
+			v := m.CompleteIndexes[k]
+			baseI := i
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(v))
+			i--
+			dAtA[i] = 0x10
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(k))
+			i--
+			dAtA[i] = 0x9
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(baseI-i))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if len(m.LedRanges) > 0 {
 		for iNdEx := len(m.LedRanges) - 1; iNdEx >= 0; iNdEx-- {
@@ -533,8 +562,8 @@ func (m *NodeAssessment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.ServingAvailableBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServingAvailableBytes))
+	if m.ShortageBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShortageBytes))
 		i--
 		dAtA[i] = 0x58
 	}
@@ -714,6 +743,9 @@ func (m *PeerReport_LedRange) SizeVT() (n int) {
 	if len(m.CurrentNodeIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.CurrentNodeIds)*8)) + len(m.CurrentNodeIds)*8
 	}
+	if m.CommitIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -740,6 +772,14 @@ func (m *PeerReport) SizeVT() (n int) {
 		for _, e := range m.LedRanges {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.CompleteIndexes) > 0 {
+		for k, v := range m.CompleteIndexes {
+			_ = k
+			_ = v
+			mapEntrySize := 1 + 8 + 1 + protohelpers.SizeOfVarint(uint64(v))
+			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
 	n += len(m.unknownFields)
@@ -786,8 +826,8 @@ func (m *NodeAssessment) SizeVT() (n int) {
 	if m.ServingNodeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServingNodeCount))
 	}
-	if m.ServingAvailableBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServingAvailableBytes))
+	if m.ShortageBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShortageBytes))
 	}
 	if m.IsAbsenceUnconfirmed {
 		n += 3
@@ -1237,6 +1277,25 @@ func (m *PeerReport_LedRange) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CurrentNodeIds", wireType)
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1379,6 +1438,96 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 			if err := m.LedRanges[len(m.LedRanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteIndexes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CompleteIndexes == nil {
+				m.CompleteIndexes = make(map[uint64]uint64)
+			}
+			var mapkey uint64
+			var mapvalue uint64
+			for iNdEx < postIndex {
+				entryPreIndex := iNdEx
+				var wire uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					wire |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				fieldNum := int32(wire >> 3)
+				if fieldNum == 1 {
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					mapkey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+				} else if fieldNum == 2 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapvalue |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else {
+					iNdEx = entryPreIndex
+					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+					if err != nil {
+						return err
+					}
+					if (skippy < 0) || (iNdEx+skippy) < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if (iNdEx + skippy) > postIndex {
+						return io.ErrUnexpectedEOF
+					}
+					iNdEx += skippy
+				}
+			}
+			m.CompleteIndexes[mapkey] = mapvalue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1644,9 +1793,9 @@ func (m *NodeAssessment) UnmarshalVT(dAtA []byte) error {
 			}
 		case 11:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ServingAvailableBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortageBytes", wireType)
 			}
-			m.ServingAvailableBytes = 0
+			m.ShortageBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1656,7 +1805,7 @@ func (m *NodeAssessment) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ServingAvailableBytes |= uint64(b&0x7F) << shift
+				m.ShortageBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -87,8 +87,10 @@ type ConditionResponse struct {
 	RepairDelayNanoseconds int64  `protobuf:"varint,20,opt,name=repair_delay_nanoseconds,json=repairDelayNanoseconds,proto3" json:"repair_delay_nanoseconds,omitempty"`
 	// incomplete_replica_count counts the replicas of which the disk has lost rows.
 	IncompleteReplicaCount uint32 `protobuf:"varint,25,opt,name=incomplete_replica_count,json=incompleteReplicaCount,proto3" json:"incomplete_replica_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// backlogs has, by range ID, the chunks that the node or an absent voter lacks. It comes with range_size_bytes.
+	Backlogs      map[uint64]*PayloadBacklog `protobuf:"bytes,26,rep,name=backlogs,proto3" json:"backlogs,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConditionResponse) Reset() {
@@ -203,6 +205,13 @@ func (x *ConditionResponse) GetIncompleteReplicaCount() uint32 {
 		return x.IncompleteReplicaCount
 	}
 	return 0
+}
+
+func (x *ConditionResponse) GetBacklogs() map[uint64]*PayloadBacklog {
+	if x != nil {
+		return x.Backlogs
+	}
+	return nil
 }
 
 // ActivityRequest makes a node measure its work for a duration, and then answer.
@@ -348,7 +357,7 @@ type ActivityResponse_Operation struct {
 
 func (x *ActivityResponse_Operation) Reset() {
 	*x = ActivityResponse_Operation{}
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[5]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +369,7 @@ func (x *ActivityResponse_Operation) String() string {
 func (*ActivityResponse_Operation) ProtoMessage() {}
 
 func (x *ActivityResponse_Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[5]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +418,7 @@ type ActivityResponse_Range struct {
 
 func (x *ActivityResponse_Range) Reset() {
 	*x = ActivityResponse_Range{}
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[6]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +430,7 @@ func (x *ActivityResponse_Range) String() string {
 func (*ActivityResponse_Range) ProtoMessage() {}
 
 func (x *ActivityResponse_Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[6]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +489,7 @@ type ActivityResponse_Client struct {
 
 func (x *ActivityResponse_Client) Reset() {
 	*x = ActivityResponse_Client{}
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[7]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +501,7 @@ func (x *ActivityResponse_Client) String() string {
 func (*ActivityResponse_Client) ProtoMessage() {}
 
 func (x *ActivityResponse_Client) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_monitoring_proto_msgTypes[7]
+	mi := &file_internal_net_wire_monitoring_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,9 +556,9 @@ var File_internal_net_wire_monitoring_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\"D\n" +
+	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\x1a\x1finternal/net/wire/payload.proto\"D\n" +
 	"\x10ConditionRequest\x120\n" +
-	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xb2\x05\n" +
+	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xd6\x06\n" +
 	"\x11ConditionResponse\x12#\n" +
 	"\rsees_majority\x18\x01 \x01(\bR\fseesMajority\x128\n" +
 	"\x18clock_offset_nanoseconds\x18\x02 \x01(\x03R\x16clockOffsetNanoseconds\x128\n" +
@@ -564,10 +573,14 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\aversion\x18\n" +
 	" \x01(\tR\aversion\x128\n" +
 	"\x18repair_delay_nanoseconds\x18\x14 \x01(\x03R\x16repairDelayNanoseconds\x128\n" +
-	"\x18incomplete_replica_count\x18\x19 \x01(\rR\x16incompleteReplicaCount\x1aA\n" +
+	"\x18incomplete_replica_count\x18\x19 \x01(\rR\x16incompleteReplicaCount\x12H\n" +
+	"\bbacklogs\x18\x1a \x03(\v2,.nereid.wire.ConditionResponse.BacklogsEntryR\bbacklogs\x1aA\n" +
 	"\x13RangeSizeBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"D\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aX\n" +
+	"\rBacklogsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.nereid.wire.PayloadBacklogR\x05value:\x028\x01\"D\n" +
 	"\x0fActivityRequest\x121\n" +
 	"\x14duration_nanoseconds\x18\x01 \x01(\x03R\x13durationNanoseconds\"\xf1\x05\n" +
 	"\x10ActivityResponse\x121\n" +
@@ -610,27 +623,31 @@ func file_internal_net_wire_monitoring_proto_rawDescGZIP() []byte {
 	return file_internal_net_wire_monitoring_proto_rawDescData
 }
 
-var file_internal_net_wire_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_net_wire_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_net_wire_monitoring_proto_goTypes = []any{
 	(*ConditionRequest)(nil),           // 0: nereid.wire.ConditionRequest
 	(*ConditionResponse)(nil),          // 1: nereid.wire.ConditionResponse
 	(*ActivityRequest)(nil),            // 2: nereid.wire.ActivityRequest
 	(*ActivityResponse)(nil),           // 3: nereid.wire.ActivityResponse
 	nil,                                // 4: nereid.wire.ConditionResponse.RangeSizeBytesEntry
-	(*ActivityResponse_Operation)(nil), // 5: nereid.wire.ActivityResponse.Operation
-	(*ActivityResponse_Range)(nil),     // 6: nereid.wire.ActivityResponse.Range
-	(*ActivityResponse_Client)(nil),    // 7: nereid.wire.ActivityResponse.Client
+	nil,                                // 5: nereid.wire.ConditionResponse.BacklogsEntry
+	(*ActivityResponse_Operation)(nil), // 6: nereid.wire.ActivityResponse.Operation
+	(*ActivityResponse_Range)(nil),     // 7: nereid.wire.ActivityResponse.Range
+	(*ActivityResponse_Client)(nil),    // 8: nereid.wire.ActivityResponse.Client
+	(*PayloadBacklog)(nil),             // 9: nereid.wire.PayloadBacklog
 }
 var file_internal_net_wire_monitoring_proto_depIdxs = []int32{
 	4, // 0: nereid.wire.ConditionResponse.range_size_bytes:type_name -> nereid.wire.ConditionResponse.RangeSizeBytesEntry
-	5, // 1: nereid.wire.ActivityResponse.operations:type_name -> nereid.wire.ActivityResponse.Operation
-	6, // 2: nereid.wire.ActivityResponse.ranges:type_name -> nereid.wire.ActivityResponse.Range
-	7, // 3: nereid.wire.ActivityResponse.clients:type_name -> nereid.wire.ActivityResponse.Client
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 1: nereid.wire.ConditionResponse.backlogs:type_name -> nereid.wire.ConditionResponse.BacklogsEntry
+	6, // 2: nereid.wire.ActivityResponse.operations:type_name -> nereid.wire.ActivityResponse.Operation
+	7, // 3: nereid.wire.ActivityResponse.ranges:type_name -> nereid.wire.ActivityResponse.Range
+	8, // 4: nereid.wire.ActivityResponse.clients:type_name -> nereid.wire.ActivityResponse.Client
+	9, // 5: nereid.wire.ConditionResponse.BacklogsEntry.value:type_name -> nereid.wire.PayloadBacklog
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_monitoring_proto_init() }
@@ -638,13 +655,14 @@ func file_internal_net_wire_monitoring_proto_init() {
 	if File_internal_net_wire_monitoring_proto != nil {
 		return
 	}
+	file_internal_net_wire_payload_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_monitoring_proto_rawDesc), len(file_internal_net_wire_monitoring_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -96,7 +96,7 @@ func Start(tb testing.TB, config Config) *Cluster {
 		ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 		defer cancel()
 		layout := node.Layout{MetadataRangeCount: cmp.Or(config.MetadataRangeCount, 2), DataRangeCount: cmp.Or(config.DataRangeCount, 2)}
-		layout.CodedRangeCount, layout.ErasureCode = cmp.Or(config.CodedRangeCount, 2), cmp.Or(config.ErasureCode, node.NarrowErasureCode)
+		layout.CodedRangeCount, layout.ErasureCode = cmp.Or(config.CodedRangeCount, 2), cmp.Or(config.ErasureCode, node.DefaultErasureCode)
 		if config.CodedRangeCount == 0 {
 			layout.ErasureCode = cmp.Or(config.ErasureCode, node.NoErasureCode)
 		}

@@ -1,0 +1,47 @@
+package monitor
+
+import (
+	"fmt"
+
+	"github.com/nereidfs/nereid/internal/cluster/node"
+)
+
+// DescribeChunks returns one line about the redundancy of chunks.
+func DescribeChunks(chunks node.ChunkStatus) string {
+	summary := FormatCount(int(chunks.DegradedCount), "chunk") + " with a missing copy or fragment"
+	switch {
+	case chunks.SpareCount == nil:
+		return summary
+	case chunks.UnreadableCount > 0:
+		return fmt.Sprintf("%s, %d of them unreadable", summary, chunks.UnreadableCount)
+	default:
+		return fmt.Sprintf("%s; the worst survives %s", summary, FormatCount(*chunks.SpareCount, "more failure"))
+	}
+}
+
+func findDegradedChunks(status *Status) []Problem {
+	switch chunks := status.Chunks; {
+	case chunks.UnreadableCount > 0:
+		return []Problem{{"chunks_unreadable", SeverityError, DescribeChunks(chunks),
+			"Start every node that still has its disk. If none is left, 'nereid fsck' names the files to delete or restore.", []string{}}}
+	case chunks.DegradedCount > 0:
+		return []Problem{{"chunks_degraded", SeverityWarning, DescribeChunks(chunks),
+			"They are restored in the background, once their ranges have all voters. Drain a node before you stop it.", []string{}}}
+	default:
+		return nil
+	}
+}
+
+func findSealedRanges(status *Status) []Problem {
+	rangeCount := 0
+	for _, r := range status.Ranges {
+		if r.IsSealed {
+			rangeCount++
+		}
+	}
+	if rangeCount == 0 {
+		return nil
+	}
+	return []Problem{{"ranges_sealed", SeverityWarning, FormatCount(rangeCount, "coded range") + " being rewritten as three copies",
+		"Too few nodes or failure domains remain for the erasure code, so large files will take about twice the space. Add a node to stop this.", []string{}}}
+}
