@@ -16,6 +16,8 @@ type backlog struct {
 	// isScheduled is true while the background loop runs or repeats passes.
 	isScheduled atomic.Bool
 	summary     atomic.Pointer[passSummary]
+	// offerTimes maps a node ID to the time.Time at which that node last offered retained parts.
+	offerTimes sync.Map
 }
 
 // passSummary is what the current or the last pass knows.

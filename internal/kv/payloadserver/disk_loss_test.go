@@ -116,3 +116,22 @@ func (f *fixture) replaceOldMember(oldNodeID uint64, index int) {
 	})
 	require.NoError(f.t, f.sendAction(wire.PlacementAction_MOVE_REPLICA, oldNodeID, index))
 }
+
+func TestReplacedMembersReturnTheFragmentsThatCouldNotBeRestored(t *testing.T) {
+	runCoded(t, func(t *testing.T, f *fixture) {
+		f.writePayloads(testLengths...)
+		nodeIDs, targetIndexes := []uint64{f.GetNode(4).GetID(), f.GetNode(5).GetID()}, []int{f.AddNode(), f.AddNode()}
+		f.corruptParts(3)
+		f.CrashNode(4, 5)
+		for position, nodeID := range nodeIDs {
+			require.NoError(t, f.sendAction(wire.PlacementAction_MOVE_REPLICA, nodeID, targetIndexes[position]))
+			require.Zero(t, f.countStoredParts(targetIndexes[position]))
+		}
+		f.RestartNode(4)
+		for _, index := range append(targetIndexes, 3) {
+			f.waitForParts(index, len(f.payloads))
+		}
+		f.waitForParts(4, 0)
+		f.requireContent()
+	})
+}

@@ -31,6 +31,9 @@
 // Only the deletion of a key or a completed move frees bytes. When a removal, a snapshot, a lost
 // table or a recovery takes keys away, their parts are retained until a replica covers
 // the group again, or a newer and complete descriptor excludes the node (retention.go).
+// A move completes without a part that cannot be restored just then, so a former member
+// frees a part only once a voter has it or its key is gone. Until then it offers the
+// part to the voters' backfill (offer.go).
 //
 // # Lock order
 //

@@ -31,6 +31,11 @@ func (s *Server) handleSurvey(ctx context.Context, request *wire.SurveyPayloadsR
 		if err := s.config.Engine.Sync(); err != nil {
 			return nil, nil, err
 		}
+		if request.OfferingNodeId != 0 {
+			if response.HasKey, err = s.acceptOffer(replica, request); err != nil {
+				return nil, nil, err
+			}
+		}
 	}
 	for index, part := range request.Parts {
 		if response.IsStored[index], err = s.store.IsStored(part); err != nil {
@@ -46,18 +51,13 @@ func (s *Server) surveyPeers(ctx context.Context, descriptor *wire.RangeDescript
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	self := descriptor.FindReplica(s.config.NodeID)
-	peers := slices.DeleteFunc(slices.Concat(descriptor.Replicas, descriptor.FormerReplicas), func(member *wire.ReplicaDescriptor) bool { return member == self })
+	peers := slices.DeleteFunc(slices.Concat(descriptor.Replicas, descriptor.FormerReplicas, s.listOfferingMembers(descriptor)), func(member *wire.ReplicaDescriptor) bool { return member == self })
 	responses := concurrent.Map(peers, wire.MaxFragmentCount, func(peer *wire.ReplicaDescriptor) *wire.SurveyPayloadsResponse {
-		address, isKnown := s.config.ResolveAddress(peer.NodeId)
-		if !isKnown {
-			return nil
-		}
 		request := &wire.SurveyPayloadsRequest{NodeId: peer.NodeId, Group: descriptor.FirstGroup}
 		for _, part := range parts {
 			request.Parts = append(request.Parts, part.reference.GetStoredPart(peer.Slot))
 		}
-		response, _ := payloadclient.Survey(ctx, s.config.Client, address, request) // A failure is no report.
-		return response
+		return s.sendSurvey(ctx, request)
 	})
 	for peerIndex, peer := range peers {
 		address, _ := s.config.ResolveAddress(peer.NodeId)

@@ -53,6 +53,11 @@ func (r *PayloadReference) GetID() PayloadID {
 	return id
 }
 
+// NewReference returns a reference that has only the ID.
+func (id PayloadID) NewReference() *PayloadReference {
+	return &PayloadReference{IdHigh: binary.BigEndian.Uint64(id[:8]), IdLow: binary.BigEndian.Uint64(id[8:])}
+}
+
 // Validate checks the length and the number of checksums.
 func (r *PayloadReference) Validate() error {
 	if r.GetLength() == 0 || r.Length > MaxPayloadSize {

@@ -349,9 +349,11 @@ type SurveyPayloadsRequest struct {
 	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Parts  []*PayloadReference    `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
 	// group, if not 0, asks for the generation of its range.
-	Group         uint64 `protobuf:"fixed64,3,opt,name=group,proto3" json:"group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Group uint64 `protobuf:"fixed64,3,opt,name=group,proto3" json:"group,omitempty"`
+	// offering_node_id, if not 0, retains parts, which backfill may fetch from it.
+	OfferingNodeId uint64 `protobuf:"fixed64,4,opt,name=offering_node_id,json=offeringNodeId,proto3" json:"offering_node_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SurveyPayloadsRequest) Reset() {
@@ -405,11 +407,20 @@ func (x *SurveyPayloadsRequest) GetGroup() uint64 {
 	return 0
 }
 
+func (x *SurveyPayloadsRequest) GetOfferingNodeId() uint64 {
+	if x != nil {
+		return x.OfferingNodeId
+	}
+	return 0
+}
+
 type SurveyPayloadsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	IsStored []bool                 `protobuf:"varint,1,rep,packed,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
 	// is_stored includes whatever the node acknowledges under a generation below this one, even later.
-	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// has_key answers an offer. It is empty if the node has no replica of group.
+	HasKey        []bool `protobuf:"varint,3,rep,packed,name=has_key,json=hasKey,proto3" json:"has_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +467,13 @@ func (x *SurveyPayloadsResponse) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *SurveyPayloadsResponse) GetHasKey() []bool {
+	if x != nil {
+		return x.HasKey
+	}
+	return nil
 }
 
 // CatchUpPayloadsRequest returns once the member of range on node_id has synced
@@ -609,16 +627,18 @@ const file_internal_net_wire_payload_proto_rawDesc = "" +
 	"\x13FetchPayloadRequest\x121\n" +
 	"\x04part\x18\x01 \x01(\v2\x1d.nereid.wire.PayloadReferenceR\x04part\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\"{\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"\xa5\x01\n" +
 	"\x15SurveyPayloadsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x123\n" +
 	"\x05parts\x18\x02 \x03(\v2\x1d.nereid.wire.PayloadReferenceR\x05parts\x12\x14\n" +
-	"\x05group\x18\x03 \x01(\x06R\x05group\"U\n" +
+	"\x05group\x18\x03 \x01(\x06R\x05group\x12(\n" +
+	"\x10offering_node_id\x18\x04 \x01(\x06R\x0eofferingNodeId\"n\n" +
 	"\x16SurveyPayloadsResponse\x12\x1b\n" +
 	"\tis_stored\x18\x01 \x03(\bR\bisStored\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"e\n" +
+	"generation\x12\x17\n" +
+	"\ahas_key\x18\x03 \x03(\bR\x06hasKey\"e\n" +
 	"\x16CatchUpPayloadsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\"|\n" +

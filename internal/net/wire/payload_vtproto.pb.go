@@ -110,6 +110,7 @@ func (m *SurveyPayloadsRequest) CloneVT() *SurveyPayloadsRequest {
 	r := new(SurveyPayloadsRequest)
 	r.NodeId = m.NodeId
 	r.Group = m.Group
+	r.OfferingNodeId = m.OfferingNodeId
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*PayloadReference, len(rhs))
 		for k, v := range rhs {
@@ -138,6 +139,11 @@ func (m *SurveyPayloadsResponse) CloneVT() *SurveyPayloadsResponse {
 		tmpContainer := make([]bool, len(rhs))
 		copy(tmpContainer, rhs)
 		r.IsStored = tmpContainer
+	}
+	if rhs := m.HasKey; rhs != nil {
+		tmpContainer := make([]bool, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HasKey = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -453,6 +459,12 @@ func (m *SurveyPayloadsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OfferingNodeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OfferingNodeId))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.Group != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Group))
@@ -509,6 +521,19 @@ func (m *SurveyPayloadsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HasKey) > 0 {
+		for iNdEx := len(m.HasKey) - 1; iNdEx >= 0; iNdEx-- {
+			i--
+			if m.HasKey[iNdEx] {
+				dAtA[i] = 1
+			} else {
+				dAtA[i] = 0
+			}
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HasKey)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
@@ -736,6 +761,9 @@ func (m *SurveyPayloadsRequest) SizeVT() (n int) {
 	if m.Group != 0 {
 		n += 9
 	}
+	if m.OfferingNodeId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -751,6 +779,9 @@ func (m *SurveyPayloadsResponse) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if len(m.HasKey) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.HasKey))) + len(m.HasKey)*1
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1430,6 +1461,16 @@ func (m *SurveyPayloadsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Group = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfferingNodeId", wireType)
+			}
+			m.OfferingNodeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OfferingNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1569,6 +1610,76 @@ func (m *SurveyPayloadsResponse) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 3:
+			if wireType == 0 {
+				var v int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.HasKey = append(m.HasKey, bool(v != 0))
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen
+				if elementCount != 0 && len(m.HasKey) == 0 {
+					m.HasKey = make([]bool, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.HasKey = append(m.HasKey, bool(v != 0))
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasKey", wireType)
 			}
 		default:
 			iNdEx = preIndex

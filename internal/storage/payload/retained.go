@@ -31,6 +31,15 @@ func (s *Store) EndRetention(batch *engine.Batch, retention Retention) error {
 	return errors.Join(batch.Delete(key), s.RemoveHolder(batch, retention.ID, key))
 }
 
+// HasKey reports whether a payload has a holder in engine.TableReference.
+func (s *Store) HasKey(id wire.PayloadID) (hasKey bool, err error) {
+	err = scanHolders(s.engine, id, func(holder []byte) bool {
+		hasKey = engine.Table(holder[0]) == engine.TableReference
+		return !hasKey
+	})
+	return hasKey, err
+}
+
 // ScanRetentions visits the retentions in group order, until visit returns an error.
 func (s *Store) ScanRetentions(visit func(Retention) error) (err error) {
 	scanErr := scanRecords(s.engine, engine.GetPrefixSpan(encodeNumericKey(kindRetained)), func(key, _ []byte) bool {

@@ -27,7 +27,10 @@ type payloadVersion struct {
 func (s *simulation) monitorPayloads(ctx context.Context) {
 	for clock.Sleep(ctx, payloadCheckInterval) && !s.t.Failed() {
 		s.observeCoding()
-		s.checkPayloadQuorums()
+		// Damage and absent members together can let a move complete without a part. checkFilesystem requires its later return.
+		if !s.faults.hasCorruptPayloads {
+			s.checkPayloadQuorums()
+		}
 	}
 }
 
@@ -37,7 +40,7 @@ func (s *simulation) checkPayloadQuorums() {
 	lackingNodeIDs := map[payloadVersion][]uint64{}
 	for index := range s.cluster.CountNodes() {
 		running := s.cluster.GetNode(index)
-		if running == nil || running.GetStore() == nil || s.hasDamagedDisk(index) {
+		if running == nil || running.GetStore() == nil || slices.Contains(s.faults.unreadableIndexes, index) {
 			continue
 		}
 		nodeStore, nodeID, db := running.GetStore(), running.GetID(), running.GetEngine()
@@ -45,7 +48,7 @@ func (s *simulation) checkPayloadQuorums() {
 			// A replica that is closed, removed or unreadable shows nothing.
 			_ = replica.View(func(descriptor *wire.RangeDescriptor) error {
 				ids, err := listAbsentPayloads(db, nodeStore.GetPayloadServer().GetStore(), descriptor, descriptor.FindReplica(nodeID))
-				if err != nil || s.hasDamagedDisk(index) {
+				if err != nil || s.faults.hasCorruptPayloads {
 					return err
 				}
 				for _, id := range ids {
@@ -62,10 +65,6 @@ func (s *simulation) checkPayloadQuorums() {
 			})
 		}
 	}
-}
-
-func (s *simulation) hasDamagedDisk(index int) bool {
-	return index == s.faults.victimIndex && s.faults.hasCorruptPayloads || slices.Contains(s.faults.unreadableIndexes, index)
 }
 
 // listAbsentPayloads returns the payloads of the unmarked keys of a range for which member, if it votes, lacks its part.

@@ -1,0 +1,83 @@
+package payloadserver
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/payloadclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// offerDuration is how long after its last offer a node is a source of backfill.
+const offerDuration = 4 * fullScanInterval
+
+// offerParts tells the voters of descriptor that this node retains parts, and reports which of them
+// the range may need. A move completes without a part that cannot be restored at that time.
+func (s *Server) offerParts(ctx context.Context, descriptor *wire.RangeDescriptor, parts []*wire.PayloadReference) (areNeeded []bool) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	voters := slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(member *wire.ReplicaDescriptor) bool { return member.Role == wire.ReplicaDescriptor_LEARNER })
+	responses := concurrent.Map(voters, wire.MaxFragmentCount, func(voter *wire.ReplicaDescriptor) *wire.SurveyPayloadsResponse {
+		return s.sendSurvey(ctx, &wire.SurveyPayloadsRequest{NodeId: voter.NodeId, Parts: parts, Group: descriptor.FirstGroup, OfferingNodeId: s.config.NodeID})
+	})
+	responses = slices.DeleteFunc(responses, func(response *wire.SurveyPayloadsResponse) bool {
+		return response.GetGeneration() != descriptor.Generation || len(response.GetHasKey()) != len(parts)
+	})
+	// The retention does not record the slot of a fragment, so any voter may be the one that lacks it.
+	isConclusive := len(responses) == len(voters) || descriptor.Code == nil && len(responses) > 0
+	for index := range parts {
+		hasKey, isStored := false, false
+		for _, response := range responses {
+			hasKey, isStored = hasKey || response.HasKey[index], isStored || response.HasKey[index] && response.IsStored[index]
+		}
+		areNeeded = append(areNeeded, !isStored && (hasKey || !isConclusive))
+	}
+	return areNeeded
+}
+
+// sendSurvey returns nil if the node does not answer.
+func (s *Server) sendSurvey(ctx context.Context, request *wire.SurveyPayloadsRequest) *wire.SurveyPayloadsResponse {
+	address, isKnown := s.config.ResolveAddress(request.NodeId)
+	if !isKnown {
+		return nil
+	}
+	response, _ := payloadclient.Survey(ctx, s.config.Client, address, request)
+	return response
+}
+
+// acceptOffer reports, for each part of request, whether a key of replica names it.
+func (s *Server) acceptOffer(replica *replication.Replica, request *wire.SurveyPayloadsRequest) (hasKey []bool, err error) {
+	s.backlogs.getEntry(replica).offerTimes.Store(request.OfferingNodeId, time.Now())
+	hasKey = make([]bool, len(request.Parts))
+	return hasKey, replica.View(func(*wire.RangeDescriptor) (err error) {
+		for index := 0; index < len(hasKey) && err == nil; index++ {
+			hasKey[index], err = s.store.HasKey(request.Parts[index].GetID())
+		}
+		return err
+	})
+}
+
+// listOfferingMembers returns a member in every slot for each node that has offered parts to the range of descriptor.
+func (s *Server) listOfferingMembers(descriptor *wire.RangeDescriptor) (members []*wire.ReplicaDescriptor) {
+	replica, err := s.findReplica(descriptor)
+	if err != nil {
+		return nil
+	}
+	entry := s.backlogs.getEntry(replica)
+	if summary := entry.summary.Load(); summary.lostCount+summary.abandonedCount == 0 {
+		return nil
+	}
+	for nodeID, offerTime := range entry.offerTimes.Range {
+		if time.Since(offerTime.(time.Time)) > offerDuration {
+			entry.offerTimes.Delete(nodeID)
+			continue
+		}
+		for slot := range max(descriptor.Code.GetFragmentCount(), 1) {
+			members = append(members, &wire.ReplicaDescriptor{NodeId: nodeID.(uint64), Slot: uint32(slot)})
+		}
+	}
+	return members
+}
