@@ -2,8 +2,10 @@ package fs_test
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +15,9 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/delegation"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -224,5 +229,38 @@ func TestLostDeferredWriteFailsLaterCalls(t *testing.T) {
 		assertErrno(t, syscall.EIO, stream.file.Close(t.Context()))
 		writer.renamePath("/file", "/renamed")
 		stream.requireContent(writer, "/renamed")
+	})
+}
+
+func TestBusyStreamOutlastsTheLossOfAnyNode(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		writer := cluster.openClient()
+		for index := range cluster.CountNodes() {
+			path := fmt.Sprint("/file", index)
+			stream := writer.startStream(path)
+			var appendCount atomic.Int64
+			cluster.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(_, _ string, method rpc.Method) bool {
+				if method == kvclient.MethodAppendLogs {
+					appendCount.Add(1)
+				}
+				return false
+			}})
+			// This outlasts the time after which a node ends a log without appends.
+			const writeCount = 70
+			for range writeCount {
+				stream.extend(256 << 10)
+				time.Sleep(100 * time.Millisecond)
+			}
+			assert.Less(t, appendCount.Load(), int64(writeCount*5/2), "a busy client sends two copies")
+
+			cluster.Network.Block(writer.process.Name, cluster.GetNodeName(index))
+			startTime := time.Now()
+			stream.extend(256 << 10)
+			assert.Less(t, time.Since(startTime), 50*time.Millisecond, "virtual time")
+			cluster.Heal()
+			require.NoError(t, stream.file.Close(t.Context()))
+			stream.requireContent(cluster.openClient(), path)
+		}
+		assert.Zero(t, writer.GetDelegationCounts().Revocations)
 	})
 }

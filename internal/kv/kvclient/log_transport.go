@@ -30,6 +30,9 @@ type logTransport struct {
 	nodes map[uint64]*logNode
 	// refreshTime is when the routes of the candidates for a log were last requested.
 	refreshTime time.Time
+	// pendingBytes is the sum over the writers. It was last at least busyPendingBytes at busyTime.
+	pendingBytes int
+	busyTime     time.Time
 }
 
 // logNode is what a client knows of one node of its logs.
@@ -38,6 +41,8 @@ type logNode struct {
 	// queue holds the members with unsent records. It holds no data, so a paused node costs only its calls.
 	queue                  []*logMember
 	callCount, flightBytes int
+	// activeCount is the number of this client's logs of which the node is a member, but not the spare.
+	activeCount int
 	// progressTime is when a call last ended, or began as the only one.
 	progressTime time.Time
 	// latency is an average over the calls. It, logCount and avoidsLogs were current at reportTime.
@@ -81,9 +86,10 @@ func (c *logCall) isFull() bool {
 
 func (c *logCall) addRecords(member *logMember) {
 	records := member.listUnsentRecords()
-	if len(records) == 0 {
+	if len(records) == 0 && !member.needsKeepalive {
 		return
 	}
+	member.needsKeepalive = false
 	request := &wire.LogAppend{Log: member.writer.log, TruncatedSequence: member.writer.truncatedSequence}
 	for ; len(records) > 0 && !c.isFull(); records = records[1:] {
 		record := records[0]

@@ -38,6 +38,14 @@ type LogWriter struct {
 	isReturnRequested bool
 	// reviewTime is when the log was last compared with other ranges.
 	reviewTime time.Time
+
+	// pendingBytes is the data of the records after quorumSequence.
+	pendingBytes int
+	// spare, if not nil, gets only keepalives, and overdueTimer then runs while a record is pending. See log_spare.go.
+	spare           *logMember
+	overdueTimer    *time.Timer
+	keepaliveTime   time.Time
+	needsAllMembers bool
 }
 
 // logMember is the progress of one log on one node.
@@ -50,6 +58,8 @@ type logMember struct {
 	failureCount int
 	// A member is queued at its node, delayed until its retry, or neither. One that has refused gets no more records.
 	isQueued, isDelayed, hasRefused bool
+	// needsKeepalive makes the next call include the member even without a record.
+	needsKeepalive bool
 }
 
 // NewLogWriter returns the only writer of log, which OpenLog has returned.
@@ -59,6 +69,7 @@ func (c *Client) NewLogWriter(log *wire.LogDescriptor) *LogWriter {
 	defer c.logs.mutex.Unlock()
 	for _, nodeID := range log.NodeIds {
 		w.members = append(w.members, &logMember{writer: w, node: c.logs.getNodeLocked(nodeID)})
+		c.logs.getNodeLocked(nodeID).activeCount++
 	}
 	return w
 }
@@ -76,6 +87,7 @@ func (w *LogWriter) Append(record *wire.LogRecord) {
 	}
 	if w.err == nil {
 		w.records, w.lastSequence = append(w.records, pendingRecord{header, record.Data}), record.Sequence
+		w.addPendingBytesLocked(len(record.Data) + wire.LogRecordOverheadBytes)
 		for _, member := range w.members {
 			member.enqueueLocked()
 		}
@@ -133,6 +145,7 @@ func (w *LogWriter) Truncate(sequence uint64) {
 	defer w.transport.mutex.Unlock()
 	w.truncatedSequence = max(w.truncatedSequence, min(sequence, w.lastSequence))
 	w.advanceLocked()
+	w.reviewSpareLocked()
 }
 
 // Close sends nothing further, and fails the waits for unacknowledged records with ErrLogUnavailable.
@@ -148,7 +161,10 @@ func (w *LogWriter) failLocked(err error) {
 	}
 	w.err, w.records = err, nil
 	w.wakeWaitersLocked()
+	w.setSpareLocked(nil)
+	w.addPendingBytesLocked(-w.pendingBytes)
 	for _, member := range w.members {
+		member.node.activeCount--
 		member.node.logCount = max(member.node.logCount-1, 0)
 	}
 }
@@ -182,26 +198,34 @@ func (w *LogWriter) advanceLocked() {
 			unneededSequence = min(unneededSequence, member.syncedSequence)
 		}
 	}
-	needed := w.listRecordsAfter(max(unneededSequence, w.truncatedSequence))
-	clear(w.records[:len(w.records)-len(needed)])
-	w.records = needed
 	slices.Sort(sequences)
 	// A truncated record is no longer sent, and its checkpoint has made it durable and visible.
 	if sequence := max(sequences[len(sequences)-wire.LogQuorum], w.truncatedSequence); sequence > w.quorumSequence {
+		byteCount := 0
+		for _, record := range w.listRecordsAfter(w.quorumSequence) {
+			if record.header.Sequence > sequence {
+				break
+			}
+			byteCount += len(record.data) + wire.LogRecordOverheadBytes
+		}
+		w.addPendingBytesLocked(-byteCount)
 		w.quorumSequence = sequence
 		w.wakeWaitersLocked()
 	}
+	needed := w.listRecordsAfter(max(unneededSequence, w.truncatedSequence))
+	clear(w.records[:len(w.records)-len(needed)])
+	w.records = needed
 }
 
 func (m *logMember) listUnsentRecords() []pendingRecord {
-	if m.isDelayed || m.hasRefused {
+	if m.isDelayed || m.hasRefused || m == m.writer.spare {
 		return nil
 	}
 	return m.writer.listRecordsAfter(m.sentSequence)
 }
 
 func (m *logMember) enqueueLocked() {
-	if !m.isQueued && len(m.listUnsentRecords()) > 0 {
+	if !m.isQueued && (m.needsKeepalive || len(m.listUnsentRecords()) > 0) {
 		m.isQueued, m.node.queue = true, append(m.node.queue, m)
 	}
 }

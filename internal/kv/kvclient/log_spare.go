@@ -1,0 +1,99 @@
+package kvclient
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// A quorum needs two copies of a record. The third shortens the wait on an idle network, and
+// takes a third of a busy one. While the client is busy, each log therefore has a spare
+// member, which gets records only once a quorum is overdue. See journal/write-delegations.md.
+const (
+	// The client is busy for busyPeriod after busyPendingBytes of records have lacked a quorum at once.
+	busyPendingBytes = 192 << 10
+	busyPeriod       = 200 * time.Millisecond
+	// A quorum is overdue after overdueFactor times the latency of its slower node, and at least minOverdueDelay.
+	overdueFactor   = 4
+	minOverdueDelay = 20 * time.Millisecond
+	// keepaliveInterval is well below the time after which a node ends a log without appends.
+	keepaliveInterval = time.Second
+)
+
+// addPendingBytesLocked accounts for records that have been appended or, if byteCount is negative, need no quorum any more.
+func (w *LogWriter) addPendingBytesLocked(byteCount int) {
+	t, wasIdle := w.transport, w.pendingBytes == 0
+	w.pendingBytes += byteCount
+	t.pendingBytes += byteCount
+	if byteCount > 0 {
+		now := time.Now()
+		if t.pendingBytes >= busyPendingBytes {
+			t.busyTime = now
+		}
+		if w.spare == nil && !w.needsAllMembers && now.Sub(t.busyTime) < busyPeriod && w.countRefusals() == 0 {
+			w.setSpareLocked(slices.MaxFunc(w.members, func(a, b *logMember) int { return cmp.Compare(a.getCost(now), b.getCost(now)) }))
+			wasIdle = true
+		}
+		if w.spare != nil && now.Sub(w.keepaliveTime) >= keepaliveInterval {
+			w.keepaliveTime, w.spare.needsKeepalive = now, true
+		}
+	}
+	if w.spare != nil && (wasIdle || byteCount < 0) {
+		w.resetOverdueTimerLocked()
+	}
+}
+
+// getCost is highest for the member whose node is best spared.
+func (m *logMember) getCost(now time.Time) time.Duration {
+	if m.failureCount > 0 {
+		return math.MaxInt64
+	}
+	return time.Duration(m.node.activeCount) * (m.node.getLatency(now) + time.Millisecond)
+}
+
+// setSpareLocked accepts nil. The former spare catches up from the last checkpoint.
+func (w *LogWriter) setSpareLocked(spare *logMember) {
+	former := w.spare
+	if w.spare = spare; spare != nil {
+		spare.node.activeCount--
+	}
+	if former != nil {
+		former.node.activeCount++
+		former.enqueueLocked()
+	}
+}
+
+func (w *LogWriter) resetOverdueTimerLocked() {
+	if w.pendingBytes == 0 {
+		w.overdueTimer.Stop()
+		return
+	}
+	delay := minOverdueDelay
+	for _, member := range w.members {
+		if member != w.spare {
+			delay = max(delay, overdueFactor*member.node.latency)
+		}
+	}
+	resetTimer(&w.overdueTimer, min(delay, logQuorumTimeout/4), func() {
+		w.transport.mutex.Lock()
+		w.useAllMembersLocked()
+		w.transport.mutex.Unlock()
+		for _, member := range w.members {
+			w.transport.sendQueued(member.node)
+		}
+	})
+}
+
+// useAllMembersLocked ends the sparing until the next checkpoint.
+func (w *LogWriter) useAllMembersLocked() {
+	w.needsAllMembers = true
+	w.setSpareLocked(nil)
+}
+
+// reviewSpareLocked follows a checkpoint, when a spare has the least to catch up.
+func (w *LogWriter) reviewSpareLocked() {
+	if w.needsAllMembers = false; time.Since(w.transport.busyTime) >= busyPeriod {
+		w.setSpareLocked(nil)
+	}
+}
