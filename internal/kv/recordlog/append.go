@@ -53,7 +53,18 @@ func VerifyAppends(requested []*wire.LogAppend, attachment []byte) ([]Append, er
 // durable. timestamp is the node's. The reply for a log without a row is UNKNOWN.
 func (s *Store) AppendRecords(appends []Append, timestamp int64) ([]*wire.LogReply, error) {
 	replies := s.writeAppends(appends, timestamp+int64(maxTimestampLead), s.config.GetAvailableBytes() > 0)
-	return replies, s.config.SyncWrites()
+	if err := s.config.SyncWrites(); err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, reply := range replies {
+		log := s.logs[appends[index].Log.GetKey()]
+		if log != nil && reply.Tail != nil && reply.Tail.Sequence >= log.acknowledgedTail.GetSequence() {
+			log.acknowledgedTail = reply.Tail
+		}
+	}
+	return replies, nil
 }
 
 func (s *Store) writeAppends(appends []Append, maxTimestamp int64, hasSpace bool) []*wire.LogReply {

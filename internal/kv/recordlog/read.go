@@ -18,14 +18,23 @@ const maxParallelReads = 16
 // ReadTails returns the durable state of each log. That of a log without a row is UNKNOWN.
 func (s *Store) ReadTails(descriptors []*wire.LogDescriptor) ([]*wire.LogReply, error) {
 	replies := make([]*wire.LogReply, len(descriptors))
+	needsSync := false
 	s.mutex.Lock()
 	for index, descriptor := range descriptors {
 		replies[index] = &wire.LogReply{}
 		if log := s.logs[descriptor.GetKey()]; log != nil {
-			replies[index] = log.buildReply()
+			// A later record is in no quorum yet, so a stat need not wait for the disk.
+			if replies[index] = log.buildReply(); log.acknowledgedTail != nil {
+				replies[index].Tail = log.acknowledgedTail
+			} else {
+				needsSync = true
+			}
 		}
 	}
 	s.mutex.Unlock()
+	if !needsSync {
+		return replies, nil
+	}
 	return replies, s.config.Engine.SyncTo(s.config.Engine.GetLogEnd())
 }
 
