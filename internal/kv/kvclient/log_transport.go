@@ -15,8 +15,8 @@ const (
 	// of data in them. Records that wait share the next call.
 	maxLogCallCount   = 32
 	maxLogFlightBytes = 4 << 20
-	// maxLogCallBytes is the size at which a call takes no further record.
-	maxLogCallBytes = 1 << 20
+	// maxLogCallBytes limits the data of a call.
+	maxLogCallBytes = wire.MaxLogRecordBytes
 	// latencyWeight is the inverse of the share of one call in the average latency.
 	latencyWeight = 16
 )
@@ -77,11 +77,13 @@ type logCall struct {
 	response  wire.AppendLogsResponse
 	data      [][]byte
 	dataBytes int
-	startTime time.Time
+	// hasOmittedRecord reports a record that did not fit. A larger call would need a buffer of twice the capacity.
+	hasOmittedRecord bool
+	startTime        time.Time
 }
 
 func (c *logCall) isFull() bool {
-	return c.dataBytes+len(c.data)*wire.LogRecordOverheadBytes >= maxLogCallBytes
+	return c.hasOmittedRecord || c.dataBytes+len(c.data)*wire.LogRecordOverheadBytes >= maxLogCallBytes
 }
 
 func (c *logCall) addRecords(member *logMember) {
@@ -93,6 +95,9 @@ func (c *logCall) addRecords(member *logMember) {
 	request := &wire.LogAppend{Log: member.writer.log, TruncatedSequence: member.writer.truncatedSequence}
 	for ; len(records) > 0 && !c.isFull(); records = records[1:] {
 		record := records[0]
+		if c.hasOmittedRecord = c.dataBytes+len(record.data) > maxLogCallBytes; c.hasOmittedRecord {
+			break
+		}
 		request.Headers, request.DataLengths = append(request.Headers, record.header), append(request.DataLengths, uint32(len(record.data)))
 		c.data, c.dataBytes, member.sentSequence = append(c.data, record.data), c.dataBytes+len(record.data), record.header.Sequence
 	}
