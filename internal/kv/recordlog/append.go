@@ -94,6 +94,10 @@ func (s *Store) writeAppends(appends []Append, maxTimestamp int64, hasSpace bool
 
 // writeRecords accepts duplicates and gaps. It requires that s.chargedBytes omits log.
 func (s *Store) writeRecords(batch *engine.Batch, log *localLog, request Append, maxTimestamp int64) (wire.LogReply_Status, error) {
+	// Otherwise ReadTails could report a record of a later append, and then the tail of this one.
+	if tail := log.getTail(); tail.Sequence == 0 {
+		log.acknowledgedTail = tail
+	}
 	err := log.truncateRecords(batch, request.TruncatedSequence)
 	for index := 0; index < len(request.Headers) && err == nil; index++ {
 		record := storedRecord{header: request.Headers[index], dataLength: request.DataLengths[index]}
