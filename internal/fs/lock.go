@@ -119,20 +119,23 @@ func (file *File) SetLock(ctx context.Context, lock Lock, waits bool) error {
 	if err != nil {
 		return err
 	}
-	for {
-		var tableTimestamp int64
-		// An interruption must not leave the outcome unknown.
-		err := file.open.runExclusively(context.WithoutCancel(ctx), func(ctx context.Context) (err error) {
-			tableTimestamp, err = file.trySetLock(ctx, lock)
-			return err
-		})
-		if !waits || GetErrno(err) != syscall.EAGAIN {
-			return err
-		}
-		if err := file.fileSystem.kv.Watch(ctx, file.GetInode(), schema.LockTableKey(), tableTimestamp); err != nil {
-			return fmt.Errorf("wait for a lock on inode %#x ended: %w", file.GetInode(), syscall.EINTR)
-		}
+	tableTimestamp, err := file.attemptLock(ctx, lock)
+	if waits && GetErrno(err) == syscall.EAGAIN {
+		return file.waitForLock(ctx, lock, tableTimestamp)
 	}
+	return err
+}
+
+// attemptLock runs trySetLock to its end, because an interruption must not leave the outcome unknown.
+func (file *File) attemptLock(ctx context.Context, lock Lock) (tableTimestamp int64, err error) {
+	err = file.open.runExclusively(context.WithoutCancel(ctx), func(ctx context.Context) (err error) {
+		tableTimestamp, err = file.trySetLock(ctx, lock)
+		return err
+	})
+	if lock.Type != LockUnlock && (err == nil || isUnavailable(err)) {
+		file.open.lockWaiters.bypassQueues(lock.Owner)
+	}
+	return tableTimestamp, err
 }
 
 // trySetLock needs the inode's semaphore. With EAGAIN it returns the version of the table that had the conflict.

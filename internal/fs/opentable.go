@@ -28,6 +28,8 @@ type openInode struct {
 	stream *delegation.Stream
 	// semaphore serializes the changes to the inode's pin and locks.
 	semaphore *semaphore.Weighted
+	// lockWaiters has its own mutex.
+	lockWaiters lockWaiters
 	// cacheMutex guards cacheSet, which is nil while the inode has no Cache.
 	cacheMutex sync.Mutex
 	cacheSet   *CacheSet

@@ -142,6 +142,9 @@ func (t *transactor) releasePin(ctx context.Context, sessionID, inode uint64) er
 	if err != nil {
 		return err
 	}
+	if err := t.deleteLockTickets(ctx, sessionID, inode); err != nil {
+		return err
+	}
 	unindex := kvclient.Delete(schema.GetSessionGroup(sessionID), schema.PinIndexKey(sessionID, inode))
 	_, err = t.kv.Commit(ctx, &wire.Transaction{AnchorGroup: unindex.Group, Operations: []*wire.Operation{unindex}})
 	return err

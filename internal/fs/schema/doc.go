@@ -24,6 +24,8 @@
 //	                 s r ... *            released extents (wire.ReleasedExtentPrefix)
 //	                 u session            subscriber: the kernel of the session caches the file
 //	                 v ... *              leases of long reads
+//	                 w q ...              queues of the waiters for file locks
+//	                 w s session ...      index of the session's waiters
 //	                 x name               extended attribute
 //	data group       see chunk.go         chunks
 //
