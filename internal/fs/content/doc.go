@@ -84,7 +84,8 @@
 // A compaction or a merge reads the map at a timestamp, stages the same bytes under a
 // new source, and commits with wire.WriteExtent_REPLACE, which skips whatever
 // was written or clipped since. It never fails a writer, and changes neither
-// size nor mtime. Once maintenance is idle, a file has at most 256 KiB and 512
+// size nor mtime. In a fragmented window it stores the holes below 4 KiB as zeros.
+// Once maintenance is idle, a file has at most 256 KiB and 512
 // extents inline, and at least half of every intent is referenced. While it is
 // behind, writers wait when a file has 32 MiB or 65,536 extents inline.
 //

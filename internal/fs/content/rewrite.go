@@ -71,8 +71,17 @@ func (s *staging) stageSpans(ctx context.Context, extents []*wire.Extent, spans 
 }
 
 // BuildReplace returns the operation that puts extent over the bytes that are unchanged since page was read.
+// If all are, it also covers the holes between them.
 func BuildReplace(inode uint64, extent *wire.Extent, page *wire.ReadResult) *wire.Operation {
-	return buildWriteExtent(inode, &wire.WriteExtent{Mode: wire.WriteExtent_REPLACE, Extent: extent, ReadTimestamp: page.Timestamp})
+	write := &wire.WriteExtent{Mode: wire.WriteExtent_REPLACE, Extent: extent, ReadTimestamp: page.Timestamp}
+	var coveredBytes int64
+	for _, replaced := range FindOverlapping(page.Extents, extent.Offset, extent.GetEndOffset()) {
+		coveredBytes += replaced.Slice(extent.Offset, extent.GetEndOffset()).Length
+	}
+	if coveredBytes < extent.Length {
+		write.CoveredBytes = coveredBytes
+	}
+	return buildWriteExtent(inode, write)
 }
 
 // readerAtFunc adapts a function that fills its whole destination to io.ReaderAt.

@@ -86,7 +86,7 @@ func planEvacuation(inode uint64, extents []*wire.Extent, stripes stripeSet) (sp
 func planEncoding(inode uint64, extents []*wire.Extent, stripes stripeSet) (spans []content.Span) {
 	extents = splitAtChunkWindows(slices.DeleteFunc(slices.Clone(extents), (*wire.Extent).GetIsCoded))
 	for len(extents) > 0 {
-		run := getFirstRun(extents, schema.ChunkSize)
+		run := getFirstRun(extents, schema.ChunkSize, 0)
 		extents = extents[len(run):]
 		span := content.Span{Offset: run[0].Offset, EndOffset: run[len(run)-1].GetEndOffset()}
 		index := slices.IndexFunc(run, func(extent *wire.Extent) bool { return !extent.IsInline() })

@@ -6,27 +6,30 @@ import (
 )
 
 // MaxFragmentCount is the most extents that a rewrite leaves in a run. A run is
-// a sequence of extents without a hole, within one aligned window of content.PieceSize file bytes.
+// a sequence of extents without a hole above maxFilledHoleLength, within one aligned window of content.PieceSize file bytes.
 const MaxFragmentCount = 32
 
-// getFirstRun returns the leading extents that have no hole between them, and begin in one aligned window.
-func getFirstRun(extents []*wire.Extent, windowSize int64) []*wire.Extent {
+// maxFilledHoleLength is less than the disk block that a separate intent would occupy, and than any hole of a local filesystem.
+const maxFilledHoleLength = 4<<10 - 1
+
+// getFirstRun returns the leading extents that are at most maxHoleLength apart, and begin in one aligned window.
+func getFirstRun(extents []*wire.Extent, windowSize, maxHoleLength int64) []*wire.Extent {
 	windowEndOffset := content.GetNextBoundary(extents[0].Offset, windowSize)
 	count := 1
-	for count < len(extents) && extents[count].Offset == extents[count-1].GetEndOffset() && extents[count].Offset < windowEndOffset {
+	for count < len(extents) && extents[count].Offset-extents[count-1].GetEndOffset() <= maxHoleLength && extents[count].Offset < windowEndOffset {
 		count++
 	}
 	return extents[:count]
 }
 
 // planRewrite returns the sorted spans to copy into new intents: the selected
-// extents, and every run that would otherwise exceed MaxFragmentCount. No span
-// includes a hole.
+// extents, and every run that would otherwise exceed MaxFragmentCount. Only the span
+// of such a run includes holes.
 func planRewrite(extents []*wire.Extent, isSelected func(*wire.Extent) bool) []content.Span {
 	var spans []content.Span
 	for len(extents) > 0 {
 		windowEndOffset := content.GetNextBoundary(extents[0].Offset, content.PieceSize)
-		run := getFirstRun(extents, content.PieceSize)
+		run := getFirstRun(extents, content.PieceSize, maxFilledHoleLength)
 		count := len(run)
 		extents = extents[count:]
 

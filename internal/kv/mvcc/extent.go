@@ -136,7 +136,11 @@ func (m *extentMap) write(write *wire.WriteExtent) {
 	extent := write.Extent.Slice(0, math.MaxInt64)
 	switch write.Mode {
 	case wire.WriteExtent_REPLACE:
-		m.replace(extent, write.ReadTimestamp)
+		fillsHoles := write.CoveredBytes > 0 && m.countUnchangedBytes(extent, write.ReadTimestamp) == write.CoveredBytes
+		m.replace(extent, write.ReadTimestamp, fillsHoles)
+		return
+	case wire.WriteExtent_RELEASE:
+		m.release(extent)
 		return
 	case wire.WriteExtent_APPEND:
 		// A writer excludes this with a condition on the length.
@@ -157,22 +161,37 @@ func (m *extentMap) clip(offset, endOffset int64) {
 	}
 }
 
-// replace puts the parts of replacement over the extents that were written by readTimestamp.
-func (m *extentMap) replace(replacement *wire.Extent, readTimestamp int64) {
+// countUnchangedBytes returns the length of the extents within span that were written by readTimestamp.
+// It can only fall. While it has not, every hole in span was also a hole at readTimestamp.
+func (m *extentMap) countUnchangedBytes(span *wire.Extent, readTimestamp int64) (byteCount int64) {
+	for extent := range m.writer.scanExtents(m.group, m.prefix, span.Offset, span.GetEndOffset()) {
+		if extent.value.GetField(extentFieldWriteTimestamp) <= readTimestamp {
+			byteCount += extent.Slice(span.Offset, span.GetEndOffset()).Length
+		}
+	}
+	return byteCount
+}
+
+// replace puts the parts of replacement over the extents that were written by
+// readTimestamp, and with fillsHoles, over each hole between two of them.
+func (m *extentMap) replace(replacement *wire.Extent, readTimestamp int64, fillsHoles bool) {
 	offset, endOffset := replacement.Offset, replacement.GetEndOffset()
 	// Each run is a maximal interval that was removed.
 	type run struct{ offset, endOffset int64 }
 	var runs []run
+	continuesRun := false
 	for extent := range m.writer.scanExtents(m.group, m.prefix, offset, endOffset) {
 		if extent.value.GetField(extentFieldWriteTimestamp) > readTimestamp {
+			continuesRun = false
 			continue
 		}
 		removed := m.removePart(extent, offset, endOffset)
-		if last := len(runs) - 1; last >= 0 && runs[last].endOffset == removed.Offset {
+		if last := len(runs) - 1; continuesRun || last >= 0 && runs[last].endOffset == removed.Offset {
 			runs[last].endOffset = removed.GetEndOffset()
 		} else {
 			runs = append(runs, run{removed.Offset, removed.GetEndOffset()})
 		}
+		continuesRun = fillsHoles
 	}
 	for _, run := range runs {
 		if offset < run.offset {

@@ -190,9 +190,11 @@ const (
 	// APPEND ignores extent.offset and uses the length of the map.
 	WriteExtent_APPEND WriteExtent_Mode = 1
 	// REPLACE changes only the bytes whose extents are unchanged since
-	// read_timestamp. It fills no hole and keeps the length. The unused parts
+	// read_timestamp. It keeps the length. The unused parts
 	// of a source extent are recorded as released.
 	WriteExtent_REPLACE WriteExtent_Mode = 2
+	// RELEASE only records extent as released.
+	WriteExtent_RELEASE WriteExtent_Mode = 3
 )
 
 // Enum value maps for WriteExtent_Mode.
@@ -201,11 +203,13 @@ var (
 		0: "AT_OFFSET",
 		1: "APPEND",
 		2: "REPLACE",
+		3: "RELEASE",
 	}
 	WriteExtent_Mode_value = map[string]int32{
 		"AT_OFFSET": 0,
 		"APPEND":    1,
 		"REPLACE":   2,
+		"RELEASE":   3,
 	}
 )
 
@@ -1072,6 +1076,10 @@ type WriteExtent struct {
 	Mode          WriteExtent_Mode       `protobuf:"varint,1,opt,name=mode,proto3,enum=nereid.wire.WriteExtent_Mode" json:"mode,omitempty"`
 	Extent        *Extent                `protobuf:"bytes,2,opt,name=extent,proto3" json:"extent,omitempty"`
 	ReadTimestamp int64                  `protobuf:"varint,3,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	// covered_bytes, if not 0, is the length of the extents within extent at
+	// read_timestamp. If all of those are unchanged, REPLACE also fills the holes
+	// between extents, for which extent must hold zeros.
+	CoveredBytes  int64 `protobuf:"varint,4,opt,name=covered_bytes,json=coveredBytes,proto3" json:"covered_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1123,6 +1131,13 @@ func (x *WriteExtent) GetExtent() *Extent {
 func (x *WriteExtent) GetReadTimestamp() int64 {
 	if x != nil {
 		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *WriteExtent) GetCoveredBytes() int64 {
+	if x != nil {
+		return x.CoveredBytes
 	}
 	return 0
 }
@@ -1757,16 +1772,18 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1b\n" +
 	"\tsource_id\x18\x04 \x01(\x06R\bsourceId\x12#\n" +
 	"\rsource_offset\x18\x05 \x01(\x03R\fsourceOffset\x12\x19\n" +
-	"\bis_coded\x18\x06 \x01(\bR\aisCoded\"\xc4\x01\n" +
+	"\bis_coded\x18\x06 \x01(\bR\aisCoded\"\xf6\x01\n" +
 	"\vWriteExtent\x121\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1d.nereid.wire.WriteExtent.ModeR\x04mode\x12+\n" +
 	"\x06extent\x18\x02 \x01(\v2\x13.nereid.wire.ExtentR\x06extent\x12%\n" +
-	"\x0eread_timestamp\x18\x03 \x01(\x03R\rreadTimestamp\".\n" +
+	"\x0eread_timestamp\x18\x03 \x01(\x03R\rreadTimestamp\x12#\n" +
+	"\rcovered_bytes\x18\x04 \x01(\x03R\fcoveredBytes\";\n" +
 	"\x04Mode\x12\r\n" +
 	"\tAT_OFFSET\x10\x00\x12\n" +
 	"\n" +
 	"\x06APPEND\x10\x01\x12\v\n" +
-	"\aREPLACE\x10\x02\"D\n" +
+	"\aREPLACE\x10\x02\x12\v\n" +
+	"\aRELEASE\x10\x03\"D\n" +
 	"\vClipExtents\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x1d\n" +
 	"\n" +

@@ -319,6 +319,7 @@ func (m *WriteExtent) CloneVT() *WriteExtent {
 	r.Mode = m.Mode
 	r.Extent = m.Extent.CloneVT()
 	r.ReadTimestamp = m.ReadTimestamp
+	r.CoveredBytes = m.CoveredBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1248,6 +1249,11 @@ func (m *WriteExtent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CoveredBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoveredBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ReadTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadTimestamp))
 		i--
@@ -2059,6 +2065,9 @@ func (m *WriteExtent) SizeVT() (n int) {
 	}
 	if m.ReadTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadTimestamp))
+	}
+	if m.CoveredBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CoveredBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3914,6 +3923,25 @@ func (m *WriteExtent) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReadTimestamp |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoveredBytes", wireType)
+			}
+			m.CoveredBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoveredBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
