@@ -35,3 +35,20 @@ in both runs; the cause was not examined. In one handoff through mounts, with fo
 writes, separate keys shortened the time after the last rename only from 0.70 s to 0.59 s.
 
 A truncation still steps over one tombstone per staged write until they are compacted.
+
+## Truncations within one transaction
+
+Each truncation of a transaction was a clip, which stepped over the tombstones of all earlier ones. The client now
+clips once, at the lowest size, and releases the bytes that a later truncation removes without inserting them.
+
+User CPU time of the commit, for three replicas in one process, with alternating truncations to 0 and writes of one
+byte. One run each, on a loaded machine.
+
+| Calls | Before | After |
+|---|---|---|
+| 800 | 33 ms | 13 ms |
+| 8,000 | 1,055 ms | 68 ms |
+
+One clip still takes time in proportion to the extents that it removes, within one apply. Clipping in several entries
+would expose intermediate sizes. A bound needs a stored truncation that every reader of the map honors until a
+background step has removed the extents. That is not built.

@@ -5,7 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -153,17 +157,34 @@ func (t *Transaction) commitLayers(ctx context.Context, operations []*wire.Opera
 	return t.store.commitStaged(ctx, t.stage, t.buildChange(operations))
 }
 
+// buildChange clips the map only once, at the lowest size, and releases the bytes that a later truncation
+// removes without inserting them. Each further clip would step over the tombstones of all earlier ones.
 func (t *Transaction) buildChange(operations []*wire.Operation) change {
-	write := change{inode: t.inode, callerOperations: operations}
-	for _, layer := range t.layers {
+	// mutations is built in reverse order.
+	var mutations []*wire.Operation
+	const noTruncation = math.MaxInt64
+	lowestSize := int64(noTruncation)
+	for _, layer := range slices.Backward(t.layers) {
 		if layer.sourceID == 0 {
-			write.mutations = append(write.mutations, buildResize(t.inode, layer.size)...)
+			if lowestSize == noTruncation {
+				mutations = append(mutations, kvclient.Update(t.inode, schema.StatKey(), kvclient.RaiseField(wire.ExtentFieldLength, layer.size)))
+			}
+			lowestSize = min(lowestSize, layer.size)
 		}
-		for _, extent := range layer.extents {
-			write.mutations = append(write.mutations, buildWriteExtent(t.inode, &wire.WriteExtent{Extent: extent}))
+		for _, extent := range slices.Backward(layer.extents) {
+			if extent.Offset < lowestSize {
+				mutations = append(mutations, buildWriteExtent(t.inode, &wire.WriteExtent{Extent: extent.Slice(0, lowestSize)}))
+			}
+			if endOffset := extent.GetEndOffset(); endOffset > lowestSize {
+				mutations = append(mutations, buildWriteExtent(t.inode, &wire.WriteExtent{Mode: wire.WriteExtent_RELEASE, Extent: extent.Slice(lowestSize, endOffset)}))
+			}
 		}
 	}
-	return write
+	slices.Reverse(mutations)
+	if lowestSize != noTruncation {
+		mutations = append(buildResize(t.inode, lowestSize), mutations...)
+	}
+	return change{inode: t.inode, mutations: mutations, callerOperations: operations}
 }
 
 func (t *Transaction) stagePending(ctx context.Context) error {
