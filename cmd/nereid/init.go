@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
+	"github.com/coreos/go-systemd/v22/unit"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -18,10 +20,11 @@ import (
 const startNodeAdvice = "Start the node with 'systemctl enable --now nereid-node', or run 'nereid node'."
 
 type initOptions struct {
-	machine       bootstrap.Machine
-	nodeCount     int
-	erasureCode   node.ErasureCode
-	tokenLifetime time.Duration
+	machine          bootstrap.Machine
+	driveDirectories []string
+	nodeCount        int
+	erasureCode      node.ErasureCode
+	tokenLifetime    time.Duration
 }
 
 func newInitCommand() *cobra.Command {
@@ -38,7 +41,7 @@ The cluster forms by itself once --nodes nodes have joined and run 'nereid node'
 		RunE:    bindRun(func(context.Context, []string) error { return runInit(options) }),
 	}
 	flags := command.Flags()
-	addMachineFlags(flags, &options.machine)
+	addMachineFlags(command, &options.machine, &options.driveDirectories)
 	flags.IntVar(&options.nodeCount, "nodes", 3, "number of nodes, this one included, over which the cluster first spreads its ranges")
 	addErasureCodeFlag(flags, &options.erasureCode)
 	addDurationFlag(flags, &options.tokenLifetime, "token-lifetime", access.DefaultTokenLifetime, "time after which the token expires")
@@ -51,14 +54,33 @@ func addErasureCodeFlag(flags *pflag.FlagSet, code *node.ErasureCode) {
 }
 
 // addMachineFlags adds the flags that init and join share.
-func addMachineFlags(flags *pflag.FlagSet, machine *bootstrap.Machine) {
+func addMachineFlags(command *cobra.Command, machine *bootstrap.Machine, driveDirectories *[]string) {
+	flags := command.Flags()
 	hostname, _ := os.Hostname() // an empty name is reported later
 	flags.StringVar(&machine.ConfigDirectory, "config-directory", config.DefaultDirectory, "`directory` to which the credential and the configuration are written")
 	flags.StringVar(&machine.Name, "name", hostname, "`name` of this machine in 'nereid credential list'")
-	addNodeLocationFlags(flags, &machine.DataDirectory, &machine.ListenAddress, &machine.AdvertiseAddress, &machine.FailureDomain)
+	addNodeLocationFlags(flags, &machine.DataDirectory, &machine.EngineDirectory, &machine.ListenAddress, &machine.AdvertiseAddress, &machine.FailureDomain)
+	flags.StringSliceVar(driveDirectories, "drives", nil, "comma-separated data `directories`, for one node on each, on consecutive ports from that of --listen-address")
+	command.MarkFlagsMutuallyExclusive("drives", "data-directory")
+}
+
+func formatStartAdvice(drives []bootstrap.Machine) string {
+	var units []string
+	for _, drive := range drives {
+		units = append(units, "'nereid-node@"+unit.UnitNamePathEscape(drive.DataDirectory)+"'")
+	}
+	return "Start with: systemctl enable --now " + strings.Join(units, " ")
 }
 
 func runInit(options initOptions) error {
+	advice := startNodeAdvice
+	if len(options.driveDirectories) > 0 {
+		drives, err := options.machine.ListDrives(options.driveDirectories)
+		if err != nil {
+			return err
+		}
+		options.machine, advice = drives[0], formatStartAdvice(drives[:1])+"\nFor the other drives, run 'nereid join' here with the same addresses and directories."
+	}
 	token, err := bootstrap.Initialize(options.machine, options.nodeCount, options.erasureCode, options.tokenLifetime)
 	if err != nil {
 		return err
@@ -70,6 +92,6 @@ func runInit(options initOptions) error {
 %s
 Then, within %v, set up at least %d more nodes with the token, which is secret:
   nereid join --listen-address HOST:PORT < TOKEN_FILE
-`, options.machine.ConfigDirectory, startNodeAdvice, options.tokenLifetime, options.nodeCount-1)
+`, options.machine.ConfigDirectory, advice, options.tokenLifetime, options.nodeCount-1)
 	return nil
 }

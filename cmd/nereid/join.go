@@ -18,10 +18,11 @@ import (
 )
 
 type joinOptions struct {
-	machine   bootstrap.Machine
-	tokenPath string
-	addresses []string
-	timeout   time.Duration
+	machine          bootstrap.Machine
+	driveDirectories []string
+	tokenPath        string
+	addresses        []string
+	timeout          time.Duration
 }
 
 func newJoinCommand() *cobra.Command {
@@ -41,7 +42,7 @@ needs --listen-address. Repeating the command keeps a credential that is still v
 		RunE: bindRun(func(ctx context.Context, _ []string) error { return runJoin(ctx, options) }),
 	}
 	flags := command.Flags()
-	addMachineFlags(flags, &options.machine)
+	addMachineFlags(command, &options.machine, &options.driveDirectories)
 	flags.StringVar(&options.tokenPath, "token-file", "", "`path` of the token (default standard input)")
 	flags.StringSliceVar(&options.addresses, "addresses", nil, "comma-separated `HOST:PORT` of some nodes, instead of those in the token")
 	addDurationFlag(flags, &options.timeout, "timeout", 30*time.Second, "time to wait for an answer; 0 waits forever")
@@ -59,10 +60,32 @@ func runJoin(ctx context.Context, options joinOptions) error {
 	}
 	ctx, cancel := limitDuration(ctx, options.timeout)
 	defer cancel()
-	identity, err := bootstrap.Join(ctx, options.machine, token, options.addresses)
+	if len(options.driveDirectories) > 0 {
+		err = joinDrives(ctx, options, token)
+	} else {
+		err = joinMachine(ctx, options, token)
+	}
 	if err != nil && options.addresses == nil && (ctx.Err() != nil || errors.Is(err, rpc.ErrNoListener)) {
 		return fmt.Errorf("%w; if the nodes that the token names are gone, pass --addresses or create a new token", err)
-	} else if err != nil {
+	}
+	return err
+}
+
+func joinDrives(ctx context.Context, options joinOptions, token access.Token) error {
+	drives, err := options.machine.ListDrives(options.driveDirectories)
+	if err != nil {
+		return err
+	}
+	if err := options.machine.JoinDrives(ctx, drives, token, options.addresses); err != nil {
+		return err
+	}
+	fmt.Printf("Joined with a node on each drive. The configuration is in %s.\n%s\n", options.machine.ConfigDirectory, formatStartAdvice(drives))
+	return nil
+}
+
+func joinMachine(ctx context.Context, options joinOptions, token access.Token) error {
+	identity, err := bootstrap.Join(ctx, options.machine, token, options.addresses)
+	if err != nil {
 		return err
 	}
 	fmt.Printf("Joined with %v. The configuration is in %s.\n", identity, options.machine.ConfigDirectory)

@@ -46,14 +46,14 @@ overrides that key. A node with an empty data directory joins as a new member.`,
 	}
 	flags := command.Flags()
 	command.RunE = bindRun(func(ctx context.Context, _ []string) error {
-		if err := config.ApplyToFlags(options.configPath, flags, "data_directory", "credential"); err != nil {
+		if err := config.ApplyToFlags(options.configPath, flags, "data_directory", "engine_directory", "credential"); err != nil {
 			return err
 		}
 		return runNode(ctx, options)
 	})
 	flags.StringVar(&options.configPath, "config", filepath.Join(config.DefaultDirectory, config.NodeFileName), "`path` of node.toml")
 	flags.StringVar(&options.credentialPath, "credential", "", "`path` of the credential (default "+config.CredentialFileName+" beside --config)")
-	addNodeLocationFlags(flags, &options.node.DataDirectory, &options.node.ListenAddress, &options.node.AdvertiseAddress, &options.node.FailureDomain)
+	addNodeLocationFlags(flags, &options.node.DataDirectory, &options.node.EngineDirectory, &options.node.ListenAddress, &options.node.AdvertiseAddress, &options.node.FailureDomain)
 	flags.StringSliceVar(&options.node.JoinAddresses, "join", nil, "comma-separated `HOST:PORT` of members of an existing cluster")
 	flags.BoolVar(&options.node.TrustsCopiedDirectory, "trust-copied-directory", false, "serve from a copied data directory without waiting for every peer; an outdated copy can then lose writes")
 	flags.StringVar(&options.node.MarkerDirectory, "marker-directory", os.Getenv("CACHE_DIRECTORY"), "`directory` on another disk, which reveals a rollback of the data directory to a snapshot (default $CACHE_DIRECTORY)")
@@ -70,8 +70,9 @@ overrides that key. A node with an empty data directory joins as a new member.`,
 }
 
 // addNodeLocationFlags adds the settings that init and join write to node.toml.
-func addNodeLocationFlags(flags *pflag.FlagSet, dataDirectory, listenAddress, advertiseAddress, failureDomain *string) {
+func addNodeLocationFlags(flags *pflag.FlagSet, dataDirectory, engineDirectory, listenAddress, advertiseAddress, failureDomain *string) {
 	flags.StringVar(dataDirectory, "data-directory", config.DefaultDataDirectory, "`directory` that holds the data of the node")
+	flags.StringVar(engineDirectory, "engine-directory", "", "`directory` on a faster device for the keys and the log of a new node (default: within --data-directory)")
 	flags.StringVar(listenAddress, "listen-address", "", "`HOST:PORT` on which the node listens")
 	flags.StringVar(advertiseAddress, "advertise-address", "", "`HOST:PORT` that peers and clients dial (default --listen-address)")
 	flags.StringVar(failureDomain, "failure-domain", "", "`name` shared by nodes that fail together, such as a rack (default: the host of the advertised address)")

@@ -25,6 +25,13 @@ groups:
         annotations:
           summary: "{{ $value }} ranges have a replica on a node that is down."
           action: Run `nereid status` to see whether the repair can proceed.
+      - alert: NereidChunksWithoutRedundancy
+        expr: min(nereid_chunks_tolerated_failures) < 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Some chunks are unreadable, or would be after one more lost disk.
+          action: Start the nodes that are down, and stop no other. `nereid status` counts the chunks.
       - alert: NereidFrequentElections
         # Splits and transfers also count, so the limit is relative to the number of ranges.
         expr: sum(increase(nereid_elections_won_total[10m])) > 2 * sum(nereid_ranges_led)

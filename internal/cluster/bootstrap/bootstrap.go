@@ -3,6 +3,7 @@
 //	credential.pem  see package certificate
 //	client.toml     for mounts and commands
 //	node.toml       for the node; only on a machine with the node role
+//	drives/PATH/    the same three files for the node of each drive, on a machine with several
 //
 // The credential is written last, so an interrupted call can be repeated.
 package bootstrap
@@ -36,6 +37,7 @@ type Machine struct {
 	Name string
 	// The other fields are those of node.Config, and apply only to a node.
 	DataDirectory    string
+	EngineDirectory  string
 	ListenAddress    string
 	AdvertiseAddress string
 	FailureDomain    string
@@ -165,6 +167,11 @@ func (m Machine) writeFiles(credential *certificate.Credential, addresses []stri
 		settings := map[string]any{
 			"data_directory": dataDirectory, "join": addresses,
 			"listen_address": m.ListenAddress, "advertise_address": m.AdvertiseAddress, "failure_domain": m.FailureDomain,
+		}
+		if m.EngineDirectory != "" {
+			if settings["engine_directory"], err = filepath.Abs(m.EngineDirectory); err != nil {
+				return err
+			}
 		}
 		maps.DeleteFunc(settings, func(_ string, value any) bool { return value == "" })
 		if err := m.updateFile(config.NodeFileName, settings); err != nil {

@@ -19,7 +19,9 @@ import (
 type Config struct {
 	// DataDirectory holds all state of the node. It is created if it is absent.
 	DataDirectory string
-	ListenAddress string
+	// EngineDirectory, if not empty, holds the engine and its log instead. It needs the operating system's FS.
+	EngineDirectory string
+	ListenAddress   string
 	// AdvertiseAddress is the address that peers and clients dial. It defaults to the listener's address.
 	AdvertiseAddress string
 	// JoinAddresses names members of the cluster. A node with an empty disk joins through

@@ -86,6 +86,9 @@ func startInstance(config Config) (*instance, error) {
 
 func (i *instance) open() (err error) {
 	config := i.config
+	if err := linkEngineDirectory(config); err != nil {
+		return err
+	}
 	storeDirectory := getStoreDirectory(config)
 	engineConfig := buildEngineConfig(config)
 	engineConfig.OnSync, engineConfig.OnCorruption = i.copyDetector.observeSync, i.fail

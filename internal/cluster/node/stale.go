@@ -98,7 +98,7 @@ func (i *instance) deleteStaleStores(m *member) {
 				i.config.Logger.Warn("keeping a stale store, because the cluster may need its bytes", "node", ID(nodeID), "cause", cause)
 			} else {
 				i.config.Logger.Info("deleting a stale store", "node", ID(nodeID))
-				err = errors.Join(err, i.config.FS.RemoveAll(getStaleDirectory(i.config, nodeID)))
+				err = errors.Join(err, removeStore(i.config, getStaleDirectory(i.config, nodeID)))
 			}
 		}
 		if err != nil {

@@ -25,9 +25,14 @@ type simulation struct {
 
 // newSimulation returns an initial layout on one node for each entry of domains.
 func newSimulation(tb testing.TB, domains []string, metadataRangeCount, dataRangeCount int) *simulation {
+	return newSimulationWithCoding(tb, domains, metadataRangeCount, dataRangeCount, Coding{})
+}
+
+func newSimulationWithCoding(tb testing.TB, domains []string, metadataRangeCount, dataRangeCount int, coding Coding) *simulation {
 	s := &simulation{t: tb, random: rand.New(rand.NewPCG(1, 2)), routesByID: map[uint64]*wire.Route{}, memberIndexes: map[uint64]int{}}
+	s.Coding = coding
 	s.SizeBytes, s.RunningActions = map[uint64]int64{}, map[uint64]*wire.PlacementAction{}
-	for _, descriptor := range BuildInitialRanges(s.addNodes(domains), metadataRangeCount, dataRangeCount, Coding{}, s.random) {
+	for _, descriptor := range BuildInitialRanges(s.addNodes(domains), metadataRangeCount, dataRangeCount, coding, s.random) {
 		route := &wire.Route{Range: descriptor, LeaderNodeId: descriptor.Replicas[0].NodeId}
 		s.Routes, s.routesByID[descriptor.RangeId] = append(s.Routes, route), route
 	}
@@ -100,7 +105,9 @@ func (s *simulation) runRound() {
 		}
 		if action.Kind == wire.PlacementAction_MOVE_REPLICA || action.Kind == wire.PlacementAction_ADD_REPLICA {
 			incomingCounts[action.TargetNodeId]++
-			outgoingCounts[route.LeaderNodeId]++
+			if route.Range.Code == nil {
+				outgoingCounts[route.LeaderNodeId]++
+			}
 			require.LessOrEqual(s.t, max(incomingCounts[action.TargetNodeId], outgoingCounts[route.LeaderNodeId]), maxCopiesPerNode)
 		}
 		if s.random.IntN(2) == 0 {

@@ -117,10 +117,16 @@ function renderBalance(nodes) {
     createElement("div", "columns", ...nodes.map(createColumn)));
 }
 
-function renderRepairs({ repair, under_replicated_range_count: rangeCount, unavailable_range_count: unavailableCount }) {
+function describeChunks({ degraded_count: degradedCount, unreadable_count: unreadableCount, spare_count: spareCount }) {
+  const outlook = unreadableCount > 0 ? `${formatCount(unreadableCount)} unreadable` : `the worst survives ${formatQuantity(spareCount, "more failure")}`;
+  return ` ${formatQuantity(degradedCount, "chunk")} with a missing copy or fragment; ${outlook}.`;
+}
+
+function renderRepairs({ repair, chunks, under_replicated_range_count: rangeCount, unavailable_range_count: unavailableCount }) {
   const size = repair.under_replicated_bytes > 0 ? ` (${formatBytes(repair.under_replicated_bytes)})` : "";
   setContent("repair-summary",
     rangeCount > 0 ? `${formatQuantity(rangeCount, "range")} under-replicated${size}.` : "No range needs a repair.",
+    chunks.degraded_count > 0 ? describeChunks(chunks) : "",
     unavailableCount > 0 ? " A range without a majority cannot be repaired." : "",
     repair.copy_count > 0 ? ` ${formatQuantity(repair.copy_count, "replica")} being copied.` : "");
   setRanking("copies", createTable([

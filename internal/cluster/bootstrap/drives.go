@@ -1,0 +1,88 @@
+package bootstrap
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/cluster/access"
+)
+
+// drivesDirectoryName holds a configuration directory for each drive, under the drive's own path.
+const drivesDirectoryName = "drives"
+
+// ListDrives returns one node for each of driveDirectories, on consecutive ports. They share the machine's failure domain.
+func (m Machine) ListDrives(driveDirectories []string) (nodes []Machine, err error) {
+	if err := config.ValidateNodeAddresses(m.ListenAddress, m.AdvertiseAddress); err != nil {
+		return nil, err
+	}
+	var infos []fs.FileInfo
+	for index, directory := range driveDirectories {
+		info, err := os.Stat(directory)
+		if err != nil {
+			return nil, fmt.Errorf("--drives: %w", err)
+		}
+		if !info.IsDir() || slices.ContainsFunc(infos, func(other fs.FileInfo) bool { return os.SameFile(info, other) }) {
+			return nil, fmt.Errorf("--drives: %q is not a directory, or is named twice", directory)
+		}
+		drive, err := m.describeDrive(directory, index)
+		if err != nil {
+			return nil, err
+		}
+		nodes, infos = append(nodes, drive), append(infos, info)
+	}
+	return nodes, nil
+}
+
+func (m Machine) describeDrive(directory string, index int) (_ Machine, err error) {
+	if m.DataDirectory, err = filepath.Abs(directory); err != nil {
+		return m, err
+	}
+	m.ConfigDirectory = filepath.Join(m.ConfigDirectory, drivesDirectoryName, m.DataDirectory)
+	if m.EngineDirectory != "" {
+		m.EngineDirectory = filepath.Join(m.EngineDirectory, m.DataDirectory)
+	}
+	for _, address := range []*string{&m.ListenAddress, &m.AdvertiseAddress} {
+		if *address == "" {
+			continue
+		}
+		host, portText, _ := net.SplitHostPort(*address)
+		port, err := strconv.Atoi(portText)
+		if err != nil {
+			return m, fmt.Errorf("--drives needs a numeric port in %q", *address)
+		}
+		*address = net.JoinHostPort(host, strconv.Itoa(port+index))
+	}
+	// The credential of a drive names its address.
+	settings := map[string]any{}
+	if err := config.ReadTOML(filepath.Join(m.ConfigDirectory, config.NodeFileName), &settings); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return m, err
+	}
+	if address, isSet := settings["listen_address"]; isSet && address != m.ListenAddress {
+		return m, fmt.Errorf("drive %q listens on %v, not %s: keep the order of --drives, and append new ones", directory, address, m.ListenAddress)
+	}
+	return m, config.ValidateNodeAddresses(m.ListenAddress, m.AdvertiseAddress)
+}
+
+// JoinDrives calls Join for each of nodes, which are from m.ListDrives. The machine's commands then use the credential of the first.
+func (m Machine) JoinDrives(ctx context.Context, nodes []Machine, token access.Token, addresses []string) error {
+	for _, drive := range nodes {
+		if _, err := Join(ctx, drive, token, addresses); err != nil {
+			return fmt.Errorf("drive %q: %w", drive.DataDirectory, err)
+		}
+	}
+	first, err := config.Load(filepath.Join(nodes[0].ConfigDirectory, config.ClientFileName))
+	credentialPath, pathErr := filepath.Rel(m.ConfigDirectory, nodes[0].GetCredentialPath())
+	if err := cmp.Or(err, pathErr); err != nil {
+		return err
+	}
+	return m.updateFile(config.ClientFileName, map[string]any{"addresses": first.Addresses, "credential": credentialPath})
+}
