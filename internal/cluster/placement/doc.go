@@ -18,11 +18,12 @@
 // Plan is a pure function. In order of priority, it
 //
 //  1. removes learners that an interrupted action left behind,
-//  2. replaces voters on lost nodes, and grows the system range to five voters,
+//  2. replaces voters on lost nodes and adds missing ones, the least protected range first,
 //  3. replaces voters on decommissioned nodes,
-//  4. spreads the voters of each range evenly over the failure domains,
-//  5. balances the replicas, and
-//  6. balances the leaders.
+//  4. gives the ranges of the coded space their code, or seals them,
+//  5. spreads the voters of each range evenly over the failure domains,
+//  6. balances the replicas, and
+//  7. balances the leaders.
 //
 // A drained or decommissioned node receives no replica and no leadership.
 //
@@ -44,4 +45,14 @@
 // few copysets and moves prefer those that exist.
 //
 // Each node sends and receives at most maxCopiesPerNode replicas at a time.
+//
+// # The coded space
+//
+// It is balanced by itself, by capacity. Until the serving nodes can hold the
+// cluster's code, it is an empty part of the system range. It is then split off,
+// grown to one voter for each fragment, divided, and given the code.
+//
+// When too few nodes remain, its ranges are sealed, and maintenance rewrites
+// their chunks as copies. An empty sealed range loses its code and its surplus
+// voters. chooseCodingGoal decides between the two directions.
 package placement
