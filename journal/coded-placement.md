@@ -16,7 +16,7 @@ A coded range needs six voters, and a cluster may have three nodes today, nine n
 |---|---|
 | Whenever the serving nodes cannot hold the code | Rejected: a drain in a cluster of six would rewrite everything. |
 | Whenever the nodes that are neither lost nor decommissioned cannot | The first plan. With three servers of twelve drives, a reboot of over a minute would rewrite everything, onto two thirds of the disks. |
-| A lost node counts toward the number of domains until it is decommissioned, and a loss seals only if the copies fit | Chosen. A lost domain is repaired within the others, as with three copies. |
+| A lost node counts toward the number of domains until it is decommissioned, and ranges are sealed only if the copies fit | Chosen. A lost domain is repaired within the others, as with three copies. |
 
 Nodes that are all in one domain code, because no layout survives its loss. Two domains do not: three copies leave one to recover from in each, and three fragments in each leave nothing.
 

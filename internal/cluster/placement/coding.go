@@ -58,7 +58,7 @@ func (m *model) chooseCodingGoal(members []gossip.Member) codingGoal {
 		return keepCoding
 	case gossip.CanPlaceCode(servingNodes, m.coding.Code):
 		return startCoding
-	case !gossip.CanPlaceCode(retainedNodes, m.coding.Code), survivorCount < m.coding.Code.GetFragmentCount() && m.hasSpaceForCopies():
+	case (!gossip.CanPlaceCode(retainedNodes, m.coding.Code) || survivorCount < m.coding.Code.GetFragmentCount()) && m.hasSpaceForCopies():
 		return stopCoding
 	default:
 		return keepCoding
@@ -118,7 +118,7 @@ func (m *model) planRangeWithoutCode(r *rangeModel) {
 		if m.codingGoal != keepCoding || r.voters[index].liveness == gossip.Lost {
 			m.addAction(r, wire.PlacementAction_REMOVE_VOTER, r.voters[index].id, 0)
 		}
-	case len(r.voters) == expectedCount && m.codingGoal == startCoding:
+	case len(r.voters) == expectedCount && m.codingGoal == startCoding && !m.needsDomainSeparation(r):
 		width := r.descriptor.LastGroup - r.descriptor.FirstGroup + 1
 		expectedWidth := codedSpaceWidth / uint64(m.coding.getRangeCount(len(m.servingNodes)))
 		if partCount := (width + expectedWidth/2) / expectedWidth; partCount > 1 {
@@ -127,4 +127,12 @@ func (m *model) planRangeWithoutCode(r *rangeModel) {
 			m.addAction(r, wire.PlacementAction_SET_CODE, 0, 0).Code = m.coding.Code
 		}
 	}
+}
+
+// needsDomainSeparation reports whether the loss of one of several domains would destroy the chunks that r coded.
+func (m *model) needsDomainSeparation(r *rangeModel) bool {
+	return slices.ContainsFunc(r.voters, func(voter *nodeModel) bool {
+		return r.countDomainVoters(voter, nil) > int(m.coding.Code.ParityFragmentCount) &&
+			slices.ContainsFunc(m.servingNodes, func(node *nodeModel) bool { return node.domain != voter.domain })
+	})
 }

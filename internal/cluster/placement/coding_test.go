@@ -91,3 +91,14 @@ func TestOnlyLossAndDecommissioningSeal(t *testing.T) {
 		assert.Equal(t, testCase.seals, slices.ContainsFunc(Plan(s.View), func(a Assignment) bool { return a.Action.IsSealed }), fmt.Sprint(testCase))
 	}
 }
+
+func TestRangeGetsItsCodeOnlyOnceItsVotersAreApart(t *testing.T) {
+	s := newCodedSimulation(t, makeNamedDomains(6))
+	for _, route := range s.Routes {
+		route.Range.Code = nil
+	}
+	setsCode := func(a Assignment) bool { return a.Action.Code != nil }
+	require.True(t, slices.ContainsFunc(Plan(s.View), setsCode))
+	s.addNodes(makeNamedDomains(0, 2, 2))
+	assert.False(t, slices.ContainsFunc(Plan(s.View), setsCode))
+}
