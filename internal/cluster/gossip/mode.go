@@ -20,13 +20,18 @@ func (d *Directory) GetOwnMode() wire.NodeMode_Value {
 	return self.GetMode()
 }
 
-// SetMode publishes a new mode of the node nodeID, if that is known.
-func (d *Directory) SetMode(nodeID uint64, value wire.NodeMode_Value) {
+// ComputeModeVersion returns the version of a mode that replaces one with previousVersion.
+func ComputeModeVersion(previousVersion uint64) uint64 {
+	// The wall clock usually orders the changes that were made on two sides of a partition.
+	return max(previousVersion+1, uint64(time.Now().UnixMicro()))
+}
+
+// MergeMode publishes mode if the node nodeID is known and has no newer one. It returns the resulting value.
+func (d *Directory) MergeMode(nodeID uint64, mode *wire.NodeMode) wire.NodeMode_Value {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	// The wall clock usually orders the changes that were made on two sides of a partition.
-	version := max(d.members[nodeID].record.GetMode().GetVersion()+1, uint64(time.Now().UnixMicro()))
-	d.mergeModeLocked(nodeID, &wire.NodeMode{Value: value, Version: version})
+	d.mergeModeLocked(nodeID, mode)
+	return d.members[nodeID].record.GetMode().GetValue()
 }
 
 // mergeModeLocked keeps mode if it is newer than the cached one. It leaves the time of a suspicion unchanged.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -247,7 +248,7 @@ func TestDecommissionDoesNotTrustTheRoutesOfAnIsolatedNode(t *testing.T) {
 		require.NoError(t, decommission())
 		addresses, subject := f.ListAddresses(), f.GetNode(3)
 		f.Network.Partition(addresses[:1], addresses[1:])
-		subject.GetDirectory().SetMode(subject.GetID(), wire.NodeMode_SERVING)
+		subject.GetDirectory().MergeMode(subject.GetID(), &wire.NodeMode{Value: wire.NodeMode_SERVING, Version: gossip.ComputeModeVersion(0)})
 		f.WaitUntil("the node has replicas again", func() bool { replicaCount, _ := f.countReplicas(3); return replicaCount > 0 })
 		assert.ErrorContains(t, decommission(), "refused: 2 serving nodes would remain")
 	})
@@ -262,7 +263,7 @@ func TestDecommissionOfADownNodeDoesNotTrustTheRoutesOfAnIsolatedNode(t *testing
 			return slices.ContainsFunc(f.GetNode(1).GetDirectory().ListRoutes(), func(route *wire.Route) bool { return route.Range.FindReplica(nodeID) != nil })
 		}
 		f.Network.Partition(addresses[:1], addresses[1:])
-		subject.GetDirectory().SetMode(subject.GetID(), wire.NodeMode_SERVING)
+		subject.GetDirectory().MergeMode(subject.GetID(), &wire.NodeMode{Value: wire.NodeMode_SERVING, Version: gossip.ComputeModeVersion(0)})
 		f.WaitUntil("the node has replaced the isolated one", func() bool { return isMember(subject.GetID()) && !isMember(f.GetNode(0).GetID()) })
 		f.CrashNode(6)
 		require.NoError(t, decommission())

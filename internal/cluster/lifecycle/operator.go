@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -27,6 +28,8 @@ type Operator struct {
 	nodes     []*wire.NodeRecord
 	// lostNodes hold no replica, and remain to be decommissioned.
 	lostNodes []*wire.NodeRecord
+	// lastModeVersion is that of the last mode that the operator has requested, of any node.
+	lastModeVersion uint64
 	// reportProgress receives what an operation on node is waiting for, each time that this changes.
 	reportProgress func(node *wire.NodeRecord, progress string)
 }
@@ -113,7 +116,8 @@ func (o *Operator) assessNode(ctx context.Context, node *wire.NodeRecord) (*wire
 
 // setMode asks the subject of assessment if that answers, so that its next report has the mode.
 func (o *Operator) setMode(ctx context.Context, assessment *wire.NodeAssessment, mode wire.NodeMode_Value) error {
-	request := &wire.SetNodeModeRequest{NodeId: assessment.Node.NodeId, Mode: mode}
+	o.lastModeVersion = gossip.ComputeModeVersion(max(o.lastModeVersion, assessment.Node.Mode.GetVersion()))
+	request := &wire.SetNodeModeRequest{NodeId: assessment.Node.NodeId, Mode: mode, Version: o.lastModeVersion}
 	if assessment.StartId != 0 {
 		return o.callNode(ctx, assessment.Node.Address, methodSetMode, request, nil)
 	}

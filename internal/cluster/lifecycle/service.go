@@ -96,7 +96,9 @@ func (s *service) handleSetMode(_ context.Context, request *wire.SetNodeModeRequ
 	if gossip.IsDeclaredLost(member.Record) {
 		return nil, nil, fmt.Errorf("node %016x was declared lost, so it can return only as a new node", request.NodeId)
 	}
-	s.Directory.SetMode(request.NodeId, request.Mode)
+	if mode := s.Directory.MergeMode(request.NodeId, &wire.NodeMode{Value: request.Mode, Version: request.Version}); mode != request.Mode {
+		return nil, nil, fmt.Errorf("a later command has set the mode of node %016x to %v", request.NodeId, mode)
+	}
 	s.Logger.Info("changed the mode of a node", "address", member.Record.Address, "mode", request.Mode)
 	return nil, nil, nil
 }

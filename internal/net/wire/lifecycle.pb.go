@@ -22,9 +22,11 @@ const (
 )
 
 type SetNodeModeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Mode          NodeMode_Value         `protobuf:"varint,2,opt,name=mode,proto3,enum=nereid.wire.NodeMode_Value" json:"mode,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Mode   NodeMode_Value         `protobuf:"varint,2,opt,name=mode,proto3,enum=nereid.wire.NodeMode_Value" json:"mode,omitempty"`
+	// The sender chooses the version of the NodeMode, so that a late request cannot replace a later one.
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -71,6 +73,13 @@ func (x *SetNodeModeRequest) GetMode() NodeMode_Value {
 		return x.Mode
 	}
 	return NodeMode_SERVING
+}
+
+func (x *SetNodeModeRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type ListNodesRequest struct {
@@ -552,10 +561,11 @@ var File_internal_net_wire_lifecycle_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
 	"\n" +
-	"!internal/net/wire/lifecycle.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\"^\n" +
+	"!internal/net/wire/lifecycle.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\"x\n" +
 	"\x12SetNodeModeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12/\n" +
-	"\x04mode\x18\x02 \x01(\x0e2\x1b.nereid.wire.NodeMode.ValueR\x04mode\"\x12\n" +
+	"\x04mode\x18\x02 \x01(\x0e2\x1b.nereid.wire.NodeMode.ValueR\x04mode\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x12\n" +
 	"\x10ListNodesRequest\"z\n" +
 	"\x11ListNodesResponse\x12-\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\x126\n" +
