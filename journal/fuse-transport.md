@@ -58,3 +58,22 @@ Entry timeouts would remove most requests: a `stat` at any depth would be two. T
 3. The call's final request cannot repair that with `ESTALE`. A `GETATTR` does not show whether it came through a path, which the kernel would retry, or a descriptor, where the error reaches the program.
 
 A cached entry also skips the search permission of its directory. `default_permissions` restores that check at the price of a `GETATTR` per component, which is what the cache was to save.
+
+## The memory of many large reads
+
+2,000 threads each read 4 MiB of one 512 MiB file. The fetches had a budget, but the replies had none: `smaps` showed
+150 to 195 MiB in the workers' buffers. Peak resident MiB of the mount after two such rounds, on a loaded machine:
+
+| Variant | Runs |
+|---|---|
+| Before | 422, 456 |
+| A gate that admits 48 MiB of large direct reads | 734, 828 |
+| A buffer counts toward the resident limit until it is unmapped | 414, 468 |
+| Both. Chosen. | 243, 245 |
+
+The gate alone was expected to suffice, and was worse. An ending worker returned its share of the resident limit
+before its `munmap`, so any number of full buffers could await theirs. That first gate also kept a spare worker's
+share until its next request. A round took 4.0 to 5.4 s with both, and 6.8 to 7.9 s before; the load makes that no benchmark.
+
+The reads of an unavailable range could fill the gate and block all others. It therefore opens when no admitted read
+has ended for 1 s, and the bound does not cover the reads that pass then.

@@ -37,9 +37,10 @@ func (b *messageBuffer) recordUse(length int) {
 	discardPages(b.memory[minResidentBytes+b.residentBytes:])
 }
 
+// close counts the pages until they are unmapped, for which hundreds of workers may be waiting.
 func (b *messageBuffer) close() {
-	b.totalResidentBytes.Add(-b.residentBytes)
 	_ = unix.Munmap(b.memory) // Only a wrong address fails.
+	b.totalResidentBytes.Add(-b.residentBytes)
 }
 
 // discardPages frees the pages that lie wholly within memory, which then read as zeros.

@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 )
 
@@ -49,7 +50,7 @@ const (
 // The watchdog adds a reader if that worker blocks. See journal/fuse-transport.md.
 //
 // The number of workers follows the number of blocked callers, so a request that
-// waits delays no other. Their memory is bounded instead: see messageBuffer and maxHeldWriteBytes.
+// waits delays no other. Their memory is bounded instead: see messageBuffer, readGate and maxHeldWriteBytes.
 //
 // The buffers of a request are reused or unmapped once its handler has returned.
 type transport struct {
@@ -68,6 +69,7 @@ type transport struct {
 	spareCount   atomic.Int32
 	// residentBytes is the memory that the buffers keep between requests.
 	residentBytes atomic.Int64
+	readGate      readGate
 	// promotions turns a spare worker into a reader.
 	promotions chan struct{}
 
@@ -86,6 +88,7 @@ type transport struct {
 // serve returns once the connection has ended and no request is in progress.
 func (t *transport) serve() {
 	t.promotions, t.unattended, t.ended = make(chan struct{}), make(chan struct{}, 1), make(chan struct{})
+	t.readGate.budget = semaphore.NewWeighted(maxReplyBytes)
 	t.addReader()
 	t.runWatchdog()
 	t.workers.Wait()
@@ -169,6 +172,7 @@ func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool 
 	t.leaveReaders(header.Pid)
 	t.handlerCount.Add(1)
 	startTime := time.Now()
+	admittedBytes := t.readGate.acquireBytes(getGatedLength(request))
 	length, _ := t.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
 	t.metrics.recordRequest(startTime, header.Opcode, reply[:length])
 	isOverlapped := t.handlerCount.Add(-1) > 0
@@ -181,6 +185,7 @@ func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool 
 		_, _ = unix.Write(t.descriptor, reply[:length])
 	}
 	buffer.recordUse(requestLength + length)
+	t.readGate.releaseBytes(admittedBytes)
 	if readerCount := t.readerCount.Load(); readerCount >= maxReaderCount || readerCount > 0 && t.hasSoleCaller() {
 		return t.waitForPromotion()
 	}

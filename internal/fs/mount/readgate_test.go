@@ -1,0 +1,73 @@
+package mount
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+)
+
+// blockingReadHandler ends one read for each value that it receives from completions.
+type blockingReadHandler struct {
+	fuse.RawFileSystem
+	activeCount atomic.Int64
+	completions chan struct{}
+}
+
+func (h *blockingReadHandler) Read(_ <-chan struct{}, _ *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
+	h.activeCount.Add(1)
+	defer h.activeCount.Add(-1)
+	<-h.completions
+	return fuse.ReadResultData(destination), fuse.OK
+}
+
+func TestLargeReadsInProgressAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const admittedCount = maxReplyBytes / maxRequestLength
+		handler := &blockingReadHandler{RawFileSystem: fuse.NewDefaultRawFileSystem(), completions: make(chan struct{})}
+		served := &transport{descriptor: -1, protocol: fuse.NewProtocolServer(handler, &fuse.MountOptions{}), metrics: &requestMetrics{}, ended: make(chan struct{})}
+		served.readGate.budget = semaphore.NewWeighted(maxReplyBytes)
+		// No worker starts a reader or remains as a spare.
+		served.readerCount.Store(1000)
+		close(served.ended)
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		defer close(handler.completions)
+		startRead := func(length, flags uint32) {
+			memory, err := unix.Mmap(-1, 0, messageBufferLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+			require.NoError(t, err)
+			*(*fuse.ReadIn)(unsafe.Pointer(&memory[0])) = fuse.ReadIn{InHeader: fuse.InHeader{Opcode: opcodeRead}, Size: length, ReadFlags: flags}
+			workers.Go(func() {
+				buffer := &messageBuffer{memory: memory, totalResidentBytes: &served.residentBytes}
+				defer buffer.close()
+				served.serveRequest(buffer, int(unsafe.Sizeof(fuse.ReadIn{})))
+			})
+			synctest.Wait()
+		}
+
+		for range 3 * admittedCount {
+			startRead(maxRequestLength, fuse.READ_LOCKOWNER)
+		}
+		for range admittedCount {
+			handler.completions <- struct{}{}
+			time.Sleep(gateStallTimeout / 3)
+			require.EqualValues(t, admittedCount, handler.activeCount.Load())
+		}
+
+		startRead(minGatedLength-1, fuse.READ_LOCKOWNER)
+		startRead(maxRequestLength, 0)
+		assert.EqualValues(t, admittedCount+2, handler.activeCount.Load(), "small reads and page reads do not wait")
+
+		time.Sleep(2 * gateStallTimeout)
+		startRead(maxRequestLength, fuse.READ_LOCKOWNER)
+		assert.EqualValues(t, 2*admittedCount+3, handler.activeCount.Load(), "stalled reads block no others")
+	})
+}
