@@ -50,7 +50,8 @@ the lock for 5 ms. Requests per waiter, pins included, and the virtual time for 
 | 60 | 60 | 123, 0.41 s | 20, 0.42 s |
 | 200 | 10 | 193, 1.45 s | 18, 1.39 s |
 
-Virtual time charges nothing for a node's work, so it shows only the serialization within a client.
+Virtual time charges nothing for a node's work, so it shows only the serialization within a client. Through two
+mounts on a loaded machine, 200 waiters then took 0.9 s, and 2,000 took 10.9 s.
 
 | Option | Verdict |
 |---|---|

@@ -23,5 +23,8 @@ Only holes below 4 KiB are filled, which cost less than a block, and only in run
 | Before | 8,000 | 7,999 |
 | After | 2 | 1 |
 
+Through a mount, with 131,072 such writes from 32 threads, another mount then read the 1 MiB in 0.09 s. Each payload
+directory had 257 MiB for the first 7 s, and 2 MiB after 14 s. The cause of that peak was not examined.
+
 Bytes that are 4 KiB or more apart still take a block each, as on a local filesystem. Bytes that are already in
 separate intents, such as those of a transaction, are joined only when a rewrite next visits their window.
