@@ -6,20 +6,15 @@
 package erasure
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
-
-// blocksPerWorker divides a full chunk among four goroutines, because its key and its fragments wait for the checksums.
-const blocksPerWorker = 4
 
 // encoders maps the data and the parity fragment count to a reedsolomon.Encoder.
 var encoders sync.Map
@@ -61,34 +56,22 @@ func Encode(data *buffer.Buffer, code *wire.ErasureCode) (*wire.PayloadReference
 			clear(padded[copy(padded, rest):])
 		}
 	}
-	var workers errgroup.Group
-	for firstBlock := blocksPerWorker; firstBlock < blockCount; firstBlock += blocksPerWorker {
-		workers.Go(func() error { return encodeBlocks(encoder, reference, fragments, firstBlock) })
-	}
-	if err := cmp.Or(encodeBlocks(encoder, reference, fragments, 0), workers.Wait()); err != nil {
-		ReleaseFragments(fragments)
-		return nil, nil, err
-	}
-	return reference, fragments, nil
-}
-
-// encodeBlocks computes the parity and the checksums of up to blocksPerWorker blocks of each
-// fragment. One block of every fragment fits in the processor's cache, so the checksums read no memory.
-func encodeBlocks(encoder reedsolomon.Encoder, reference *wire.PayloadReference, fragments []*buffer.Buffer, firstBlock int) error {
-	blocks, blockCount := make([][]byte, len(fragments)), len(reference.BlockChecksums)/len(fragments)
-	for blockIndex := firstBlock; blockIndex < min(firstBlock+blocksPerWorker, blockCount); blockIndex++ {
+	// One block of every fragment fits in the processor's cache, so the checksums read no memory.
+	blocks := make([][]byte, len(fragments))
+	for blockIndex := range blockCount {
+		offset := blockIndex * wire.ChecksumBlockSize
 		for index, fragment := range fragments {
-			rest := fragment.Bytes()[blockIndex*wire.ChecksumBlockSize:]
-			blocks[index] = rest[:min(wire.ChecksumBlockSize, len(rest))]
+			blocks[index] = fragment.Bytes()[offset:min(offset+wire.ChecksumBlockSize, length)]
 		}
 		if err := encoder.Encode(blocks); err != nil {
-			return err
+			ReleaseFragments(fragments)
+			return nil, nil, err
 		}
 		for index, block := range blocks {
 			reference.BlockChecksums[index*blockCount+blockIndex] = wire.ComputeChecksum(block)
 		}
 	}
-	return nil
+	return reference, fragments, nil
 }
 
 // ReleaseFragments releases each of fragments. It accepts nil elements.
