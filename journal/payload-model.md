@@ -8,6 +8,10 @@ voters can always restore an acknowledged payload, with power losses, a split, s
 |---|---|---|---|
 | 3, 1 (replicated) | Yes | 862,513 | 0 |
 | 6, 4 | No | 72,951 | 0 |
+| 4, 3 | Yes | 3,621,522 | 0 |
+| 6, 4 | Yes | 50,741,884 | 0 |
+
+The last two rows took 24 s and 8 minutes, and are not part of the tests (`spin -DVOTERS=6 -DDATA_FRAGMENTS=4`).
 
 Each of nine switches removes one mechanism, and gives a counterexample:
 
