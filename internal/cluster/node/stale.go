@@ -94,7 +94,7 @@ func (i *instance) deleteStaleStores(m *member) {
 			if hasReplica || countGaps(routes) > 0 {
 				continue
 			}
-			if cause := i.offerStaleParts(m, nodeID); cause != nil && !errors.Is(cause, engine.ErrCorrupt) {
+			if cause := i.offerStaleParts(m, nodeID); cause != nil {
 				i.config.Logger.Warn("keeping a stale store, because the cluster may need its bytes", "node", ID(nodeID), "cause", cause)
 			} else {
 				i.config.Logger.Info("deleting a stale store", "node", ID(nodeID))
@@ -118,6 +118,11 @@ func (i *instance) offerStaleParts(m *member, nodeID uint64) (err error) {
 	engineConfig := buildEngineConfig(i.config)
 	engineConfig.Directory, engineConfig.CacheBytes = i.config.FS.PathJoin(directory, engineDirectoryName), engine.MinCacheBytes
 	engineConfig.OnCorruption = func(error) {} // The read returns the error.
+	defer func() {
+		if errors.Is(err, engine.ErrCorrupt) {
+			err = errors.Join(err, engine.Repair(engineConfig, err))
+		}
+	}()
 	retired := payloadserver.RetiredStore{GetValue: m.router.Get}
 	if retired.Engine, err = engine.Open(engineConfig); err != nil {
 		return err
