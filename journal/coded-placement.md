@@ -49,3 +49,7 @@ Its old ID is dead, so nobody can ask it for fragments. Letting the retired stor
 ## The engine on another device
 
 A fixed path would pair a replaced, empty drive with the old engine, which then has keys for bytes that do not exist. The store instead holds a symbolic link to a directory with a random name, so the engine follows the store through a replacement and a retirement. The price is an orphaned directory after a drive is replaced. It is not deleted automatically, because a drive that is merely unmounted looks the same.
+
+## One run with real processes
+
+A local cluster with a 400 MiB file grew from 3 nodes to 9 and shrank to 4, while one mount rewrote a 5 MiB file and another compared it. None of 999 rounds failed. The ranges held 3.28, 2.05 and 3.96 bytes per byte of the two files, which includes rewritten chunks that were not yet freed. The step from six nodes to five, which rewrites every chunk, took 16 s on a loaded machine, and each other step 3 to 5 s.
