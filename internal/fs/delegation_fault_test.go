@@ -17,12 +17,16 @@ func TestFailedNodeOfLogDelaysNoWrite(t *testing.T) {
 		"crashed":  func(cluster *testCluster, index int) { cluster.CrashNode(index) },
 		"isolated": (*testCluster).IsolateNode,
 	} {
-		for nodeIndex := range 3 {
-			t.Run(fmt.Sprint(name, nodeIndex), func(t *testing.T) {
+		for caseIndex := range 6 {
+			nodeIndex, isBusy := caseIndex%3, caseIndex >= 3
+			t.Run(fmt.Sprintf("%s node%d busy=%v", name, nodeIndex, isBusy), func(t *testing.T) {
 				runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 					cluster.Network.SetLatency(400*time.Microsecond, 600*time.Microsecond)
 					writer := cluster.openClient()
 					stream := writer.startStream("/file")
+					if isBusy {
+						stream.extend(1 << 20) // The log then sends to only two of its nodes.
+					}
 					injectFault(cluster, nodeIndex)
 					var longestDuration time.Duration
 					for faultTime := time.Now(); time.Since(faultTime) < 3*time.Second; {

@@ -37,7 +37,8 @@ func TestCompactDeletionsEndsWhileAnotherCompactionKeepsFailing(t *testing.T) {
 		result := make(chan error, 1)
 		go func() { result <- engine.CompactDeletions(ctx) }()
 		select {
-		case <-result:
+		case err := <-result:
+			require.NoError(t, err)
 		case <-time.After(20 * time.Second):
 			require.Fail(t, "CompactDeletions has outlasted its context")
 		}
