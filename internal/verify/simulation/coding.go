@@ -55,7 +55,7 @@ func (o *codingObservations) observeSlots(descriptor *wire.RangeDescriptor) {
 
 // checkRecoding requires that a cluster with enough nodes codes what it has stored as copies.
 func (s *simulation) checkRecoding() {
-	if !s.scenario.ChecksRecoding || s.cluster.CountNodes() < codingNodeCount || len(s.coding.slotReplicaIDs) == 0 {
+	if !s.scenario.ChecksRecoding || s.cluster.CountNodes() < codingNodeCount {
 		return
 	}
 	ctx, store := context.Background(), s.cluster.NewClient()

@@ -5,12 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
 
 // scenario holds what a seed decides before the cluster starts. Its fields are exported for the log.
 type scenario struct {
-	NodeCount, MetadataRangeCount, DataRangeCount int
+	NodeCount, MetadataRangeCount, DataRangeCount, CodedRangeCount int
+	ErasureCode                                                    node.ErasureCode
 	// AddsNode gives placement an empty node to fill during the workload.
 	AddsNode    bool
 	SplitBytes  int64
@@ -41,6 +43,8 @@ func drawScenario() scenario {
 		NodeCount:           drawElement(3, 3, 3, 3, 3, 4, 5, 6, 6, 6, 7, 7, 7, 7, 7, 7, 8),
 		MetadataRangeCount:  drawElement(1, 2, 4, 4, 6),
 		DataRangeCount:      1 + rand.IntN(2),
+		CodedRangeCount:     1 + rand.IntN(2),
+		ErasureCode:         node.DefaultErasureCode,
 		AddsNode:            drawBool(0.15),
 		SplitBytes:          drawElement[int64](0, 0, 0, 1<<20),
 		RepairDelay:         drawElement(2*time.Second, 5*time.Second, 15*time.Second),
@@ -56,6 +60,9 @@ func drawScenario() scenario {
 		FaultInterval:       drawElement(time.Second, 3*time.Second, 8*time.Second),
 		ChecksRecoding:      drawBool(0.4),
 		ChecksLeaks:         drawBool(0.2),
+	}
+	if s.NodeCount == 8 && drawBool(0.5) {
+		s.ErasureCode = "5+3"
 	}
 	for _, kind := range drawSubset(0.4, workloadKinds...) {
 		s.Workloads = append(s.Workloads, kind.name)

@@ -18,7 +18,7 @@ const (
 
 // startFlags make ranges split at a small size, and move after a fault of a few seconds.
 var startFlags = []string{
-	"--debug", "--erasure-code=4+2", "--mount-flag=--metrics-address=127.0.0.1:0", "--node-flag=--metrics-address=127.0.0.1:0",
+	"--debug", "--mount-flag=--metrics-address=127.0.0.1:0", "--node-flag=--metrics-address=127.0.0.1:0",
 	"--node-flag=--split-size=8MiB", "--node-flag=--repair-delay=5s", "--node-flag=--cache-size=32MiB",
 }
 
