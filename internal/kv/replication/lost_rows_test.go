@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -81,6 +82,43 @@ func TestReplicasWithoutRowsKeepTheirLogs(t *testing.T) {
 		c.waitForRows(1)
 		c.requireValue(1, large)
 		c.requireValue(2, "acknowledged")
+	})
+}
+
+func TestOnlyReplicaWithRowsLeadsDespiteItsClock(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		large := c.writeLargeValue(1)
+		c.getProcess(2).clock.wallOffset.Store(int64(time.Hour))
+		c.dropMessages(func(_, destination string, method rpc.Method) bool {
+			return destination == c.nodes[2].name && method != methodHeartbeat
+		})
+		c.writeValue(2, "acknowledged")
+		c.loseTables(0, 1)
+		c.startNode(0)
+		c.startNode(1)
+		c.waitForLeader(1, 2)
+		time.Sleep(10 * time.Second)
+		require.True(t, c.findReplica(2, 1).host.avoidsLeadership.Load())
+		c.waitForRows(1)
+		c.requireValue(1, large)
+	})
+}
+
+func TestAnswerToAnEarlierTermDoesNotStopALeaderWithoutRows(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		large := c.writeLargeValue(1)
+		c.isolateNode(2)
+		c.loseTables(0, 1)
+		c.startNode(0)
+		c.startNode(1)
+		leader := c.waitForLeader(1, 2)
+		response := c.findReplica(2, 1).newMessage(wire.RaftMessage_RAFT, leader.replicaID)
+		response.Type, response.Term = int32(raftpb.MsgAppResp), leader.GetStatus().Term
+		leader.mutex.Lock()
+		assert.NoError(t, leader.receiveRaftMessage(response))
+		leader.mutex.Unlock()
+		c.waitForRows(1)
+		c.requireValue(1, large)
 	})
 }
 

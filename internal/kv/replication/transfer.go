@@ -58,9 +58,10 @@ func (r *Replica) beginTransfer(nodeID uint64) error {
 	return nil
 }
 
+// canLead accepts a member that avoids leadership only if this replica cannot serve at all.
 func (r *Replica) canLead(member *wire.ReplicaDescriptor) bool {
 	return member != nil && member.Role == roleVoter && r.host.isMemberLive(member) &&
-		!r.leader.getMember(member.ReplicaId).lacksRows && !r.host.getPeer(member.NodeId).avoidsLeadership.Load()
+		!r.leader.getMember(member.ReplicaId).lacksRows && (r.LacksRows() || !r.host.getPeer(member.NodeId).avoidsLeadership.Load())
 }
 
 // maintainTransfer may make the replica step down.
