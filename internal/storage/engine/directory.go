@@ -15,7 +15,7 @@ import (
 )
 
 // FormatVersion identifies the layout of the engine's keys and of the payload files.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // formatFileName is a plain file, so that the version is checked before Pebble
 // replays or rewrites anything.
@@ -63,7 +63,8 @@ func lockDirectory(fileSystem vfs.FS, directory string) (*pebble.Lock, error) {
 	return nil, fmt.Errorf("%s: %w (%w)", directory, ErrDirectoryInUse, err)
 }
 
-// checkFormatVersion refuses an unsupported version, and records FormatVersion in a new directory.
+// checkFormatVersion refuses an unsupported version, and otherwise records
+// FormatVersion, so that an earlier binary never opens what this one has written.
 func checkFormatVersion(fileSystem vfs.FS, directory string) error {
 	path := fileSystem.PathJoin(directory, formatFileName)
 	file, err := fileSystem.Open(path)
@@ -84,6 +85,9 @@ func checkFormatVersion(fileSystem vfs.FS, directory string) error {
 	if version > FormatVersion {
 		return fmt.Errorf("%s has disk format version %d, and this binary supports versions up to %d: upgrade the binary",
 			directory, version, FormatVersion)
+	}
+	if version < FormatVersion {
+		return writeFormatVersion(fileSystem, directory, FormatVersion)
 	}
 	return nil
 }

@@ -101,6 +101,16 @@ func TestOpenRefusesNewerFormat(t *testing.T) {
 	require.NoError(t, openEngine(t, config).Close())
 }
 
+func TestOpenRaisesAnOlderFormatVersion(t *testing.T) {
+	config := newTestConfig(vfs.NewMem())
+	require.NoError(t, openEngine(t, config).Close())
+	require.NoError(t, writeFormatVersion(config.FS, testDirectory, FormatVersion-1))
+	require.NoError(t, openEngine(t, config).Close())
+	content, err := ReadFile(config.FS, config.FS.PathJoin(testDirectory, formatFileName))
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprintln(FormatVersion), string(content))
+}
+
 func TestOpenRefusesSmallCache(t *testing.T) {
 	config := newTestConfig(vfs.NewMem())
 	config.CacheBytes = 1

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -71,36 +73,64 @@ func expireCredential(t *testing.T, path string) {
 	require.NoError(t, credential.Save(path))
 }
 
+// killDuringDelegation kills every process while only a delegation's log has the end
+// of a file. entry is that of the empty file, and the result that of the written one.
+func (c *cluster) killDuringDelegation(name string, entry manifestEntry) manifestEntry {
+	file, err := os.OpenFile(c.getMountPath(0, name), os.O_WRONLY, 0)
+	require.NoError(c.t, err)
+	defer file.Close()
+	digest, initialRecordCount := sha256.New(), c.countDelegationEvents("records")
+	for c.countDelegationEvents("records") < initialRecordCount+10 {
+		data := generateCompressibleBytes(fmt.Sprint(name, entry.Size), 3000)
+		_, err := file.Write(data)
+		require.NoError(c.t, err)
+		digest.Write(data)
+		entry.Size += int64(len(data))
+	}
+	info, err := file.Stat()
+	require.NoError(c.t, err)
+	for index := range codingNodeCount {
+		require.NoError(c.t, unix.Kill(c.getPID(fmt.Sprint("node-", index)), unix.SIGKILL))
+	}
+	require.Equal(c.t, 1, c.countDelegationEvents("grants")-c.countDelegationEvents("returns")-c.countDelegationEvents("revocations"))
+	c.control("kill-mount", "0")
+	entry.ModifyTime, entry.FirstHole, entry.SHA256 = info.ModTime().UnixNano(), entry.Size, fmt.Sprintf("%x", digest.Sum(nil))
+	return entry
+}
+
 func TestWriteFormatFixture(t *testing.T) {
 	if !*writesFixture {
 		t.Skip("'make format-fixture' runs this generator")
 	}
 	c := newCluster(t)
 	// The small cache makes the engines flush tables.
-	c.control("start", "--mounts", "1", "--node-flag=--cache-size=2MiB")
+	c.control("start", "--nodes", strconv.Itoa(codingNodeCount), "--mounts", "1", "--node-flag=--cache-size=2MiB", "--mount-flag=--metrics-address=127.0.0.1:0")
 	root := c.getMountPath(0, "")
 	writeFixtureTree(t, root)
+	require.True(t, c.isCoded("/a/chunked"))
 	writeFile(t, c.getMountPath(0, "only in the log"), generateCompressibleBytes("log", 30_000))
 	writeFile(t, c.getMountPath(0, "orphan"), generateCompressibleBytes("orphan", 300_000))
 	orphan, err := os.Open(c.getMountPath(0, "orphan"))
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(orphan.Name()))
-	manifest, err := json.MarshalIndent(buildManifest(t, root), "", "\t")
+	writeFile(t, c.getMountPath(0, "delegated"), nil)
+	entries := buildManifest(t, root)
+	entries["/delegated"] = c.killDuringDelegation("delegated", entries["/delegated"])
+	manifest, err := json.MarshalIndent(entries, "", "\t")
 	require.NoError(t, err)
 
-	c.control("kill-mount", "0")
 	_ = orphan.Close() // The mount is gone.
 	// Only the credentials of nodes are kept, because the others cannot be renewed at any age.
 	arguments := []string{"--create", "--gzip", "--sparse", "--exclude=BALLAST", "--file", getFixturePath(".tar.gz"), "--directory", c.directory, "cluster.toml", "node"}
-	for _, index := range []string{"0", "1", "2"} {
-		c.control("kill-node", index)
+	for number := range codingNodeCount {
+		index := strconv.Itoa(number)
 		expireCredential(t, c.getPath("config", "node-"+index, "credential.pem"))
 		arguments = append(arguments, "config/node-"+index)
-		for _, pattern := range []string{"engine/*.sst", "engine/*.wal", "payload/*.segment"} {
-			paths, err := filepath.Glob(c.getPath("node", index, "store", pattern))
-			require.NoError(t, err)
-			require.NotEmpty(t, paths, "node %s has no %s", index, pattern)
-		}
+	}
+	for _, pattern := range []string{"engine/*.sst", "engine/*.wal", "payload/*.segment"} {
+		paths, err := filepath.Glob(c.getPath("node", "*", "store", pattern))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths, "no node has %s", pattern)
 	}
 	require.NoError(t, os.MkdirAll(fixtureDirectory, 0o755))
 	requireSuccess(t, exec.Command("tar", arguments...))

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,7 +23,11 @@ import (
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
-const fixtureDirectory = "testdata/formats"
+const (
+	fixtureDirectory = "testdata/formats"
+	// codingNodeCount is the number of nodes from which a cluster codes.
+	codingNodeCount = 6
+)
 
 var writesFixture = flag.Bool("write-format-fixture", false, "replace the fixture of the current disk format version")
 
@@ -93,13 +98,22 @@ func getFixturePath(suffix string) string {
 // extractFixture returns a stopped cluster. Two copies of a fixture trust each
 // other and know the same addresses, so only one at a time runs on a machine.
 func extractFixture(t *testing.T, archivePath string) *cluster {
-	lock := flock.New(filepath.Join(os.TempDir(), "nereid-format-fixture.lock"))
+	lock := flock.New(filepath.Join(os.TempDir(), "nereid-format-"+filepath.Base(archivePath)+".lock"))
 	require.NoError(t, lock.Lock())
 	t.Cleanup(func() { assert.NoError(t, lock.Close()) })
 	c := newCluster(t)
 	require.NoError(t, os.Mkdir(c.directory, 0o755))
 	requireSuccess(t, exec.Command("tar", "--extract", "--no-same-owner", "--file", archivePath, "--directory", c.directory))
 	return c
+}
+
+// isCoded reports whether the first chunk of path is in a range with a voter for each fragment.
+func (c *cluster) isCoded(path string) bool {
+	var layout struct {
+		Chunks []struct{ Range struct{ Addresses []string } }
+	}
+	require.NoError(c.t, json.Unmarshal([]byte(c.runClient("info", "--json", "nereid:"+path)), &layout))
+	return len(layout.Chunks[0].Range.Addresses) >= codingNodeCount
 }
 
 func TestEveryStoredFormatIsReadable(t *testing.T) {
@@ -109,13 +123,15 @@ func TestEveryStoredFormatIsReadable(t *testing.T) {
 	require.NoError(t, err)
 	for _, archivePath := range archivePaths {
 		t.Run(filepath.Base(archivePath), func(t *testing.T) {
+			t.Parallel()
 			var expected map[string]manifestEntry
 			require.NoError(t, json.Unmarshal(readFile(t, strings.TrimSuffix(archivePath, ".tar.gz")+".json"), &expected))
 			c := extractFixture(t, archivePath)
 			c.control("start", "--mounts", "2")
 			require.Equal(t, expected, buildManifest(t, c.getMountPath(0, "")))
 
-			inodes := map[uint64]bool{}
+			inodes, files := map[uint64]bool{}, maps.Clone(expected)
+			delete(files, "/") // The handoff changes the root.
 			for _, entry := range expected {
 				inodes[entry.Inode] = true
 			}
@@ -123,6 +139,11 @@ func TestEveryStoredFormatIsReadable(t *testing.T) {
 				return strings.Contains(c.runClient("fsck"), fmt.Sprintf("Checked %d inodes", len(inodes)))
 			})
 			c.assertHandoff(0, 1)
+			for range codingNodeCount - len(c.getStatus().Nodes) {
+				c.control("add-node")
+			}
+			waitUntil(t, "the large files are coded", func() bool { return c.isCoded("/a/chunked") && c.isCoded("/a/b/patched") })
+			require.Subset(t, buildManifest(t, c.getMountPath(1, "")), files)
 			c.runClient("fsck")
 			// A node that cannot read its store rebuilds it from its peers, which would hide the failure.
 			for _, index := range []string{"0", "1", "2"} {
