@@ -147,6 +147,7 @@ func TestStatusPageFollowsClusterInBrowser(t *testing.T) {
 	tab.waitForText("#health", "Degraded")
 	tab.waitForText("#nodes tbody tr", "unreachable")
 	tab.waitForText("#repair-summary", "under-replicated")
+	tab.waitForText("#repair-summary", "with a missing copy or fragment; the worst survives 1 more failure")
 	assert.Equal(t, 1, tab.countElements("#balance .column.red"))
 	tab.saveScreenshot("degraded")
 
