@@ -50,6 +50,8 @@ type fixture struct {
 	// diskHook, if set, precedes each operation on the disk and may fail it.
 	diskHook atomic.Pointer[errorfs.InjectorFunc]
 	onFatal  func(error)
+	// onCorruption is engine.Config.OnCorruption, and must be set before the store is opened.
+	onCorruption func(error)
 }
 
 // newFixture opens a store on a crashable in-memory disk.
@@ -83,7 +85,7 @@ func (f *fixture) openStore(config Config, cacheBytes int64) {
 	config.Logger = slog.New(slog.DiscardHandler)
 	var err error
 	config.Engine, err = engine.Open(engine.Config{
-		FS: config.FS, Directory: config.Directory + "-engine", CacheBytes: cacheBytes, Logger: config.Logger,
+		FS: config.FS, Directory: config.Directory + "-engine", CacheBytes: cacheBytes, Logger: config.Logger, OnCorruption: f.onCorruption,
 		OnFatal: func(err error) {
 			if f.onFatal != nil {
 				f.onFatal(err)
