@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
@@ -19,7 +20,7 @@ import (
 const (
 	// holderBytes limits the records of one holder, and so the size of a log and the duration of a revocation.
 	holderBytes = 3 * schema.ChunkSize
-	// budgetTimeout is how long a write waits for checkpoints to free memory, before it takes the ordinary path.
+	// budgetTimeout is the time without any checkpoint after which a write stops waiting for memory, and takes the ordinary path.
 	budgetTimeout = time.Second
 )
 
@@ -114,25 +115,36 @@ func getRecordBytes(record *wire.LogRecord) int64 {
 }
 
 func (h *holder) reserveMemory(ctx context.Context, byteCount int64) bool {
-	acquire := func(budget *semaphore.Weighted) bool {
-		if budget.TryAcquire(byteCount) {
-			return true
-		}
-		h.wakeUp()
-		ctx, cancel := context.WithTimeout(ctx, budgetTimeout)
-		defer cancel()
-		defer slowlog.BeginStep().End(ctx, "wait for a checkpoint")
-		return budget.Acquire(ctx, byteCount) == nil
-	}
-	if !acquire(h.budget) {
+	if !h.acquireBudget(ctx, h.budget, byteCount) {
 		return false
 	}
-	if !acquire(h.manager.budget) {
+	if !h.acquireBudget(ctx, h.manager.budget, byteCount) {
 		h.budget.Release(byteCount)
 		return false
 	}
 	h.manager.bufferedBytes.Add(byteCount)
 	return true
+}
+
+// acquireBudget waits while checkpoints make progress. The ordinary path would only add to an overload.
+func (h *holder) acquireBudget(ctx context.Context, budget *semaphore.Weighted, byteCount int64) bool {
+	if budget.TryAcquire(byteCount) {
+		return true
+	}
+	h.wakeUp()
+	defer slowlog.BeginStep().End(ctx, "wait for a checkpoint")
+	ctx, cancel := context.WithTimeout(ctx, h.manager.kv.GetTimeout())
+	defer cancel()
+	go func() {
+		defer cancel()
+		for {
+			count := h.manager.checkpointCount.Load()
+			if !clock.Sleep(ctx, budgetTimeout) || h.manager.checkpointCount.Load() == count {
+				return
+			}
+		}
+	}()
+	return budget.Acquire(ctx, byteCount) == nil
 }
 
 func (h *holder) releaseMemory(byteCount int64) {

@@ -18,10 +18,13 @@ import (
 const (
 	// maxRecordLength is the longest write that goes to a log. Longer ones are staged directly.
 	maxRecordLength = wire.MaxLogRecordBytes
-	// A stream opens a log after minWriteCount consecutive writes. The number doubles,
+	// A stream opens a log as it begins the last of minWriteCount consecutive writes. The number doubles,
 	// up to maxWriteCount, after each attempt that has not paid for its requests.
-	minWriteCount = 6
+	minWriteCount = 7
 	maxWriteCount = 4096
+	// A write counts once more for each bytesPerWriteCount, because the bytes of
+	// the ordinary writes of all streams in a directory pass through one leader.
+	bytesPerWriteCount = 32 << 10
 	// idleTimeout is the time without a write after which a delegation is returned, or an unused log closed.
 	idleTimeout = time.Second
 )
@@ -72,7 +75,8 @@ func (s *Stream) Write(ctx context.Context, writer *content.Writer, request cont
 	}
 
 	var grant *wire.Delegation
-	if log := s.beginOrdinaryWrite(isSmall); log != nil {
+	weight := 1 + int(min(request.Length/bytesPerWriteCount, minWriteCount-2))
+	if log := s.beginOrdinaryWrite(isSmall, weight); log != nil {
 		grant = buildGrant(log, lockSessionID)
 		request.MayShareCommit = false
 		request.Operations = append(slices.Clip(request.Operations),
@@ -90,7 +94,7 @@ func (s *Stream) Write(ctx context.Context, writer *content.Writer, request cont
 		return 0, err
 	}
 	size := result.Header.GetField(wire.ExtentFieldLength)
-	s.countWrite(isSmall && s.ordinaryCount == 0 && (!request.IsAppend || size == s.lastSize+request.Length))
+	s.countWrite(weight, isSmall && s.ordinaryCount == 0 && (!request.IsAppend || size == s.lastSize+request.Length))
 	s.lastSize = size
 	return size, nil
 }
@@ -129,11 +133,19 @@ func (s *Stream) waitForHolder(ctx context.Context) (*holder, error) {
 }
 
 // beginOrdinaryWrite returns a log if the write must ask for its delegation.
-func (s *Stream) beginOrdinaryWrite(isSmall bool) (log *wire.LogDescriptor) {
+// It starts to open one if the write makes the series long enough.
+func (s *Stream) beginOrdinaryWrite(isSmall bool, weight int) (log *wire.LogDescriptor) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.ordinaryCount++; s.ordinaryCount == 1 && isSmall && s.log != nil {
+	if time.Since(s.lastWriteTime) > idleTimeout {
+		s.writeCount = 0
+	}
+	switch s.ordinaryCount++; {
+	case s.ordinaryCount > 1 || !isSmall || s.isOpening || s.holder != nil:
+	case s.log != nil:
 		log, s.log, s.granted = s.log, nil, make(chan struct{})
+	case s.writeCount+weight >= s.requiredWriteCount:
+		s.isOpening = s.manager.tasks.StartTask(s.openLog)
 	}
 	return log
 }
@@ -164,17 +176,12 @@ func (s *Stream) finishGrant(grant *wire.Delegation, lockSessionID uint64, resul
 	s.endAttempt(false)
 }
 
-// countWrite opens a log once the series of writes is long enough. It needs the mutex.
-func (s *Stream) countWrite(continuesSeries bool) {
-	now := time.Now()
-	if !continuesSeries || now.Sub(s.lastWriteTime) > idleTimeout {
+// countWrite needs the mutex.
+func (s *Stream) countWrite(weight int, continuesSeries bool) {
+	if !continuesSeries {
 		s.writeCount = 0
 	}
-	s.writeCount++
-	s.lastWriteTime = now
-	if s.writeCount >= s.requiredWriteCount && !s.isOpening && s.log == nil && s.granted == nil && s.holder == nil {
-		s.isOpening = s.manager.tasks.StartTask(s.openLog)
-	}
+	s.writeCount, s.lastWriteTime = s.writeCount+weight, time.Now()
 }
 
 func (s *Stream) openLog() {
