@@ -82,6 +82,12 @@ func (f *FileSystem) lookUpLeased(credentials Credentials, parent uint64, name s
 	return previous.withAccess(decodeAccess(inode, access))
 }
 
+// HasLeasedAttributes reports whether GetAttributes needs no round trip for inode.
+func (f *FileSystem) HasLeasedAttributes(inode uint64) bool {
+	var values [2]*wire.Value
+	return f.kv.GetLeased(inode, values[:], schema.AccessKey(), schema.StatKey())
+}
+
 // GetLeasedAttributes returns nil unless read leases show that inode is alive.
 func (f *FileSystem) GetLeasedAttributes(inode uint64) *Attributes {
 	var values [2]*wire.Value

@@ -1,27 +1,45 @@
 package mount
 
-// No lease lasts on the attributes of a file that is being written. A stat or an open
-// would read them for its LOOKUP, and again for the GETATTR that replaces that reply.
+// No lease lasts on the size and times of a file that is being written, or has just been.
+// A stat would read them twice, for its LOOKUP and its GETATTR, and an open once more for
+// its OPEN. Only the last request needs them, so the others repeat the previous reply.
 
 import (
+	"context"
+
 	"github.com/nereidfs/nereid/internal/fs"
 )
 
 // findRepeatableReply returns the last attributes of bound if they can answer the LOOKUP of name by threadID, or nil.
 func (s *server) findRepeatableReply(threadID uint32, parent *node, name string, bound *node) *fs.Attributes {
-	if bound == nil || !bound.isRegular || bound.permissions.hasChangedRemotely.Load() ||
-		s.fileSystem.GetLeasedAttributes(bound.inode) != nil || !s.fileSystem.HasLeasedEntry(parent.inode, name, bound.inode) {
+	if bound == nil || !s.mayRepeatAttributes(bound) || !s.fileSystem.HasLeasedEntry(parent.inode, name, bound.inode) ||
+		!s.inspector.WillRequestAttributes(threadID) {
 		return nil
 	}
-	if bound.cache.isInUse() || !s.inspector.WillRequestAttributes(threadID) {
-		return nil
-	}
-	return bound.cache.lastAttributes.Load()
+	return bound.cache.getRepeatedAttributes()
 }
 
-// isInUse reports whether a handle or a page depends on the kernel's cached attributes.
-func (c *kernelCache) isInUse() bool {
+// readFileAttributes returns the attributes that a GETATTR of threadID needs of the regular file target.
+func (s *server) readFileAttributes(ctx context.Context, threadID uint32, target *node) (*fs.Attributes, error) {
+	if s.mayRepeatAttributes(target) && s.inspector.IsOpeningReadOnly(threadID) {
+		return s.fileSystem.RefreshPermissions(ctx, target.cache.getRepeatedAttributes())
+	}
+	return s.fileSystem.GetAttributes(ctx, target.inode)
+}
+
+// mayRepeatAttributes reports whether the attributes of target cost a round trip, and no handle depends on them.
+func (s *server) mayRepeatAttributes(target *node) bool {
+	return target.cache.lastAttributes.Load() != nil && !target.permissions.hasChangedRemotely.Load() &&
+		!target.cache.isOpen() && !s.fileSystem.HasLeasedAttributes(target.inode)
+}
+
+// getRepeatedAttributes returns the last reply with a true version and size. Its own size may be inflated, or of another version.
+func (c *kernelCache) getRepeatedAttributes() *fs.Attributes {
+	repeated := *c.lastAttributes.Load()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.handleCount > 0 || c.hasPages
+	if c.version.Timestamp >= repeated.Version {
+		repeated.Version, repeated.Size = c.version.Timestamp, c.version.Length
+	}
+	return &repeated
 }

@@ -30,7 +30,10 @@ func TestEveryLookupOfGrowingFileFindsItsSize(t *testing.T) {
 			appendByte()
 			requireSize(openFile(t, readerPath, unix.O_PATH), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE)
 			appendByte()
-			requireContent(t, readerPath, expected)
+			reader, err := unix.Open(readerPath, unix.O_RDONLY, 0)
+			require.NoError(t, err)
+			requireSize(reader, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE)
+			require.NoError(t, unix.Close(reader))
 		}
 		expected = []byte("replacement")
 		writeFile(t, writerPath+".new", expected)

@@ -52,7 +52,7 @@ func (s *server) readAttributes(ctx context.Context, threadID uint32, target *no
 	} else if cache.recordRequest(threadID); s.kernel.clampsSize && cache.hasUpdate() && !s.inspector.IsCheckingPermission(threadID) {
 		cache.waitForUpdate(noLimit) // It waits for the inode lock, which a permission check can hold.
 	}
-	attributes, err := s.fileSystem.GetAttributes(ctx, target.inode)
+	attributes, err := s.readFileAttributes(ctx, threadID, target)
 	switch {
 	case err != nil:
 		return nil, err

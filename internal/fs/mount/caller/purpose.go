@@ -32,8 +32,16 @@ func (i *Inspector) WillRequestAttributes(threadID uint32) bool {
 		return call.arguments[3]&unix.AT_STATX_DONT_SYNC == 0
 	case unix.SYS_STATX:
 		return call.arguments[2]&unix.AT_STATX_DONT_SYNC == 0 && call.arguments[3]&unix.STATX_BASIC_STATS != 0
-	case unix.SYS_OPENAT:
-		return call.arguments[2]&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC|unix.O_PATH) == unix.O_RDONLY
 	}
-	return false
+	return call.opensReadOnly()
+}
+
+// IsOpeningReadOnly reports whether a thread is opening an existing file for reading only.
+func (i *Inspector) IsOpeningReadOnly(threadID uint32) bool {
+	call, err := i.readSystemCall(threadID)
+	return err == nil && call.opensReadOnly()
+}
+
+func (c systemCall) opensReadOnly() bool {
+	return c.number == unix.SYS_OPENAT && c.arguments[2]&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC|unix.O_PATH) == unix.O_RDONLY
 }
