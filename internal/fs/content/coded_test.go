@@ -47,8 +47,9 @@ func (f *fixture) setSealed(isSealed bool) {
 	leader, _ := f.cluster.FindLeader(wire.FirstCodedGroup)
 	code := &wire.ErasureCode{DataFragmentCount: 4, ParityFragmentCount: 2}
 	require.NoError(f.t, leader.SetCode(f.ctx, leader.GetDescriptor().Generation, code, isSealed))
-	f.cluster.WaitUntil("the client knows the code", func() bool { return isSealed || f.kv.CanCode(f.ctx, wire.FirstCodedGroup) })
-	f.store, _ = f.startClient()
+	store, client := f.startClient()
+	f.store = store
+	f.cluster.WaitUntil("the client knows the code", func() bool { return isSealed || client.KV.CanCode(f.ctx, wire.FirstCodedGroup) })
 }
 
 // listLedRanges returns the ranges of the whole cluster.
