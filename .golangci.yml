@@ -146,8 +146,12 @@ linters:
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/net/erasure, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/net/payloadclient, desc: it is at a higher level }
+        net-level-3:
+          files: ["**/internal/net/erasure/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid/internal/net/payloadclient, desc: it is at a higher level }
         storage-level-1:
-          files: ["**/internal/storage/directio/**", "!$test"]
+          files: ["**/internal/storage/directio/**", "**/internal/storage/vfs/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/storage/wal, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/storage/engine, desc: it is at a higher level }
@@ -173,6 +177,10 @@ linters:
           files: ["**/internal/kv/kvclient/**", "**/internal/kv/machine/**", "**/internal/kv/replication/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/kv/payloadserver, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/kv/kvserver, desc: it is at a higher level }
+        kv-level-3:
+          files: ["**/internal/kv/payloadserver/**", "!$test"]
+          deny:
             - { pkg: github.com/nereidfs/nereid/internal/kv/kvserver, desc: it is at a higher level }
         fs-level-1:
           files: ["**/internal/fs/schema/**", "**/internal/fs/locktable/**", "!$test"]
@@ -202,6 +210,11 @@ linters:
           files: ["**/internal/fs/*.go", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/fs/maintenance, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/fsck, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/fs/mount, desc: it is at a higher level }
+        fs-level-5:
+          files: ["**/internal/fs/maintenance/**", "!$test"]
+          deny:
             - { pkg: github.com/nereidfs/nereid/internal/fs/fsck, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/mount, desc: it is at a higher level }
         cluster-level-1:
