@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -27,10 +28,7 @@ type payloadVersion struct {
 func (s *simulation) monitorPayloads(ctx context.Context) {
 	for clock.Sleep(ctx, payloadCheckInterval) && !s.t.Failed() {
 		s.observeCoding()
-		// Damage and absent members together can let a move complete without a part. checkFilesystem requires its later return.
-		if !s.faults.hasCorruptPayloads {
-			s.checkPayloadQuorums()
-		}
+		s.checkPayloadQuorums()
 	}
 }
 
@@ -47,8 +45,10 @@ func (s *simulation) checkPayloadQuorums() {
 		for _, replica := range nodeStore.GetHost().ListReplicas() {
 			// A replica that is closed, removed or unreadable shows nothing.
 			_ = replica.View(func(descriptor *wire.RangeDescriptor) error {
-				ids, err := listAbsentPayloads(db, nodeStore.GetPayloadServer().GetStore(), descriptor, descriptor.FindReplica(nodeID))
-				if err != nil || s.faults.hasCorruptPayloads {
+				member := descriptor.FindReplica(nodeID)
+				ids, err := listAbsentPayloads(db, nodeStore.GetPayloadServer().GetStore(), descriptor, member)
+				// Damage and absent members together can let a move complete without a part. checkFilesystem requires its later return.
+				if err != nil || s.faults.hasCorruptPayloads && (index == s.faults.victimIndex || !isInitialMember(descriptor, member)) {
 					return err
 				}
 				for _, id := range ids {
@@ -65,6 +65,11 @@ func (s *simulation) checkPayloadQuorums() {
 			})
 		}
 	}
+}
+
+// isInitialMember is true only if member was added before its range could hold a payload.
+func isInitialMember(descriptor *wire.RangeDescriptor, member *wire.ReplicaDescriptor) bool {
+	return int(member.GetReplicaId()) <= max(gossip.ReplicaCount, descriptor.Code.GetFragmentCount())
 }
 
 // listAbsentPayloads returns the payloads of the unmarked keys of a range for which member, if it votes, lacks its part.
