@@ -44,3 +44,21 @@ func TestCompactDeletionsEndsWhileAnotherCompactionKeepsFailing(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedReadsOfACorruptBlockArePaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newRepairFixture(t, 50, 2000)
+		editFile(t, f.disk, f.replicatedPath, invertBytes(0, 1))
+		config := newTestConfig(f.disk)
+		config.OnCorruption = func(error) {}
+		engine, startTime := openEngine(t, config), time.Now()
+		defer engine.Close()
+		for range 3 {
+			iterator, err := engine.NewIterator(GetPrefixSpan([]byte{byte(TableLatest)}))
+			require.NoError(t, err)
+			require.False(t, iterator.First())
+			require.Error(t, iterator.Close())
+		}
+		require.GreaterOrEqual(t, time.Since(startTime), 2*corruptReadDelay, "virtual time")
+	})
+}

@@ -211,10 +211,15 @@ func computeMemTableBytes(config Config) int64 {
 	return max(MinCacheBytes/8, min(config.CacheBytes/8, capacityBytes/256, 256<<20))
 }
 
+// corruptReadDelay paces the repeated reads of a corrupt block. Pebble repeats a failed compaction at
+// once, and each attempt searches for a flipped bit in time quadratic in the block's length.
+const corruptReadDelay = 250 * time.Millisecond
+
 func (e *Engine) buildOptions(memTableBytes int64) *pebble.Options {
 	config := e.config
 	// Pebble repeats a failed flush without a delay.
 	errorRate, stallRate := &rate.Sometimes{Interval: logInterval}, &rate.Sometimes{Interval: logInterval}
+	var hasCorruption atomic.Bool
 	options := &pebble.Options{
 		FS:     flushOrderFS{FS: redundantFS{FS: e.ballast, onReadError: e.reportCorruption}, engine: e},
 		Lock:   e.lock,
@@ -224,7 +229,15 @@ func (e *Engine) buildOptions(memTableBytes int64) *pebble.Options {
 			BackgroundError: func(err error) {
 				errorRate.Do(func() { e.config.Logger.Error("engine background error", "error", err.Error()) })
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { e.reportCorruption(info.Path, info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				e.reportCorruption(info.Path, info.Details)
+				if hasCorruption.Swap(true) {
+					select {
+					case <-time.After(corruptReadDelay):
+					case <-e.closing:
+					}
+				}
+			},
 			FlushEnd: func(info pebble.FlushInfo) {
 				e.flushLacksSpace.Store(errors.Is(info.Err, syscall.ENOSPC))
 				e.admission.observeFlush(info)
