@@ -38,7 +38,7 @@ func (s *simulation) checkPayloadQuorums() {
 	lackingNodeIDs := map[payloadVersion][]uint64{}
 	for index := range s.cluster.CountNodes() {
 		running := s.cluster.GetNode(index)
-		if running == nil || running.GetStore() == nil || slices.Contains(s.faults.unreadableIndexes, index) {
+		if running == nil || running.GetStore() == nil || running.GetFailure() != nil || slices.Contains(s.faults.unreadableIndexes, index) {
 			continue
 		}
 		nodeStore, nodeID, db := running.GetStore(), running.GetID(), running.GetEngine()
