@@ -15,7 +15,7 @@ What did not work at first:
 - **Lost locks.** A pause or a partition that expires a session ends its delegations long before. The workload therefore ends the session itself, as maintenance would.
 - **Changed voters.** A history shows them only after two more faults, so a monitor inspects the replicas.
 
-Each of the 15 planted bugs but one was caught within 50 seeds. `record-not-synced` took 236, presumably because Raft's syncs soon cover the records too.
+Each of the 15 planted bugs but one was caught within 50 seeds. `record-not-synced` took 236, presumably because Raft's syncs soon cover the records too. With erasure coding and larger clusters, the latest first seed was 207.
 
 ## What 20,000 seeds found
 

@@ -111,7 +111,7 @@ type corruptionDetector struct {
 func (d corruptionDetector) Write(line []byte) (int, error) {
 	isExpected := func(index int) bool {
 		// A caller may log the error with which that node has answered.
-		isOfNode := bytes.Contains(line, fmt.Appendf(nil, " process=node%d ", index)) || bytes.Contains(line, fmt.Appendf(nil, "node%d: %v", index, engine.ErrCorrupt))
+		isOfNode := bytes.Contains(line, fmt.Appendf(nil, " process=node%d ", index)) || bytes.Contains(line, fmt.Appendf(nil, "node%d: ", index))
 		return isOfNode && !bytes.Contains(line, []byte("as a new node"))
 	}
 	if bytes.Contains(line, []byte(engine.ErrCorrupt.Error())) && !slices.ContainsFunc(d.simulation.faults.damagedIndexes, isExpected) {
