@@ -75,3 +75,30 @@ Each ran with `-soak.strict` on its own virtual machine with 8 cores, which it s
 In the one-hour runs the sampled node went from 236–249 to 255–266 MiB, and the sampled mount from 244–248 to 251–254 MiB. Those runs predate the stricter rename rules of `test-changes.md`. The disks did not return to their starting size, and the check's allowance for each node's engine accepted that.
 
 On 404b9b9, four separate nodes also lost power, one alone and then all together four times. All 7,033 acknowledged files and 7,033 appends were intact on another mount, no call failed, and fsck was clean.
+
+## An independent check of delegations and 4+2 coding
+
+A separate checker, which shares no code with the repository and is not kept in it, recorded calls through 3 mounts of 7 local nodes, on a loaded machine. It judged safety only.
+
+Six writers each changed one file at a time: streams of writes of 1 byte to 70 KB, writes of 1 to 9 MiB, rewrites, holes, truncations and renames. Other mounts listed, examined and read those files, concurrently and directly after a write. Three appenders shared logs in bursts. The faults came one after another, without a wait for the repair: a node or a mount was killed, paused or isolated, or two nodes, a node and a mount, or all nodes and a mount were killed together. `--repair-delay` was 12 s.
+
+| Promise | Check of the record |
+|---|---|
+| Visible | Each read, size and listing equals a version between the last change that had returned and the last that had begun. It is never older than an earlier observation on any mount. |
+| Atomic | That version matches in length and CRC32. A failed or short write counts entirely or not at all. |
+| Durable | Every file is read after its close. Those that remain, and the logs, are read again after a kill of all processes. |
+| Sound | A file has exactly one name in every listing, and fsck finds no problem and no degraded chunk. |
+| Appends | Each acknowledged record is present once, whole, and in the order of real time. |
+| Never divergent | No change both begins and succeeds while its mount is isolated or all nodes are down. |
+| A call waits through a failover | No call fails, and no read is short, because of the fault of one node. |
+
+| Revision | Duration | Calls | Faults | Delegated writes / revocations / checkpoints | MB coded / fallen back | Violations |
+|---|---|---|---|---|---|---|
+| fc39fd0 | 80 s | 103,370 | 14 | 41,849 / 74 / 77 | 1,188 / 41 | 0 |
+| 96795df | 180 s | 184,521 | 17 | 64,346 / 151 / 110 | 1,833 / 34 | 0 |
+| 96795df | 180 s | 215,429 | 26 | 80,454 / 179 / 155 | 2,352 / 45 | 0 |
+| 44633c1 | 180 s | 214,863 | 26 | 110,859 / 114 / 322 | 1,319 / 64 | 0 |
+
+The second run isolated mounts for 28 s, and had the only six calls with EIO. The fourth had longer streams. With one change deleted from each file's record of the first run, the checker reported 126 files.
+
+Not covered: power loss (`SIGKILL` keeps the page cache, so a missing sync would pass), concurrent overwrites of one file, renames between directories, locks, mappings and `--defer-durability`.

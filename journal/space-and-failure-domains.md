@@ -25,6 +25,20 @@ The first version counted live nodes only. With two of three local nodes down, t
 
 `TestReportedSpaceIsWhatFilesCanFill` requires the initial figure to be within 5% of what files then take.
 
+### Its error on small disks
+
+On four nodes of 300 MiB, `df` once offered 349 MiB and ENOSPC came at 260 MiB. The figure assumes exact shares, while 16 MiB stripes reach the nodes at random and the fullest node decides. A model of only that predicts the measurements, so no correction was added. The error is one-sided, and falls with the square root of the capacity.
+
+| Nodes | Share of the offer that was written | Model's mean |
+|---|---|---|
+| 4 of 300 MiB | 74% to 93%, mean 85% (12 runs) | 88% |
+| 4 of 1 GiB | 95%, 95% | 93% |
+| 7 of 800 MiB, 4+2 | 96%, 97% | 96% |
+| 7 of 400 MiB, 4+2, in writes of 16 KiB | 94% | |
+| 4 of 1 TiB | Not measured | 99.8% |
+
+Files of 64 KiB on seven nodes of 500 MiB were offered 2,037 MiB, which is 1,018 MiB in three copies. Over 500 directories the first ENOSPC came at 836 MiB, and retries reached 948 MiB. **In one directory it came at 412 and 428 MiB, with two nodes empty**, and 30 s of retries added 8 MiB. Those files share a few metadata ranges. An empty metadata replica weighs 32 MiB, so placement evens out such small disks mostly by moving empty replicas. This is open; larger disks were not tried.
+
 ## The default domain
 
 It is derived from the address wherever a record is read. Writing it into the record at start would leave the nodes that are down, and those in a stored manifest, without it. The host name was rejected: containers on one server have different ones, and cloned machines often the same.
