@@ -33,6 +33,10 @@ func TestEveryLookupOfGrowingFileFindsItsSize(t *testing.T) {
 			reader, err := unix.Open(readerPath, unix.O_RDONLY, 0)
 			require.NoError(t, err)
 			requireSize(reader, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE)
+			content := make([]byte, len(expected)+1)
+			byteCount, err := unix.Read(reader, content)
+			require.NoError(t, err)
+			require.Equal(t, expected, content[:byteCount])
 			require.NoError(t, unix.Close(reader))
 		}
 		expected = []byte("replacement")
