@@ -25,7 +25,7 @@ func TestFailedNodeOfLogDelaysNoWrite(t *testing.T) {
 					writer := cluster.openClient()
 					stream := writer.startStream("/file")
 					if isBusy {
-						stream.extend(1 << 20) // The log then sends to only two of its nodes.
+						stream.extendTwiceAtOnce(512 << 10) // The log then sends to only two of its nodes.
 					}
 					injectFault(cluster, nodeIndex)
 					var longestDuration time.Duration

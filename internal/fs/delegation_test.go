@@ -39,6 +39,16 @@ func (s *testStream) writeAt(offset, length int) {
 
 func (s *testStream) extend(length int) { s.writeAt(len(s.expected), length) }
 
+// extendTwiceAtOnce has two records in flight, which makes the client busy if they are long.
+func (s *testStream) extendTwiceAtOnce(length int) {
+	s.seed++
+	offset := len(s.expected)
+	s.expected = append(s.expected, makeRandomBytes(s.seed, 2*length)...)
+	runConcurrently(2, func(index int) {
+		assert.NoError(s.client.t, writeAt(s.client.t, s.file, s.expected[offset+index*length:][:length], int64(offset+index*length)))
+	})
+}
+
 // extendUntilDelegated returns after several records.
 func (s *testStream) extendUntilDelegated() {
 	expectedCount := s.client.GetDelegationCounts().Records + 5
@@ -247,9 +257,9 @@ func TestBusyStreamOutlastsTheLossOfAnyNode(t *testing.T) {
 			}})
 			// This outlasts the time after which a node ends a log without appends.
 			const writeCount = 70
-			for range writeCount {
-				stream.extend(256 << 10)
-				time.Sleep(100 * time.Millisecond)
+			for range writeCount / 2 {
+				stream.extendTwiceAtOnce(256 << 10)
+				time.Sleep(180 * time.Millisecond)
 			}
 			assert.Less(t, appendCount.Load(), int64(writeCount*5/2), "a busy client sends two copies")
 

@@ -11,7 +11,8 @@ import (
 // takes a third of a busy one. While the client is busy, each log therefore has a spare
 // member, which gets records only once a quorum is overdue. See journal/write-delegations.md.
 const (
-	// The client is busy for busyPeriod after busyPendingBytes of records have lacked a quorum at once.
+	// The client is busy for busyPeriod after a record has found busyPendingBytes of others without a quorum.
+	// One sequential writer thus always sends three copies, and a failed node does not delay it at all.
 	busyPendingBytes = 192 << 10
 	busyPeriod       = 200 * time.Millisecond
 	// A quorum is overdue after overdueFactor times the latency of its slower node, and at least minOverdueDelay.
@@ -28,7 +29,7 @@ func (w *LogWriter) addPendingBytesLocked(byteCount int) {
 	t.pendingBytes += byteCount
 	if byteCount > 0 {
 		now := time.Now()
-		if t.pendingBytes >= busyPendingBytes {
+		if t.pendingBytes-byteCount >= busyPendingBytes {
 			t.busyTime = now
 		}
 		if w.spare == nil && !w.needsAllMembers && now.Sub(t.busyTime) < busyPeriod && w.countRefusals() == 0 {
