@@ -28,6 +28,7 @@ None had a lost or repeated delegated write.
 | A node with one flipped bit never returned | An automatic compaction failed forever, and starved the manual one that `Close` waited for. |
 | Virtual time stopped | `wal.Append` spun while a durable frame was still in the queue. |
 | A resumed node stayed drained | The request of a drain that had timed out arrived after that of the resume. |
+| A node discarded its store after a power loss | Probably the unsynced directory entry of a parity file or a new manifest. Both are now synced. |
 | `panic: overflow` | The patched runtime allowed map tables above Go's limit. |
 
 ## Memory of 256 streams

@@ -39,6 +39,10 @@ func (r redundantFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 		if err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
+		// Pebble creates the marker that names the manifest before it syncs the directory.
+		if err := SyncDirectory(r.FS, r.PathDir(path)); err != nil {
+			return nil, errors.Join(err, file.Close(), mirror.Close())
+		}
 		return mirroredFile{File: file, mirror: mirror}, nil
 	}
 	return file, nil
@@ -91,7 +95,11 @@ func (t outputTable) Close() error {
 	if err := t.File.Close(); err != nil {
 		return err
 	}
-	return writeFile(t.table.fileSystem, t.table.path+paritySuffix, compactionCategory, t.table.computeParity)
+	if err := writeFile(t.table.fileSystem, t.table.path+paritySuffix, compactionCategory, t.table.computeParity); err != nil {
+		return err
+	}
+	// Pebble omits its sync if another one has followed the creation of the table.
+	return SyncDirectory(t.table.fileSystem, t.table.fileSystem.PathDir(t.table.path))
 }
 
 type inputTable struct {
