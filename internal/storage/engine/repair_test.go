@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -127,16 +128,18 @@ func repairAndRead(t *testing.T, disk vfs.FS) engineContent {
 
 // The offsets cover the data, the filter, the index, the properties and the footer.
 func TestRepairRestoresEveryKindOfBlock(t *testing.T) {
-	f := newRepairFixture(t, 20, 50)
-	for _, path := range []string{f.localPath, f.replicatedPath} {
-		info, err := f.disk.Stat(path)
-		require.NoError(t, err)
-		for offset := 0; offset < int(info.Size()); offset += 7 {
-			disk := f.cloneDisk()
-			editFile(t, disk, path, invertBytes(offset, 1))
-			require.Equal(t, engineContent{rows: f.rows}, repairAndRead(t, disk), "offset %d of %s", offset, path)
+	synctest.Test(t, func(t *testing.T) {
+		f := newRepairFixture(t, 20, 50)
+		for _, path := range []string{f.localPath, f.replicatedPath} {
+			info, err := f.disk.Stat(path)
+			require.NoError(t, err)
+			for offset := 0; offset < int(info.Size()); offset += 7 {
+				disk := f.cloneDisk()
+				editFile(t, disk, path, invertBytes(offset, 1))
+				require.Equal(t, engineContent{rows: f.rows}, repairAndRead(t, disk), "offset %d of %s", offset, path)
+			}
 		}
-	}
+	})
 }
 
 func TestRepairRestoresSectorsInEachStripe(t *testing.T) {
