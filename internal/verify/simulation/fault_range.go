@@ -5,16 +5,22 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/cluster/placement"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-const rangeChangeTimeout = 5 * time.Second
+const (
+	rangeChangeTimeout = 5 * time.Second
+	// electionDelay usually covers the election after a split or a transfer.
+	electionDelay = 40 * time.Millisecond
+)
 
 // rangeFaults are attempts, which other faults may interrupt at any step.
 var rangeFaults = []faultKind{
 	{"split", (*simulation).splitRange}, {"move", (*simulation).moveReplica}, {"transfer", (*simulation).transferLeadership},
+	{"split-and-move", (*simulation).splitAndMove},
 }
 
 // drawInode prefers the inodes that the workloads created first and use throughout.
@@ -30,7 +36,30 @@ func (s *simulation) drawGroup() uint64 {
 }
 
 func (s *simulation) splitRange() {
-	group := s.drawGroup() + rand.Uint64N(2)
+	s.splitAtGroup(s.drawGroup() + rand.Uint64N(2))
+}
+
+// splitAndMove takes an inode away from the node to which a client with the old route sends its reads.
+func (s *simulation) splitAndMove() {
+	inode := s.drawInode()
+	s.splitAtGroup(inode)
+	left, _ := s.cluster.FindLeader(inode - 1)
+	target := s.cluster.GetNode(rand.IntN(s.cluster.CountNodes()))
+	if left == nil || target == nil {
+		return
+	}
+	sourceNodeID := left.GetRoute().LeaderNodeId
+	clock.Sleep(s.faultPhase, electionDelay)
+	s.sendAction(inode, func(memberID uint64) *wire.PlacementAction {
+		return &wire.PlacementAction{Kind: wire.PlacementAction_TRANSFER_LEADERSHIP, TargetNodeId: memberID}
+	})
+	clock.Sleep(s.faultPhase, electionDelay)
+	s.sendAction(inode, func(uint64) *wire.PlacementAction {
+		return &wire.PlacementAction{Kind: wire.PlacementAction_MOVE_REPLICA, SourceNodeId: sourceNodeID, TargetNodeId: target.GetID()}
+	})
+}
+
+func (s *simulation) splitAtGroup(group uint64) {
 	if leader, _ := s.cluster.FindLeader(group); leader != nil {
 		ctx, cancel := context.WithTimeout(s.faultPhase, rangeChangeTimeout)
 		defer cancel()
@@ -40,21 +69,21 @@ func (s *simulation) splitRange() {
 
 func (s *simulation) moveReplica() {
 	if target := s.cluster.GetNode(rand.IntN(s.cluster.CountNodes())); target != nil {
-		s.sendAction(func(memberID uint64) *wire.PlacementAction {
+		s.sendAction(s.drawGroup(), func(memberID uint64) *wire.PlacementAction {
 			return &wire.PlacementAction{Kind: wire.PlacementAction_MOVE_REPLICA, SourceNodeId: memberID, TargetNodeId: target.GetID()}
 		})
 	}
 }
 
 func (s *simulation) transferLeadership() {
-	s.sendAction(func(memberID uint64) *wire.PlacementAction {
+	s.sendAction(s.drawGroup(), func(memberID uint64) *wire.PlacementAction {
 		return &wire.PlacementAction{Kind: wire.PlacementAction_TRANSFER_LEADERSHIP, TargetNodeId: memberID}
 	})
 }
 
-// sendAction sends the leader of a random range the action that buildAction returns for one of its members.
-func (s *simulation) sendAction(buildAction func(memberID uint64) *wire.PlacementAction) {
-	leader, leaderIndex := s.cluster.FindLeader(s.drawGroup())
+// sendAction sends the leader of group the action that buildAction returns for one of its members.
+func (s *simulation) sendAction(group uint64, buildAction func(memberID uint64) *wire.PlacementAction) {
+	leader, leaderIndex := s.cluster.FindLeader(group)
 	if leader == nil {
 		return
 	}
