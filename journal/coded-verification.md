@@ -39,3 +39,5 @@ Then 23 of 7,988 seeds failed:
 - **9: timeouts**, seven of them inside a checksum. Pebble repeats a compaction of a corrupt table at once, and each attempt searches for the flipped bit. Repeated corrupt reads now wait 250 ms, which took one such seed from over 60 s to 4 s.
 - **4: the cluster never coded again.** In the two that were read, a node was left drained or decommissioned after it had been resumed.
 - **1: a node never caught up.** That seed was not read.
+
+A later seed left a range without a leader for good. Its paused leader missed an election and a move, and then the only other member that it knew lost its disk. The removed member's node still answered heartbeats, so the deposed leader counted a majority and refused the new member its vote. It now steps down when a candidate has an entry of a later term.

@@ -61,6 +61,10 @@ func (e *election) admitVoteRequest(request *wire.RaftMessage) bool {
 	switch {
 	case isTransfer && !r.isBound():
 		return true
+	case r.leader != nil && request.LogTerm > r.leader.term:
+		// There has been a later leader. No member that this replica knows may be left to say so.
+		r.stepDown()
+		return false
 	case r.leader != nil:
 		r.leader.isProbed = true
 		return false

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -165,5 +166,30 @@ func TestSplitDiscardsRightHalfThatWasRemoved(t *testing.T) {
 		time.Sleep(time.Second)
 		resume()
 		c.requireConvergence()
+	})
+}
+
+// The node of the removed member still answers heartbeats, so the deposed leader counts a live majority.
+func TestDeposedLeaderYieldsToAMemberThatItDoesNotKnow(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 4}, func(t *testing.T, c *testCluster) {
+		c.writeValue(1, "old")
+		c.requireConvergence()
+		// Like a paused process, node 0 misses the election without seeing its peers fail.
+		c.dropMessages(func(_, destination string, method rpc.Method) bool {
+			return destination == c.nodes[0].name && method != methodHeartbeat
+		})
+		deposed, successor := c.findReplica(0, 1), c.findReplica(1, 1)
+		request := deposed.newMessage(wire.RaftMessage_RAFT, successor.replicaID)
+		request.Type, request.Term = int32(raftpb.MsgTimeoutNow), deposed.GetStatus().Term
+		deposed.host.sendMessage(request)
+		require.Same(t, successor, c.waitForLeader(1, 0))
+		require.NoError(t, successor.AddLearner(t.Context(), successor.GetDescriptor().Generation, getNodeID(3), 0))
+		c.waitUntil("the learner is initialized", func() bool { return c.findReplica(3, 1) != nil })
+		require.NoError(t, successor.ReplaceVoter(t.Context(), successor.GetDescriptor().Generation, getNodeID(2), getNodeID(3)))
+		time.Sleep(time.Minute)
+		c.crashNode(1)
+		c.healNetwork()
+		c.waitForLeader(1, 0)
+		c.writeValue(1, "new")
 	})
 }
