@@ -98,7 +98,8 @@ Six writers each changed one file at a time: streams of writes of 1 byte to 70 K
 | 96795df | 180 s | 184,521 | 17 | 64,346 / 151 / 110 | 1,833 / 34 | 0 |
 | 96795df | 180 s | 215,429 | 26 | 80,454 / 179 / 155 | 2,352 / 45 | 0 |
 | 44633c1 | 180 s | 214,863 | 26 | 110,859 / 114 / 322 | 1,319 / 64 | 0 |
+| 375166c | 180 s | 224,560 | 21 | 113,952 / 112 / 310 | 2,048 / 64 | 0 |
 
-The second run isolated mounts for 28 s, and had the only six calls with EIO. The fourth had longer streams. With one change deleted from each file's record of the first run, the checker reported 126 files.
+The second and the fifth run isolated mounts for 28 s, and had the only ten calls with EIO. The last two had longer streams. With one change deleted from each file's record of the first run, the checker reported 126 files.
 
 Not covered: power loss (`SIGKILL` keeps the page cache, so a missing sync would pass), concurrent overwrites of one file, renames between directories, locks, mappings and `--defer-durability`.

@@ -133,3 +133,18 @@ Two counts have no successor: that concurrent readers of one corrupt payload cau
 | The leak check allows the one-byte key of table `D`; a caller may quote a damaged node's error | As strict. Each exception is exact. |
 | `TestManyStreamsFitInTheMemoryOfOneMount` waits for its grants | The memory limit is unchanged, over a longer run. |
 | The stream workload has at most four side calls, and no sequential write beside appends | A narrower workload with the same checks, changed for undecided histories and not for a violation. |
+
+## From a7b8260 to 8946c1d
+
+Four changes were reported, and all are as strict. The diff showed two more that were weaker.
+
+| Change | Verdict |
+|---|---|
+| Not reported: the simulation stopped checking payload quorums after any corruption | **Weaker.** It again checks the members that no move has added, except the damaged one. 389 seeds with that fault always enabled pass. |
+| Not reported: `TestEveryLookupOfGrowingFileFindsItsSize` checked the size instead of the bytes | **Weaker.** It now checks both. |
+| `TestDefaultLayoutIsBalancedAndSpreadsALargeWrite` counts the coded replicas | As strict. The tolerance is unchanged. |
+| `setSealed` waits for the writing client's route | As strict. Only the setup changed. |
+| A caller may quote any error of a damaged node | As strict for its purpose. An undamaged node's own report of corruption, and any replaced store, still fail. |
+| The tests of a busy stream send two records at once | As strict. The bytes and limits are unchanged, and the stream's 6.3 s still exceed the 5 s timeout of an idle log. |
+| Not reported: placement's test does not count a coded move against the leader; the quorum check skips a node whose engine has failed | Justified. The leader is not the source of fragments, and that node serves nothing. |
+| Not reported: the soak has 6 to 8 nodes instead of 5 to 7 | The same checks, with coding. It no longer starts on a cluster that is too small to code. |
