@@ -3,12 +3,14 @@ package fsck
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -63,6 +65,10 @@ func (c *checker) checkBytes(ctx context.Context, inode uint64, offset, length i
 	count, err := c.readBytes(ctx, inode, offset, length)
 	if ctx.Err() != nil {
 		return ctx.Err()
+	}
+	if errors.Is(err, kvclient.ErrUnavailable) && !errors.Is(err, kvclient.ErrBytesDamaged) {
+		// Operators delete the files of the report, so an outage must not add one.
+		return fmt.Errorf("read %d bytes at offset %d of inode %#x: %w", length, offset, inode, err)
 	}
 	if err != nil && !errors.Is(err, content.ErrInodeGone) {
 		c.reportProblem(KindUnreadableBytes, inode, "%v", err)

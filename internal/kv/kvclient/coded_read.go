@@ -3,6 +3,7 @@ package kvclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -90,8 +91,15 @@ func (c *Client) readFromOwner(ctx context.Context, request *wire.RangeRequest, 
 }
 
 // assembleBytes answers request from fragments, at first without the node failedNodeID. It asks for parts if that is nil.
-func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, parts []*wire.PayloadSlice, failedNodeID uint64) (*buffer.Buffer, error) {
+func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, parts []*wire.PayloadSlice, failedNodeID uint64) (_ *buffer.Buffer, err error) {
 	request.GetReadBytes().OmitsFragment = true
+	// The timeout can interrupt any step, so damageErr keeps the result of the last complete attempt.
+	var damageErr error
+	defer func() {
+		if damageErr != nil && errors.Is(err, ErrUnavailable) {
+			err = fmt.Errorf("group %#x: %w: %w: %w", request.Group, ErrUnavailable, ErrBytesDamaged, damageErr)
+		}
+	}()
 	for retry := (retryState{}); ; parts, failedNodeID = nil, 0 {
 		if err := retry.wait(ctx); err != nil {
 			return nil, fmt.Errorf("group %#x: %w", request.Group, err)
@@ -121,9 +129,34 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 			c.coding.layouts.recordSlices(request.Group, request.GetReadBytes(), parts)
 			return data, nil
 		}
+		if retry.attemptCount > 1 && ctx.Err() == nil {
+			damageErr = nil
+			if c.hasRespondingMajority(route.Range, err) {
+				damageErr = err
+			}
+		}
 		retry.record(c.refreshRoute(ctx, request.Group))
 		retry.record(err)
 	}
+}
+
+// hasRespondingMajority reports whether most voters of descriptor responded to the fetches that ended with restoreErr.
+func (c *Client) hasRespondingMajority(descriptor *wire.RangeDescriptor, restoreErr error) bool {
+	var unreachableAddresses []string
+	if notRestorable, isNotRestorable := errors.AsType[*payloadclient.NotRestorableError](restoreErr); isNotRestorable {
+		unreachableAddresses = notRestorable.UnreachableAddresses
+	}
+	var voterCount, responseCount int
+	for _, member := range descriptor.Replicas {
+		if member.Role == wire.ReplicaDescriptor_LEARNER {
+			continue
+		}
+		voterCount++
+		if address, isKnown := c.getAddress(member.NodeId); isKnown && !slices.Contains(unreachableAddresses, address) {
+			responseCount++
+		}
+	}
+	return 2*responseCount > voterCount
 }
 
 func (c *Client) restoreSlice(ctx context.Context, members []*wire.ReplicaDescriptor, part *wire.PayloadSlice) (*buffer.Buffer, error) {

@@ -25,6 +25,9 @@ var (
 	ErrNotCoded = errors.New("payload cannot be erasure-coded now")
 	// ErrBytesMissing reports that the leader has no payload for part of a ReadBytes call.
 	ErrBytesMissing = errors.New("bytes are missing")
+	// ErrBytesDamaged accompanies the ErrUnavailable of a ReadBytes call if the leader has
+	// the key of a payload, and a majority of the voters responded without restoring it.
+	ErrBytesDamaged = errors.New("bytes are damaged")
 )
 
 // ConditionError reports a transaction that had no effect because a condition was false.

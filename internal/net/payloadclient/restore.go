@@ -18,6 +18,22 @@ import (
 // ErrNotRestorable reports that too few sources supplied intact bytes.
 var ErrNotRestorable = errors.New("too few nodes supplied the payload")
 
+// NotRestorableError is ErrNotRestorable with the result of each failed fetch.
+type NotRestorableError struct {
+	// UnreachableAddresses lists the sources that did not respond, and so may store intact bytes.
+	UnreachableAddresses []string
+	reference            *wire.PayloadReference
+	failures             []string
+}
+
+// Error implements error.
+func (e *NotRestorableError) Error() string {
+	return fmt.Sprintf("%v %x: %q", ErrNotRestorable, e.reference.GetID(), e.failures)
+}
+
+// Unwrap returns ErrNotRestorable.
+func (e *NotRestorableError) Unwrap() error { return ErrNotRestorable }
+
 // lateFetchDelay is the time without any answer after which further sources are asked.
 const lateFetchDelay = time.Second
 
@@ -42,9 +58,10 @@ func SplitInterval(reference *wire.PayloadReference, offset, length int) (interv
 }
 
 type fetchResult struct {
-	index int
-	data  *buffer.Buffer
-	err   error
+	index   int
+	address string
+	data    *buffer.Buffer
+	err     error
 }
 
 // Restore returns interval, verified against reference. It asks the sources that have that very
@@ -111,7 +128,7 @@ func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.Paylo
 		return blocks.indexMask&^mask == 0 || bits.OnesCount(mask) >= reference.GetRequiredCount()
 	}
 	sources = slices.Clone(sources)
-	var failures []string
+	var failures, unreachableAddresses []string
 	for !suffices(fetchedMask) {
 		next := slices.IndexFunc(sources, func(source Source) bool { return (blocks.indexMask&^(fetchedMask|expectedMask))>>source.Index&1 != 0 })
 		if next < 0 {
@@ -124,13 +141,16 @@ func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.Paylo
 			continue
 		}
 		if runningCount == 0 {
-			return cmp.Or(ctx.Err(), fmt.Errorf("%w %x: %q", ErrNotRestorable, reference.GetID(), failures))
+			return cmp.Or[error](ctx.Err(), &NotRestorableError{unreachableAddresses, reference, failures})
 		}
 		select {
 		case result := <-results:
 			runningCount, expectedMask = runningCount-1, expectedMask&^(1<<result.index)
 			if result.err != nil {
 				failures = append(failures, result.err.Error())
+				if errors.Is(result.err, rpc.ErrNotSent) || errors.Is(result.err, rpc.ErrUnreachable) {
+					unreachableAddresses = append(unreachableAddresses, result.address)
+				}
 			} else {
 				fetched[result.index].Release()
 				fetched[result.index], fetchedMask = result.data, fetchedMask|1<<result.index
@@ -156,7 +176,7 @@ func fetchBlocks(ctx context.Context, client *rpc.Client, reference *wire.Payloa
 	}
 	if err != nil {
 		data.Release()
-		return fetchResult{index: source.Index, err: fmt.Errorf("node %s: %w", source.Address, err)}
+		return fetchResult{index: source.Index, address: source.Address, err: fmt.Errorf("node %s: %w", source.Address, err)}
 	}
 	return fetchResult{index: source.Index, data: data}
 }
