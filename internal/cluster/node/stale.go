@@ -109,7 +109,6 @@ func (i *instance) deleteStaleStores(m *member) {
 }
 
 // offerStaleParts returns nil once the cluster needs no copy or fragment in the retired store of nodeID.
-// Only a recovery drops a member without first restoring its bytes elsewhere.
 func (i *instance) offerStaleParts(m *member, nodeID uint64) (err error) {
 	if former, _ := m.directory.FindMember(nodeID); !gossip.IsDeclaredLost(former.Record) {
 		return nil

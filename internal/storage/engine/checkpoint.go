@@ -75,6 +75,8 @@ func (c *checkpointer) releaseSegments() error {
 // writeCheckpoint holds every commit slot, so that no batch is between the log and Pebble.
 func (c *checkpointer) writeCheckpoint() error {
 	e := c.engine
+	e.allSlotsMutex.Lock()
+	defer e.allSlotsMutex.Unlock()
 	for range commitSlotCount {
 		held := <-e.commitSlots
 		defer func() { e.commitSlots <- held }()

@@ -75,7 +75,9 @@ type Engine struct {
 	log *wal.Log
 	// commitSlots holds the commit slots that no commit is using.
 	commitSlots chan *commitSlot
-	loggedBytes atomic.Uint64
+	// allSlotsMutex keeps two callers that need every commit slot from taking some each.
+	allSlotsMutex sync.Mutex
+	loggedBytes   atomic.Uint64
 	// firstAttachment is a wal.Position at or before every attachment in use, or noAttachment.
 	firstAttachment atomic.Uint64
 	admission       *admission
