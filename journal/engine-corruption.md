@@ -42,6 +42,8 @@ The node waits 15 s, and gives up its store only after each of its ranges has an
 - After a checksum failure Pebble searches for a flipped bit, with one checksum of the block for each candidate. A test with 16 KiB blocks spent 86 of its 91 s there. A read of a large corrupt block is slow for that reason.
 - `DB.SSTables` fails if a table is absent, and Pebble's own check of file sizes returns an error that is not marked as corruption, which was the exit.
 - Pebble repeats failed statistics and compactions without a delay. In virtual time that never ends, so the simulation charges the reads of a damaged disk.
+- The parity of a frame is found through its length, which may itself be damaged. The first version then used the offset of the next frame, or assumed one block.
+  That lost a larger frame at the end of a segment (seed 24032), and silently at the end of the log. Now each size is tried: 63 XORs of 24 bytes give the header that its parity implies.
 
 ## Limits
 

@@ -160,6 +160,22 @@ func TestShortBurstIsCorrected(t *testing.T) {
 	}
 }
 
+// The records include the last of each segment and of the log, whose frames have two blocks and no successor in their file.
+func TestFlippedBitInFrameLengthIsCorrected(t *testing.T) {
+	for bitIndex := range 32 {
+		disk, records, getPath := writeTestLog(t)
+		for _, record := range records {
+			frameOffset := record.position.getOffset() - frameHeaderBytes - recordHeaderBytes
+			xorFile(t, disk, getPath(record.position), frameOffset+lengthOffset+int64(bitIndex/8), []byte{1 << (bitIndex % 8)})
+		}
+		log, recovered, err := recoverLog(disk, 0)
+		require.NoError(t, err, "bit %d", bitIndex)
+		require.Equal(t, len(records), len(recovered), "bit %d", bitIndex)
+		require.Equal(t, records, recovered, "bit %d", bitIndex)
+		require.NoError(t, log.Close())
+	}
+}
+
 func TestDamageBeforeTheStartIsIgnored(t *testing.T) {
 	disk, records, getPath := writeTestLog(t)
 	xorFile(t, disk, getPath(records[2].position), records[2].position.getOffset(), bytes.Repeat([]byte{1}, 512))

@@ -26,17 +26,31 @@ func xorUnits(sum, content []byte) {
 	}
 }
 
+// decodeStoredBytes returns the size on the disk that header states for its frame.
+func decodeStoredBytes(header []byte) int {
+	return getStoredBytes(int(binary.LittleEndian.Uint32(header[lengthOffset:])))
+}
+
+// reconstructHeader computes the header from all units but the first, assuming that blocks is exactly one frame.
+func reconstructHeader(blocks []byte) (header [frameHeaderBytes]byte) {
+	unitBytes := len(blocks) / unitCount
+	for unit := range slices.Chunk(blocks[unitBytes:], unitBytes) {
+		subtle.XORBytes(header[:], header[:], unit)
+	}
+	return header
+}
+
 // correctFrame returns the corrected blocks of the invalid frame at the start of content, or nil.
 func correctFrame(content []byte, position Position, salt uint32) []byte {
 	if len(content) < blockBytes {
 		return nil
 	}
-	// If the error is in the length, the next frame gives it. The last frame is usually small.
-	lengths := []int{getStoredBytes(int(binary.LittleEndian.Uint32(content[lengthOffset:]))), blockBytes}
-	for offset := blockBytes; offset < len(content); offset += blockBytes {
-		if decodeFrame(content[offset:], position+Position(offset), salt) != nil {
-			lengths[1] = offset
-			break
+	// The error may be in the length, so each size whose parity yields a matching header is a candidate too.
+	lengths := []int{decodeStoredBytes(content)}
+	for length := blockBytes; length <= len(content); length += blockBytes {
+		header := reconstructHeader(content[:length])
+		if decodeStoredBytes(header[:]) == length && Position(binary.LittleEndian.Uint64(header[positionOffset:])) == position {
+			lengths = append(lengths, length)
 		}
 	}
 	for _, length := range slices.Compact(lengths) {
