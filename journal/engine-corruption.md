@@ -40,6 +40,8 @@ The node waits 15 s, and gives up its store only after each of its ranges has an
 ## Surprises
 
 - After a checksum failure Pebble searches for a flipped bit, with one checksum of the block for each candidate. A test with 16 KiB blocks spent 86 of its 91 s there. A read of a large corrupt block is slow for that reason.
+  Seed 27026 at 5bcf665 restores 116 tables, and once exceeded the runner's timeout. A profiled run of it spent 30 of 43 s in that search, which has no option.
+  `Repair` causes 12 s of them by verifying the reported table. Restoring it first was rejected: a failed restoration would then fail the repair of an intact table.
 - `DB.SSTables` fails if a table is absent, and Pebble's own check of file sizes returns an error that is not marked as corruption, which was the exit.
 - Pebble repeats failed statistics and compactions without a delay. In virtual time that never ends, so the simulation charges the reads of a damaged disk.
 - The parity of a frame is found through its length, which may itself be damaged. The first version then used the offset of the next frame, or assumed one block.
