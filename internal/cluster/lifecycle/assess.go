@@ -30,7 +30,9 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 			}
 		}
 	}
-	reports := s.fetchReports(ctx, methodGetReport, request, peerIDs)
+	reportContext, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	reports := s.fetchReports(reportContext, methodGetReport, request, peerIDs)
 	for _, report := range reports {
 		for _, ledRange := range report.LedRanges {
 			// A deposed leader may not know that it is, but it has no live follower.
@@ -42,18 +44,35 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 
 	assessment, absentIDs := assessRanges(request.NodeId, ranges, reports)
 	assessment.Node, assessment.ShortageBytes = subject.Record, s.Directory.ComputeShortage(request.NodeId)
+	assessment.ServingNodeCount = s.countServingNodes(reportContext, request, peerIDs, reports)
 	assessment.IsAbsenceUnconfirmed = assessment.ReplicaCount == 0 && assessment.StartId == 0 && !s.confirmAbsence(ctx, request)
 	for _, member := range s.Directory.ListMembers() {
 		record := member.Record
 		if absentIDs[record.NodeId] {
 			assessment.AbsentAddresses = append(assessment.AbsentAddresses, record.Address)
 		}
-		if record.NodeId != request.NodeId && member.Liveness == gossip.Live && member.GetMode() == wire.NodeMode_SERVING {
-			assessment.ServingNodeCount++
-		}
 	}
 	slices.Sort(assessment.AbsentAddresses)
 	return assessment, nil, nil
+}
+
+// countServingNodes counts the serving nodes that answer, except the requested one. Gossip lists a failed node as live for seconds.
+// reports has the responses of peerIDs. The other nodes are queried only if those yield fewer than gossip.ReplicaCount.
+func (s *service) countServingNodes(ctx context.Context, request *wire.NodeRequest, peerIDs map[uint64]bool, reports map[uint64]*wire.PeerReport) uint32 {
+	servingCount, unqueriedIDs := 0, map[uint64]bool{}
+	for _, member := range s.Directory.ListMembers() {
+		switch nodeID := member.Record.NodeId; {
+		case nodeID == request.NodeId || member.GetMode() != wire.NodeMode_SERVING:
+		case reports[nodeID] != nil:
+			servingCount++
+		case !peerIDs[nodeID]:
+			unqueriedIDs[nodeID] = true
+		}
+	}
+	if servingCount < gossip.ReplicaCount {
+		servingCount += len(s.fetchReports(ctx, methodGetReport, request, unqueriedIDs))
+	}
+	return uint32(servingCount)
 }
 
 // fetchReports returns the reports of those of peerIDs that answer, by node ID.

@@ -270,3 +270,10 @@ func TestDecommissionOfADownNodeDoesNotTrustTheRoutesOfAnIsolatedNode(t *testing
 		assert.False(t, isMember(subject.GetID()), "a range still has a replica on the node")
 	})
 }
+
+func TestDecommissionDoesNotCountACrashedNodeThatGossipListsAsLive(t *testing.T) {
+	runWithCluster(t, 4, func(t *testing.T, f *fixture) {
+		f.CrashNode(1)
+		assert.ErrorContains(t, f.decommission(3), "refused: 2 serving nodes would remain")
+	})
+}
