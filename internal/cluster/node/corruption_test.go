@@ -182,6 +182,12 @@ func TestRangeWithoutCompleteReplicaIsReported(t *testing.T) {
 
 func TestLeaderWithReadErrorsFailsNoClient(t *testing.T) {
 	runCorruptibleCluster(t, func(t *testing.T, c *corruptibleCluster) {
+		// A background scan may have loaded the value into the block cache. A new table has no cached data block.
+		putValue(t, c.NewClient(), c.value)
+		c.TransferLeadership(testGroup, 0)
+		synctest.Wait()
+		require.NoError(t, c.GetNode(0).GetEngine().Flush())
+		synctest.Wait()
 		c.isUnreadable[0].Store(true)
 		start := time.Now()
 		c.assertValue()
