@@ -41,3 +41,5 @@ Then 23 of 7,988 seeds failed:
 - **1: a node never caught up.** That seed was not read.
 
 A later seed left a range without a leader for good. Its paused leader missed an election and a move, and then the only other member that it knew lost its disk. The removed member's node still answered heartbeats, so the deposed leader counted a majority and refused the new member its vote. It now steps down when a candidate has an entry of a later term.
+
+Seed 155 at 5bcf665 also left a range without a leader, which was reported as a node that never caught up. During a move, one voter lost its disk, and a power loss returned the two others to the joint consensus, because a commit index is not synced. They needed the vote of the demoted member, which had a longer log, and as a learner never campaigned. Vote requests and a learner's rejections now name the last applied entry, and a receiver that has it commits it. The requests cover the opposite case, which a test reproduced: a learner with the longest log that has not applied its promotion. Syncing the commit index would not suffice, because a lost message gives the same state.

@@ -54,6 +54,9 @@ func (r *Replica) receiveRaftMessage(message *wire.RaftMessage) error {
 	if r.isExcludedByFloor(message) {
 		return nil
 	}
+	if err := r.commitAppliedEntry(message); err != nil || r.isShutDown {
+		return err
+	}
 	isCurrent := message.Term >= r.raftStatus.GetTerm()
 	switch getMessageType(message) {
 	case raftpb.MsgApp:

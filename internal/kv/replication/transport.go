@@ -169,6 +169,7 @@ func (r *Replica) convertToWire(message *raftpb.Message) *wire.RaftMessage {
 	converted.Reject = message.GetReject()
 	converted.RejectHint = message.GetRejectHint()
 	converted.Context = message.Context
+	r.attachAppliedEntry(converted)
 	converted.Entries = make([]*wire.RaftEntry, len(message.Entries))
 	for i, entry := range message.Entries {
 		converted.Entries[i] = raftlog.ConvertToWire(entry)

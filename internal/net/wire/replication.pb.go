@@ -323,7 +323,10 @@ type RaftMessage struct {
 	IsLeaderIdle bool             `protobuf:"varint,19,opt,name=is_leader_idle,json=isLeaderIdle,proto3" json:"is_leader_idle,omitempty"`
 	Range        *RangeDescriptor `protobuf:"bytes,20,opt,name=range,proto3" json:"range,omitempty"`
 	// lacks_rows is true if the sender needs a snapshot, however far its log reaches.
-	LacksRows     bool `protobuf:"varint,25,opt,name=lacks_rows,json=lacksRows,proto3" json:"lacks_rows,omitempty"`
+	LacksRows bool `protobuf:"varint,25,opt,name=lacks_rows,json=lacksRows,proto3" json:"lacks_rows,omitempty"`
+	// applied_index and applied_term identify a committed entry, in a vote request or in a learner's rejection of one.
+	AppliedIndex  uint64 `protobuf:"varint,26,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedTerm   uint64 `protobuf:"varint,27,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +506,20 @@ func (x *RaftMessage) GetLacksRows() bool {
 		return x.LacksRows
 	}
 	return false
+}
+
+func (x *RaftMessage) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
 }
 
 // RaftEntry is a log entry without its index, in a message or on disk.
@@ -1073,7 +1090,7 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\twall_time\x18\v \x01(\x03R\bwallTime\x12+\n" +
 	"\x11avoids_leadership\x18\f \x01(\bR\x10avoidsLeadership\x12)\n" +
 	"\x10declines_support\x18\r \x01(\bR\x0fdeclinesSupport\x12!\n" +
-	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\"\xb4\x06\n" +
+	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\"\xfc\x06\n" +
 	"\vRaftMessage\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.nereid.wire.RaftMessage.KindR\x04kind\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x06R\arangeId\x12 \n" +
@@ -1100,7 +1117,9 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\x0eis_leader_idle\x18\x13 \x01(\bR\fisLeaderIdle\x122\n" +
 	"\x05range\x18\x14 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12\x1d\n" +
 	"\n" +
-	"lacks_rows\x18\x19 \x01(\bR\tlacksRows\"L\n" +
+	"lacks_rows\x18\x19 \x01(\bR\tlacksRows\x12#\n" +
+	"\rapplied_index\x18\x1a \x01(\x04R\fappliedIndex\x12!\n" +
+	"\fapplied_term\x18\x1b \x01(\x04R\vappliedTerm\"L\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\x0f\n" +
 	"\vRESIGNATION\x10\x01\x12\t\n" +
