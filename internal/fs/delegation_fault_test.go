@@ -3,10 +3,16 @@ package fs_test
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
 // The durations of this file are in virtual time. To its peers, an isolated process is the same as a paused one.
@@ -99,5 +105,28 @@ func TestRecordsSurvivePowerLossOnAllNodesAndTheHolder(t *testing.T) {
 			cluster.RestartNode(index)
 		}
 		stream.requireContent(cluster.openClient(), "/file")
+	})
+}
+
+// A node in its first start has acknowledged no record, so it must accept records before its peers report their Raft positions.
+func TestNewNodeAcceptsRecordsBeforeCatchUp(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &testCluster{Cluster: testcluster.Start(t, testcluster.Config{SkipsInitialization: true}), t: t}
+		cluster.Network.SetLatency(100*time.Microsecond, 200*time.Microsecond)
+		cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
+			return source == cluster.GetNodeName(0) && method.Name == "replication.ListPositions"
+		}})
+		layout := node.Layout{MetadataRangeCount: 2, DataRangeCount: 2, CodedRangeCount: 2, ErasureCode: node.NoErasureCode}
+		require.NoError(t, node.InitializeWithLayout(t.Context(), cluster.Admin, cluster.ListAddresses(), layout))
+
+		writer := cluster.openClient()
+		stream := writer.startStream("/file")
+		for range 4 {
+			time.Sleep(500 * time.Millisecond)
+			stream.extend(1000)
+		}
+		counts := writer.GetDelegationCounts()
+		assert.Zero(t, counts.Revocations+counts.Returns)
 	})
 }

@@ -62,6 +62,8 @@ type instance struct {
 	server       *rpc.Server
 	// access is nil without Config.Credential.
 	access *access.Service
+	// isFirstStart reports that this instance has generated the node ID.
+	isFirstStart bool
 
 	// lifetime ends with the first call of fail, which gives its cause, or with close.
 	lifetime context.Context
@@ -97,7 +99,7 @@ func (i *instance) open() (err error) {
 		return err
 	}
 	recoveredEnd := i.engine.GetLogEnd()
-	if i.identity, err = loadOrCreateIdentity(i.engine); err != nil {
+	if i.identity, i.isFirstStart, err = loadOrCreateIdentity(i.engine); err != nil {
 		return err
 	}
 	if err := i.copyDetector.examineStore(i.identity.NodeId, recoveredEnd); err != nil {

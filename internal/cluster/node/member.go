@@ -141,6 +141,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 			OnRouteChange:    m.directory.InsertRoute,
 			OnFailure:        i.fail,
 		},
+		IsFirstStart:     i.isFirstStart,
 		Payloads:         i.payloads,
 		Routes:           m.directory,
 		Router:           m.router,

@@ -16,10 +16,11 @@ import (
 )
 
 // loadLogs precedes the start of the host, whose retention must know of the records.
-func (s *Store) loadLogs(config *replication.Config) (err error) {
+func (s *Store) loadLogs(config *replication.Config, isFirstStart bool) (err error) {
 	s.logs, err = recordlog.Open(recordlog.Config{
 		Engine:            s.engine,
 		IsCopy:            config.RequiresAllPeers,
+		IsFirstStart:      isFirstStart,
 		SyncWrites:        func() error { return s.host.SyncWrites() },
 		GetAvailableBytes: func() int64 { return int64(s.payloads.GetUsage().AvailableBytes) },
 	})

@@ -29,6 +29,8 @@ type Config struct {
 	// Replication is passed to replication.Open. The store sets NewStateMachine, IsFull, CheckSpace and RowObserver.
 	Replication replication.Config
 	Payloads    *payload.Store
+	// IsFirstStart reports that no earlier process has had the node ID.
+	IsFirstStart bool
 	// Routes is what the node has heard of all ranges.
 	Routes payloadserver.RouteDirectory
 	// Router sends the commit protocol's requests to other ranges.
@@ -106,7 +108,7 @@ func Open(config Config) (*Store, error) {
 		r.Machine = machine.New(s.engine, r)
 		return r
 	}
-	err := s.loadLogs(&config.Replication)
+	err := s.loadLogs(&config.Replication, config.IsFirstStart)
 	if err != nil {
 		return nil, err
 	}

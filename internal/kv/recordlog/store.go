@@ -21,6 +21,8 @@ type Config struct {
 	Engine *engine.Engine
 	// IsCopy reports that the node has started on a copy of its disk.
 	IsCopy bool
+	// IsFirstStart reports that no earlier process has had the node ID, so no log predates the start.
+	IsFirstStart bool
 	// SyncWrites makes the engine's earlier writes durable, and advances the node's write counter.
 	SyncWrites func() error
 	// GetAvailableBytes returns the free space of the disk, without its reserve.
@@ -45,7 +47,7 @@ type Store struct {
 
 // Open loads the logs in config.Engine.
 func Open(config Config) (*Store, error) {
-	s := &Store{config: config, state: &wire.LogStoreState{}, logs: map[wire.LogKey]*localLog{}}
+	s := &Store{config: config, state: &wire.LogStoreState{}, isCaughtUp: config.IsFirstStart, logs: map[wire.LogKey]*localLog{}}
 	if err := s.loadRows(); err != nil {
 		return nil, fmt.Errorf("load the logs of delegations: %w", err)
 	}
