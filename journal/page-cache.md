@@ -127,3 +127,13 @@ A cut-off mount first inflated a size only after a call on itself had taken the 
 size without `CAP_DAC_READ_SEARCH`, and also while a write that waited for the cluster held that lock
 (`TestIsolatedMountReportsNoOutdatedEndOfFile`). It now needs no such call. An unprivileged mount may be
 unable to lower the size at once afterwards, which is harmless.
+
+## A new leader waits for a dead subscriber again
+
+Strict soaks had writes of 2.0 to 3.0 s after one mount was killed or isolated, against the limit of 2 s. **This is not fixed.**
+A new leader does not know when a subscriber last renewed, so `inheritSubscribers` gives each one a whole 1.7 s. In virtual time,
+a transfer or split 0.5, 0.9 and 1.3 s after the crash made an append take 2.2, 2.6 and 3.0 s. That the soaks had this cause is
+inferred: each incident followed a node's fault by a few seconds, when leaders are being balanced.
+
+Capping the writer's wait weakens Visible, and a shorter subscription does not outlast a failover. The remaining option is that the old
+leader stops renewing before a planned transfer or split, and hands the remaining durations to its successor.

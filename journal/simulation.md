@@ -51,3 +51,9 @@ Runs of 5,000 and 10,000 seeds after the speed work found two more bugs.
 
 - Seed 2442: a failed candidate's route hid the leader from placement (`directory-gossip.md`).
 - Seed 3518: a call that overlapped `kv.Client.Close` added to the wait group that `Close` was waiting on, which panics. Additions are now ordered before the cancellation.
+
+## The timeout of a seed
+
+One minute of real time was meant to end a loop that does not advance virtual time. With coding and repairs of tables, about one seed in 2,000
+reached it while still advancing: one passed in 31 s alone, and timed out beside 31 others. The minute now counts from the last 5 s of
+virtual time, and a seed that never ends fails after four.

@@ -75,6 +75,7 @@ func Run(t *testing.T, seed uint64, scheduler Scheduler, logOutput io.Writer) {
 		scheduler.SetSeed(seed)
 		s.t, s.logger = t, newLogger(corruptionDetector{logOutput, s})
 		startCollector(t)
+		go reportProgress(t.Context())
 		s.runScenario(seed)
 		lastRandom = rand.Uint64()
 	})
@@ -85,6 +86,13 @@ func Run(t *testing.T, seed uint64, scheduler Scheduler, logOutput io.Writer) {
 	fmt.Printf("summary: digest=%x-%x calls=%d unknown=%d faults=%d %s %s undecided=%d\n",
 		s.history.digest.Sum(nil)[:8], lastRandom, s.history.callCount, s.history.unknownCount, s.faults.count,
 		s.formatDelegationCounts(), s.formatCodingCounts(), undecidedCount)
+}
+
+// reportProgress tells package runner that virtual time advances.
+func reportProgress(ctx context.Context) {
+	for clock.Sleep(ctx, 5*time.Second) {
+		fmt.Println("progress: 5 s of virtual time")
+	}
 }
 
 // newLogger formats every record even if output discards it, so that printing does not change the run.

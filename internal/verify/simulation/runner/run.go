@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os/exec"
@@ -12,8 +13,26 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// seedTimeout ends a process that loops without advancing virtual time. A seed needs about a second.
-const seedTimeout = time.Minute
+const (
+	// progressTimeout ends a process that loops without advancing virtual time. A seed needs about
+	// two seconds, and over a minute if it repairs hundreds of tables on a loaded machine.
+	progressTimeout = time.Minute
+	// seedTimeout ends a process that advances virtual time without end.
+	seedTimeout = 4 * time.Minute
+)
+
+// progressWriter collects the output of a seed, and restarts timer at each report of progress.
+type progressWriter struct {
+	output bytes.Buffer
+	timer  *time.Timer
+}
+
+func (w *progressWriter) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte("progress: ")) {
+		w.timer.Reset(progressTimeout)
+	}
+	return w.output.Write(data)
+}
 
 var (
 	summaryPattern = regexp.MustCompile(`(?m)^summary: (.* undecided=([0-9]+))$`)
@@ -41,8 +60,11 @@ func (b Binary) RunSeed(ctx context.Context, seed uint64, arguments ...string) R
 	command.Env = []string{"GOMAXPROCS=1", "GOGC=off"}
 	// SIGQUIT prints the stack of every goroutine.
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
-	output, err := command.CombinedOutput()
-	result := Result{Seed: seed, Output: string(output)}
+	writer := &progressWriter{timer: time.AfterFunc(progressTimeout, cancel)}
+	defer writer.timer.Stop()
+	command.Stdout, command.Stderr = writer, writer
+	err := command.Run()
+	result := Result{Seed: seed, Output: writer.output.String()}
 	if state := command.ProcessState; state != nil {
 		result.CPUTime = state.UserTime() + state.SystemTime()
 	}
