@@ -148,3 +148,18 @@ Four changes were reported, and all are as strict. The diff showed two more that
 | The tests of a busy stream send two records at once | As strict. The bytes and limits are unchanged, and the stream's 6.3 s still exceed the 5 s timeout of an idle log. |
 | Not reported: placement's test does not count a coded move against the leader; the quorum check skips a node whose engine has failed | Justified. The leader is not the source of fragments, and that node serves nothing. |
 | Not reported: the soak has 6 to 8 nodes instead of 5 to 7 | The same checks, with coding. It no longer starts on a cluster that is too small to code. |
+
+## From 8946c1d to cfa091f
+
+This review read the reported changes and ran no test. Two are weaker. Neither removes a check of a call's result.
+
+| Change | Verdict |
+|---|---|
+| A seed times out after one minute without 5 s of virtual time, or four minutes in all, instead of one minute in all | **Weaker as a limit on real time**, and as strict for its purpose. A loop that stops virtual time and a seed that never ends still fail, and no limit in virtual time changed. A retry loop that advances virtual time and ends within four minutes now passes. The goroutine that reports progress can change a seed's schedule, so a pass of a seed that timed out before proves nothing about that run. |
+| `TestLeaderWithReadErrorsFailsNoClient` rewrites and flushes the value before `EIO` | As strict. The 2 s limit, the node's failure and its replacement are still asserted. The setup no longer leaves a write only in that node's log. |
+| The simulation has the fault `split-and-move` | As strict. No fault or check was removed. The faults of a given seed change, so earlier results for planted bugs do not carry over. |
+| `TestWriteFormatFixture` requires each kind of file on some node instead of on each | **Weaker than necessary.** Only three of six nodes have tables, but the check was also relaxed for logs and segments. The committed fixture has both on all six, so only a future fixture is affected. |
+| `TestRepairRestoresEveryKindOfBlock` runs in virtual time | As strict. The offsets and the assertion are unchanged. |
+| The chunk workload writes at 4 offsets instead of 12 | A narrower new workload with the same checks, changed for undecided histories and not for a violation. |
+
+The previous section covers the check of payload quorums and the size of the soak. After a corruption, that check still omits the members that a move has added.
