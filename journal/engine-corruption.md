@@ -53,3 +53,7 @@ The node waits 15 s, and gives up its store only after each of its ranges has an
 - A whole lost sector in the unflushed log, or in a large entry that the Raft log still needs, costs the node its store.
 - Tables of disk format 1 get their parity from the first scrub or a compaction.
 - If the only replica with rows is a learner, or is behind the truncated logs of the others, the range needs `nereid node recover`.
+
+## A panic in Pebble's compaction
+
+Seed 3689 at cfa091f was the only failure in 8,000. Pebble panics in `skipDueToSingleDeleteElision` if a compaction meets a corrupt block just after a single deletion, so the node exits instead of repairing the table. **This is not fixed.** Only the payload index uses `SingleDelete`. An ordinary deletion there would avoid that path, at a cost in tombstones that has not been measured.

@@ -84,3 +84,7 @@ bytes after a restart until its logs are applied. The model's `WITHOUT_SYNC_OF_K
 costs are system calls (29%), AES (16%), copies (10%) and checksums (5%); the code itself takes 1%.
 
 The shortest coded length, 256 KiB, has not been measured against small writes and reads.
+
+## Reading with members down
+
+`dd` read 1 GiB through a mount of 12 nodes on one machine of 8 cores, twice in each state (5bcf665): 1.1 and 0.82 GB/s with all nodes, 1.3 and 1.4 with one killed, and 1.1 and 1.3 with two. The bytes were then compared, and `fsck` counted 224 of 256 chunks as lacking a fragment. One machine hides the network bytes of decoding, so this shows only that such reads do not stall.

@@ -89,3 +89,12 @@ One writer, median MB/s. Writes of 256 KiB to 1 MiB still had a spare member her
 | 1.1 | 15 | 60 | 67 | 101 | 147 | 176 | 178 | **151** | 255 | 348 | 599 |
 
 **Throughput falls by 15% where the log hands over to staging.** Records of up to about 1.5 MiB would close that on one machine. On the rig, one run gave 55 MB/s at 1,000 KiB, 34 at 1,024, 39 at 1,100 and 58 at 2 MiB, which is too noisy to place the crossing.
+
+## What remains
+
+In order of expected gain. None has been built.
+
+- Keep records in reused buffers. Copying is 30% of the mount's CPU time, probably through page faults.
+- Open the next log before a return. Under load, logs leave nodes that look slow, and each change repeats the ordinary writes.
+- Stage more checkpoints at once. 48 MiB instead of 20 gained 10% at 128 KiB in one run, but 256 streams then exceed 256 MiB.
+- Allow records of 1.5 MiB, which should close the dip just above 1 MiB.
