@@ -174,3 +174,18 @@ Two bugs appeared:
 | A write after `cluster isolate-mount` of a reader, 28 times each | 1e1b3a5, 5745b7d | At most 0.54 and 0.60 s; the lease is 0.63 s. No stale read in the 18 trials of each with a reader in a loop. |
 | Node 2 down during a write, node 0 restored from an older copy, node 1 down; by renaming the copy, and by overwriting in place | 1e1b3a5, 5745b7d | EIO after 25 s, never the old content. The new content 1.5 to 1.7 s after node 1 returned. |
 | Two of three nodes killed, or paused: read, write, stat, create, `mkdir` and listing | 1e1b3a5, 5745b7d | EIO after 25.0 s. The first write after their return took at most 0.55 s. `statfs` still answers, from gossip. |
+
+## Soaks with delegations and coding
+
+Four strict soaks ran at 5bcf665, each on its own machine of 8 cores (`make soak DURATION=… SEED=…`). **All four failed.** No decided history had a violation, and every `fsck` was clean.
+
+| Seed | Minutes | Calls | Availability findings | Longest call after one mount's fault, s | After one node's, s |
+|---|---|---|---|---|---|
+| 32 | 6 | 421,140 | 4 | 3.4 | 1.8 |
+| 34 | 6 | 630,532 | 21 | 3.2 | 1.1 |
+| 33 | 20 | 1,220,928 | 30 | 2.9 | 2.3 |
+| 35 | 20 | 1,260,695 | 34 | 3.3 | 1.6 |
+
+The slow calls after a mount's fault probably [wait for a dead subscriber twice](page-cache.md#a-new-leader-waits-for-a-dead-subscriber-again). Those after a node's fault were not examined.
+
+Seed 33 also had two safety findings. One history was undecided, and it was not kept. One directory was unusable for three minutes, during most of which seven of eight nodes were down: the commands that should restart them after at most 10 s did so after 160 s. The probable cause is that the soak's child process closes its inherited descriptors at `exec`, and each `close` of a delegated file waits 25 s for the return. That was not reproduced. Seed 32 healed a partition 49 s late or more.
