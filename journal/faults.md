@@ -188,4 +188,4 @@ Four strict soaks ran at 5bcf665, each on its own machine of 8 cores (`make soak
 
 The slow calls after a mount's fault probably [wait for a dead subscriber twice](page-cache.md#a-new-leader-waits-for-a-dead-subscriber-again). Those after a node's fault were not examined.
 
-Seed 33 also had two safety findings. One history was undecided, and it was not kept. One directory was unusable for three minutes, during most of which seven of eight nodes were down: the commands that should restart them after at most 10 s did so after 160 s. The probable cause is that the soak's child process closes its inherited descriptors at `exec`, and each `close` of a delegated file waits 25 s for the return. That was not reproduced. Seed 32 healed a partition 49 s late or more.
+Seed 33 also had two safety findings. One history was undecided, and it was not kept. One directory was unusable for three minutes, during most of which seven of eight nodes were down: the commands that should restart them after at most 10 s did so after 160 s. The probable cause is that the soak's child process closes its inherited descriptors at `exec`, and each `close` of a file with an unpublished change waits 25 s for its subscribers (`publishWritebacks`). The mounts logged such requests until a second before the nodes started. It was not reproduced or fixed. Seed 32 healed a partition 49 s late or more.
