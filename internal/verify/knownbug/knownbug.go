@@ -1,0 +1,30 @@
+// Package knownbug marks the tests of open bugs as expected failures.
+//
+// Such a test asserts the promised behavior in a function that returns an error if the bug shows.
+// Its set-up uses ordinary assertions, so that a broken test is not mistaken for the bug.
+// Each bug's ID is in the known issues of README.md.
+package knownbug
+
+import "testing"
+
+// ExpectFailure runs check, which shows the bug with bugID in every run. It skips the test if
+// check returns an error, and otherwise fails it, so that a fix also removes the marker.
+func ExpectFailure(t testing.TB, bugID string, check func() error) {
+	t.Helper()
+	runCheck(t, bugID, check, t.Errorf)
+}
+
+// ExpectIntermittentFailure is ExpectFailure for a bug that depends on timing. It never fails the test.
+func ExpectIntermittentFailure(t testing.TB, bugID string, check func() error) {
+	t.Helper()
+	runCheck(t, bugID, check, t.Logf)
+}
+
+func runCheck(t testing.TB, bugID string, check func() error, reportPass func(format string, arguments ...any)) {
+	t.Helper()
+	if err := check(); err != nil {
+		t.Skipf("expected failure: known bug %s shows: %v", bugID, err)
+		return
+	}
+	reportPass("unexpected pass: known bug %s did not show; if it is fixed, remove this marker and its known issue in README.md", bugID)
+}
