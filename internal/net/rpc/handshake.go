@@ -19,7 +19,7 @@ const (
 	refusalMagic    = "REFUSE"
 	revocationMagic = "REVOKE"
 	maxRefusalBytes = 1024
-	wireVersion     = 2
+	wireVersion     = 3
 )
 
 func encodePreface(version uint16) []byte {
