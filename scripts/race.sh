@@ -4,8 +4,8 @@
 # Each test gets its own process. The detector's threads contend on its shadow
 # memory, so parallel tests in one process need several times the CPU time.
 #
-# Only a report of the detector fails the run. A test is stopped after TEST_TIMEOUT, and
-# one in real time can miss its deadlines when instrumented; such tests are listed.
+# A report of the detector fails the run, and so does a test that fails, panics or exceeds
+# TEST_TIMEOUT_SECONDS. race-exclusions.txt names the tests that cannot finish when instrumented.
 set -eu
 cd "$(dirname "$0")/.."
 
@@ -13,36 +13,38 @@ cd "$(dirname "$0")/.."
 # shellcheck disable=SC2046 # import paths contain no spaces
 [ $# -gt 0 ] || set -- $(go list ./... | grep -v -E '/verify/(acceptance|modelcheck|simulation/runner|soak)$')
 
-# A stopped test leaves its mounts.
-remove_work_directory() {
-	findmnt -rn -o TARGET | grep "^$work_directory/" | xargs -r umount -l || true
-	rm -rf --one-file-system "$work_directory"
-}
-
 work_directory="$(mktemp -d)"
-trap remove_work_directory EXIT
+trap 'rm -rf "$work_directory"' EXIT
 trap 'exit 1' HUP INT TERM
 # Some tests run as another user.
 chmod 1777 "$work_directory"
-export work_directory TEST_TIMEOUT="${TEST_TIMEOUT:-1m}"
+export work_directory scripts_directory="$PWD/scripts" TEST_TIMEOUT_SECONDS="${TEST_TIMEOUT_SECONDS:-360}"
 # The detector otherwise sleeps for 1 s at each exit. Its reports go to files, also those of a test's subprocess.
-export GORACE="atexit_sleep_ms=0 log_path=$work_directory/report"
+# It would also clear the shadow memory of each large allocation with mmap, which interrupts the other threads.
+export GORACE="atexit_sleep_ms=0 clear_shadow_mmap_threshold=$((1 << 30)) log_path=$work_directory/report"
 
 go test -race -vet=off -c -o "$work_directory/" "$@"
 go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}' "$@" | while read -r directory; do
 	(cd "$directory" && "$work_directory/${directory##*/}.test" -test.list '^(Test|Fuzz|Example)') >"$work_directory/names"
 	sed "s|^|${directory#"$PWD"/} |" "$work_directory/names"
-done >"$work_directory/tests"
+done >"$work_directory/all-tests"
+grep -v -x -F -f scripts/race-exclusions.txt "$work_directory/all-tests" >"$work_directory/tests"
 
+# The test's own timeout comes first, because it prints the goroutines.
 # shellcheck disable=SC2016 # the inner shell expands these
 xargs -L 1 -P "$(nproc)" sh -c '
 	cd "$0"
 	binary="$work_directory/${0##*/}.test"
-	TMPDIR="$work_directory" GOMAXPROCS=2 "$binary" -test.timeout "$TEST_TIMEOUT" -test.run "^$1\$" >"$binary.$1.output" 2>&1 ||
-		echo "$0 $1 did not complete: $(grep -m 1 -E "^(panic|fatal error|--- FAIL)" "$binary.$1.output")"
-' <"$work_directory/tests" | tee "$work_directory/incomplete"
+	start_time=$(date +%s)
+	GOMAXPROCS=2 "$scripts_directory/with-deadline.sh" $((TEST_TIMEOUT_SECONDS + 10)) \
+		"$binary" -test.timeout "${TEST_TIMEOUT_SECONDS}s" -test.run "^$1\$" >"$binary.$1.output" 2>&1 || echo "$binary.$1.output"
+	echo "$(($(date +%s) - start_time)) s: $0 $1" >>"$work_directory/durations"
+' <"$work_directory/tests" >"$work_directory/failures"
 
-echo "$(wc -l <"$work_directory/tests") tests ran under the race detector, and $(wc -l <"$work_directory/incomplete") did not complete"
-if grep -sh '' "$work_directory"/report.* || grep -h -A 40 '^fatal error: checkptr' "$work_directory"/*.output; then
+echo 'The slowest tests:'
+sort -n -r "$work_directory/durations" | head -n 20
+xargs -r head -v -n 200 <"$work_directory/failures"
+echo "$(wc -l <"$work_directory/tests") tests ran under the race detector, and $(wc -l <"$work_directory/failures") failed"
+if grep -sh '' "$work_directory"/report.* || [ -s "$work_directory/failures" ]; then
 	exit 1
 fi
