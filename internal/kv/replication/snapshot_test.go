@@ -97,7 +97,10 @@ func stageRowsWithoutInstalling(t *testing.T, c *testCluster) ([]byte, *Replica)
 	c.writeValue(1, "old")
 	c.requireConvergence()
 	replica := c.findReplica(2, 0)
-	c.isolateNode(2)
+	// A partition would only delay the entries, which node 2 would then apply from its log.
+	c.dropMessages(func(_, destination string, method rpc.Method) bool {
+		return method == methodLogMessage && destination == c.nodes[2].name
+	})
 	key := c.writeMirroredRow(1)
 	c.writeValue(1, "new")
 	leader := c.waitForLeader(0)
@@ -106,8 +109,6 @@ func stageRowsWithoutInstalling(t *testing.T, c *testCluster) ([]byte, *Replica)
 	defer source.rows.Close()
 	page, err := source.readPage(nil)
 	require.NoError(t, err)
-	c.network.Heal()
-	c.dropMessages(func(_, _ string, method rpc.Method) bool { return method == methodLogMessage })
 	require.NoError(t, validatePage(page, source.offer.Message.Range))
 	require.NoError(t, replica.host.snapshotReceiver.stagePage(t.Context(), source.offer.Message, page))
 	return key, replica

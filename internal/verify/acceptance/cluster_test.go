@@ -99,8 +99,8 @@ func TestReusedProcessIDIsNeverSignaled(t *testing.T) {
 	writeFile(t, c.getPath("pid", "node-0"), fmt.Appendln(nil, unrelated.Process.Pid))
 	c.control("stop")
 
-	require.NoError(t, unrelated.Process.Signal(syscall.SIGHUP))
-	assert.EqualError(t, unrelated.Wait(), "signal: hangup")
+	require.NoError(t, unrelated.Process.Signal(syscall.SIGUSR1))
+	assert.EqualError(t, unrelated.Wait(), "signal: user defined signal 1")
 }
 
 func TestRestartReplacesPortsThatWereTaken(t *testing.T) {

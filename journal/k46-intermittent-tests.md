@@ -1,0 +1,19 @@
+# K46: tests that failed now and then
+
+Found by repeated runs of the tests.
+
+## How it showed
+
+`TestRestartDiscardsStagedSnapshot` failed 3 or 4 runs in 300. `TestReusedProcessIDIsNeverSignaled` hung under `nohup`.
+
+## Cause
+
+Both tests were wrong. The first withheld two entries from a node by a partition, which only delays them. After it healed, the node sometimes applied the first one from its log, and then rightly kept the row. The second ended its process with SIGHUP, which that process had inherited as ignored.
+
+## Fix
+
+The first drops those messages, and the second sends SIGUSR1. Their assertions are unchanged.
+
+## Test
+
+The first passed 400 runs beside other load.
