@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs/content"
 )
@@ -25,10 +22,6 @@ type Transaction struct {
 	ownsFile bool
 	// destination is nil unless file is unnamed and gets a name at Commit.
 	destination *destination
-
-	mutex sync.Mutex
-	// lowestSize is the lowest size given to Truncate, or -1.
-	lowestSize int64
 }
 
 type destination struct {
@@ -50,7 +43,7 @@ func (file *File) Begin(_ context.Context, credentials Credentials) (*Transactio
 func (file *File) newTransaction(credentials Credentials) *Transaction {
 	return &Transaction{
 		file: file, credentials: credentials, clearsPrivilegeBits: credentials.clearsPrivilegeBits(),
-		content: file.fileSystem.content.Begin(file.GetInode()), lowestSize: -1,
+		content: file.fileSystem.content.Begin(file.GetInode()),
 	}
 }
 
@@ -88,15 +81,7 @@ func (t *Transaction) WriteAt(ctx context.Context, data []byte, offset int64) er
 
 // Truncate adds a change of the size, which applies to the file and to the earlier writes.
 func (t *Transaction) Truncate(ctx context.Context, size int64) error {
-	if err := t.content.Truncate(ctx, size); err != nil {
-		return err
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.lowestSize < 0 || size < t.lowestSize {
-		t.lowestSize = size
-	}
-	return nil
+	return t.content.Truncate(ctx, size)
 }
 
 // Commit applies the transaction, and ends it whatever the result.
@@ -132,55 +117,31 @@ func (t *Transaction) Abort() {
 	}
 }
 
-// replayOnDestination applies the transaction to the file that another caller
-// created meanwhile. The unnamed file holds exactly the bytes that were written.
+// replayOnDestination applies the transaction to the file that another caller created meanwhile. The
+// unnamed file supplies the bytes, but not their intervals: maintenance stores small holes as zeros.
 func (t *Transaction) replayOnDestination(ctx context.Context) error {
-	attributes, err := t.file.fileSystem.GetAttributes(ctx, t.file.GetInode())
-	if err != nil {
-		return err
-	}
 	replay, err := t.file.fileSystem.BeginWrite(ctx, t.credentials, t.destination.path, t.destination.mode, false)
 	if err != nil {
 		return err
 	}
 	defer replay.Abort()
-	t.mutex.Lock()
-	lowestSize := t.lowestSize
-	t.mutex.Unlock()
-	if lowestSize >= 0 {
-		if err := errors.Join(replay.Truncate(ctx, lowestSize), replay.Truncate(ctx, attributes.Size)); err != nil {
+	effect := t.content.GetEffect()
+	for _, size := range effect.Sizes {
+		if err := replay.Truncate(ctx, size); err != nil {
 			return err
 		}
 	}
-	if err := replay.copyData(ctx, t.file); err != nil {
-		return err
+	piece := make([]byte, 4<<20)
+	for _, interval := range effect.Intervals {
+		for offset := interval.Offset; offset < interval.GetEndOffset(); offset += int64(len(piece)) {
+			data := piece[:min(int64(len(piece)), interval.GetEndOffset()-offset)]
+			if _, err := t.file.ReadAt(ctx, data, offset); err != nil {
+				return err
+			}
+			if err := replay.WriteAt(ctx, data, offset); err != nil {
+				return err
+			}
+		}
 	}
 	return replay.Commit(ctx)
-}
-
-// copyData adds a write for everything in source but its holes.
-func (t *Transaction) copyData(ctx context.Context, source *File) error {
-	piece := make([]byte, 4<<20)
-	for offset := int64(0); ; {
-		var err error
-		if offset, err = source.Seek(ctx, offset, unix.SEEK_DATA); errors.Is(err, syscall.ENXIO) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		endOffset, err := source.Seek(ctx, offset, unix.SEEK_HOLE)
-		if err != nil {
-			return err
-		}
-		for offset < endOffset {
-			data := piece[:min(int64(len(piece)), endOffset-offset)]
-			if _, err := source.ReadAt(ctx, data, offset); err != nil {
-				return err
-			}
-			if err := t.WriteAt(ctx, data, offset); err != nil {
-				return err
-			}
-			offset += int64(len(data))
-		}
-	}
 }

@@ -36,6 +36,15 @@ type Transaction struct {
 	// pending holds the latest bytes, which begin at pendingOffset and cross no piece boundary.
 	pending       []byte
 	pendingOffset int64
+	// effect is set by Commit.
+	effect Effect
+}
+
+// Effect describes a transaction without its bytes: the truncations to each of Sizes in turn, and then the writes of Intervals.
+type Effect struct {
+	Sizes []int64
+	// Intervals have only an offset and a length. They may overlap.
+	Intervals []*wire.Extent
 }
 
 // layer is a truncation, or a set of writes under one source.
@@ -120,12 +129,37 @@ func (t *Transaction) Truncate(ctx context.Context, size int64) error {
 // transaction changes nothing, does not run operations, and has a nil result.
 func (t *Transaction) Commit(ctx context.Context, operations ...*wire.Operation) (result *Result, err error) {
 	err = t.runStep(func() error {
+		t.effect = t.describeEffect()
 		if result, err = t.commitLayers(ctx, operations); err == nil {
 			t.end(ErrTransactionEnded)
 		}
 		return err
 	})
 	return result, err
+}
+
+// GetEffect is valid after Commit has succeeded.
+func (t *Transaction) GetEffect() Effect { return t.effect }
+
+func (t *Transaction) describeEffect() (effect Effect) {
+	lowestSize := int64(math.MaxInt64)
+	addInterval := func(offset, endOffset int64) {
+		if length := min(endOffset, lowestSize) - offset; length > 0 {
+			effect.Intervals = append(effect.Intervals, &wire.Extent{Offset: offset, Length: length})
+		}
+	}
+	addInterval(t.pendingOffset, t.pendingOffset+int64(len(t.pending)))
+	for _, layer := range slices.Backward(t.layers) {
+		if layer.sourceID == 0 && layer.size < lowestSize {
+			lowestSize = layer.size
+			// Only the lowest size and the last one have an effect.
+			effect.Sizes = append([]int64{lowestSize}, effect.Sizes[max(len(effect.Sizes)-1, 0):]...)
+		}
+		for _, extent := range layer.extents {
+			addInterval(extent.Offset, extent.GetEndOffset())
+		}
+	}
+	return effect
 }
 
 // Abort discards the transaction, unless it has committed.
