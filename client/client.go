@@ -49,6 +49,9 @@ type Client struct {
 	connection  *connection.Connection
 	fileSystem  *fs.FileSystem
 	credentials fs.Credentials
+	// lifetime ends at Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 }
 
 // Connect starts a session. ctx bounds only this call.
@@ -71,18 +74,24 @@ func connectClient(ctx context.Context, clientConfig Config, options connection.
 	if err != nil {
 		return nil, err
 	}
-	return &Client{connection: opened, fileSystem: opened.FileSystem, credentials: credentials}, nil
+	lifetime, endLifetime := context.WithCancel(context.Background())
+	return &Client{connection: opened, fileSystem: opened.FileSystem, credentials: credentials, lifetime: lifetime, endLifetime: endLifetime}, nil
 }
 
 // Close ends the session. Its open files become unusable, and its uncommitted transactions abort.
 func (c *Client) Close() error {
+	c.endLifetime()
 	c.connection.Close()
 	return nil
 }
 
 // Wait waits for each of paths in turn, until it exists. It is woken by the commit
-// that creates a path, does not poll, and outlasts outages. Only ctx limits the wait.
+// that creates a path, does not poll, and outlasts outages. It fails when ctx ends, the
+// client is closed, or its credential is revoked.
 func (c *Client) Wait(ctx context.Context, paths ...string) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(c.lifetime, func() { cancel(iofs.ErrClosed) })()
 	for _, path := range paths {
 		err := fs.WaitForPath(ctx, c.connection.KV, c.credentials, path)
 		if err != nil && ctx.Err() != nil {
@@ -97,7 +106,7 @@ func (c *Client) Wait(ctx context.Context, paths ...string) error {
 // Wait is Client.Wait for a process that makes no other call. It starts no
 // session, and so spares the cluster the heartbeats of one.
 func Wait(ctx context.Context, clientConfig Config, paths ...string) error {
-	waiter, err := connectClient(ctx, clientConfig, connection.Options{OmitsSession: true})
+	waiter, err := connectClient(ctx, clientConfig, connection.Options{OmitsSession: true, OutlastsOutage: true})
 	if err != nil {
 		return err
 	}

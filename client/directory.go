@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"io"
 	iofs "io/fs"
 
@@ -15,45 +16,44 @@ type listing struct {
 	nextOffset int64
 }
 
+// readEntries returns the next limit entries other than "." and "..", or all of them if limit is not positive.
+func (l *listing) readEntries(ctx context.Context, limit int) (entries []fs.Entry, err error) {
+	for limit <= 0 || len(entries) < limit {
+		if len(l.page) == 0 {
+			if l.page, err = l.directory.ReadEntries(ctx, l.nextOffset); len(l.page) == 0 {
+				break
+			}
+			l.nextOffset += int64(len(l.page))
+		}
+		if entry := l.page[0]; entry.Name != "." && entry.Name != ".." {
+			entries = append(entries, entry)
+		}
+		l.page = l.page[1:]
+	}
+	return entries, err
+}
+
 // ReadDir implements [io/fs.ReadDirFile]. Successive calls return one snapshot of
 // the directory, sorted by name.
 func (f *File) ReadDir(limit int) (entries []iofs.DirEntry, err error) {
 	err = f.runPositionedCall("readdir", func() error {
-		for limit <= 0 || len(entries) < limit {
-			entry, isFound, err := f.readNextEntry()
-			switch {
-			case err != nil:
+		if f.listing == nil {
+			directory, err := f.client.fileSystem.OpenDirectory(f.ctx, f.client.credentials, f.inode)
+			if err != nil {
 				return err
-			case !isFound && limit > 0 && len(entries) == 0:
-				return io.EOF
-			case !isFound:
-				return nil
-			case entry.Name != "." && entry.Name != "..":
-				entries = append(entries, directoryEntry{ctx: f.ctx, fileSystem: f.client.fileSystem, directoryPath: f.path, entry: entry})
 			}
+			f.listing = &listing{directory: directory}
 		}
-		return nil
+		listed, err := f.listing.readEntries(f.ctx, limit)
+		for _, entry := range listed {
+			entries = append(entries, directoryEntry{directory: f, entry: entry})
+		}
+		if err == nil && limit > 0 && len(entries) == 0 {
+			return io.EOF
+		}
+		return err
 	})
 	return entries, err
-}
-
-func (f *File) readNextEntry() (entry fs.Entry, isFound bool, err error) {
-	if f.listing == nil {
-		directory, err := f.client.fileSystem.OpenDirectory(f.ctx, f.client.credentials, f.inode)
-		if err != nil {
-			return entry, false, err
-		}
-		f.listing = &listing{directory: directory}
-	}
-	position := f.listing
-	if len(position.page) == 0 {
-		if position.page, err = position.directory.ReadEntries(f.ctx, position.nextOffset); len(position.page) == 0 {
-			return entry, false, err
-		}
-		position.nextOffset += int64(len(position.page))
-	}
-	entry, position.page = position.page[0], position.page[1:]
-	return entry, true, nil
 }
 
 func (f *File) closeListing() {

@@ -31,6 +31,9 @@ func callWithName[T any](f FS, operation, name string, method func(context.Conte
 	if !iofs.ValidPath(name) {
 		return result, &iofs.PathError{Op: operation, Path: name, Err: iofs.ErrInvalid}
 	}
+	if err := f.ctx.Err(); err != nil {
+		return result, newPathError(operation, name, err)
+	}
 	result, err = method(f.ctx, f.root+"/"+name)
 	if pathError, isPathError := errors.AsType[*iofs.PathError](err); isPathError {
 		pathError.Path = name

@@ -1,8 +1,7 @@
 package client
 
 import (
-	"context"
-	"errors"
+	"cmp"
 	iofs "io/fs"
 	"path"
 	"syscall"
@@ -97,10 +96,9 @@ func (i fileInfo) Sys() any {
 
 // directoryEntry implements io/fs.DirEntry.
 type directoryEntry struct {
-	ctx           context.Context
-	fileSystem    *fs.FileSystem
-	directoryPath string
-	entry         fs.Entry
+	// directory may be closed.
+	directory *File
+	entry     fs.Entry
 }
 
 func (e directoryEntry) Name() string        { return e.entry.Name }
@@ -109,9 +107,7 @@ func (e directoryEntry) Type() iofs.FileMode { return fileTypes[e.entry.Type] }
 func (e directoryEntry) String() string      { return iofs.FormatDirEntry(e) }
 
 func (e directoryEntry) Info() (iofs.FileInfo, error) {
-	attributes, err := e.fileSystem.GetAttributes(e.ctx, e.entry.Inode)
-	if errors.Is(err, syscall.ESTALE) {
-		err = syscall.ENOENT // io/fs expects ErrNotExist for an entry that was removed
-	}
-	return newFileInfo("lstat", path.Join(e.directoryPath, e.entry.Name), attributes, err)
+	directory, client := e.directory, e.directory.client
+	attributes, err := client.fileSystem.Lookup(directory.ctx, client.credentials, directory.inode, e.entry.Name)
+	return newFileInfo("lstat", path.Join(directory.path, e.entry.Name), attributes, cmp.Or(directory.ctx.Err(), err))
 }

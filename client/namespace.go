@@ -1,22 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
 	iofs "io/fs"
 	"path"
 	"strings"
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/nereidfs/nereid/internal/fs"
 )
-
-// removalConcurrency bounds the files of one directory that RemoveAll removes at once.
-const removalConcurrency = 32
 
 // Stat describes the file at path, following a symbolic link.
 func (c *Client) Stat(ctx context.Context, path string) (iofs.FileInfo, error) {
@@ -58,6 +53,20 @@ func (c *Client) runInParent(ctx context.Context, path string, action func(paren
 	return action(parent, name)
 }
 
+// hasTrailingSlash reports a path that only a directory can have.
+func hasTrailingSlash(path string) bool { return strings.HasSuffix(path, "/") }
+
+// runAtNewLink is runInParent for an action that creates something other than a directory.
+func (c *Client) runAtNewLink(ctx context.Context, path string, action func(parent uint64, name string) error) error {
+	return c.runInParent(ctx, path, func(parent uint64, name string) error {
+		if !hasTrailingSlash(path) {
+			return action(parent, name)
+		}
+		_, err := c.fileSystem.Lookup(ctx, c.credentials, parent, name)
+		return cmp.Or[error](err, syscall.EEXIST)
+	})
+}
+
 // Mkdir creates a directory.
 func (c *Client) Mkdir(ctx context.Context, path string, permissions iofs.FileMode) error {
 	return newPathError("mkdir", path, c.runInParent(ctx, path, func(parent uint64, name string) error {
@@ -74,7 +83,7 @@ func (c *Client) MkdirAll(ctx context.Context, directory string, permissions iof
 			err = c.Mkdir(ctx, directory, permissions)
 		}
 	}
-	if errors.Is(err, iofs.ErrExist) {
+	if errors.Is(err, iofs.ErrExist) || errors.Is(err, syscall.EROFS) {
 		if info, statErr := c.Stat(ctx, directory); statErr == nil && info.IsDir() {
 			return nil
 		}
@@ -82,66 +91,15 @@ func (c *Client) MkdirAll(ctx context.Context, directory string, permissions iof
 	return err
 }
 
-// Remove removes a file, a symbolic link or an empty directory.
-func (c *Client) Remove(ctx context.Context, path string) error {
-	return newPathError("remove", path, c.runInParent(ctx, path, func(parent uint64, name string) error {
-		err := c.fileSystem.Unlink(ctx, c.credentials, parent, name)
-		if errors.Is(err, syscall.EISDIR) {
-			return c.fileSystem.RemoveDirectory(ctx, c.credentials, parent, name)
-		}
-		return err
-	}))
-}
-
-// RemoveAll removes root and everything below it, one name per transaction. It
-// follows no symbolic link. A missing root is not an error.
-func (c *Client) RemoveAll(ctx context.Context, root string) error {
-	if name := path.Base(root); root != "" && (name == "." || name == ".." || name == "/") {
-		return newPathError("remove", root, syscall.EINVAL)
-	}
-	err := c.Remove(ctx, root)
-	if errors.Is(err, syscall.ENOTEMPTY) {
-		if err = c.removeEntries(ctx, root); err == nil {
-			err = c.Remove(ctx, root)
-		}
-	}
-	if errors.Is(err, iofs.ErrNotExist) {
-		return nil
-	}
-	return err
-}
-
-func (c *Client) removeEntries(ctx context.Context, directoryPath string) error {
-	directory, err := c.OpenFile(ctx, strings.TrimRight(directoryPath, "/"), syscall.O_NOFOLLOW, 0)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	for {
-		entries, err := directory.ReadDir(removalConcurrency)
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		var removals errgroup.Group
-		for _, entry := range entries {
-			remove := func() error { return c.RemoveAll(ctx, directoryPath+"/"+entry.Name()) }
-			if !entry.IsDir() {
-				removals.Go(remove)
-			} else if err == nil {
-				err = remove()
-			}
-		}
-		if err := errors.Join(err, removals.Wait()); err != nil {
-			return err
-		}
-	}
-}
-
 // Rename moves oldPath to newPath atomically, replacing what is there as rename(2) does.
 func (c *Client) Rename(ctx context.Context, oldPath, newPath string) error {
+	var flags uint32
+	if hasTrailingSlash(oldPath) || hasTrailingSlash(newPath) {
+		flags = fs.RenameDirectoryOnly
+	}
 	return newLinkError("rename", oldPath, newPath, c.runInParent(ctx, oldPath, func(oldParent uint64, oldName string) error {
 		return c.runInParent(ctx, newPath, func(newParent uint64, newName string) error {
-			_, err := c.fileSystem.Rename(ctx, c.credentials, oldParent, oldName, newParent, newName, 0)
+			_, err := c.fileSystem.Rename(ctx, c.credentials, oldParent, oldName, newParent, newName, flags)
 			return err
 		})
 	}))
@@ -149,19 +107,20 @@ func (c *Client) Rename(ctx context.Context, oldPath, newPath string) error {
 
 // Link makes newPath a hard link to the file at oldPath.
 func (c *Client) Link(ctx context.Context, oldPath, newPath string) error {
-	return newLinkError("link", oldPath, newPath, c.runInParent(ctx, newPath, func(parent uint64, name string) error {
-		attributes, err := c.fileSystem.ResolvePath(ctx, c.credentials, oldPath, false)
-		if err == nil {
-			_, err = c.fileSystem.Link(ctx, c.credentials, attributes.Inode, parent, name)
-		}
-		return err
-	}))
+	attributes, err := c.fileSystem.ResolvePath(ctx, c.credentials, oldPath, false)
+	if err == nil {
+		err = c.runAtNewLink(ctx, newPath, func(parent uint64, name string) error {
+			_, err := c.fileSystem.Link(ctx, c.credentials, attributes.Inode, parent, name)
+			return err
+		})
+	}
+	return newLinkError("link", oldPath, newPath, err)
 }
 
 // Symlink creates a symbolic link to target at path. This package resolves an
 // absolute target from the root of the cluster, and a mount from the root of its machine.
 func (c *Client) Symlink(ctx context.Context, target, path string) error {
-	return newLinkError("symlink", target, path, c.runInParent(ctx, path, func(parent uint64, name string) error {
+	return newLinkError("symlink", target, path, c.runAtNewLink(ctx, path, func(parent uint64, name string) error {
 		_, err := c.fileSystem.MakeSymlink(ctx, c.credentials, parent, name, target)
 		return err
 	}))

@@ -100,3 +100,18 @@ func TestWaitEndsWithContext(t *testing.T) {
 	defer cancel()
 	assert.ErrorIs(t, cluster.Wait(ctx, directory, directory+"/absent"), context.DeadlineExceeded)
 }
+
+func TestEntryInfoDescribesTheCurrentFileOfItsName(t *testing.T) {
+	writer, reader, directory := setUpTest(t)
+	ctx := t.Context()
+	require.NoError(t, writer.WriteFile(ctx, directory+"/file", nil, 0o644))
+	entries, err := reader.ReadDir(ctx, directory)
+	require.NoError(t, err)
+	require.NoError(t, writer.WriteFile(ctx, directory+"/file", []byte("new"), 0o644))
+	info, err := entries[0].Info()
+	require.NoError(t, err)
+	assert.EqualValues(t, 3, info.Size())
+	require.NoError(t, writer.RemoveAll(ctx, directory))
+	_, err = entries[0].Info()
+	assert.ErrorIs(t, err, fs.ErrNotExist)
+}

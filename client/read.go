@@ -62,6 +62,9 @@ func (f *File) WriteTo(writer io.Writer) (totalLength int64, err error) {
 		data := buffer.Allocate(copyBufferBytes)
 		defer data.Release()
 		for writeErr == nil {
+			if err := f.ctx.Err(); err != nil { // The read of a hole sends no request.
+				return err
+			}
 			length, err := view.ReadAt(f.ctx, data.Bytes(), f.offset)
 			if err != nil || length == 0 {
 				return err

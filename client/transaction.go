@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	iofs "io/fs"
+	"os"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs"
 )
@@ -37,11 +39,14 @@ func (c *Client) BeginReplace(ctx context.Context, path string, permissions iofs
 	return newTransaction(ctx, path, transaction, newPathError("open", path, err))
 }
 
-// Begin starts a transaction on the file, which must be open for writing and
-// must stay open until the transaction ends.
+// Begin starts a transaction on the file, which must be open for writing without
+// os.O_APPEND, and must stay open until the transaction ends.
 func (f *File) Begin() (*Transaction, error) {
 	var transaction *fs.Transaction
 	err := f.runCall("begin", func() (err error) {
+		if f.flags&os.O_APPEND != 0 {
+			return syscall.EINVAL
+		}
 		transaction, err = f.handle.Begin(f.ctx, f.client.credentials)
 		return err
 	})
@@ -68,6 +73,14 @@ func (c *Client) WriteFile(ctx context.Context, path string, data []byte, permis
 	return transaction.Commit()
 }
 
+// runCall fails the transaction if its context has ended, which a call that sends no request would not notice.
+func (t *Transaction) runCall(operation string, call func() error) error {
+	if err := t.ctx.Err(); err != nil {
+		t.transaction.Fail(err)
+	}
+	return newPathError(operation, t.path, call())
+}
+
 // Write implements [io.Writer]. The first call writes at offset 0, and each later
 // one after the previous. WriteAt and Truncate do not move that offset.
 func (t *Transaction) Write(data []byte) (int, error) {
@@ -77,21 +90,21 @@ func (t *Transaction) Write(data []byte) (int, error) {
 
 // WriteAt implements [io.WriterAt]. It may overwrite earlier writes of the transaction.
 func (t *Transaction) WriteAt(data []byte, offset int64) (int, error) {
-	if err := t.transaction.WriteAt(t.ctx, data, offset); err != nil {
-		return 0, newPathError("write", t.path, err)
+	if err := t.runCall("write", func() error { return t.transaction.WriteAt(t.ctx, data, offset) }); err != nil {
+		return 0, err
 	}
 	return len(data), nil
 }
 
 // Truncate sets the size. It applies to the file and to the earlier writes of the transaction.
 func (t *Transaction) Truncate(size int64) error {
-	return newPathError("truncate", t.path, t.transaction.Truncate(t.ctx, size))
+	return t.runCall("truncate", func() error { return t.transaction.Truncate(t.ctx, size) })
 }
 
 // Commit makes the transaction durable and visible. The transaction has ended
 // when Commit returns, whatever the result.
 func (t *Transaction) Commit() error {
-	return newPathError("commit", t.path, t.transaction.Commit(t.ctx))
+	return t.runCall("commit", func() error { return t.transaction.Commit(t.ctx) })
 }
 
 // Abort discards the transaction. After Commit it does nothing, so it can be deferred.

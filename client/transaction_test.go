@@ -4,6 +4,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -95,4 +96,13 @@ func TestTransactionCannotCommitAfterFailedWrite(t *testing.T) {
 	assert.Error(t, transaction.Commit())
 	_, err = reader.Stat(t.Context(), directory+"/file")
 	assert.ErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestBeginRefusesAppendingFile(t *testing.T) {
+	cluster, _, directory := setUpTest(t)
+	file, err := cluster.OpenFile(t.Context(), directory+"/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.Begin()
+	assert.ErrorIs(t, err, syscall.EINVAL)
 }

@@ -31,7 +31,7 @@ func newInodeAllocator(client *kvclient.Client) *inodeAllocator {
 // allocateInode returns a number for a child of parent. A file shares its
 // parent's range, so that both change in one log entry. Directories spread over the cluster.
 func (a *inodeAllocator) allocateInode(ctx context.Context, parent uint64, mode uint32) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getCallTimeout(a.kv))
 	defer cancel()
 	if err := a.semaphore.Acquire(ctx, 1); err != nil {
 		return 0, err

@@ -14,12 +14,18 @@ import (
 )
 
 const (
-	// callTimeout bounds a call with all of its attempts.
-	callTimeout = 28 * time.Second
+	minCallTimeout = 28 * time.Second
+	// callTimeoutMargin lets a request fail with its own cause before its call times out.
+	callTimeoutMargin = 3 * time.Second
 	// immediateAttemptCount covers a stale cached value and one lost race. Later attempts back off.
 	immediateAttemptCount = 3
 	maxRetryDelay         = 50 * time.Millisecond
 )
+
+// getCallTimeout returns the bound of a call with all of its attempts.
+func getCallTimeout(client *kvclient.Client) time.Duration {
+	return max(minCallTimeout, client.GetTimeout()+callTimeoutMargin)
+}
 
 // transactor runs optimistic transactions.
 type transactor struct {
@@ -65,7 +71,7 @@ type loadedValue struct {
 // If plan fails or adds no mutation, that result is returned only if everything
 // that plan used was true at one instant, and the outcome is nil.
 func (t *transactor) runTransaction(ctx context.Context, anchorGroup uint64, plan func(*attempt) error) (*wire.Outcome, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getCallTimeout(t.kv))
 	defer cancel()
 	for attemptIndex := 0; ; attemptIndex++ {
 		if err := waitBeforeAttempt(ctx, attemptIndex); err != nil {

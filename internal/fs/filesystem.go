@@ -56,7 +56,7 @@ func Open(ctx context.Context, config Config) (*FileSystem, error) {
 		logger:         logger,
 		allocator:      newInodeAllocator(config.KV),
 		session:        clientSession,
-		openTable:      &openTable{inodes: map[uint64]*openInode{}},
+		openTable:      &openTable{callTimeout: getCallTimeout(config.KV), inodes: map[uint64]*openInode{}},
 		prefetcher:     newPrefetcher(config.KV),
 		stopBackground: stop,
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -13,7 +14,8 @@ import (
 
 // openTable holds the inodes that this client has open or pinned.
 type openTable struct {
-	newStream func(inode uint64) *delegation.Stream
+	newStream   func(inode uint64) *delegation.Stream
+	callTimeout time.Duration
 
 	mutex sync.Mutex
 	// generation rises after each read of the epoch.
@@ -24,8 +26,9 @@ type openTable struct {
 // openInode is shared by all handles of an inode. It is in the table while it
 // has a handle or may have a pin.
 type openInode struct {
-	inode  uint64
-	stream *delegation.Stream
+	inode       uint64
+	stream      *delegation.Stream
+	callTimeout time.Duration
 	// semaphore serializes the changes to the inode's pin and locks.
 	semaphore *semaphore.Weighted
 	// lockWaiters has its own mutex.
@@ -51,7 +54,7 @@ type openInode struct {
 }
 
 func (o *openInode) runExclusively(ctx context.Context, action func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, o.callTimeout)
 	defer cancel()
 	if err := o.semaphore.Acquire(ctx, 1); err != nil {
 		return err
@@ -86,7 +89,7 @@ func (t *openTable) addHandle(inode uint64) *openInode {
 	defer t.mutex.Unlock()
 	open := t.inodes[inode]
 	if open == nil {
-		open = &openInode{inode: inode, stream: t.newStream(inode), semaphore: semaphore.NewWeighted(1), merges: mergeQueue{commitSlot: make(chan struct{}, 1)}}
+		open = &openInode{inode: inode, stream: t.newStream(inode), callTimeout: t.callTimeout, semaphore: semaphore.NewWeighted(1), merges: mergeQueue{commitSlot: make(chan struct{}, 1)}}
 		t.inodes[inode] = open
 	}
 	if open.handleCount == 0 {

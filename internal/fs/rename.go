@@ -13,6 +13,9 @@ const (
 	RenameExchange
 )
 
+// RenameDirectoryOnly is the flag for a path with a trailing slash, which the kernel checks by itself. It cannot be combined.
+const RenameDirectoryOnly uint32 = 1 << 31
+
 // RenameResult names the inodes that a rename affected.
 type RenameResult struct {
 	Inode uint64
@@ -29,7 +32,7 @@ func (f *FileSystem) Rename(ctx context.Context, credentials Credentials, oldPar
 // RenameExpecting is Rename for a caller that will treat expectedDirectory as
 // replaced. It fails with ESTALE if that directory has moved away from newName.
 func (f *FileSystem) RenameExpecting(ctx context.Context, credentials Credentials, oldParent uint64, oldName string, newParent uint64, newName string, flags uint32, expectedDirectory uint64) (RenameResult, error) {
-	if flags != 0 && flags != RenameNoReplace && flags != RenameExchange {
+	if flags != 0 && flags != RenameNoReplace && flags != RenameExchange && flags != RenameDirectoryOnly {
 		return RenameResult{}, fmt.Errorf("rename flags %#x are not supported: %w", flags, syscall.EINVAL)
 	}
 	for _, name := range []string{oldName, newName} {
@@ -71,6 +74,9 @@ func (a *attempt) renameEntry(credentials Credentials, source, destination locat
 	}
 	if isExchange && !destination.exists() {
 		return destination.newError(syscall.ENOENT)
+	}
+	if flags == RenameDirectoryOnly && !source.isDirectory() {
+		return source.newError(syscall.ENOTDIR)
 	}
 	if err := a.checkNotAncestor(source, destination.directory, syscall.EINVAL); err != nil {
 		return err

@@ -36,9 +36,11 @@ func WaitForPath(ctx context.Context, client *kvclient.Client, credentials Crede
 	for ctx.Err() == nil {
 		walk, err := reader.walkPath(ctx, credentials, path, true)
 		switch {
-		case errors.Is(err, kvclient.ErrUnavailable), errors.Is(err, syscall.ESTALE):
+		case kvclient.IsOutage(err), errors.Is(err, syscall.ESTALE):
 		case errors.Is(err, syscall.ENOENT):
-			waitForAnyChange(ctx, client, walk.entries)
+			if err := waitForAnyChange(ctx, client, walk.entries); err != nil {
+				return err
+			}
 		default:
 			return err
 		}
@@ -46,16 +48,19 @@ func WaitForPath(ctx context.Context, client *kvclient.Client, credentials Crede
 	return ctx.Err()
 }
 
-// waitForAnyChange returns when one of entries has changed or ctx has ended.
-func waitForAnyChange(ctx context.Context, client *kvclient.Client, entries []entryVersion) {
+// waitForAnyChange returns when one of entries has changed, ctx has ended, or a watch was refused.
+func waitForAnyChange(ctx context.Context, client *kvclient.Client, entries []entryVersion) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var watchers errgroup.Group
 	for _, entry := range entries {
 		watchers.Go(func() error {
 			defer cancel()
-			return client.Watch(ctx, entry.key.group, []byte(entry.key.key), entry.timestamp)
+			if err := client.Watch(ctx, entry.key.group, []byte(entry.key.key), entry.timestamp); ctx.Err() == nil {
+				return err
+			}
+			return nil
 		})
 	}
-	_ = watchers.Wait() // The only error is the end of ctx.
+	return watchers.Wait()
 }

@@ -36,6 +36,8 @@ type Options struct {
 	DefersDurability bool
 	// OmitsSession connects to the store only, so that an idle connection sends no heartbeats.
 	OmitsSession bool
+	// OutlastsOutage makes Open wait for a majority until its context ends, instead of for one timeout.
+	OutlastsOutage bool
 	// Name follows the host name in the lists of clients. It defaults to the program and its process ID.
 	Name string
 }
@@ -54,7 +56,11 @@ func Open(ctx context.Context, client config.Client, options Options) (*Connecti
 	}
 	kvClient := kvclient.New(kvConfig)
 	var fileSystem *fs.FileSystem
-	if err = fs.WaitUntilFormatted(ctx, kvClient); err == nil && !options.OmitsSession {
+	err = fs.WaitUntilFormatted(ctx, kvClient)
+	for options.OutlastsOutage && kvclient.IsOutage(err) && ctx.Err() == nil {
+		err = fs.WaitUntilFormatted(ctx, kvClient)
+	}
+	if err == nil && !options.OmitsSession {
 		fileSystem, err = fs.Open(ctx, fs.Config{KV: kvClient, Logger: options.Logger, DefersDurability: options.DefersDurability})
 	}
 	if err != nil {

@@ -114,7 +114,7 @@ func (s *staging) sendHeartbeats() {
 // data at [0, extent.Length), with parallel calls, and returns once it has read
 // them all, which is before they are durable.
 func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.ReaderAt) error {
-	defer context.AfterFunc(ctx, func() { s.cancel(context.Cause(ctx)) })()
+	defer context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })()
 	defer slowlog.BeginStep().End(ctx, "start to stage the pieces")
 	s.recordExtent(extent)
 	var reads sync.WaitGroup
@@ -187,7 +187,7 @@ func (s *staging) buildIntent(intent *wire.Extent) *wire.Operation {
 
 // waitForPieces returns nil only if every intent is acknowledged.
 func (s *staging) waitForPieces(ctx context.Context) error {
-	defer context.AfterFunc(ctx, func() { s.cancel(context.Cause(ctx)) })()
+	defer context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })()
 	defer slowlog.BeginStep().End(ctx, "wait for the staged pieces")
 	s.pieces.Wait()
 	return context.Cause(s.ctx)

@@ -5,7 +5,9 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -28,4 +30,34 @@ func TestWaitOutlastsPauseOfEveryNode(t *testing.T) {
 		require.NoError(t, waiter.Wait())
 		c.control("resume-node", strconv.Itoa(index))
 	}
+}
+
+func TestWaitOutlastsAnOutageAtItsStart(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, "")
+	d.joinMachine("worker", "worker")
+	configPath := d.getPath("worker", "client.toml")
+	writeFile(t, configPath, append(readFile(t, configPath), `timeout = "1s"`...))
+	d.nodes[0].stop(t)
+	d.nodes[1].stop(t)
+	waiter := d.newCommand("worker", "wait /", "")
+	waiter.Stderr = t.Output()
+	require.NoError(t, waiter.Start())
+	time.Sleep(3 * time.Second) // The outage exceeds the timeout of a request.
+	d.startNode(0)
+	require.NoError(t, waiter.Wait())
+}
+
+func TestRevocationEndsWait(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, "")
+	d.joinMachine("worker", "worker")
+	var output strings.Builder
+	waiter := d.newCommand("worker", "wait /absent --timeout 1m", "")
+	waiter.Stderr = &output
+	require.NoError(t, waiter.Start())
+	time.Sleep(time.Second) // An earlier revocation is refused at the connection, with the same message.
+	d.run("node0", "credential revoke "+d.getCredentialID("worker"))
+	require.Error(t, waiter.Wait())
+	require.Contains(t, output.String(), "revoked")
 }
