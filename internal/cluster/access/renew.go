@@ -29,6 +29,8 @@ type Renewer struct {
 	// Network and Addresses locate a node. A node's credential needs neither, because it holds the CA key.
 	Network   rpc.Network
 	Addresses []string
+	// Client, if set, uses Credential. Its peers are tried first, because all other nodes may have been replaced.
+	Client *rpc.Client
 	// Lifetime applies to a node's credential. Zero keeps the lifetime of its certificate.
 	Lifetime time.Duration
 	Logger   *slog.Logger
@@ -81,7 +83,11 @@ func (r *Renewer) obtainCredential(ctx context.Context, lifetime time.Duration) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
-	renewed, addresses, err := enroll(ctx, r.Network, r.Credential.NewRenewalTLS(), slices.Concat(r.learnedAddresses, r.Addresses), methodRenew, func(publicKey []byte) rpc.Message {
+	addresses := slices.Concat(r.learnedAddresses, r.Addresses)
+	if r.Client != nil {
+		addresses = append(r.Client.ListConnectedAddresses(), addresses...)
+	}
+	renewed, addresses, err := enroll(ctx, r.Network, r.Credential.NewRenewalTLS(), addresses, methodRenew, func(publicKey []byte) rpc.Message {
 		return &wire.RenewRequest{PublicKey: publicKey}
 	})
 	if err == nil {

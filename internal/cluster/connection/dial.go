@@ -49,6 +49,7 @@ func Dial(ctx context.Context, clientConfig config.Client, options Options) (*Cl
 	}
 	lifetime, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	client := &Client{RPC: rpcClient, Credential: credential, Addresses: nodes.listAddresses(), stopTasks: stopTasks}
+	renewer.Client = rpcClient
 	client.tasks.Go(func() { renewer.Run(lifetime) })
 	if clientConfig.KnownNodesPath != "" && !options.OmitsSession {
 		client.tasks.Go(func() { nodes.runRefreshes(lifetime, rpcClient) })

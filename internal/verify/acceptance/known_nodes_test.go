@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -37,4 +38,18 @@ func TestWorkerOutlivesItsConfiguredNodes(t *testing.T) {
 	writeFile(t, configPath+".nodes", []byte("damaged"))
 	assert.Contains(t, d.run("worker", "status"), d.addresses[2])
 	assert.Contains(t, string(readFile(t, configPath+".nodes")), d.addresses[2])
+}
+
+func TestRenewalOutlivesTheNodesKnownAtTheStart(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, "")
+	d.joinMachine("worker", "worker")
+	// The renewal is due after the mount has started.
+	d.shiftCredential("worker", 8*time.Second-30*day)
+	firstExpiryTime := d.loadCredential("worker").GetIdentity().ExpiryTime
+	mountPoint := t.TempDir()
+	startDaemon(t, d.directory, "mount", mountPoint, "--config", d.getPath("worker", "client.toml"), "--addresses", d.addresses[0])
+	d.nodes[0].stop(t)
+	writeFile(t, filepath.Join(mountPoint, "file"), nil)
+	waitUntil(t, "the certificate is renewed", func() bool { return d.loadCredential("worker").GetIdentity().ExpiryTime.After(firstExpiryTime) })
 }
