@@ -7,8 +7,10 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -78,6 +80,10 @@ func runCopy(ctx context.Context, options copyOptions, sourceArgument, destinati
 		var stop context.CancelFunc
 		ctx, stop = catchInterrupt(ctx)
 		defer stop()
+		if !signal.Ignored(syscall.SIGHUP) { // nohup(1) ignores it
+			ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+			defer stop()
+		}
 	}
 	cluster, err := options.connection.connectClient(ctx)
 	if err != nil {
@@ -124,15 +130,27 @@ func (l location) openFile(ctx context.Context, cluster *client.Client) (fs.File
 
 // createFile starts the file at l, or the file sourceName in it if l is a directory.
 func (l location) createFile(ctx context.Context, cluster *client.Client, sourceName string, permissions fs.FileMode) (pendingFile, error) {
-	stat := os.Stat
+	stat, lstat := os.Stat, os.Lstat
 	if l.isCluster {
 		stat = func(path string) (fs.FileInfo, error) { return cluster.Stat(ctx, path) }
+		lstat = func(path string) (fs.FileInfo, error) { return cluster.Lstat(ctx, path) }
 	}
 	path := l.path
-	if info, err := stat(path); err == nil && info.IsDir() {
+	info, err := stat(path)
+	if err == nil && info.IsDir() {
 		path = strings.TrimSuffix(path, "/") + "/" + filepath.Base(sourceName)
-	} else if err != nil && (strings.HasSuffix(path, "/") || !errors.Is(err, fs.ErrNotExist)) {
+		info, err = stat(path)
+	}
+	switch {
+	case err == nil && l.isCluster && !info.Mode().IsRegular() && !info.IsDir():
+		return nil, fmt.Errorf("%s%s is a device, a pipe or a socket, which only a mount can open", clusterPrefix, path)
+	case err == nil:
+	case strings.HasSuffix(path, "/") || !errors.Is(err, fs.ErrNotExist):
 		return nil, err
+	default:
+		if entry, entryErr := lstat(path); entryErr == nil && entry.Mode().Type() == fs.ModeSymlink {
+			return nil, fmt.Errorf("%s is a symbolic link whose target cannot be resolved: %w", path, err)
+		}
 	}
 	if l.isCluster {
 		return cluster.BeginReplace(ctx, path, permissions)

@@ -1,16 +1,18 @@
 package main
 
 import (
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"unsafe"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/config"
 )
 
 // createLocalFile starts the local destination of a copy. It follows a symbolic link, as cp(1) does.
@@ -23,14 +25,13 @@ func createLocalFile(path string, permissions fs.FileMode) (pendingFile, error) 
 	}
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
-	} else if _, linkErr := os.Readlink(path); linkErr == nil {
-		return nil, fmt.Errorf("%s is a symbolic link whose target cannot be resolved: %w", path, err)
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(permissions))
+	// The temporary name does not contain that of path, which may already have the maximum length.
+	file, err := os.OpenFile(filepath.Join(filepath.Dir(path), ".nereid-cp-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
 	if err != nil {
 		return nil, fmt.Errorf("create %s: %w", path, err)
 	}
-	return &temporaryFile{file: file}, nil
+	return &temporaryFile{file: file, destinationPath: path}, nil
 }
 
 // isStandardOutput recognizes /dev/stdout also if it is redirected to a regular file.
@@ -48,8 +49,9 @@ func (f specialFile) Abort()                         { _ = f.file.Close() }
 
 // temporaryFile is synced and renamed to its destination at Commit.
 type temporaryFile struct {
-	file *renameio.PendingFile
-	size int64
+	file            *os.File
+	destinationPath string
+	size            int64
 }
 
 // Write uses direct I/O for whole, aligned buffers. That avoids allocating page
@@ -66,5 +68,22 @@ func (f *temporaryFile) Write(data []byte) (int, error) {
 	return length, err
 }
 
-func (f *temporaryFile) Commit() error { return f.file.CloseAtomicallyReplace() }
-func (f *temporaryFile) Abort()        { _ = f.file.Cleanup() }
+func (f *temporaryFile) Commit() error {
+	if err := f.file.Sync(); err != nil {
+		return err
+	}
+	if err := os.Rename(f.file.Name(), f.destinationPath); err != nil {
+		return err
+	}
+	err := config.SyncParent(f.destinationPath)
+	if errors.Is(err, fs.ErrPermission) { // Only a reader can open a directory, and a copy needs no read permission.
+		return unix.Syncfs(int(f.file.Fd()))
+	}
+	return err
+}
+
+// Abort also ends a committed file, whose temporary name is then absent.
+func (f *temporaryFile) Abort() {
+	_ = f.file.Close()
+	_ = os.Remove(f.file.Name())
+}

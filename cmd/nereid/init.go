@@ -73,6 +73,7 @@ func formatStartAdvice(drives []bootstrap.Machine) string {
 }
 
 func runInit(options initOptions) error {
+	protectOutputFile()
 	advice := startNodeAdvice
 	if len(options.driveDirectories) > 0 {
 		drives, err := options.machine.ListDrives(options.driveDirectories)
@@ -85,7 +86,7 @@ func runInit(options initOptions) error {
 	if err != nil {
 		return err
 	}
-	if err := printToken(token.Encode()); err != nil {
+	if _, err := fmt.Println(token.Encode()); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, `Wrote the credential and the configuration to %s.

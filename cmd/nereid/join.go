@@ -32,16 +32,22 @@ func newJoinCommand() *cobra.Command {
 		Short: "Join a cluster with a token, as a node, a worker or an administrator",
 		Long: `Generate a private key, obtain a certificate for it with a token, and write this
 machine's credential and configuration. The token decides the role. A node also
-needs --listen-address. Repeating the command keeps a credential that is still valid.`,
+needs --listen-address. Repeating the command keeps a credential that is still valid,
+and every setting whose flag is omitted.`,
 		Args: func(_ *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 { // cobra.NoArgs would print the argument
 				return fmt.Errorf("expected no arguments, got %d: pass the token on standard input, because every user can see a command line", len(arguments))
 			}
 			return nil
 		},
-		RunE: bindRun(func(ctx context.Context, _ []string) error { return runJoin(ctx, options) }),
 	}
 	flags := command.Flags()
+	command.RunE = bindRun(func(ctx context.Context, _ []string) error {
+		if !flags.Changed("data-directory") {
+			options.machine.DataDirectory = ""
+		}
+		return runJoin(ctx, options)
+	})
 	addMachineFlags(command, &options.machine, &options.driveDirectories)
 	flags.StringVar(&options.tokenPath, "token-file", "", "`path` of the token (default standard input)")
 	flags.StringSliceVar(&options.addresses, "addresses", nil, "comma-separated `HOST:PORT` of some nodes, instead of those in the token")

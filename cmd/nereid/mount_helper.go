@@ -86,6 +86,12 @@ func planMount(source, mountPoint string, mountOptions []string) (mountPlan, err
 			plan.arguments = append(plan.arguments, genericMountFlags[option])
 		case name == "log-file":
 			plan.logPath = value
+		case (name == "config" || name == "credential") && value != "":
+			path, err := filepath.Abs(value) // The mount runs in the root directory.
+			if err != nil {
+				return plan, err
+			}
+			plan.arguments = append(plan.arguments, "--"+name+"="+path)
 		case mountFlags.Lookup(name) != nil:
 			plan.arguments = append(plan.arguments, "--"+name+option[len(name):])
 		default:

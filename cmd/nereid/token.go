@@ -44,13 +44,13 @@ func newTokenCommand() *cobra.Command {
 }
 
 func runTokenCreate(ctx context.Context, options tokenCreateOptions) error {
+	protectOutputFile()
 	return options.runAsAdministrator(ctx, func(ctx context.Context, administrator access.Administrator) error {
 		token, change, err := administrator.CreateToken(ctx, certificate.Role(options.role), options.lifetime)
 		if err != nil {
 			return err
 		}
 		if options.printsJSON {
-			protectOutputFile()
 			return printJSON(struct {
 				access.Change
 				Token string `json:"token"`
@@ -58,17 +58,13 @@ func runTokenCreate(ctx context.Context, options tokenCreateOptions) error {
 		}
 		fmt.Fprintf(os.Stderr, "Token %v has the %s role and expires at %s. Pass it to 'nereid join' on standard input.\n",
 			change.ID, change.Role, certificate.FormatTime(change.ExpiryTime))
-		return printToken(token.Encode())
+		_, err = fmt.Println(token.Encode())
+		return err
 	})
 }
 
-func printToken(text string) error {
-	protectOutputFile()
-	_, err := fmt.Println(text)
-	return err
-}
-
-// protectOutputFile makes a new file private if the shell has redirected standard output to it.
+// protectOutputFile makes a new file private if the shell has redirected standard output to it. It must
+// precede all output, because standard error may be the same file.
 func protectOutputFile() {
 	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
 		if err := os.Stdout.Chmod(0o600); err != nil {

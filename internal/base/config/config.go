@@ -68,7 +68,7 @@ func Load(path string) (Client, error) {
 	if path, err = filepath.Abs(path); err != nil {
 		return Client{}, err
 	}
-	client.CredentialPath, client.KnownNodesPath = resolvePath(path, client.CredentialPath), path+knownNodesSuffix
+	client.CredentialPath, client.KnownNodesPath = ResolvePath(path, client.CredentialPath), path+knownNodesSuffix
 	return client, nil
 }
 

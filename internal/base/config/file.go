@@ -60,6 +60,11 @@ func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
 	if err := renameio.WriteFile(path, content, mode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
 		return err
 	}
+	return SyncParent(path)
+}
+
+// SyncParent makes the entry of path in its directory durable.
+func SyncParent(path string) error {
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err

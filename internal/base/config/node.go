@@ -36,7 +36,7 @@ func ApplyToFlags(path string, flags *pflag.FlagSet, pathKeys ...string) error {
 		}
 		for _, value := range values {
 			if text, isText := value.(string); isText && slices.Contains(pathKeys, key) {
-				value = resolvePath(path, text)
+				value = ResolvePath(path, text)
 			}
 			if err := setFlag(flag, value); err != nil {
 				return fmt.Errorf("%s: key %q has the invalid value %v: %w", path, key, value, err)
@@ -55,8 +55,8 @@ func setFlag(flag *pflag.Flag, value any) error {
 	}
 }
 
-// resolvePath interprets path as it is written in the file at configPath.
-func resolvePath(configPath, path string) string {
+// ResolvePath interprets path as it is written in the file at configPath.
+func ResolvePath(configPath, path string) string {
 	if path == "" || filepath.IsAbs(path) {
 		return path
 	}

@@ -36,6 +36,11 @@ func CheckAccess(ctx context.Context, client *rpc.Client, addresses []string) ([
 	return nil, nil
 }
 
+// ConfirmAccess returns nil only after a node has accepted the credential of client.
+func ConfirmAccess(ctx context.Context, client *rpc.Client, addresses []string) error {
+	return callAnyNode(ctx, client, addresses, methodCheckAccess, nil, nil)
+}
+
 // callAnyNode calls the nodes until one answers, the failure is certain, or ctx ends.
 func callAnyNode(ctx context.Context, client *rpc.Client, addresses []string, method rpc.Method, request, response rpc.Message) error {
 	for {

@@ -35,17 +35,20 @@ type Machine struct {
 	ConfigDirectory string
 	// Name appears in the list of credentials.
 	Name string
-	// The other fields are those of node.Config, and apply only to a node.
+	// The other fields are those of node.Config, and apply only to a node. Join keeps the configured value of an empty one.
 	DataDirectory    string
 	EngineDirectory  string
 	ListenAddress    string
 	AdvertiseAddress string
 	FailureDomain    string
+
+	// credentialPath is empty unless a configuration file names the credential.
+	credentialPath string
 }
 
 // GetCredentialPath returns where the machine's credential is.
 func (m Machine) GetCredentialPath() string {
-	return filepath.Join(m.ConfigDirectory, config.CredentialFileName)
+	return cmp.Or(m.credentialPath, filepath.Join(m.ConfigDirectory, config.CredentialFileName))
 }
 
 // Initialize makes machine the first node of a new cluster, and returns a token for
@@ -74,6 +77,10 @@ func Initialize(machine Machine, nodeCount int, code node.ErasureCode, tokenLife
 func Join(ctx context.Context, machine Machine, token access.Token, addresses []string) (certificate.Identity, error) {
 	if addresses == nil {
 		addresses = token.GetAddresses()
+	}
+	machine, err := machine.loadSettings(token.GetRole())
+	if err != nil {
+		return certificate.Identity{}, err
 	}
 	enrollment, err := machine.buildEnrollmentRequest(token.GetRole())
 	if err := cmp.Or(err, config.ValidateAddresses(addresses...)); err != nil {
@@ -136,7 +143,12 @@ func (m Machine) findUsableCredential(ctx context.Context, token access.Token, a
 	if err != nil {
 		return nil, nil //nolint:nilerr // the join replaces the credential, or reports the same cause
 	}
-	client.Close()
+	defer client.Close()
+	if err := access.ConfirmAccess(ctx, client.RPC, addresses); errors.Is(err, rpc.ErrRevoked) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("ask whether %s is still accepted: %w", path, err)
+	}
 	return client.Credential, nil
 }
 
@@ -183,10 +195,10 @@ func (m Machine) writeFiles(credential *certificate.Credential, addresses []stri
 
 // updateFile sets changes in a TOML file, and keeps its other keys.
 func (m Machine) updateFile(name string, changes map[string]any) error {
-	path, settings := filepath.Join(m.ConfigDirectory, name), map[string]any{}
-	if err := config.ReadTOML(path, &settings); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	settings, err := m.readSettings(name)
+	if err != nil {
 		return err
 	}
 	maps.Copy(settings, changes)
-	return config.WriteTOML(path, settings)
+	return config.WriteTOML(filepath.Join(m.ConfigDirectory, name), settings)
 }

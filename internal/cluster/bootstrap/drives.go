@@ -3,7 +3,6 @@ package bootstrap
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"net"
@@ -62,8 +61,8 @@ func (m Machine) describeDrive(directory string, index int) (_ Machine, err erro
 		*address = net.JoinHostPort(host, strconv.Itoa(port+index))
 	}
 	// The credential of a drive names its address.
-	settings := map[string]any{}
-	if err := config.ReadTOML(filepath.Join(m.ConfigDirectory, config.NodeFileName), &settings); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	settings, err := m.readSettings(config.NodeFileName)
+	if err != nil {
 		return m, err
 	}
 	if address, isSet := settings["listen_address"]; isSet && address != m.ListenAddress {

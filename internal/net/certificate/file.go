@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/nereidfs/nereid/internal/base/config"
 )
 
 const (
@@ -113,5 +115,8 @@ func (c *Credential) replaceFile(path string) error {
 	if _, err := file.Write(append(ownBlocks, authorityBlocks...)); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return config.SyncParent(path)
 }
