@@ -49,12 +49,12 @@ func (f *FileSystem) MakeNode(ctx context.Context, credentials Credentials, pare
 	return f.makeInode(ctx, credentials, parent, name, template)
 }
 
-func (f *FileSystem) makeInode(ctx context.Context, credentials Credentials, parent uint64, name string, template accessRecord) (*Attributes, error) {
-	var err error
-	if template.inode, err = f.allocator.allocateInode(ctx, parent, template.mode); err != nil {
-		return nil, err
-	}
-	attributes, _, err := f.createEntry(ctx, credentials, parent, name, template)
+func (f *FileSystem) makeInode(ctx context.Context, credentials Credentials, parent uint64, name string, template accessRecord) (attributes *Attributes, err error) {
+	err = f.allocator.createWithNewInode(ctx, parent, template.mode, func(inode uint64) (err error) {
+		template.inode = inode
+		attributes, _, err = f.createEntry(ctx, credentials, parent, name, template)
+		return err
+	})
 	return attributes, err
 }
 
@@ -109,6 +109,9 @@ func (f *FileSystem) createOrphan(ctx context.Context, credentials Credentials, 
 // addInode creates the inode of template with the owner that it gets in directory.
 func (a *attempt) addInode(credentials Credentials, directory, template accessRecord, linkCount int64) (accessRecord, error) {
 	if err := credentials.checkPermission(directory, MayWrite); err != nil {
+		return accessRecord{}, err
+	}
+	if err := a.requireUnusedInode(template.inode); err != nil {
 		return accessRecord{}, err
 	}
 	access := template

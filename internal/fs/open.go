@@ -113,14 +113,12 @@ func (f *FileSystem) Create(ctx context.Context, credentials Credentials, parent
 func (f *FileSystem) CreateOrOpen(ctx context.Context, credentials Credentials, parent uint64, name string, flags int, mode uint32,
 	openExisting func(inode uint64) (*File, *Attributes, error),
 ) (*File, *Attributes, error) {
-	template, err := f.allocateFile(ctx, parent, mode)
-	if err != nil {
-		return nil, nil, err
-	}
 	for restartCount := 0; ; restartCount++ {
-		file := f.newFile(template.inode, flags)
-		attributes, existing, err := f.createEntry(ctx, credentials, parent, name, template)
-		file, attributes, err = file.keepIfOpened(attributes, err)
+		var existing Entry
+		file, attributes, err := f.createFile(ctx, parent, flags, mode, func(template accessRecord) (attributes *Attributes, err error) {
+			attributes, existing, err = f.createEntry(ctx, credentials, parent, name, template)
+			return attributes, err
+		})
 		switch {
 		case !errors.Is(err, syscall.EEXIST) || flags&syscall.O_EXCL != 0:
 			return file, attributes, err
@@ -139,18 +137,22 @@ func (f *FileSystem) CreateOrOpen(ctx context.Context, credentials Credentials, 
 // CreateUnnamed creates and opens a regular file with no name, as O_TMPFILE
 // does. Unless flags has O_EXCL, Link can name it.
 func (f *FileSystem) CreateUnnamed(ctx context.Context, credentials Credentials, parent uint64, flags int, mode uint32) (*File, *Attributes, error) {
-	template, err := f.allocateFile(ctx, parent, mode)
-	if err != nil {
-		return nil, nil, err
-	}
-	file := f.newFile(template.inode, flags)
-	f.openTable.setLinkable(template.inode, flags&syscall.O_EXCL == 0)
-	return file.keepIfOpened(f.createOrphan(ctx, credentials, parent, template))
+	return f.createFile(ctx, parent, flags, mode, func(template accessRecord) (*Attributes, error) {
+		f.openTable.setLinkable(template.inode, flags&syscall.O_EXCL == 0)
+		return f.createOrphan(ctx, credentials, parent, template)
+	})
 }
 
-func (f *FileSystem) allocateFile(ctx context.Context, parent uint64, mode uint32) (accessRecord, error) {
-	inode, err := f.allocator.allocateInode(ctx, parent, syscall.S_IFREG)
-	return accessRecord{inode: inode, mode: syscall.S_IFREG | mode&permissionMask}, err
+// createFile opens a regular file with a new inode number, which create then stores.
+func (f *FileSystem) createFile(ctx context.Context, parent uint64, flags int, mode uint32,
+	create func(template accessRecord) (*Attributes, error),
+) (file *File, attributes *Attributes, err error) {
+	err = f.allocator.createWithNewInode(ctx, parent, syscall.S_IFREG, func(inode uint64) (err error) {
+		opened := f.newFile(inode, flags)
+		file, attributes, err = opened.keepIfOpened(create(accessRecord{inode: inode, mode: syscall.S_IFREG | mode&permissionMask}))
+		return err
+	})
+	return file, attributes, err
 }
 
 // OpenPath resolves path and opens it, as open(2) does. Besides the flags of

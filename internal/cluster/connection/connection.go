@@ -54,6 +54,7 @@ func Open(ctx context.Context, client config.Client, options Options) (*Connecti
 	if identity := dialed.Credential.GetIdentity(); identity.Role == certificate.RoleReadOnly {
 		kvConfig.OwnerID = uint64(identity.ID)
 	}
+	kvConfig.DetectsRestore = true
 	kvClient := kvclient.New(kvConfig)
 	var fileSystem *fs.FileSystem
 	err = fs.WaitUntilFormatted(ctx, kvClient)

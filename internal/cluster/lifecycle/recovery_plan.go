@@ -9,14 +9,6 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// recoveryNumberShift divides a generation. The upper bits count the recoveries, so
-// a recovered range supersedes whatever its lost members did, or go on to do.
-const recoveryNumberShift = 32
-
-func getRecoveryNumber(descriptor *wire.RangeDescriptor) uint64 {
-	return descriptor.GetGeneration() >> recoveryNumberShift
-}
-
 // interval is a run of groups that no known descriptor divides.
 type interval struct {
 	firstGroup, lastGroup uint64
@@ -101,7 +93,7 @@ func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor,
 	for _, replica := range replicas {
 		covered := intervals.findWithin(replica.Range)
 		isSuperseded := func(i interval) bool {
-			return !i.hasMajority || getRecoveryNumber(i.newest) > getRecoveryNumber(replica.Range)
+			return !i.hasMajority || i.newest.GetRecoveryNumber() > replica.Range.GetRecoveryNumber()
 		}
 		if !slices.ContainsFunc(covered, isSuperseded) {
 			continue
@@ -129,11 +121,11 @@ func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor,
 func (l intervalList) buildRanges() map[*wire.ReplicaPosition][]*wire.RangeDescriptor {
 	var highestNumber uint64
 	for _, i := range l {
-		highestNumber = max(highestNumber, getRecoveryNumber(i.newest))
+		highestNumber = max(highestNumber, i.newest.GetRecoveryNumber())
 	}
 	rangesBySource := map[*wire.ReplicaPosition][]*wire.RangeDescriptor{}
 	for index, i := range l {
-		ranges, previousNumber := rangesBySource[i.best], getRecoveryNumber(i.newest)
+		ranges, previousNumber := rangesBySource[i.best], i.newest.GetRecoveryNumber()
 		switch {
 		case i.hasMajority:
 			continue
@@ -144,7 +136,7 @@ func (l intervalList) buildRanges() map[*wire.ReplicaPosition][]*wire.RangeDescr
 			continue
 		}
 		rangesBySource[i.best] = append(ranges, &wire.RangeDescriptor{
-			FirstGroup: i.firstGroup, LastGroup: i.lastGroup, Generation: (previousNumber + 1) << recoveryNumberShift,
+			FirstGroup: i.firstGroup, LastGroup: i.lastGroup, Generation: (previousNumber + 1) << wire.RecoveryNumberShift,
 		})
 	}
 	return rangesBySource

@@ -53,7 +53,7 @@ func (s *service) handleRecover(_ context.Context, step *wire.RecoveryStep, _ *b
 		return nil, nil, err
 	}
 	err := s.Host.Recover(step, func(descriptor *wire.RangeDescriptor) (commands [][]byte, err error) {
-		for _, operation := range fs.BuildRecoveryOperations(int64(getRecoveryNumber(descriptor)), step.Source == nil) {
+		for _, operation := range fs.BuildRecoveryOperations(int64(descriptor.GetRecoveryNumber()), step.Source == nil) {
 			if !descriptor.ContainsGroup(operation.Group) {
 				continue
 			}

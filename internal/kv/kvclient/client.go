@@ -40,6 +40,8 @@ type Config struct {
 	// UsesLeases makes ReadCached keep results under read leases. It suits a long-lived client, because
 	// when the client ends, a write to a key that it has just read waits for the lease to expire.
 	UsesLeases bool
+	// DetectsRestore makes every call fail with ErrStateLost once a range lacks a change that the client has seen.
+	DetectsRestore bool
 	// OwnerID, if not 0, is the credential of a read-only client. The nodes then accept only IDs from NewID.
 	OwnerID uint64
 	Logger  *slog.Logger
@@ -79,6 +81,8 @@ type Client struct {
 
 	logs      *logTransport
 	unsettled unsettledSet
+	// history is nil without Config.DetectsRestore.
+	history *observedHistory
 	// cache is nil without Config.UsesLeases.
 	cache         *leaseCache
 	pollers       recallPollers
@@ -110,6 +114,9 @@ func New(config Config) *Client {
 		pollers:       recallPollers{lastReadTimes: map[uint64]time.Time{}},
 	}
 	c.logs = &logTransport{client: c, nodes: map[uint64]*logNode{}}
+	if config.DetectsRestore {
+		c.history = newObservedHistory()
+	}
 	if config.UsesLeases {
 		c.cache = newLeaseCache()
 	}

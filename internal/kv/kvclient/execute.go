@@ -37,7 +37,7 @@ func (r *retryState) wait(ctx context.Context) error {
 	switch { // Every node would repeat these answers.
 	case errors.Is(r.lastError, ErrReadOnly):
 		return r.lastError
-	case errors.Is(r.lastError, rpc.ErrRevoked):
+	case isPermanent(r.lastError):
 		return fmt.Errorf("%w: %w", ErrUnavailable, r.lastError)
 	}
 	r.attemptCount++
@@ -200,6 +200,9 @@ func (c *Client) sendAttempt(
 		return nil, nil, fmt.Errorf("the address of node %016x is unknown", nodeID)
 	}
 	request.ObservedTimestamp = c.observedTimestamp.Load()
+	if err := c.history.prepareRequest(request); err != nil {
+		return nil, nil, err
+	}
 	response := &wire.RangeResponse{}
 	method := getMethod(request)
 	if method == MethodExecuteBulk && wire.GetSpace(request.Group) != wire.SpaceCoded {
@@ -212,7 +215,8 @@ func (c *Client) sendAttempt(
 		return nil, nil, fmt.Errorf("node %s: %w", address, err)
 	}
 	c.observeResponse(response)
-	switch {
+	switch err = c.history.observeResponse(address, response); {
+	case err != nil:
 	case response.Error != nil:
 		c.routes.Insert(response.Error.Route)
 		err = fmt.Errorf("node %s: %s", address, response.Error.Message)

@@ -2,12 +2,10 @@ package kvclient
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
-	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -82,19 +80,19 @@ func (c *Client) SettleInBackground(transaction *wire.Transaction) {
 		if err == nil {
 			write.end()
 			markSettled()
-		} else if errors.Is(err, rpc.ErrRevoked) {
+		} else if isPermanent(err) {
 			markSettled() // The waiting calls can only fail, as can every later one. The keys stay uncached.
 		}
 	})
 }
 
-// WaitUntilSettled is a Settle that outlasts any outage. It fails only when ctx ends, or the credential is revoked.
+// WaitUntilSettled is a Settle that outlasts any outage. It fails only when ctx ends, the credential is revoked, or with ErrStateLost.
 func (c *Client) WaitUntilSettled(ctx context.Context, anchorGroup uint64, id *wire.RequestID) (*wire.Outcome, error) {
 	for retry := (retryState{}); ; {
 		if err := retry.wait(ctx); err != nil {
 			return nil, err
 		}
-		if outcome, err := c.Settle(ctx, anchorGroup, id, false); err == nil || errors.Is(err, rpc.ErrRevoked) {
+		if outcome, err := c.Settle(ctx, anchorGroup, id, false); err == nil || isPermanent(err) {
 			return outcome, err
 		}
 	}

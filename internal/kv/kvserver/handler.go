@@ -33,6 +33,7 @@ var errorCodes = []struct {
 	{errInvalidRequest, wire.RangeError_INVALID_REQUEST},
 	{machine.ErrPayloadRefused, wire.RangeError_INVALID_REQUEST},
 	{machine.ErrNotHeld, wire.RangeError_SNAPSHOT_EXPIRED},
+	{errStateLost, wire.RangeError_STATE_LOST},
 	{errBytesMissing, wire.RangeError_BYTES_MISSING},
 	{payload.ErrNoSpace, wire.RangeError_NO_SPACE},
 }
@@ -74,6 +75,10 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 		return nil, errNoReplica
 	}
 	r := getRangeServer(replica)
+	if err := r.checkObservedCommand(ctx, request); err != nil {
+		return nil, err
+	}
+	defer func() { response.LastCommand = r.describeLastCommand() }()
 	r.load.recordRequest(group)
 	var err error
 	switch body := request.Body.(type) {

@@ -54,6 +54,7 @@ func (r *rangeServer) tryCommand(ctx context.Context, command *wire.Command) (*m
 		ctx = context.WithoutCancel(ctx)
 	}
 	command.Timestamp = r.store.clock.getTimestamp() + 1
+	command.ProposerId = r.store.attempts.senderID
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return nil, err

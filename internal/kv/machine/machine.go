@@ -52,6 +52,7 @@ type Machine struct {
 	// delegations mirrors them too, by group.
 	delegations map[uint64]*wire.LockRow
 	watches     watchSet
+	history     history
 	// cache and outcomes only spare engine lookups during Apply.
 	cache    mvcc.Cache
 	outcomes outcomeFilter
@@ -70,6 +71,7 @@ func (m *Machine) Load(descriptor *wire.RangeDescriptor, encodedState []byte) er
 	if err := cmp.Or(m.state.UnmarshalVT(encodedState), wire.CheckKnown(m.state)); err != nil {
 		return fmt.Errorf("decode the state of range %016x: %w", descriptor.RangeId, err)
 	}
+	m.history.load(m.state)
 	// GarbageTimestamp bounds the IDs of the stored outcomes, until a collection has passed it with Floor.
 	m.cache, m.outcomes = mvcc.Cache{}, outcomeFilter{baseTimestamp: max(m.state.GarbageTimestamp, m.state.Floor)}
 	for lock := range m.ListLocks() {
@@ -103,6 +105,7 @@ func (m *Machine) Apply(batch *engine.Batch, descriptor *wire.RangeDescriptor, e
 		return &Result{Err: ErrOutOfBounds}, nil
 	}
 	m.state.Timestamp = max(m.state.Timestamp+1, command.Timestamp)
+	m.history.countCommand(m.state, command.ProposerId)
 	evaluation := &evaluation{Machine: m, batch: batch, group: command.Group}
 	evaluation.writer = mvcc.NewWriter(batch, &m.cache, m.references, evaluation, m.state.Timestamp)
 	result := evaluation.evaluateCommand(command)

@@ -29,6 +29,8 @@ type Command struct {
 	Timestamp int64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// group must be within the range when the command is applied.
 	Group uint64 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`
+	// proposer_id is random for each start of a node, or 0.
+	ProposerId uint64 `protobuf:"fixed64,60,opt,name=proposer_id,json=proposerId,proto3" json:"proposer_id,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Command_Commit
@@ -86,6 +88,13 @@ func (x *Command) GetTimestamp() int64 {
 func (x *Command) GetGroup() uint64 {
 	if x != nil {
 		return x.Group
+	}
+	return 0
+}
+
+func (x *Command) GetProposerId() uint64 {
+	if x != nil {
+		return x.ProposerId
 	}
 	return 0
 }
@@ -567,8 +576,10 @@ type RangeState struct {
 	SizeBytes        int64   `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	IsSizeEstimated  bool    `protobuf:"varint,5,opt,name=is_size_estimated,json=isSizeEstimated,proto3" json:"is_size_estimated,omitempty"`
 	Holds            []*Hold `protobuf:"bytes,6,rep,name=holds,proto3" json:"holds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// proposers holds the most recent ones, in order of sequence.
+	Proposers     []*Proposer `protobuf:"bytes,60,rep,name=proposers,proto3" json:"proposers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeState) Reset() {
@@ -639,6 +650,13 @@ func (x *RangeState) GetIsSizeEstimated() bool {
 func (x *RangeState) GetHolds() []*Hold {
 	if x != nil {
 		return x.Holds
+	}
+	return nil
+}
+
+func (x *RangeState) GetProposers() []*Proposer {
+	if x != nil {
+		return x.Proposers
 	}
 	return nil
 }
@@ -829,10 +847,12 @@ var File_internal_net_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/command.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1finternal/net/wire/request.proto\x1a#internal/net/wire/transaction.proto\"\xf1\x04\n" +
+	"\x1finternal/net/wire/command.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1finternal/net/wire/request.proto\x1a#internal/net/wire/transaction.proto\"\x92\x05\n" +
 	"\aCommand\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\x06R\x05group\x124\n" +
+	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x1f\n" +
+	"\vproposer_id\x18< \x01(\x06R\n" +
+	"proposerId\x124\n" +
 	"\x06commit\x18\x03 \x01(\v2\x1a.nereid.wire.CommitCommandH\x00R\x06commit\x127\n" +
 	"\aprepare\x18\x04 \x01(\v2\x1b.nereid.wire.PrepareRequestH\x00R\aprepare\x127\n" +
 	"\aresolve\x18\x05 \x01(\v2\x1b.nereid.wire.ResolveRequestH\x00R\aresolve\x12.\n" +
@@ -872,7 +892,7 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12)\n" +
-	"\x10difference_bytes\x18\x02 \x01(\x12R\x0fdifferenceBytes\"\xe1\x01\n" +
+	"\x10difference_bytes\x18\x02 \x01(\x12R\x0fdifferenceBytes\"\x96\x02\n" +
 	"\n" +
 	"RangeState\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x14\n" +
@@ -881,7 +901,8 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12*\n" +
 	"\x11is_size_estimated\x18\x05 \x01(\bR\x0fisSizeEstimated\x12'\n" +
-	"\x05holds\x18\x06 \x03(\v2\x11.nereid.wire.HoldR\x05holds\"\xdc\x01\n" +
+	"\x05holds\x18\x06 \x03(\v2\x11.nereid.wire.HoldR\x05holds\x123\n" +
+	"\tproposers\x18< \x03(\v2\x15.nereid.wire.ProposerR\tproposers\"\xdc\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\ahold_id\x18\x01 \x01(\x06R\x06holdId\x12\x1f\n" +
 	"\vfirst_group\x18\x02 \x01(\x06R\n" +
@@ -933,8 +954,9 @@ var file_internal_net_wire_command_proto_goTypes = []any{
 	(*LogKeyRequest)(nil),      // 13: nereid.wire.LogKeyRequest
 	(*Operation)(nil),          // 14: nereid.wire.Operation
 	(*Outcome)(nil),            // 15: nereid.wire.Outcome
-	(*Delegation)(nil),         // 16: nereid.wire.Delegation
-	(*LogDescriptor)(nil),      // 17: nereid.wire.LogDescriptor
+	(*Proposer)(nil),           // 16: nereid.wire.Proposer
+	(*Delegation)(nil),         // 17: nereid.wire.Delegation
+	(*LogDescriptor)(nil),      // 18: nereid.wire.LogDescriptor
 }
 var file_internal_net_wire_command_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.Command.commit:type_name -> nereid.wire.CommitCommand
@@ -955,15 +977,16 @@ var file_internal_net_wire_command_proto_depIdxs = []int32{
 	11, // 15: nereid.wire.SharedAppend.request_id:type_name -> nereid.wire.RequestID
 	11, // 16: nereid.wire.ForgetCommand.attempt_ids:type_name -> nereid.wire.RequestID
 	7,  // 17: nereid.wire.RangeState.holds:type_name -> nereid.wire.Hold
-	11, // 18: nereid.wire.LockRow.attempt_id:type_name -> nereid.wire.RequestID
-	9,  // 19: nereid.wire.LockRow.prepare:type_name -> nereid.wire.PrepareRequest
-	16, // 20: nereid.wire.LockRow.delegation:type_name -> nereid.wire.Delegation
-	17, // 21: nereid.wire.LockRow.log:type_name -> nereid.wire.LogDescriptor
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 18: nereid.wire.RangeState.proposers:type_name -> nereid.wire.Proposer
+	11, // 19: nereid.wire.LockRow.attempt_id:type_name -> nereid.wire.RequestID
+	9,  // 20: nereid.wire.LockRow.prepare:type_name -> nereid.wire.PrepareRequest
+	17, // 21: nereid.wire.LockRow.delegation:type_name -> nereid.wire.Delegation
+	18, // 22: nereid.wire.LockRow.log:type_name -> nereid.wire.LogDescriptor
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_command_proto_init() }

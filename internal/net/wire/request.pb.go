@@ -32,17 +32,20 @@ const (
 	RangeError_SNAPSHOT_EXPIRED RangeError_Code = 3
 	RangeError_BYTES_MISSING    RangeError_Code = 4
 	RangeError_NO_SPACE         RangeError_Code = 5
+	// STATE_LOST means that the range lacks RangeRequest.observed_command, and will never have it.
+	RangeError_STATE_LOST RangeError_Code = 60
 )
 
 // Enum value maps for RangeError_Code.
 var (
 	RangeError_Code_name = map[int32]string{
-		0: "UNAVAILABLE",
-		1: "MISROUTED",
-		2: "INVALID_REQUEST",
-		3: "SNAPSHOT_EXPIRED",
-		4: "BYTES_MISSING",
-		5: "NO_SPACE",
+		0:  "UNAVAILABLE",
+		1:  "MISROUTED",
+		2:  "INVALID_REQUEST",
+		3:  "SNAPSHOT_EXPIRED",
+		4:  "BYTES_MISSING",
+		5:  "NO_SPACE",
+		60: "STATE_LOST",
 	}
 	RangeError_Code_value = map[string]int32{
 		"UNAVAILABLE":      0,
@@ -51,6 +54,7 @@ var (
 		"SNAPSHOT_EXPIRED": 3,
 		"BYTES_MISSING":    4,
 		"NO_SPACE":         5,
+		"STATE_LOST":       60,
 	}
 )
 
@@ -78,7 +82,7 @@ func (x RangeError_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeError_Code.Descriptor instead.
 func (RangeError_Code) EnumDescriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type HoldRequest_Action int32
@@ -128,7 +132,7 @@ func (x HoldRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldRequest_Action.Descriptor instead.
 func (HoldRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // RangeRequest is addressed to the range that contains group. Without a body,
@@ -156,9 +160,11 @@ type RangeRequest struct {
 	UnreachableNodeId uint64 `protobuf:"fixed64,13,opt,name=unreachable_node_id,json=unreachableNodeId,proto3" json:"unreachable_node_id,omitempty"`
 	// leased_reads run after a transaction has committed. They are optional for the node,
 	// which answers only those that it can lease without waiting.
-	LeasedReads   []*Read `protobuf:"bytes,20,rep,name=leased_reads,json=leasedReads,proto3" json:"leased_reads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeasedReads []*Read `protobuf:"bytes,20,rep,name=leased_reads,json=leasedReads,proto3" json:"leased_reads,omitempty"`
+	// observed_command is the last one that the sender has seen of a range that contained group.
+	ObservedCommand *AppliedCommand `protobuf:"bytes,60,opt,name=observed_command,json=observedCommand,proto3" json:"observed_command,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RangeRequest) Reset() {
@@ -325,6 +331,13 @@ func (x *RangeRequest) GetLeasedReads() []*Read {
 	return nil
 }
 
+func (x *RangeRequest) GetObservedCommand() *AppliedCommand {
+	if x != nil {
+		return x.ObservedCommand
+	}
+	return nil
+}
+
 type isRangeRequest_Body interface {
 	isRangeRequest_Body()
 }
@@ -395,6 +408,129 @@ func (*RangeRequest_Checksum) isRangeRequest_Body() {}
 
 func (*RangeRequest_LogKey) isRangeRequest_Body() {}
 
+// Proposer is a node's process, with the last of its commands that a range has applied.
+type Proposer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// sequence counts the commands of all proposers, in the range and in those that it was split off.
+	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Proposer) Reset() {
+	*x = Proposer{}
+	mi := &file_internal_net_wire_request_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proposer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proposer) ProtoMessage() {}
+
+func (x *Proposer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_request_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proposer.ProtoReflect.Descriptor instead.
+func (*Proposer) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Proposer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Proposer) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+// AppliedCommand identifies a command of the range [first_group, last_group].
+type AppliedCommand struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Proposer       *Proposer              `protobuf:"bytes,1,opt,name=proposer,proto3" json:"proposer,omitempty"`
+	RecoveryNumber uint64                 `protobuf:"varint,2,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	FirstGroup     uint64                 `protobuf:"fixed64,3,opt,name=first_group,json=firstGroup,proto3" json:"first_group,omitempty"`
+	LastGroup      uint64                 `protobuf:"fixed64,4,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AppliedCommand) Reset() {
+	*x = AppliedCommand{}
+	mi := &file_internal_net_wire_request_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppliedCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppliedCommand) ProtoMessage() {}
+
+func (x *AppliedCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_request_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppliedCommand.ProtoReflect.Descriptor instead.
+func (*AppliedCommand) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AppliedCommand) GetProposer() *Proposer {
+	if x != nil {
+		return x.Proposer
+	}
+	return nil
+}
+
+func (x *AppliedCommand) GetRecoveryNumber() uint64 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
+}
+
+func (x *AppliedCommand) GetFirstGroup() uint64 {
+	if x != nil {
+		return x.FirstGroup
+	}
+	return 0
+}
+
+func (x *AppliedCommand) GetLastGroup() uint64 {
+	if x != nil {
+		return x.LastGroup
+	}
+	return 0
+}
+
 type RangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// timestamp is at least the timestamp of everything in the response.
@@ -415,14 +551,16 @@ type RangeResponse struct {
 	// pending_changes are those of a committed transaction that a subscriber may not have acknowledged yet.
 	PendingChanges []*Change `protobuf:"bytes,30,rep,name=pending_changes,json=pendingChanges,proto3" json:"pending_changes,omitempty"`
 	// log answers a LogKeyRequest if the key exists. It lists only the nodes that are still members of the range.
-	Log           *LogDescriptor `protobuf:"bytes,50,opt,name=log,proto3" json:"log,omitempty"`
+	Log *LogDescriptor `protobuf:"bytes,50,opt,name=log,proto3" json:"log,omitempty"`
+	// last_command is set by a leader. Nothing in the response is later.
+	LastCommand   *AppliedCommand `protobuf:"bytes,60,opt,name=last_command,json=lastCommand,proto3" json:"last_command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeResponse) Reset() {
 	*x = RangeResponse{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[1]
+	mi := &file_internal_net_wire_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +572,7 @@ func (x *RangeResponse) String() string {
 func (*RangeResponse) ProtoMessage() {}
 
 func (x *RangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[1]
+	mi := &file_internal_net_wire_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +585,7 @@ func (x *RangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeResponse.ProtoReflect.Descriptor instead.
 func (*RangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{1}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RangeResponse) GetTimestamp() int64 {
@@ -520,6 +658,13 @@ func (x *RangeResponse) GetLog() *LogDescriptor {
 	return nil
 }
 
+func (x *RangeResponse) GetLastCommand() *AppliedCommand {
+	if x != nil {
+		return x.LastCommand
+	}
+	return nil
+}
+
 // RangeError reports a request that this replica did not complete.
 type RangeError struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -533,7 +678,7 @@ type RangeError struct {
 
 func (x *RangeError) Reset() {
 	*x = RangeError{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[2]
+	mi := &file_internal_net_wire_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +690,7 @@ func (x *RangeError) String() string {
 func (*RangeError) ProtoMessage() {}
 
 func (x *RangeError) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[2]
+	mi := &file_internal_net_wire_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +703,7 @@ func (x *RangeError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeError.ProtoReflect.Descriptor instead.
 func (*RangeError) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{2}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RangeError) GetCode() RangeError_Code {
@@ -598,7 +743,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[3]
+	mi := &file_internal_net_wire_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +755,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[3]
+	mi := &file_internal_net_wire_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +768,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{3}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadRequest) GetReads() []*Read {
@@ -672,7 +817,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[4]
+	mi := &file_internal_net_wire_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +829,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[4]
+	mi := &file_internal_net_wire_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +842,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Read) GetGroup() uint64 {
@@ -806,7 +951,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[5]
+	mi := &file_internal_net_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +963,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[5]
+	mi := &file_internal_net_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +976,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Subscribe) GetSequence() uint64 {
@@ -889,7 +1034,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[6]
+	mi := &file_internal_net_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1046,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[6]
+	mi := &file_internal_net_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1059,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetGroup() uint64 {
@@ -957,7 +1102,7 @@ type KeyHashScan struct {
 
 func (x *KeyHashScan) Reset() {
 	*x = KeyHashScan{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[7]
+	mi := &file_internal_net_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1114,7 @@ func (x *KeyHashScan) String() string {
 func (*KeyHashScan) ProtoMessage() {}
 
 func (x *KeyHashScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[7]
+	mi := &file_internal_net_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1127,7 @@ func (x *KeyHashScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHashScan.ProtoReflect.Descriptor instead.
 func (*KeyHashScan) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyHashScan) GetKeyLimit() uint32 {
@@ -1007,7 +1152,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[8]
+	mi := &file_internal_net_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1164,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[8]
+	mi := &file_internal_net_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1177,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Scan) GetEndKey() []byte {
@@ -1074,7 +1219,7 @@ type ExtentScan struct {
 
 func (x *ExtentScan) Reset() {
 	*x = ExtentScan{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[9]
+	mi := &file_internal_net_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1231,7 @@ func (x *ExtentScan) String() string {
 func (*ExtentScan) ProtoMessage() {}
 
 func (x *ExtentScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[9]
+	mi := &file_internal_net_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1244,7 @@ func (x *ExtentScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentScan.ProtoReflect.Descriptor instead.
 func (*ExtentScan) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExtentScan) GetOffset() int64 {
@@ -1155,7 +1300,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[10]
+	mi := &file_internal_net_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1312,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[10]
+	mi := &file_internal_net_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1325,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Row) GetGroup() uint64 {
@@ -1230,7 +1375,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[11]
+	mi := &file_internal_net_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1387,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[11]
+	mi := &file_internal_net_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1400,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadResult) GetValue() *Value {
@@ -1347,7 +1492,7 @@ type ExtentWindow struct {
 
 func (x *ExtentWindow) Reset() {
 	*x = ExtentWindow{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[12]
+	mi := &file_internal_net_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1504,7 @@ func (x *ExtentWindow) String() string {
 func (*ExtentWindow) ProtoMessage() {}
 
 func (x *ExtentWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[12]
+	mi := &file_internal_net_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1517,7 @@ func (x *ExtentWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentWindow.ProtoReflect.Descriptor instead.
 func (*ExtentWindow) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExtentWindow) GetOffset() int64 {
@@ -1408,7 +1553,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[13]
+	mi := &file_internal_net_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1565,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[13]
+	mi := &file_internal_net_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1578,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecallRequest) GetClientId() uint64 {
@@ -1462,7 +1607,7 @@ type RecallResponse struct {
 
 func (x *RecallResponse) Reset() {
 	*x = RecallResponse{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[14]
+	mi := &file_internal_net_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1619,7 @@ func (x *RecallResponse) String() string {
 func (*RecallResponse) ProtoMessage() {}
 
 func (x *RecallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[14]
+	mi := &file_internal_net_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1632,7 @@ func (x *RecallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
 func (*RecallResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecallResponse) GetBatchId() uint64 {
@@ -1527,7 +1672,7 @@ type ReadBytesRequest struct {
 
 func (x *ReadBytesRequest) Reset() {
 	*x = ReadBytesRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[15]
+	mi := &file_internal_net_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1684,7 @@ func (x *ReadBytesRequest) String() string {
 func (*ReadBytesRequest) ProtoMessage() {}
 
 func (x *ReadBytesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[15]
+	mi := &file_internal_net_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1697,7 @@ func (x *ReadBytesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBytesRequest.ProtoReflect.Descriptor instead.
 func (*ReadBytesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadBytesRequest) GetPrefix() []byte {
@@ -1595,7 +1740,7 @@ type PayloadSlice struct {
 
 func (x *PayloadSlice) Reset() {
 	*x = PayloadSlice{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[16]
+	mi := &file_internal_net_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1752,7 @@ func (x *PayloadSlice) String() string {
 func (*PayloadSlice) ProtoMessage() {}
 
 func (x *PayloadSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[16]
+	mi := &file_internal_net_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1765,7 @@ func (x *PayloadSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadSlice.ProtoReflect.Descriptor instead.
 func (*PayloadSlice) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PayloadSlice) GetReference() *PayloadReference {
@@ -1660,7 +1805,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[17]
+	mi := &file_internal_net_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1817,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[17]
+	mi := &file_internal_net_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1830,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchRequest) GetKey() []byte {
@@ -1731,7 +1876,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[18]
+	mi := &file_internal_net_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1888,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[18]
+	mi := &file_internal_net_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1901,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SettleRequest) GetId() *RequestID {
@@ -1790,7 +1935,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[19]
+	mi := &file_internal_net_wire_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1947,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[19]
+	mi := &file_internal_net_wire_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1960,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HeartbeatRequest) GetId() *RequestID {
@@ -1840,7 +1985,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[20]
+	mi := &file_internal_net_wire_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1997,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[20]
+	mi := &file_internal_net_wire_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2010,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{20}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HoldRequest) GetAction() HoldRequest_Action {
@@ -1910,7 +2055,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[21]
+	mi := &file_internal_net_wire_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2067,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[21]
+	mi := &file_internal_net_wire_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2080,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{21}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PrepareRequest) GetAttemptId() *RequestID {
@@ -1978,7 +2123,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[22]
+	mi := &file_internal_net_wire_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2135,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[22]
+	mi := &file_internal_net_wire_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2148,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{22}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ResolveRequest) GetAttemptId() *RequestID {
@@ -2031,7 +2176,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[23]
+	mi := &file_internal_net_wire_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2188,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[23]
+	mi := &file_internal_net_wire_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2201,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{23}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChecksumRequest) GetTimestamp() int64 {
@@ -2070,7 +2215,7 @@ var File_internal_net_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/request.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/transaction.proto\"\xac\x06\n" +
+	"\x1finternal/net/wire/request.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/transaction.proto\"\xf4\x06\n" +
 	"\fRangeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
 	"\x12observed_timestamp\x18\x02 \x01(\x03R\x11observedTimestamp\x12<\n" +
@@ -2088,8 +2233,19 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\bchecksum\x18\f \x01(\v2\x1c.nereid.wire.ChecksumRequestH\x00R\bchecksum\x125\n" +
 	"\alog_key\x182 \x01(\v2\x1a.nereid.wire.LogKeyRequestH\x00R\x06logKey\x12.\n" +
 	"\x13unreachable_node_id\x18\r \x01(\x06R\x11unreachableNodeId\x124\n" +
-	"\fleased_reads\x18\x14 \x03(\v2\x11.nereid.wire.ReadR\vleasedReadsB\x06\n" +
-	"\x04body\"\xd4\x03\n" +
+	"\fleased_reads\x18\x14 \x03(\v2\x11.nereid.wire.ReadR\vleasedReads\x12F\n" +
+	"\x10observed_command\x18< \x01(\v2\x1b.nereid.wire.AppliedCommandR\x0fobservedCommandB\x06\n" +
+	"\x04body\"6\n" +
+	"\bProposer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xac\x01\n" +
+	"\x0eAppliedCommand\x121\n" +
+	"\bproposer\x18\x01 \x01(\v2\x15.nereid.wire.ProposerR\bproposer\x12'\n" +
+	"\x0frecovery_number\x18\x02 \x01(\x04R\x0erecoveryNumber\x12\x1f\n" +
+	"\vfirst_group\x18\x03 \x01(\x06R\n" +
+	"firstGroup\x12\x1d\n" +
+	"\n" +
+	"last_group\x18\x04 \x01(\x06R\tlastGroup\"\x94\x04\n" +
 	"\rRangeResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12-\n" +
 	"\x05error\x18\x02 \x01(\v2\x17.nereid.wire.RangeErrorR\x05error\x12.\n" +
@@ -2101,19 +2257,22 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\fis_forwarded\x18\a \x01(\bR\visForwarded\x12@\n" +
 	"\x0epayload_slices\x18\b \x03(\v2\x19.nereid.wire.PayloadSliceR\rpayloadSlices\x12<\n" +
 	"\x0fpending_changes\x18\x1e \x03(\v2\x13.nereid.wire.ChangeR\x0ependingChanges\x12,\n" +
-	"\x03log\x182 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03log\"\xf6\x01\n" +
+	"\x03log\x182 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03log\x12>\n" +
+	"\flast_command\x18< \x01(\v2\x1b.nereid.wire.AppliedCommandR\vlastCommand\"\x87\x02\n" +
 	"\n" +
 	"RangeError\x120\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1c.nereid.wire.RangeError.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12(\n" +
-	"\x05route\x18\x03 \x01(\v2\x12.nereid.wire.RouteR\x05route\"r\n" +
+	"\x05route\x18\x03 \x01(\v2\x12.nereid.wire.RouteR\x05route\"\x82\x01\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x00\x12\r\n" +
 	"\tMISROUTED\x10\x01\x12\x13\n" +
 	"\x0fINVALID_REQUEST\x10\x02\x12\x14\n" +
 	"\x10SNAPSHOT_EXPIRED\x10\x03\x12\x11\n" +
 	"\rBYTES_MISSING\x10\x04\x12\f\n" +
-	"\bNO_SPACE\x10\x05\"\xc4\x01\n" +
+	"\bNO_SPACE\x10\x05\x12\x0e\n" +
+	"\n" +
+	"STATE_LOST\x10<\"\xc4\x01\n" +
 	"\vReadRequest\x12'\n" +
 	"\x05reads\x18\x01 \x03(\v2\x11.nereid.wire.ReadR\x05reads\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12&\n" +
@@ -2248,96 +2407,101 @@ func file_internal_net_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_net_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_net_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_net_wire_request_proto_goTypes = []any{
 	(RangeError_Code)(0),     // 0: nereid.wire.RangeError.Code
 	(HoldRequest_Action)(0),  // 1: nereid.wire.HoldRequest.Action
 	(*RangeRequest)(nil),     // 2: nereid.wire.RangeRequest
-	(*RangeResponse)(nil),    // 3: nereid.wire.RangeResponse
-	(*RangeError)(nil),       // 4: nereid.wire.RangeError
-	(*ReadRequest)(nil),      // 5: nereid.wire.ReadRequest
-	(*Read)(nil),             // 6: nereid.wire.Read
-	(*Subscribe)(nil),        // 7: nereid.wire.Subscribe
-	(*Change)(nil),           // 8: nereid.wire.Change
-	(*KeyHashScan)(nil),      // 9: nereid.wire.KeyHashScan
-	(*Scan)(nil),             // 10: nereid.wire.Scan
-	(*ExtentScan)(nil),       // 11: nereid.wire.ExtentScan
-	(*Row)(nil),              // 12: nereid.wire.Row
-	(*ReadResult)(nil),       // 13: nereid.wire.ReadResult
-	(*ExtentWindow)(nil),     // 14: nereid.wire.ExtentWindow
-	(*RecallRequest)(nil),    // 15: nereid.wire.RecallRequest
-	(*RecallResponse)(nil),   // 16: nereid.wire.RecallResponse
-	(*ReadBytesRequest)(nil), // 17: nereid.wire.ReadBytesRequest
-	(*PayloadSlice)(nil),     // 18: nereid.wire.PayloadSlice
-	(*WatchRequest)(nil),     // 19: nereid.wire.WatchRequest
-	(*SettleRequest)(nil),    // 20: nereid.wire.SettleRequest
-	(*HeartbeatRequest)(nil), // 21: nereid.wire.HeartbeatRequest
-	(*HoldRequest)(nil),      // 22: nereid.wire.HoldRequest
-	(*PrepareRequest)(nil),   // 23: nereid.wire.PrepareRequest
-	(*ResolveRequest)(nil),   // 24: nereid.wire.ResolveRequest
-	(*ChecksumRequest)(nil),  // 25: nereid.wire.ChecksumRequest
-	(*Transaction)(nil),      // 26: nereid.wire.Transaction
-	(*LogKeyRequest)(nil),    // 27: nereid.wire.LogKeyRequest
-	(*Outcome)(nil),          // 28: nereid.wire.Outcome
-	(*LogDescriptor)(nil),    // 29: nereid.wire.LogDescriptor
-	(*Route)(nil),            // 30: nereid.wire.Route
-	(*RequestID)(nil),        // 31: nereid.wire.RequestID
-	(*Value)(nil),            // 32: nereid.wire.Value
-	(*Extent)(nil),           // 33: nereid.wire.Extent
-	(*PayloadReference)(nil), // 34: nereid.wire.PayloadReference
-	(*Operation)(nil),        // 35: nereid.wire.Operation
+	(*Proposer)(nil),         // 3: nereid.wire.Proposer
+	(*AppliedCommand)(nil),   // 4: nereid.wire.AppliedCommand
+	(*RangeResponse)(nil),    // 5: nereid.wire.RangeResponse
+	(*RangeError)(nil),       // 6: nereid.wire.RangeError
+	(*ReadRequest)(nil),      // 7: nereid.wire.ReadRequest
+	(*Read)(nil),             // 8: nereid.wire.Read
+	(*Subscribe)(nil),        // 9: nereid.wire.Subscribe
+	(*Change)(nil),           // 10: nereid.wire.Change
+	(*KeyHashScan)(nil),      // 11: nereid.wire.KeyHashScan
+	(*Scan)(nil),             // 12: nereid.wire.Scan
+	(*ExtentScan)(nil),       // 13: nereid.wire.ExtentScan
+	(*Row)(nil),              // 14: nereid.wire.Row
+	(*ReadResult)(nil),       // 15: nereid.wire.ReadResult
+	(*ExtentWindow)(nil),     // 16: nereid.wire.ExtentWindow
+	(*RecallRequest)(nil),    // 17: nereid.wire.RecallRequest
+	(*RecallResponse)(nil),   // 18: nereid.wire.RecallResponse
+	(*ReadBytesRequest)(nil), // 19: nereid.wire.ReadBytesRequest
+	(*PayloadSlice)(nil),     // 20: nereid.wire.PayloadSlice
+	(*WatchRequest)(nil),     // 21: nereid.wire.WatchRequest
+	(*SettleRequest)(nil),    // 22: nereid.wire.SettleRequest
+	(*HeartbeatRequest)(nil), // 23: nereid.wire.HeartbeatRequest
+	(*HoldRequest)(nil),      // 24: nereid.wire.HoldRequest
+	(*PrepareRequest)(nil),   // 25: nereid.wire.PrepareRequest
+	(*ResolveRequest)(nil),   // 26: nereid.wire.ResolveRequest
+	(*ChecksumRequest)(nil),  // 27: nereid.wire.ChecksumRequest
+	(*Transaction)(nil),      // 28: nereid.wire.Transaction
+	(*LogKeyRequest)(nil),    // 29: nereid.wire.LogKeyRequest
+	(*Outcome)(nil),          // 30: nereid.wire.Outcome
+	(*LogDescriptor)(nil),    // 31: nereid.wire.LogDescriptor
+	(*Route)(nil),            // 32: nereid.wire.Route
+	(*RequestID)(nil),        // 33: nereid.wire.RequestID
+	(*Value)(nil),            // 34: nereid.wire.Value
+	(*Extent)(nil),           // 35: nereid.wire.Extent
+	(*PayloadReference)(nil), // 36: nereid.wire.PayloadReference
+	(*Operation)(nil),        // 37: nereid.wire.Operation
 }
 var file_internal_net_wire_request_proto_depIdxs = []int32{
-	26, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
-	5,  // 1: nereid.wire.RangeRequest.read:type_name -> nereid.wire.ReadRequest
-	17, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
-	19, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
-	20, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
-	21, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
-	22, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
-	23, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
-	24, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
-	25, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
-	27, // 10: nereid.wire.RangeRequest.log_key:type_name -> nereid.wire.LogKeyRequest
-	6,  // 11: nereid.wire.RangeRequest.leased_reads:type_name -> nereid.wire.Read
-	4,  // 12: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
-	28, // 13: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
-	13, // 14: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
-	18, // 15: nereid.wire.RangeResponse.payload_slices:type_name -> nereid.wire.PayloadSlice
-	8,  // 16: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
-	29, // 17: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
-	0,  // 18: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
-	30, // 19: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
-	6,  // 20: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
-	31, // 21: nereid.wire.ReadRequest.held_delegation_ids:type_name -> nereid.wire.RequestID
-	10, // 22: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
-	11, // 23: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
-	9,  // 24: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
-	7,  // 25: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
-	32, // 26: nereid.wire.Row.value:type_name -> nereid.wire.Value
-	32, // 27: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
-	12, // 28: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
-	33, // 29: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
-	14, // 30: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
-	31, // 31: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
-	33, // 32: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
-	6,  // 33: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
-	8,  // 34: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
-	34, // 35: nereid.wire.PayloadSlice.reference:type_name -> nereid.wire.PayloadReference
-	8,  // 36: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
-	31, // 37: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
-	31, // 38: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
-	31, // 39: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
-	1,  // 40: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
-	31, // 41: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
-	31, // 42: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
-	35, // 43: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
-	31, // 44: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	28, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
+	7,  // 1: nereid.wire.RangeRequest.read:type_name -> nereid.wire.ReadRequest
+	19, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
+	21, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
+	22, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
+	23, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
+	24, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
+	25, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
+	26, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
+	27, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
+	29, // 10: nereid.wire.RangeRequest.log_key:type_name -> nereid.wire.LogKeyRequest
+	8,  // 11: nereid.wire.RangeRequest.leased_reads:type_name -> nereid.wire.Read
+	4,  // 12: nereid.wire.RangeRequest.observed_command:type_name -> nereid.wire.AppliedCommand
+	3,  // 13: nereid.wire.AppliedCommand.proposer:type_name -> nereid.wire.Proposer
+	6,  // 14: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
+	30, // 15: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
+	15, // 16: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
+	20, // 17: nereid.wire.RangeResponse.payload_slices:type_name -> nereid.wire.PayloadSlice
+	10, // 18: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
+	31, // 19: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
+	4,  // 20: nereid.wire.RangeResponse.last_command:type_name -> nereid.wire.AppliedCommand
+	0,  // 21: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
+	32, // 22: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
+	8,  // 23: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
+	33, // 24: nereid.wire.ReadRequest.held_delegation_ids:type_name -> nereid.wire.RequestID
+	12, // 25: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
+	13, // 26: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
+	11, // 27: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
+	9,  // 28: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
+	34, // 29: nereid.wire.Row.value:type_name -> nereid.wire.Value
+	34, // 30: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
+	14, // 31: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
+	35, // 32: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
+	16, // 33: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
+	33, // 34: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
+	35, // 35: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
+	8,  // 36: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
+	10, // 37: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
+	36, // 38: nereid.wire.PayloadSlice.reference:type_name -> nereid.wire.PayloadReference
+	10, // 39: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
+	33, // 40: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
+	33, // 41: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
+	33, // 42: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
+	1,  // 43: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
+	33, // 44: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
+	33, // 45: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
+	37, // 46: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
+	33, // 47: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_request_proto_init() }
@@ -2361,7 +2525,7 @@ func file_internal_net_wire_request_proto_init() {
 		(*RangeRequest_Checksum)(nil),
 		(*RangeRequest_LogKey)(nil),
 	}
-	file_internal_net_wire_request_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_net_wire_request_proto_msgTypes[6].OneofWrappers = []any{
 		(*Read_Scan)(nil),
 		(*Read_ExtentScan)(nil),
 		(*Read_KeyHashScan)(nil),
@@ -2373,7 +2537,7 @@ func file_internal_net_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_request_proto_rawDesc), len(file_internal_net_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

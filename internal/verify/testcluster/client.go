@@ -29,7 +29,7 @@ func (c *Cluster) StartClient() *Client {
 	logger := c.logger.With("process", client.Name)
 	client.endpoint = c.Network.NewEndpoint(client.Name)
 	client.RPC = rpc.NewClient(rpc.ClientConfig{Network: client.endpoint, Logger: logger})
-	config := kvclient.Config{RPC: client.RPC, SeedAddresses: addresses, UsesLeases: true, Logger: logger}
+	config := kvclient.Config{RPC: client.RPC, SeedAddresses: addresses, UsesLeases: true, DetectsRestore: true, Logger: logger}
 	if c.config.ConfigureClient != nil {
 		c.config.ConfigureClient(&config)
 	}

@@ -1,0 +1,46 @@
+package fs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+)
+
+// errInodeExists reports a new number that an inode has already. A restore of the cluster takes
+// the counter back, so it hands out again the blocks from which running clients have created inodes.
+var errInodeExists = fmt.Errorf("the allocated inode number is in use: %w", syscall.EAGAIN)
+
+// requireUnusedInode makes the commit conditional on the absence of inode, whose access key is the last one to be deleted.
+func (a *attempt) requireUnusedInode(inode uint64) error {
+	if a.allowsSpeculation {
+		a.addCheck(snapshotID{}, kvclient.Check(inode, schema.AccessKey(), kvclient.IsAbsent()))
+		return nil
+	}
+	value, err := a.getValue(makeAccessKey(inode))
+	if err == nil && value != nil {
+		return errInodeExists
+	}
+	return err
+}
+
+// createWithNewInode calls create with a number for a child of parent, and with another block's while that is in use.
+func (a *inodeAllocator) createWithNewInode(ctx context.Context, parent uint64, mode uint32, create func(inode uint64) error) error {
+	for {
+		inode, err := a.allocateInode(ctx, parent, mode)
+		if err != nil {
+			return err
+		}
+		if err := create(inode); !errors.Is(err, errInodeExists) {
+			return err
+		}
+		if err := a.semaphore.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		a.usedCounter = a.lastCounter
+		a.semaphore.Release(1)
+	}
+}

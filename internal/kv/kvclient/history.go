@@ -1,0 +1,105 @@
+package kvclient
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// ErrStateLost accompanies the ErrUnavailable of every call once a range has lacked a change that the client had seen.
+// The client's caches, open files and inode numbers belong to a state that no longer exists.
+var ErrStateLost = errors.New("the cluster has been restored to an earlier state than this client has seen: mount it again")
+
+// isPermanent reports an error with which every later call fails too.
+func isPermanent(err error) bool {
+	return errors.Is(err, rpc.ErrRevoked) || errors.Is(err, ErrStateLost)
+}
+
+// observedHistory holds the last command that the client has seen of each interval of groups. A nil one records nothing.
+type observedHistory struct {
+	// failure is an ErrStateLost.
+	failure atomic.Pointer[error]
+
+	mutex sync.Mutex
+	// intervals is in order, and the first one begins at group 0. Each ends where the next begins.
+	intervals []observedInterval
+}
+
+type observedInterval struct {
+	firstGroup uint64
+	// command is immutable, and nil if no response has covered the interval.
+	command *wire.AppliedCommand
+}
+
+func newObservedHistory() *observedHistory {
+	return &observedHistory{intervals: []observedInterval{{}}}
+}
+
+// prepareRequest sets request.ObservedCommand, or returns ErrStateLost.
+func (h *observedHistory) prepareRequest(request *wire.RangeRequest) error {
+	if h == nil {
+		return nil
+	}
+	if failure := h.failure.Load(); failure != nil {
+		return *failure
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	request.ObservedCommand = h.intervals[h.findIndex(request.Group)].command
+	return nil
+}
+
+// observeResponse returns ErrStateLost if the node at address has refused the observed command.
+func (h *observedHistory) observeResponse(address string, response *wire.RangeResponse) error {
+	if h == nil {
+		return nil
+	}
+	if response.GetError().GetCode() == wire.RangeError_STATE_LOST {
+		h.failure.CompareAndSwap(nil, new(fmt.Errorf("%w (node %s: %s)", ErrStateLost, address, response.Error.Message)))
+		return *h.failure.Load()
+	}
+	if command := response.LastCommand; command != nil {
+		h.recordCommand(command)
+	}
+	return nil
+}
+
+func (h *observedHistory) recordCommand(command *wire.AppliedCommand) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if command.LastGroup != math.MaxUint64 {
+		h.splitAt(command.LastGroup + 1)
+	}
+	for index := h.splitAt(command.FirstGroup); index < len(h.intervals) && h.intervals[index].firstGroup <= command.LastGroup; index++ {
+		previous := h.intervals[index].command
+		if cmp.Or(cmp.Compare(command.RecoveryNumber, previous.GetRecoveryNumber()), cmp.Compare(command.Proposer.GetSequence(), previous.GetProposer().GetSequence())) > 0 {
+			h.intervals[index].command = command
+		}
+	}
+}
+
+// findIndex returns the index of the interval that contains group.
+func (h *observedHistory) findIndex(group uint64) int {
+	index, isFirstGroup := slices.BinarySearchFunc(h.intervals, group, func(interval observedInterval, group uint64) int { return cmp.Compare(interval.firstGroup, group) })
+	if isFirstGroup {
+		return index
+	}
+	return index - 1
+}
+
+// splitAt makes group the first one of an interval, and returns its index.
+func (h *observedHistory) splitAt(group uint64) int {
+	index := h.findIndex(group)
+	if h.intervals[index].firstGroup != group {
+		h.intervals = slices.Insert(h.intervals, index+1, observedInterval{group, h.intervals[index].command})
+		index++
+	}
+	return index
+}
