@@ -7,9 +7,6 @@ import (
 	"github.com/nereidfs/nereid/internal/net/certificate"
 )
 
-// maxEnrollmentMessageBytes bounds the memory that a client without a role can make a server allocate.
-const maxEnrollmentMessageBytes = 4 << 10
-
 // admitClient records the client of a completed TLS handshake, or returns the cause of its refusal.
 func (c *serverConnection) admitClient(state tls.ConnectionState) error {
 	peer, err := c.server.credential.VerifyClient(state)
@@ -18,7 +15,13 @@ func (c *serverConnection) admitClient(state tls.ConnectionState) error {
 	}
 	// This precedes the check, so that a concurrent RecheckClients does not miss the connection.
 	c.peer.Store(&peer)
-	return c.server.admitPeer(peer)
+	if err := c.server.admitPeer(peer); err != nil {
+		return err
+	}
+	if !peer.IsEnrolling {
+		c.server.anonymous.removeConnection(c)
+	}
+	return c.restrictClient(peer)
 }
 
 // RecheckClients closes the connections whose client ServerConfig.AdmitPeer now refuses.

@@ -10,6 +10,7 @@ import (
 const (
 	maxCallCount              = 32 << 10
 	maxInProgressMessageBytes = 4 * MaxMessageBytes
+	restrictedMessageBytes    = 4 * maxReaderMessageBytes
 	bulkAttachmentBytes       = 128 << 20
 	otherAttachmentBytes      = 2 * MaxAttachmentBytes
 )
@@ -29,32 +30,43 @@ const (
 // depend on it. A request above the attachment limit waits, because that is the
 // normal state when writers are faster than the disk.
 type classBudget struct {
-	callCount       atomic.Int64
-	messageBytes    atomic.Int64
+	callLimiter
 	attachmentBytes *semaphore.Weighted
 	responseBytes   *semaphore.Weighted
 }
 
-func newClassBudgets() [classCount]*classBudget {
-	return [classCount]*classBudget{
-		ClassControl: {attachmentBytes: semaphore.NewWeighted(otherAttachmentBytes), responseBytes: semaphore.NewWeighted(otherResponseBytes)},
-		ClassRequest: {attachmentBytes: semaphore.NewWeighted(otherAttachmentBytes), responseBytes: semaphore.NewWeighted(otherResponseBytes)},
-		ClassRecord:  {attachmentBytes: semaphore.NewWeighted(otherAttachmentBytes), responseBytes: semaphore.NewWeighted(otherResponseBytes)},
-		ClassBulk:    {attachmentBytes: semaphore.NewWeighted(bulkAttachmentBytes), responseBytes: semaphore.NewWeighted(bulkResponseBytes)},
+func newClassBudgets(maxMessageBytes int64) (budgets [classCount]*classBudget) {
+	for class := range classCount {
+		var attachmentBytes, responseBytes int64 = otherAttachmentBytes, otherResponseBytes
+		if class == ClassBulk {
+			attachmentBytes, responseBytes = bulkAttachmentBytes, bulkResponseBytes
+		}
+		budgets[class] = &classBudget{
+			callLimiter:     callLimiter{maxCallCount: maxCallCount, maxMessageBytes: maxMessageBytes},
+			attachmentBytes: semaphore.NewWeighted(attachmentBytes),
+			responseBytes:   semaphore.NewWeighted(responseBytes),
+		}
 	}
+	return budgets
 }
 
-// admitCall reports whether the request is within the call and message limits. If so, releaseCall must follow.
-func (b *classBudget) admitCall(header frameHeader) bool {
-	callCount, messageBytes := b.callCount.Add(1), b.messageBytes.Add(int64(header.messageBytes))
-	if callCount > maxCallCount || messageBytes > maxInProgressMessageBytes {
-		b.releaseCall(header)
+// callLimiter counts requests and the bytes of their messages.
+type callLimiter struct {
+	maxCallCount, maxMessageBytes int64
+	callCount, messageBytes       atomic.Int64
+}
+
+// acquire reports whether a request that counts as weight calls is within the limits. If so, release must follow.
+func (l *callLimiter) acquire(weight int64, header frameHeader) bool {
+	callCount, messageBytes := l.callCount.Add(weight), l.messageBytes.Add(int64(header.messageBytes))
+	if callCount > l.maxCallCount || messageBytes > l.maxMessageBytes {
+		l.release(weight, header)
 		return false
 	}
 	return true
 }
 
-func (b *classBudget) releaseCall(header frameHeader) {
-	b.callCount.Add(-1)
-	b.messageBytes.Add(-int64(header.messageBytes))
+func (l *callLimiter) release(weight int64, header frameHeader) {
+	l.callCount.Add(-weight)
+	l.messageBytes.Add(-int64(header.messageBytes))
 }

@@ -42,11 +42,15 @@
 // a handler that allocates a large one calls ReserveResponse first, or
 // GrowResponse while it builds it.
 //
+// Read-only credentials and enrollment connections each have separate budgets,
+// of which a clientQuota gives one client only a part. anonymousSet bounds the
+// connections that have shown no valid certificate.
+//
 // # Lock order
 //
 //	Client.mutex (a leaf)
 //	peer.mutex -> frameWriter.mutex
-//	Server.mutex, serverConnection.mutex, socket.outputMutex (leaves)
+//	Server.mutex, serverConnection.mutex, quotaTable.mutex, anonymousSet.mutex, socket.outputMutex (leaves)
 //
 // No goroutine waits for the network while it holds one of them.
 package rpc

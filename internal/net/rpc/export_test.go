@@ -4,6 +4,8 @@ const (
 	BulkAttachmentBytes = bulkAttachmentBytes
 	ServerResponseBytes = bulkResponseBytes
 	MaxQueueBytes       = maxQueueBytes
+	MaxAnonymousCount   = maxAnonymousCount
+	MaxReaderCallCount  = maxReaderCallCount
 )
 
 // SetMaxCallCount lowers the limit of each class, because the race detector needs gigabytes for maxCallCount goroutines.
@@ -22,4 +24,19 @@ func (s *Server) AreBudgetsUnused() bool {
 		}
 	}
 	return s.budgets[ClassBulk].responseBytes.TryAcquire(bulkResponseBytes) && s.budgets[ClassRequest].responseBytes.TryAcquire(otherResponseBytes)
+}
+
+// CountConnections returns the number of accepted connections that are open.
+func (s *Server) CountConnections() int {
+	return len(s.listConnections())
+}
+
+// CountQueuedBytes returns the memory of the unsent frames of all connections.
+func (s *Server) CountQueuedBytes() (byteCount int) {
+	for _, connection := range s.listConnections() {
+		connection.writer.mutex.Lock()
+		byteCount += connection.writer.queuedBytes
+		connection.writer.mutex.Unlock()
+	}
+	return byteCount
 }

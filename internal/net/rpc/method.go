@@ -49,6 +49,11 @@ type Method struct {
 	// IsLongPoll marks a call that waits for an event, possibly for hours. While a
 	// connection has only such calls, it is pinged once per longPollPingInterval.
 	IsLongPoll bool
+	// MaxRequestBytes, if not 0, replaces MaxMessageBytes for the requests of this method.
+	MaxRequestBytes uint32
+	// CallWeight, if not 0, is the number of calls that one counts as in the quota of a
+	// read-only credential. It suits a call whose memory grows with the cluster.
+	CallWeight int64
 }
 
 // String returns the name and the ID.
@@ -61,4 +66,6 @@ const (
 	MaxMessageBytes = 64 << 20
 	// MaxAttachmentBytes is the limit on an attachment. An empty attachment arrives as nil.
 	MaxAttachmentBytes = 16 << 20
+	// ReportCallWeight is the CallWeight of a call that describes all ranges or clients.
+	ReportCallWeight = 128
 )

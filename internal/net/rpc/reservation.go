@@ -13,11 +13,11 @@ func ReserveResponse(ctx context.Context, length int) error {
 	}
 	call.releaseResponse()
 	responseBytes := int64(min(length, MaxAttachmentBytes))
-	if err := call.connection.responseBytes.Acquire(ctx, getConnectionShare(responseBytes)); err != nil {
+	if err := call.getResponseShare().Acquire(ctx, getConnectionShare(responseBytes)); err != nil {
 		return err
 	}
 	if err := call.budget.responseBytes.Acquire(ctx, responseBytes); err != nil {
-		call.connection.responseBytes.Release(getConnectionShare(responseBytes))
+		call.getResponseShare().Release(getConnectionShare(responseBytes))
 		return err
 	}
 	call.responseBytes = responseBytes
@@ -33,11 +33,11 @@ func GrowResponse(ctx context.Context, length int) bool {
 		return true
 	}
 	connectionGrowth := getConnectionShare(responseBytes) - getConnectionShare(call.responseBytes)
-	if !call.connection.responseBytes.TryAcquire(connectionGrowth) {
+	if !call.getResponseShare().TryAcquire(connectionGrowth) {
 		return false
 	}
 	if !call.budget.responseBytes.TryAcquire(responseBytes - call.responseBytes) {
-		call.connection.responseBytes.Release(connectionGrowth)
+		call.getResponseShare().Release(connectionGrowth)
 		return false
 	}
 	call.responseBytes = responseBytes
@@ -51,7 +51,7 @@ func getConnectionShare(responseBytes int64) int64 {
 func (c *serverCall) releaseResponse() {
 	if c.responseBytes > 0 {
 		c.budget.responseBytes.Release(c.responseBytes)
-		c.connection.responseBytes.Release(getConnectionShare(c.responseBytes))
+		c.getResponseShare().Release(getConnectionShare(c.responseBytes))
 		c.responseBytes = 0
 	}
 }

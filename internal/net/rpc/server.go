@@ -54,7 +54,10 @@ type Server struct {
 	tlsConfig     *tls.Config
 	logger        *slog.Logger
 	handlers      [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
-	budgets       [classCount]*classBudget
+	// budgets serves the clients that no quota restricts.
+	budgets, readerBudgets, enrollmentBudgets [classCount]*classBudget
+	readerQuotas                              quotaTable
+	anonymous                                 anonymousSet
 
 	ctx        context.Context // ends in Close
 	cancel     context.CancelFunc
@@ -77,15 +80,18 @@ func NewServer(config ServerConfig) (*Server, error) {
 		return nil, fmt.Errorf("start RPC server: %w", err)
 	}
 	server := &Server{
-		listener:      listener,
-		credential:    config.Credential,
-		admitPeer:     config.AdmitPeer,
-		authorizeCall: config.AuthorizeCall,
-		isStalled:     config.IsStalled,
-		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		budgets:       newClassBudgets(),
-		idleWorkers:   make(chan *serverCall),
-		connections:   map[*serverConnection]struct{}{},
+		listener:          listener,
+		credential:        config.Credential,
+		admitPeer:         config.AdmitPeer,
+		authorizeCall:     config.AuthorizeCall,
+		isStalled:         config.IsStalled,
+		logger:            cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		budgets:           newClassBudgets(maxInProgressMessageBytes),
+		readerBudgets:     newClassBudgets(restrictedMessageBytes),
+		enrollmentBudgets: newClassBudgets(restrictedMessageBytes),
+		readerQuotas:      quotaTable{quotas: map[certificate.ID]*clientQuota{}},
+		idleWorkers:       make(chan *serverCall),
+		connections:       map[*serverConnection]struct{}{},
 	}
 	if config.Credential != nil {
 		server.tlsConfig = prepareTLSConfig(config.Credential.NewServerTLS())
@@ -122,8 +128,12 @@ func (s *Server) Close() {
 
 func (s *Server) acceptConnections() {
 	for {
-		connection, err := s.listener.Accept()
+		networkConnection, err := s.listener.Accept()
 		if err == nil {
+			connection := newServerConnection(s, networkConnection)
+			if s.tlsConfig != nil {
+				s.anonymous.addConnection(s.ctx, connection)
+			}
 			s.goroutines.Go(func() { s.serveConnection(connection) })
 			continue
 		}
@@ -137,13 +147,14 @@ func (s *Server) acceptConnections() {
 	}
 }
 
-func (s *Server) serveConnection(networkConnection net.Conn) {
-	connection := newServerConnection(s, networkConnection)
+func (s *Server) serveConnection(connection *serverConnection) {
 	s.mutex.Lock()
 	s.connections[connection] = struct{}{}
 	s.mutex.Unlock()
 
 	connection.run()
+	connection.releaseQuota()
+	s.anonymous.removeConnection(connection)
 
 	s.mutex.Lock()
 	delete(s.connections, connection)

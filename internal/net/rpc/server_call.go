@@ -53,6 +53,18 @@ func ReleaseAttachment(ctx context.Context) {
 	}
 }
 
+// admit reports whether the call is within the limits of its client and of its class.
+func (c *serverCall) admit() bool {
+	if !c.admitToQuota() {
+		return false
+	}
+	if !c.budget.acquire(1, c.header) {
+		c.releaseQuota()
+		return false
+	}
+	return true
+}
+
 func (c *serverCall) releaseAttachment() {
 	if c.header.attachmentBytes > 0 && !c.isAttachmentReleased.Swap(true) {
 		c.body.attachment.Release()
@@ -62,7 +74,7 @@ func (c *serverCall) releaseAttachment() {
 
 func (c *serverCall) releaseReservations() {
 	c.releaseAttachment()
-	c.budget.releaseCall(c.header)
+	c.budget.release(1, c.header)
 }
 
 func (c *serverCall) execute() {
@@ -77,8 +89,11 @@ func (c *serverCall) execute() {
 	}
 	c.handler.metrics.calls.RecordCall(startTime, err != nil)
 	c.recordBytes(frame)
-	if c.responseBytes > 0 {
-		frame.onRelease = c.releaseResponse
+	if c.responseBytes > 0 || c.connection.quota != nil {
+		frame.onRelease = func() {
+			c.releaseResponse()
+			c.releaseQuota()
+		}
 	}
 	attachment.Release()
 	c.releaseReservations()

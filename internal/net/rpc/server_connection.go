@@ -1,12 +1,14 @@
 package rpc
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -27,6 +29,14 @@ type serverConnection struct {
 	// peer is set once, in the handshake. It stays nil without TLS.
 	peer atomic.Pointer[certificate.Peer]
 
+	// These fields are final after the handshake. quota is nil for an unrestricted client.
+	budgets      *[classCount]*classBudget
+	quota        *clientQuota
+	releaseQuota func()
+	// These fields belong to the server's anonymousSet.
+	acceptTime       time.Time
+	anonymousElement *list.Element
+
 	// These fields belong to the reading goroutine.
 	reader           frameReader
 	hasLoggedDiscard bool
@@ -44,6 +54,8 @@ func newServerConnection(server *Server, networkConnection net.Conn) *serverConn
 		socket:        socket{Conn: networkConnection},
 		writer:        newFrameWriter(),
 		responseBytes: semaphore.NewWeighted(connectionResponseBytes),
+		budgets:       &server.budgets,
+		releaseQuota:  func() {},
 		calls:         map[uint64]context.CancelFunc{},
 	}
 	connection.ctx, connection.cancel = context.WithCancelCause(server.ctx)
@@ -154,26 +166,31 @@ func (c *serverConnection) logDiscard(cause error) {
 
 func (c *serverConnection) receiveRequest(header frameHeader) error {
 	handler, err := c.server.findHandler(header, c.peer.Load())
+	if err == nil {
+		err = c.checkRequestSize(header, handler.method)
+	}
 	if err != nil {
 		c.sendFrame(encodeErrorFrame(kindError, header.callID, err))
 		return c.reader.discardBody(header)
 	}
-	budget := c.server.budgets[handler.method.Class]
-	if !budget.admitCall(header) {
+	budget := c.budgets[handler.method.Class]
+	call := &serverCall{connection: c, handler: handler, budget: budget, header: header}
+	if !call.admit() {
 		c.sendFrame(allocateFrame(frameHeader{kind: kindOverloaded, callID: header.callID}))
 		return c.reader.discardBody(header)
 	}
 	if err := c.reserveAttachment(budget, int64(header.attachmentBytes)); err != nil {
-		budget.releaseCall(header)
+		budget.release(1, header)
+		call.releaseQuota()
 		return err
 	}
-	call := &serverCall{connection: c, handler: handler, budget: budget, header: header}
 	if call.body, err = c.reader.readBody(header); err == nil {
 		call.Context, err = c.registerCall(header.callID)
 	}
 	if err != nil {
 		call.body.message.Release()
 		call.releaseReservations()
+		call.releaseQuota()
 		return err
 	}
 	c.server.startCall(call)

@@ -30,12 +30,14 @@ const (
 type frameWriter struct {
 	// handoff has one element while the ownership is passing to run.
 	handoff chan struct{}
-	// drained receives an element when queuedBytes falls below maxQueueBytes.
+	// drained receives an element when the queue ceases to be full.
 	drained chan struct{}
 
 	mutex       sync.Mutex
 	queue       []outgoingFrame
 	queuedBytes int
+	// maxQueueLength, if not 0, is the number of frames at which the queue is also full.
+	maxQueueLength int
 	// hasOwner is true from the start, so that frames wait until attach is called.
 	hasOwner  bool
 	isStopped bool
@@ -70,7 +72,17 @@ func (w *frameWriter) enqueue(frame outgoingFrame) {
 func (w *frameWriter) isFull() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.queuedBytes >= maxQueueBytes
+	return w.isFullLocked()
+}
+
+func (w *frameWriter) isFullLocked() bool {
+	return w.queuedBytes >= maxQueueBytes || w.maxQueueLength > 0 && len(w.queue) >= w.maxQueueLength
+}
+
+func (w *frameWriter) limitQueueLength(maxQueueLength int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.maxQueueLength = maxQueueLength
 }
 
 // withdraw removes the request callID from the queue. It returns false if the request is not there.
@@ -137,7 +149,7 @@ func (w *frameWriter) flushInBackground() {
 // takeBatchLocked moves one frame of any length, or several that fit in
 // maxBatchBytes, to the batch. It returns a bound on their encrypted length.
 func (w *frameWriter) takeBatchLocked() (batchBytes int) {
-	wasFull := w.queuedBytes >= maxQueueBytes
+	wasFull := w.isFullLocked()
 	for _, frame := range w.queue {
 		frameBytes := len(frame.encoded.Bytes()) + len(frame.attachment.Bytes())
 		frameBytes += (frameBytes/recordBytes + 2) * recordOverheadBytes
@@ -149,7 +161,7 @@ func (w *frameWriter) takeBatchLocked() (batchBytes int) {
 		w.queuedBytes -= frame.getMemoryBytes()
 	}
 	w.queue = slices.Delete(w.queue, 0, len(w.batch))
-	if wasFull && w.queuedBytes < maxQueueBytes {
+	if wasFull && !w.isFullLocked() {
 		select {
 		case w.drained <- struct{}{}:
 		default:
