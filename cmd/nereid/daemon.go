@@ -54,13 +54,20 @@ type daemon struct {
 	metricsSource atomic.Pointer[func(metrics.Writer)]
 	// child is nil unless the process belongs to a local cluster.
 	child *localcluster.Child
+	// programPath is what a restart executes.
+	programPath string
 }
 
 func startDaemon(options daemonOptions) (*daemon, error) {
 	configureGC(options.memoryTarget)
+	programPath, err := findProgramPath()
+	if err != nil {
+		return nil, err
+	}
 	d := &daemon{
-		logger:  options.newLogger(),
-		network: rpc.TCPNetwork{},
+		programPath: programPath,
+		logger:      options.newLogger(),
+		network:     rpc.TCPNetwork{},
 	}
 	if options.controlPath != "" {
 		d.child = localcluster.AttachChild(options.controlPath, d.logger)
@@ -77,7 +84,6 @@ func startDaemon(options daemonOptions) (*daemon, error) {
 		return d, nil
 	}
 	http.Handle("/metrics", router)
-	var err error
 	if d.debugAddress, err = d.serveHTTP("profiles", options.debugAddress, http.DefaultServeMux); err != nil {
 		return nil, fmt.Errorf("--debug-address: %w", err)
 	}

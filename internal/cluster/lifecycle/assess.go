@@ -33,14 +33,8 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 	reportContext, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	reports := s.fetchReports(reportContext, methodGetReport, request, peerIDs)
-	for _, report := range reports {
-		for _, ledRange := range report.LedRanges {
-			// A deposed leader may not know that it is, but it has no live follower.
-			if known := ranges[ledRange.Range.RangeId]; known == nil || len(ledRange.CurrentNodeIds) > len(known.CurrentNodeIds) {
-				ranges[ledRange.Range.RangeId] = ledRange
-			}
-		}
-	}
+	s.addUnroutedRanges(ranges, reports[request.NodeId])
+	mergeLedRanges(ranges, reports)
 
 	assessment, absentIDs := assessRanges(request.NodeId, ranges, reports)
 	assessment.Node, assessment.ShortageBytes = subject.Record, s.Directory.ComputeShortage(request.NodeId)
@@ -48,6 +42,9 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 	assessment.IsAbsenceUnconfirmed = assessment.ReplicaCount == 0 && assessment.StartId == 0 && !s.confirmAbsence(ctx, request)
 	for _, member := range s.Directory.ListMembers() {
 		record := member.Record
+		if member.Liveness == gossip.Live && record.Address == subject.Record.Address && record.NodeId != request.NodeId && assessment.StartId == 0 {
+			assessment.Successor = record
+		}
 		if absentIDs[record.NodeId] {
 			assessment.AbsentAddresses = append(assessment.AbsentAddresses, record.Address)
 		}
@@ -56,23 +53,50 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 	return assessment, nil, nil
 }
 
-// countServingNodes counts the serving nodes that answer, except the requested one. Gossip lists a failed node as live for seconds.
+// addUnroutedRanges adds the replicas of subject, which may be nil, that are newer than the routes of this node.
+func (s *service) addUnroutedRanges(ranges map[uint64]*wire.PeerReport_LedRange, subject *wire.PeerReport) {
+	for rangeID, replica := range subject.GetReplicas() {
+		if ranges[rangeID] == nil && replica.Range.Generation > s.Directory.FindRoute(replica.Range.FirstGroup).GetRange().GetGeneration() {
+			ranges[rangeID] = &wire.PeerReport_LedRange{Range: replica.Range}
+		}
+	}
+}
+
+// mergeLedRanges replaces the entries of ranges, which come from routes, with the reports of their leaders.
+func mergeLedRanges(ranges map[uint64]*wire.PeerReport_LedRange, reports map[uint64]*wire.PeerReport) {
+	for _, report := range reports {
+		for _, ledRange := range report.LedRanges {
+			// A deposed leader may not know that it is, but it has no live follower. After a split, the
+			// right half may have neither a route nor a leader, so the former route stays, without current members.
+			known := ranges[ledRange.Range.RangeId]
+			if known == nil || len(ledRange.CurrentNodeIds) > len(known.CurrentNodeIds) && ledRange.Range.LastGroup >= known.Range.LastGroup {
+				ranges[ledRange.Range.RangeId] = ledRange
+			}
+		}
+	}
+}
+
+// countServingNodes counts the serving nodes that answer, except the requested one. Gossip lags behind a failure and a change of the mode.
 // reports has the responses of peerIDs. The other nodes are queried only if those yield fewer than gossip.ReplicaCount.
 func (s *service) countServingNodes(ctx context.Context, request *wire.NodeRequest, peerIDs map[uint64]bool, reports map[uint64]*wire.PeerReport) uint32 {
-	servingCount, unqueriedIDs := 0, map[uint64]bool{}
+	countServing := func(reports map[uint64]*wire.PeerReport) (count uint32) {
+		for nodeID, report := range reports {
+			if nodeID != request.NodeId && report.Mode == wire.NodeMode_SERVING {
+				count++
+			}
+		}
+		return count
+	}
+	servingCount, unqueriedIDs := countServing(reports), map[uint64]bool{}
 	for _, member := range s.Directory.ListMembers() {
-		switch nodeID := member.Record.NodeId; {
-		case nodeID == request.NodeId || member.GetMode() != wire.NodeMode_SERVING:
-		case reports[nodeID] != nil:
-			servingCount++
-		case !peerIDs[nodeID]:
+		if nodeID := member.Record.NodeId; !peerIDs[nodeID] {
 			unqueriedIDs[nodeID] = true
 		}
 	}
 	if servingCount < gossip.ReplicaCount {
-		servingCount += len(s.fetchReports(ctx, methodGetReport, request, unqueriedIDs))
+		servingCount += countServing(s.fetchReports(ctx, methodGetReport, request, unqueriedIDs))
 	}
-	return uint32(servingCount)
+	return servingCount
 }
 
 // fetchReports returns the reports of those of peerIDs that answer, by node ID.
@@ -104,6 +128,7 @@ func assessRanges(subjectID uint64, ranges map[uint64]*wire.PeerReport_LedRange,
 	subject := reports[subjectID]
 	assessment := &wire.NodeAssessment{
 		StartId:      subject.GetStartId(),
+		IsVoting:     subject.GetIsVoting(),
 		ReplicaCount: max(uint32(len(ranges)), subject.GetReplicaCount()),
 		LeaderCount:  uint32(len(subject.GetLedRanges())),
 	}
@@ -114,8 +139,10 @@ func assessRanges(subjectID uint64, ranges map[uint64]*wire.PeerReport_LedRange,
 	absentIDs := map[uint64]bool{}
 	for _, r := range ranges {
 		isCurrent := func(nodeID uint64) bool {
-			completeIndex, isComplete := reports[nodeID].GetCompleteIndexes()[r.Range.RangeId]
-			hasBytes := !wire.GetSpace(r.Range.FirstGroup).HoldsPayloads() || isComplete && completeIndex >= r.CommitIndex
+			// A member that has applied a later split reports nothing about the bytes of the right half.
+			replica := reports[nodeID].GetReplicas()[r.Range.RangeId]
+			hasBytes := !wire.GetSpace(r.Range.FirstGroup).HoldsPayloads() ||
+				replica != nil && !replica.HasBacklog && replica.AppliedIndex >= r.CommitIndex && replica.Range.LastGroup >= r.Range.LastGroup
 			return hasBytes && slices.Contains(r.CurrentNodeIds, nodeID)
 		}
 		if !hasMajority(r.Range, answers) {
@@ -132,6 +159,12 @@ func assessRanges(subjectID uint64, ranges map[uint64]*wire.PeerReport_LedRange,
 		}
 		if !isCurrent(subjectID) {
 			assessment.LaggingRangeCount++
+		}
+		if len(r.CurrentNodeIds) == 0 { // The report of a leader includes the leader itself.
+			assessment.LeaderlessRangeCount++
+		}
+		if r.Range.FindReplica(subjectID).GetRole() == wire.ReplicaDescriptor_LEARNER {
+			assessment.LearnerCount++
 		}
 	}
 	return assessment, absentIDs

@@ -59,6 +59,8 @@ func getDrainProgress(assessment *wire.NodeAssessment) (progress string, err err
 	switch {
 	case assessment.LeaderCount > 0:
 		progress = fmt.Sprintf("transferring the leadership of %s", english.Plural(int(assessment.LeaderCount), "range", ""))
+	case assessment.LearnerCount > 0: // A move that has already seen the node serve may yet make it a voter.
+		progress = fmt.Sprintf("waiting for the copies of %s to the node to end", english.Plural(int(assessment.LearnerCount), "range", ""))
 	case assessment.UnsettledRangeCount > 0:
 		progress = fmt.Sprintf("waiting for the other replicas of %s to catch up", english.Plural(int(assessment.UnsettledRangeCount), "range", ""))
 	}
@@ -74,15 +76,21 @@ func (o *Operator) Resume(ctx context.Context, node *wire.NodeRecord) error {
 	if err := o.setMode(ctx, assessment, wire.NodeMode_SERVING); err != nil {
 		return err
 	}
-	return o.waitForNode(ctx, node, func(assessment *wire.NodeAssessment) (string, error) {
-		switch {
-		case assessment.StartId == 0:
-			return "waiting for the node to answer", nil
-		case assessment.LaggingRangeCount > 0:
-			return fmt.Sprintf("waiting for the node to catch up in %d of %d ranges", assessment.LaggingRangeCount, assessment.ReplicaCount), nil
-		}
-		return "", nil
-	})
+	return o.waitForNode(ctx, node, getResumeProgress)
+}
+
+func getResumeProgress(assessment *wire.NodeAssessment) (progress string, err error) {
+	switch {
+	case assessment.StartId == 0:
+		progress = "waiting for the node to answer"
+	case !assessment.IsVoting:
+		progress = "waiting for the node's peers to confirm that its data directory is current"
+	case assessment.LeaderlessRangeCount > 0:
+		progress = fmt.Sprintf("waiting for a leader in %d of %d ranges", assessment.LeaderlessRangeCount, assessment.ReplicaCount)
+	case assessment.LaggingRangeCount > 0:
+		progress = fmt.Sprintf("waiting for the node to catch up in %d of %d ranges", assessment.LaggingRangeCount, assessment.ReplicaCount)
+	}
+	return progress, nil
 }
 
 // Restart drains node, restarts it and resumes it. A node that does not return stays drained.
@@ -122,19 +130,45 @@ func (o *Operator) Decommission(ctx context.Context, node *wire.NodeRecord) erro
 		return err
 	}
 	if initial.Node.Mode.GetValue() != wire.NodeMode_DECOMMISSIONED {
-		if err := checkDecommission(initial); err != nil {
-			return err
-		}
-		if err := o.setMode(ctx, initial, wire.NodeMode_DECOMMISSIONED); err != nil {
+		if err := o.beginDecommission(ctx, initial); err != nil {
 			return err
 		}
 	}
-	return o.waitForNode(ctx, node, func(assessment *wire.NodeAssessment) (string, error) {
-		if assessment.ReplicaCount == 0 {
+	var successor *wire.NodeRecord
+	err = o.waitForNode(ctx, node, func(assessment *wire.NodeAssessment) (string, error) {
+		if successor = assessment.Successor; assessment.ReplicaCount == 0 {
 			return o.getConfirmationProgress(assessment), nil
 		}
 		return fmt.Sprintf("moving replicas: %d of %d remain", assessment.ReplicaCount, max(assessment.ReplicaCount, initial.ReplicaCount)), nil
 	})
+	switch {
+	case err != nil || successor == nil:
+		return err
+	case successor.Mode.GetValue() == wire.NodeMode_DECOMMISSIONED: // The node has given up its store meanwhile.
+		return o.Decommission(ctx, successor)
+	case initial.Successor == nil:
+		return fmt.Errorf("node %016x holds no replica, but node %016x now serves at its address: decommission that one too before you remove the machine",
+			node.NodeId, successor.NodeId)
+	}
+	return nil
+}
+
+// beginDecommission checks again after it has set the mode, so that at least one of two concurrent calls sees the other.
+func (o *Operator) beginDecommission(ctx context.Context, initial *wire.NodeAssessment) error {
+	if err := checkDecommission(initial); err != nil {
+		return err
+	}
+	if err := o.setMode(ctx, initial, wire.NodeMode_DECOMMISSIONED); err != nil {
+		return err
+	}
+	assessment, err := o.assessNode(context.WithoutCancel(ctx), initial.Node)
+	if err != nil {
+		return err
+	}
+	if err := checkDecommission(assessment); err != nil {
+		return errors.Join(err, o.setMode(context.WithoutCancel(ctx), initial, initial.Node.Mode.GetValue()))
+	}
+	return nil
 }
 
 // getConfirmationProgress also selects another node for the next assessment, because this one may be isolated.

@@ -277,3 +277,20 @@ func TestDecommissionDoesNotCountACrashedNodeThatGossipListsAsLive(t *testing.T)
 		assert.ErrorContains(t, f.decommission(3), "refused: 2 serving nodes would remain")
 	})
 }
+
+func TestConcurrentDecommissionsLeaveThreeServingNodes(t *testing.T) {
+	runWithCluster(t, 4, func(t *testing.T, f *fixture) {
+		errs := make([]error, 2)
+		var tasks sync.WaitGroup
+		for index, decommission := range []func() error{
+			f.prepareOperation((*lifecycle.Operator).Decommission, 0), f.prepareOperation((*lifecycle.Operator).Decommission, 1),
+		} {
+			tasks.Go(func() { errs[index] = decommission() })
+		}
+		tasks.Wait()
+		require.ErrorIs(t, errors.Join(errs...), lifecycle.ErrRefused)
+		for index, err := range errs {
+			assert.Equal(t, err == nil, f.GetNode(index).GetDirectory().GetOwnMode() == wire.NodeMode_DECOMMISSIONED)
+		}
+	})
+}

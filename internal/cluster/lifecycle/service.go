@@ -112,7 +112,10 @@ func (s *service) handleRestart(_ context.Context, request *wire.RestartNodeRequ
 
 func (s *service) handleGetReport(ctx context.Context, request *wire.NodeRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	replicas := s.Host.ListReplicas()
-	report := &wire.PeerReport{NodeId: s.NodeID, StartId: s.startID, Mode: s.Directory.GetOwnMode(), ReplicaCount: uint32(len(replicas)), CompleteIndexes: map[uint64]uint64{}}
+	report := &wire.PeerReport{
+		NodeId: s.NodeID, StartId: s.startID, Mode: s.Directory.GetOwnMode(), IsVoting: s.Host.IsVoting(),
+		ReplicaCount: uint32(len(replicas)), Replicas: map[uint64]*wire.PeerReport_Replica{},
+	}
 	replicas = slices.DeleteFunc(replicas, func(replica *replication.Replica) bool {
 		return replica.GetDescriptor().FindReplica(request.NodeId) == nil
 	})
@@ -135,9 +138,9 @@ func (s *service) handleGetReport(ctx context.Context, request *wire.NodeRequest
 	}
 	for _, replica := range sharedReplicas {
 		// The index is read first, because a replica learns what bytes it lacks as it applies their keys.
-		if status := replica.GetStatus(); !s.HasBacklog(status.Route.Range) {
-			report.CompleteIndexes[status.Route.Range.RangeId] = status.AppliedIndex
-		}
+		status := replica.GetStatus()
+		descriptor := status.Route.Range
+		report.Replicas[descriptor.RangeId] = &wire.PeerReport_Replica{Range: descriptor, AppliedIndex: status.AppliedIndex, HasBacklog: s.HasBacklog(descriptor)}
 	}
 	return report, nil, nil
 }

@@ -84,7 +84,7 @@ func (m *model) getExpectedVoterCount(r *rangeModel) int {
 	if r.space == codedSpace && r.descriptor.Code == nil && m.codingGoal == startCoding {
 		return m.coding.Code.GetFragmentCount()
 	}
-	return getExpectedVoterCount(r.descriptor, len(m.servingNodes))
+	return getExpectedVoterCount(r.descriptor, m.systemVoterCount)
 }
 
 // planCoding takes each range of the coded space one step toward m.codingGoal. planRepairs adds the voters.

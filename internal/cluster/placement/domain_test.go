@@ -7,6 +7,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 func (s *simulation) requireMajorityOutsideEachDomain(t require.TestingT) {
@@ -45,4 +48,30 @@ func TestDataFillsUnequalDisksEvenly(t *testing.T) {
 	}
 	assert.Less(t, getMaxDeviation(fractions), 0.10)
 	assert.False(t, hasUnderfilledNode(s.Members, s.Routes))
+}
+
+func TestSystemRangeSurvivesTheLossOfOneOfThreeUnequalDomains(t *testing.T) {
+	newSimulation(t, makeNamedDomains(3, 1, 1), 4, 4).requireMajorityOutsideEachDomain(t)
+
+	grown := newSimulation(t, makeNamedDomains(1, 1, 1), 4, 4)
+	grown.addNodes(makeNamedDomains(2))
+	grown.runUntilStable()
+	grown.requireMajorityOutsideEachDomain(t)
+
+	decommissioned := newSimulation(t, makeNamedDomains(2, 2, 1), 4, 4)
+	decommissioned.Members[0].Record.Mode = &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED}
+	for _, route := range decommissioned.Routes { // Such a node gives up its leadership by itself.
+		for _, replica := range route.Range.Replicas {
+			if route.LeaderNodeId == decommissioned.Members[0].Record.NodeId {
+				route.LeaderNodeId = replica.NodeId
+			}
+		}
+	}
+	decommissioned.runUntilStable()
+	decommissioned.requireMajorityOutsideEachDomain(t)
+
+	repaired := newSimulation(t, makeNamedDomains(2, 3, 1), 4, 4)
+	repaired.setLiveness(0, gossip.Lost)
+	repaired.runUntilStable()
+	repaired.requireMajorityOutsideEachDomain(t)
 }

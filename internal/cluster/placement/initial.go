@@ -82,17 +82,33 @@ func buildDescriptors(firstGroups []uint64, lastGroup uint64, random *rand.Rand)
 }
 
 func assignVoters(descriptor *wire.RangeDescriptor, permutation []*wire.NodeRecord, firstIndex int) {
-	for _, node := range chooseCopyset(permutation, firstIndex, getExpectedVoterCount(descriptor, len(permutation))) {
+	for _, node := range chooseCopyset(permutation, firstIndex, getExpectedVoterCount(descriptor, getSystemVoterCount(permutation))) {
 		descriptor.Replicas = append(descriptor.Replicas, &wire.ReplicaDescriptor{ReplicaId: descriptor.NextReplicaId, NodeId: node.NodeId})
 		descriptor.NextReplicaId++
 	}
 }
 
-func getExpectedVoterCount(descriptor *wire.RangeDescriptor, nodeCount int) int {
-	if wire.GetSpace(descriptor.FirstGroup) == wire.SpaceSystem && nodeCount >= SystemReplicaCount {
-		return SystemReplicaCount
+func getExpectedVoterCount(descriptor *wire.RangeDescriptor, systemVoterCount int) int {
+	if wire.GetSpace(descriptor.FirstGroup) == wire.SpaceSystem {
+		return systemVoterCount
 	}
 	return max(gossip.ReplicaCount, descriptor.Code.GetFragmentCount())
+}
+
+// getSystemVoterCount returns SystemReplicaCount if nodes can hold that many voters,
+// unless only fewer voters would survive the loss of any one failure domain.
+func getSystemVoterCount(nodes []*wire.NodeRecord) int {
+	nodeCounts, placeableCount := map[string]int{}, 0
+	for _, node := range nodes {
+		domain := gossip.GetFailureDomain(node)
+		if nodeCounts[domain]++; nodeCounts[domain] <= SystemReplicaCount/2 {
+			placeableCount++
+		}
+	}
+	if len(nodes) >= SystemReplicaCount && (placeableCount >= SystemReplicaCount || len(nodeCounts) < gossip.ReplicaCount) {
+		return SystemReplicaCount
+	}
+	return gossip.ReplicaCount
 }
 
 // divideSpace returns the first group of each of rangeCount intervals.

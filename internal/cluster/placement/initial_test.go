@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -18,15 +19,18 @@ func TestInitialRangesCoverAllGroupsWithDistinctVoters(t *testing.T) {
 		domains := rapid.SliceOfN(rapid.SampledFrom([]string{"", "a", "b", "c", "d"}), 3, 20).Draw(r, "domains")
 		s := newSimulation(t, domains, rapid.IntRange(1, 50).Draw(r, "metadataRangeCount"), rapid.IntRange(1, 50).Draw(r, "dataRangeCount"))
 		m := buildModel(s.View)
-		allDomains := map[string]bool{}
+		allDomains := map[string]int{}
 		for _, node := range m.servingNodes {
-			allDomains[node.domain] = true
+			allDomains[node.domain]++
 		}
+		// Five voters in three domains of which two have one node would have a majority in the third.
+		nodeCounts := slices.Sorted(maps.Values(allDomains))
+		holdsFiveVoters := len(domains) >= 5 && (len(nodeCounts) != 3 || nodeCounts[1] > 1)
 
 		var nextGroup uint64
 		for index, modeled := range m.ranges {
 			expectedVoterCount := 3
-			if index == 0 && len(domains) >= 5 {
+			if index == 0 && holdsFiveVoters {
 				expectedVoterCount = 5
 			}
 			require.Equal(r, nextGroup, modeled.descriptor.FirstGroup)

@@ -127,7 +127,9 @@ func (r *rangeModel) getCopyset() uint64 {
 type model struct {
 	nodes        map[uint64]*nodeModel
 	servingNodes []*nodeModel
-	ranges       []*rangeModel
+	// systemVoterCount is the number of voters to which a system range grows.
+	systemVoterCount int
+	ranges           []*rangeModel
 	// baseWeight is the weight of an empty range.
 	baseWeight [spaceCount]int64
 	meanWeight [spaceCount]int64
@@ -147,6 +149,7 @@ func buildModel(view View) *model {
 			m.servingNodes, servingRecords = append(m.servingNodes, node), append(servingRecords, member.Record)
 		}
 	}
+	m.systemVoterCount = getSystemVoterCount(servingRecords)
 
 	var totalBytes, rangeCount [spaceCount]int64
 	for _, route := range view.Routes {

@@ -73,6 +73,7 @@ func (m *model) planReplacement(r *rangeModel, source *nodeModel) {
 }
 
 // planDomainSeparation moves followers from the domain with the most voters of their range to one with at least two fewer.
+// A system range for whose voters no such domain exists gives up a voter instead.
 func (m *model) planDomainSeparation() {
 	liveDomains := map[string]bool{}
 	for _, node := range m.servingNodes {
@@ -89,6 +90,11 @@ func (m *model) planDomainSeparation() {
 				source, maxVoterCount = voter, voterCount
 			}
 		}
+		hasSurplusVoter := r.space == systemSpace && len(r.voters) > m.systemVoterCount
+		if hasSurplusVoter && 2*maxVoterCount >= len(r.voters) && r.countDomains() >= gossip.ReplicaCount && !r.hasDrainedVoter() {
+			m.addAction(r, wire.PlacementAction_REMOVE_VOTER, source.id, 0)
+			continue
+		}
 		if source == nil || r.countDomains() == len(liveDomains) && (maxVoterCount-1)*len(liveDomains) < len(r.voters) {
 			continue
 		}
@@ -96,6 +102,10 @@ func (m *model) planDomainSeparation() {
 			m.addAction(r, wire.PlacementAction_MOVE_REPLICA, source.id, target.id)
 		}
 	}
+}
+
+func (r *rangeModel) hasDrainedVoter() bool {
+	return slices.ContainsFunc(r.voters, func(voter *nodeModel) bool { return voter.mode == wire.NodeMode_DRAINED })
 }
 
 func (r *rangeModel) countDomains() int {

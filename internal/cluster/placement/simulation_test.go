@@ -119,7 +119,8 @@ func (s *simulation) runRound() {
 
 func (s *simulation) completeAction(route *wire.Route, action *wire.PlacementAction) {
 	descriptor := route.Range
-	if action.Kind != wire.PlacementAction_REMOVE_LEARNER {
+	isRemoval := action.Kind == wire.PlacementAction_REMOVE_LEARNER || action.Kind == wire.PlacementAction_REMOVE_VOTER
+	if !isRemoval {
 		require.True(s.t, s.isLive(action.TargetNodeId))
 	}
 	if action.Kind == wire.PlacementAction_TRANSFER_LEADERSHIP {
@@ -133,7 +134,7 @@ func (s *simulation) completeAction(route *wire.Route, action *wire.PlacementAct
 		require.NotNil(s.t, descriptor.FindReplica(action.SourceNodeId))
 		descriptor.Replicas = slices.DeleteFunc(descriptor.Replicas, func(replica *wire.ReplicaDescriptor) bool { return replica.NodeId == action.SourceNodeId })
 	}
-	if action.Kind != wire.PlacementAction_REMOVE_LEARNER {
+	if !isRemoval {
 		require.Nil(s.t, descriptor.FindReplica(action.TargetNodeId))
 		descriptor.Replicas = append(descriptor.Replicas, &wire.ReplicaDescriptor{NodeId: action.TargetNodeId})
 		s.moveCount++

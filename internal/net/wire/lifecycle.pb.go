@@ -228,11 +228,12 @@ type PeerReport struct {
 	// led_ranges holds the ranges that the node leads, and that have a member on the requested node.
 	// In an absence report, it holds the bounds of those that have none.
 	LedRanges []*PeerReport_LedRange `protobuf:"bytes,5,rep,name=led_ranges,json=ledRanges,proto3" json:"led_ranges,omitempty"`
-	// complete_indexes maps the ID of each range with a member on the requested node to the index
-	// that this node has applied. It omits the ranges of which this node has yet to backfill bytes.
-	CompleteIndexes map[uint64]uint64 `protobuf:"bytes,6,rep,name=complete_indexes,json=completeIndexes,proto3" json:"complete_indexes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// replicas has, by range ID, those of this node whose range has a member on the requested node.
+	Replicas map[uint64]*PeerReport_Replica `protobuf:"bytes,7,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// is_voting is false while the node's replicas wait for its peers to confirm its disk.
+	IsVoting      bool `protobuf:"varint,8,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerReport) Reset() {
@@ -300,11 +301,18 @@ func (x *PeerReport) GetLedRanges() []*PeerReport_LedRange {
 	return nil
 }
 
-func (x *PeerReport) GetCompleteIndexes() map[uint64]uint64 {
+func (x *PeerReport) GetReplicas() map[uint64]*PeerReport_Replica {
 	if x != nil {
-		return x.CompleteIndexes
+		return x.Replicas
 	}
 	return nil
+}
+
+func (x *PeerReport) GetIsVoting() bool {
+	if x != nil {
+		return x.IsVoting
+	}
+	return false
 }
 
 // NodeAssessment says what the cluster would lose if one node stopped.
@@ -317,6 +325,14 @@ type NodeAssessment struct {
 	LeaderCount  uint32 `protobuf:"varint,4,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	// lagging_range_count counts the ranges in which the node has not caught up.
 	LaggingRangeCount uint32 `protobuf:"varint,5,opt,name=lagging_range_count,json=laggingRangeCount,proto3" json:"lagging_range_count,omitempty"`
+	// leaderless_range_count counts those of them for which no leader answers.
+	LeaderlessRangeCount uint32 `protobuf:"varint,21,opt,name=leaderless_range_count,json=leaderlessRangeCount,proto3" json:"leaderless_range_count,omitempty"`
+	// learner_count counts the ranges that are being copied to the node.
+	LearnerCount uint32 `protobuf:"varint,22,opt,name=learner_count,json=learnerCount,proto3" json:"learner_count,omitempty"`
+	// is_voting is that of the node's PeerReport.
+	IsVoting bool `protobuf:"varint,23,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
+	// successor is a live node with another ID at the address of node.
+	Successor *NodeRecord `protobuf:"bytes,24,opt,name=successor,proto3" json:"successor,omitempty"`
 	// endangered_range_count counts the ranges whose other voters include no majority that answers and is not drained.
 	EndangeredRangeCount uint32 `protobuf:"varint,6,opt,name=endangered_range_count,json=endangeredRangeCount,proto3" json:"endangered_range_count,omitempty"`
 	// unavailable_range_count counts those of them that have no majority even with the node.
@@ -400,6 +416,34 @@ func (x *NodeAssessment) GetLaggingRangeCount() uint32 {
 		return x.LaggingRangeCount
 	}
 	return 0
+}
+
+func (x *NodeAssessment) GetLeaderlessRangeCount() uint32 {
+	if x != nil {
+		return x.LeaderlessRangeCount
+	}
+	return 0
+}
+
+func (x *NodeAssessment) GetLearnerCount() uint32 {
+	if x != nil {
+		return x.LearnerCount
+	}
+	return 0
+}
+
+func (x *NodeAssessment) GetIsVoting() bool {
+	if x != nil {
+		return x.IsVoting
+	}
+	return false
+}
+
+func (x *NodeAssessment) GetSuccessor() *NodeRecord {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
 }
 
 func (x *NodeAssessment) GetEndangeredRangeCount() uint32 {
@@ -557,6 +601,67 @@ func (x *PeerReport_LedRange) GetCommitIndex() uint64 {
 	return 0
 }
 
+type PeerReport_Replica struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Range        *RangeDescriptor       `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// has_backlog says that the node has yet to backfill bytes of the range.
+	HasBacklog    bool `protobuf:"varint,3,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerReport_Replica) Reset() {
+	*x = PeerReport_Replica{}
+	mi := &file_internal_net_wire_lifecycle_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerReport_Replica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerReport_Replica) ProtoMessage() {}
+
+func (x *PeerReport_Replica) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_lifecycle_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerReport_Replica.ProtoReflect.Descriptor instead.
+func (*PeerReport_Replica) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_lifecycle_proto_rawDescGZIP(), []int{4, 1}
+}
+
+func (x *PeerReport_Replica) GetRange() *RangeDescriptor {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *PeerReport_Replica) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *PeerReport_Replica) GetHasBacklog() bool {
+	if x != nil {
+		return x.HasBacklog
+	}
+	return false
+}
+
 var File_internal_net_wire_lifecycle_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
@@ -572,7 +677,7 @@ const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
 	"\n" +
 	"lost_nodes\x18\x02 \x03(\v2\x17.nereid.wire.NodeRecordR\tlostNodes\"&\n" +
 	"\vNodeRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\"\x82\x04\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\"\xaf\x05\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
@@ -580,21 +685,31 @@ const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
 	"\x04mode\x18\x03 \x01(\x0e2\x1b.nereid.wire.NodeMode.ValueR\x04mode\x12#\n" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12?\n" +
 	"\n" +
-	"led_ranges\x18\x05 \x03(\v2 .nereid.wire.PeerReport.LedRangeR\tledRanges\x12W\n" +
-	"\x10complete_indexes\x18\x06 \x03(\v2,.nereid.wire.PeerReport.CompleteIndexesEntryR\x0fcompleteIndexes\x1a\x8b\x01\n" +
+	"led_ranges\x18\x05 \x03(\v2 .nereid.wire.PeerReport.LedRangeR\tledRanges\x12A\n" +
+	"\breplicas\x18\a \x03(\v2%.nereid.wire.PeerReport.ReplicasEntryR\breplicas\x12\x1b\n" +
+	"\tis_voting\x18\b \x01(\bR\bisVoting\x1a\x8b\x01\n" +
 	"\bLedRange\x122\n" +
 	"\x05range\x18\x01 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12(\n" +
 	"\x10current_node_ids\x18\x02 \x03(\x06R\x0ecurrentNodeIds\x12!\n" +
-	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x1aB\n" +
-	"\x14CompleteIndexesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa8\x04\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x1a\x83\x01\n" +
+	"\aReplica\x122\n" +
+	"\x05range\x18\x01 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x1f\n" +
+	"\vhas_backlog\x18\x03 \x01(\bR\n" +
+	"hasBacklog\x1a\\\n" +
+	"\rReplicasEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x125\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.nereid.wire.PeerReport.ReplicaR\x05value:\x028\x01J\x04\b\x06\x10\a\"\xd7\x05\n" +
 	"\x0eNodeAssessment\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.nereid.wire.NodeRecordR\x04node\x12\x19\n" +
 	"\bstart_id\x18\x02 \x01(\x06R\astartId\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x04 \x01(\rR\vleaderCount\x12.\n" +
 	"\x13lagging_range_count\x18\x05 \x01(\rR\x11laggingRangeCount\x124\n" +
+	"\x16leaderless_range_count\x18\x15 \x01(\rR\x14leaderlessRangeCount\x12#\n" +
+	"\rlearner_count\x18\x16 \x01(\rR\flearnerCount\x12\x1b\n" +
+	"\tis_voting\x18\x17 \x01(\bR\bisVoting\x125\n" +
+	"\tsuccessor\x18\x18 \x01(\v2\x17.nereid.wire.NodeRecordR\tsuccessor\x124\n" +
 	"\x16endangered_range_count\x18\x06 \x01(\rR\x14endangeredRangeCount\x126\n" +
 	"\x17unavailable_range_count\x18\a \x01(\rR\x15unavailableRangeCount\x122\n" +
 	"\x15unsettled_range_count\x18\b \x01(\rR\x13unsettledRangeCount\x12)\n" +
@@ -618,7 +733,7 @@ func file_internal_net_wire_lifecycle_proto_rawDescGZIP() []byte {
 	return file_internal_net_wire_lifecycle_proto_rawDescData
 }
 
-var file_internal_net_wire_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_net_wire_lifecycle_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_net_wire_lifecycle_proto_goTypes = []any{
 	(*SetNodeModeRequest)(nil),  // 0: nereid.wire.SetNodeModeRequest
 	(*ListNodesRequest)(nil),    // 1: nereid.wire.ListNodesRequest
@@ -628,25 +743,29 @@ var file_internal_net_wire_lifecycle_proto_goTypes = []any{
 	(*NodeAssessment)(nil),      // 5: nereid.wire.NodeAssessment
 	(*RestartNodeRequest)(nil),  // 6: nereid.wire.RestartNodeRequest
 	(*PeerReport_LedRange)(nil), // 7: nereid.wire.PeerReport.LedRange
-	nil,                         // 8: nereid.wire.PeerReport.CompleteIndexesEntry
-	(NodeMode_Value)(0),         // 9: nereid.wire.NodeMode.Value
-	(*NodeRecord)(nil),          // 10: nereid.wire.NodeRecord
-	(*RangeDescriptor)(nil),     // 11: nereid.wire.RangeDescriptor
+	(*PeerReport_Replica)(nil),  // 8: nereid.wire.PeerReport.Replica
+	nil,                         // 9: nereid.wire.PeerReport.ReplicasEntry
+	(NodeMode_Value)(0),         // 10: nereid.wire.NodeMode.Value
+	(*NodeRecord)(nil),          // 11: nereid.wire.NodeRecord
+	(*RangeDescriptor)(nil),     // 12: nereid.wire.RangeDescriptor
 }
 var file_internal_net_wire_lifecycle_proto_depIdxs = []int32{
-	9,  // 0: nereid.wire.SetNodeModeRequest.mode:type_name -> nereid.wire.NodeMode.Value
-	10, // 1: nereid.wire.ListNodesResponse.nodes:type_name -> nereid.wire.NodeRecord
-	10, // 2: nereid.wire.ListNodesResponse.lost_nodes:type_name -> nereid.wire.NodeRecord
-	9,  // 3: nereid.wire.PeerReport.mode:type_name -> nereid.wire.NodeMode.Value
+	10, // 0: nereid.wire.SetNodeModeRequest.mode:type_name -> nereid.wire.NodeMode.Value
+	11, // 1: nereid.wire.ListNodesResponse.nodes:type_name -> nereid.wire.NodeRecord
+	11, // 2: nereid.wire.ListNodesResponse.lost_nodes:type_name -> nereid.wire.NodeRecord
+	10, // 3: nereid.wire.PeerReport.mode:type_name -> nereid.wire.NodeMode.Value
 	7,  // 4: nereid.wire.PeerReport.led_ranges:type_name -> nereid.wire.PeerReport.LedRange
-	8,  // 5: nereid.wire.PeerReport.complete_indexes:type_name -> nereid.wire.PeerReport.CompleteIndexesEntry
-	10, // 6: nereid.wire.NodeAssessment.node:type_name -> nereid.wire.NodeRecord
-	11, // 7: nereid.wire.PeerReport.LedRange.range:type_name -> nereid.wire.RangeDescriptor
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 5: nereid.wire.PeerReport.replicas:type_name -> nereid.wire.PeerReport.ReplicasEntry
+	11, // 6: nereid.wire.NodeAssessment.node:type_name -> nereid.wire.NodeRecord
+	11, // 7: nereid.wire.NodeAssessment.successor:type_name -> nereid.wire.NodeRecord
+	12, // 8: nereid.wire.PeerReport.LedRange.range:type_name -> nereid.wire.RangeDescriptor
+	12, // 9: nereid.wire.PeerReport.Replica.range:type_name -> nereid.wire.RangeDescriptor
+	8,  // 10: nereid.wire.PeerReport.ReplicasEntry.value:type_name -> nereid.wire.PeerReport.Replica
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_lifecycle_proto_init() }
@@ -662,7 +781,7 @@ func file_internal_net_wire_lifecycle_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_lifecycle_proto_rawDesc), len(file_internal_net_wire_lifecycle_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,7 +32,11 @@ type daemon struct {
 // startDaemon starts a node or mount in directory, and returns when it is ready.
 // At the end of the test it expects a clean exit after SIGTERM, unless the test has waited for an exit.
 func startDaemon(t *testing.T, directory string, arguments ...string) *daemon {
-	d := &daemon{command: exec.Command(binaryPath, arguments...), drained: make(chan struct{})}
+	return startDaemonProgram(t, binaryPath, directory, arguments...)
+}
+
+func startDaemonProgram(t *testing.T, programPath, directory string, arguments ...string) *daemon {
+	d := &daemon{command: exec.Command(programPath, arguments...), drained: make(chan struct{})}
 	d.command.Dir = directory
 	log, err := d.command.StderrPipe()
 	require.NoError(t, err)
