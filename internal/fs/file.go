@@ -30,6 +30,8 @@ type File struct {
 	reader      *content.Reader
 	writer      *content.Writer
 	isClosed    atomic.Bool
+	// fenceSessionID, if not nil, replaces the session of the file's own locks. See fenceByHolders.
+	fenceSessionID *uint64
 }
 
 // newFile adds a handle to the open table. It must precede the read or the

@@ -49,6 +49,8 @@ type lockHolder struct {
 	owner locktable.Owner
 	// locks covers the bytes that owner may hold through file.
 	locks locktable.Table
+	// isReleased reports that owner has closed a file since its session ended. The holder then fences only file.
+	isReleased bool
 }
 
 // lockRelease removes the locks of an owner.
@@ -106,7 +108,7 @@ func (file *File) FindConflictingLock(ctx context.Context, lock Lock) (*Lock, er
 // are not detected.
 //
 // If the session expires while the file has a lock, every later write and lock
-// call through the file fails with ErrSessionExpired.
+// call through the file fails with ErrSessionExpired, and so does every record lock call of its owner.
 func (file *File) SetLock(ctx context.Context, lock Lock, waits bool) error {
 	err := file.validateLock(lock)
 	switch {
@@ -118,6 +120,9 @@ func (file *File) SetLock(ctx context.Context, lock Lock, waits bool) error {
 	}
 	if err != nil {
 		return err
+	}
+	if !lock.IsFlock {
+		file.InheritFence(lock.Owner)
 	}
 	tableTimestamp, err := file.attemptLock(ctx, lock)
 	if waits && GetErrno(err) == syscall.EAGAIN {
@@ -200,16 +205,11 @@ func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock, 
 	return timestamp, err
 }
 
-// InheritFence fences the file's later changes if owner loses the record locks that it has
-// set through another file. A POSIX lock belongs to a process, and covers all its descriptors.
-func (file *File) InheritFence(owner uint64) {
-	file.fileSystem.openTable.inheritHolder(file, owner)
-}
-
 // ReleaseLocks releases the record locks of owner on the file's inode, as
 // close(2) does. It makes no request if there is none.
 func (file *File) ReleaseLocks(ctx context.Context, owner uint64) error {
-	return file.releaseHolders(ctx, func(holder lockHolder) bool { return holder.owner.ID == owner && !holder.owner.IsFlock })
+	defer file.forgetLostLocks(owner)
+	return file.releaseHolders(ctx, func(holder lockHolder) bool { return holder.isOfRecordOwner(owner) })
 }
 
 // releaseHolders releases the locks of the selected holders. After
@@ -313,9 +313,4 @@ func (file *File) checkFence(ctx context.Context) error {
 		return ErrSessionExpired
 	}
 	return err
-}
-
-// getLockSession returns the session in which the file set a lock that it has not released, or 0.
-func (file *File) getLockSession() uint64 {
-	return file.fileSystem.openTable.findLockSession(file)
 }

@@ -203,24 +203,6 @@ func (t *openTable) recordLock(file *File, request locktable.Lock, isConfirmed b
 	}
 }
 
-// inheritHolder makes file a holder for the newest owner of record locks with ownerID, unless it is a holder.
-func (t *openTable) inheritHolder(file *File, ownerID uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	var owner *locktable.Owner
-	for index, holder := range file.open.holders {
-		if holder.file == file {
-			return
-		}
-		if holder.owner.ID == ownerID && !holder.owner.IsFlock {
-			owner = &file.open.holders[index].owner
-		}
-	}
-	if owner != nil {
-		file.open.holders = append(file.open.holders, lockHolder{file: file, owner: *owner})
-	}
-}
-
 // listRetainedLocks returns the locks of its owner that release must keep.
 func (t *openTable) listRetainedLocks(open *openInode, release lockRelease) (retained []locktable.Lock) {
 	t.mutex.Lock()
@@ -243,17 +225,6 @@ func (t *openTable) removeOwner(open *openInode, owner locktable.Owner) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	open.holders = slices.DeleteFunc(open.holders, func(holder lockHolder) bool { return holder.owner == owner })
-}
-
-func (t *openTable) findLockSession(file *File) uint64 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, holder := range file.open.holders {
-		if holder.file == file {
-			return holder.owner.SessionID
-		}
-	}
-	return 0
 }
 
 // scheduleRelease schedules the release of the owners of the selected holders

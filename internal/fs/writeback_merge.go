@@ -59,7 +59,7 @@ func (q *mergeQueue) takeBatch(first *queuedMerge) *mergeBatch {
 	batch := &mergeBatch{offset: first.offset, endOffset: first.getEndOffset()}
 	takeMerge := func(matches func(*queuedMerge) bool) *queuedMerge {
 		for index, merge := range q.waiting {
-			if merge.file == first.file && merge.clearsPrivilegeBits == first.clearsPrivilegeBits && matches(merge) && !batch.overlapsMerge(merge) {
+			if merge.file.getLockSession() == first.file.getLockSession() && merge.clearsPrivilegeBits == first.clearsPrivilegeBits && matches(merge) && !batch.overlapsMerge(merge) {
 				batch.merges, q.waiting = append(batch.merges, merge), slices.Delete(q.waiting, index, index+1)
 				return merge
 			}

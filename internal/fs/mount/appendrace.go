@@ -20,6 +20,8 @@ const inodeLockTimeout = 250 * time.Millisecond
 // lockedRequests counts the requests in service whose callers hold the inode lock.
 type lockedRequests struct {
 	count atomic.Int32
+	// lastNumber counts the requests that have begun.
+	lastNumber atomic.Uint64
 	// endMutex delays their replies during a raise.
 	endMutex sync.Mutex
 }
@@ -27,6 +29,7 @@ type lockedRequests struct {
 // beginRequest returns r, on which endRequest must precede the reply.
 func (r *lockedRequests) beginRequest() *lockedRequests {
 	r.count.Add(1)
+	r.lastNumber.Add(1)
 	return r
 }
 

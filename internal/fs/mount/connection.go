@@ -16,7 +16,7 @@ import (
 
 const (
 	maxRequestLength = caller.MaxRequestLength
-	// maxBackgroundRequestCount bounds concurrent readahead, writeback, asynchronous I/O and RELEASE requests.
+	// maxBackgroundRequestCount bounds concurrent writeback, asynchronous I/O and RELEASE requests.
 	maxBackgroundRequestCount = 128
 	// pollProbeName is a file that go-fuse serves in the root directory.
 	pollProbeName = ".go-fuse-epoll-hack"
@@ -56,6 +56,8 @@ func (c *connection) serve(handler fuse.RawFileSystem, logger *slog.Logger, canc
 		MaxWrite:      maxRequestLength,
 		MaxBackground: maxBackgroundRequestCount,
 		EnableLocks:   true,
+		// Readahead would need a background slot, for which it waits unseen with its pages locked.
+		SyncRead: true,
 		// With zero timeouts the kernel discards the attributes of a listing.
 		DisableReadDirPlus: true,
 		// Without ASYNC_DIO, an io_uring read past the end of a file repeats at one

@@ -17,10 +17,45 @@
 //   - The kernel checks permissions against its cached mode and owner. See
 //     permissions.go, credentials.go, and for the cost, pathwalk.go.
 //   - Mappings, exec and sendfile use the page cache. See kernelcache.go, and
-//     for stores to a mapping, writeback.go and sharedmemory.go.
+//     for stores to a mapping, writeback.go, stablesize.go and sharedmemory.go.
 //
-// Lock order: kernelCache.refreshLock, kernelCache.mutex, then the other mutexes.
-// Only the first is held during I/O, and no page read or writeback takes it.
+// # What the kernel holds
+//
+// From fs/fuse/file.c, dir.c and inode.c, and mm/truncate.c. "Drops" writes a dirty page back first, and "discards" does not.
+//
+//	Request            Held until the reply             After the reply
+//	page READ          the locks of its pages           lowers the size if it was short and nothing intervened
+//	writeback          a background slot; the pages,    records an error for the whole inode
+//	                   often the caller's mmap_lock
+//	direct READ        pins on the buffer's pages       fills those pages, even if they have been dropped
+//	direct WRITE       the inode lock; if asynchronous  raises the size, and drops the written pages
+//	                   within the size, only a slot
+//	GETATTR, LOOKUP    for lseek, the inode lock        unless outdated, sets the size, and then
+//	                                                    discards and zeroes beyond it, without a lock
+//	SETATTR            the inode lock; if it truncates, sets the size, discards and zeroes beyond the
+//	                   all writebacks are held back     lower of both sizes, and drops every page
+//	FALLOCATE          the inode lock                   raises the size, and zeroes or discards the hole
+//	COPY_FILE_RANGE    the inode lock                   discards every page that the range touches
+//	FSYNC              the inode lock                   nothing
+//
+// An invalidation, and mmap under its mmap_lock, wait for the lock and the writeback of each page.
+// A notification raises the size at once, and then waits for the lock of the last page.
+//
+// # What the mount waits for
+//
+// Each entry waits only for those above it, so that no reply waits for something that needs it:
+//
+//  1. An expiry waits for nothing that needs the cluster. See expiry.go.
+//  2. A commit waits for the cluster, and for the memory of its caller.
+//  3. A writeback waits for its commit, unless the node is expiring. It waits for other caches
+//     only while no refresh of its node is blocked. See writeback.go and inodestate.go.
+//  4. A page read waits for the cluster, and for the commit of a truncation.
+//  5. The truncation of a node that may have dirty pages waits for the caches of other
+//     nodes, unless they do the same for this one. See truncation.go.
+//  6. A refresh holds kernelCache.refreshLock, and waits for pages. Its waits for the inode lock have a timeout.
+//  7. Every other request can wait for a refresh of any node.
+//
+// Lock order: kernelCache.refreshLock, kernelCache.mutex, then the other mutexes. Only the first is held during I/O.
 // No lock is held while the memory of a caller is read, because that
 // memory can be mapped from this mount.
 package mount

@@ -11,6 +11,9 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 )
 
+// MaxCacheTaskCount bounds the refreshes in progress.
+const MaxCacheTaskCount = maxCacheTaskCount
+
 // StartIntercepted mounts fileSystem, with every size correction, behind the handler that intercept returns.
 func StartIntercepted(t *testing.T, fileSystem *fs.FileSystem, intercept func(fuse.RawFileSystem) fuse.RawFileSystem) string {
 	logger, mountPoint := slog.New(slog.NewTextHandler(t.Output(), nil)), t.TempDir()

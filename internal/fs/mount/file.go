@@ -20,6 +20,8 @@ const kernelExecuteFlag = 0x20
 type fileHandle struct {
 	node *node
 	file *fs.File
+	// inode is set by addFile.
+	inode *inodeState
 	// flags are those of the open.
 	flags uint32
 	// isBuffered reports that reads use the page cache. See bufferedread.go.
@@ -46,7 +48,7 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 			return err
 		}
 		handle := &fileHandle{node: target, file: file, flags: input.Flags, isBuffered: s.needsBufferedReads(input.Pid, input.Flags)}
-		return s.addFile(ctx, out, handle, attributes, nodeCache.refreshCache)
+		return s.addFile(ctx, out, handle, attributes, nodeCache.prepareOpen)
 	})
 }
 
@@ -98,13 +100,15 @@ func (s *server) addFile(
 		s.nodes.addAppender(handle.node)
 	}
 	cache := s.getCache(handle.node)
+	s.inodes.addHandle(handle)
 	cache.countHandle(handle.flags, 1)
 	cache.subscribe()
 	if err := prepareCache(cache, ctx, attributes.GetContentVersion()); err != nil {
 		return errors.Join(err, s.closeFile(ctx, handle))
 	}
 	out.Fh = s.files.add(handle)
-	out.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES | fuse.FOPEN_KEEP_CACHE
+	// With FOPEN_PARALLEL_DIRECT_WRITES, mmap would wait for the writes in progress while it holds the mmap_lock, which they need.
+	out.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE
 	if handle.isBuffered || handle.flags&kernelExecuteFlag != 0 {
 		// With direct I/O, each start of a program would drop the pages of its running instances.
 		out.OpenFlags = fuse.FOPEN_KEEP_CACHE
@@ -115,9 +119,12 @@ func (s *server) addFile(
 // Flush is sent for every close, and is the only notice that the process has lost its POSIX locks.
 func (s *server) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
-		cache := s.getCache(handle.node)
-		cache.recordRequest(input.Pid)
-		return errors.Join(handle.file.Flush(ctx), cache.publishWritebacks(ctx), handle.file.ReleaseLocks(ctx, input.LockOwner))
+		handle.node.cache.recordRequest(input.Pid)
+		var storeError error
+		if handle.flags&unix.O_ACCMODE == unix.O_RDWR || handle.file.HasLocks() {
+			storeError = s.syncStores(handle, reportToClose)
+		}
+		return errors.Join(handle.file.Flush(ctx), storeError, handle.file.ReleaseLocks(ctx, input.LockOwner))
 	})
 }
 
@@ -134,6 +141,7 @@ func (s *server) closeFile(ctx context.Context, handle *fileHandle) error {
 		handle.node.appenderCount.Add(-1)
 	}
 	s.getCache(handle.node).countHandle(handle.flags, -1)
+	s.inodes.removeHandle(handle)
 	if transaction := handle.transaction.Swap(nil); transaction != nil {
 		transaction.Abort()
 	}
@@ -142,14 +150,13 @@ func (s *server) closeFile(ctx context.Context, handle *fileHandle) error {
 
 // Fsync has nothing to store, unless the mount defers durability.
 func (s *server) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
-	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		// The mount's own descriptors have no handle.
-		if handle := s.files.find(input.Fh); handle != nil {
-			if err := handle.file.Sync(ctx); err != nil {
-				return err
-			}
-		}
-		return s.getCache(target).publishWritebacks(ctx)
+	if s.isOwnThread(&input.InHeader) {
+		return fuse.OK
+	}
+	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
+		handle.node.cache.recordLockedRequest(input.Pid)
+		defer handle.node.cache.lockedRequests.beginRequest().endRequest()
+		return errors.Join(handle.file.Sync(ctx), s.syncStores(handle, reportToSync))
 	})
 }
 
@@ -159,7 +166,8 @@ func (s *server) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Stat
 			return syscall.EOPNOTSUPP
 		}
 		defer handle.node.cache.lockedRequests.beginRequest().endRequest()
-		if err := handle.file.Allocate(ctx, getCredentials(&input.InHeader), input.Mode, int64(input.Offset), int64(input.Length)); err != nil {
+		s.flushOtherNodes(handle)
+		if err := handle.fenceByProcess(input.Pid).Allocate(ctx, getCredentials(&input.InHeader), input.Mode, int64(input.Offset), int64(input.Length)); err != nil {
 			return err
 		}
 		var endOffset int64
@@ -195,11 +203,17 @@ func (s *server) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (
 		// The kernel then copies with WRITE requests, which join the transaction.
 		return 0, fuse.ENOTSUP
 	}
+	if destination.node.cache.mayHaveDirtyPages() {
+		// After a reply, the kernel would discard the first and the last page with their stores. It copies with WRITE requests instead.
+		return 0, fuse.ENOTSUP
+	}
 	length := int64(min(input.Len, uint64(caller.MaxCallLength)))
 	ctx := s.beginRequest(length)
 	defer s.endRequest(ctx, &input.InHeader)
 	defer destination.node.cache.lockedRequests.beginRequest().endRequest()
-	length, err := destination.file.CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), int64(input.OffOut), length)
+	s.flushOtherNodes(source)
+	s.flushOtherNodes(destination)
+	length, err := destination.fenceByProcess(input.Pid).CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), int64(input.OffOut), length)
 	if length > 0 {
 		err = s.getCache(destination.node).completeChange(ctx, input.Pid, int64(input.OffOut)+length)
 	}

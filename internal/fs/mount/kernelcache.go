@@ -38,13 +38,13 @@ type kernelCache struct {
 	lastAttributes atomic.Pointer[fs.Attributes]
 	// lastCallerID is the thread that last read pages, wrote, sought or locked through a handle.
 	lastCallerID atomic.Uint32
-	// deferredChange holds the changes whose request could not wait for other caches.
-	deferredChange fs.PendingChange
-	// loweringCount counts the running stats of lowerSize. Until one ends, it can zero the rest of a page that is read later.
-	loweringCount  atomic.Int32
-	copies         pageCopies
-	appends        appendState
-	lockedRequests lockedRequests
+	// loweringCount counts the running stats that lower the cached size. Until one ends, it can zero the rest of a page that is read later.
+	loweringCount atomic.Int32
+	// suspensionFailureTime is nil, or when suspendAppends last released the inode lock without a refresh.
+	suspensionFailureTime atomic.Pointer[time.Time]
+	copies                pageCopies
+	appends               appendState
+	lockedRequests        lockedRequests
 
 	// mutex guards the other fields.
 	mutex                                 sync.Mutex
@@ -54,6 +54,9 @@ type kernelCache struct {
 	// version is the newest that the node has seen.
 	version fs.ContentVersion
 	sizeState
+	stableSizeState
+	truncationState
+	expiryState
 	pageState
 	bufferedReadState
 }
@@ -80,7 +83,7 @@ func (m *timedMutex) isHeldLongerThan(duration time.Duration) bool {
 }
 
 func (c *kernelCache) initialize() {
-	c.minSize, c.loweredSize, c.shortReadEnd = noLimit, noLimit, noLimit
+	c.minSize, c.loweredSize, c.shortReadEnd, c.unstableOffset = noLimit, noLimit, noLimit, noLimit
 }
 
 // nodeCache corrects the kernel's cache of one node of a regular file. It implements fs.Cache.
@@ -117,13 +120,14 @@ func (c nodeCache) countHandle(flags uint32, delta int) {
 	}
 }
 
-// subscribe makes the node a cache of its file if it has a reader. confirmVersion must follow.
-func (c nodeCache) subscribe() {
+// subscribe makes the node a cache of its file if it has a reader, and returns c.set. confirmVersion must follow.
+func (c nodeCache) subscribe() *fs.CacheSet {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.set == nil && c.readerCount > 0 {
 		c.set, c.growthCount = c.server.fileSystem.AddCache(c.node.inode, c), 0
 	}
+	return c.set
 }
 
 func (c nodeCache) unsubscribeLocked() {
@@ -154,17 +158,22 @@ func (c nodeCache) confirmVersion(ctx context.Context, observed fs.ContentVersio
 // refreshLock. raisedSize is the size to which the kernel is about to raise its own, or 0.
 func (c nodeCache) correctCache(raisedSize int64) fs.ContentVersion {
 	c.mutex.Lock()
-	version, hasReader := c.version, c.readerCount > 0
-	// A reply that lowered the size would zero the rest of the last page at an unknown time.
-	needsLowering := (c.isInflated || hasReader && c.hasPages && raisedSize == 0 && c.maxSize > version.Length) && !c.needsInflationLocked()
+	version, resizeSequence, hasReader := c.version, c.resizeSequence, c.readerCount > 0
+	// A reply that changed the size would discard and zero cached bytes at an unknown time.
+	usesPages := hasReader && (c.hasPages || c.mayBeDirty)
+	needsLowering := (c.isInflated || usesPages && raisedSize == 0 && c.maxSize > version.Length) && !c.needsInflationLocked()
 	c.mutex.Unlock()
 	c.waitForBufferedReads(version.Timestamp, true)
 	c.dropOutdatedPages(version)
-	if needsLowering {
-		c.setExactSize(version.Length)
+	updateCount, isCurrent := c.admitVersion(version)
+	if isCurrent && needsLowering {
+		c.setExactSize(version.Length, resizeSequence)
 	}
-	if hasReader && version.Length > raisedSize {
+	if isCurrent && hasReader && (usesPages || version.Length > raisedSize) {
 		c.raiseSize(version.Length)
+	}
+	if usesPages {
+		c.stabilizePages(version, updateCount)
 	}
 	return version
 }
@@ -185,20 +194,24 @@ func (c nodeCache) Refresh(ctx context.Context, version fs.ContentVersion) error
 		return nil
 	}
 	defer c.server.cacheTasks.EndTask()
-	err := c.refreshCache(ctx, version)
-	if err == nil && c.countGrowth() {
-		c.server.cacheTasks.StartTask(c.inflateSize)
+	if err := c.confirmVersion(ctx, version); err != nil {
+		return err
 	}
-	return err
-}
-
-// Expire implements fs.Cache. Afterwards every use of the file needs a request.
-func (c nodeCache) Expire() {
-	if c.server.cacheTasks.BeginTask() {
-		defer c.server.cacheTasks.EndTask()
-		c.dropPagesDuringOutage()
-		c.inflateSize()
+	// After an outage, every open file is refreshed at once, and a correction can take a thread.
+	if err := c.server.refreshSlots.Acquire(ctx, 1); err != nil {
+		return err
 	}
+	defer c.server.refreshSlots.Release(1)
+	c.refreshLock.lock()
+	c.correctCache(0)
+	c.refreshLock.unlock()
+	if c.countGrowth() && c.server.refreshSlots.TryAcquire(1) {
+		c.server.cacheTasks.StartTask(func() {
+			defer c.server.refreshSlots.Release(1)
+			c.inflateSize()
+		})
+	}
+	return nil
 }
 
 // refreshOtherNodes follows a change through this node. Each name of a file, and each appender, has its own node.

@@ -23,7 +23,7 @@ func (s *server) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut) fus
 
 func (s *server) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
 	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
-		return handle.file.SetLock(ctx, s.getCache(handle.node).prepareLock(input.Pid, decodeLock(input)), false)
+		return s.setLock(ctx, input.Pid, handle, decodeLock(input), false)
 	})
 }
 
@@ -45,7 +45,7 @@ func (s *server) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status
 		case <-ctx.Done():
 		}
 	}()
-	err := handle.file.SetLock(ctx, s.getCache(handle.node).prepareLock(input.Pid, decodeLock(input)), true)
+	err := s.setLock(ctx, input.Pid, handle, decodeLock(input), true)
 	if errors.Is(err, unix.EINTR) && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}

@@ -49,7 +49,7 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 
 func (s *server) isOpeningForAppend(threadID uint32) bool {
 	flags, isOpening := s.inspector.GetOpenFlags(threadID)
-	return isOpening && flags&unix.O_APPEND != 0
+	return isOpening && flags&(unix.O_APPEND|unix.O_ACCMODE) == unix.O_APPEND|unix.O_WRONLY
 }
 
 func (s *server) Forget(nodeID, lookupCount uint64) {

@@ -91,21 +91,25 @@ func (t *nodeTable) findBinding(name nodeName) *node {
 
 // lookUp adds a kernel reference to the node of inode under name, and creates the node if needed.
 //
-// appenderThreadID is not 0 if that thread is opening the name with O_APPEND.
-// The kernel serializes the appends to one of its inodes, so such a thread gets
-// a new node if the current one has another appender.
+// appenderThreadID is not 0 if that thread is opening the name with O_WRONLY and O_APPEND.
+// The kernel serializes the appends to one of its inodes, so such a thread gets a node of its own
+// if the bound one has another appender. The name stays bound, so that all its mappings share their pages.
 func (t *nodeTable) lookUp(name nodeName, inode uint64, isRegular bool, appenderThreadID uint32) *node {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	bound := t.bindings[name]
-	if bound == nil || bound.inode != inode || (appenderThreadID != 0 && bound.hasOtherAppender(appenderThreadID)) {
-		bound = t.addLocked(name, inode, isRegular)
+	found := bound
+	if bound == nil || bound.inode != inode {
+		found = t.addLocked(name, inode, isRegular)
+	} else if appenderThreadID != 0 && bound.hasOtherAppender(appenderThreadID) {
+		found = t.addLocked(name, inode, isRegular)
+		t.bindLocked(name, bound)
 	}
 	if appenderThreadID != 0 {
-		bound.appenderThreadID = appenderThreadID
+		found.appenderThreadID = appenderThreadID
 	}
-	bound.lookupCount++
-	return bound
+	found.lookupCount++
+	return found
 }
 
 func (n *node) hasOtherAppender(threadID uint32) bool {

@@ -43,7 +43,7 @@ func TestNodeTableSeparatesAppenders(t *testing.T) {
 	second := table.lookUp(firstName, 10, true, 101)
 	require.NotSame(t, shared, second, "the first appender is still opening")
 	table.addAppender(second)
-	require.Same(t, second, table.lookUp(firstName, 10, true, 0))
+	require.Same(t, shared, table.lookUp(firstName, 10, true, 0), "the mappings of the name share one node")
 	require.NotSame(t, second, table.lookUp(firstName, 10, true, 101))
 }
 

@@ -11,24 +11,29 @@ import (
 // to all requests on nodeID that it has already sent. Like the other
 // notifications, it fails only if the kernel holds no state to correct.
 func (c *connection) invalidateAttributes(nodeID uint64) {
-	c.invalidateNode(nodeID, -1)
+	c.invalidateNode(nodeID, -1, 0)
 }
 
 // invalidatePages also writes back the dirty pages of nodeID and drops its pages
 // from offset. It waits for the page reads and writes in progress.
 func (c *connection) invalidatePages(nodeID uint64, offset int64) {
-	c.invalidateNode(nodeID, offset)
+	c.invalidateNode(nodeID, offset, 0)
 }
 
-// invalidateNode invalidates the attributes and, unless offset is negative, the pages from offset.
-func (c *connection) invalidateNode(nodeID uint64, offset int64) {
+// invalidateInterval is invalidatePages for interval only.
+func (c *connection) invalidateInterval(nodeID uint64, interval pageInterval) {
+	c.invalidateNode(nodeID, interval.offset, interval.endOffset-interval.offset)
+}
+
+// invalidateNode invalidates the attributes and, unless offset is negative, the pages of length bytes from offset. A length of 0 has no end.
+func (c *connection) invalidateNode(nodeID uint64, offset, length int64) {
 	var message struct {
 		header       fuse.OutHeader
 		invalidation fuse.NotifyInvalInodeOut
 	}
 	const messageLength = unsafe.Sizeof(message)
 	message.header = fuse.OutHeader{Length: uint32(messageLength), Status: -fuse.NOTIFY_INVAL_INODE}
-	message.invalidation = fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset}
+	message.invalidation = fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}
 	_, _ = unix.Write(c.descriptor, unsafe.Slice((*byte)(unsafe.Pointer(&message)), messageLength))
 }
 

@@ -17,16 +17,17 @@ import (
 type ownCall struct {
 	// readsAttributes makes the kernel cache the current attributes instead.
 	readsAttributes bool
-	// setsSize makes the kernel cache the last reply, with size.
-	setsSize atomic.Bool
-	size     int64
+	// setsSize makes the kernel cache the last reply, with size, which was read at resizeSequence.
+	setsSize       atomic.Bool
+	size           int64
+	resizeSequence uint64
 	// holdInodeLock, if set, runs while waitForInodeLock holds that lock.
 	holdInodeLock func()
 }
 
 // newSizingCall returns a call in which a stat sets the cached size to size.
-func newSizingCall(size int64) *ownCall {
-	call := &ownCall{size: size}
+func newSizingCall(size int64, resizeSequence uint64) *ownCall {
+	call := &ownCall{size: size, resizeSequence: resizeSequence}
 	call.setsSize.Store(true)
 	return call
 }
@@ -39,7 +40,7 @@ func (c nodeCache) answerOwnCall(ctx context.Context, call *ownCall) (*fs.Attrib
 		}
 		return c.prepareLookupReply(ctx, attributes)
 	}
-	if call.setsSize.Load() {
+	if call.setsSize.Load() && c.mayLower(call.resizeSequence) {
 		return replaceSize(c.lastAttributes.Load(), call.size), nil
 	}
 	c.server.connection.invalidateAttributes(c.node.id)

@@ -2,22 +2,18 @@ package mount
 
 import (
 	"context"
-	"maps"
+	"errors"
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
-const (
-	// outagePollInterval is how soon dropPagesDuringOutage passes a request that blocks it.
-	outagePollInterval = 5 * time.Millisecond
-	// maxShortReaderCount bounds pageState.shortReadThreadIDs for a file that never changes.
-	maxShortReaderCount = 64
-)
+// maxShortReaderCount bounds pageState.shortReadThreadIDs for a file that never changes.
+const maxShortReaderCount = 64
 
 // pageState is the part of kernelCache that describes the cached pages.
 type pageState struct {
@@ -34,8 +30,8 @@ type pageState struct {
 	shortReadEnd int64
 	// shortReadThreadIDs holds the threads that have requested those pages.
 	shortReadThreadIDs []uint32
-	// requestCounts counts the page reads and writebacks in progress by their end offset.
-	requestCounts map[int64]int
+	// readCounts counts the page reads that may still wait for the cluster.
+	readCounts map[pageInterval]int
 }
 
 func (c *kernelCache) isWritablyOpen() bool {
@@ -44,65 +40,82 @@ func (c *kernelCache) isWritablyOpen() bool {
 	return c.mayBeDirty
 }
 
-// beginPageRequest records a page read or a writeback, and returns the function that ends it.
-func (c *kernelCache) beginPageRequest(endOffset int64) (end func()) {
+func (c *kernelCache) beginPageRead(interval pageInterval) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.hasPages {
 		c.hasPages, c.pageTimestamp = true, c.version.Timestamp
 	}
-	if c.requestCounts == nil {
-		c.requestCounts = map[int64]int{}
+	if c.readCounts == nil {
+		c.readCounts = map[pageInterval]int{}
 	}
-	c.requestCounts[endOffset]++
-	return func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if c.requestCounts[endOffset]--; c.requestCounts[endOffset] == 0 {
-			delete(c.requestCounts, endOffset)
-		}
+	c.readCounts[interval]++
+}
+
+// endPageRead precedes the reply. Unless the read has failed, it only reports false if there has been an expiry since
+// expiryCount was read, because that has dropped every page but those of the read.
+func (c *kernelCache) endPageRead(interval pageInterval, expiryCount int, hasFailed bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.expiryCount != expiryCount && !hasFailed {
+		return false
 	}
+	if c.readCounts[interval]--; c.readCounts[interval] == 0 {
+		delete(c.readCounts, interval)
+	}
+	return true
 }
 
 // readPages serves a read that fills the page cache.
-func (s *server) readPages(ctx context.Context, threadID uint32, handle *fileHandle, destination []byte, offset int64) (int, error) {
-	cache := s.getCache(handle.node)
-	defer cache.beginPageRequest(offset + int64(len(destination)))()
+func (s *server) readPages(ctx context.Context, threadID uint32, handle *fileHandle, destination []byte, offset int64) (length int, err error) {
+	cache, interval := s.getCache(handle.node), pageInterval{offset, roundUpToPage(offset + int64(len(destination)))}
+	cache.beginPageRead(interval)
 	cache.lastCallerID.Store(threadID)
-	cache.subscribe()
-	if err := cache.confirmVersion(ctx, fs.ContentVersion{}); err != nil {
-		return 0, err
+	for {
+		expiryCount := cache.getExpiryCount()
+		handle.inode.waitForCommits()
+		cache.subscribe()
+		if err = cache.confirmVersion(ctx, fs.ContentVersion{}); err == nil {
+			length, err = cache.readWithinCachedSize(ctx, threadID, handle.file, destination, offset)
+		}
+		if cache.endPageRead(interval, expiryCount, err != nil) {
+			break
+		}
 	}
-	length, err := cache.readWithinCachedSize(ctx, threadID, handle.file, destination, offset)
-	if err == nil && cache.isWritablyOpen() {
-		clear(destination[length:])
-		cache.storeCopies(destination, offset)
+	if err == nil {
+		cache.storeSuppliedPages(destination, offset, length)
+		cache.enforceCopyBudget()
 	}
 	return length, err
 }
 
-// readWithinCachedSize returns a short count only while the cached size is at most the end of the file.
+// readWithinCachedSize returns a short count only while the cached size is at most the end of the file,
+// or a truncation is about to make it so.
 func (c nodeCache) readWithinCachedSize(ctx context.Context, threadID uint32, file *fs.File, destination []byte, offset int64) (int, error) {
 	for recordedSize := int64(noLimit); ; {
+		truncation := c.getTruncationState()
 		length, size, err := c.readWithSize(ctx, file, destination, offset)
 		if err != nil || c.recordPageRead(threadID, offset+int64(len(destination)), size) {
 			return length, err
 		}
-		// Lowering the size must not undo a refresh to a later version. Since
-		// recordedSize was recorded, every refresh beyond it has been waiting for this read.
-		if size >= recordedSize {
-			return length, c.lowerSize(ctx, c.beginLowering(size))
+		switch {
+		case truncation.isTruncationCommitted && truncation == c.getTruncationState():
+			return length, nil // Its reply may be waiting for this one.
+		case !c.mayLower(truncation.resizeSequence):
+			if err := c.waitBeforeRetry(ctx); err != nil {
+				return 0, err
+			}
+			size = noLimit
+		case size >= recordedSize:
+			// Lowering the size must not undo a refresh to a later version. Since
+			// recordedSize was recorded, every refresh beyond it has been waiting for this read.
+			if err := c.lowerSize(ctx, size, truncation.resizeSequence); !errors.Is(err, errTruncated) {
+				return length, err
+			}
+			size = noLimit
 		}
 		recordedSize = size
 	}
-}
-
-// beginLowering returns the size that a page read must set if the file ends at size.
-func (c *kernelCache) beginLowering(size int64) int64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.loweredSize = min(c.loweredSize, size)
-	return c.loweredSize
 }
 
 // recordPageRead records a read up to endOffset of a file that ends at size, and reports whether the cached size allows its reply.
@@ -139,16 +152,17 @@ func (c nodeCache) dropPagesLocked(offset int64) {
 	c.mutex.Unlock()
 	defer c.mutex.Lock()
 	if mayBeDirty && offset == 0 {
-		// The invalidation would write each dirty page in a commit of its own.
-		c.callOwnMount(&ownCall{}, unix.O_RDONLY, func(descriptor int) error {
-			return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE)
-		})
+		c.startWriteback()
 	}
 	c.server.connection.invalidatePages(c.node.id, offset)
 	for c.loweringCount.Load() > 0 && c.server.ctx.Err() == nil {
 		time.Sleep(kernelPollInterval)
 	}
-	// A splice keeps the page that it has read, and only then looks at the cached size.
+	c.waitForSplices(threadIDs)
+}
+
+// waitForSplices follows the drop of a page that threadIDs have read. A splice keeps its page, and only then looks at the cached size.
+func (c nodeCache) waitForSplices(threadIDs []uint32) {
 	for _, threadID := range threadIDs {
 		pollKernel(c.server.ctx, caller.WatchProgress(threadID))
 	}
@@ -164,28 +178,12 @@ func (c nodeCache) dropOutdatedPages(version fs.ContentVersion) {
 	}
 }
 
-// dropPagesDuringOutage drops all pages, although requests may be waiting for the cluster.
-// An invalidation stops at the pages of such a request, so another starts after each.
-func (c nodeCache) dropPagesDuringOutage() {
-	dropped := make(chan struct{})
-	go func() {
-		defer close(dropped)
-		c.server.connection.invalidatePages(c.node.id, 0)
-	}()
-	for isPassed := map[int64]bool{}; ; {
-		select {
-		case <-dropped:
-			return
-		case <-time.After(outagePollInterval):
-		}
-		c.mutex.Lock()
-		endOffsets := slices.Collect(maps.Keys(c.requestCounts))
-		c.mutex.Unlock()
-		for _, offset := range endOffsets {
-			if !isPassed[offset] {
-				isPassed[offset] = true
-				c.server.cacheTasks.StartTask(func() { c.server.connection.invalidatePages(c.node.id, offset) })
-			}
-		}
+// deliverRead precedes the reply to a direct read, whose buffer can be a mapping that has lost the pages that the kernel has pinned.
+func (s *server) deliverRead(input *fuse.ReadIn, handle *fileHandle, data []byte) error {
+	// A buffer can be a file of another mount too. Where looking costs more than the read, only this mount's files count.
+	isCheap := caller.CanQueryMappings() && input.Size >= caller.MinFragmentLength
+	if len(data) == 0 || !isCheap && !s.copyBudget.hasCopies() {
+		return nil
 	}
+	return s.inspector.DeliverRead(s.newRequest(&input.InHeader, handle, input.Offset, int(input.Size)), data)
 }

@@ -17,7 +17,7 @@ const copyMemoryDivisor = 16
 type pageCopies struct {
 	mutex sync.Mutex
 	// pages is keyed by offset.
-	pages map[int64]pageCopy
+	pages map[int64]*pageCopy
 	// generation rises before each eviction.
 	generation uint64
 }
@@ -25,6 +25,13 @@ type pageCopies struct {
 type pageCopy struct {
 	data       []byte
 	generation uint64
+	// isUnstable is nil, or marks the bytes that the kernel may zero. See stablesize.go.
+	isUnstable []bool
+}
+
+func roundUpToPage(offset int64) int64 {
+	pageLength := int64(os.Getpagesize())
+	return (offset + pageLength - 1) / pageLength * pageLength
 }
 
 // visitPages calls visit for each part of data, which belongs at offset, that lies in one page.
@@ -37,36 +44,73 @@ func visitPages(data []byte, offset int64, visit func(pageOffset int64, startInd
 	}
 }
 
-func (p *pageCopies) storeBytes(data []byte, offset int64) {
+// replacePages records that the kernel has been given pages, which belong at offset.
+func (p *pageCopies) replacePages(pages []byte, offset int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.pages == nil {
-		p.pages = map[int64]pageCopy{}
-	}
-	visitPages(data, offset, func(pageOffset int64, startIndex int, part []byte) {
-		page := p.pages[pageOffset].data
-		if page == nil {
-			page = make([]byte, os.Getpagesize())
-		}
-		copy(page[startIndex:], part)
-		p.pages[pageOffset] = pageCopy{data: page, generation: p.generation}
+	visitPages(pages, offset, func(pageOffset int64, startIndex int, part []byte) {
+		page := p.getOrAddPageLocked(pageOffset)
+		page.isUnstable = nil
+		copy(page.data[startIndex:], part)
 	})
 }
 
-// buildBase returns what data, which belongs at offset, was before its pages became dirty.
+func (p *pageCopies) getOrAddPageLocked(pageOffset int64) *pageCopy {
+	if p.pages == nil {
+		p.pages = map[int64]*pageCopy{}
+	}
+	page := p.pages[pageOffset]
+	if page == nil {
+		page = &pageCopy{data: make([]byte, os.Getpagesize())}
+		p.pages[pageOffset] = page
+	}
+	page.generation = p.generation
+	return page
+}
+
+// markUnstable marks the bytes of [offset, endOffset) that are not zero, and reports whether there is one.
+func (p *pageCopies) markUnstable(offset, endOffset int64) (isMarked bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	pageLength := int64(os.Getpagesize())
+	for pageOffset := offset - offset%pageLength; pageOffset < endOffset; pageOffset += pageLength {
+		page := p.pages[pageOffset]
+		for index := max(0, offset-pageOffset); page != nil && index < min(pageLength, endOffset-pageOffset); index++ {
+			if page.data[index] == 0 {
+				continue
+			}
+			if page.isUnstable == nil {
+				page.isUnstable = make([]bool, pageLength)
+			}
+			page.isUnstable[index], isMarked = true, true
+		}
+	}
+	return isMarked
+}
+
+// exchangeBytes records the writeback of data at offset, and returns what data was before programs stored to it.
 // Every byte of a page without a copy counts as changed.
-func (p *pageCopies) buildBase(data []byte, offset int64) []byte {
+func (p *pageCopies) exchangeBytes(data []byte, offset int64) []byte {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	base := make([]byte, 0, len(data))
 	visitPages(data, offset, func(pageOffset int64, startIndex int, part []byte) {
-		if page, hasCopy := p.pages[pageOffset]; hasCopy {
-			base = append(base, page.data[startIndex:startIndex+len(part)]...)
-			return
+		hasCopy := p.pages[pageOffset] != nil
+		page := p.getOrAddPageLocked(pageOffset)
+		previous := page.data[startIndex:][:len(part)]
+		for index := 0; index < len(part) && (!hasCopy || page.isUnstable != nil); index++ {
+			switch {
+			case !hasCopy:
+				previous[index] = ^part[index]
+			case part[index] == previous[index]:
+			case page.isUnstable[startIndex+index] && part[index] == 0:
+				previous[index], page.isUnstable[startIndex+index] = 0, false
+			default:
+				page.isUnstable[startIndex+index] = false
+			}
 		}
-		for _, value := range part {
-			base = append(base, ^value)
-		}
+		base = append(base, previous...)
+		copy(previous, part)
 	})
 	return base
 }
@@ -81,7 +125,7 @@ func (p *pageCopies) beginGeneration() uint64 {
 func (p *pageCopies) discardBefore(generation uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if maps.DeleteFunc(p.pages, func(_ int64, page pageCopy) bool { return page.generation < generation }); len(p.pages) == 0 {
+	if maps.DeleteFunc(p.pages, func(_ int64, page *pageCopy) bool { return page.generation < generation }); len(p.pages) == 0 {
 		p.pages = nil
 	}
 }
@@ -97,8 +141,8 @@ type copyBudget struct {
 	mutex                        sync.Mutex
 	maxPageCount, totalPageCount int
 	// pageCounts holds the nodes that have copies.
-	pageCounts map[*node]int
-	isEvicting bool
+	pageCounts             map[*node]int
+	isEvicting, hasEvicted bool
 }
 
 func newCopyBudget() *copyBudget {
@@ -114,6 +158,13 @@ func (b *copyBudget) updateCountLocked(target *node) {
 	if b.pageCounts[target] = pageCount; pageCount == 0 {
 		delete(b.pageCounts, target)
 	}
+}
+
+// hasCopies reports whether a page of this mount may be mapped for writing.
+func (b *copyBudget) hasCopies() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.totalPageCount > 0 || b.hasEvicted
 }
 
 // discardCopies discards the copies of target that are older than generation.
@@ -136,7 +187,7 @@ func (b *copyBudget) beginEviction(target *node) (largest *node) {
 			largest = candidate
 		}
 	}
-	b.isEvicting = true
+	b.isEvicting, b.hasEvicted = true, true
 	return largest
 }
 
@@ -144,12 +195,6 @@ func (b *copyBudget) endEviction() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.isEvicting = false
-}
-
-// storeCopies records that the kernel's pages and the file both have data at offset.
-func (c nodeCache) storeCopies(data []byte, offset int64) {
-	c.copies.storeBytes(data, offset)
-	c.enforceCopyBudget()
 }
 
 func (c nodeCache) enforceCopyBudget() {

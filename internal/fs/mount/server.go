@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
@@ -26,6 +27,8 @@ const (
 	minBytesPerSecond = 4 << 20
 	// closeTimeout bounds closing the files that are open when the connection ends.
 	closeTimeout = 2 * time.Second
+	// maxCacheTaskCount bounds each kind of background correction of the kernel's cache.
+	maxCacheTaskCount = 128
 )
 
 // server implements fuse.RawFileSystem.
@@ -51,8 +54,11 @@ type server struct {
 	// cacheTasks counts the corrections of the kernel's cache that are not part of a request.
 	cacheTasks *concurrent.Group
 	copyBudget *copyBudget
+	// These bound the threads that refreshes, expiries and suspended appends take, whatever the number of open files.
+	refreshSlots, expirySlots, suspensionSlots *semaphore.Weighted
 
 	nodes       *nodeTable
+	inodes      inodeTable
 	files       handleTable[fileHandle]
 	directories handleTable[fs.Directory]
 	splitCalls  splitCallTable
@@ -85,6 +91,7 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, kernel kernelB
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.cacheTasks, _ = concurrent.NewGroup()
 	s.copyBudget = newCopyBudget()
+	s.refreshSlots, s.expirySlots, s.suspensionSlots = semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxCacheTaskCount)
 	s.background.Go(s.sweepSplitCalls)
 	return s
 }
@@ -127,6 +134,7 @@ func (s *server) serveFile(header *fuse.InHeader, handleID uint64, handler func(
 	if handle == nil {
 		return fuse.EBADF
 	}
+	handle.inode.waitForCommits()
 	ctx := s.beginRequest(0)
 	ctx.header = header
 	defer s.endRequest(ctx, header)

@@ -6,15 +6,12 @@ package mount
 // kernel inodes cannot hold record locks at the same time, as SQLite's WAL mode would.
 
 import (
+	"context"
+	"errors"
+
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
-
-func (c *kernelCache) recordSharedMemory() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isSharedMemory = true
-}
 
 // isUsedAsSharedMemory reports whether the node has had a writable shared mapping, such as one of threadID.
 func (c nodeCache) isUsedAsSharedMemory(threadID uint32) bool {
@@ -24,20 +21,38 @@ func (c nodeCache) isUsedAsSharedMemory(threadID uint32) bool {
 	if isKnown || !isPossible {
 		return isKnown
 	}
-	if isMapped, err := caller.HasWritableSharedMapping(threadID, c.server.connection.device, c.node.inode); err == nil && !isMapped {
+	// The mapping of a caller that is not inspectable counts from its first writeback.
+	if isMapped, _ := caller.HasWritableSharedMapping(threadID, c.server.connection.device, c.node.inode); !isMapped {
 		return false
 	}
-	c.recordSharedMemory()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isSharedMemory = true
 	return true
 }
 
-// prepareLock applies those rules to a request of threadID to set lock.
-func (c nodeCache) prepareLock(threadID uint32, lock fs.Lock) fs.Lock {
-	if c.isUsedAsSharedMemory(threadID) {
-		c.lastCallerID.Store(threadID)
-		if lock.MappingID = c.node.id; lock.Type != fs.LockWrite {
-			c.flushPages()
+// setLock applies those rules to a request of threadID to set lock.
+func (s *server) setLock(ctx context.Context, threadID uint32, handle *fileHandle, lock fs.Lock, waits bool) error {
+	cache := s.getCache(handle.node)
+	var storeError error
+	// A read lock can replace a write lock.
+	if lock.Type != fs.LockWrite {
+		if cache.mayHaveDirtyPages() {
+			cache.lastCallerID.Store(threadID)
+			cache.flushPages()
+		}
+		if storeError = s.syncStores(handle, reportToUnlock); storeError != nil && lock.Type != fs.LockUnlock {
+			return storeError
 		}
 	}
-	return lock
+	if cache.isUsedAsSharedMemory(threadID) {
+		lock.MappingID = handle.node.id
+	}
+	// The stores are lost whether or not the lock stays, and most programs ignore the result of an unlock.
+	return errors.Join(storeError, handle.file.SetLock(ctx, lock, waits))
+}
+
+// fenceByProcess returns the file for a change by threadID whose request names no lock owner.
+func (h *fileHandle) fenceByProcess(threadID uint32) *fs.File {
+	return h.file.FenceByProcess(func() uint32 { return caller.FindProcessID(threadID) })
 }

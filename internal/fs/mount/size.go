@@ -22,9 +22,6 @@ const (
 	// microseconds. The wait would not end if the waiter held a lock that the kernel needs.
 	kernelTimeout      = time.Second
 	kernelPollInterval = 100 * time.Microsecond
-	// outageReplyTimeout replaces kernelTimeout once the subscription has expired. A cut-off
-	// mount has sent its last reply, under a read lease, about that long before the expiry.
-	outageReplyTimeout = 400 * time.Millisecond
 	// maxGrowthCount is the number of times that writers wait for a node that only follows the size of a growing file.
 	maxGrowthCount = 4
 	// maxStatCount allows for replies that the kernel discards because of a concurrent write.
@@ -49,6 +46,8 @@ type sizeState struct {
 	exactReplyCount int
 	// exactReplyTime is that of the last one.
 	exactReplyTime time.Time
+	// exactRequestNumber is lockedRequests.lastNumber at that time.
+	exactRequestNumber uint64
 	unappliedReplies
 }
 
@@ -77,6 +76,7 @@ func (c *kernelCache) recordInitialSize() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.recordSizeLocked(c.version.Length)
+	c.setStableSizeLocked(c.version.Length)
 	return c.version.Length
 }
 
@@ -120,11 +120,16 @@ func (c nodeCache) raiseSize(size int64) {
 		c.mutex.Lock()
 		c.minSize = size
 		c.mutex.Unlock()
-		// The kernel makes the inode of a created file only after the reply.
-		pollKernel(c.server.ctx, func() bool {
-			c.server.connection.invalidateAttributes(c.node.id)
-			return c.server.connection.raiseSize(c.node.id, size) || !c.isOpen()
-		})
+		c.notifySize(size)
+	})
+}
+
+// notifySize tells the kernel that the size is at least size.
+func (c nodeCache) notifySize(size int64) {
+	// The kernel makes the inode of a created file only after the reply.
+	pollKernel(c.server.ctx, func() bool {
+		c.server.connection.invalidateAttributes(c.node.id)
+		return c.server.connection.raiseSize(c.node.id, size) || !c.isOpen()
 	})
 }
 
@@ -134,26 +139,35 @@ func (c *kernelCache) isOpen() bool {
 	return c.handleCount > 0
 }
 
-// setExactSize sets the cached size, unless concurrent calls prevent that. The caller holds refreshLock.
-func (c nodeCache) setExactSize(size int64) {
+// setExactSize sets the cached size, unless concurrent calls prevent that. size was read at resizeSequence. The caller holds refreshLock.
+func (c nodeCache) setExactSize(size int64, resizeSequence uint64) {
+	if !c.mayLower(resizeSequence) {
+		return
+	}
 	c.storeSize(size, func() {
-		file := c.openOwnFile(newSizingCall(size))
+		file := c.openOwnFile(newSizingCall(size, resizeSequence))
 		if file == nil {
 			return
 		}
 		defer file.close()
 		c.waitForRaises(c.server.ctx, file, size)
 		c.server.connection.invalidateAttributes(c.node.id)
-		for statCount := 0; c.prepareStat(file.getCachedSize(), size) && statCount < maxStatCount; statCount++ {
+		for statCount := 0; c.prepareStat(file.getCachedSize(), size, resizeSequence) && statCount < maxStatCount; statCount++ {
+			c.loweringCount.Add(1)
 			file.run(statDescriptor)
+			c.loweringCount.Add(-1)
 		}
 	})
 }
 
 // prepareStat reports whether setExactSize needs a stat to change cachedSize to size.
-func (c nodeCache) prepareStat(cachedSize, size int64) bool {
+func (c nodeCache) prepareStat(cachedSize, size int64, resizeSequence uint64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if !c.mayLowerLocked(resizeSequence) {
+		return false
+	}
+	c.setStableSizeLocked(min(c.stableSize, size))
 	if cachedSize == size {
 		c.isInflated, c.maxSize = false, size
 	} else if cachedSize > size && c.hasPages {
@@ -165,7 +179,12 @@ func (c nodeCache) prepareStat(cachedSize, size int64) bool {
 
 // lowerSize makes the cached size at most size, for a page read that ends there. The kernel would
 // do that itself, but not if anything has updated the inode's attributes since it sent the request.
-func (c nodeCache) lowerSize(ctx context.Context, size int64) error {
+// It returns errTruncated if a truncation has begun since size was read at resizeSequence.
+func (c nodeCache) lowerSize(ctx context.Context, size int64, resizeSequence uint64) error {
+	size, mayLower := c.beginLowering(size, resizeSequence)
+	if !mayLower {
+		return errTruncated
+	}
 	file := c.openOwnFile(&ownCall{})
 	if file == nil {
 		return nil
@@ -173,10 +192,10 @@ func (c nodeCache) lowerSize(ctx context.Context, size int64) error {
 	defer file.close()
 	c.waitForRaises(ctx, file, size)
 	c.server.connection.invalidateAttributes(c.node.id)
-	stat := newSizingCall(size)
+	stat := newSizingCall(size, resizeSequence)
 	var isStatRunning atomic.Bool
 	isLowered := pollKernel(ctx, func() bool {
-		if file.getCachedSize() <= size {
+		if file.getCachedSize() <= size || !c.mayLower(resizeSequence) {
 			return true
 		}
 		if !isStatRunning.Swap(true) {
@@ -192,13 +211,28 @@ func (c nodeCache) lowerSize(ctx context.Context, size int64) error {
 	})
 	stat.setsSize.Store(false)
 	c.server.connection.invalidateAttributes(c.node.id)
-	if !isLowered {
-		return fmt.Errorf("the kernel did not lower its cached size of inode %#x to %d within %s", c.node.inode, size, kernelTimeout)
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	switch {
+	case !c.mayLowerLocked(resizeSequence):
+		return errTruncated
+	case !isLowered:
+		return fmt.Errorf("the kernel did not lower its cached size of inode %#x to %d within %s", c.node.inode, size, kernelTimeout)
+	}
 	c.maxSize = size
 	return nil
+}
+
+// beginLowering returns the size that a page read must set if the file ends at size.
+func (c *kernelCache) beginLowering(size int64, resizeSequence uint64) (loweredSize int64, mayLower bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.mayLowerLocked(resizeSequence) {
+		return 0, false
+	}
+	c.loweredSize = min(c.loweredSize, size)
+	c.setStableSizeLocked(min(c.stableSize, c.loweredSize))
+	return c.loweredSize, true
 }
 
 // countGrowth follows a refresh, and reports whether the node should stop delaying the file's writers.
@@ -220,41 +254,33 @@ func (c *kernelCache) isOnlyTailingLocked() bool {
 
 // needsInflationLocked reports whether the node has a reader that writers may not wait for.
 func (c *kernelCache) needsInflationLocked() bool {
-	return c.readerCount > 0 && (c.set == nil || c.set.HasExpired())
+	return c.readerCount > 0 && (c.set == nil || c.runningExpiryCount > 0 || c.set.HasExpired())
 }
 
-func (s *sizeState) recordExactReplyLocked() {
-	s.exactReplyCount, s.exactReplyTime = s.exactReplyCount+1, time.Now()
+// recordExactReplyLocked precedes the reply to an lseek or a SETATTR. needsInflationLocked must be false.
+func (c *kernelCache) recordExactReplyLocked() {
+	c.exactReplyCount, c.exactReplyTime, c.exactRequestNumber = c.exactReplyCount+1, time.Now(), c.lockedRequests.lastNumber.Load()
 }
 
-// prepareInflation waits until the kernel has applied exactReplyCount replies, and reports whether an inflation may follow.
-func (c nodeCache) prepareInflation() (exactReplyCount int, mayInflate bool) {
+// inflateSize raises the cached size of a node that only tails its file to fs.MaxFileSize, and ends its subscription.
+func (c nodeCache) inflateSize() {
 	c.mutex.Lock()
-	exactReplyCount, replyTime, isRequired := c.exactReplyCount, c.exactReplyTime, c.needsInflationLocked()
+	exactReplyCount := c.exactReplyCount
 	c.mutex.Unlock()
-	if isRequired {
-		// A call that waits for the cluster can hold the inode lock throughout the outage.
-		return exactReplyCount, clock.Sleep(c.server.ctx, max(0, outageReplyTimeout-time.Since(replyTime)))
-	}
-	// An optional inflation needs a call by handle, which can lower the size again at any time.
-	return exactReplyCount, c.callOwnMount(&ownCall{}, unix.O_RDONLY, func(descriptor int) error {
+	// This needs a call by handle, which can lower the size again at any time.
+	mayInflate := c.callOwnMount(&ownCall{}, unix.O_RDONLY, func(descriptor int) error {
 		if exactReplyCount == 0 {
 			return nil
 		}
 		return waitForInodeLock(descriptor)
-	}) && !c.server.lacksHandles.Load()
-}
-
-// inflateSize raises the cached size to fs.MaxFileSize if the subscription has expired, or so that it can end.
-func (c nodeCache) inflateSize() {
-	exactReplyCount, mayInflate := c.prepareInflation()
-	if !mayInflate {
+	})
+	if !mayInflate || c.server.lacksHandles.Load() {
 		return
 	}
 	c.refreshLock.lock()
 	defer c.refreshLock.unlock()
 	c.mutex.Lock()
-	inflates := c.exactReplyCount == exactReplyCount && (c.isOnlyTailingLocked() || c.needsInflationLocked() && c.node.appenderCount.Load() == 0)
+	inflates := c.exactReplyCount == exactReplyCount && c.isOnlyTailingLocked()
 	c.isInflated = c.isInflated || inflates
 	c.mutex.Unlock()
 	if !inflates {
@@ -263,7 +289,12 @@ func (c nodeCache) inflateSize() {
 	c.raiseSize(fs.MaxFileSize)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isOnlyTailingLocked() {
+	// A truncation does not always take refreshLock, and its reply ends the inflation.
+	if c.exactReplyCount != exactReplyCount {
+		return
+	}
+	c.setStableSizeLocked(fs.MaxFileSize)
+	if c.isOnlyTailingLocked() && c.resizeSequence%2 == 0 {
 		c.unsubscribeLocked()
 	}
 }

@@ -11,12 +11,17 @@ package mount
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs"
 )
+
+// retryInterval is that of waitBeforeRetry.
+const retryInterval = time.Millisecond
 
 func replaceSize(attributes *fs.Attributes, size int64) *fs.Attributes {
 	if attributes.Size == size {
@@ -108,70 +113,69 @@ func (c nodeCache) prepareLookupReply(ctx context.Context, attributes *fs.Attrib
 	return replaceSize(attributes, c.admitReplySize(c.correctCache(0))), nil
 }
 
+// subscribeAndLock acquires refreshLock at a time when the size needs no inflation, unless it fails.
+// It waits for the cluster without the lock, so that an outage delays no other holder.
+func (c nodeCache) subscribeAndLock(ctx context.Context, observed fs.ContentVersion) error {
+	for {
+		set := c.subscribe()
+		if err := c.confirmVersion(ctx, observed); err != nil {
+			return err
+		}
+		c.refreshLock.lock()
+		c.mutex.Lock()
+		isSubscribed := c.set == set && !c.needsInflationLocked()
+		c.mutex.Unlock()
+		if isSubscribed {
+			return nil
+		}
+		c.refreshLock.unlock()
+		if err := c.waitBeforeRetry(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// waitBeforeRetry delays a request that an expiry or a truncation has outdated.
+func (c nodeCache) waitBeforeRetry(ctx context.Context) error {
+	if !clock.Sleep(ctx, retryInterval) {
+		return fmt.Errorf("wait for the cached size of inode %#x: %w", c.node.inode, ctx.Err())
+	}
+	return nil
+}
+
 // prepareSeekReply returns once the kernel caches the size of attributes, or a later one.
 // The caller of lseek holds the inode lock, which excludes SETATTR and synchronous writes.
 func (c nodeCache) prepareSeekReply(ctx context.Context, attributes *fs.Attributes) (*fs.Attributes, error) {
-	c.refreshLock.lock()
-	defer c.refreshLock.unlock()
-	c.subscribe()
-	if err := c.confirmVersion(ctx, attributes.GetContentVersion()); err != nil {
-		return nil, err
+	for {
+		if err := c.subscribeAndLock(ctx, attributes.GetContentVersion()); err != nil {
+			return nil, err
+		}
+		size, isExact := c.makeSizeExact()
+		c.refreshLock.unlock()
+		if isExact {
+			return replaceSize(attributes, size), nil
+		}
 	}
-	size := c.correctCache(noLimit).Length
+}
+
+// makeSizeExact reports false if an expiry has interfered. The caller holds refreshLock.
+func (c nodeCache) makeSizeExact() (size int64, isExact bool) {
+	resizeSequence := c.getTruncationState().resizeSequence
+	size = c.correctCache(noLimit).Length
 	c.mutex.Lock()
 	mayBeHigher := c.maxSize > size
-	c.recordExactReplyLocked()
-	c.growthCount = 0
 	c.mutex.Unlock()
 	if mayBeHigher {
-		c.setExactSize(size)
+		c.setExactSize(size, resizeSequence)
 	} else {
 		c.raiseSize(size)
 	}
-	c.admitSize(size, func() { c.recordSizeLocked(size) })
-	return replaceSize(attributes, size), nil
-}
-
-// applyUpdate runs change, which commits a SETATTR request of threadID, and returns the attributes for the reply.
-func (c nodeCache) applyUpdate(
-	ctx context.Context, threadID uint32, isTruncation bool, change func(context.Context) (*fs.Attributes, error),
-) (attributes *fs.Attributes, err error) {
-	if !c.node.isRegular {
-		return change(ctx)
-	}
-	c.recordExclusiveRequest()
-	defer c.lockedRequests.beginRequest().endRequest()
-	update := c.beginUpdate(threadID)
-	// The kernel holds back its writebacks during a truncation, so dropping a dirty page
-	// would deadlock. It drops the pages itself when the reply changes the size.
-	if isTruncation && c.isWritablyOpen() {
-		if attributes, err = change(c.deferredChange.Defer(ctx)); err == nil {
-			err = c.publishUnlessBlocking(ctx, kernelTimeout)
+	c.admitSize(size, func() {
+		if isExact = c.resizeSequence == resizeSequence && !c.needsInflationLocked(); isExact {
+			c.recordSizeLocked(size)
+			c.recordExactReplyLocked()
+			c.growthCount = 0
 		}
-		if err == nil {
-			err = c.confirmVersion(ctx, attributes.GetContentVersion())
-			c.waitForBufferedReads(attributes.Version, false)
-		}
-	} else if attributes, err = change(ctx); err == nil {
-		if err = c.refreshOtherNodes(ctx); err == nil {
-			c.refreshLock.lock()
-			defer c.refreshLock.unlock()
-			c.subscribe()
-			err = c.confirmVersion(ctx, attributes.GetContentVersion())
-			c.correctCache(noLimit)
-		}
-	}
-	if err != nil {
-		c.forgetUpdate(update)
-		return nil, err
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	// A refresh has not waited for this reply so far, so the reply must have the latest size.
-	update.size, update.replyTime = c.version.Length, time.Now()
-	c.recordExactReplyLocked()
-	c.recordSizeLocked(update.size)
-	c.allowSizeLocked(update.size)
-	c.recordRaiseLocked(threadID, update.size)
-	return replaceSize(attributes, update.size), nil
+	})
+	return size, isExact
 }

@@ -27,8 +27,12 @@ type remoteFile struct {
 }
 
 func startRemoteFile(t *testing.T) *remoteFile {
+	return startRemoteFileWith(t, testcluster.Config{NodeCount: 3})
+}
+
+func startRemoteFileWith(t *testing.T, config testcluster.Config) *remoteFile {
 	requireFUSE(t)
-	cluster, mountPoint := testcluster.Start(t, testcluster.Config{NodeCount: 3}), createMountPoint(t)
+	cluster, mountPoint := testcluster.Start(t, config), createMountPoint(t)
 	client := cluster.StartClient()
 	fileSystem, err := fs.Open(t.Context(), fs.Config{KV: client.KV, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)

@@ -24,7 +24,9 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 	status := s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) (err error) {
 		// Only a direct read names a lock owner. Any other fills the page cache.
 		if input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
-			length, err = s.readDirectly(ctx, input, handle, destination)
+			if length, err = s.readDirectly(ctx, input, handle, destination); err == nil {
+				err = s.deliverRead(input, handle, destination[:length])
+			}
 		} else {
 			caller.RecordPageRead()
 			length, err = s.readPages(ctx, input.Pid, handle, destination, int64(input.Offset))
@@ -82,11 +84,11 @@ func (s *server) readWithoutCall(ctx context.Context, input *fuse.ReadIn, handle
 }
 
 func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
+		return uint32(len(data)), s.writePages(input, data)
+	}
 	status := s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
 		offset := int64(input.Offset)
-		if input.WriteFlags&fuse.WRITE_CACHE != 0 {
-			return s.writePages(ctx, getWriteCredentials(input), handle, data, offset)
-		}
 		if input.Flags&unix.O_APPEND != 0 {
 			handle.node.cache.recordExclusiveRequest()
 		}
@@ -160,6 +162,9 @@ func (w *directWrite) serve(ctx context.Context) error {
 	} else if split != nil {
 		s.suspendSplitCall(split, request, request.Length)
 		return nil
+	}
+	if err := s.prepareWrite(ctx, w.handle, request); err != nil {
+		return err
 	}
 	request.DropsData = w.transaction == nil && length >= minDroppedLength && s.heldWriteBytes.Load()+length > maxHeldWriteBytes
 	call, err := s.inspector.FindCall(request)

@@ -19,7 +19,9 @@ const blockedRaiseDelay = 10 * time.Millisecond
 type unappliedReplies struct {
 	// update is the last SETATTR request, or nil if that is known to be applied.
 	update *attributeUpdate
-	raise  sizeRaise
+	// updateCount counts the replies to such requests.
+	updateCount int
+	raise       sizeRaise
 }
 
 // attributeUpdate is a SETATTR request.
@@ -28,8 +30,16 @@ type attributeUpdate struct {
 	// size and replyTime are zero until the reply is prepared. kernelCache.mutex guards them.
 	size      int64
 	replyTime time.Time
+	// resizesDirtyPages reports that the kernel may discard dirty pages after the reply, and zero cached bytes from zeroedOffset.
+	resizesDirtyPages bool
+	zeroedOffset      int64
 	// barrier starts the one call that queues behind the inode lock.
 	barrier sync.Once
+}
+
+// mayZeroPages needs kernelCache.mutex.
+func (u *attributeUpdate) mayZeroPages() bool {
+	return u.resizesDirtyPages && time.Since(u.replyTime) < kernelTimeout
 }
 
 // sizeRaise stands for the recent replies that can raise the cached size.
@@ -126,19 +136,49 @@ func (c nodeCache) afterInodeLock(function func()) {
 	})
 }
 
+// startWithInodeLock runs function in the background while the mount holds the inode lock.
+// The channel receives true just before that, and false at the end, also if the mount cannot call itself.
+func (c nodeCache) startWithInodeLock(function func()) <-chan bool {
+	isLocked := make(chan bool, 2)
+	call := &ownCall{holdInodeLock: func() {
+		isLocked <- true
+		function()
+	}}
+	isStarted := c.server.cacheTasks.StartTask(func() {
+		c.callOwnMount(call, unix.O_RDONLY, waitForInodeLock)
+		isLocked <- false
+	})
+	if !isStarted {
+		isLocked <- false
+	}
+	return isLocked
+}
+
 // waitForUpdate returns once no prepared SETATTR reply can set the cached size below size.
 // With noLimit, it also waits for a request that has no reply yet.
 func (c nodeCache) waitForUpdate(size int64) {
+	c.waitForUpdateWhile(func(update *attributeUpdate) bool {
+		if update.replyTime.IsZero() {
+			return size == noLimit
+		}
+		return update.size < size && time.Since(update.replyTime) < kernelTimeout
+	})
+}
+
+// waitForResize returns once no prepared SETATTR reply can discard or zero a store.
+func (c nodeCache) waitForResize() {
+	c.waitForUpdateWhile((*attributeUpdate).mayZeroPages)
+}
+
+// waitForUpdateWhile returns once the last SETATTR request has been applied, or isRelevant, which runs under the mutex, is false.
+func (c nodeCache) waitForUpdateWhile(isRelevant func(*attributeUpdate) bool) {
 	c.mutex.Lock()
 	update := c.update
 	c.mutex.Unlock()
 	isPending := func() bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if update.replyTime.IsZero() {
-			return c.update == update && size == noLimit
-		}
-		return c.update == update && update.size < size && time.Since(update.replyTime) < kernelTimeout
+		return c.update == update && isRelevant(update)
 	}
 	for update != nil && isPending() && c.server.ctx.Err() == nil {
 		update.barrier.Do(func() { c.afterInodeLock(func() { c.forgetUpdate(update) }) })

@@ -1,51 +1,128 @@
 package mount
 
 import (
+	"bytes"
 	"context"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// blockedRefreshDelay is the duration after which a refresh is presumed to be waiting for a writeback.
-const blockedRefreshDelay = 2 * time.Millisecond
+const (
+	// blockedRefreshDelay is the duration after which a refresh is presumed to be waiting for a writeback.
+	blockedRefreshDelay = 2 * time.Millisecond
+	// truncationCycleDelay exceeds the time for which a dead or cut-off mount delays a change.
+	truncationCycleDelay = wire.SubscriptionDuration + 300*time.Millisecond
+)
 
 // writePages serves the writeback of dirty pages.
-func (s *server) writePages(ctx context.Context, credentials fs.Credentials, handle *fileHandle, data []byte, offset int64) error {
-	cache := s.getCache(handle.node)
-	defer cache.beginPageRequest(offset + int64(len(data)))()
-	cache.recordSharedMemory()
-	base := cache.copies.buildBase(data, offset)
-	if err := handle.file.WriteChanges(cache.deferredChange.Defer(ctx), credentials, data, base, offset); err != nil {
-		return err
+func (s *server) writePages(input *fuse.WriteIn, data []byte) fuse.Status {
+	handle := s.files.find(input.Fh)
+	if handle == nil {
+		return fuse.EBADF
 	}
-	cache.storeCopies(data, offset)
-	return cache.publishUnlessBlocking(ctx, blockedRefreshDelay)
+	cache, state, offset := s.getCache(handle.node), handle.inode, int64(input.Offset)
+	// The commit can outlast the buffer of the request.
+	data, credentials := bytes.Clone(data), getWriteCredentials(input)
+	base, earlierCommits := cache.recordWriteback(data, offset), state.listEarlierCommits(data, offset)
+	commit := s.startTask(state, len(data), func(ctx context.Context) error {
+		for _, earlier := range earlierCommits {
+			<-earlier.done
+		}
+		err := handle.file.WriteChanges(state.deferredChange.Defer(ctx), credentials, data, base, offset)
+		if err != nil {
+			cache.discardUncommittedStores()
+		}
+		return err
+	})
+	if cache.detachDuringExpiry(state, commit, data, offset) {
+		return fuse.OK
+	}
+	err := commit.err
+	if err == nil {
+		err = cache.publishUnlessBlocking(s.ctx, state, func(time.Duration) bool {
+			return cache.refreshLock.isHeldLongerThan(blockedRefreshDelay) || cache.isExpiring()
+		})
+	}
+	if err != nil {
+		state.recordFailure(err, handle.node)
+	}
+	return s.getStatus(&input.InHeader, err)
 }
 
-// publishDeferredChange returns once every other cache of the file shows this node's deferred changes.
-func (c nodeCache) publishDeferredChange(ctx context.Context) error {
-	if err := c.refreshOtherNodes(ctx); err != nil {
-		return err
+// detachDuringExpiry waits for commit, unless the node must drop its pages first. It then keeps the stores in the mount, and reports true.
+func (c nodeCache) detachDuringExpiry(state *inodeState, commit *backgroundTask, data []byte, offset int64) bool {
+	publish := func(err error) {
+		if err == nil {
+			publication := c.startPublication(state)
+			if state.detachPublication(publication) {
+				return
+			}
+			err = publication.err
+		}
+		if err != nil {
+			state.recordFailure(err, nil)
+		}
 	}
-	return c.server.fileSystem.WaitForCaches(ctx, &c.deferredChange)
-}
-
-// publishUnlessBlocking is publishDeferredChange for a request that a refresh of this node may wait
-// for. Another node may be doing the same, and each would wait for the other's refresh. So it
-// returns early once a refresh has lasted for delay, and leaves the wait to fsync and close.
-func (c nodeCache) publishUnlessBlocking(ctx context.Context, delay time.Duration) error {
-	if c.refreshLock.isHeldLongerThan(delay) {
-		return nil
-	}
-	result := make(chan error, 1)
-	c.server.cacheTasks.StartTask(func() { result <- c.publishDeferredChange(c.server.ctx) })
-	for !c.refreshLock.isHeldLongerThan(delay) {
+	for !c.isExpiring() || !state.detachCommit(commit, data, offset, publish) {
 		select {
-		case err := <-result:
+		case <-commit.done:
+			return false
+		case <-time.After(outagePollInterval):
+		}
+	}
+	return true
+}
+
+// recordWriteback returns what data, which belongs at offset, was before programs stored to it.
+func (c nodeCache) recordWriteback(data []byte, offset int64) (base []byte) {
+	c.mutex.Lock()
+	c.isSharedMemory = true
+	if c.update != nil && offset+int64(len(data)) > c.update.zeroedOffset {
+		// From now on, a byte there that is not zero can be this node's own store.
+		c.update.zeroedOffset = noLimit
+	}
+	c.mutex.Unlock()
+	defer c.enforceCopyBudget()
+	return c.copies.exchangeBytes(data, offset)
+}
+
+// discardUncommittedStores follows a failed writeback, whose pages the kernel keeps as clean.
+func (c nodeCache) discardUncommittedStores() {
+	c.mutex.Lock()
+	c.pageTimestamp = 0
+	version := c.version
+	c.mutex.Unlock()
+	c.server.cacheTasks.StartTask(func() {
+		c.refreshLock.lock()
+		defer c.refreshLock.unlock()
+		c.dropOutdatedPages(version)
+	})
+}
+
+// startPublication starts a task that ends once every other cache of the file shows the deferred changes of state.
+func (c nodeCache) startPublication(state *inodeState) *backgroundTask {
+	return c.server.startTask(state, 0, func(ctx context.Context) error {
+		if err := c.refreshOtherNodes(ctx); err != nil {
 			return err
+		}
+		return c.server.fileSystem.WaitForCaches(ctx, &state.deferredChange)
+	})
+}
+
+// publishUnlessBlocking publishes the deferred changes for a request that a refresh of this node may wait for.
+// Another node may be doing the same, and each would wait for the other's refresh. So it returns early
+// once isBlocking, which gets the duration of the wait, returns true. fsync, close and an unlock then wait instead.
+func (c nodeCache) publishUnlessBlocking(ctx context.Context, state *inodeState, isBlocking func(time.Duration) bool) error {
+	task, startTime := c.startPublication(state), time.Now()
+	for !isBlocking(time.Since(startTime)) || !state.detachPublication(task) {
+		select {
+		case <-task.done:
+			return task.err
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(blockedRefreshDelay):
@@ -54,15 +131,62 @@ func (c nodeCache) publishUnlessBlocking(ctx context.Context, delay time.Duratio
 	return nil
 }
 
-// publishWritebacks serves fsync and close, before which the kernel has written back the dirty pages.
-func (c nodeCache) publishWritebacks(ctx context.Context) error {
-	if !c.isWritablyOpen() {
-		return nil
-	}
-	return c.publishDeferredChange(ctx)
+// publishTruncation is publishUnlessBlocking for a truncation, which must wait in full unless that is a deadlock.
+func (c nodeCache) publishTruncation(ctx context.Context, state *inodeState) error {
+	return c.publishUnlessBlocking(ctx, state, func(waitDuration time.Duration) bool {
+		return waitDuration > truncationCycleDelay && c.refreshLock.isHeldLongerThan(kernelTimeout)
+	})
 }
 
-// flushPages returns once the stores to the node's mappings are durable and visible. The caller must not hold the inode lock.
+func (c *kernelCache) mayHaveDirtyPages() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.mayBeDirty && c.hasPages
+}
+
+// startWriteback queues the dirty pages in large requests. An invalidation would write each in a commit of its own.
+func (c nodeCache) startWriteback() {
+	c.callOwnMount(&ownCall{}, unix.O_RDONLY, func(descriptor int) error {
+		return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+	})
+}
+
+// flushPages returns once the writebacks of the node's dirty pages have been answered. The caller must hold no inode lock.
 func (c nodeCache) flushPages() {
-	c.callOwnMount(&ownCall{}, unix.O_RDONLY, unix.Fsync)
+	isOpened := c.callOwnMount(&ownCall{}, unix.O_RDONLY, func(descriptor int) error {
+		_ = unix.Fsync(descriptor) // writePages has recorded its error.
+		return nil
+	})
+	if !isOpened {
+		c.server.connection.invalidatePages(c.node.id, 0)
+	}
+}
+
+// flushOtherNodes writes back the dirty pages of the other names of handle, which the kernel does only for its own node.
+// It takes no inode lock, but waits for a truncation of those nodes.
+func (s *server) flushOtherNodes(handle *fileHandle) {
+	for _, other := range handle.inode.listDirtyNodes() {
+		if other != handle.node {
+			s.getCache(other).startWriteback()
+			s.connection.invalidatePages(other.id, 0)
+		}
+	}
+	handle.inode.waitForCommits()
+}
+
+// prepareWrite precedes the first request of a direct write.
+func (s *server) prepareWrite(ctx context.Context, handle *fileHandle, request caller.Request) error {
+	s.flushOtherNodes(handle)
+	if !request.IsAppend {
+		return nil
+	}
+	return s.getCache(handle.node).checkInflatedOffset(ctx, request.ThreadID, request.Offset)
+}
+
+// syncStores serves fsync, close and an unlock, once the node of handle has written back its dirty pages.
+// It returns when all stores are durable and visible, or with a failure for which isReported returns true.
+func (s *server) syncStores(handle *fileHandle, isReported func(*lostStores) bool) error {
+	s.flushOtherNodes(handle)
+	handle.inode.waitForPublications()
+	return handle.inode.reportFailure(handle, isReported)
 }

@@ -8,12 +8,16 @@ import (
 
 // HasWritableSharedMapping reports whether threadID has mapped the file with st_dev device and st_ino inode with MAP_SHARED and PROT_WRITE.
 func HasWritableSharedMapping(threadID uint32, device, inode uint64) (bool, error) {
-	process, err := procfs.NewProc(int(threadID))
-	if err != nil {
-		return false, err
-	}
-	mappings, err := process.ProcMaps()
+	mappings, err := listMappings(threadID)
 	return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool {
 		return mapping.Dev == device && mapping.Inode == inode && mapping.Perms.Shared && mapping.Perms.Write
 	}), err
+}
+
+func listMappings(threadID uint32) ([]*procfs.ProcMap, error) {
+	process, err := procfs.NewProc(int(threadID))
+	if err != nil {
+		return nil, err
+	}
+	return process.ProcMaps()
 }

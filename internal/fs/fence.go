@@ -1,0 +1,88 @@
+package fs
+
+// A change that is made under a lock commits only while the session of that lock
+// has its pin. This file decides which locks a change is made under.
+
+import (
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/fs/locktable"
+)
+
+// findFenceSession returns the session of the selected holders, or 0. An ended session takes precedence.
+func (file *File) findFenceSession(isSelected func(lockHolder) bool) (sessionID uint64) {
+	t, currentID := file.fileSystem.openTable, file.fileSystem.session.id.Load()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, holder := range file.open.holders {
+		if isSelected(holder) && (sessionID == 0 || sessionID == currentID) {
+			sessionID = holder.owner.SessionID
+		}
+	}
+	return sessionID
+}
+
+// getLockSession returns the session in which the file set a lock that it has not released, or 0.
+func (file *File) getLockSession() uint64 {
+	if file.fenceSessionID != nil {
+		return *file.fenceSessionID
+	}
+	return file.findFenceSession(func(holder lockHolder) bool { return holder.file == file })
+}
+
+// fenceByHolders returns a File for one change through file, under the locks of the selected holders. It must not be closed.
+func (file *File) fenceByHolders(isSelected func(lockHolder) bool) *File {
+	fenced := &File{
+		fileSystem: file.fileSystem, open: file.open, flags: file.flags, isDirectory: file.isDirectory, reader: file.reader, writer: file.writer,
+		fenceSessionID: new(file.findFenceSession(isSelected)),
+	}
+	fenced.isClosed.Store(file.isClosed.Load())
+	return fenced
+}
+
+// HasLocks reports whether this client may hold a lock on the file's inode, through any file.
+func (file *File) HasLocks() bool {
+	return file.findFenceSession(func(holder lockHolder) bool { return !holder.isReleased }) != 0
+}
+
+// FenceByProcess returns a File for one change through file, which also fails if a process has lost the record locks
+// that it has set through another file. getProcessID returns its Lock.ProcessID, or 0 for any process. The result must not be closed.
+func (file *File) FenceByProcess(getProcessID func() uint32) *File {
+	if !file.HasLocks() {
+		return file
+	}
+	processID := getProcessID()
+	return file.fenceByHolders(func(holder lockHolder) bool {
+		return holder.file == file || !holder.isReleased && !holder.owner.IsFlock &&
+			slices.ContainsFunc(holder.locks, func(lock locktable.Lock) bool { return processID == 0 || lock.ProcessID == processID })
+	})
+}
+
+// InheritFence fences the file's later changes and lock calls if ownerID loses the record locks that it has
+// set through another file. A POSIX lock belongs to a process, and covers all its descriptors.
+func (file *File) InheritFence(ownerID uint64) {
+	t := file.fileSystem.openTable
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	holders := file.open.holders
+	index := slices.IndexFunc(holders, func(holder lockHolder) bool { return holder.isOfRecordOwner(ownerID) && !holder.isReleased })
+	if index >= 0 && !slices.ContainsFunc(holders, func(holder lockHolder) bool { return holder.file == file && holder.owner == holders[index].owner }) {
+		file.open.holders = append(file.open.holders, lockHolder{file: file, owner: holders[index].owner})
+	}
+}
+
+func (h lockHolder) isOfRecordOwner(ownerID uint64) bool {
+	return h.owner.ID == ownerID && !h.owner.IsFlock
+}
+
+// forgetLostLocks follows a close by ownerID, which then expects no record lock. Its files stay fenced.
+func (file *File) forgetLostLocks(ownerID uint64) {
+	t, currentID := file.fileSystem.openTable, file.fileSystem.session.id.Load()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index, holder := range file.open.holders {
+		if holder.isOfRecordOwner(ownerID) && holder.owner.SessionID != currentID {
+			file.open.holders[index].isReleased = true
+		}
+	}
+}

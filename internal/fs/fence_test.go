@@ -1,0 +1,48 @@
+package fs_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+func TestLostLockFencesEveryKindOfChange(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		const owner, processID = 1, 100
+		client, ctx := cluster.openClient(), t.Context()
+		client.writeFile("file", []byte("old bytes"))
+		locked, lock := client.openFile("file"), makeRecordLock(fs.LockWrite, owner, 0, 99)
+		lock.ProcessID = processID
+		require.NoError(t, locked.SetLock(ctx, lock, false))
+		cluster.Network.Isolate(client.process.Name)
+		cluster.WaitUntil("the session is removed", func() bool { return cluster.countSessionKeys() == 0 })
+		cluster.Heal()
+
+		punchHole := func(processID uint32) error {
+			file := client.openFile("file").FenceByProcess(func() uint32 { return processID })
+			return file.Allocate(ctx, superuser, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 8, 1)
+		}
+		writeBack := func() error {
+			return client.openFile("file").WriteChanges(ctx, superuser, []byte("new"), []byte("old"), 0)
+		}
+		relock := func() error {
+			return client.openFile("file").SetLock(ctx, makeRecordLock(fs.LockWrite, owner, 200, 200), false)
+		}
+		assert.ErrorIs(t, punchHole(processID), fs.ErrSessionExpired)
+		assert.ErrorIs(t, punchHole(0), fs.ErrSessionExpired, "an unknown process may be the holder")
+		assert.ErrorIs(t, writeBack(), fs.ErrSessionExpired)
+		assert.ErrorIs(t, relock(), fs.ErrSessionExpired)
+		assert.Equal(t, "old bytes", string(client.readFile("file")))
+		assert.NoError(t, punchHole(processID+1))
+		assert.NoError(t, client.openFile("file").SetLock(ctx, makeRecordLock(fs.LockWrite, owner+1, 0, 0), false))
+
+		require.NoError(t, locked.ReleaseLocks(ctx, owner))
+		assert.NoError(t, relock(), "a process that has closed the file expects no lock")
+		assert.NoError(t, writeBack())
+		assert.ErrorIs(t, writeAt(t, locked, []byte("stale"), 0), fs.ErrSessionExpired)
+	})
+}

@@ -1,0 +1,163 @@
+package caller
+
+// The kernel pins the pages of a direct read's buffer before it sends the request, and fills them at the
+// reply. A page of a FUSE file's shared mapping can be dropped from the page cache in between, by its
+// mount or by any mmap of that file, and the bytes then reach no file. So the mount first stores them itself.
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// maxDeliveryCount bounds the stores to one page, each of which loses only a race of a few instructions.
+const maxDeliveryCount = 100
+
+// mappingQuery is struct procmap_query of Linux 6.11.
+type mappingQuery struct {
+	size, flags, address     uint64
+	startAddress, endAddress uint64
+	_, _, _, _               uint64
+	deviceMajor, deviceMinor uint32
+	_                        [3]uint64
+}
+
+const (
+	// ioctlQueryMapping is PROCMAP_QUERY.
+	ioctlQueryMapping = 0xc0006611 | unsafe.Sizeof(mappingQuery{})<<16
+	// querySharedFile selects the first shared mapping of a file that covers or follows the address.
+	querySharedFile = 0x08 | 0x10 | 0x20
+)
+
+// getSharedMemoryDevice returns the device of anonymous shared memory, or 0.
+var getSharedMemoryDevice = sync.OnceValue(func() uint64 {
+	var status unix.Stat_t
+	if descriptor, err := unix.MemfdCreate("probe", unix.MFD_CLOEXEC); err == nil {
+		_, _ = unix.Fstat(descriptor, &status), unix.Close(descriptor)
+	}
+	return status.Dev
+})
+
+// mayBeFUSE reports whether the filesystem of device may drop a pinned page.
+func mayBeFUSE(device uint64) bool {
+	return unix.Major(device) == 0 && device != getSharedMemoryDevice()
+}
+
+// CanQueryMappings reports whether DeliverRead is cheap for a buffer that is no shared mapping.
+var CanQueryMappings = sync.OnceValue(func() bool {
+	_, err := queryMappings(uint32(os.Getpid()), []unix.RemoteIovec{newSegment(0, 1)})
+	return err == nil
+})
+
+func overlapsSegment(segments []unix.RemoteIovec, startAddress, endAddress uint64) bool {
+	return slices.ContainsFunc(segments, func(segment unix.RemoteIovec) bool {
+		return uint64(segment.Base) < endAddress && startAddress < uint64(segment.Base)+uint64(segment.Len)
+	})
+}
+
+// queryMappings is hasMappedSegment for Linux 6.11 and later.
+func queryMappings(threadID uint32, segments []unix.RemoteIovec) (bool, error) {
+	descriptor, err := unix.Open(threadFile{threadID, "maps"}.getPath(), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false, err
+	}
+	defer unix.Close(descriptor)
+	address, endAddress := ^uint64(0), uint64(0)
+	for _, segment := range segments {
+		address, endAddress = min(address, uint64(segment.Base)), max(endAddress, uint64(segment.Base)+uint64(segment.Len))
+	}
+	for address < endAddress {
+		query := mappingQuery{size: uint64(unsafe.Sizeof(mappingQuery{})), flags: querySharedFile, address: address}
+		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), ioctlQueryMapping, uintptr(unsafe.Pointer(&query))); errno == unix.ENOENT {
+			break
+		} else if errno != 0 {
+			return false, errno
+		}
+		if mayBeFUSE(unix.Mkdev(query.deviceMajor, query.deviceMinor)) && overlapsSegment(segments, query.startAddress, query.endAddress) {
+			return true, nil
+		}
+		address = query.endAddress
+	}
+	return false, nil
+}
+
+// hasMappedSegment reports whether one of segments may be in the shared mapping of a FUSE file.
+func hasMappedSegment(threadID uint32, segments []unix.RemoteIovec) (bool, error) {
+	if CanQueryMappings() {
+		return queryMappings(threadID, segments)
+	}
+	mappings, err := listMappings(threadID)
+	return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool {
+		return mapping.Perms.Shared && mayBeFUSE(mapping.Dev) && overlapsSegment(segments, uint64(mapping.StartAddr), uint64(mapping.EndAddr))
+	}), err
+}
+
+// DeliverRead stores data, the reply to request, in the buffer of the blocked read call that has made
+// request, if that buffer is a shared mapping. It can block in a page fault on a file of the mount.
+func (i *Inspector) DeliverRead(request Request, data []byte) error {
+	blockedCall, err := i.readSystemCall(request.ThreadID)
+	if err != nil {
+		return ignoreNotInspectable(err)
+	}
+	arguments, err := decodeTransfer(request.ThreadID, blockedCall)
+	if err != nil || arguments.isWrite {
+		return ignoreNotInspectable(err)
+	}
+	if isMapped, err := hasMappedSegment(request.ThreadID, arguments.segments); err != nil {
+		return ignoreNotInspectable(classifyError("the mappings of a reader", err))
+	} else if !isMapped {
+		return nil
+	}
+	offset, err := arguments.readOffset(request.ThreadID)
+	if err == nil {
+		err = verifyFile(request, arguments.descriptor)
+	}
+	position := request.Offset - offset
+	if err != nil || position < 0 || position+int64(request.Length) > sumLengths(arguments.segments) {
+		return ignoreNotInspectable(err)
+	}
+	return runWithoutDescriptors(func() error {
+		return storeSegments(request.ThreadID, sliceSegments(arguments.segments, position, len(data)), data)
+	})
+}
+
+// storeSegments returns once the current pages of segments have had data. The store pins
+// its pages too, so it takes one at a time, and repeats until a read shows the bytes.
+func storeSegments(threadID uint32, segments []unix.RemoteIovec, data []byte) error {
+	pageLength := os.Getpagesize()
+	stored := make([]byte, pageLength)
+	for _, segment := range segments {
+		for segment.Len > 0 {
+			part := []unix.RemoteIovec{{Base: segment.Base, Len: min(segment.Len, pageLength-int(segment.Base%uintptr(pageLength)))}}
+			length := part[0].Len
+			if err := storePage(threadID, part, data[:length], stored[:length]); err != nil {
+				return err
+			}
+			segment.Base, segment.Len, data = segment.Base+uintptr(length), segment.Len-length, data[length:]
+		}
+	}
+	return nil
+}
+
+func storePage(threadID uint32, part []unix.RemoteIovec, data, stored []byte) error {
+	local := []unix.Iovec{{Base: &data[0]}}
+	local[0].SetLen(len(data))
+	for range maxDeliveryCount {
+		if _, err := unix.ProcessVMWritev(int(threadID), local, part, 0); errors.Is(err, unix.EFAULT) {
+			return ErrBadAddress
+		} else if err != nil {
+			return ignoreNotInspectable(classifyError(fmt.Sprintf("memory of thread %d", threadID), err))
+		}
+		if err := copySegments(threadID, part, stored); err != nil || bytes.Equal(data, stored) {
+			return ignoreNotInspectable(err)
+		}
+	}
+	return fmt.Errorf("the page at %#x of thread %d has lost %d stores in a row", part[0].Base, threadID, maxDeliveryCount)
+}

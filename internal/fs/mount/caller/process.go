@@ -1,0 +1,11 @@
+package caller
+
+// FindProcessID returns the process of threadID, or 0 if that is unknown.
+func FindProcessID(threadID uint32) uint32 {
+	content, err := readFile(threadFile{threadID, "status"})
+	if err != nil {
+		return 0
+	}
+	processID, _ := findNumber(content, "Tgid:")
+	return uint32(processID)
+}

@@ -1,0 +1,185 @@
+package mount
+
+// When its subscription expires, a node drops its pages and inflates its cached size, so that every use
+// of the file needs a request. The writers stop waiting soon afterwards, so this waits for nothing that
+// needs the cluster: not for refreshLock, not for a page read, and not for the commit of a writeback.
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+const (
+	// outagePollInterval is how soon an expiry passes a request that blocks it.
+	outagePollInterval = 2 * time.Millisecond
+	// blockedExpiryDelay is the duration after which an expiry fails a truncation that holds back a dirty page.
+	blockedExpiryDelay = 20 * time.Millisecond
+	// outageReplyTimeout bounds the wait for a reply whose application the mount cannot observe.
+	outageReplyTimeout = 400 * time.Millisecond
+	// maxLaunderedPageCount is the number of pages above which it pays to queue the dirty ones before an invalidation.
+	maxLaunderedPageCount = 32
+)
+
+// pageInterval is the bytes [offset, endOffset) of whole pages.
+type pageInterval struct{ offset, endOffset int64 }
+
+// expiryState is the part of kernelCache that describes the expiries.
+type expiryState struct {
+	// expiryCount counts the calls of Expire, and runningExpiryCount those that have not returned.
+	expiryCount, runningExpiryCount int
+	// cancelTruncation is nil, or ends the truncation in service of a node that may have dirty pages.
+	cancelTruncation context.CancelFunc
+}
+
+func (c *kernelCache) getExpiryCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.expiryCount
+}
+
+func (c *kernelCache) isExpiring() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.runningExpiryCount > 0
+}
+
+// Expire implements fs.Cache.
+func (c nodeCache) Expire() {
+	s := c.server
+	if !s.cacheTasks.BeginTask() {
+		return
+	}
+	defer s.cacheTasks.EndTask()
+	hasPages, threadIDs := c.beginExpiry()
+	defer c.endExpiry()
+	if s.expirySlots.Acquire(s.ctx, 1) != nil {
+		return
+	}
+	defer s.expirySlots.Release(1)
+	if hasPages {
+		c.dropPagesAroundReads()
+		c.waitForSplices(threadIDs)
+	}
+	c.waitForExactReply()
+	c.suspendAppends()
+	c.mutex.Lock()
+	hasReader := c.readerCount > 0
+	if hasReader {
+		c.isInflated, c.minSize = true, fs.MaxFileSize
+	}
+	c.mutex.Unlock()
+	if hasReader {
+		c.appends.recordRaise(fs.MaxFileSize)
+		c.notifySize(fs.MaxFileSize)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.setStableSizeLocked(fs.MaxFileSize)
+	}
+}
+
+// beginExpiry outdates the page reads and the lowerings in progress. Until endExpiry, no reply gives the kernel an end of the file.
+func (c *kernelCache) beginExpiry() (hasPages bool, shortReadThreadIDs []uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.expiryCount, c.runningExpiryCount, c.resizeSequence = c.expiryCount+1, c.runningExpiryCount+1, c.resizeSequence+2
+	c.allowSizeLocked(fs.MaxFileSize)
+	return c.hasPages, c.shortReadThreadIDs
+}
+
+func (c *kernelCache) endExpiry() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.runningExpiryCount, c.resizeSequence = c.runningExpiryCount-1, c.resizeSequence+2
+}
+
+// dropPagesAroundReads drops all pages but those that are being read, at which an invalidation would
+// stop. It abandons an invalidation only for a read that has begun since, and so for a blocked thread.
+func (c nodeCache) dropPagesAroundReads() {
+	startTime := time.Now()
+	// waitUnless reports whether step has returned before isBlocked was true.
+	waitUnless := func(step func(), isBlocked func() bool) bool {
+		done := make(chan struct{})
+		if !c.server.cacheTasks.StartTask(func() { defer close(done); step() }) {
+			return true
+		}
+		for {
+			select {
+			case <-done:
+				return true
+			case <-time.After(outagePollInterval):
+			}
+			if isBlocked() {
+				return false
+			}
+			c.mutex.Lock()
+			if c.cancelTruncation != nil && time.Since(startTime) > blockedExpiryDelay {
+				c.cancelTruncation()
+			}
+			c.mutex.Unlock()
+		}
+	}
+	if c.mayHaveDirtyPages() && c.copies.countPages() > maxLaunderedPageCount {
+		waitUnless(c.startWriteback, func() bool { return time.Since(startTime) > blockedExpiryDelay })
+	}
+	for intervals := []pageInterval{{0, noLimit}}; len(intervals) > 0; intervals = intervals[1:] {
+		interval := intervals[0]
+		splitAtReads := func() bool {
+			gaps, hasRead := c.excludeReads(interval)
+			if hasRead {
+				intervals = append(intervals, gaps...)
+			}
+			return hasRead
+		}
+		if !splitAtReads() {
+			waitUnless(func() { c.server.connection.invalidateInterval(c.node.id, interval) }, splitAtReads)
+		}
+	}
+}
+
+// excludeReads returns the parts of interval that no page read in progress covers.
+func (c *kernelCache) excludeReads(interval pageInterval) (gaps []pageInterval, hasRead bool) {
+	var reads []pageInterval
+	c.mutex.Lock()
+	for read := range c.readCounts {
+		if read.offset < interval.endOffset && interval.offset < read.endOffset {
+			reads = append(reads, read)
+		}
+	}
+	c.mutex.Unlock()
+	slices.SortFunc(reads, func(a, b pageInterval) int { return cmp.Compare(a.offset, b.offset) })
+	offset := interval.offset
+	for _, read := range append(reads, pageInterval{interval.endOffset, interval.endOffset}) {
+		if offset < read.offset {
+			gaps = append(gaps, pageInterval{offset, read.offset})
+		}
+		offset = max(offset, read.endOffset)
+	}
+	return gaps, len(reads) > 0
+}
+
+// waitForExactReply returns once the kernel has used the last reply to an lseek or a SETATTR. Both hold the
+// inode lock until then. A later holder can keep that lock throughout the outage, but then its request shows.
+func (c nodeCache) waitForExactReply() {
+	isPending := func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return time.Since(c.exactReplyTime) < outageReplyTimeout && c.exactRequestNumber == c.lockedRequests.lastNumber.Load()
+	}
+	if !isPending() {
+		return
+	}
+	isLocked := c.startWithInodeLock(func() {})
+	for isPending() {
+		select {
+		case hasLock := <-isLocked:
+			if hasLock {
+				return
+			}
+		case <-time.After(outagePollInterval):
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package mount_test
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+func getCachedSize(t *testing.T, descriptor int) int64 {
+	var cached unix.Statx_t
+	require.NoError(t, unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached))
+	return int64(cached.Size)
+}
+
+// The outage lasts until the pages are gone, so their drop has not waited for the cluster.
+func TestIsolatedMountDropsDirtyPagesAndKeepsTheirStores(t *testing.T) {
+	requireWritableMappings(t)
+	const length = 4 * mebibyte
+	file, expected := startRemoteFile(t), generateBytes(length)
+	file.write(t, expected, 0)
+	_, mapping := mapForWriting(t, file.path, length)
+	requireMapped(t, expected, mapping)
+
+	file.cluster.Network.Isolate(file.mountClient.Name)
+	defer file.cluster.Heal()
+	for offset := 0; offset < length; offset += 4 * os.Getpagesize() {
+		expected[offset]++
+		copyInKernel(t, mapping[offset:][:1], expected[offset:][:1])
+	}
+	expected[length-1]++
+	file.write(t, expected[length-1:], length-1)
+	waitUntil(t, "the pages are dropped", func() bool { return countResidentPages(t, mapping) == 0 })
+	file.cluster.Heal()
+
+	requireMapped(t, expected, mapping)
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	requireContent(t, file.path, expected)
+}
+
+func TestIsolatedMountWithBlockedPageReadInflatesItsSize(t *testing.T) {
+	file, data := startRemoteFile(t), generateBytes(4*mebibyte)
+	file.write(t, data, 0)
+	descriptor := openFile(t, file.path, unix.O_RDONLY)
+	mapping := mapFile(t, descriptor, len(data), unix.PROT_READ, unix.MAP_PRIVATE)
+	tail := mapping[len(data)-os.Getpagesize():]
+	requireMapped(t, data[len(data)-len(tail):], tail)
+
+	file.cluster.Network.Isolate(file.mountClient.Name)
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer file.cluster.Heal()
+	reader.Go(func() { requireMapped(t, data[:1], mapping[:1]) })
+	file.write(t, []byte("new"), int64(len(data)))
+	waitUntil(t, "the size is inflated", func() bool { return getCachedSize(t, descriptor) > int64(len(data)) })
+	require.Zero(t, countResidentPages(t, tail))
+}
+
+// Each call of the mount on itself takes a thread.
+func TestRefreshOfManyFilesMakesBoundedCalls(t *testing.T) {
+	requireFUSE(t)
+	const fileCount = mount.MaxCacheTaskCount + 20
+	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
+	client := cluster.StartClient()
+	fileSystem, err := fs.Open(t.Context(), fs.Config{KV: client.KV, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	t.Cleanup(fileSystem.Close)
+	hooks, path := startOwnCallInterceptor(t, fileSystem)
+	descriptors := make([]int, fileCount)
+	for index := range descriptors {
+		descriptors[index] = openFile(t, fmt.Sprintf("%s%d", path, index), unix.O_RDONLY|unix.O_CREAT)
+	}
+	cluster.Network.Isolate(client.Name)
+	defer cluster.Heal()
+	waitUntil(t, "every size is inflated", func() bool {
+		return !slices.ContainsFunc(descriptors, func(descriptor int) bool { return getCachedSize(t, descriptor) == 0 })
+	})
+
+	var callCount atomic.Int32
+	release := newEvent()
+	defer release.signal()
+	hooks.hook.Store(new(func() {
+		callCount.Add(1)
+		<-release.occurred
+	}))
+	cluster.Heal()
+	waitUntil(t, "the refreshes begin", func() bool { return callCount.Load() >= mount.MaxCacheTaskCount })
+	require.Never(t, func() bool { return callCount.Load() > mount.MaxCacheTaskCount }, time.Second, time.Millisecond)
+}

@@ -1,0 +1,61 @@
+package mount_test
+
+import (
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// startBlockedWrite returns once a write of data is blocked in the kernel.
+func startBlockedWrite(t *testing.T, descriptor int, data string) <-chan error {
+	threadIDs, result := make(chan int), make(chan error, 1)
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		threadIDs <- unix.Gettid()
+		result <- getError(unix.Write(descriptor, []byte(data)))
+	}()
+	path := "/proc/self/task/" + strconv.Itoa(<-threadIDs) + "/syscall"
+	waitUntil(t, "the write blocks", func() bool {
+		content, _ := os.ReadFile(path)
+		return strings.HasPrefix(string(content), strconv.Itoa(unix.SYS_WRITE)+" ")
+	})
+	return result
+}
+
+func TestIsolatedAppenderKeepsNoOutdatedSizeAndGetsExactPosition(t *testing.T) {
+	for name, lacksHandles := range map[string]bool{"privileged": false, "unprivileged": true} {
+		t.Run(name, func(t *testing.T) {
+			file := startRemoteFile(t)
+			if lacksHandles {
+				file.mount.DisableHandles()
+			}
+			file.write(t, []byte("old"), 0)
+			descriptor := openFile(t, file.path, unix.O_RDWR|unix.O_APPEND)
+
+			file.cluster.Network.Isolate(file.mountClient.Name)
+			file.write(t, []byte("new"), int64(len("old")))
+			var cached unix.Statx_t
+			require.NoError(t, unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached))
+			assert.GreaterOrEqual(t, cached.Size, uint64(len("oldnew")), "sendfile ends at the cached size without a request")
+			result := startBlockedWrite(t, descriptor, "local")
+			file.cluster.Heal()
+			err := <-result
+			if lacksHandles {
+				require.ErrorIs(t, err, unix.EINTR)
+				_, err = unix.Write(descriptor, []byte("local"))
+			}
+			require.NoError(t, err)
+			position, err := unix.Seek(descriptor, 0, unix.SEEK_CUR)
+			require.NoError(t, err)
+			require.EqualValues(t, len("oldnewlocal"), position)
+			require.Equal(t, "oldnewlocal", string(readAt(t, descriptor, 100, 0)))
+		})
+	}
+}

@@ -1,0 +1,155 @@
+package mount_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestWritebackKeepsRemoteAppends(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		mapperPath, appenderPath := mounts.getPaths("file")
+		writeFile(t, mapperPath, []byte{0})
+		_, mapping := mapForWriting(t, mapperPath, 1)
+		stop := repeatInBackground(t, func() {
+			mapping[0]++
+			assert.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+		})
+		appender, record := openFile(t, appenderPath, unix.O_WRONLY|unix.O_APPEND), bytes.Repeat([]byte("r"), 25)
+		const recordCount = 100
+		for range recordCount {
+			_, err := unix.Write(appender, record)
+			assert.NoError(t, err)
+		}
+		stop()
+		requireContent(t, appenderPath, append([]byte{mapping[0]}, bytes.Repeat(record, recordCount)...))
+	})
+}
+
+// Each mmap drops the pages that a read has pinned.
+func TestReadIntoMappingSurvivesTheDropOfItsPages(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		const length = 2*mebibyte + 100
+		for index, sourceMount := range mounts {
+			path, data := fmt.Sprintf("%s/output%d", mounts[0], index), generateBytes(length)
+			writeFile(t, sourceMount+"/input", data)
+			writeFile(t, path, make([]byte, length))
+			descriptor, mapping := mapForWriting(t, path, length)
+			stop := repeatInBackground(t, func() {
+				other, err := unix.Mmap(descriptor, 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+				assert.NoError(t, err)
+				assert.NoError(t, unix.Munmap(other))
+			})
+			count, err := unix.Read(openFile(t, sourceMount+"/input", unix.O_RDONLY), mapping)
+			stop()
+			require.NoError(t, err)
+			require.Equal(t, length, count)
+			require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+			requireContent(t, path, data)
+		}
+	})
+}
+
+func TestMapDuringLargeWriteReturns(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		path, data := mounts[0]+"/file", generateBytes(8*mebibyte)
+		writeFile(t, path, data)
+		writer := openFile(t, path, unix.O_WRONLY)
+		stop := repeatInBackground(t, func() {
+			descriptor := openDescriptor(t, path, unix.O_RDONLY)
+			mapping, err := unix.Mmap(descriptor, 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+			assert.NoError(t, err)
+			assert.NoError(t, unix.Munmap(mapping))
+			assert.NoError(t, unix.Close(descriptor))
+		})
+		defer stop()
+		for range 5 {
+			writeAt(t, writer, data, 0)
+		}
+	})
+}
+
+func TestCopyRangeKeepsStoresToItsFirstAndLastPage(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		path := mounts[0] + "/file"
+		writeFile(t, path, make([]byte, 200))
+		writeFile(t, path+".source", []byte("source"))
+		source := openFile(t, path+".source", unix.O_RDONLY)
+		descriptor, mapping := mapForWriting(t, path, 200)
+		var storeCount byte
+		mapping[0] = storeCount
+		defer repeatInBackground(t, func() {
+			assert.Equal(t, storeCount, mapping[0])
+			storeCount++
+			mapping[0] = storeCount
+		})()
+		for range 40 {
+			length, err := unix.CopyFileRange(source, new(int64), descriptor, new(int64(100)), 100, 0)
+			require.NoError(t, err)
+			require.Equal(t, "source", string(mapping[100:][:length]))
+		}
+	})
+}
+
+func TestAppendersDoNotSeparateTheMappingsOfOneName(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		path := mounts[0] + "/file"
+		writeFile(t, path, []byte{0})
+		_, first := mapForWriting(t, path, 1)
+		for _, accessMode := range []int{unix.O_WRONLY, unix.O_WRONLY, unix.O_RDWR} {
+			openFile(t, path, accessMode|unix.O_APPEND)
+			for _, flags := range []int{unix.O_RDWR, unix.O_RDWR | unix.O_APPEND} {
+				second := mapFile(t, openFile(t, path, flags), 1, unix.PROT_READ, unix.MAP_SHARED)
+				require.Equal(t, first[0], second[0])
+				first[0]++
+				require.Equal(t, first[0], second[0])
+			}
+		}
+	})
+}
+
+func TestCallsThroughAnotherNameWriteBackStores(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		path, remotePath := mounts.getPaths("file")
+		writeFile(t, path, []byte("0"))
+		require.NoError(t, os.Link(path, path+".link"))
+		_, mapping := mapForWriting(t, path, 1)
+		link := openFile(t, path+".link", unix.O_RDWR)
+		require.NoError(t, unix.Flock(link, unix.LOCK_EX))
+		mapping[0] = 'A'
+		require.NoError(t, unix.Flock(link, unix.LOCK_UN))
+		requireContent(t, remotePath, []byte("A"))
+		mapping[0] = 'B'
+		require.NoError(t, unix.Fsync(link))
+		requireContent(t, remotePath, []byte("B"))
+		mapping[0] = 'C'
+		writeAt(t, link, []byte("D"), 0)
+		require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+		requireContent(t, remotePath, []byte("D"))
+	})
+}
+
+func TestUnlockWritesBackMappingThatIsNoLongerWritable(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		path, remotePath := mounts.getPaths("file")
+		writeFile(t, path, []byte("0"))
+		descriptor, mapping := mapForWriting(t, path, 1)
+		require.NoError(t, unix.Flock(descriptor, unix.LOCK_EX))
+		mapping[0] = 'A'
+		require.NoError(t, unix.Mprotect(mapping, unix.PROT_READ))
+		require.NoError(t, unix.Flock(descriptor, unix.LOCK_UN))
+		requireContent(t, remotePath, []byte("A"))
+	})
+}

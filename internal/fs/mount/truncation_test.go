@@ -1,0 +1,141 @@
+package mount_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+// ownCallInterceptor runs its hook, if that is set, when the mount begins a call on itself.
+type ownCallInterceptor struct {
+	fuse.RawFileSystem
+	hook atomic.Pointer[func()]
+}
+
+func (i *ownCallInterceptor) OpenDir(cancel <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if hook := i.hook.Load(); hook != nil {
+		(*hook)()
+	}
+	return i.RawFileSystem.OpenDir(cancel, input, out)
+}
+
+func startOwnCallInterceptor(t *testing.T, fileSystem *fs.FileSystem) (hooks *ownCallInterceptor, filePath string) {
+	hooks = &ownCallInterceptor{}
+	return hooks, mount.StartIntercepted(t, fileSystem, func(handler fuse.RawFileSystem) fuse.RawFileSystem {
+		hooks.RawFileSystem = handler
+		return hooks
+	}) + "/file"
+}
+
+// A stat decides to lower the cached size, and a truncation then extends the file.
+func TestOutdatedLoweringDiscardsNoStore(t *testing.T) {
+	requireFUSE(t)
+	requireWritableMappings(t)
+	const length = 20000
+	hooks, path := startOwnCallInterceptor(t, openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})))
+	writeFile(t, path, make([]byte, length))
+	descriptor, mapping := mapForWriting(t, path, length)
+	requireMapped(t, make([]byte, length), mapping)
+
+	ownCall, growth := newEvent(), newEvent()
+	hooks.hook.Store(new(func() {
+		hooks.hook.Store(nil)
+		ownCall.signal()
+		growth.wait(t, "second truncation")
+	}))
+	require.NoError(t, unix.Ftruncate(descriptor, 100))
+	var stat sync.WaitGroup
+	stat.Go(func() { assert.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t))) })
+	ownCall.wait(t, "call of the mount on itself")
+	require.NoError(t, unix.Ftruncate(descriptor, length))
+	growth.signal()
+	stat.Wait()
+
+	data := generateBytes(length)
+	copyInKernel(t, mapping, data)
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	requireContent(t, path, data)
+}
+
+// callbackCache is an fs.Cache that calls onRefresh before it acknowledges a version.
+type callbackCache struct{ onRefresh func(fs.ContentVersion) }
+
+func (c *callbackCache) Refresh(_ context.Context, version fs.ContentVersion) error {
+	c.onRefresh(version)
+	return nil
+}
+
+func (*callbackCache) Expire() {}
+
+// runAfterNextCommit calls function between the commit of the file's next change and the return of its call.
+func (f *remoteFile) runAfterNextCommit(t *testing.T, function func()) {
+	subscriber := openFileSystem(t, f.cluster)
+	_, attributes, err := subscriber.OpenPath(t.Context(), fs.Credentials{}, "/file", unix.O_RDONLY, 0)
+	require.NoError(t, err)
+	function = sync.OnceFunc(function)
+	set := subscriber.AddCache(attributes.Inode, &callbackCache{func(version fs.ContentVersion) {
+		if version.IsAfter(attributes.GetContentVersion()) {
+			function()
+		}
+	}})
+	_, err = set.Confirm(t.Context(), attributes.GetContentVersion(), true)
+	require.NoError(t, err)
+}
+
+func TestTruncationDoesNotWaitForPageThatBecomesDirtyMeanwhile(t *testing.T) {
+	requireWritableMappings(t)
+	file := startRemoteFile(t)
+	file.write(t, []byte("old bytes"), 0)
+	// An open by path would wait for the truncation in its lookup.
+	pathDescriptor := openFile(t, file.path, unix.O_PATH)
+	commit, store, truncation := newEvent(), newEvent(), newEvent()
+	file.runAfterNextCommit(t, func() {
+		commit.signal()
+		select {
+		case <-store.occurred:
+		case <-time.After(2 * time.Second): // The open may wait for the truncation.
+		}
+	})
+	go func() {
+		defer truncation.signal()
+		assert.NoError(t, unix.Truncate(file.path, 3))
+	}()
+	commit.wait(t, "commit of the truncation")
+	_, mapping := mapForWriting(t, fmt.Sprintf("/proc/self/fd/%d", pathDescriptor), 3)
+	copyInKernel(t, mapping, []byte("new"))
+	store.signal()
+	if truncation.wait(t, "return of the truncation"); t.Failed() {
+		require.NoError(t, file.mount.Unmount())
+	}
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	requireContent(t, file.path, []byte("new"))
+}
+
+func TestTruncationFailsNoReadOfRemainingBytes(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		path := mounts[0] + "/file"
+		writeFile(t, path, []byte("first"))
+		reader, writer := openFile(t, path, unix.O_RDONLY), openFile(t, path, unix.O_WRONLY)
+		destination := openFile(t, "/dev/null", unix.O_WRONLY)
+		defer repeatInBackground(t, func() {
+			length, err := unix.Sendfile(destination, reader, new(int64), 1)
+			assert.NoError(t, err)
+			assert.Equal(t, 1, length)
+		})()
+		for index := 0; index < 300 && !t.Failed(); index++ {
+			require.NoError(t, unix.Ftruncate(writer, []int64{10000, 100}[index%2]))
+		}
+	})
+}
