@@ -97,7 +97,11 @@ func printSummary(table io.Writer, status *monitor.Status) {
 	fmt.Fprintf(table, "Version:\t%s\n", formatVersions(status.Nodes))
 	fmt.Fprintf(table, "Ranges:\t%d (%d unavailable, %d under-replicated, %d being copied)\n",
 		len(status.Ranges), status.UnavailableRangeCount, status.UnderReplicatedRangeCount, status.Repair.CopyCount)
-	fmt.Fprintf(table, "Chunks:\t%d degraded, %d unreadable\n", status.Chunks.DegradedCount, status.Chunks.UnreadableCount)
+	uncounted := ""
+	if rangeCount := status.Chunks.UncountedRangeCount; rangeCount > 0 {
+		uncounted = fmt.Sprintf(", besides those of %s without a live replica", monitor.FormatCount(rangeCount, "range"))
+	}
+	fmt.Fprintf(table, "Chunks:\t%d degraded, %d unreadable%s\n", status.Chunks.DegradedCount, status.Chunks.UnreadableCount, uncounted)
 	fmt.Fprintf(table, "Space:\t%s used, %s available for files\n", formatBytes(status.FileSpace.UsedBytes), formatBytes(status.FileSpace.AvailableBytes))
 	fmt.Fprintf(table, "Disks:\t%s used, %s available, %s capacity (all replicas)\n",
 		formatBytes(status.UsedBytes), formatBytes(status.AvailableBytes), formatBytes(status.CapacityBytes))

@@ -4,8 +4,8 @@ groups:
   - name: nereid-availability
     rules:
       - alert: NereidRangesUnavailable
-        # Each live replica of a range reports it.
-        expr: max(nereid_replicas_unavailable) > 0
+        # Every live node reports a range without a live replica. If no node is live, the series are absent.
+        expr: max(nereid_replicas_unavailable) > 0 or max(nereid_ranges_unavailable) > 0 or absent(nereid_replicas_unavailable)
         for: 30s
         labels: {severity: critical}
         annotations:

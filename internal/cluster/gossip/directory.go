@@ -21,6 +21,8 @@ type Config struct {
 	Self *wire.NodeRecord
 	// Peers holds the nodes that were known before this start.
 	Peers []*wire.NodeRecord
+	// FormerNodeIDs are those of the stores that this node has given up.
+	FormerNodeIDs []uint64
 	// SeedAddresses are probed unless a known node answers there.
 	SeedAddresses []string
 	// LossTimeout is how long a node is Unreachable before it is Lost.
@@ -41,6 +43,8 @@ type Directory struct {
 	config    Config
 	nodeID    uint64
 	sessionID uint64
+	// startVersion is the first version of the own record. Like that of a mode, it is a time.
+	startVersion uint64
 	// topologySignal fires when the set of unsuspected nodes changes.
 	topologySignal chan struct{}
 	// addressSignal fires when the result of ListPeers changes.
@@ -79,6 +83,7 @@ func New(config Config) *Directory {
 	// not, the node sees its old record and supersedes it like a suspicion.
 	self := config.Self.CloneVT()
 	self.Version = uint64(time.Now().UnixMicro())
+	d.startVersion = self.Version
 	setUsage(self, config.GetUsage())
 	d.storeRecordLocked(self, 0)
 	for _, peer := range config.Peers {

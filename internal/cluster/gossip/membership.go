@@ -115,9 +115,9 @@ func (d *Directory) getLivenessLocked(entry memberEntry) Liveness {
 	}
 }
 
-// isReplacedLocked reports whether another node answers at the address of record, which must be one that does not answer.
+// isReplacedLocked reports whether another node has taken the address of record, which must be one that does not answer.
 func (d *Directory) isReplacedLocked(record *wire.NodeRecord) bool {
-	return d.answeringCounts[record.Address] > 0
+	return record.IsReplaced || d.answeringCounts[record.Address] > 0
 }
 
 // mergeRecordLocked keeps record if it is newer than the cached one.
@@ -130,22 +130,30 @@ func (d *Directory) mergeRecordLocked(record *wire.NodeRecord, sourceSessionID u
 	if compareModes(record.Mode, cached.GetMode()) < 0 {
 		record, sourceSessionID = replaceMode(record, cached.Mode), 0
 	}
+	if record.NodeId != d.nodeID && record.Address == d.config.Self.Address && !record.IsReplaced {
+		// That node cannot be listening at the address of this one.
+		record, sourceSessionID = markSuspected(record), 0
+		record.IsReplaced = true
+	}
 	isNewer := cached == nil || record.Version > cached.Version
-	addsSuspicion := !isNewer && record.Version == cached.Version && record.IsSuspected && !cached.IsSuspected
+	isSameVersion := !isNewer && record.Version == cached.Version
+	addsSuspicion := isSameVersion && record.IsSuspected && !cached.IsSuspected
+	// Records from disks all have version 0, and may have former addresses.
+	addsReplacement := isSameVersion && record.IsReplaced && !cached.IsReplaced && record.Address == cached.Address
 	switch {
-	case !isNewer && !addsSuspicion:
+	case !isNewer && !addsSuspicion && !addsReplacement:
 	case record.NodeId == d.nodeID:
 		refutation := cached.CloneVT()
 		refutation.Version = record.Version + 1
 		d.storeRecordLocked(refutation, 0)
-	case addsSuspicion:
-		d.storeRecordLocked(markSuspected(cached), sourceSessionID)
-	case record.Address == d.config.Self.Address && !record.IsSuspected:
-		// That node cannot be listening at the address of this one.
-		d.storeRecordLocked(markSuspected(record), 0)
+	case isSameVersion:
+		suspected := markSuspected(cached)
+		suspected.IsReplaced = cached.IsReplaced || addsReplacement
+		d.storeRecordLocked(suspected, sourceSessionID)
 	default:
 		d.storeRecordLocked(record, sourceSessionID)
 	}
+	d.inheritDecommissionLocked(record.NodeId)
 }
 
 func markSuspected(record *wire.NodeRecord) *wire.NodeRecord {
@@ -167,7 +175,7 @@ func (d *Directory) storeRecordLocked(record *wire.NodeRecord, sourceSessionID u
 	d.members[record.NodeId] = memberEntry{record: record, changeTime: time.Now()}
 	d.appendChangeLocked(change{node: record, sourceSessionID: sourceSessionID})
 
-	if previous == nil || previous.Address != record.Address || previous.FailureDomain != record.FailureDomain {
+	if previous == nil || previous.Address != record.Address || previous.FailureDomain != record.FailureDomain || previous.IsReplaced != record.IsReplaced {
 		signal(d.addressSignal)
 	}
 	if previous == nil || previous.IsSuspected != record.IsSuspected {
@@ -182,13 +190,13 @@ func (d *Directory) suspectNode(record *wire.NodeRecord) {
 	d.mergeRecordLocked(markSuspected(record), 0)
 }
 
-// ListPeers returns the ID, address, failure domain and mode of every known node. A
+// ListPeers returns the ID, address, failure domain, mode and replacement of every known node. A
 // directory that starts from them can reach the cluster.
 func (d *Directory) ListPeers() []*wire.NodeRecord {
 	var peers []*wire.NodeRecord
 	for _, member := range d.ListMembers() {
 		record := member.Record
-		peers = append(peers, &wire.NodeRecord{NodeId: record.NodeId, Address: record.Address, FailureDomain: record.FailureDomain, Mode: record.Mode})
+		peers = append(peers, &wire.NodeRecord{NodeId: record.NodeId, Address: record.Address, FailureDomain: record.FailureDomain, Mode: record.Mode, IsReplaced: record.IsReplaced})
 	}
 	return peers
 }

@@ -3,6 +3,7 @@ package gossip
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -14,11 +15,14 @@ const DrainedLossTimeout = 30 * time.Minute
 // GetMode returns what an administrator has decided for the node.
 func (m Member) GetMode() wire.NodeMode_Value { return m.Record.GetMode().GetValue() }
 
-// GetOwnMode returns the mode of this node.
-func (d *Directory) GetOwnMode() wire.NodeMode_Value {
+// GetSelf returns this node.
+func (d *Directory) GetSelf() Member {
 	self, _ := d.FindMember(d.nodeID)
-	return self.GetMode()
+	return self
 }
+
+// GetOwnMode returns the mode of this node.
+func (d *Directory) GetOwnMode() wire.NodeMode_Value { return d.GetSelf().GetMode() }
 
 // ComputeModeVersion returns the version of a mode that replaces one with previousVersion.
 func ComputeModeVersion(previousVersion uint64) uint64 {
@@ -46,6 +50,15 @@ func (d *Directory) mergeModeLocked(nodeID uint64, mode *wire.NodeMode) {
 	signal(d.addressSignal)
 	if nodeID == d.nodeID && IsDeclaredLost(entry.record) {
 		signal(d.lossSignal)
+	}
+}
+
+// inheritDecommissionLocked continues the decommission of a node that has given up its store and
+// rejoined under this ID. A decommission after the start of this node means only the former ID.
+func (d *Directory) inheritDecommissionLocked(nodeID uint64) {
+	mode := d.members[nodeID].record.GetMode()
+	if mode.GetValue() == wire.NodeMode_DECOMMISSIONED && mode.Version < d.startVersion && slices.Contains(d.config.FormerNodeIDs, nodeID) {
+		d.mergeModeLocked(d.nodeID, mode)
 	}
 }
 
@@ -80,4 +93,9 @@ func replaceMode(record *wire.NodeRecord, mode *wire.NodeMode) *wire.NodeRecord 
 // HasLeft reports whether the node is not expected to return.
 func (m Member) HasLeft() bool {
 	return m.Liveness == Lost || m.Liveness == Unreachable && m.GetMode() == wire.NodeMode_DECOMMISSIONED
+}
+
+// IsRetained reports whether the node counts toward the size of the cluster: it is neither decommissioned nor the former ID of a replaced disk.
+func (m Member) IsRetained() bool {
+	return m.GetMode() != wire.NodeMode_DECOMMISSIONED && !m.Record.IsReplaced
 }

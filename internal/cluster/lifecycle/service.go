@@ -73,7 +73,7 @@ func (s *service) handleListNodes(context.Context, *wire.ListNodesRequest, *buff
 	for _, member := range s.Directory.ListMembers() {
 		if !member.HasLeft() || hasReplica[member.Record.NodeId] {
 			response.Nodes = append(response.Nodes, member.Record)
-		} else if member.GetMode() != wire.NodeMode_DECOMMISSIONED {
+		} else if member.IsRetained() {
 			response.LostNodes = append(response.LostNodes, member.Record)
 		}
 	}

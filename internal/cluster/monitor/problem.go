@@ -51,7 +51,7 @@ type Problem struct {
 	Addresses []string `json:"addresses"`
 }
 
-// nodeCheck finds one kind of problem. Its action may contain the placeholders ADDRESS and REPAIR_DELAY.
+// nodeCheck finds one kind of problem. Its action may contain the placeholders ADDRESS and REBUILD.
 type nodeCheck struct {
 	kind                string
 	severity            Severity
@@ -62,13 +62,24 @@ type nodeCheck struct {
 var nodeChecks = []nodeCheck{
 	{
 		"node_down", SeverityError, "down",
-		"Start the node process, or check the machine and its network. After REPAIR_DELAY its replicas are rebuilt on other nodes.",
+		"Start the node process, or check the machine and its network.REBUILD",
 		func(m node.MemberStatus) bool { return !m.IsLive() && m.Mode == "serving" },
 	},
 	{
 		"node_silent", SeverityError, "live but not answering this machine",
 		"Repeat the command, because a failure takes a few seconds to spread. If this persists, check the network from here to the node.",
 		func(m node.MemberStatus) bool { return m.IsLive() && !m.HasAnswered },
+	},
+	{
+		"replicas_stopped", SeverityError, "with replicas that do not vote",
+		"A node waits for its peers to confirm its disk: for a moment after a start, and for all of them if its data directory is a copy. " +
+			"Start the other nodes, or read its log. Stop no other node.",
+		func(m node.MemberStatus) bool { return m.IsWaitingForPeers },
+	},
+	{
+		"node_disconnected", SeverityError, "live but not reached by the leader of some ranges",
+		"Its replicas of those ranges fall behind. Check the network between the nodes, and stop no other node.",
+		func(m node.MemberStatus) bool { return m.IsDisconnected },
 	},
 	{
 		"node_full", SeverityError, "full",
@@ -131,7 +142,7 @@ func (c nodeCheck) buildProblems(status *Status, addresses []string) []Problem {
 	if len(addresses) == 0 {
 		return nil
 	}
-	action := strings.ReplaceAll(c.action, "REPAIR_DELAY", status.formatRepairDelay())
+	action := strings.ReplaceAll(c.action, "REBUILD", status.describeRebuild())
 	if len(addresses) == 1 {
 		action = strings.ReplaceAll(action, "ADDRESS", addresses[0])
 	}
@@ -163,7 +174,7 @@ func findUnavailableRanges(status *Status) []Problem {
 	for _, r := range status.Ranges {
 		if r.Leader == 0 && 2*countLiveVoters(r, members) <= len(r.Voters) {
 			for _, voter := range r.Voters {
-				isNeeded[voter] = !members[voter].IsLive()
+				isNeeded[voter] = !members[voter].IsVoting()
 			}
 		}
 	}
@@ -186,7 +197,7 @@ func countVoters(r node.RangeStatus, members map[node.ID]node.MemberStatus, isCo
 }
 
 func countLiveVoters(r node.RangeStatus, members map[node.ID]node.MemberStatus) int {
-	return countVoters(r, members, node.MemberStatus.IsLive)
+	return countVoters(r, members, node.MemberStatus.IsVoting)
 }
 
 func listAddresses(status *Status, isListed func(node.MemberStatus) bool) []string {

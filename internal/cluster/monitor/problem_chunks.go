@@ -10,6 +10,9 @@ import (
 func DescribeChunks(chunks node.ChunkStatus) string {
 	summary := FormatCount(int(chunks.DegradedCount), "chunk") + " with a missing copy or fragment"
 	switch {
+	case chunks.UncountedRangeCount > 0:
+		return fmt.Sprintf("%s, %d of them unreadable, and an unknown number of unreadable chunks in %s without a live replica",
+			summary, chunks.UnreadableCount, FormatCount(chunks.UncountedRangeCount, "range"))
 	case chunks.SpareCount == nil:
 		return summary
 	case chunks.UnreadableCount > 0:
@@ -21,7 +24,7 @@ func DescribeChunks(chunks node.ChunkStatus) string {
 
 func findDegradedChunks(status *Status) []Problem {
 	switch chunks := status.Chunks; {
-	case chunks.UnreadableCount > 0:
+	case chunks.UnreadableCount > 0 || chunks.UncountedRangeCount > 0:
 		return []Problem{{"chunks_unreadable", SeverityError, DescribeChunks(chunks),
 			"Start every node that still has its disk. If none is left, 'nereid fsck' names the files to delete or restore.", []string{}}}
 	case chunks.DegradedCount > 0:

@@ -23,6 +23,11 @@ func findUnderReplicatedRanges(status *Status) []Problem {
 		if !r.IsUnderReplicated || r.Leader == 0 {
 			continue
 		}
+		// No repair begins for a live node, whose own problem says what to do.
+		if countVoters(r, members, node.MemberStatus.IsLive) == len(r.Voters) &&
+			countVoters(r, members, func(m node.MemberStatus) bool { return m.IsWaitingForPeers || m.IsDisconnected }) > 0 {
+			continue
+		}
 		rangeCount++
 		// A range that already has its new member needs no further node, and no further space. A sealed one is rewritten instead.
 		if r.IsSealed || len(r.OutgoingVoters) > 0 || slices.ContainsFunc(r.Learners, func(learner node.ID) bool { return members[learner].IsLive() }) {
@@ -55,6 +60,15 @@ func findUnderReplicatedRanges(status *Status) []Problem {
 	}
 	summary := fmt.Sprintf("%s under-replicated (%s)", FormatCount(rangeCount, "range"), humanize.IBytes(uint64(status.Repair.UnderReplicatedBytes)))
 	return []Problem{{"ranges_under_replicated", SeverityError, summary, action, []string{}}}
+}
+
+// describeRebuild returns the sentence that announces the rebuild of a down node's replicas, or "" if there can be none.
+func (s *Status) describeRebuild() string {
+	targets := listAddresses(s, func(m node.MemberStatus) bool { return canReceiveReplica(m, 0) })
+	if s.UnavailableRangeCount > 0 || len(targets) < gossip.ReplicaCount {
+		return ""
+	}
+	return fmt.Sprintf(" After %s its replicas are rebuilt on other nodes.", s.formatRepairDelay())
 }
 
 func canReceiveReplica(m node.MemberStatus, sizeBytes int64) bool {

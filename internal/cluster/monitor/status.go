@@ -57,16 +57,17 @@ type Copy struct {
 }
 
 // GetStatus asks the cluster that has a node at one of addresses. While ranges lack only
-// a leader, it repeats that for up to electionTimeout, because no call fails during a short election.
+// a leader, or a live node's heartbeats, it repeats that for up to electionTimeout, because no call fails during a short election.
 func GetStatus(ctx context.Context, client *rpc.Client, addresses []string) (*Status, error) {
 	deadline := time.Now().Add(electionTimeout)
-	observed, err := node.GetStatus(ctx, client, addresses)
+	var reader node.StatusReader
+	observed, err := reader.Read(ctx, client, addresses)
 	if err != nil {
 		return nil, err
 	}
 	status := Diagnose(*observed)
-	for status.lacksOnlyLeaders() && time.Now().Before(deadline) && clock.Sleep(ctx, electionPollInterval) {
-		if observed, err := node.GetStatus(ctx, client, addresses); err == nil {
+	for (status.lacksOnlyLeaders() || status.hasDisconnectedNode()) && time.Now().Before(deadline) && clock.Sleep(ctx, electionPollInterval) {
+		if observed, err := reader.Read(ctx, client, addresses); err == nil {
 			status = Diagnose(*observed)
 		}
 	}
@@ -76,6 +77,10 @@ func GetStatus(ctx context.Context, client *rpc.Client, addresses []string) (*St
 // lacksOnlyLeaders reports whether ranges are unavailable although each has a live majority.
 func (s *Status) lacksOnlyLeaders() bool {
 	return s.Health == Unavailable && len(s.Problems[0].Addresses) == 0
+}
+
+func (s *Status) hasDisconnectedNode() bool {
+	return slices.ContainsFunc(s.Nodes, func(m node.MemberStatus) bool { return m.IsDisconnected })
 }
 
 // Diagnose takes the ownership of observed.

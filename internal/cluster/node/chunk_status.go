@@ -20,12 +20,15 @@ type ChunkStatus struct {
 	// SpareCount is the number of further disk losses that the least protected
 	// degraded chunk survives, or -1 if it is unreadable. It is nil if no chunk is degraded.
 	SpareCount *int `json:"spare_count"`
+	// UncountedRangeCount counts the ranges without a live replica. All their chunks are unreadable, and the other fields omit them.
+	UncountedRangeCount int `json:"uncounted_range_count"`
 }
 
 // AddChunks merges the status of other chunks into s.
 func (s *ChunkStatus) AddChunks(other ChunkStatus) {
 	s.DegradedCount += other.DegradedCount
 	s.UnreadableCount += other.UnreadableCount
+	s.UncountedRangeCount += other.UncountedRangeCount
 	if other.SpareCount != nil && (s.SpareCount == nil || *other.SpareCount < *s.SpareCount) {
 		s.SpareCount = other.SpareCount
 	}
@@ -35,7 +38,7 @@ func buildChunkStatus(backlog *wire.PayloadBacklog) ChunkStatus {
 	if backlog == nil {
 		return ChunkStatus{}
 	}
-	return ChunkStatus{backlog.MissingCount, backlog.LostCount, new(int(backlog.MinSpareCount))}
+	return ChunkStatus{DegradedCount: backlog.MissingCount, UnreadableCount: backlog.LostCount, SpareCount: new(int(backlog.MinSpareCount))}
 }
 
 // mergeBacklog combines two reports on one range. They may count the same chunks, so the result is a lower bound.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 	}
 	health, statistics := m.store.GetHost().GetNodeHealth(), m.store.GetPayloadServer().GetStatistics()
 	response := &wire.ConditionResponse{
+		NodeId:                 m.nodeID,
+		IsWaitingForPeers:      !m.store.GetHost().IsVoting(),
 		SeesMajority:           hasLiveMajority(m.directory.ListMembers()),
 		ClockOffsetNanoseconds: int64(health.ClockOffset),
 		SyncLatencyNanoseconds: int64(health.SyncLatency),
@@ -45,8 +48,24 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 	}
 	if request.IncludesRangeSizes {
 		response.RangeSizeBytes, response.Backlogs = placement.ListLeaderSizes(m.store), m.listDegradedChunks()
+		response.DisconnectedNodeIds = m.listDisconnectedVoters()
 	}
 	return response, nil, nil
+}
+
+// listDisconnectedVoters returns the nodes that vote in a range that this node leads, and exchange no heartbeats with it.
+func (m *member) listDisconnectedVoters() (nodeIDs []uint64) {
+	for _, replica := range m.store.GetHost().ListReplicas() {
+		if !replica.IsLeader() {
+			continue
+		}
+		for _, status := range replica.GetStatus().Members {
+			if !status.IsLive && status.Replica.GetRole() != wire.ReplicaDescriptor_LEARNER && !slices.Contains(nodeIDs, status.Replica.GetNodeId()) {
+				nodeIDs = append(nodeIDs, status.Replica.GetNodeId())
+			}
+		}
+	}
+	return nodeIDs
 }
 
 // hasLiveMajority counts lost nodes too, because an isolated node soon considers all others lost.
@@ -56,7 +75,7 @@ func hasLiveMajority(members []gossip.Member) bool {
 		if member.Liveness == gossip.Live {
 			liveCount++
 		}
-		if member.Liveness == gossip.Live || member.GetMode() != wire.NodeMode_DECOMMISSIONED {
+		if member.Liveness == gossip.Live || member.IsRetained() {
 			memberCount++
 		}
 	}

@@ -105,13 +105,18 @@ func (i *instance) saveMembership(membership *wire.ClusterMembership) error {
 	return saveIdentity(i.engine, i.identity)
 }
 
-func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
+func (i *instance) startMember(membership *wire.ClusterMembership) error {
 	config := i.config
+	formerNodeIDs, err := listStaleNodeIDs(config)
+	if err != nil {
+		return err
+	}
 	m := &member{nodeID: i.self.NodeId, manifest: membership.Manifest}
 	m.directory = gossip.New(gossip.Config{
 		ClusterID:       m.manifest.ClusterId,
 		Self:            i.self,
 		Peers:           slices.Concat(membership.Peers, m.manifest.Nodes),
+		FormerNodeIDs:   formerNodeIDs,
 		SeedAddresses:   config.JoinAddresses,
 		LossTimeout:     config.RepairDelay,
 		GetUsage:        i.payloads.GetUsage,
@@ -159,7 +164,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 	for _, replica := range m.store.GetHost().ListReplicas() {
 		m.directory.InsertRoute(replica.GetRoute())
 	}
-	m.placementMetrics = placement.RegisterHandlers(i.server, m.store)
+	m.placementMetrics = placement.RegisterHandlers(i.server, i.client, m.store, m.directory)
 	lifecycle.RegisterHandlers(i.server, lifecycle.ServiceConfig{
 		NodeID:         i.self.NodeId,
 		Directory:      m.directory,

@@ -77,6 +77,13 @@ func (m *member) writeReplicaMetrics(w metrics.Writer) {
 	}
 	w.WriteGauge("replicas", "Replicas on the node.", float64(len(replicas)))
 	w.WriteGauge("replicas_unavailable", "Replicas on the node whose range has no live leader or no live majority.", unavailableCount)
+	var routedUnavailableCount float64
+	for _, route := range m.directory.ListRoutes() {
+		if !assessRange(route, isLive).isAvailable {
+			routedUnavailableCount++
+		}
+	}
+	w.WriteGauge("ranges_unavailable", "Ranges of the cluster with no live leader or no live majority, as this node sees them.", routedUnavailableCount)
 	w.WriteGauge("ranges_led", "Ranges that the node leads.", leaderCount)
 	w.WriteGauge("ranges_under_replicated", "Ranges that the node leads with a voter that is not live, or too few voters.", underReplicatedCount)
 	w.WriteGauge("ranges_copying", "Ranges that the node leads and copies to another node, for a repair or for balance.", copyingCount)

@@ -84,10 +84,17 @@ type MemberStatus struct {
 	PayloadRepairCount   uint64  `json:"payload_repair_count"`
 	// IncompleteReplicaCount counts the replicas that wait for rows which the disk has lost.
 	IncompleteReplicaCount uint32 `json:"incomplete_replica_count"`
+	// IsWaitingForPeers is that of wire.ConditionResponse.
+	IsWaitingForPeers bool `json:"is_waiting_for_peers"`
+	// IsDisconnected says that the leader of one of its ranges gets no heartbeats from the node, although it is live.
+	IsDisconnected bool `json:"is_disconnected"`
 }
 
 // IsLive reports whether the other nodes reach the node.
 func (m MemberStatus) IsLive() bool { return m.Liveness == gossip.Live.String() }
+
+// IsVoting reports whether the replicas of the node count toward a majority.
+func (m MemberStatus) IsVoting() bool { return m.IsLive() && !m.IsWaitingForPeers }
 
 // RangeStatus describes one range.
 type RangeStatus struct {
@@ -111,20 +118,6 @@ type RangeStatus struct {
 	ParityFragmentCount uint32      `json:"parity_fragment_count,omitempty"`
 	IsSealed            bool        `json:"is_sealed,omitempty"`
 	Chunks              ChunkStatus `json:"chunks,omitzero"`
-}
-
-// GetStatus returns the view of one node in addresses, with what every live node reports about itself.
-func GetStatus(ctx context.Context, client *rpc.Client, addresses []string) (*Status, error) {
-	response, err := fetchBestView(ctx, client, addresses, &wire.ClusterStatusRequest{})
-	if err != nil {
-		return nil, err
-	}
-	liveNodes, liveAddresses := listLiveNodes(response)
-	request, conditions := &wire.ConditionRequest{IncludesRangeSizes: true}, map[uint64]*wire.ConditionResponse{}
-	for index, condition := range callNodes[wire.ConditionResponse](ctx, client, liveAddresses, methodGetCondition, request, reportTimeout) {
-		conditions[liveNodes[index].NodeId] = condition
-	}
-	return buildStatus(response, conditions), nil
 }
 
 // ListLiveNodes returns the live nodes and their addresses, in the view of one node in addresses. It transfers no route.
@@ -158,7 +151,7 @@ func listLiveNodes(response *wire.ClusterStatusResponse) (nodes []*wire.NodeReco
 }
 
 // buildStatus takes conditions by node ID, with nil for a node that did not answer.
-func buildStatus(response *wire.ClusterStatusResponse, conditions map[uint64]*wire.ConditionResponse) *Status {
+func (r *StatusReader) buildStatus(response *wire.ClusterStatusResponse, conditions map[uint64]*wire.ConditionResponse) *Status {
 	files := response.Space.GetFiles()
 	status := &Status{
 		ClusterID:             ID(response.ClusterId),
@@ -178,17 +171,17 @@ func buildStatus(response *wire.ClusterStatusResponse, conditions map[uint64]*wi
 		maps.Copy(sizeBytes, condition.GetRangeSizeBytes())
 		sessionCount = max(sessionCount, condition.GetSessionCount())
 	}
-	members, isLive := map[ID]*MemberStatus{}, map[uint64]bool{}
+	members := map[ID]*MemberStatus{}
 	for _, member := range response.Members {
 		nodeID := member.Record.NodeId
 		members[ID(nodeID)] = buildMemberStatus(decodeMember(member), conditions[nodeID])
-		isLive[nodeID] = members[ID(nodeID)].IsLive()
 		// The members are in order of ID, and the first live one is the coordinator.
 		status.RepairDelaySeconds = cmp.Or(status.RepairDelaySeconds, time.Duration(conditions[nodeID].GetRepairDelayNanoseconds()).Seconds())
 	}
 
 	for _, route := range response.Routes {
-		rangeStatus, condition := buildRangeStatus(route, sizeBytes[route.Range.RangeId]), assessRange(route, isLive)
+		rangeStatus := buildRangeStatus(route, sizeBytes[route.Range.RangeId])
+		leaderID, condition := r.assessRoute(route, members)
 		for _, nodeID := range rangeStatus.Voters {
 			if member := members[nodeID]; member != nil {
 				member.ReplicaCount++
@@ -196,7 +189,7 @@ func buildStatus(response *wire.ClusterStatusResponse, conditions map[uint64]*wi
 			}
 		}
 		if condition.isAvailable {
-			rangeStatus.Leader = ID(route.LeaderNodeId)
+			rangeStatus.Leader = ID(leaderID)
 			members[rangeStatus.Leader].LeaderCount++
 		} else {
 			status.UnavailableRangeCount++
@@ -205,6 +198,9 @@ func buildStatus(response *wire.ClusterStatusResponse, conditions map[uint64]*wi
 			status.UnderReplicatedRangeCount++
 		}
 		rangeStatus.Chunks = buildChunkStatus(backlogs[route.Range.RangeId])
+		if condition.liveVoterCount == 0 && wire.GetSpace(route.Range.FirstGroup).HoldsPayloads() {
+			rangeStatus.Chunks.UncountedRangeCount = 1
+		}
 		status.Chunks.AddChunks(rangeStatus.Chunks)
 		status.Ranges = append(status.Ranges, rangeStatus)
 	}
@@ -221,9 +217,7 @@ func (s *Status) addMembers(encodedMembers []*wire.ClusterStatusResponse_Member,
 		member, address := decodeMember(encoded), encoded.Record.Address
 		if status := members[ID(member.Record.NodeId)]; !member.HasLeft() || status.ReplicaCount > 0 {
 			s.Nodes, isAccountedFor[address] = append(s.Nodes, *status), true
-		} else if member.GetMode() == wire.NodeMode_DECOMMISSIONED {
-			isAccountedFor[address] = true
-		} else {
+		} else if member.IsRetained() {
 			isLost[address] = true
 		}
 	}
@@ -258,6 +252,7 @@ func buildMemberStatus(member gossip.Member, condition *wire.ConditionResponse) 
 		IsDiskSlow:             condition.GetIsDiskSlow(),
 		ChecksumFailureCount:   condition.GetChecksumFailureCount(),
 		PayloadRepairCount:     condition.GetPayloadRepairCount(),
+		IsWaitingForPeers:      condition.GetIsWaitingForPeers(),
 		IncompleteReplicaCount: condition.GetIncompleteReplicaCount(),
 	}
 }

@@ -46,7 +46,7 @@ func TestStatusOfThousandNodesWaitsForOneTimeout(t *testing.T) {
 			server, err := rpc.NewServer(rpc.ServerConfig{Network: network.NewEndpoint(member.Record.Address), Address: member.Record.Address})
 			require.NoError(t, err)
 			defer server.Close()
-			condition := &wire.ConditionResponse{SeesMajority: true, RangeSizeBytes: map[uint64]int64{}}
+			condition := &wire.ConditionResponse{NodeId: member.Record.NodeId, SeesMajority: true, RangeSizeBytes: map[uint64]int64{}}
 			for rangeID := uint64(index); rangeID < rangeCount; rangeID += nodeCount {
 				condition.RangeSizeBytes[rangeID] = 1 << 30
 			}

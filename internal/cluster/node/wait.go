@@ -47,7 +47,7 @@ func waitForLeaders(ctx context.Context, client *rpc.Client, addresses []string)
 		if err != nil {
 			return fmt.Errorf("%w: %w", errNotReady, err)
 		}
-		if count := buildStatus(response, nil).UnavailableRangeCount; count > 0 {
+		if count := new(StatusReader).buildStatus(response, nil).UnavailableRangeCount; count > 0 {
 			return fmt.Errorf("%w: node %s knows no live leader of %d ranges", errNotReady, addresses[index], count)
 		}
 		return nil

@@ -46,7 +46,7 @@ func (m *model) chooseCodingGoal(members []gossip.Member) codingGoal {
 		if m.nodes[member.Record.NodeId].isServing() {
 			servingNodes = append(servingNodes, member.Record)
 		}
-		if member.GetMode() != wire.NodeMode_DECOMMISSIONED {
+		if member.IsRetained() {
 			retainedNodes = append(retainedNodes, member.Record)
 			if member.Liveness != gossip.Lost {
 				survivorCount++

@@ -35,6 +35,7 @@ const (
 var (
 	methodExecuteAction = rpc.Method{ID: 56, Name: "execute placement action", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
 	methodGetRangeSizes = rpc.Method{ID: 57, Name: "get range sizes", Class: rpc.ClassRequest}
+	methodGetOwnRecord  = rpc.Method{ID: 58, Name: "get own record", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
 )
 
 // SendAction asks the leader at address to execute action, and returns the
@@ -49,19 +50,24 @@ func SendAction(ctx context.Context, client *rpc.Client, address string, action 
 
 // executor changes the ranges that this node leads.
 type executor struct {
-	store   *kvserver.Store
-	metrics Metrics
+	client    *rpc.Client
+	directory *gossip.Directory
+	store     *kvserver.Store
+	metrics   Metrics
 	// busyRangeIDs holds the ranges with a running action. It keeps a second
 	// coordinator from removing the learner of a move that is making progress.
 	busyRangeIDs sync.Map
 }
 
 // RegisterHandlers makes the node execute actions and report range sizes.
-func RegisterHandlers(server *rpc.Server, localStore *kvserver.Store) *Metrics {
-	e := &executor{store: localStore, metrics: Metrics{counts: map[actionOutcome]float64{}}}
+func RegisterHandlers(server *rpc.Server, client *rpc.Client, localStore *kvserver.Store, directory *gossip.Directory) *Metrics {
+	e := &executor{client: client, directory: directory, store: localStore, metrics: Metrics{counts: map[actionOutcome]float64{}}}
 	rpc.Handle(server, methodExecuteAction, e.handleAction)
 	rpc.Handle(server, methodGetRangeSizes, func(context.Context, *wire.RangeSizesRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 		return &wire.RangeSizesResponse{SizeBytes: ListLeaderSizes(localStore)}, nil, nil
+	})
+	rpc.Handle(server, methodGetOwnRecord, func(context.Context, *wire.NodeRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+		return directory.GetSelf().Record, nil, nil
 	})
 	return &e.metrics
 }
@@ -177,11 +183,28 @@ func (e *executor) addVoter(ctx context.Context, replica *replication.Replica, g
 		return err
 	}
 	return runStep(ctx, func(ctx context.Context) error {
+		if err := e.confirmServing(ctx, targetNodeID); err != nil {
+			return err
+		}
 		if replacedNodeID == 0 {
 			return replica.PromoteLearner(ctx, generation, targetNodeID)
 		}
 		return replica.ReplaceVoter(ctx, generation, replacedNodeID, targetNodeID)
 	})
+}
+
+// confirmServing asks the node of a learner for its mode, because gossip lags.
+// A drain that begins after the answer finds the learner, and waits for the end of the move.
+func (e *executor) confirmServing(ctx context.Context, nodeID uint64) error {
+	address, _ := e.directory.ResolveAddress(nodeID)
+	record := &wire.NodeRecord{}
+	if _, err := e.client.Call(ctx, address, methodGetOwnRecord, nil, record, nil); err != nil {
+		return err
+	}
+	if record.NodeId != nodeID || record.Mode.GetValue() != wire.NodeMode_SERVING {
+		return fmt.Errorf("target node %016x no longer serves", nodeID)
+	}
+	return nil
 }
 
 // waitForPayloads returns the current generation once the learner on nodeID has the range's bytes.

@@ -94,7 +94,10 @@ type NodeRecord struct {
 	// mode is merged by itself, because an administrator sets it at any node.
 	Mode *NodeMode `protobuf:"bytes,10,opt,name=mode,proto3" json:"mode,omitempty"`
 	// coded_bytes is the part of used_bytes that is fragments.
-	CodedBytes    uint64 `protobuf:"varint,11,opt,name=coded_bytes,json=codedBytes,proto3" json:"coded_bytes,omitempty"`
+	CodedBytes uint64 `protobuf:"varint,11,opt,name=coded_bytes,json=codedBytes,proto3" json:"coded_bytes,omitempty"`
+	// is_replaced accompanies is_suspected. Only another node that runs at address sets it. Unlike a
+	// suspicion it is saved, so the former ID of a replaced disk stays apart from the nodes that may return.
+	IsReplaced    bool `protobuf:"varint,20,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +207,13 @@ func (x *NodeRecord) GetCodedBytes() uint64 {
 		return x.CodedBytes
 	}
 	return 0
+}
+
+func (x *NodeRecord) GetIsReplaced() bool {
+	if x != nil {
+		return x.IsReplaced
+	}
+	return false
 }
 
 // NodeMode is what an administrator has decided for a node. Modes are ordered by (version, value).
@@ -511,7 +521,7 @@ var File_internal_net_wire_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xf6\x02\n" +
+	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\x97\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
@@ -527,7 +537,9 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\x04mode\x18\n" +
 	" \x01(\v2\x15.nereid.wire.NodeModeR\x04mode\x12\x1f\n" +
 	"\vcoded_bytes\x18\v \x01(\x04R\n" +
-	"codedBytes\"\x8e\x01\n" +
+	"codedBytes\x12\x1f\n" +
+	"\vis_replaced\x18\x14 \x01(\bR\n" +
+	"isReplaced\"\x8e\x01\n" +
 	"\bNodeMode\x121\n" +
 	"\x05value\x18\x01 \x01(\x0e2\x1b.nereid.wire.NodeMode.ValueR\x05value\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"5\n" +

@@ -36,6 +36,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.Device = m.Device
 	r.Mode = m.Mode.CloneVT()
 	r.CodedBytes = m.CodedBytes
+	r.IsReplaced = m.IsReplaced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -182,6 +183,18 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReplaced {
+		i--
+		if m.IsReplaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.CodedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CodedBytes))
@@ -576,6 +589,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.CodedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CodedBytes))
 	}
+	if m.IsReplaced {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -955,6 +971,26 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReplaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReplaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -88,9 +88,15 @@ type ConditionResponse struct {
 	// incomplete_replica_count counts the replicas of which the disk has lost rows.
 	IncompleteReplicaCount uint32 `protobuf:"varint,25,opt,name=incomplete_replica_count,json=incompleteReplicaCount,proto3" json:"incomplete_replica_count,omitempty"`
 	// backlogs has, by range ID, the chunks that the node or an absent voter lacks. It comes with range_size_bytes.
-	Backlogs      map[uint64]*PayloadBacklog `protobuf:"bytes,26,rep,name=backlogs,proto3" json:"backlogs,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Backlogs map[uint64]*PayloadBacklog `protobuf:"bytes,26,rep,name=backlogs,proto3" json:"backlogs,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// node_id differs from the expected one if a new disk has just taken the address.
+	NodeId uint64 `protobuf:"fixed64,40,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// is_waiting_for_peers says that the node's replicas do not vote until its peers have confirmed its disk.
+	IsWaitingForPeers bool `protobuf:"varint,41,opt,name=is_waiting_for_peers,json=isWaitingForPeers,proto3" json:"is_waiting_for_peers,omitempty"`
+	// disconnected_node_ids names the voters of the led ranges from which no heartbeat arrives. It comes with range_size_bytes.
+	DisconnectedNodeIds []uint64 `protobuf:"fixed64,42,rep,packed,name=disconnected_node_ids,json=disconnectedNodeIds,proto3" json:"disconnected_node_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ConditionResponse) Reset() {
@@ -210,6 +216,27 @@ func (x *ConditionResponse) GetIncompleteReplicaCount() uint32 {
 func (x *ConditionResponse) GetBacklogs() map[uint64]*PayloadBacklog {
 	if x != nil {
 		return x.Backlogs
+	}
+	return nil
+}
+
+func (x *ConditionResponse) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ConditionResponse) GetIsWaitingForPeers() bool {
+	if x != nil {
+		return x.IsWaitingForPeers
+	}
+	return false
+}
+
+func (x *ConditionResponse) GetDisconnectedNodeIds() []uint64 {
+	if x != nil {
+		return x.DisconnectedNodeIds
 	}
 	return nil
 }
@@ -558,7 +585,7 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\x1a\x1finternal/net/wire/payload.proto\"D\n" +
 	"\x10ConditionRequest\x120\n" +
-	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xd6\x06\n" +
+	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xd4\a\n" +
 	"\x11ConditionResponse\x12#\n" +
 	"\rsees_majority\x18\x01 \x01(\bR\fseesMajority\x128\n" +
 	"\x18clock_offset_nanoseconds\x18\x02 \x01(\x03R\x16clockOffsetNanoseconds\x128\n" +
@@ -574,7 +601,10 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	" \x01(\tR\aversion\x128\n" +
 	"\x18repair_delay_nanoseconds\x18\x14 \x01(\x03R\x16repairDelayNanoseconds\x128\n" +
 	"\x18incomplete_replica_count\x18\x19 \x01(\rR\x16incompleteReplicaCount\x12H\n" +
-	"\bbacklogs\x18\x1a \x03(\v2,.nereid.wire.ConditionResponse.BacklogsEntryR\bbacklogs\x1aA\n" +
+	"\bbacklogs\x18\x1a \x03(\v2,.nereid.wire.ConditionResponse.BacklogsEntryR\bbacklogs\x12\x17\n" +
+	"\anode_id\x18( \x01(\x06R\x06nodeId\x12/\n" +
+	"\x14is_waiting_for_peers\x18) \x01(\bR\x11isWaitingForPeers\x122\n" +
+	"\x15disconnected_node_ids\x18* \x03(\x06R\x13disconnectedNodeIds\x1aA\n" +
 	"\x13RangeSizeBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aX\n" +

@@ -127,6 +127,7 @@ function renderRepairs({ repair, chunks, under_replicated_range_count: rangeCoun
   setContent("repair-summary",
     rangeCount > 0 ? `${formatQuantity(rangeCount, "range")} under-replicated${size}.` : "No range needs a repair.",
     chunks.degraded_count > 0 ? describeChunks(chunks) : "",
+    chunks.uncounted_range_count > 0 ? ` Every chunk of ${formatQuantity(chunks.uncounted_range_count, "range")} without a live replica is unreadable.` : "",
     unavailableCount > 0 ? " A range without a majority cannot be repaired." : "",
     repair.copy_count > 0 ? ` ${formatQuantity(repair.copy_count, "replica")} being copied.` : "");
   setRanking("copies", createTable([

@@ -22,3 +22,11 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 120m
         exp_samples: [{labels: "{}", value: 13}]
+  # First all nodes of some ranges are down, and then all nodes.
+  - interval: 1m
+    input_series:
+      - {series: 'nereid_replicas_unavailable{job="nereid-node"}', values: 0x20}
+      - {series: 'nereid_ranges_unavailable{job="nereid-node"}', values: 2x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing", severity="critical"})', eval_time: 10m, exp_samples: [{labels: "{}", value: 1}]}
+      - {expr: 'count(ALERTS{alertstate="firing", severity="critical"})', eval_time: 40m, exp_samples: [{labels: "{}", value: 1}]}

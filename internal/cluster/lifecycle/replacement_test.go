@@ -1,0 +1,93 @@
+package lifecycle_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
+	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/cluster/placement"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+// startDecommission returns once the node index has the mode.
+func (f *fixture) startDecommission(index int) <-chan error {
+	decommission, result := f.prepareOperation((*lifecycle.Operator).Decommission, index), make(chan error, 1)
+	go func() { result <- decommission() }()
+	f.WaitUntil("the node is being decommissioned", func() bool { return f.GetNode(index).GetDirectory().GetOwnMode() == wire.NodeMode_DECOMMISSIONED })
+	return result
+}
+
+func TestNodeThatGivesUpItsStoreStaysDecommissioned(t *testing.T) {
+	runWithCluster(t, 5, func(t *testing.T, f *fixture) {
+		formerID, result := f.GetNode(4).GetID(), f.startDecommission(4)
+		time.Sleep(100 * time.Millisecond)
+		f.CrashNode(4)
+		for _, path := range f.ListStoreFiles(4, "engine/MANIFEST-*") {
+			f.EditFile(4, path, func(content []byte) []byte { return slices.Repeat([]byte{0xff}, len(content)) })
+		}
+		f.RestartNode(4)
+		require.NoError(t, <-result)
+		time.Sleep(30 * time.Second)
+		require.NotEqual(t, formerID, f.GetNode(4).GetID())
+		assert.Equal(t, wire.NodeMode_DECOMMISSIONED, f.GetNode(4).GetDirectory().GetOwnMode())
+		replicaCount, _ := f.countReplicas(4)
+		assert.Zero(t, replicaCount)
+	})
+}
+
+func TestDecommissionReportsANewDiskAtTheAddress(t *testing.T) {
+	runWithCluster(t, 5, func(t *testing.T, f *fixture) {
+		result := f.startDecommission(4)
+		time.Sleep(100 * time.Millisecond)
+		f.CrashNode(4)
+		f.WipeDisk(4)
+		f.RestartNode(4)
+		assert.ErrorContains(t, <-result, "now serves at its address")
+	})
+}
+
+func TestReplacedDiskDoesNotCountTowardTheErasureCode(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		domains := []string{"a", "a", "a", "b", "b", "c", "c"}
+		f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Config{NodeCount: len(domains), CodedRangeCount: 2, RunsPlacement: true,
+			ConfigureNode: func(index int, config *node.Config) { config.FailureDomain = domains[index] }})}
+		f.CrashNode(5)
+		f.WipeDisk(5)
+		f.RestartNode(5)
+		time.Sleep(time.Minute)
+		require.NoError(t, f.decommission(6))
+		f.WaitUntil("no range has a code that needs two nodes in each domain", func() bool {
+			return !slices.ContainsFunc(f.GetStatus().Ranges, func(r node.RangeStatus) bool { return r.DataFragmentCount > 0 && !r.IsSealed })
+		})
+	})
+}
+
+func TestMoveDoesNotMakeADrainedNodeAVoter(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Config{})}
+		target := f.AddNode()
+		time.Sleep(5 * time.Second)
+		leader, leaderIndex := f.FindLeader(wire.FirstDataGroup)
+		targetID := f.GetNode(target).GetID()
+		action := &wire.PlacementAction{
+			Kind: wire.PlacementAction_MOVE_REPLICA, Range: leader.GetDescriptor(), SourceNodeId: f.GetNode((leaderIndex + 1) % 3).GetID(), TargetNodeId: targetID,
+		}
+		// The move was planned before the drain.
+		require.NoError(t, f.drain(target))
+		_, err := placement.SendAction(t.Context(), f.Admin, f.GetNodeName(leaderIndex), action)
+		require.ErrorContains(t, err, "no longer serves")
+		require.Equal(t, wire.ReplicaDescriptor_LEARNER, leader.GetDescriptor().FindReplica(targetID).GetRole())
+
+		// No placement runs, so the learner stays, and a drain cannot know that its move has ended.
+		assert.ErrorContains(t, f.drain(target), "waiting for the copies of 1 range")
+	})
+}

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// StatusReader reads a Status several times in quick succession. A range counts as led, and a link as working,
+// if any of the reads found it so. In a large cluster, some range is between two leaders at every instant.
+type StatusReader struct {
+	// leaderIDs maps a range ID to the node that last reported to lead it.
+	leaderIDs map[uint64]uint64
+	// disconnectedIDs maps a node ID to the voters that it has reported as disconnected in every read.
+	disconnectedIDs map[uint64][]uint64
+}
+
+// GetStatus is one read of a new StatusReader.
+func GetStatus(ctx context.Context, client *rpc.Client, addresses []string) (*Status, error) {
+	return new(StatusReader).Read(ctx, client, addresses)
+}
+
+// Read returns the view of one node in addresses, with what every live node reports about itself.
+func (r *StatusReader) Read(ctx context.Context, client *rpc.Client, addresses []string) (*Status, error) {
+	response, err := fetchBestView(ctx, client, addresses, &wire.ClusterStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	liveNodes, liveAddresses := listLiveNodes(response)
+	request, conditions := &wire.ConditionRequest{IncludesRangeSizes: true}, map[uint64]*wire.ConditionResponse{}
+	isReplaced := map[uint64]bool{}
+	for index, condition := range callNodes[wire.ConditionResponse](ctx, client, liveAddresses, methodGetCondition, request, reportTimeout) {
+		if nodeID := liveNodes[index].NodeId; condition.GetNodeId() == nodeID {
+			conditions[nodeID] = condition
+			r.recordLeadership(condition)
+		} else {
+			isReplaced[nodeID] = condition != nil
+		}
+	}
+	for _, member := range response.Members {
+		if isReplaced[member.Record.NodeId] {
+			member.Liveness = uint32(gossip.Lost)
+		}
+	}
+	return r.buildStatus(response, conditions), nil
+}
+
+func (r *StatusReader) recordLeadership(condition *wire.ConditionResponse) {
+	if r.leaderIDs == nil {
+		r.leaderIDs, r.disconnectedIDs = map[uint64]uint64{}, map[uint64][]uint64{}
+	}
+	for rangeID := range condition.RangeSizeBytes {
+		r.leaderIDs[rangeID] = condition.NodeId
+	}
+	disconnectedIDs := condition.DisconnectedNodeIds
+	if earlierIDs, isKnown := r.disconnectedIDs[condition.NodeId]; isKnown {
+		disconnectedIDs = slices.DeleteFunc(earlierIDs, func(nodeID uint64) bool { return !slices.Contains(condition.DisconnectedNodeIds, nodeID) })
+	}
+	r.disconnectedIDs[condition.NodeId] = disconnectedIDs
+}
+
+// assessRoute judges a range by the reports of its members. Gossip passes through third nodes, and
+// keeps the last leader of a range that has none, so it speaks only for a leader that did not answer.
+// It also marks the voters that have answered, and that the leader does not reach.
+func (r *StatusReader) assessRoute(route *wire.Route, members map[ID]*MemberStatus) (leaderID uint64, _ rangeCondition) {
+	leaderID = r.leaderIDs[route.Range.RangeId]
+	if routed := members[ID(route.LeaderNodeId)]; leaderID == 0 && routed != nil && !routed.HasAnswered {
+		leaderID = route.LeaderNodeId
+	}
+	leader := members[ID(leaderID)]
+	isLive := map[uint64]bool{leaderID: leader != nil && leader.IsLive()}
+	for _, replica := range route.Range.Replicas {
+		member := members[ID(replica.NodeId)]
+		if member == nil || !member.IsVoting() {
+			continue
+		}
+		isDisconnected := member.HasAnswered && slices.Contains(r.disconnectedIDs[leaderID], replica.NodeId)
+		isLive[replica.NodeId], member.IsDisconnected = !isDisconnected, member.IsDisconnected || isDisconnected
+	}
+	return leaderID, assessRange(&wire.Route{Range: route.Range, LeaderNodeId: leaderID}, isLive)
+}
