@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/nereidfs/nereid/internal/base/config"
@@ -41,7 +42,10 @@ func Dial(ctx context.Context, clientConfig config.Client, options Options) (*Cl
 	if err := renewer.RenewIfDue(ctx); err != nil {
 		return nil, err
 	}
-	rpcClient := rpc.NewClient(rpc.ClientConfig{Network: network, TLS: credential.NewClientTLS(nil), Logger: logger})
+	var rpcClient *rpc.Client
+	initialAddresses := nodes.listAddresses()
+	listRelays := func() []string { return slices.Concat(initialAddresses, rpcClient.ListConnectedAddresses()) }
+	rpcClient = rpc.NewClient(rpc.ClientConfig{Network: network, TLS: credential.NewClientTLS(nil), ListRelays: listRelays, Logger: logger})
 	rpcClient.SetName(options.Name)
 	if err := nodes.refresh(ctx, rpcClient); err != nil {
 		rpcClient.Close()

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/nereidfs/nereid/internal/cluster/access"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -17,6 +19,7 @@ func (i *instance) openEndpoints() (err error) {
 	if err := i.openClient(); err != nil {
 		return err
 	}
+	serverConfig.Relay = &rpc.RelayConfig{Client: i.client, IsDestination: func(address string) bool { return slices.Contains(i.listPeerAddresses(), address) }}
 	if i.access != nil {
 		serverConfig.AdmitPeer, serverConfig.AuthorizeCall = i.access.AdmitPeer, access.AuthorizeCall
 	}
@@ -28,6 +31,9 @@ func (i *instance) openEndpoints() (err error) {
 func (i *instance) openClient() (err error) {
 	config := i.config
 	clientConfig := rpc.ClientConfig{Network: config.Network, Logger: config.Logger}
+	if !config.DisablesRelays {
+		clientConfig.ListRelays = i.listPeerAddresses
+	}
 	if config.Credential != nil {
 		i.access, err = access.OpenService(access.ServiceConfig{
 			Credential:          config.Credential,
@@ -45,6 +51,20 @@ func (i *instance) openClient() (err error) {
 	}
 	i.client = rpc.NewClient(clientConfig)
 	return nil
+}
+
+// listPeerAddresses returns the addresses of the other members, whatever their liveness.
+func (i *instance) listPeerAddresses() (addresses []string) {
+	m := i.member.Load()
+	if m == nil {
+		return nil
+	}
+	for _, member := range m.directory.ListMembers() {
+		if member.Record.NodeId != m.nodeID {
+			addresses = append(addresses, member.Record.Address)
+		}
+	}
+	return addresses
 }
 
 func (i *instance) listLiveAddresses() (addresses []string) {

@@ -59,6 +59,8 @@ type Config struct {
 	// DisablesPlacement and DisablesMaintenance stop background work, so that a test controls every change.
 	DisablesPlacement   bool
 	DisablesMaintenance bool
+	// DisablesRelays keeps the node's connections direct, so that a test can separate two nodes that both reach a third.
+	DisablesRelays bool
 
 	// Network, FS and Clock default to those of the operating system.
 	Network rpc.Network

@@ -3,6 +3,7 @@ package kvserver
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/kv/replication"
@@ -32,8 +33,8 @@ func (s *Store) forwardRequest(ctx context.Context, request *wire.RangeRequest) 
 		}
 	}()
 	request.UnreachableNodeId = 0
-	if read := request.GetRead(); read != nil {
-		// The client could not poll for recalls.
+	if read := request.GetRead(); read != nil && slices.ContainsFunc(read.Reads, func(read *wire.Read) bool { return read.GetSubscribe() == nil }) {
+		// The client could not poll for recalls. A subscriber also learns of changes from its renewals.
 		read.LeaseClientId = 0
 	}
 	response, responseAttachment, err := s.router.Forward(ctx, route.LeaderNodeId, request)

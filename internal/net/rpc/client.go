@@ -17,6 +17,9 @@ type ClientConfig struct {
 	Network Network
 	// TLS is nil only for an in-memory network.
 	TLS *tls.Config
+	// ListRelays, if not nil, makes the Client reach a peer through a relay while the direct path fails.
+	// It returns the addresses of the servers that may be relays.
+	ListRelays func() []string
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -28,6 +31,7 @@ type Client struct {
 	logger        *slog.Logger
 	faultInjector FaultInjector // nil outside simulations
 	name          string        // empty unless SetName was called
+	listRelays    func() []string
 
 	// revocation is set once a server has answered with ErrRevoked. Every later call fails with it.
 	revocation atomic.Pointer[error]
@@ -49,6 +53,7 @@ func NewClient(config ClientConfig) *Client {
 		tlsConfig:     prepareTLSConfig(config.TLS),
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		faultInjector: findFaultInjector(config.Network),
+		listRelays:    config.ListRelays,
 	}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	return client

@@ -40,6 +40,7 @@ type clientConnection struct {
 	// Whoever removes an entry of calls sends its result, except for cancelCall.
 	calls         map[uint64]outstandingCall
 	isEstablished bool
+	isTunnel      bool
 	// isResolving is true while the connection waits for the resolver, and so expects no byte from the peer.
 	isResolving bool
 	connectionLiveness
@@ -47,6 +48,9 @@ type clientConnection struct {
 
 func (c *clientConnection) run() {
 	client := c.peer.client
+	c.peer.mutex.Lock()
+	isProbe := c.peer.failure != nil
+	c.peer.mutex.Unlock()
 	connection, err := c.dialPeer()
 	if err != nil {
 		c.fail(classifyDialError(err))
@@ -56,6 +60,9 @@ func (c *clientConnection) run() {
 	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
 	c.socket.Conn = connection
 	stream, roundTripTime, err := performClientHandshake(&c.socket, client.tlsConfig)
+	if err == nil && isProbe && client.listRelays != nil {
+		err = exchangeLargePing(stream, &c.socket)
+	}
 	if err != nil {
 		c.fail(err)
 		return
@@ -65,7 +72,7 @@ func (c *clientConnection) run() {
 	if c.ctx.Err() == nil {
 		c.isEstablished = true
 		c.peer.markReachableLocked(roundTripTime)
-		if address, isTCP := connection.RemoteAddr().(*net.TCPAddr); isTCP {
+		if address, isTCP := connection.RemoteAddr().(*net.TCPAddr); isTCP && !c.isTunnel {
 			c.peer.resolvedAddress = address.String()
 		}
 	}
@@ -83,12 +90,22 @@ func (c *clientConnection) run() {
 // dialPeer leaves the resolution of a host name to the resolver's own timeout.
 func (c *clientConnection) dialPeer() (net.Conn, error) {
 	c.peer.mutex.Lock()
-	address := cmp.Or(c.peer.resolvedAddress, c.peer.address)
+	address, relayAddress := cmp.Or(c.peer.resolvedAddress, c.peer.address), c.peer.relayAddress
+	c.isTunnel = relayAddress != ""
 	c.peer.mutex.Unlock()
-	return c.peer.client.network.Dial(httptrace.WithClientTrace(c.ctx, &httptrace.ClientTrace{
+	ctx := httptrace.WithClientTrace(c.ctx, &httptrace.ClientTrace{
 		DNSStart: func(httptrace.DNSStartInfo) { c.setResolving(true) },
 		DNSDone:  func(httptrace.DNSDoneInfo) { c.setResolving(false) },
-	}), address)
+	})
+	if relayAddress == "" {
+		return c.peer.client.network.Dial(ctx, address)
+	}
+	connection, err := c.peer.client.dialTunnel(ctx, relayAddress, c.peer.address, maxRelayCount)
+	if err == nil {
+		// The round trips to the relay must not use up the timeout of the peer's handshake.
+		c.socket.receiveCount.Add(1)
+	}
+	return connection, err
 }
 
 func (c *clientConnection) setResolving(isResolving bool) {
@@ -121,7 +138,8 @@ func (c *clientConnection) receiveFrame(reader *frameReader) error {
 		c.completeCall(header.callID, callResult{body: body, isRemoteError: header.kind == kindError})
 	case kindOverloaded:
 		c.completeCall(header.callID, callResult{outcome: ErrNotSent, cause: ErrOverloaded})
-	case kindPong:
+	case kindPong, kindLargePing:
+		body.release()
 	case kindAbort:
 		defer body.release()
 		return fmt.Errorf("server closed the connection: %s", body.message.Bytes())

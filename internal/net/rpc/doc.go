@@ -33,6 +33,17 @@
 // silent for 3 s within a frame, or for 10 s with calls in progress, which
 // cancels that client's handlers.
 //
+// # Relays
+//
+// With ClientConfig.ListRelays, a Client also probes an unreachable peer through
+// other servers. If one of them reaches it, the peer is reachable again, and its
+// connections are tunnels through that relay until the direct path works. TLS
+// runs end to end. Every method thereby works across a cut link, and no caller
+// forwards anything itself.
+//
+// Such a Client uses only paths that carry full-size packets. Each probe has a
+// large ping, and so do all connections of a peer when one of them is silent.
+//
 // # Memory
 //
 // classBudget bounds the requests in a server, and maxQueueBytes the one-way

@@ -26,6 +26,11 @@ const (
 
 	// kindClientName is the first frame of a named client. The message is its name.
 	kindClientName
+	// kindTunnel is the only frame of a client that asks for a tunnel. The message
+	// is the destination's address, and methodID the limit on the number of relays.
+	kindTunnel
+	// kindLargePing is a ping whose message is padding, and which a server answers with an equal frame.
+	kindLargePing
 )
 
 // headerBytes is the length of an encoded frameHeader: its fields in order, little-endian.
@@ -64,6 +69,10 @@ func decodeHeader(source *[headerBytes]byte) (frameHeader, error) {
 		messageLimit = MaxMessageBytes
 	case kindClientName:
 		messageLimit = maxClientNameBytes
+	case kindTunnel:
+		messageLimit = maxAddressBytes
+	case kindLargePing:
+		messageLimit = largePingBytes
 	case kindCancel, kindPing, kindOverloaded, kindPong:
 	default:
 		return header, fmt.Errorf("%w: unknown kind %d", errMalformedFrame, header.kind)
@@ -127,6 +136,12 @@ func allocateFrame(header frameHeader) outgoingFrame {
 	if header.kind == kindRequest {
 		frame.callID = header.callID
 	}
+	return frame
+}
+
+func allocateLargePing() outgoingFrame {
+	frame := allocateFrame(frameHeader{kind: kindLargePing, messageBytes: largePingBytes})
+	clear(frame.encoded.Bytes()[headerBytes:])
 	return frame
 }
 

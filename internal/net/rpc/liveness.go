@@ -88,6 +88,8 @@ func (p *peer) handleTick() {
 		p.wasUsed, p.lastUseTime = false, now
 	}
 	isBusy := p.checkConnectionsLocked(now)
+	p.sendLargePingsLocked()
+	isBusy = p.closeObsoleteTunnelsLocked(now) || isBusy
 	hasConnection := p.slots != [slotCount]*clientConnection{}
 	if !hasConnection && now.Sub(p.lastUseTime) >= idleTimeout {
 		p.removeLocked()

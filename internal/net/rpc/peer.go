@@ -38,6 +38,7 @@ type peer struct {
 	// isRemoved is true once the peer has left client.peers. It then has no connection and no timer.
 	isRemoved bool
 	livenessState
+	pathState
 }
 
 // selectSlotLocked returns the slot with the fewest calls. It prefers low
@@ -86,6 +87,7 @@ func (p *peer) useSlotLocked(slot int) *clientConnection {
 func (p *peer) markReachableLocked(roundTripTime time.Duration) {
 	if p.failure != nil {
 		p.client.logger.Info("peer is reachable", "address", p.address)
+		p.stopPathTaskLocked()
 	}
 	p.failure, p.failedProbeCount, p.probeDelayTicks = nil, 0, 0
 	p.roundTripTime, p.roundTripSampleTime = roundTripTime, time.Now()
@@ -95,6 +97,8 @@ func (p *peer) markReachableLocked(roundTripTime time.Duration) {
 func (p *peer) markUnreachableLocked(cause error) {
 	if p.failure == nil {
 		p.client.logger.Warn("peer is unreachable", "address", p.address, "error", cause)
+		p.relayAddress = ""
+		p.startPathTaskLocked(p.searchRelay)
 	} else {
 		p.failedProbeCount++
 	}
@@ -125,6 +129,7 @@ func (p *peer) close() {
 
 func (p *peer) removeLocked() {
 	p.isRemoved = true
+	p.stopPathTaskLocked()
 	p.closeConnectionsLocked(ErrClosed)
 	if p.timer != nil {
 		p.timer.Stop()

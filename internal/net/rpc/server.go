@@ -40,6 +40,8 @@ type ServerConfig struct {
 	// IsStalled is optional. While it returns true, each frame ends its connection, so that
 	// callers turn to other servers instead of waiting for handlers that cannot return.
 	IsStalled func() bool
+	// Relay is nil for a server that opens no tunnels.
+	Relay *RelayConfig
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -51,6 +53,7 @@ type Server struct {
 	admitPeer     func(certificate.Peer) error
 	authorizeCall func(certificate.Identity, Message) error
 	isStalled     func() bool
+	relay         *RelayConfig
 	tlsConfig     *tls.Config
 	logger        *slog.Logger
 	handlers      [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
@@ -85,6 +88,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 		admitPeer:         config.AdmitPeer,
 		authorizeCall:     config.AuthorizeCall,
 		isStalled:         config.IsStalled,
+		relay:             config.Relay,
 		logger:            cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		budgets:           newClassBudgets(maxInProgressMessageBytes),
 		readerBudgets:     newClassBudgets(restrictedMessageBytes),

@@ -135,6 +135,10 @@ func (c *serverConnection) receiveFrame() error {
 	case kindPing:
 		c.sendPong()
 		return nil
+	case kindLargePing:
+		return c.answerLargePing(header)
+	case kindTunnel:
+		return c.serveTunnel(header)
 	default:
 		return fmt.Errorf("%w: a client cannot send kind %d", errMalformedFrame, header.kind)
 	}

@@ -45,6 +45,14 @@ func (c *serverConnection) acknowledgeProgress() {
 	}
 }
 
+func (c *serverConnection) answerLargePing(header frameHeader) error {
+	err := c.reader.discardBody(header)
+	if err == nil && !c.writer.isFull() {
+		c.sendFrame(allocateLargePing())
+	}
+	return err
+}
+
 func (c *serverConnection) sendPong() {
 	if !c.writer.isFull() {
 		c.sendFrame(allocateFrame(frameHeader{kind: kindPong}))

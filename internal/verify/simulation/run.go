@@ -179,7 +179,7 @@ func (s *simulation) startCluster(seed uint64) {
 	s.cluster = testcluster.Start(s.t, testcluster.Config{
 		NodeCount: s.scenario.NodeCount, MetadataRangeCount: s.scenario.MetadataRangeCount, DataRangeCount: s.scenario.DataRangeCount,
 		CodedRangeCount: s.scenario.CodedRangeCount, ErasureCode: s.scenario.ErasureCode,
-		Seed: seed, RunsPlacement: true, RunsMaintenance: true, Logger: s.logger,
+		Seed: seed, RunsPlacement: true, RunsMaintenance: true, UsesRelays: s.scenario.UsesRelays, Logger: s.logger,
 		ConfigureNode: func(index int, config *node.Config) {
 			// The node starts on this goroutine, whose caller leaves the process again.
 			s.scheduler.SetProcess(getNodeProcess(index))

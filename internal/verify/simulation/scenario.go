@@ -19,6 +19,8 @@ type scenario struct {
 	RepairDelay time.Duration
 
 	NetworkLatency, SyncLatency time.Duration
+	// UsesRelays is false in half of the runs, because a relay hides a blocked link from the protocols above it.
+	UsesRelays bool
 	// YieldPeriod is the mean number of mutex acquisitions between two preemptions, or 0.
 	YieldPeriod uint64
 
@@ -74,6 +76,7 @@ func drawScenario() scenario {
 	for _, kind := range drawSubset(drawElement(0.1, 0.2, 0.4), kinds...) {
 		s.Faults = append(s.Faults, kind.name)
 	}
+	s.UsesRelays = drawBool(0.5)
 	return s
 }
 

@@ -28,7 +28,11 @@ func (c *Cluster) StartClient() *Client {
 	client := &Client{Name: fmt.Sprintf("client%d", len(c.clients))}
 	logger := c.logger.With("process", client.Name)
 	client.endpoint = c.Network.NewEndpoint(client.Name)
-	client.RPC = rpc.NewClient(rpc.ClientConfig{Network: client.endpoint, Logger: logger})
+	rpcConfig := rpc.ClientConfig{Network: client.endpoint, Logger: logger}
+	if c.config.UsesRelays {
+		rpcConfig.ListRelays = func() []string { return addresses }
+	}
+	client.RPC = rpc.NewClient(rpcConfig)
 	config := kvclient.Config{RPC: client.RPC, SeedAddresses: addresses, UsesLeases: true, DetectsRestore: true, Logger: logger}
 	if c.config.ConfigureClient != nil {
 		c.config.ConfigureClient(&config)

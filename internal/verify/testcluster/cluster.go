@@ -38,6 +38,8 @@ type Config struct {
 	Seed            uint64
 	RunsPlacement   bool
 	RunsMaintenance bool
+	// UsesRelays lets nodes and clients bypass a blocked link through another node, as real ones do.
+	UsesRelays bool
 	// UsesRealDirectories stores the data in temporary directories. A crash then keeps unsynced writes.
 	UsesRealDirectories bool
 	// SkipsInitialization leaves the nodes waiting for node.Initialize.

@@ -113,6 +113,7 @@ func (c *Cluster) startNode(index int, joinAddresses []string) {
 		SegmentBytes:        segmentBytes,
 		DisablesPlacement:   !c.config.RunsPlacement,
 		DisablesMaintenance: !c.config.RunsMaintenance,
+		DisablesRelays:      !c.config.UsesRelays,
 		Network:             endpoint,
 		FS:                  m.disk.FS,
 		Clock:               m.clock,

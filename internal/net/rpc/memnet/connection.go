@@ -63,6 +63,8 @@ func (c *connection) Read(destination []byte) (int, error) {
 			return 0, err
 		case len(c.incoming) == 0 || network.isBlockedLocked(c.remote.endpoint, c.endpoint):
 			c.changed.Wait()
+		case network.isTooLargeLocked(c.remote.endpoint, c.endpoint, len(c.incoming[0].data.Bytes())):
+			c.changed.Wait()
 		case time.Now().Before(c.incoming[0].arrivalTime):
 			network.waitLocked(c.changed, c.incoming[0].arrivalTime)
 		case c.incoming[0].data == nil:

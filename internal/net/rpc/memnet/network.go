@@ -24,7 +24,9 @@ type Network struct {
 	latency, jitter time.Duration
 	blockedLinks    map[link]bool
 	isolatedNames   map[string]bool
-	messageFaults   MessageFaults
+	// packetLimits maps the name of an endpoint to the largest write that its links carry.
+	packetLimits  map[string]int
+	messageFaults MessageFaults
 }
 
 // New returns a Network with no latency and no faults.
@@ -35,6 +37,7 @@ func New(seed uint64) *Network {
 		connections:   map[*connection]struct{}{},
 		blockedLinks:  map[link]bool{},
 		isolatedNames: map[string]bool{},
+		packetLimits:  map[string]int{},
 	}
 	network.linksChanged = sync.NewCond(&network.mutex)
 	return network
@@ -74,12 +77,26 @@ func (n *Network) Isolate(name string) {
 	n.isolatedNames[name] = true
 }
 
-// Heal undoes every Block, Partition and Isolate.
+// DropLargePackets stops each direction of each connection of the endpoint name at
+// its first write above maxBytes, as a link with too small an MTU does.
+func (n *Network) DropLargePackets(name string, maxBytes int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.packetLimits[name] = maxBytes
+}
+
+func (n *Network) isTooLargeLocked(source, destination *Endpoint, length int) bool {
+	exceedsLimit := func(name string) bool { return n.packetLimits[name] > 0 && length > n.packetLimits[name] }
+	return source.name != destination.name && (exceedsLimit(source.name) || exceedsLimit(destination.name))
+}
+
+// Heal undoes every Block, Partition, Isolate and DropLargePackets.
 func (n *Network) Heal() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	clear(n.blockedLinks)
 	clear(n.isolatedNames)
+	clear(n.packetLimits)
 	n.linksChanged.Broadcast()
 	for connection := range n.connections {
 		connection.changed.Broadcast()
