@@ -41,6 +41,9 @@ type Lock struct {
 	// MappingID, if not 0, identifies this client's copy of the file that the owner uses as shared memory.
 	// A record lock then fails with ENOLCK while the users of another copy have any.
 	MappingID uint64
+	// IsMappingPending reports that the owner has no such mapping yet, but can make one unseen. It then
+	// only cannot share a lock with the users of another copy, as programs do before they map their shared memory.
+	IsMappingPending bool
 }
 
 // lockHolder records that owner has set a lock or written through file, and may still hold a lock.
@@ -162,7 +165,7 @@ func (file *File) trySetLock(ctx context.Context, lock Lock) (int64, error) {
 				return 0, err
 			}
 		}
-		tableTimestamp, err := file.applyLockRequest(ctx, lock.makeRequest(sessionID), lock.MappingID)
+		tableTimestamp, err := file.applyLockRequest(ctx, lock.makeRequest(sessionID), lock)
 		// A file that has lost no lock can continue in a new session.
 		if hadLock || !errors.Is(err, ErrSessionExpired) || restartCount == maxRestartCount {
 			return tableTimestamp, err
@@ -173,14 +176,19 @@ func (file *File) trySetLock(ctx context.Context, lock Lock) (int64, error) {
 	}
 }
 
-func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock, mappingID uint64) (int64, error) {
+func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock, lock Lock) (int64, error) {
 	f := file.fileSystem
 	var hasConflict bool
 	table, timestamp, err := f.updateOwnLocks(ctx, file.open, request.Owner.SessionID, func(table locktable.Table) (locktable.Table, error) {
 		if hasConflict = table.FindConflict(request) != nil; !hasConflict {
-			if mappingID != 0 && request.Type != LockUnlock && !request.Owner.IsFlock {
-				var isClaimed bool
-				if table, isClaimed = table.ClaimMapping(request.Owner.SessionID, mappingID); !isClaimed {
+			if lock.MappingID != 0 && request.Type != LockUnlock && !request.Owner.IsFlock {
+				var isPermitted bool
+				if lock.IsMappingPending {
+					isPermitted = !table.SharesLockWithOtherMapping(request, lock.MappingID)
+				} else {
+					table, isPermitted = table.ClaimMapping(request.Owner.SessionID, lock.MappingID)
+				}
+				if !isPermitted {
 					return nil, fmt.Errorf("inode %#x is locked and mapped for writing elsewhere: %w", file.GetInode(), syscall.ENOLCK)
 				}
 			}

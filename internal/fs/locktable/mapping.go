@@ -17,6 +17,17 @@ func (t Table) ClaimMapping(sessionID, mappingID uint64) (Table, bool) {
 	return append(slices.Clip(t), claim), true
 }
 
+// SharesLockWithOtherMapping reports whether request overlaps a record lock of a session in which another mapping than mappingID has the claim.
+func (t Table) SharesLockWithOtherMapping(request Lock, mappingID uint64) bool {
+	index := slices.IndexFunc(t, Lock.isClaim)
+	if index < 0 || t[index].Owner == (Owner{SessionID: request.Owner.SessionID, ID: mappingID}) {
+		return false
+	}
+	return slices.ContainsFunc(t, func(held Lock) bool {
+		return held.Owner.SessionID == t[index].Owner.SessionID && !held.Owner.IsFlock && held.Owner != request.Owner && held.overlaps(request)
+	})
+}
+
 func (l Lock) isClaim() bool { return l.Type == mappingClaim }
 
 // RemoveUnusedClaim returns the table without a claim whose session has no record lock.

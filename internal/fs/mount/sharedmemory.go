@@ -9,6 +9,8 @@ import (
 	"context"
 	"errors"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
@@ -47,6 +49,9 @@ func (s *server) setLock(ctx context.Context, threadID uint32, handle *fileHandl
 	}
 	if cache.isUsedAsSharedMemory(threadID) {
 		lock.MappingID = handle.node.id
+	} else if handle.flags&unix.O_ACCMODE == unix.O_RDWR && s.kernel.mapsDirectFiles {
+		// mmap sends no request, and a page fault can only fail with SIGBUS.
+		lock.MappingID, lock.IsMappingPending = handle.node.id, true
 	}
 	// The stores are lost whether or not the lock stays, and most programs ignore the result of an unlock.
 	return errors.Join(storeError, handle.file.SetLock(ctx, lock, waits))

@@ -153,3 +153,23 @@ func TestUnlockWritesBackMappingThatIsNoLongerWritable(t *testing.T) {
 		requireContent(t, remotePath, []byte("A"))
 	})
 }
+
+// LMDB takes a shared lock before it maps its lock file, and a writer makes no further lock call.
+func TestSharedLockOfWritableMappingRefusesDescriptorThatCanBeMapped(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		lockByte := func(path string, flags int, offset int64) error {
+			return setRecordLock(openFile(t, path, flags), unix.F_OFD_SETLK, unix.F_RDLCK, offset, 1)
+		}
+		firstPath, secondPath := mounts.getPaths("file")
+		writeFile(t, firstPath, []byte{0})
+		descriptor, mapping := mapForWriting(t, firstPath, 1)
+		mapping[0] = 1
+		require.NoError(t, setRecordLock(descriptor, unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
+
+		require.ErrorIs(t, lockByte(secondPath, unix.O_RDWR, 0), unix.ENOLCK)
+		require.NoError(t, lockByte(secondPath, unix.O_RDONLY, 0))
+		require.NoError(t, lockByte(secondPath, unix.O_RDWR, 1))
+		require.NoError(t, lockByte(firstPath, unix.O_RDWR, 0))
+	})
+}
