@@ -1,0 +1,13 @@
+# N16: bytes that `read` put into a shared mapping were lost
+
+**Found by** an independent test of the mount, and by Java's `FileChannel.read` into a `MappedByteBuffer`. Pages of the output were zeros, and no call failed.
+
+**Cause.** A direct read pins its buffer before the request (`fuse_get_user_pages`), and the reply fills those pages. `invalidate_inode_pages2_range` removes a pinned page from the page cache. The mount does that at each refresh, and the kernel at each `mmap` (`fuse_file_mmap`) and write, so making the mount's own drops wait would not suffice.
+
+**Fix.** If the buffer of a read is a shared mapping of a file that may be FUSE's, the mount that serves the read stores the bytes itself, a page at a time, and reads each page back until it has them (`caller/delivery.go`). The reply then only repeats them.
+
+**Cost.** Each read of 256 bytes or more opens the caller's `maps` for one `PROCMAP_QUERY`. A read into a shared mapping makes two more system calls per page. Shorter reads, and all reads before Linux 6.11, are checked only while this mount has supplied a page that can become dirty.
+
+**What remains.** The mount cannot find the buffer of an AIO or io_uring read or of an uninspectable caller, and takes no part in an `O_DIRECT` read of another filesystem. Those can still lose bytes if the mapped file changes or is mapped again during the read.
+
+**Tests.** `TestReadIntoMappingSurvivesTheDropOfItsPages`, `TestConcurrentCallsLoseNoBytes`.

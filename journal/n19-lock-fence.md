@@ -1,0 +1,11 @@
+# N19: a process that had lost its lock still changed the file
+
+**Found by** independent tests of the store and of the mount. After a session had expired, `copy_file_range`, a hole, a store with `msync`, and a write after a new lock call overwrote the next holder's bytes.
+
+**Cause.** Only `WRITE` and `SETATTR` name a lock owner, and only they inherited its fence. A writeback used the fence of whichever descriptor the kernel chose.
+
+**Fix** (`internal/fs/fence.go`). A record lock call inherits its owner's fence. `fallocate` and `copy_file_range` are fenced by the record locks of the calling process, or of every process if the caller is unknown. A writeback is fenced by every lock on the inode, because nothing shows who stored to a page. The pages of a failed writeback are dropped, so their stores do not commit later. A `close` ends the inheritance, since the process then expects no lock.
+
+**Cost.** Until the former holder closes the file, the stores of all processes of that mount to that file fail with `EIO`.
+
+**Test.** `TestLostLockFencesEveryKindOfChange`.

@@ -1,0 +1,15 @@
+# N31 and N36: a truncation deadlocked with a dirty page, or failed a page read
+
+**Found by** an independent test of the mount and by real programs (N31), and in a recorded history (N36).
+
+**Cause.** From before its request until its reply, `fuse_do_setattr` holds back the inode's writebacks and makes the kernel discard every other size.
+
+1. The truncation chose to drop the pages, and a descriptor that was opened during its commit dirtied one.
+2. Its reply waited for a change of the cached size, which waited for a dirty page.
+3. It waited for a page read, which waited for the kernel to take a lower size, and failed after 1 s (N36).
+
+**Fix** (`truncation.go`). An `O_RDWR` open waits for a truncation that drops pages. Any other truncation waits for a change of the size only with a timeout. A page read waits only for the commit of a truncation, and then ends short, as on a local filesystem. The package's `doc.go` has the order of all waits.
+
+**What remains.** If two mounts with dirty pages of one file truncate it at once, neither kernel can drop those pages before its own call has returned, and no request follows the reply within that call. One call returns after 2 s, and the other mount's pages are outdated until its own call returns.
+
+**Tests.** `TestTruncationDoesNotWaitForPageThatBecomesDirtyMeanwhile`, `TestTruncationFailsNoReadOfRemainingBytes`, `TestConcurrentCallsLoseNoBytes`.
