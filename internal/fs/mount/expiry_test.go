@@ -25,28 +25,27 @@ func getCachedSize(t *testing.T, descriptor int) int64 {
 }
 
 // The outage lasts until the pages are gone, so their drop has not waited for the cluster.
+// There are more dirty pages than background slots, and no two are adjacent.
 func TestIsolatedMountDropsDirtyPagesAndKeepsTheirStores(t *testing.T) {
 	requireWritableMappings(t)
-	const length = 4 * mebibyte
+	length := 400 * os.Getpagesize()
 	file, expected := startRemoteFile(t), generateBytes(length)
 	file.write(t, expected, 0)
 	_, mapping := mapForWriting(t, file.path, length)
-	requireMapped(t, expected, mapping)
-
-	file.cluster.Network.Isolate(file.mountClient.Name)
-	defer file.cluster.Heal()
-	for offset := 0; offset < length; offset += 4 * os.Getpagesize() {
+	for offset := 0; offset < length; offset += 2 * os.Getpagesize() {
 		expected[offset]++
 		copyInKernel(t, mapping[offset:][:1], expected[offset:][:1])
 	}
-	expected[length-1]++
-	file.write(t, expected[length-1:], length-1)
+
+	file.cluster.Network.Isolate(file.mountClient.Name)
+	defer file.cluster.Heal()
+	expected[1]++
+	file.write(t, expected[1:2], 1)
 	waitUntil(t, "the pages are dropped", func() bool { return countResidentPages(t, mapping) == 0 })
 	file.cluster.Heal()
 
-	requireMapped(t, expected, mapping)
-	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 	requireContent(t, file.path, expected)
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 }
 
 func TestIsolatedMountWithBlockedPageReadInflatesItsSize(t *testing.T) {

@@ -2,13 +2,17 @@ package mount_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount"
 )
 
 func TestWritebackKeepsRemoteAppends(t *testing.T) {
@@ -171,5 +175,35 @@ func TestSharedLockOfWritableMappingRefusesDescriptorThatCanBeMapped(t *testing.
 		require.NoError(t, lockByte(secondPath, unix.O_RDONLY, 0))
 		require.NoError(t, lockByte(secondPath, unix.O_RDWR, 1))
 		require.NoError(t, lockByte(firstPath, unix.O_RDWR, 0))
+	})
+}
+
+// The stores are made by another process: a fault that is repeated after a drop holds the mmap_lock until its reply.
+func TestEvictionOfPageCopiesLosesNoStore(t *testing.T) {
+	requireWritableMappings(t)
+	const length, maxPageCount = 8 * mebibyte, 64
+	hasMarker := func(path string) bool { return unix.Access(path, unix.F_OK) == nil }
+	start := func(ctx context.Context, config mount.Config) (*mount.Mount, error) {
+		started, err := mount.Start(ctx, config)
+		if err == nil {
+			started.LimitPageCopies(maxPageCount)
+			t.Cleanup(repeatInBackground(t, func() {
+				if time.Sleep(time.Millisecond); hasMarker(config.MountPoint+".stored") && started.CountPageCopies() <= maxPageCount {
+					assert.NoError(t, os.WriteFile(config.MountPoint+".evicted", nil, 0o644))
+				}
+			}))
+		}
+		return started, err
+	}
+	runOnMountsWith(t, start, func(mounts mountPair) {
+		path, remotePath := mounts.getPaths("file")
+		data := generateBytes(length)
+		writeFile(t, remotePath, generateBytes(length))
+		_, mapping := mapForWriting(t, path, length)
+		copyInKernel(t, mapping, data)
+		require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+		writeFile(t, mounts[0]+".stored", nil)
+		waitUntil(t, "copies are evicted", func() bool { return hasMarker(mounts[0] + ".evicted") })
+		requireContent(t, path, data)
 	})
 }

@@ -147,19 +147,6 @@ func TestTailingReaderEndsItsSubscription(t *testing.T) {
 	appendAndRead()
 }
 
-func TestEvictionOfPageCopiesLosesNoStore(t *testing.T) {
-	requireWritableMappings(t)
-	const length, maxPageCount = 8 * mebibyte, 64
-	file, data := startRemoteFile(t), generateBytes(length)
-	file.mount.LimitPageCopies(maxPageCount)
-	file.write(t, generateBytes(length), 0)
-	_, mapping := mapForWriting(t, file.path, length)
-	copyInKernel(t, mapping, data)
-	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
-	waitUntil(t, "copies are evicted", func() bool { return file.mount.CountPageCopies() <= maxPageCount })
-	requireContent(t, file.path, data)
-}
-
 func TestUnprivilegedMountLowersTheCachedSize(t *testing.T) {
 	file := startRemoteFile(t)
 	file.mount.DisableHandles()
