@@ -97,7 +97,7 @@ func (f *remoteFile) runAfterNextCommit(t *testing.T, function func()) {
 func TestTruncationDoesNotWaitForPageThatBecomesDirtyMeanwhile(t *testing.T) {
 	requireWritableMappings(t)
 	file := startRemoteFile(t)
-	file.write(t, []byte("old bytes"), 0)
+	file.write(t, make([]byte, 2*mebibyte), 0)
 	// An open by path would wait for the truncation in its lookup.
 	pathDescriptor := openFile(t, file.path, unix.O_PATH)
 	commit, store, truncation := newEvent(), newEvent(), newEvent()
@@ -110,17 +110,27 @@ func TestTruncationDoesNotWaitForPageThatBecomesDirtyMeanwhile(t *testing.T) {
 	})
 	go func() {
 		defer truncation.signal()
-		assert.NoError(t, unix.Truncate(file.path, 3))
+		assert.NoError(t, unix.Truncate(file.path, mebibyte))
 	}()
 	commit.wait(t, "commit of the truncation")
 	_, mapping := mapForWriting(t, fmt.Sprintf("/proc/self/fd/%d", pathDescriptor), 3)
 	copyInKernel(t, mapping, []byte("new"))
+	// This change outdates the dirty page.
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() { file.write(t, []byte("!"), int64(len("new"))) })
+	waitUntil(t, "the write has committed", func() bool {
+		data := make([]byte, 1)
+		_, err := file.writer.ReadAt(t.Context(), data, int64(len("new")))
+		return err == nil && data[0] != 0
+	})
 	store.signal()
 	if truncation.wait(t, "return of the truncation"); t.Failed() {
 		require.NoError(t, file.mount.Unmount())
 	}
+	writer.Wait()
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
-	requireContent(t, file.path, []byte("new"))
+	requireContent(t, file.path, append([]byte("new!"), make([]byte, mebibyte-len("new!"))...))
 }
 
 func TestTruncationFailsNoReadOfRemainingBytes(t *testing.T) {
