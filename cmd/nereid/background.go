@@ -11,6 +11,19 @@ import (
 	"syscall"
 )
 
+// backgroundVariable is set in the environment of a process that startInBackground has started.
+const backgroundVariable = "NEREID_BACKGROUND"
+
+// leaveStartingSession detaches a process of startInBackground. It follows the mount, because an automounter
+// blocks every access to the mount point from outside its own process group until that mount exists.
+func leaveStartingSession() error {
+	if os.Getenv(backgroundVariable) == "" {
+		return nil
+	}
+	_, err := syscall.Setsid()
+	return os.NewSyscallError("setsid", err)
+}
+
 // startInBackground runs nereid with arguments, and returns when it has reported its readiness as it would to systemd.
 func startInBackground(arguments []string, logPath string) error {
 	executable, err := os.Executable()
@@ -42,10 +55,9 @@ func startInBackground(arguments []string, logPath string) error {
 
 	command := exec.Command(executable, arguments...)
 	command.Args[0] = "nereid"
-	command.Env = append(os.Environ(), "NOTIFY_SOCKET="+socket.LocalAddr().String())
+	command.Env = append(os.Environ(), "NOTIFY_SOCKET="+socket.LocalAddr().String(), backgroundVariable+"=1")
 	command.Stdout, command.Stderr = log, log
 	command.Dir = "/"
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {
 		return err
 	}

@@ -7,8 +7,10 @@ import (
 	"net/http"
 	_ "net/http/pprof" // registers its handlers with http.DefaultServeMux
 	"os"
+	"os/signal"
 	"runtime"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	systemd "github.com/coreos/go-systemd/v22/daemon"
@@ -60,6 +62,8 @@ type daemon struct {
 
 func startDaemon(options daemonOptions) (*daemon, error) {
 	configureGC(options.memoryTarget)
+	// A closed log pipe must fail only the write. Unlike signal.Ignore, this is not inherited by other programs.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	programPath, err := findProgramPath()
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -65,6 +66,9 @@ func runMount(ctx context.Context, options mountOptions, mountPoint string) erro
 	})
 	if err != nil {
 		return err
+	}
+	if err := leaveStartingSession(); err != nil {
+		return errors.Join(err, mounted.Unmount())
 	}
 	daemon.exportMetrics(mounted.WriteMetrics)
 	daemon.reportReady("mount_point", mountPoint)

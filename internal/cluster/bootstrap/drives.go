@@ -23,6 +23,11 @@ func (m Machine) ListDrives(driveDirectories []string) (nodes []Machine, err err
 	if err := config.ValidateNodeAddresses(m.ListenAddress, m.AdvertiseAddress); err != nil {
 		return nil, err
 	}
+	if m.FailureDomain == "" {
+		if m.FailureDomain, err = m.findDriveDomain(driveDirectories); err != nil {
+			return nil, err
+		}
+	}
 	var infos []fs.FileInfo
 	for index, directory := range driveDirectories {
 		info, err := os.Stat(directory)
@@ -41,11 +46,36 @@ func (m Machine) ListDrives(driveDirectories []string) (nodes []Machine, err err
 	return nodes, nil
 }
 
-func (m Machine) describeDrive(directory string, index int) (_ Machine, err error) {
+// findDriveDomain returns the failure domain that the drives are already configured with, or "".
+func (m Machine) findDriveDomain(driveDirectories []string) (domain string, _ error) {
+	for _, directory := range driveDirectories {
+		_, settings, err := m.loadDrive(directory)
+		if err != nil {
+			return "", err
+		}
+		configured, _ := settings["failure_domain"].(string)
+		if domain = cmp.Or(domain, configured); configured != "" && configured != domain {
+			return "", fmt.Errorf("the drives of this machine have the failure domains %q and %q: pass --failure-domain", domain, configured)
+		}
+	}
+	return domain, nil
+}
+
+// loadDrive returns m with the directories of a drive, and the keys of that drive's node.toml.
+func (m Machine) loadDrive(directory string) (_ Machine, settings map[string]any, err error) {
 	if m.DataDirectory, err = filepath.Abs(directory); err != nil {
-		return m, err
+		return m, nil, err
 	}
 	m.ConfigDirectory = filepath.Join(m.ConfigDirectory, drivesDirectoryName, m.DataDirectory)
+	settings, err = m.readSettings(config.NodeFileName)
+	return m, settings, err
+}
+
+func (m Machine) describeDrive(directory string, index int) (Machine, error) {
+	m, settings, err := m.loadDrive(directory)
+	if err != nil {
+		return m, err
+	}
 	if m.EngineDirectory != "" {
 		m.EngineDirectory = filepath.Join(m.EngineDirectory, m.DataDirectory)
 	}
@@ -61,10 +91,6 @@ func (m Machine) describeDrive(directory string, index int) (_ Machine, err erro
 		*address = net.JoinHostPort(host, strconv.Itoa(port+index))
 	}
 	// The credential of a drive names its address.
-	settings, err := m.readSettings(config.NodeFileName)
-	if err != nil {
-		return m, err
-	}
 	if address, isSet := settings["listen_address"]; isSet && address != m.ListenAddress {
 		return m, fmt.Errorf("drive %q listens on %v, not %s: keep the order of --drives, and append new ones", directory, address, m.ListenAddress)
 	}

@@ -17,7 +17,9 @@ func linkEngineDirectory(config Config) error {
 		return nil
 	}
 	linkPath := buildEngineConfig(config).Directory
-	if _, err := os.Lstat(linkPath); !errors.Is(err, fs.ErrNotExist) {
+	if info, err := os.Lstat(linkPath); err == nil && info.IsDir() {
+		return nil // The store is older than the setting, which applies to its successor.
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return checkEngineLink(config, linkPath)
 	}
 	parent, err := filepath.Abs(config.EngineDirectory)

@@ -50,8 +50,7 @@ func startMount(ctx context.Context, config Config, runSelfTest func(*slog.Logge
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
-	mountPoint, err := prepareMountPoint(config.MountPoint, logger)
-	if err != nil {
+	if _, _, err := checkMountPoint(config.MountPoint); err != nil {
 		return nil, err
 	}
 	if _, err := config.FileSystem.GetAttributes(ctx, fs.RootInode); err != nil {
@@ -73,7 +72,7 @@ func startMount(ctx context.Context, config Config, runSelfTest func(*slog.Logge
 	}
 
 	config.Flags.IsReadOnly = config.Flags.IsReadOnly || config.FileSystem.IsReadOnly()
-	connection, err := openConnection(mountPoint, filesystemSubtype, config.Flags)
+	connection, err := openAtMountPoint(config.MountPoint, config.Flags, logger)
 	if err != nil {
 		return nil, err
 	}

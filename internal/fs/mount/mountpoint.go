@@ -3,7 +3,6 @@ package mount
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"os/exec"
 	"time"
@@ -48,39 +47,36 @@ func canMountDirectly() bool {
 	return caller.HasCapability(unix.CAP_SYS_ADMIN)
 }
 
-// prepareMountPoint checks path, removes a stale Nereid mount from it, and returns its canonical form.
-func prepareMountPoint(path string, logger *slog.Logger) (string, error) {
+// checkMountPoint returns the canonical form of path, and whether it holds a stale Nereid mount.
+func checkMountPoint(path string) (mountPoint string, hasStaleMount bool, err error) {
 	// An O_PATH descriptor resolves the path without a request to a filesystem that is mounted on it.
 	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return "", fmt.Errorf("mount point %q: %w", path, err)
+		return "", false, fmt.Errorf("mount point %q: %w", path, err)
 	}
-	mountPoint, err := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", descriptor))
+	mountPoint, err = os.Readlink(fmt.Sprintf("/proc/self/fd/%d", descriptor))
 	_ = unix.Close(descriptor)
 	if err != nil {
-		return "", fmt.Errorf("resolve mount point %q: %w", path, err)
+		return "", false, fmt.Errorf("resolve mount point %q: %w", path, err)
 	}
+	// An automounter's trigger is meant to be covered.
 	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
-		return mount.Mountpoint != mountPoint, false
+		return mount.Mountpoint != mountPoint || mount.FSType == "autofs", false
 	})
 	if err != nil {
-		return "", fmt.Errorf("list mounts: %w", err)
+		return "", false, fmt.Errorf("list mounts: %w", err)
 	}
 	if len(mounts) == 0 {
-		return mountPoint, nil
+		return mountPoint, false, nil
 	}
 	filesystemType := mounts[len(mounts)-1].FSType
 	if filesystemType != "fuse."+filesystemSubtype {
-		return "", fmt.Errorf("mount point %q is busy: a filesystem of type %s is mounted on it", path, filesystemType)
+		return "", false, fmt.Errorf("mount point %q is busy: a filesystem of type %s is mounted on it", path, filesystemType)
 	}
 	if !isStale(mountPoint) {
-		return "", fmt.Errorf("mount point %q is busy: another process serves a Nereid mount on it", path)
+		return "", false, fmt.Errorf("mount point %q is busy: another process serves a Nereid mount on it", path)
 	}
-	logger.Warn("removing a stale mount", "mount_point", mountPoint)
-	if err := Detach(mountPoint); err != nil {
-		return "", fmt.Errorf("mount point %q holds a stale mount, which 'umount --lazy' as root removes: %w", path, err)
-	}
-	return mountPoint, nil
+	return mountPoint, true, nil
 }
 
 // isStale reports whether the process that served the mount on mountPoint has ended.

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -62,4 +63,19 @@ func TestServerRunsANodeOnEachDrive(t *testing.T) {
 		return strings.Contains(status, "6 of 6 live") && strings.Contains(status, " 0 under-replicated") && strings.Contains(status, " 0 degraded")
 	})
 	d.run("server", "fsck")
+}
+
+func TestAddedDriveKeepsTheServersDomainAndEngines(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, "")
+	getConfigPath := func(drive string) string { return d.getPath("server/drives", d.getPath(drive), "node.toml") }
+	require.NoError(t, errors.Join(os.Mkdir(d.getPath("old"), 0o700), os.Mkdir(d.getPath("new"), 0o700)))
+	join := "join --config-directory server --listen-address " + chooseAddress()
+	requireSuccess(t, d.newCommand("", join+" --drives old", d.nodeToken))
+	writeFile(t, getConfigPath("old"), append(readFile(t, getConfigPath("old")), `failure_domain = "rack7"`...))
+	startDaemon(t, d.directory, "node", "--config", getConfigPath("old")).stop(t)
+
+	requireSuccess(t, d.newCommand("", join+" --drives old,new --engine-directory nvme", d.nodeToken))
+	assert.Contains(t, string(readFile(t, getConfigPath("new"))), `failure_domain = "rack7"`)
+	startDaemon(t, d.directory, "node", "--config", getConfigPath("old"))
 }

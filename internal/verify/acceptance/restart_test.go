@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -28,4 +29,22 @@ func TestRestartRunsTheProgramThatIsNowAtItsPath(t *testing.T) {
 	program, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", node.command.Process.Pid))
 	require.NoError(t, err)
 	assert.Equal(t, d.getPath("new"), program)
+}
+
+func TestNodeOutlivesTheReaderOfItsLog(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, "")
+	d.nodes[0].stop(t)
+	d.nodes[1].stop(t)
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, reader.Close())
+	node := d.newCommand("", "node --config node0/node.toml", "")
+	node.Stderr = writer
+	require.NoError(t, node.Start())
+
+	d.run("node2", "wait / --timeout 1m")
+	require.NoError(t, node.Process.Signal(syscall.SIGTERM))
+	assert.NoError(t, node.Wait())
 }
