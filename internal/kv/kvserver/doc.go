@@ -12,6 +12,8 @@
 //
 // Appends of many clients to one extent map share a log entry (shared_append.go).
 //
+// A transaction that writes more than CostLimit continues in further entries (continuation.go).
+//
 // A command that meets a lock fails at apply, and its proposer waits outside the
 // log. A waiter asks the lock's anchor for the outcome. The anchor's leader aborts
 // the attempt through its log if it is not running it, or if the waiter is an

@@ -90,6 +90,9 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 		} else {
 			response.Outcome, err = r.commitTransaction(ctx, body.Transaction)
 		}
+		if err == nil {
+			response.Outcome, err = r.completeOutcome(ctx, group, body.Transaction.Id, response.Outcome)
+		}
 		if response.Outcome.GetStatus() == wire.Outcome_COMMITTED {
 			response.ReadResults = r.leaseAfterCommit(ctx, body.Transaction.Id, request.LeasedReads)
 			response.PendingChanges = r.publishChanges(ctx, body.Transaction, response.Outcome)
@@ -101,7 +104,9 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 	case *wire.RangeRequest_Watch:
 		err = r.watchKey(ctx, group, body.Watch)
 	case *wire.RangeRequest_Settle:
-		response.Outcome, err = r.settleRequest(ctx, group, body.Settle)
+		if response.Outcome, err = r.settleRequest(ctx, group, body.Settle); err == nil {
+			response.Outcome, err = r.completeOutcome(ctx, group, body.Settle.Id, response.Outcome)
+		}
 	case *wire.RangeRequest_Heartbeat:
 		response.Outcome, err = r.proposeForOutcome(ctx, &wire.Command{Group: group, Body: &wire.Command_Heartbeat{Heartbeat: body.Heartbeat.Id}})
 	case *wire.RangeRequest_Hold:
@@ -109,7 +114,7 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 	case *wire.RangeRequest_Prepare:
 		response.Outcome, err = r.prepareGroup(ctx, group, body.Prepare)
 	case *wire.RangeRequest_Resolve:
-		response.Outcome, err = r.proposeForOutcome(ctx, &wire.Command{Group: group, Body: &wire.Command_Resolve{Resolve: body.Resolve}})
+		response.Outcome, err = r.resolveLock(ctx, group, body.Resolve)
 	case *wire.RangeRequest_LogKey:
 		response.Log, err = r.serveLogKey(ctx, group, body.LogKey)
 	case *wire.RangeRequest_Checksum:

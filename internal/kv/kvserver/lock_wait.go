@@ -69,6 +69,9 @@ func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error 
 
 // pushLock asks the anchor of lock for the outcome, and resolves the lock if there is one.
 func (s *Store) pushLock(ctx context.Context, lock *machine.Lock, waiterID *wire.RequestID) error {
+	if lock.Continuation != nil {
+		return s.resolveGroup(ctx, lock.Group, lock.AttemptId, 0)
+	}
 	settle := &wire.SettleRequest{Id: lock.AttemptId, WaiterId: waiterID}
 	outcome, err := s.router.Execute(ctx, &wire.RangeRequest{Group: lock.Prepare.AnchorGroup, Body: &wire.RangeRequest_Settle{Settle: settle}})
 	if err != nil {

@@ -1,16 +1,16 @@
 package kvserver
 
 import (
+	"context"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/storage/engine"
-
-	"context"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // rangeServer is the state machine of one replica, with the state that is not replicated.
@@ -24,6 +24,8 @@ type rangeServer struct {
 	tenure      tenureTracker
 	load        loadMeter
 	maintenance maintenanceState
+	// continuations has one proposer for each continuation, so that other commands alternate with its steps.
+	continuations singleflight.Group
 }
 
 func getRangeServer(replica *replication.Replica) *rangeServer {
@@ -35,6 +37,9 @@ func getRangeServer(replica *replication.Replica) *rangeServer {
 func (r *rangeServer) proposeCommand(ctx context.Context, command *wire.Command) (*machine.Result, error) {
 	for {
 		result, err := r.tryCommand(ctx, command)
+		if err == nil {
+			r.startContinuations(result.Continuations)
+		}
 		if mayRepeat, err := r.store.revokeConflicts(ctx, err); !mayRepeat {
 			return result, err
 		}
@@ -55,6 +60,7 @@ func (r *rangeServer) tryCommand(ctx context.Context, command *wire.Command) (*m
 	}
 	command.Timestamp = r.store.clock.getTimestamp() + 1
 	command.ProposerId = r.store.attempts.senderID
+	command.CostLimit = CostLimit
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return nil, err

@@ -67,10 +67,19 @@ func validateTransaction(group uint64, transaction *wire.Transaction) error {
 	if transaction.AnchorGroup != group {
 		return fmt.Errorf("a transaction anchored at group %#x was sent to group %#x", transaction.AnchorGroup, group)
 	}
+	if count := len(transaction.Operations); count > wire.MaxOperationCount {
+		return fmt.Errorf("the transaction has %d operations, and the limit is %d", count, wire.MaxOperationCount)
+	}
+	returnedCount := 0
 	for index, operation := range transaction.Operations {
+		if operation.ReturnsValue {
+			returnedCount++
+		}
 		err := cmp.Or(mvcc.ValidateOperation(operation), validateDelegationChange(transaction, index))
 		switch {
 		case err != nil:
+		case returnedCount > wire.MaxReturnedValueCount:
+			err = fmt.Errorf("a transaction may return at most %d values", wire.MaxReturnedValueCount)
 		case operation.GetPut().GetPayload() != nil && len(transaction.Operations) > 1:
 			err = errors.New("a put with a payload must be the only operation")
 		case operation.Group != group && transaction.Id == nil:
@@ -102,6 +111,9 @@ func validateSharedAppend(transaction *wire.Transaction) error {
 	if first.GetWriteExtent().GetMode() != wire.WriteExtent_APPEND || length == 0 || length > wire.MaxSharedAppendLength ||
 		len(first.Conditions)+len(first.Guards) > 0 || first.MarkChange != wire.Operation_KEEP_MARK {
 		return fmt.Errorf("a shared append must begin with an unconditional append of 1 to %d inline bytes", wire.MaxSharedAppendLength)
+	}
+	if len(operations) > wire.MaxSharedOperationCount || slices.ContainsFunc(operations[1:], mvcc.IsSpanMutation) {
+		return fmt.Errorf("a shared append may have %d operations, of which only the first changes extents, and none clears marks", wire.MaxSharedOperationCount)
 	}
 	for _, operation := range operations[1 : returnIndex+1] {
 		if !bytes.Equal(operation.Key, first.Key) || operation.Mutation != nil && operation.GetUpdate() == nil {

@@ -51,12 +51,12 @@ func (e *evaluation) evaluateCommit(commit *wire.CommitCommand) *Result {
 		return &Result{Outcome: failure}
 	}
 	outcome := e.newOutcome(wire.Outcome_COMMITTED)
-	outcome.Values = e.writer.Mutate(commit.Operations)
+	continuations := e.runCommittedOperations(commit, outcome)
 	e.changeDelegation(commit.Operations, outcome)
 	if commit.AttemptId != nil {
 		e.addLockRow(&wire.LockRow{AttemptId: commit.AttemptId, ParticipantGroups: commit.ParticipantGroups})
 	}
-	return &Result{Outcome: outcome, IsAttemptCommitted: commit.AttemptId != nil}
+	return &Result{Outcome: outcome, IsAttemptCommitted: commit.AttemptId != nil, Continuations: continuations}
 }
 
 // applyForget deletes commit records. After that the attempt appears aborted,

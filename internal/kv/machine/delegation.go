@@ -53,7 +53,7 @@ func (m *Machine) ListDelegations() iter.Seq[*wire.LockRow] {
 }
 
 // findDelegationConflict returns a delegation that excludes one of operations, or nil.
-// No lock may be taken on a delegated header, because a revocation must not wait for one.
+// No prepare may lock a delegated header, because a revocation must not wait for another range.
 func (m *Machine) findDelegationConflict(operations []*wire.Operation, takesLocks bool) *wire.Delegation {
 	for _, operation := range operations {
 		delegation := m.FindDelegation(operation.Group)

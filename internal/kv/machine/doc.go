@@ -13,6 +13,8 @@
 //     is deleted only below the range's floor, which refuses the request instead.
 //   - Locks (storage.TableLock): the prepared operations of transactions whose
 //     anchor is elsewhere.
+//   - Continuations, which are locks of committed transactions that write more
+//     than one command may. See continuation.go.
 //   - Commit records (also storage.TableLock) of the multi-range transactions
 //     anchored here. One is deleted only when every participant has applied it.
 //   - Write delegations (also storage.TableLock). A command that conflicts with one

@@ -70,7 +70,7 @@ func (m *Machine) canCoexist(lock *Lock, prepared, operation *wire.Operation) bo
 	mode := getLockMode(operation)
 	// Increments may apply out of timestamp order, which a snapshot could observe. If the
 	// lock is newer than every snapshot, so are both commits, and their order does not matter.
-	return mode == getLockMode(prepared) && (mode == modeRead || mode == modeIncrement && !m.maySnapshotObserve(lock))
+	return mode == getLockMode(prepared) && (mode == modeRead || mode == modeIncrement && lock.Continuation == nil && !m.maySnapshotObserve(lock))
 }
 
 // FindReadConflict returns a lock that was taken before beforeTimestamp and may change a key of span, or nil.
@@ -102,8 +102,9 @@ func (m *Machine) ListLocks() iter.Seq[*Lock] {
 	}
 }
 
-func (e *evaluation) findLock(attemptID *wire.RequestID) *Lock {
-	for _, lock := range e.locks[e.group] {
+// FindLock returns the lock of attemptID in group, or nil.
+func (m *Machine) FindLock(group uint64, attemptID *wire.RequestID) *Lock {
+	for _, lock := range m.locks[group] {
 		if lock.AttemptId.GetKey() == attemptID.GetKey() {
 			return lock
 		}

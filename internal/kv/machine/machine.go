@@ -37,6 +37,8 @@ type Result struct {
 	LastGroup uint64
 	// Log is the log that a command has opened or found open.
 	Log *wire.LogDescriptor
+	// Continuations holds the work that the command has left. Each resolution of one does a further step.
+	Continuations []*wire.LockRow
 }
 
 // Machine is the state machine of one replica.
@@ -108,6 +110,7 @@ func (m *Machine) Apply(batch *engine.Batch, descriptor *wire.RangeDescriptor, e
 	m.history.countCommand(m.state, command.ProposerId)
 	evaluation := &evaluation{Machine: m, batch: batch, group: command.Group}
 	evaluation.writer = mvcc.NewWriter(batch, &m.cache, m.references, evaluation, m.state.Timestamp)
+	evaluation.writer.CostLimit = int64(command.CostLimit)
 	result := evaluation.evaluateCommand(command)
 	return result, errors.Join(evaluation.err, evaluation.writer.Err())
 }

@@ -27,6 +27,8 @@ type testRange struct {
 	*Machine
 	t      *testing.T
 	engine *engine.Engine
+	// batchBytes is what the last command wrote.
+	batchBytes int
 }
 
 func newTestRange(t *testing.T) *testRange {
@@ -55,6 +57,7 @@ func (r *testRange) apply(command *wire.Command) *Result {
 	result, err := r.Apply(batch, r.descriptor, encoded)
 	require.NoError(r.t, err)
 	require.Equal(r.t, original, encoded, "Apply modified the log entry")
+	r.batchBytes = batch.Len()
 	require.NoError(r.t, r.engine.Apply(batch, engine.NoSync))
 	require.NoError(r.t, r.Load(r.descriptor, r.EncodeState()))
 	return result.(*Result)

@@ -6,7 +6,7 @@ import (
 
 // applyPrepare locks the keys of one group. An IN_PROGRESS outcome gives the lock's timestamp.
 func (e *evaluation) applyPrepare(prepare *wire.PrepareRequest) *Result {
-	if lock := e.findLock(prepare.AttemptId); lock != nil {
+	if lock := e.FindLock(e.group, prepare.AttemptId); lock != nil {
 		return &Result{Outcome: &wire.Outcome{Timestamp: lock.Timestamp}}
 	}
 	if delegation := e.findDelegationConflict(prepare.Operations, true); delegation != nil {
@@ -29,15 +29,20 @@ func (e *evaluation) applyPrepare(prepare *wire.PrepareRequest) *Result {
 // that arrived again after the resolution, and must not be applied twice.
 func (e *evaluation) applyResolve(resolve *wire.ResolveRequest) *Result {
 	e.state.Timestamp = max(e.state.Timestamp, resolve.CommitTimestamp)
-	if lock := e.findLock(resolve.AttemptId); lock != nil {
+	result := &Result{}
+	if lock := e.FindLock(e.group, resolve.AttemptId); lock != nil && lock.Continuation != nil {
+		result.Continuations = e.advanceContinuation(lock)
+	} else if lock != nil {
 		e.removeLock(lock)
 		if lock.Timestamp < resolve.CommitTimestamp {
 			e.writer.Timestamp = e.getVersionTimestamp(lock, resolve.CommitTimestamp)
 			e.state.Timestamp = max(e.state.Timestamp, e.writer.Timestamp)
 			e.writer.Mutate(lock.Prepare.Operations)
+			result.Continuations = e.addContinuations(lock.Prepare)
 		}
 	}
-	return &Result{Outcome: e.newOutcome(wire.Outcome_COMMITTED)}
+	result.Outcome = e.newOutcome(wire.Outcome_COMMITTED)
+	return result
 }
 
 // getVersionTimestamp returns commitTimestamp, unless another increment has

@@ -21,6 +21,7 @@ func (e *evaluation) applySharedAppends(commit *wire.CommitCommand) *Result {
 		}
 		isListed[shared.RequestId.GetKey()] = true
 	}
+	e.writer.CostLimit = 0 // Validation has bounded the operations, and each outcome needs the header now.
 	combined := e.evaluateCommit(commit).Outcome
 	if combined.GetStatus() != wire.Outcome_COMMITTED {
 		return &Result{Err: ErrNotShared}

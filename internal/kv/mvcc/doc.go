@@ -12,6 +12,10 @@
 // engine writes of a hot key for readers that almost never come, and a slow
 // listing needs a hold all the same.
 //
+// A Writer stops at its CostLimit, and leaves the rest of its transaction as a
+// Remainder, which later ones resume at the same timestamp. It writes only the
+// last version of each large value, however often the transaction changes it.
+//
 // Reader and Writer keep their first engine error, and do nothing after it.
 // Callers check Err once, at the end.
 package mvcc

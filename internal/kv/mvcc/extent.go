@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // An extent is an ordinary key: wire.ExtentPrefix, a kind and the extent's end
@@ -118,6 +119,9 @@ func (r *Reader) ScanExtents(group uint64, headerKey []byte, offset, endOffset i
 }
 
 // extentMap changes the extents of one header. No extent ends after the header's length.
+//
+// Its mutations return nil once they are complete. At Writer.CostLimit they instead return
+// their progress, with which a later Writer calls them again. The first call passes nil.
 type extentMap struct {
 	writer    *Writer
 	group     uint64
@@ -132,39 +136,50 @@ func (w *Writer) openExtentMap(group uint64, headerKey []byte, header *wire.Valu
 	return &extentMap{writer: w, group: group, headerKey: headerKey, prefix: wire.ExtentPrefix(headerKey), fields: header.Fields}
 }
 
-func (m *extentMap) write(write *wire.WriteExtent) {
+func (m *extentMap) write(write *wire.WriteExtent, progress *wire.Continuation) *wire.Continuation {
 	extent := write.Extent.Slice(0, math.MaxInt64)
 	switch write.Mode {
 	case wire.WriteExtent_REPLACE:
+		if progress != nil {
+			return m.replace(extent.Slice(progress.Offset, math.MaxInt64), write.ReadTimestamp, progress.FillsHoles)
+		}
 		fillsHoles := write.CoveredBytes > 0 && m.countUnchangedBytes(extent, write.ReadTimestamp) == write.CoveredBytes
-		m.replace(extent, write.ReadTimestamp, fillsHoles)
-		return
+		return m.replace(extent, write.ReadTimestamp, fillsHoles)
 	case wire.WriteExtent_RELEASE:
 		m.release(extent)
-		return
+		return nil
 	case wire.WriteExtent_APPEND:
 		// A writer excludes this with a condition on the length.
 		if extent.Offset = m.fields[wire.ExtentFieldLength]; validateExtent(extent) != nil {
 			m.release(write.Extent)
-			return
+			return nil
 		}
 	case wire.WriteExtent_AT_OFFSET:
-		m.clip(extent.Offset, min(extent.GetEndOffset(), m.fields[wire.ExtentFieldLength]))
+		if next := m.clip(extent.Offset, min(extent.GetEndOffset(), m.fields[wire.ExtentFieldLength]), progress); next != nil {
+			return next
+		}
 	}
 	m.insert(extent)
 	m.fields[wire.ExtentFieldLength] = max(m.fields[wire.ExtentFieldLength], extent.GetEndOffset())
+	return nil
 }
 
-func (m *extentMap) clip(offset, endOffset int64) {
+func (m *extentMap) clip(offset, endOffset int64, progress *wire.Continuation) *wire.Continuation {
+	offset = max(offset, progress.GetOffset())
 	for extent := range m.writer.scanExtents(m.group, m.prefix, offset, endOffset) {
+		if m.writer.isAtCostLimit() {
+			return &wire.Continuation{Offset: extent.Offset}
+		}
 		m.removePart(extent, offset, endOffset)
 	}
+	return nil
 }
 
 // countUnchangedBytes returns the length of the extents within span that were written by readTimestamp.
 // It can only fall. While it has not, every hole in span was also a hole at readTimestamp.
 func (m *extentMap) countUnchangedBytes(span *wire.Extent, readTimestamp int64) (byteCount int64) {
 	for extent := range m.writer.scanExtents(m.group, m.prefix, span.Offset, span.GetEndOffset()) {
+		m.writer.cost += visitCost
 		if extent.value.GetField(extentFieldWriteTimestamp) <= readTimestamp {
 			byteCount += extent.Slice(span.Offset, span.GetEndOffset()).Length
 		}
@@ -174,7 +189,7 @@ func (m *extentMap) countUnchangedBytes(span *wire.Extent, readTimestamp int64) 
 
 // replace puts the parts of replacement over the extents that were written by
 // readTimestamp, and with fillsHoles, over each hole between two of them.
-func (m *extentMap) replace(replacement *wire.Extent, readTimestamp int64, fillsHoles bool) {
+func (m *extentMap) replace(replacement *wire.Extent, readTimestamp int64, fillsHoles bool) (progress *wire.Continuation) {
 	offset, endOffset := replacement.Offset, replacement.GetEndOffset()
 	// Each run is a maximal interval that was removed.
 	type run struct{ offset, endOffset int64 }
@@ -182,8 +197,17 @@ func (m *extentMap) replace(replacement *wire.Extent, readTimestamp int64, fills
 	continuesRun := false
 	for extent := range m.writer.scanExtents(m.group, m.prefix, offset, endOffset) {
 		if extent.value.GetField(extentFieldWriteTimestamp) > readTimestamp {
+			m.writer.cost += visitCost
 			continuesRun = false
 			continue
+		}
+		// The extents that a step passes count toward its limit, so it could otherwise end without progress.
+		if len(runs) > 0 && m.writer.isAtCostLimit() {
+			endOffset = max(runs[len(runs)-1].endOffset, extent.Offset)
+			if progress = (&wire.Continuation{Offset: endOffset, FillsHoles: fillsHoles}); continuesRun {
+				runs[len(runs)-1].endOffset = endOffset
+			}
+			break
 		}
 		removed := m.removePart(extent, offset, endOffset)
 		if last := len(runs) - 1; continuesRun || last >= 0 && runs[last].endOffset == removed.Offset {
@@ -203,11 +227,18 @@ func (m *extentMap) replace(replacement *wire.Extent, readTimestamp int64, fills
 	if offset < endOffset {
 		m.release(replacement.Slice(offset, endOffset))
 	}
+	return progress
 }
 
 // removePart removes and releases the part of extent within [offset, endOffset), and returns it.
 func (m *extentMap) removePart(extent storedExtent, offset, endOffset int64) *wire.Extent {
 	writeTimestamp := extent.value.GetField(extentFieldWriteTimestamp)
+	isPartial := extent.Offset < offset || endOffset < extent.GetEndOffset()
+	if isPartial && extent.IsInline() && m.writer.buffer.findValue(engine.EncodeKey(engine.TableLatest, m.group, getExtentKey(m.prefix, extent.Extent))) == nil {
+		// The buffer keeps the remaining parts beyond the scan that owns the data.
+		extent.Data = slices.Clone(extent.Data)
+		m.writer.cost += extent.Length
+	}
 	m.deleteExtent(extent)
 	if extent.Offset < offset {
 		m.putExtent(extent.Slice(extent.Offset, offset), writeTimestamp)

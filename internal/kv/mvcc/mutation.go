@@ -8,29 +8,53 @@ import (
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
-// Mutate runs the mutations of operations, which must have passed
-// ValidateOperation and wire.CheckKnown. It returns the values that they request.
+// Mutate runs the mutations of operations, which must have passed ValidateOperation and wire.CheckKnown.
+// It returns the values that they request, without data and payload, and nil for each operation in a Remainder.
 func (w *Writer) Mutate(operations []*wire.Operation) (returnedValues []*wire.Value) {
+	return w.runOperations(operations, nil)
+}
+
+// runOperations resumes the first of operations if progress is not nil.
+func (w *Writer) runOperations(operations []*wire.Operation, progress *wire.Continuation) (returnedValues []*wire.Value) {
+	defer w.flushBuffer()
+	w.cost = 0 // Every call makes progress.
 	for _, operation := range operations {
 		if !operation.IsMutation() && !operation.ReturnsValue {
 			continue
 		}
-		value := w.Get(operation.Group, operation.Key)
-		if getFalseIndex(operation.Guards, value) < 0 {
-			value = w.mutateKey(operation, value)
-		}
-		if operation.ReturnsValue {
-			if value == nil {
-				value = &wire.Value{}
-			}
-			returnedValues = append(returnedValues, value)
+		value := w.runOperation(operation, progress)
+		progress = nil
+		switch {
+		case !operation.ReturnsValue:
+		case len(w.remainders) > 0:
+			returnedValues = append(returnedValues, nil)
+		default:
+			returnedValues = append(returnedValues, &wire.Value{Timestamp: value.GetTimestamp(), Fields: slices.Clone(value.GetFields()), IsMarked: value.GetIsMarked()})
 		}
 	}
 	return returnedValues
 }
 
-// mutateKey returns the value that replaces previous, which it does not modify.
-func (w *Writer) mutateKey(operation *wire.Operation, previous *wire.Value) *wire.Value {
+// runOperation returns the resulting value, unless operation becomes part of a Remainder.
+func (w *Writer) runOperation(operation *wire.Operation, progress *wire.Continuation) *wire.Value {
+	if len(w.remainders) > 0 || w.isAtCostLimit() {
+		w.deferOperation(operation, nil)
+		return nil
+	}
+	value := w.Get(operation.Group, operation.Key)
+	// The guards of a resumed operation held when it started.
+	if progress == nil && getFalseIndex(operation.Guards, value) >= 0 {
+		return value
+	}
+	if value, progress = w.mutateKey(operation, value, progress); progress != nil {
+		w.deferOperation(operation, progress)
+	}
+	return value
+}
+
+// mutateKey returns the value that replaces previous, which it does not modify. At the cost limit,
+// it also returns the progress with which a later Writer calls it again. The first call passes nil.
+func (w *Writer) mutateKey(operation *wire.Operation, previous *wire.Value, progress *wire.Continuation) (_ *wire.Value, next *wire.Continuation) {
 	group, key := operation.Group, operation.Key
 	value := copyValue(previous)
 	switch mutation := operation.Mutation.(type) {
@@ -38,27 +62,27 @@ func (w *Writer) mutateKey(operation *wire.Operation, previous *wire.Value) *wir
 		value.Data, value.Fields, value.Payload = mutation.Put.Data, mutation.Put.Fields, mutation.Put.Payload
 	case *wire.Operation_Delete:
 		w.writeVersion(group, key, previous, nil)
-		return nil
+		return nil, nil
 	case *wire.Operation_Update:
 		for _, change := range mutation.Update.Changes {
 			w.changeField(value, change)
 		}
 	case *wire.Operation_WriteExtent:
-		w.openExtentMap(group, key, value).write(mutation.WriteExtent)
+		next = w.openExtentMap(group, key, value).write(mutation.WriteExtent, progress)
 	case *wire.Operation_ClipExtents:
-		w.openExtentMap(group, key, value).clip(mutation.ClipExtents.Offset, mutation.ClipExtents.EndOffset)
+		next = w.openExtentMap(group, key, value).clip(mutation.ClipExtents.Offset, mutation.ClipExtents.EndOffset, progress)
 	case *wire.Operation_ClearMarks:
-		w.clearMarks(NewSpan(group, key, mutation.ClearMarks.EndKey), mutation.ClearMarks.BeforeTimestamp)
-		return w.Get(group, key)
+		next = w.clearMarks(NewSpan(group, key, mutation.ClearMarks.EndKey), mutation.ClearMarks.BeforeTimestamp, progress)
+		return w.Get(group, key), next
 	case nil, *wire.Operation_Delegate, *wire.Operation_Checkpoint: // Package machine keeps the delegations.
-		return w.changeMark(group, key, previous, operation.MarkChange)
+		return w.changeMark(group, key, previous, operation.MarkChange), nil
 	default:
 		w.recordError(fmt.Errorf("mutation %T is %w", mutation, wire.ErrUnknownContent))
-		return previous
+		return previous, nil
 	}
 	value.IsMarked = isMarkedAfter(previous, operation.MarkChange)
 	w.writeVersion(group, key, previous, value)
-	return value
+	return value, next
 }
 
 // copyValue returns a copy of value whose fields can be changed, or an empty value for nil.
@@ -107,11 +131,19 @@ func (w *Writer) changeMark(group uint64, key []byte, previous *wire.Value, chan
 	return value
 }
 
-func (w *Writer) clearMarks(span Span, beforeTimestamp int64) {
+func (w *Writer) clearMarks(span Span, beforeTimestamp int64, progress *wire.Continuation) *wire.Continuation {
+	if progress != nil {
+		span.FirstKey = progress.Key
+	}
 	for engineKey := range w.ScanEngine(getEngineSpan(engine.TableMark, span)) {
 		group, key := engine.DecodeKey(engineKey)
+		if w.isAtCostLimit() {
+			return &wire.Continuation{Key: slices.Clone(key)}
+		}
+		w.cost += visitCost
 		if value := w.Get(group, key); value.GetTimestamp() < beforeTimestamp {
 			w.changeMark(group, key, value, wire.Operation_CLEAR_MARK)
 		}
 	}
+	return nil
 }

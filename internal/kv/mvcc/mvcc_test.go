@@ -28,6 +28,7 @@ type testStore struct {
 	timestamp int64
 	sizeBytes int64
 	holders   map[string]wire.PayloadID
+	costLimit int64
 }
 
 func newTestStore(t *testing.T) *testStore {
@@ -59,12 +60,22 @@ func (s *testStore) mutate(operations ...*wire.Operation) []*wire.Value {
 		require.NoError(s.t, ValidateOperation(operation))
 	}
 	s.timestamp++
+	var values []*wire.Value
+	remainders := s.runStep(func(writer *Writer) { values = writer.Mutate(operations) })
+	for len(remainders) > 0 {
+		remainders = append(s.runStep(func(writer *Writer) { writer.Resume(remainders[0].Operations, remainders[0].Progress) }), remainders[1:]...)
+	}
+	return values
+}
+
+func (s *testStore) runStep(write func(*Writer)) []*Remainder {
 	batch := s.engine.NewIndexedBatch(0)
 	writer := NewWriter(batch, &s.cache, s, s, s.timestamp)
-	values := writer.Mutate(operations)
+	writer.CostLimit = s.costLimit
+	write(writer)
 	require.NoError(s.t, writer.Err())
 	require.NoError(s.t, s.engine.Apply(batch, engine.NoSync))
-	return values
+	return writer.GetRemainders()
 }
 
 func (s *testStore) listMarkedKeys() []string {

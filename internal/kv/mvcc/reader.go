@@ -42,7 +42,9 @@ type Reader struct {
 	timestamp int64
 	// cache is nil except in a Writer.
 	cache *Cache
-	err   error
+	// buffer is empty except in a Writer.
+	buffer valueBuffer
+	err    error
 	// keyCount counts the lookups in the engine, and the rows at which a scan has stopped.
 	keyCount int
 }
@@ -85,7 +87,11 @@ func (r *Reader) Get(group uint64, key []byte) *wire.Value {
 
 func (r *Reader) readLatest(group uint64, key []byte) *wire.Value {
 	r.keyCount++
-	encoded, closer, err := r.source.Get(engine.EncodeKey(engine.TableLatest, group, key))
+	engineKey := engine.EncodeKey(engine.TableLatest, group, key)
+	if value := r.buffer.findValue(engineKey); value != nil {
+		return value
+	}
+	encoded, closer, err := r.source.Get(engineKey)
 	if err != nil {
 		if !errors.Is(err, engine.ErrNotFound) {
 			r.recordError(err)
@@ -155,7 +161,11 @@ func (r *Reader) scanLatest(span Span, unmarshal func(*wire.Value, []byte) error
 		start, end := getEngineSpan(engine.TableLatest, span)
 		for engineKey, encoded := range r.ScanEngine(start, end) {
 			group, key := engine.DecodeKey(engineKey)
-			if !yield(&wire.Row{Group: group, Key: bytes.Clone(key), Value: r.decodeValueWith(unmarshal, encoded)}) {
+			value := r.buffer.findValue(engineKey)
+			if value == nil {
+				value = r.decodeValueWith(unmarshal, encoded)
+			}
+			if !yield(&wire.Row{Group: group, Key: bytes.Clone(key), Value: value}) {
 				return
 			}
 		}

@@ -29,6 +29,11 @@ type Writer struct {
 	Timestamp int64
 	// releaseCount makes the keys of this transaction's released extents distinct.
 	releaseCount uint32
+	// CostLimit, if not 0, is the cost at which the writer leaves the rest of its transaction as a Remainder.
+	// The cost is the bytes that the mutations have written or copied, plus a constant for each row.
+	CostLimit, cost   int64
+	remainders        []*Remainder
+	remaindersByGroup map[uint64]*Remainder
 }
 
 // NewWriter returns a writer at timestamp.
@@ -47,11 +52,14 @@ func (w *Writer) SetEngineRow(engineKey []byte, message Message) {
 	if w.err != nil {
 		return
 	}
-	w.recordError(w.batch.SetEncoded(engineKey, message.SizeVT(), message.MarshalToSizedBufferVT))
+	size := message.SizeVT()
+	w.cost += int64(RowCost + len(engineKey) + size)
+	w.recordError(w.batch.SetEncoded(engineKey, size, message.MarshalToSizedBufferVT))
 }
 
 // DeleteEngineRow removes engineKey.
 func (w *Writer) DeleteEngineRow(engineKey []byte) {
+	w.cost += int64(RowCost + len(engineKey))
 	w.recordError(w.batch.Delete(engineKey))
 }
 
@@ -60,11 +68,15 @@ func (w *Writer) writeVersion(group uint64, key []byte, previous, value *wire.Va
 	if previous == nil && value == nil {
 		return
 	}
-	if previous != nil && previous.Timestamp != w.Timestamp && w.observer.IsHeld(group) {
+	if previous != nil && previous.Timestamp < w.Timestamp && w.observer.IsHeld(group) {
 		w.SetEngineRow(encodeHistoryKey(group, key, w.Timestamp), previous)
 	}
 	if value != nil {
 		value.Timestamp = w.Timestamp
+		// An increment that was prepared earlier can overtake one in a Remainder. No snapshot observes either.
+		if previous.GetTimestamp() > w.Timestamp {
+			value.Timestamp = previous.Timestamp + 1
+		}
 	}
 	if previous.GetPayload() != value.GetPayload() {
 		w.replaceReference(engine.EncodeKey(engine.TableReference, group, key), previous.GetPayload(), value.GetPayload())
@@ -74,14 +86,10 @@ func (w *Writer) writeVersion(group uint64, key []byte, previous, value *wire.Va
 
 // writeRow stores value as it is, and keeps the work index in step with it.
 func (w *Writer) writeRow(group uint64, key []byte, previous, value *wire.Value) {
-	if engineKey := engine.EncodeKey(engine.TableLatest, group, key); value == nil {
-		w.DeleteEngineRow(engineKey)
-	} else {
-		w.SetEngineRow(engineKey, value)
-	}
+	w.storeLatestRow(engine.EncodeKey(engine.TableLatest, group, key), value)
 	w.cache.storeValue(group, key, value)
 	if value.GetIsMarked() && !previous.GetIsMarked() {
-		w.recordError(w.batch.Set(engine.EncodeKey(engine.TableMark, group, key), nil))
+		w.SetEngineRow(engine.EncodeKey(engine.TableMark, group, key), &wire.Value{}) // An empty message has no bytes.
 	} else if previous.GetIsMarked() && !value.GetIsMarked() {
 		w.DeleteEngineRow(engine.EncodeKey(engine.TableMark, group, key))
 	}

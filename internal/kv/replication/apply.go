@@ -11,8 +11,12 @@ import (
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
-// applyOverheadBytes is about what a command writes beyond its own size.
-const applyOverheadBytes = 256
+const (
+	// applyOverheadBytes is about what a command writes beyond its own size.
+	applyOverheadBytes = 256
+	// maxWrittenBatchBytes ends a batch. Small entries can each write far more than their size.
+	maxWrittenBatchBytes = 4 << 20
+)
 
 // applyEntries handles a MsgStorageApply. The entries are durable in the log, so
 // their effects are not synced: a restart applies them again.
@@ -37,8 +41,8 @@ func (r *Replica) applyEntries(message *raftpb.Message) error {
 	return nil
 }
 
-// applyCommands applies, in one batch, the entries before the first that changes
-// the descriptor. It returns their number, and the header of that entry or nil.
+// applyCommands applies entries in one batch, until that is full or an entry changes
+// the descriptor. It returns their number, and the header of such an entry or nil.
 func (r *Replica) applyCommands(entries []*raftpb.Entry) (int, *wire.RaftEntryHeader, error) {
 	results, change, err := r.writeCommands(entries)
 	if err != nil {
@@ -87,7 +91,9 @@ func (r *Replica) writeCommands(entries []*raftpb.Entry) (results []any, change 
 				sources = append(sources, engine.Source{Attachment: attachment, Data: entry.Data, BatchStart: batchStart, BatchEnd: batch.Len()})
 			}
 		}
-		results = append(results, result)
+		if results = append(results, result); batch.Len() >= maxWrittenBatchBytes {
+			break
+		}
 	}
 	if len(results) == 0 {
 		return nil, change, nil

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
@@ -24,6 +26,42 @@ func (m *failingMachine) Apply(batch *engine.Batch, descriptor *wire.RangeDescri
 		return nil, syscall.EIO
 	}
 	return result, err
+}
+
+// amplifyingMachine writes amplifiedBytes for each command, and records the largest batch.
+type amplifyingMachine struct {
+	StateMachine
+	maxBatchBytes atomic.Int64
+}
+
+const amplifiedBytes = 1 << 20
+
+func (m *amplifyingMachine) Apply(batch *engine.Batch, descriptor *wire.RangeDescriptor, command []byte) (any, error) {
+	if err := batch.Set(engine.EncodeKey(engine.TablePayload, 0, nil), make([]byte, amplifiedBytes)); err != nil {
+		return nil, err
+	}
+	concurrent.StoreMax(&m.maxBatchBytes, int64(batch.Len()))
+	return m.StateMachine.Apply(batch, descriptor, command)
+}
+
+func TestBatchEndsByTheBytesThatItWrites(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.writeValue(1, "first")
+		c.requireConvergence()
+		follower := c.findReplica(2, 0)
+		follower.mutex.Lock()
+		amplifier := &amplifyingMachine{StateMachine: follower.stateMachine}
+		follower.stateMachine = amplifier
+		follower.mutex.Unlock()
+		var writers sync.WaitGroup
+		for range 24 {
+			writers.Go(func() { c.writeValue(1, "second") })
+		}
+		writers.Wait()
+		c.requireConvergence()
+		assert.Greater(t, amplifier.maxBatchBytes.Load(), int64(amplifiedBytes))
+		assert.Less(t, amplifier.maxBatchBytes.Load(), int64(maxWrittenBatchBytes+2*amplifiedBytes))
+	})
 }
 
 func TestReplicaAppliesNothingAfterAFailedCommand(t *testing.T) {

@@ -43,7 +43,10 @@ type Command struct {
 	//	*Command_Collect
 	//	*Command_CorrectSize
 	//	*Command_LogKey
-	Body          isCommand_Body `protobuf_oneof:"body"`
+	Body isCommand_Body `protobuf_oneof:"body"`
+	// cost_limit, if not 0, bounds the bytes and rows that the mutations write. A Continuation runs the others.
+	// It is in the log so that all replicas use the same value, whichever version applies the entry.
+	CostLimit     uint32 `protobuf:"varint,12,opt,name=cost_limit,json=costLimit,proto3" json:"cost_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +197,13 @@ func (x *Command) GetLogKey() *LogKeyRequest {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetCostLimit() uint32 {
+	if x != nil {
+		return x.CostLimit
+	}
+	return 0
 }
 
 type isCommand_Body interface {
@@ -759,7 +769,9 @@ type LockRow struct {
 	ParticipantGroups []uint64        `protobuf:"fixed64,5,rep,packed,name=participant_groups,json=participantGroups,proto3" json:"participant_groups,omitempty"`
 	Delegation        *Delegation     `protobuf:"bytes,40,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	// With log, the row is instead the key of that log.
-	Log           *LogDescriptor `protobuf:"bytes,50,opt,name=log,proto3" json:"log,omitempty"`
+	Log *LogDescriptor `protobuf:"bytes,50,opt,name=log,proto3" json:"log,omitempty"`
+	// With continuation, the transaction has committed, and prepare holds the operations that have yet to run.
+	Continuation  *Continuation `protobuf:"bytes,6,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,11 +855,109 @@ func (x *LockRow) GetLog() *LogDescriptor {
 	return nil
 }
 
+func (x *LockRow) GetContinuation() *Continuation {
+	if x != nil {
+		return x.Continuation
+	}
+	return nil
+}
+
+// Continuation is the progress of the mutations that exceeded Command.cost_limit.
+type Continuation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// timestamp is that of the transaction's versions.
+	Timestamp int64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// release_count is the number of released extents that the transaction has written.
+	ReleaseCount uint32 `protobuf:"varint,2,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
+	// is_started reports that the first operation has run in part. The other fields describe its progress.
+	IsStarted bool `protobuf:"varint,3,opt,name=is_started,json=isStarted,proto3" json:"is_started,omitempty"`
+	// offset is the first one that a mutation of extents has yet to process.
+	Offset int64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	// fills_holes is the result of the test of WriteExtent.covered_bytes.
+	FillsHoles bool `protobuf:"varint,5,opt,name=fills_holes,json=fillsHoles,proto3" json:"fills_holes,omitempty"`
+	// key is the first one that ClearMarks has yet to process.
+	Key           []byte `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Continuation) Reset() {
+	*x = Continuation{}
+	mi := &file_internal_net_wire_command_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Continuation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Continuation) ProtoMessage() {}
+
+func (x *Continuation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_command_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Continuation.ProtoReflect.Descriptor instead.
+func (*Continuation) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_command_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Continuation) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Continuation) GetReleaseCount() uint32 {
+	if x != nil {
+		return x.ReleaseCount
+	}
+	return 0
+}
+
+func (x *Continuation) GetIsStarted() bool {
+	if x != nil {
+		return x.IsStarted
+	}
+	return false
+}
+
+func (x *Continuation) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Continuation) GetFillsHoles() bool {
+	if x != nil {
+		return x.FillsHoles
+	}
+	return false
+}
+
+func (x *Continuation) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 var File_internal_net_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/command.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1finternal/net/wire/request.proto\x1a#internal/net/wire/transaction.proto\"\x92\x05\n" +
+	"\x1finternal/net/wire/command.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1finternal/net/wire/request.proto\x1a#internal/net/wire/transaction.proto\"\xb1\x05\n" +
 	"\aCommand\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x1f\n" +
@@ -863,7 +973,9 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\acollect\x18\n" +
 	" \x01(\v2\x1b.nereid.wire.CollectCommandH\x00R\acollect\x12D\n" +
 	"\fcorrect_size\x18\v \x01(\v2\x1f.nereid.wire.CorrectSizeCommandH\x00R\vcorrectSize\x125\n" +
-	"\alog_key\x182 \x01(\v2\x1a.nereid.wire.LogKeyRequestH\x00R\x06logKeyB\x06\n" +
+	"\alog_key\x182 \x01(\v2\x1a.nereid.wire.LogKeyRequestH\x00R\x06logKey\x12\x1d\n" +
+	"\n" +
+	"cost_limit\x18\f \x01(\rR\tcostLimitB\x06\n" +
 	"\x04body\"\x83\x03\n" +
 	"\rCommitCommand\x125\n" +
 	"\n" +
@@ -911,7 +1023,7 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"last_group\x18\x03 \x01(\x06R\tlastGroup\x12'\n" +
 	"\x0fsince_timestamp\x18\x04 \x01(\x03R\x0esinceTimestamp\x12+\n" +
 	"\x11renewal_timestamp\x18\x05 \x01(\x03R\x10renewalTimestamp\x12%\n" +
-	"\x0eread_timestamp\x18\x06 \x01(\x03R\rreadTimestamp\"\xc1\x02\n" +
+	"\x0eread_timestamp\x18\x06 \x01(\x03R\rreadTimestamp\"\x80\x03\n" +
 	"\aLockRow\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x125\n" +
 	"\n" +
@@ -922,7 +1034,17 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\n" +
 	"delegation\x18( \x01(\v2\x17.nereid.wire.DelegationR\n" +
 	"delegation\x12,\n" +
-	"\x03log\x182 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03logB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\x03log\x182 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03log\x12=\n" +
+	"\fcontinuation\x18\x06 \x01(\v2\x19.nereid.wire.ContinuationR\fcontinuation\"\xbb\x01\n" +
+	"\fContinuation\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12#\n" +
+	"\rrelease_count\x18\x02 \x01(\rR\freleaseCount\x12\x1d\n" +
+	"\n" +
+	"is_started\x18\x03 \x01(\bR\tisStarted\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x1f\n" +
+	"\vfills_holes\x18\x05 \x01(\bR\n" +
+	"fillsHoles\x12\x10\n" +
+	"\x03key\x18\x06 \x01(\fR\x03keyB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_command_proto_rawDescOnce sync.Once
@@ -936,7 +1058,7 @@ func file_internal_net_wire_command_proto_rawDescGZIP() []byte {
 	return file_internal_net_wire_command_proto_rawDescData
 }
 
-var file_internal_net_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_net_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_net_wire_command_proto_goTypes = []any{
 	(*Command)(nil),            // 0: nereid.wire.Command
 	(*CommitCommand)(nil),      // 1: nereid.wire.CommitCommand
@@ -947,46 +1069,48 @@ var file_internal_net_wire_command_proto_goTypes = []any{
 	(*RangeState)(nil),         // 6: nereid.wire.RangeState
 	(*Hold)(nil),               // 7: nereid.wire.Hold
 	(*LockRow)(nil),            // 8: nereid.wire.LockRow
-	(*PrepareRequest)(nil),     // 9: nereid.wire.PrepareRequest
-	(*ResolveRequest)(nil),     // 10: nereid.wire.ResolveRequest
-	(*RequestID)(nil),          // 11: nereid.wire.RequestID
-	(*HoldRequest)(nil),        // 12: nereid.wire.HoldRequest
-	(*LogKeyRequest)(nil),      // 13: nereid.wire.LogKeyRequest
-	(*Operation)(nil),          // 14: nereid.wire.Operation
-	(*Outcome)(nil),            // 15: nereid.wire.Outcome
-	(*Proposer)(nil),           // 16: nereid.wire.Proposer
-	(*Delegation)(nil),         // 17: nereid.wire.Delegation
-	(*LogDescriptor)(nil),      // 18: nereid.wire.LogDescriptor
+	(*Continuation)(nil),       // 9: nereid.wire.Continuation
+	(*PrepareRequest)(nil),     // 10: nereid.wire.PrepareRequest
+	(*ResolveRequest)(nil),     // 11: nereid.wire.ResolveRequest
+	(*RequestID)(nil),          // 12: nereid.wire.RequestID
+	(*HoldRequest)(nil),        // 13: nereid.wire.HoldRequest
+	(*LogKeyRequest)(nil),      // 14: nereid.wire.LogKeyRequest
+	(*Operation)(nil),          // 15: nereid.wire.Operation
+	(*Outcome)(nil),            // 16: nereid.wire.Outcome
+	(*Proposer)(nil),           // 17: nereid.wire.Proposer
+	(*Delegation)(nil),         // 18: nereid.wire.Delegation
+	(*LogDescriptor)(nil),      // 19: nereid.wire.LogDescriptor
 }
 var file_internal_net_wire_command_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.Command.commit:type_name -> nereid.wire.CommitCommand
-	9,  // 1: nereid.wire.Command.prepare:type_name -> nereid.wire.PrepareRequest
-	10, // 2: nereid.wire.Command.resolve:type_name -> nereid.wire.ResolveRequest
-	11, // 3: nereid.wire.Command.abort:type_name -> nereid.wire.RequestID
-	11, // 4: nereid.wire.Command.heartbeat:type_name -> nereid.wire.RequestID
+	10, // 1: nereid.wire.Command.prepare:type_name -> nereid.wire.PrepareRequest
+	11, // 2: nereid.wire.Command.resolve:type_name -> nereid.wire.ResolveRequest
+	12, // 3: nereid.wire.Command.abort:type_name -> nereid.wire.RequestID
+	12, // 4: nereid.wire.Command.heartbeat:type_name -> nereid.wire.RequestID
 	3,  // 5: nereid.wire.Command.forget:type_name -> nereid.wire.ForgetCommand
-	12, // 6: nereid.wire.Command.hold:type_name -> nereid.wire.HoldRequest
+	13, // 6: nereid.wire.Command.hold:type_name -> nereid.wire.HoldRequest
 	4,  // 7: nereid.wire.Command.collect:type_name -> nereid.wire.CollectCommand
 	5,  // 8: nereid.wire.Command.correct_size:type_name -> nereid.wire.CorrectSizeCommand
-	13, // 9: nereid.wire.Command.log_key:type_name -> nereid.wire.LogKeyRequest
-	11, // 10: nereid.wire.CommitCommand.request_id:type_name -> nereid.wire.RequestID
-	14, // 11: nereid.wire.CommitCommand.operations:type_name -> nereid.wire.Operation
-	11, // 12: nereid.wire.CommitCommand.attempt_id:type_name -> nereid.wire.RequestID
-	15, // 13: nereid.wire.CommitCommand.failure:type_name -> nereid.wire.Outcome
+	14, // 9: nereid.wire.Command.log_key:type_name -> nereid.wire.LogKeyRequest
+	12, // 10: nereid.wire.CommitCommand.request_id:type_name -> nereid.wire.RequestID
+	15, // 11: nereid.wire.CommitCommand.operations:type_name -> nereid.wire.Operation
+	12, // 12: nereid.wire.CommitCommand.attempt_id:type_name -> nereid.wire.RequestID
+	16, // 13: nereid.wire.CommitCommand.failure:type_name -> nereid.wire.Outcome
 	2,  // 14: nereid.wire.CommitCommand.shared_appends:type_name -> nereid.wire.SharedAppend
-	11, // 15: nereid.wire.SharedAppend.request_id:type_name -> nereid.wire.RequestID
-	11, // 16: nereid.wire.ForgetCommand.attempt_ids:type_name -> nereid.wire.RequestID
+	12, // 15: nereid.wire.SharedAppend.request_id:type_name -> nereid.wire.RequestID
+	12, // 16: nereid.wire.ForgetCommand.attempt_ids:type_name -> nereid.wire.RequestID
 	7,  // 17: nereid.wire.RangeState.holds:type_name -> nereid.wire.Hold
-	16, // 18: nereid.wire.RangeState.proposers:type_name -> nereid.wire.Proposer
-	11, // 19: nereid.wire.LockRow.attempt_id:type_name -> nereid.wire.RequestID
-	9,  // 20: nereid.wire.LockRow.prepare:type_name -> nereid.wire.PrepareRequest
-	17, // 21: nereid.wire.LockRow.delegation:type_name -> nereid.wire.Delegation
-	18, // 22: nereid.wire.LockRow.log:type_name -> nereid.wire.LogDescriptor
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 18: nereid.wire.RangeState.proposers:type_name -> nereid.wire.Proposer
+	12, // 19: nereid.wire.LockRow.attempt_id:type_name -> nereid.wire.RequestID
+	10, // 20: nereid.wire.LockRow.prepare:type_name -> nereid.wire.PrepareRequest
+	18, // 21: nereid.wire.LockRow.delegation:type_name -> nereid.wire.Delegation
+	19, // 22: nereid.wire.LockRow.log:type_name -> nereid.wire.LogDescriptor
+	9,  // 23: nereid.wire.LockRow.continuation:type_name -> nereid.wire.Continuation
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_command_proto_init() }
@@ -1015,7 +1139,7 @@ func file_internal_net_wire_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_command_proto_rawDesc), len(file_internal_net_wire_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,11 @@ import (
 const (
 	MaxTransactionSize = 4 << 20
 	MaxKeySize         = 64 << 10
+	// MaxOperationCount limits the operations of a transaction, and MaxSharedOperationCount those of one with MayShareCommand.
+	MaxOperationCount       = 1 << 17
+	MaxSharedOperationCount = 32
+	// MaxReturnedValueCount limits the operations with ReturnsValue, and so the size of a stored outcome.
+	MaxReturnedValueCount = 8
 	// MaxSharedAppendLength limits the bytes that one command appends for transactions with MayShareCommand.
 	MaxSharedAppendLength = 128 << 10
 	// MaxDataSize limits Value.data and Extent.data.

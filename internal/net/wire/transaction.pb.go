@@ -461,6 +461,7 @@ type Transaction struct {
 	//
 	// It needs an id, and operations on the anchor group alone. The first operation is an
 	// unconditional APPEND of an inline extent, and the first returned value is its header.
+	// No other changes extents or clears marks, and there are at most MaxSharedOperationCount.
 	MayShareCommand bool `protobuf:"varint,5,opt,name=may_share_command,json=mayShareCommand,proto3" json:"may_share_command,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -547,8 +548,8 @@ type Operation struct {
 	// mark_change adds an existing key to the work index or removes it. By itself
 	// it does not change Value.timestamp.
 	MarkChange Operation_MarkChange `protobuf:"varint,11,opt,name=mark_change,json=markChange,proto3,enum=nereid.wire.Operation_MarkChange" json:"mark_change,omitempty"`
-	// returns_value requests the value after this operation. Only the operations
-	// of the anchor group may set it.
+	// returns_value requests the value after this operation, without data and payload.
+	// Only the operations of the anchor group may set it, and at most MaxReturnedValueCount.
 	ReturnsValue bool `protobuf:"varint,12,opt,name=returns_value,json=returnsValue,proto3" json:"returns_value,omitempty"`
 	// needs_space refuses the transaction while a replica of the anchor's range has
 	// a full disk. Payloads and inline extents imply it.
@@ -1432,9 +1433,11 @@ type Outcome struct {
 	// is_delegated reports that the sender may use the delegation that it asked for.
 	IsDelegated bool `protobuf:"varint,40,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	// last_sequence, in the outcome of a delegation, is its last record that took effect.
-	LastSequence  uint64 `protobuf:"varint,41,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastSequence uint64 `protobuf:"varint,41,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// pending_value_indexes names the values that a Continuation has yet to supply. A leader waits for them before it answers.
+	PendingValueIndexes []uint32 `protobuf:"varint,6,rep,packed,name=pending_value_indexes,json=pendingValueIndexes,proto3" json:"pending_value_indexes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -1514,6 +1517,13 @@ func (x *Outcome) GetLastSequence() uint64 {
 		return x.LastSequence
 	}
 	return 0
+}
+
+func (x *Outcome) GetPendingValueIndexes() []uint32 {
+	if x != nil {
+		return x.PendingValueIndexes
+	}
+	return nil
 }
 
 // LogDescriptor names the log of one delegation.
@@ -1807,7 +1817,7 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\rbase_sequence\x18\x02 \x01(\x04R\fbaseSequence\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12+\n" +
 	"\x11version_timestamp\x18\x04 \x01(\x03R\x10versionTimestamp\x12'\n" +
-	"\x0fends_delegation\x18\x05 \x01(\bR\x0eendsDelegation\"\x96\x03\n" +
+	"\x0fends_delegation\x18\x05 \x01(\bR\x0eendsDelegation\"\xca\x03\n" +
 	"\aOutcome\x123\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1b.nereid.wire.Outcome.StatusR\x06status\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x124\n" +
@@ -1815,7 +1825,8 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\x16failed_condition_index\x18\x04 \x01(\rR\x14failedConditionIndex\x12*\n" +
 	"\x06values\x18\x05 \x03(\v2\x12.nereid.wire.ValueR\x06values\x12!\n" +
 	"\fis_delegated\x18( \x01(\bR\visDelegated\x12#\n" +
-	"\rlast_sequence\x18) \x01(\x04R\flastSequence\"X\n" +
+	"\rlast_sequence\x18) \x01(\x04R\flastSequence\x122\n" +
+	"\x15pending_value_indexes\x18\x06 \x03(\rR\x13pendingValueIndexes\"X\n" +
 	"\x06Status\x12\x0f\n" +
 	"\vIN_PROGRESS\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\x14\n" +
