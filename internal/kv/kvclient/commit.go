@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -57,6 +59,10 @@ func (c *Client) commitRequest(ctx context.Context, transaction *wire.Transactio
 	if len(write.leasedReads) > 0 {
 		call.request.LeasedReads, call.beforeAttempt = write.leasedReads, c.pollRecalls
 	}
+	mayHaveApplied := false
+	call.afterFailure = func(refusal *wire.RangeError, err error) {
+		mayHaveApplied = mayHaveApplied || !isWithoutEffect(transaction, refusal, err)
+	}
 	startTime := clock.Now()
 	response, _, err := c.executeCall(ctx, call)
 	if err != nil {
@@ -66,11 +72,19 @@ func (c *Client) commitRequest(ctx context.Context, transaction *wire.Transactio
 	if err := c.publishChanges(ctx, transaction.ListChanges(response.Outcome), response.PendingChanges); err != nil {
 		return nil, err
 	}
-	// Had any attempt of this call committed, the anchor would still have its outcome.
-	if response.Outcome.GetStatus() == wire.Outcome_EXPIRED && clock.Now().Sub(startTime) < wire.OutcomeRetention*3/4 {
+	// The elapsed time alone does not prove that no attempt has committed, because the clock of a frozen
+	// machine omits the pause. It only excludes that a coordinator has repeated the last attempt for as long.
+	if response.Outcome.GetStatus() == wire.Outcome_EXPIRED && !mayHaveApplied && clock.Now().Sub(startTime) < wire.OutcomeRetention*3/4 {
 		return nil, ErrAborted
 	}
 	return response.Outcome, getOutcomeError(response.Outcome)
+}
+
+// isWithoutEffect reports whether an attempt of transaction that has failed with refusal and err cannot have committed.
+func isWithoutEffect(transaction *wire.Transaction, refusal *wire.RangeError, err error) bool {
+	// A deposed coordinator sends the client to its successor even if it has proposed the commit.
+	isCoordinated := slices.ContainsFunc(transaction.Operations, func(operation *wire.Operation) bool { return operation.Group != transaction.AnchorGroup })
+	return errors.Is(err, rpc.ErrNotSent) || refusal.GetCode() == wire.RangeError_MISROUTED && !isCoordinated
 }
 
 // handleCommitError makes sure that no attempt of a failed commit takes effect later.

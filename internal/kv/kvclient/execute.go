@@ -79,6 +79,8 @@ type rangeCall struct {
 	acceptsFollower bool
 	// beforeAttempt, if set, runs when the node of an attempt is chosen.
 	beforeAttempt func(route *wire.Route, nodeID uint64)
+	// afterFailure, if set, runs after each attempt that is retried. refusal is nil if the node has not answered.
+	afterFailure func(refusal *wire.RangeError, err error)
 }
 
 // executeRequest sends request to the leader of its range, within the client's timeout.
@@ -131,6 +133,9 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 		}
 		if finalError := finalErrors[response.GetError().GetCode()]; finalError != nil {
 			return nil, nil, fmt.Errorf("%w: %s", finalError, response.Error.Message)
+		}
+		if call.afterFailure != nil {
+			call.afterFailure(response.GetError(), err)
 		}
 		retry.record(err)
 		failedNodeID = nodeID
