@@ -2,6 +2,7 @@ package access
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -24,6 +25,10 @@ func AuthorizeCall(caller certificate.Identity, message rpc.Message) error {
 	case *wire.RecallRequest:
 		if caller.Role == certificate.RoleReadOnly && !kvclient.IsOwnedID(uint64(caller.ID), request.ClientId) {
 			return fmt.Errorf("%w: %v can poll only for its own leases", rpc.ErrAccessDenied, caller)
+		}
+	case *wire.SurveyPayloadsRequest:
+		if caller.Role != certificate.RoleNode && request.OfferingNodeId != 0 {
+			return fmt.Errorf("%w: %v cannot offer payloads, which requires the node role", rpc.ErrAccessDenied, caller)
 		}
 	}
 	return nil
@@ -62,17 +67,19 @@ func isReaderRequest(request *wire.RangeRequest, ownerID uint64) bool {
 		return false
 	}
 	switch body := request.Body.(type) {
-	case nil, *wire.RangeRequest_ReadBytes, *wire.RangeRequest_Watch, *wire.RangeRequest_Hold, *wire.RangeRequest_Checksum, *wire.RangeRequest_Settle:
+	case nil, *wire.RangeRequest_ReadBytes, *wire.RangeRequest_Hold, *wire.RangeRequest_Checksum, *wire.RangeRequest_Settle:
 		return true
+	case *wire.RangeRequest_Watch:
+		return body.Watch.GetPendingChange() == nil
 	case *wire.RangeRequest_Read:
 		return body.Read.GetLeaseClientId() == 0 || isOwned(body.Read.LeaseClientId)
 	case *wire.RangeRequest_Transaction:
-		for _, operation := range body.Transaction.GetOperations() {
-			if !fs.IsReaderOperation(operation, isOwned) {
-				return false
-			}
-		}
-		return true
+		// An operation in another group would take a lock, and abort the transactions that hold it.
+		// A returned value would be stored, and published as a change.
+		operations := body.Transaction.GetOperations()
+		return len(operations) <= kvclient.MaxBatchLength && !slices.ContainsFunc(operations, func(operation *wire.Operation) bool {
+			return operation.Group != request.Group || operation.ReturnsValue || !fs.IsReaderOperation(operation, isOwned)
+		})
 	default:
 		return false
 	}

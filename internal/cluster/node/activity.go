@@ -22,7 +22,7 @@ const (
 	maxReportedClientCount = 64
 )
 
-var methodMeasureActivity = rpc.Method{ID: 97, Name: "measure activity", Class: rpc.ClassRequest, IsLongPoll: true}
+var methodMeasureActivity = rpc.Method{ID: 97, Name: "measure activity", Class: rpc.ClassRequest, IsLongPoll: true, CallWeight: rpc.ReportCallWeight}
 
 // MeasureActivity makes the nodes at addresses measure their work for duration, all at once.
 // The result has the order of addresses, and nil for a node that did not answer.

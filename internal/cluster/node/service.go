@@ -18,7 +18,7 @@ const callTimeout = 10 * time.Second
 var (
 	methodDescribeNode     = rpc.Method{ID: 64, Name: "describe node", Class: rpc.ClassRequest}
 	methodInstallCluster   = rpc.Method{ID: 65, Name: "install cluster", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
-	methodGetClusterStatus = rpc.Method{ID: 66, Name: "get cluster status", Class: rpc.ClassRequest}
+	methodGetClusterStatus = rpc.Method{ID: 66, Name: "get cluster status", Class: rpc.ClassRequest, CallWeight: rpc.ReportCallWeight}
 )
 
 var errNotMember = errors.New("node does not belong to a cluster yet: a new cluster forms when enough nodes have joined and run; the log of its first node tells what is missing")

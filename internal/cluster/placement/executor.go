@@ -34,7 +34,7 @@ const (
 
 var (
 	methodExecuteAction = rpc.Method{ID: 56, Name: "execute placement action", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
-	methodGetRangeSizes = rpc.Method{ID: 57, Name: "get range sizes", Class: rpc.ClassRequest}
+	methodGetRangeSizes = rpc.Method{ID: 57, Name: "get range sizes", Class: rpc.ClassRequest, CallWeight: rpc.ReportCallWeight}
 	methodGetOwnRecord  = rpc.Method{ID: 58, Name: "get own record", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
 )
 

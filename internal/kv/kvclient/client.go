@@ -17,14 +17,21 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
+const (
+	// maxRequestBytes admits the largest transaction with its leased reads.
+	maxRequestBytes = wire.MaxTransactionSize + 2*wire.MaxLeasedReadCount*wire.MaxKeySize
+	// locateCallWeight accounts for a response with thousands of routes.
+	locateCallWeight = 16
+)
+
 // The methods that every node serves.
 var (
-	MethodExecute     = rpc.Method{ID: 1, Name: "execute", Class: rpc.ClassRequest}
-	MethodExecuteBulk = rpc.Method{ID: 2, Name: "execute bulk", Class: rpc.ClassBulk}
-	MethodLocate      = rpc.Method{ID: 3, Name: "locate", Class: rpc.ClassRequest}
+	MethodExecute     = rpc.Method{ID: 1, Name: "execute", Class: rpc.ClassRequest, MaxRequestBytes: maxRequestBytes}
+	MethodExecuteBulk = rpc.Method{ID: 2, Name: "execute bulk", Class: rpc.ClassBulk, MaxRequestBytes: maxRequestBytes}
+	MethodLocate      = rpc.Method{ID: 3, Name: "locate", Class: rpc.ClassRequest, CallWeight: locateCallWeight}
 	MethodGetSpace    = rpc.Method{ID: 4, Name: "get space", Class: rpc.ClassRequest}
 	MethodPollRecalls = rpc.Method{ID: 5, Name: "poll recalls", Class: rpc.ClassRequest}
-	MethodWatch       = rpc.Method{ID: 6, Name: "watch", Class: rpc.ClassRequest, IsLongPoll: true}
+	MethodWatch       = rpc.Method{ID: 6, Name: "watch", Class: rpc.ClassRequest, IsLongPoll: true, MaxRequestBytes: maxRequestBytes}
 )
 
 // DefaultTimeout limits one call, retries included.

@@ -120,6 +120,11 @@ func (b *readBatch) readRanges(ctx context.Context, indexes []int) error {
 		if count < 0 {
 			count = len(indexes)
 		}
+		if count > wire.MaxReadCount {
+			// The reads of one group share a snapshot, unless they alone exceed the limit.
+			splitGroup := b.reads[indexes[wire.MaxReadCount]].Group
+			count = cmp.Or(slices.IndexFunc(indexes, func(index int) bool { return b.reads[index].Group == splitGroup }), wire.MaxReadCount)
+		}
 		parts, indexes = append(parts, indexes[:count]), indexes[count:]
 	}
 	if len(parts) == 1 {

@@ -3,6 +3,7 @@ package kvserver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/singleflight"
@@ -78,7 +79,7 @@ func (r *rangeServer) completeOutcome(ctx context.Context, group uint64, id *wir
 	}
 	continuationID := machine.GetContinuationID(outcome)
 	if _, err := r.finishContinuation(ctx, group, continuationID); err != nil {
-		return nil, err
+		return nil, hideErrorCode(err)
 	}
 	var completed *wire.Outcome
 	err := r.replica.View(func(descriptor *wire.RangeDescriptor) (err error) {
@@ -88,5 +89,13 @@ func (r *rangeServer) completeOutcome(ctx context.Context, group uint64, id *wir
 		completed, err = r.GetOutcome(group, cmp.Or(id, continuationID))
 		return err
 	})
-	return completed, err
+	return completed, hideErrorCode(err)
+}
+
+// hideErrorCode makes err UNAVAILABLE, the only code with which a request may have taken effect.
+func hideErrorCode(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.New("complete the outcome of a committed transaction: " + err.Error())
 }

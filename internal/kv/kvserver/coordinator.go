@@ -41,13 +41,18 @@ func (r *rangeServer) runAttempt(ctx context.Context, descriptor *wire.RangeDesc
 	// A deposed coordinator cannot commit, and its client may have no other way to learn that.
 	ctx, stop := r.bindToLeadership(ctx)
 	defer stop()
+	unlock, err := r.store.attempts.lockRequest(ctx, transaction.Id)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	running := r.store.attempts.beginAttempt(transaction.Id, max(r.store.clock.getTimestamp(), transaction.Id.Timestamp), cancel)
 	commit.AttemptId = running.id
 
 	var result *machine.Result
-	err := r.store.prepareParticipants(attemptContext, running, transaction.AnchorGroup, participants)
+	err = r.store.prepareParticipants(attemptContext, running, transaction.AnchorGroup, participants)
 	if failure, isFailure := errors.AsType[participantError](err); isFailure {
 		commit.Operations, commit.Failure, err = nil, failure.outcome, nil
 	}

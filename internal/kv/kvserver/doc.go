@@ -19,6 +19,8 @@
 // the attempt through its log if it is not running it, or if the waiter is an
 // older request, which prevents deadlock. The waiter then resolves the lock itself.
 // Meanwhile younger transactions take no lock in its group, so no waiter starves.
+// A prepare whose own attempt has ended aborts no other, and the copies of one
+// request run their attempts in turn. Otherwise retries would cause more retries.
 //
 // Timeouts affect only progress: aborting a live attempt is always safe.
 //

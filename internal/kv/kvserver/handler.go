@@ -46,6 +46,7 @@ func (s *Store) handleRequest(ctx context.Context, request *wire.RangeRequest) (
 	trace := &slowlog.Trace{}
 	trace.Begin(ctx)
 	ctx = trace
+	labelReaderRequest(ctx, request)
 	response := &wire.RangeResponse{}
 	responseAttachment, err := s.serveRequest(ctx, request, response)
 	if request.UnreachableNodeId != 0 && errors.Is(err, replication.ErrNotLeader) {

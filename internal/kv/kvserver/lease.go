@@ -21,6 +21,9 @@ const (
 	windowInlineBytes = 256 << 10
 )
 
+// maxLeasedKeyLength bounds the memory of a lease or a subscription. It exceeds the key of any name.
+const maxLeasedKeyLength = 512
+
 func (s *Store) handleRecallPoll(ctx context.Context, request *wire.RecallRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	return s.leases.Poll(ctx, request), nil, nil
 }
@@ -40,9 +43,12 @@ func (r *rangeServer) grantLeases(request *wire.ReadRequest) []time.Duration {
 	// The grant must last as long as the client may use it, so the clock is read second.
 	expiry := r.store.clock.source.ReadMonotonic() + duration
 	for index, read := range request.Reads {
+		if len(read.Key) > maxLeasedKeyLength {
+			continue
+		}
 		key := readlease.Key{Group: read.Group, Key: string(read.Key), IsPrefix: read.GetKeyHashScan() != nil}
 		if subscribe := read.GetSubscribe(); subscribe != nil {
-			durations[index] = r.addSubscriber(request.LeaseClientId, key, subscribe, duration)
+			durations[index] = r.addSubscriber(request, key, subscribe, duration)
 		} else if duration > 0 && read.GetScan() == nil && isLeasable(read.Group) && r.store.leases.Grant(request.LeaseClientId, key, expiry) {
 			durations[index] = duration
 		}

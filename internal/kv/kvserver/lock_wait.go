@@ -3,6 +3,7 @@ package kvserver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -17,7 +18,11 @@ const (
 	pushDelay = 10 * time.Millisecond
 	// pushTimeout makes a waiter that cannot reach the anchor check that its own replica still leads.
 	pushTimeout = 2 * attemptWaitTimeout
+	// probeTimeout bounds what an unreachable anchor adds to the wait of its prepare.
+	probeTimeout = 250 * time.Millisecond
 )
+
+var errAttemptFinished = errors.New("the attempt of the prepare is no longer running")
 
 // youngestRequestID stands for a waiter that holds no lock, and so need not abort anyone.
 var youngestRequestID = &wire.RequestID{Timestamp: math.MaxInt64}
@@ -27,6 +32,8 @@ type lockWaiter struct {
 	server *rangeServer
 	// lockHolderID is the waiter's request if it holds locks, and otherwise nil.
 	lockHolderID *wire.RequestID
+	// prepare is nil unless the waiter is a prepare.
+	prepare *wire.PrepareRequest
 	// queued is nil until the first wait.
 	queued *queuedWaiter
 }
@@ -51,6 +58,9 @@ func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error 
 		return ctx.Err()
 	case <-time.After(pushDelay):
 	}
+	if w.prepare != nil && lock.Continuation == nil && !waiterID.IsYoungerThan(lock.Prepare.RequestId) && w.isAttemptFinished(ctx) {
+		return errAttemptFinished
+	}
 	pushContext, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
 	// A waiter that finished its push first would lose the keys to the next attempt of the transaction that it wounded.
@@ -65,6 +75,16 @@ func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error 
 		return err
 	}
 	return ctx.Err()
+}
+
+// isAttemptFinished reports whether the prepare has arrived late, and is false if its anchor does not answer.
+// Such a prepare must abort no attempt, because each retry can cause another in every participant. See journal/late-prepares.md.
+func (w *lockWaiter) isAttemptFinished(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	probe := &wire.SettleRequest{Id: w.prepare.AttemptId, IsProbe: true}
+	outcome, err := w.server.store.router.Execute(ctx, &wire.RangeRequest{Group: w.prepare.AnchorGroup, Body: &wire.RangeRequest_Settle{Settle: probe}})
+	return err == nil && outcome.Status == wire.Outcome_EXPIRED
 }
 
 // pushLock asks the anchor of lock for the outcome, and resolves the lock if there is one.

@@ -89,7 +89,7 @@ func (r *rangeServer) proposeForOutcome(ctx context.Context, command *wire.Comma
 func (r *rangeServer) proposeUntilUnlocked(
 	ctx context.Context, command *wire.Command, lockHolderID *wire.RequestID,
 ) (*machine.Result, error) {
-	waiter := lockWaiter{server: r, lockHolderID: lockHolderID}
+	waiter := lockWaiter{server: r, lockHolderID: lockHolderID, prepare: command.GetPrepare()}
 	defer waiter.finish()
 	for {
 		if command.GetPrepare() != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -32,6 +33,8 @@ type attemptSet struct {
 	mutex    sync.Mutex
 	sequence uint64
 	running  map[wire.RequestKey]*attempt
+	// requestLocks maps the wire.RequestKey of a request to the channel that its unlock closes.
+	requestLocks sync.Map
 }
 
 func (s *attemptSet) beginAttempt(requestID *wire.RequestID, timestamp int64, cancel context.CancelFunc) *attempt {
@@ -57,8 +60,44 @@ func (s *attemptSet) findAttempt(id *wire.RequestID) *attempt {
 	return s.running[id.GetKey()]
 }
 
+// lockRequest waits until no other copy of requestID is in an attempt. Copies have the same age, so each would abort the other.
+func (s *attemptSet) lockRequest(ctx context.Context, requestID *wire.RequestID) (unlock func(), err error) {
+	unlocked := make(chan struct{})
+	for {
+		otherUnlocked, isLocked := s.requestLocks.LoadOrStore(requestID.GetKey(), unlocked)
+		if !isLocked {
+			return func() {
+				s.requestLocks.Delete(requestID.GetKey())
+				close(unlocked)
+			}, nil
+		}
+		select {
+		case <-otherUnlocked.(chan struct{}):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// probeAttempt needs no leader lease, because a wrong outcome only makes a coordinator repeat a prepare.
+func (r *rangeServer) probeAttempt(group uint64, attemptID *wire.RequestID) (*wire.Outcome, error) {
+	switch {
+	case !r.replica.GetDescriptor().ContainsGroup(group):
+		return nil, machine.ErrOutOfBounds
+	case !r.replica.IsLeader():
+		return nil, replication.ErrNotLeader
+	case r.store.attempts.findAttempt(attemptID) == nil:
+		return &wire.Outcome{Status: wire.Outcome_EXPIRED}, nil
+	default:
+		return &wire.Outcome{Status: wire.Outcome_IN_PROGRESS}, nil
+	}
+}
+
 // settleRequest returns the outcome of a request or an attempt that is anchored at group.
 func (r *rangeServer) settleRequest(ctx context.Context, group uint64, settle *wire.SettleRequest) (*wire.Outcome, error) {
+	if settle.IsProbe {
+		return r.probeAttempt(group, settle.Id)
+	}
 	if running := r.store.attempts.findAttempt(settle.Id); running != nil {
 		if !settle.WaiterId.IsYoungerThan(running.requestID) {
 			running.cancel()

@@ -2,6 +2,7 @@ package kvserver
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -11,8 +12,12 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// leadershipCheckInterval is how soon a wait for subscribers notices that they now answer to another leader.
-const leadershipCheckInterval = 50 * time.Millisecond
+const (
+	// leadershipCheckInterval is how soon a wait for subscribers notices that they now answer to another leader.
+	leadershipCheckInterval = 50 * time.Millisecond
+	// readerAcknowledgementTimeout is how long a read-only credential can renew a subscription for which a writer waits.
+	readerAcknowledgementTimeout = 5 * time.Second
+)
 
 // tenureTracker remembers when this replica was first seen to lead in its term.
 type tenureTracker struct {
@@ -38,7 +43,7 @@ func (r *rangeServer) observeTenure() (tenure readlease.Tenure, startTime time.D
 
 // addSubscriber returns the duration of the subscription, or 0. It must precede the snapshot.
 // Only a registered subscription lasts longer than leaseDuration, because the next leader can find it.
-func (r *rangeServer) addSubscriber(clientID uint64, key readlease.Key, request *wire.Subscribe, leaseDuration time.Duration) time.Duration {
+func (r *rangeServer) addSubscriber(read *wire.ReadRequest, key readlease.Key, request *wire.Subscribe, leaseDuration time.Duration) time.Duration {
 	tenure, _ := r.observeTenure()
 	if !isLeasable(key.Group) || tenure == (readlease.Tenure{}) {
 		return 0
@@ -46,7 +51,10 @@ func (r *rangeServer) addSubscriber(clientID uint64, key readlease.Key, request 
 	if request.IsRegistered {
 		leaseDuration = wire.SubscriptionDuration
 	}
-	r.store.leases.Subscribe(clientID, key, request, tenure, leaseDuration)
+	if read.IsFromReader && r.store.leases.IsOverdue(key, request) {
+		leaseDuration = 0
+	}
+	r.store.leases.Subscribe(read.LeaseClientId, key, request, tenure, leaseDuration)
 	return leaseDuration
 }
 
@@ -84,15 +92,23 @@ func (r *rangeServer) publishChanges(ctx context.Context, transaction *wire.Tran
 }
 
 func (r *rangeServer) waitForSubscribers(ctx context.Context, writerID uint64, change *wire.Change) error {
+	defer r.store.leases.TrackChange(change, readerAcknowledgementTimeout)()
 	for {
-		if err := r.replica.Read(ctx, func(*wire.RangeDescriptor) error { return nil }); err != nil {
+		err := r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) error {
+			// Subscribers would ignore every real change up to this version.
+			if descriptor.ContainsGroup(change.Group) && change.Timestamp > r.GetState().Timestamp {
+				return fmt.Errorf("%w: the pending change has timestamp %d, and its range only %d", errInvalidRequest, change.Timestamp, r.GetState().Timestamp)
+			}
+			return nil
+		})
+		if err != nil {
 			return err
 		}
 		if err := r.inheritSubscribers(ctx, change); err != nil {
 			return err
 		}
 		interval, cancel := context.WithTimeout(ctx, leadershipCheckInterval)
-		err := r.store.leases.WaitForSubscribers(interval, writerID, change)
+		err = r.store.leases.WaitForSubscribers(interval, writerID, change)
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			return err

@@ -152,6 +152,9 @@ func validateReads(request *wire.ReadRequest) error {
 	if request.Timestamp < 0 {
 		return fmt.Errorf("read timestamp %d is negative", request.Timestamp)
 	}
+	if max(len(request.Reads), len(request.HeldDelegationIds)) > wire.MaxReadCount {
+		return fmt.Errorf("the request has %d reads and %d held delegations, and the limit is %d", len(request.Reads), len(request.HeldDelegationIds), wire.MaxReadCount)
+	}
 	for index, read := range request.Reads {
 		if offset := read.GetExtentScan().GetOffset(); offset < 0 {
 			return fmt.Errorf("read %d: offset %d is negative", index, offset)

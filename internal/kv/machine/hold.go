@@ -7,10 +7,15 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// maxHoldCount bounds the state that every applied batch rewrites.
-const maxHoldCount = 4096
+const (
+	// maxHoldCount bounds the state that every applied batch rewrites.
+	maxHoldCount = 4096
+	// Read-only credentials leave a quarter of them to the others, and each takes at most a quarter.
+	maxReadersHoldCount = maxHoldCount / 4 * 3
+	maxReaderHoldCount  = maxHoldCount / 4
+)
 
-// ErrTooManyHolds reports a range that has maxHoldCount holds. The request can be retried.
+// ErrTooManyHolds reports a range that has no room for another hold. The request can be retried.
 var ErrTooManyHolds = errors.New("range has too many holds")
 
 func (e *evaluation) applyHold(request *wire.HoldRequest) *Result {
@@ -25,10 +30,11 @@ func (e *evaluation) applyHold(request *wire.HoldRequest) *Result {
 		hold.RenewalTimestamp, hold.ReadTimestamp = e.state.Timestamp, max(hold.ReadTimestamp, request.ReadTimestamp)
 	case request.Action == wire.HoldRequest_RENEW:
 		return &Result{Err: ErrNotHeld}
-	case len(e.state.Holds) == maxHoldCount:
+	case len(e.state.Holds) == maxHoldCount || request.ReaderId != 0 && !e.mayReaderHold(request.ReaderId):
 		return &Result{Err: ErrTooManyHolds}
 	default:
 		e.state.Holds = append(e.state.Holds, &wire.Hold{
+			ReaderId:         request.ReaderId,
 			HoldId:           request.HoldId,
 			FirstGroup:       e.group,
 			LastGroup:        request.LastGroup,
@@ -37,6 +43,19 @@ func (e *evaluation) applyHold(request *wire.HoldRequest) *Result {
 		})
 	}
 	return &Result{Outcome: e.newOutcome(wire.Outcome_COMMITTED), LastGroup: e.descriptor.LastGroup}
+}
+
+func (e *evaluation) mayReaderHold(readerID uint64) bool {
+	var readersCount, ownCount int
+	for _, hold := range e.state.Holds {
+		if hold.ReaderId != 0 {
+			readersCount++
+		}
+		if hold.ReaderId == readerID {
+			ownCount++
+		}
+	}
+	return readersCount < maxReadersHoldCount && ownCount < maxReaderHoldCount
 }
 
 // IsHeld reports whether a hold covers group.

@@ -36,6 +36,10 @@ func getChangedKey(change *wire.Change) Key {
 	return Key{Group: change.Group, Key: string(change.Key)}
 }
 
+func getAcknowledgedVersion(request *wire.Subscribe) wire.HeaderVersion {
+	return wire.HeaderVersion{Timestamp: request.AcknowledgedTimestamp, Length: request.AcknowledgedLength}
+}
+
 // getSubscriber returns the subscriber of key with clientID, which has expired if it is new.
 func (s *shard) getSubscriber(key Key, clientID uint64) *subscriber {
 	if s.subscribers[key] == nil {
@@ -69,7 +73,7 @@ func (t *Table) Subscribe(clientID uint64, key Key, request *wire.Subscribe, ten
 		tenure:       tenure,
 		sequence:     request.Sequence,
 		expiry:       max(entry.expiry, t.clock.ReadMonotonic()+duration),
-		acknowledged: wire.HeaderVersion{Timestamp: request.AcknowledgedTimestamp, Length: request.AcknowledgedLength},
+		acknowledged: getAcknowledgedVersion(request),
 		isGrowthOnly: request.IsGrowthOnly,
 	}
 	if request.IsCanceled {

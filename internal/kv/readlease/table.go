@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -41,6 +42,8 @@ type shard struct {
 	keys  map[Key]*keyState
 	// subscribers holds the subscribers of each key by client ID.
 	subscribers map[Key]map[uint64]*subscriber
+	// overdueTimes holds the changes for which a writer waits, each with the time from which it is overdue.
+	overdueTimes map[Key]map[*wire.Change]time.Duration
 }
 
 type keyState struct {
@@ -67,6 +70,7 @@ func NewTable(source clock.Clock) *Table {
 	for index := range t.shards {
 		t.shards[index].keys = map[Key]*keyState{}
 		t.shards[index].subscribers = map[Key]map[uint64]*subscriber{}
+		t.shards[index].overdueTimes = map[Key]map[*wire.Change]time.Duration{}
 	}
 	return t
 }

@@ -681,6 +681,8 @@ type Hold struct {
 	RenewalTimestamp int64                  `protobuf:"varint,5,opt,name=renewal_timestamp,json=renewalTimestamp,proto3" json:"renewal_timestamp,omitempty"`
 	// read_timestamp is the only timestamp at which the holder reads, or 0 until it has chosen one.
 	ReadTimestamp int64 `protobuf:"varint,6,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	// reader_id is that of the HoldRequest.
+	ReaderId      uint64 `protobuf:"fixed64,70,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,6 +755,13 @@ func (x *Hold) GetRenewalTimestamp() int64 {
 func (x *Hold) GetReadTimestamp() int64 {
 	if x != nil {
 		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *Hold) GetReaderId() uint64 {
+	if x != nil {
+		return x.ReaderId
 	}
 	return 0
 }
@@ -1014,7 +1023,7 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12*\n" +
 	"\x11is_size_estimated\x18\x05 \x01(\bR\x0fisSizeEstimated\x12'\n" +
 	"\x05holds\x18\x06 \x03(\v2\x11.nereid.wire.HoldR\x05holds\x123\n" +
-	"\tproposers\x18< \x03(\v2\x15.nereid.wire.ProposerR\tproposers\"\xdc\x01\n" +
+	"\tproposers\x18< \x03(\v2\x15.nereid.wire.ProposerR\tproposers\"\xf9\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\ahold_id\x18\x01 \x01(\x06R\x06holdId\x12\x1f\n" +
 	"\vfirst_group\x18\x02 \x01(\x06R\n" +
@@ -1023,7 +1032,8 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"last_group\x18\x03 \x01(\x06R\tlastGroup\x12'\n" +
 	"\x0fsince_timestamp\x18\x04 \x01(\x03R\x0esinceTimestamp\x12+\n" +
 	"\x11renewal_timestamp\x18\x05 \x01(\x03R\x10renewalTimestamp\x12%\n" +
-	"\x0eread_timestamp\x18\x06 \x01(\x03R\rreadTimestamp\"\x80\x03\n" +
+	"\x0eread_timestamp\x18\x06 \x01(\x03R\rreadTimestamp\x12\x1b\n" +
+	"\treader_id\x18F \x01(\x06R\breaderId\"\x80\x03\n" +
 	"\aLockRow\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x125\n" +
 	"\n" +

@@ -303,6 +303,7 @@ func (m *Hold) CloneVT() *Hold {
 	r.SinceTimestamp = m.SinceTimestamp
 	r.RenewalTimestamp = m.RenewalTimestamp
 	r.ReadTimestamp = m.ReadTimestamp
+	r.ReaderId = m.ReaderId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1042,6 +1043,14 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReaderId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReaderId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.ReadTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadTimestamp))
 		i--
@@ -1575,6 +1584,9 @@ func (m *Hold) SizeVT() (n int) {
 	}
 	if m.ReadTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadTimestamp))
+	}
+	if m.ReaderId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3239,6 +3251,16 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReaderId", wireType)
+			}
+			m.ReaderId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReaderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -727,7 +727,7 @@ func (x *RangeError) GetRoute() *Route {
 	return nil
 }
 
-// ReadRequest reads keys of one range from one snapshot.
+// ReadRequest reads keys of one range from one snapshot. It has at most MaxReadCount reads.
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Reads []*Read                `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
@@ -737,8 +737,10 @@ type ReadRequest struct {
 	LeaseClientId uint64 `protobuf:"fixed64,3,opt,name=lease_client_id,json=leaseClientId,proto3" json:"lease_client_id,omitempty"`
 	// held_delegation_ids names the delegations whose records the sender adds to the results itself.
 	HeldDelegationIds []*RequestID `protobuf:"bytes,40,rep,name=held_delegation_ids,json=heldDelegationIds,proto3" json:"held_delegation_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The first node sets is_from_reader for a read-only credential.
+	IsFromReader  bool `protobuf:"varint,70,opt,name=is_from_reader,json=isFromReader,proto3" json:"is_from_reader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -797,6 +799,13 @@ func (x *ReadRequest) GetHeldDelegationIds() []*RequestID {
 		return x.HeldDelegationIds
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetIsFromReader() bool {
+	if x != nil {
+		return x.IsFromReader
+	}
+	return false
 }
 
 // Read selects one key, or with a selection, several.
@@ -1869,7 +1878,9 @@ type SettleRequest struct {
 	SparesActive bool `protobuf:"varint,2,opt,name=spares_active,json=sparesActive,proto3" json:"spares_active,omitempty"`
 	// waiter_id is set by a transaction that waits for a lock of the attempt id.
 	// The attempt is aborted only if it is not running or belongs to a younger request.
-	WaiterId      *RequestID `protobuf:"bytes,3,opt,name=waiter_id,json=waiterId,proto3" json:"waiter_id,omitempty"`
+	WaiterId *RequestID `protobuf:"bytes,3,opt,name=waiter_id,json=waiterId,proto3" json:"waiter_id,omitempty"`
+	// A probe changes nothing. Its outcome is IN_PROGRESS if the leader runs the attempt id, and otherwise EXPIRED.
+	IsProbe       bool `protobuf:"varint,4,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1923,6 +1934,13 @@ func (x *SettleRequest) GetWaiterId() *RequestID {
 		return x.WaiterId
 	}
 	return nil
+}
+
+func (x *SettleRequest) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
 }
 
 // HeartbeatRequest keeps id able to commit, whatever its age.
@@ -1979,6 +1997,8 @@ type HoldRequest struct {
 	LastGroup uint64 `protobuf:"fixed64,3,opt,name=last_group,json=lastGroup,proto3" json:"last_group,omitempty"`
 	// read_timestamp, in a renewal, is the timestamp that the holder has chosen for all of its reads, or 0.
 	ReadTimestamp int64 `protobuf:"varint,4,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	// The first node sets reader_id to the ID of a read-only credential, whose holds are limited.
+	ReaderId      uint64 `protobuf:"fixed64,70,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2037,6 +2057,13 @@ func (x *HoldRequest) GetLastGroup() uint64 {
 func (x *HoldRequest) GetReadTimestamp() int64 {
 	if x != nil {
 		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *HoldRequest) GetReaderId() uint64 {
+	if x != nil {
+		return x.ReaderId
 	}
 	return 0
 }
@@ -2272,12 +2299,13 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\rBYTES_MISSING\x10\x04\x12\f\n" +
 	"\bNO_SPACE\x10\x05\x12\x0e\n" +
 	"\n" +
-	"STATE_LOST\x10<\"\xc4\x01\n" +
+	"STATE_LOST\x10<\"\xea\x01\n" +
 	"\vReadRequest\x12'\n" +
 	"\x05reads\x18\x01 \x03(\v2\x11.nereid.wire.ReadR\x05reads\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12&\n" +
 	"\x0flease_client_id\x18\x03 \x01(\x06R\rleaseClientId\x12F\n" +
-	"\x13held_delegation_ids\x18( \x03(\v2\x16.nereid.wire.RequestIDR\x11heldDelegationIds\"\x98\x02\n" +
+	"\x13held_delegation_ids\x18( \x03(\v2\x16.nereid.wire.RequestIDR\x11heldDelegationIds\x12$\n" +
+	"\x0eis_from_reader\x18F \x01(\bR\fisFromReader\"\x98\x02\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12'\n" +
@@ -2361,19 +2389,21 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12:\n" +
 	"\x0epending_change\x18\x1e \x01(\v2\x13.nereid.wire.ChangeR\rpendingChange\x12\x1b\n" +
-	"\twriter_id\x18\x1f \x01(\x06R\bwriterId\"\x91\x01\n" +
+	"\twriter_id\x18\x1f \x01(\x06R\bwriterId\"\xac\x01\n" +
 	"\rSettleRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\x02id\x12#\n" +
 	"\rspares_active\x18\x02 \x01(\bR\fsparesActive\x123\n" +
-	"\twaiter_id\x18\x03 \x01(\v2\x16.nereid.wire.RequestIDR\bwaiterId\":\n" +
+	"\twaiter_id\x18\x03 \x01(\v2\x16.nereid.wire.RequestIDR\bwaiterId\x12\x19\n" +
+	"\bis_probe\x18\x04 \x01(\bR\aisProbe\":\n" +
 	"\x10HeartbeatRequest\x12&\n" +
-	"\x02id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\x02id\"\xd4\x01\n" +
+	"\x02id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\x02id\"\xf1\x01\n" +
 	"\vHoldRequest\x127\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1f.nereid.wire.HoldRequest.ActionR\x06action\x12\x17\n" +
 	"\ahold_id\x18\x02 \x01(\x06R\x06holdId\x12\x1d\n" +
 	"\n" +
 	"last_group\x18\x03 \x01(\x06R\tlastGroup\x12%\n" +
-	"\x0eread_timestamp\x18\x04 \x01(\x03R\rreadTimestamp\"-\n" +
+	"\x0eread_timestamp\x18\x04 \x01(\x03R\rreadTimestamp\x12\x1b\n" +
+	"\treader_id\x18F \x01(\x06R\breaderId\"-\n" +
 	"\x06Action\x12\v\n" +
 	"\aACQUIRE\x10\x00\x12\t\n" +
 	"\x05RENEW\x10\x01\x12\v\n" +

@@ -258,6 +258,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r := new(ReadRequest)
 	r.Timestamp = m.Timestamp
 	r.LeaseClientId = m.LeaseClientId
+	r.IsFromReader = m.IsFromReader
 	if rhs := m.Reads; rhs != nil {
 		tmpContainer := make([]*Read, len(rhs))
 		for k, v := range rhs {
@@ -667,6 +668,7 @@ func (m *SettleRequest) CloneVT() *SettleRequest {
 	r.Id = m.Id.CloneVT()
 	r.SparesActive = m.SparesActive
 	r.WaiterId = m.WaiterId.CloneVT()
+	r.IsProbe = m.IsProbe
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -704,6 +706,7 @@ func (m *HoldRequest) CloneVT() *HoldRequest {
 	r.HoldId = m.HoldId
 	r.LastGroup = m.LastGroup
 	r.ReadTimestamp = m.ReadTimestamp
+	r.ReaderId = m.ReaderId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1402,6 +1405,18 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFromReader {
+		i--
+		if m.IsFromReader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.HeldDelegationIds) > 0 {
 		for iNdEx := len(m.HeldDelegationIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -2438,6 +2453,16 @@ func (m *SettleRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsProbe {
+		i--
+		if m.IsProbe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.WaiterId != nil {
 		size, err := m.WaiterId.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2543,6 +2568,14 @@ func (m *HoldRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReaderId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReaderId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.ReadTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadTimestamp))
@@ -3030,6 +3063,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsFromReader {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3434,6 +3470,9 @@ func (m *SettleRequest) SizeVT() (n int) {
 		l = m.WaiterId.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsProbe {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3469,6 +3508,9 @@ func (m *HoldRequest) SizeVT() (n int) {
 	}
 	if m.ReadTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadTimestamp))
+	}
+	if m.ReaderId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4968,6 +5010,26 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFromReader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFromReader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7270,6 +7332,26 @@ func (m *SettleRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7466,6 +7548,16 @@ func (m *HoldRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReaderId", wireType)
+			}
+			m.ReaderId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReaderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,6 +15,8 @@ const (
 	MaxSharedOperationCount = 32
 	// MaxReturnedValueCount limits the operations with ReturnsValue, and so the size of a stored outcome.
 	MaxReturnedValueCount = 8
+	// MaxReadCount limits ReadRequest.Reads, and ReadRequest.HeldDelegationIds.
+	MaxReadCount = 2048
 	// MaxSharedAppendLength limits the bytes that one command appends for transactions with MayShareCommand.
 	MaxSharedAppendLength = 128 << 10
 	// MaxDataSize limits Value.data and Extent.data.

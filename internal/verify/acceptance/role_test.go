@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/nereidfs/nereid/client"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -143,6 +145,11 @@ func TestNodesEnforceRolesOnRawRequests(t *testing.T) {
 			}
 		}
 	}
+	assertTransactionDenied := func(operations ...*wire.Operation) {
+		t.Helper()
+		transaction := &wire.Transaction{AnchorGroup: operations[0].Group, Operations: operations}
+		assertDenied(reader, &wire.RangeRequest{Group: transaction.AnchorGroup, Body: &wire.RangeRequest_Transaction{Transaction: transaction}})
+	}
 	const root = schema.RootInode
 	ownSession, otherSession := readerStore.NewID(), workerStore.NewID()
 	ownGroup, otherGroup := schema.GetSessionGroup(ownSession), schema.GetSessionGroup(otherSession)
@@ -150,6 +157,7 @@ func TestNodesEnforceRolesOnRawRequests(t *testing.T) {
 		kvclient.Put(root, schema.EntryKey("name"), &wire.Value{}),
 		kvclient.Put(root, append(schema.EntryPrefix(), schema.PinKey(ownSession)...), &wire.Value{}),
 		kvclient.Delete(root, schema.AccessKey()),
+		kvclient.Check(root, schema.StatKey()).WithReturnedValue(),
 		kvclient.Check(root, schema.StatKey()).WithMark(),
 		kvclient.Put(root, schema.LockTableKey(), &wire.Value{}),
 		kvclient.Update(root, schema.OrphanKey(), kvclient.SetField(schema.OrphanFieldIsPassed, 1)).WithGuards(kvclient.Exists()).WithMark(),
@@ -163,9 +171,14 @@ func TestNodesEnforceRolesOnRawRequests(t *testing.T) {
 		kvclient.ClearMarks(root, schema.PinKey(ownSession), []byte{0xff}, math.MaxInt64),
 		kvclient.Put(wire.FirstDataGroup, schema.PinKey(ownSession), &wire.Value{}),
 	} {
-		permitted := kvclient.Put(ownGroup, schema.HeartbeatKey(ownSession), &wire.Value{})
-		transaction := &wire.Transaction{AnchorGroup: ownGroup, Operations: []*wire.Operation{permitted, operation}}
-		assertDenied(reader, &wire.RangeRequest{Group: ownGroup, Body: &wire.RangeRequest_Transaction{Transaction: transaction}})
+		assertTransactionDenied(kvclient.Check(operation.Group, nil), operation)
+	}
+	assertTransactionDenied(kvclient.Put(ownGroup, schema.HeartbeatKey(ownSession), &wire.Value{}), kvclient.Check(root, schema.StatKey()))
+	assertTransactionDenied(slices.Repeat([]*wire.Operation{kvclient.Check(root, nil)}, kvclient.MaxBatchLength+1)...)
+	assertDenied(reader, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Watch{Watch: &wire.WatchRequest{PendingChange: &wire.Change{Group: root}}}})
+	for _, caller := range []*rpc.Client{reader, worker} {
+		err = sendRequest(caller, d.addresses[0], payloadclient.MethodSurvey, &wire.SurveyPayloadsRequest{OfferingNodeId: 1})
+		assert.ErrorIs(t, err, rpc.ErrAccessDenied)
 	}
 	lease := schema.ViewLeaseKey(readerStore.NewID())
 	_, err = readerStore.CommitIdempotent(ctx, kvclient.Put(root, lease, &wire.Value{Fields: []int64{1}}).WithMark(), kvclient.Delete(root, lease))
