@@ -85,7 +85,7 @@ func (f *FileSystem) createEntry(ctx context.Context, credentials Credentials, p
 	if err != nil {
 		return nil, entry.Entry, err
 	}
-	return makeNewAttributes(access, linkCount, outcome.Timestamp), Entry{}, nil
+	return makeNewAttributes(access, linkCount, outcome), Entry{}, nil
 }
 
 // createOrphan creates the inode of template with no name, as if in parent.
@@ -103,7 +103,7 @@ func (f *FileSystem) createOrphan(ctx context.Context, credentials Credentials, 
 	if err != nil {
 		return nil, err
 	}
-	return makeNewAttributes(access, 0, outcome.Timestamp), nil
+	return makeNewAttributes(access, 0, outcome), nil
 }
 
 // addInode creates the inode of template with the owner that it gets in directory.
@@ -140,11 +140,11 @@ func buildInode(access accessRecord, linkCount int64) []*wire.Operation {
 }
 
 // makeNewAttributes returns what the operations of buildInode stored when they committed at timestamp.
-func makeNewAttributes(access accessRecord, linkCount, timestamp int64) *Attributes {
+func makeNewAttributes(access accessRecord, linkCount int64, outcome *wire.Outcome) *Attributes {
 	fields := make([]int64, schema.StatFieldBirthTime+1)
 	fields[schema.StatFieldLinkCount] = linkCount
 	for _, fieldIndex := range timeFields {
-		fields[fieldIndex] = timestamp
+		fields[fieldIndex] = outcome.GetTime()
 	}
-	return makeAttributes(access, &wire.Value{Timestamp: timestamp, Fields: fields})
+	return makeAttributes(access, &wire.Value{Timestamp: outcome.Timestamp, Fields: fields})
 }

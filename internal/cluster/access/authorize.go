@@ -3,7 +3,6 @@ package access
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -11,9 +10,6 @@ import (
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
-
-// maxTimestampLead bounds how far a read-only worker can advance a node's timestamps, which become modification times.
-const maxTimestampLead = time.Hour
 
 // AuthorizeCall is rpc.ServerConfig.AuthorizeCall. It limits the store's requests by the
 // caller's role. It runs on the first node that a request reaches, and so before that
@@ -44,10 +40,6 @@ func authorizeRangeRequest(caller certificate.Identity, request *wire.RangeReque
 		return nil
 	case !isReaderRequest(request, uint64(caller.ID)):
 		return fmt.Errorf("%w: %v can change only its own sessions and open files", rpc.ErrAccessDenied, caller)
-	}
-	if timestamp := time.Unix(0, max(request.ObservedTimestamp, getRequestID(request).GetTimestamp())); time.Until(timestamp) > maxTimestampLead {
-		return fmt.Errorf("clock skew: %v sent the timestamp %s, and the clock of the node shows %s: synchronize the clocks of the nodes",
-			caller, certificate.FormatTime(timestamp), certificate.FormatTime(time.Now()))
 	}
 	return nil
 }

@@ -70,7 +70,7 @@ func (s *Store) CommitExtents(ctx context.Context, commit ExtentCommit) (*wire.V
 	if len(commit.Extents) > 0 {
 		s.kv.ObserveTimestamp(commit.Timestamp)
 		transaction.Operations = append(transaction.Operations, kvclient.Update(inode, schema.StatKey(),
-			kvclient.SetField(schema.StatFieldModifyTime, commit.Timestamp), kvclient.SetField(schema.StatFieldChangeTime, commit.Timestamp)))
+			kvclient.SetFieldToTimeOf(schema.StatFieldModifyTime, commit.Timestamp), kvclient.SetFieldToTimeOf(schema.StatFieldChangeTime, commit.Timestamp)))
 	}
 	transaction.Operations = append(transaction.Operations, kvclient.Check(inode, schema.StatKey()).WithReturnedValue())
 	outcome, err := s.kv.Commit(ctx, transaction)

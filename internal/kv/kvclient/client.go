@@ -83,6 +83,8 @@ type Client struct {
 
 	// timestampOffset is the timestamp of that response, less discountElapsed of observationTime.
 	timestampOffset atomic.Int64
+	// clusterOffset is the highest RangeResponse.TimestampOffset.
+	clusterOffset atomic.Int64
 	// holders maps a group to the Holder of its delegation.
 	holders sync.Map
 
@@ -151,6 +153,10 @@ func (c *Client) ObserveTimestamp(timestamp int64) {
 
 func (c *Client) observeResponse(response *wire.RangeResponse) {
 	c.ObserveTimestamp(response.Timestamp)
+	concurrent.StoreMax(&c.clusterOffset, response.TimestampOffset)
+	if response.Error != nil {
+		return // The node may not know the time.
+	}
 	elapsed := time.Since(c.startTime)
 	c.observationTime.Store(int64(elapsed))
 	c.timestampOffset.Store(response.Timestamp - discountElapsed(elapsed))
@@ -167,11 +173,9 @@ func (c *Client) GetTimeout() time.Duration {
 // NewRequestID returns an ID for one transaction.
 func (c *Client) NewRequestID(ctx context.Context) (*wire.RequestID, error) {
 	if c.observedTimestamp.Load() == 0 || time.Since(c.startTime)-time.Duration(c.observationTime.Load()) > maxObservationAge {
-		response := &wire.RangeResponse{}
-		if err := c.callAnyNode(ctx, MethodExecute, &wire.RangeRequest{}, response); err != nil {
+		if err := c.refreshTimestamp(ctx); err != nil {
 			return nil, err
 		}
-		c.observeResponse(response)
 	}
 	return &wire.RequestID{Timestamp: c.observedTimestamp.Load(), SenderId: c.senderID, Sequence: c.sequence.Add(1)}, nil
 }

@@ -112,7 +112,7 @@ func (b *readBatch) overlayRecords() {
 		if len(records) == 0 {
 			continue
 		}
-		result.Value = held.delegation.OverlayHeader(result.Value, records[len(records)-1])
+		result.Value = held.delegation.OverlayHeader(result.Value, records[len(records)-1], b.client.clusterOffset.Load())
 		if scan := b.reads[index].GetExtentScan(); scan != nil {
 			overlayScan(result, scan, records)
 		}

@@ -106,3 +106,8 @@ func ScanKeys(group uint64, key, endKey []byte, rowLimit int) *wire.Read {
 func ScanExtents(group uint64, headerKey []byte, scan *wire.ExtentScan) *wire.Read {
 	return &wire.Read{Group: group, Key: headerKey, Selection: &wire.Read_ExtentScan{ExtentScan: scan}}
 }
+
+// SetFieldToTimeOf returns a change that stores the time of timestamp.
+func SetFieldToTimeOf(fieldIndex uint32, timestamp int64) *wire.FieldChange {
+	return &wire.FieldChange{Kind: wire.FieldChange_SET_TO_TIMESTAMP, FieldIndex: fieldIndex, Operand: timestamp}
+}

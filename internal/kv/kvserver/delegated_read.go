@@ -144,7 +144,7 @@ func (s *Store) overlayLogTails(ctx context.Context, deadline time.Time, delegat
 			unresolved = append(unresolved, delegation)
 		default:
 			s.clock.observeTimestamp(tail.Timestamp)
-			result.Value = delegation.OverlayHeader(result.Value, tail)
+			result.Value = delegation.OverlayHeader(result.Value, tail, s.clock.wall.GetTimestampOffset())
 		}
 	}
 	return unresolved

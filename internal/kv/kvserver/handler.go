@@ -58,7 +58,8 @@ func (s *Store) handleRequest(ctx context.Context, request *wire.RangeRequest) (
 	if err != nil {
 		response = &wire.RangeResponse{Error: s.encodeError(request.Group, err)}
 	}
-	response.Timestamp = max(response.Timestamp, s.clock.getTimestamp())
+	timestamp, offset := s.clock.readTimestamp()
+	response.Timestamp, response.TimestampOffset = max(response.Timestamp, timestamp), max(response.TimestampOffset, offset)
 	return response, responseAttachment, nil
 }
 
@@ -66,14 +67,19 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 	if err := cmp.Or(validateRequest(request), wire.CheckKnown(request)); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidRequest, err)
 	}
-	s.clock.observeTimestamp(request.ObservedTimestamp)
 	if request.Body == nil {
+		if !s.clock.wall.IsKnown() {
+			return nil, errTimeUnknown
+		}
 		return nil, nil
 	}
 	group := request.Group
 	replica := s.host.FindReplica(group)
 	if replica == nil {
 		return nil, errNoReplica
+	}
+	if err := s.admitTimestamps(ctx, request); err != nil {
+		return nil, err
 	}
 	r := getRangeServer(replica)
 	if err := r.checkObservedCommand(ctx, request); err != nil {

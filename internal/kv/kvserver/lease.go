@@ -93,7 +93,7 @@ func (r *rangeServer) leaseAfterCommit(ctx context.Context, id *wire.RequestID, 
 	})
 	if len(uncachedPositions) > 0 && conflict == nil && err == nil {
 		timestamp, conflict, err = r.tryReadSnapshot(ctx, snapshotRequest{spans: spans}, func(reader *mvcc.Reader) {
-			var builder resultBuilder
+			builder := resultBuilder{ctx: ctx}
 			for _, position := range uncachedPositions {
 				results[indexes[position]] = builder.buildResult(reader, request.Reads[position], spans[position], durations[position])
 			}
@@ -105,7 +105,6 @@ func (r *rangeServer) leaseAfterCommit(ctx context.Context, id *wire.RequestID, 
 	if conflict != nil || err != nil {
 		return nil
 	}
-	r.store.clock.observeTimestamp(timestamp)
 	return results
 }
 

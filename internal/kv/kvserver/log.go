@@ -136,7 +136,7 @@ func (s *Store) handleAppendLogs(_ context.Context, request *wire.AppendLogsRequ
 		keys[index] = s.admitLog(logAppend.Log)
 	}
 	response := &wire.AppendLogsResponse{Timestamp: s.clock.getTimestamp(), LogCount: uint32(s.logs.CountLogs()), AvoidsLogs: s.host.AvoidsLeadership()}
-	if response.Replies, err = s.logs.AppendRecords(appends, response.Timestamp); err != nil {
+	if response.Replies, err = s.logs.AppendRecords(appends, s.clock.getRequestLimit()); err != nil {
 		return nil, nil, err
 	}
 	for index, reply := range response.Replies {

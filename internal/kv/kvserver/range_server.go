@@ -58,7 +58,8 @@ func (r *rangeServer) tryCommand(ctx context.Context, command *wire.Command) (*m
 		// An abandoned proposal may still apply, and no lease may be granted until it has.
 		ctx = context.WithoutCancel(ctx)
 	}
-	command.Timestamp = r.store.clock.getTimestamp() + 1
+	timestamp, offset := r.store.clock.readTimestamp()
+	command.Timestamp, command.TimestampOffset = timestamp+1, offset
 	command.ProposerId = r.store.attempts.senderID
 	command.CostLimit = CostLimit
 	encoded, err := command.MarshalVT()
@@ -71,7 +72,6 @@ func (r *rangeServer) tryCommand(ctx context.Context, command *wire.Command) (*m
 		return nil, err
 	}
 	result := applied.(*machine.Result)
-	r.store.clock.observeTimestamp(result.Outcome.GetTimestamp())
 	return result, result.Err
 }
 

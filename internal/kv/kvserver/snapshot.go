@@ -46,7 +46,6 @@ func (r *rangeServer) retryReadUntilUnlocked(ctx context.Context, tryRead func()
 			continue
 		}
 		if err != nil || conflict == nil {
-			r.store.clock.observeTimestamp(timestamp)
 			return timestamp, err
 		}
 		if err := waiter.waitForLock(ctx, conflict); err != nil {
@@ -87,15 +86,16 @@ func (r *rangeServer) tryReadSnapshot(ctx context.Context, request snapshotReque
 
 // checkSpans runs under the replica's read lock.
 func (r *rangeServer) checkSpans(descriptor *wire.RangeDescriptor, request snapshotRequest) (*machine.Lock, error) {
+	if request.timestamp > r.GetState().Timestamp {
+		return nil, errReplicaBehind
+	}
 	for index := range request.spans {
 		span := &request.spans[index]
 		if !descriptor.ContainsGroup(span.FirstGroup) {
 			return nil, machine.ErrOutOfBounds
 		}
 		span.LastGroup = min(span.LastGroup, descriptor.LastGroup)
-		if request.timestamp > r.GetState().Timestamp {
-			return nil, errReplicaBehind
-		} else if request.timestamp != 0 {
+		if request.timestamp != 0 {
 			lastGroup, isHeld := r.FindHeldGroups(span.FirstGroup, request.timestamp)
 			if !isHeld {
 				return nil, fmt.Errorf("group %#x at timestamp %d: %w", span.FirstGroup, request.timestamp, machine.ErrNotHeld)

@@ -15,6 +15,7 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/readlease"
 	"github.com/nereidfs/nereid/internal/kv/recordlog"
 	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/kv/replication/support"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -26,7 +27,7 @@ const DefaultSplitBytes = 96 << 20
 
 // Config configures a Store.
 type Config struct {
-	// Replication is passed to replication.Open. The store sets NewStateMachine, IsFull, CheckSpace and RowObserver.
+	// Replication is passed to replication.Open. The store sets NewStateMachine, WallClock, IsFull, CheckSpace and RowObserver.
 	Replication replication.Config
 	Payloads    *payload.Store
 	// IsFirstStart reports that no earlier process has had the node ID.
@@ -87,7 +88,7 @@ func Open(config Config) (*Store, error) {
 		isPeerFull:      config.IsPeerFull,
 		hasLiveMajority: config.HasLiveMajority,
 		getClusterSpace: config.GetClusterSpace,
-		clock:           &nodeClock{source: config.Replication.Clock},
+		clock:           &nodeClock{source: config.Replication.Clock, wall: support.NewWallClock(config.Replication.Clock)},
 		leases:          readlease.NewTable(config.Replication.Clock),
 		revocations:     newRevocationSet(config.RevokeDelegation),
 		attempts:        attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},
@@ -103,6 +104,7 @@ func Open(config Config) (*Store, error) {
 	})
 	config.Replication.CheckSpace, config.Replication.RowObserver = s.payloads.CheckReplicationSpace, s.payloadServer
 	config.Replication.IsFull = func() bool { return s.payloads.GetUsage().AvailableBytes == 0 }
+	config.Replication.WallClock = s.clock.wall
 	config.Replication.NewStateMachine = func(replica *replication.Replica) replication.StateMachine {
 		r := &rangeServer{store: s, replica: replica, appends: newAppendBatcher()}
 		r.Machine = machine.New(s.engine, r)

@@ -97,7 +97,6 @@ func (r *rangeServer) startSweep(limits sweepLimits, slots *semaphore.Weighted) 
 	}
 	var tasks []sweepTask
 	err := r.replica.View(func(descriptor *wire.RangeDescriptor) error {
-		r.store.clock.observeTimestamp(r.GetState().Timestamp)
 		tasks = append(r.planRecovery(descriptor.FirstGroup, limits), r.planCollection(descriptor.FirstGroup), r.planSplit(descriptor, limits))
 		return nil
 	})

@@ -11,20 +11,11 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// maxTimestamp leaves room for any number of increments after a timestamp from outside.
-const maxTimestamp = 3 << 61
-
 // validateRequest checks everything that does not depend on the stored state.
 func validateRequest(request *wire.RangeRequest) error {
-	if timestamp := max(request.ObservedTimestamp, request.GetResolve().GetCommitTimestamp()); timestamp > maxTimestamp {
-		return fmt.Errorf("timestamp %d is above %d", timestamp, maxTimestamp)
-	}
 	switch body := request.Body.(type) {
 	case *wire.RangeRequest_Transaction:
-		if len(request.LeasedReads) > wire.MaxLeasedReadCount {
-			return fmt.Errorf("the transaction has %d leased reads, and the limit is %d", len(request.LeasedReads), wire.MaxLeasedReadCount)
-		}
-		return errors.Join(validateTransaction(request.Group, body.Transaction), validateReads(&wire.ReadRequest{Reads: request.LeasedReads}))
+		return errors.Join(validateTransaction(request.Group, body.Transaction), validateLeasedReads(request.LeasedReads))
 	case *wire.RangeRequest_Read:
 		return validateReads(body.Read)
 	case *wire.RangeRequest_ReadBytes:
@@ -54,8 +45,8 @@ func validateRequest(request *wire.RangeRequest) error {
 }
 
 func validateID(id *wire.RequestID) error {
-	if id.GetTimestamp() <= 0 || id.Timestamp > maxTimestamp {
-		return fmt.Errorf("the request ID is absent, or its timestamp %d is outside [1, %d]", id.GetTimestamp(), maxTimestamp)
+	if id.GetTimestamp() <= 0 {
+		return fmt.Errorf("the request ID is absent, or its timestamp %d is not positive", id.GetTimestamp())
 	}
 	return nil
 }
@@ -146,6 +137,19 @@ func validatePrepare(group uint64, prepare *wire.PrepareRequest) error {
 		}
 	}
 	return errors.Join(validateID(prepare.AttemptId), validateID(prepare.RequestId))
+}
+
+// validateLeasedReads permits only results of a bounded size, because the response of a commit cannot wait for memory.
+func validateLeasedReads(reads []*wire.Read) error {
+	if len(reads) > wire.MaxLeasedReadCount {
+		return fmt.Errorf("the transaction has %d leased reads, and the limit is %d", len(reads), wire.MaxLeasedReadCount)
+	}
+	for index, read := range reads {
+		if scan := read.GetKeyHashScan(); read.Selection != nil && (scan == nil || scan.KeyLimit != 0) {
+			return fmt.Errorf("leased read %d has a selection, expected none or a key hash scan with key_limit 0", index)
+		}
+	}
+	return validateReads(&wire.ReadRequest{Reads: reads})
 }
 
 func validateReads(request *wire.ReadRequest) error {

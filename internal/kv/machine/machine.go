@@ -108,9 +108,10 @@ func (m *Machine) Apply(batch *engine.Batch, descriptor *wire.RangeDescriptor, e
 	}
 	m.state.Timestamp = max(m.state.Timestamp+1, command.Timestamp)
 	m.history.countCommand(m.state, command.ProposerId)
+	m.state.TimestampOffset = max(m.state.TimestampOffset, command.TimestampOffset)
 	evaluation := &evaluation{Machine: m, batch: batch, group: command.Group}
 	evaluation.writer = mvcc.NewWriter(batch, &m.cache, m.references, evaluation, m.state.Timestamp)
-	evaluation.writer.CostLimit = int64(command.CostLimit)
+	evaluation.writer.CostLimit, evaluation.writer.TimestampOffset = int64(command.CostLimit), m.state.TimestampOffset
 	result := evaluation.evaluateCommand(command)
 	return result, errors.Join(evaluation.err, evaluation.writer.Err())
 }
@@ -193,7 +194,7 @@ func (e *evaluation) ObserveWrite(group uint64, key []byte, sizeDifference int64
 }
 
 func (e *evaluation) newOutcome(status wire.Outcome_Status) *wire.Outcome {
-	return &wire.Outcome{Status: status, Timestamp: e.state.Timestamp}
+	return &wire.Outcome{Status: status, Timestamp: e.state.Timestamp, TimestampOffset: e.state.TimestampOffset}
 }
 
 // checkConditions returns the outcome of the first false condition, or nil if all hold.

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -106,7 +107,7 @@ func (w *Writer) changeField(value *wire.Value, change *wire.FieldChange) {
 	case wire.FieldChange_MAXIMUM:
 		*field = max(*field, change.Operand)
 	case wire.FieldChange_SET_TO_TIMESTAMP:
-		*field = w.Timestamp
+		*field = cmp.Or(change.Operand, w.Timestamp) - w.TimestampOffset
 	}
 }
 

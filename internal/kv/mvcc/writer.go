@@ -27,6 +27,8 @@ type Writer struct {
 	observer   Observer
 	// Timestamp is given to each new version. It must exceed that of the version before the transaction.
 	Timestamp int64
+	// TimestampOffset is how far timestamps are ahead of the time.
+	TimestampOffset int64
 	// releaseCount makes the keys of this transaction's released extents distinct.
 	releaseCount uint32
 	// CostLimit, if not 0, is the cost at which the writer leaves the rest of its transaction as a Remainder.

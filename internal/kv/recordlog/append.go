@@ -15,8 +15,6 @@ const (
 	maxNodeBytes = 2 << 30
 	// maxRowDataBytes is far below engine.MinAttachmentBytes, because nothing paces these rows into the memtable.
 	maxRowDataBytes = 128
-	// maxTimestampLead is how far the timestamp of a record, which becomes a modification time, may exceed the node's.
-	maxTimestampLead = 10 * time.Second
 )
 
 // Append is a wire.LogAppend with the verified data of its records.
@@ -50,9 +48,9 @@ func VerifyAppends(requested []*wire.LogAppend, attachment []byte) ([]Append, er
 }
 
 // AppendRecords stores the records of appends, and returns a reply for each once they are
-// durable. timestamp is the node's. The reply for a log without a row is UNKNOWN.
-func (s *Store) AppendRecords(appends []Append, timestamp int64) ([]*wire.LogReply, error) {
-	replies := s.writeAppends(appends, timestamp+int64(maxTimestampLead), s.config.GetAvailableBytes() > 0)
+// durable. A record above maxTimestamp is refused. The reply for a log without a row is UNKNOWN.
+func (s *Store) AppendRecords(appends []Append, maxTimestamp int64) ([]*wire.LogReply, error) {
+	replies := s.writeAppends(appends, maxTimestamp, s.config.GetAvailableBytes() > 0)
 	if err := s.config.SyncWrites(); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/kv/replication/support"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -19,7 +20,9 @@ type Config struct {
 	// Server receives the handlers of the host.
 	Server *rpc.Server
 	Clock  clock.Clock
-	Logger *slog.Logger
+	// WallClock, if not nil, is the one that the host keeps in agreement with the peers. It must read Clock.
+	WallClock *support.WallClock
+	Logger    *slog.Logger
 	// RequiresAllPeers keeps the replicas stopped until every node that shares a
 	// range has confirmed the write counter, not only the reachable ones, and keeps
 	// each log floor until it is reached. It suits a data directory that is known to be a copy.

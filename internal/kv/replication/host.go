@@ -82,6 +82,7 @@ func Open(config Config) (*Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("advance the write counter: %w", err)
 	}
+	config.WallClock = cmp.Or(config.WallClock, support.NewWallClock(config.Clock))
 	h := &Host{
 		config:         config,
 		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
@@ -104,6 +105,7 @@ func Open(config Config) (*Host, error) {
 		h.Close()
 		return nil, fmt.Errorf("load replicas: %w", err)
 	}
+	h.updateWallClock()
 	rpc.HandleOneWay(config.Server, methodHeartbeat, h.receiveHeartbeat)
 	rpc.HandleOneWay(config.Server, methodControlMessage, h.receiveMessage)
 	rpc.HandleOneWay(config.Server, methodLogMessage, h.receiveMessage)

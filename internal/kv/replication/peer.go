@@ -43,6 +43,9 @@ type peer struct {
 	nextHeartbeatTime time.Duration
 	clockOffset       time.Duration
 	syncLatency       time.Duration
+	// wallOrigin is that of the peer's clock, as support.WallClock defines it.
+	wallOrigin    int64
+	hasWallOrigin bool
 }
 
 // getPeer returns the peer nodeID, which it creates if necessary.
@@ -158,6 +161,7 @@ func (h *Host) tickPeers() {
 		p.publishState(now, false)
 		p.mutex.Unlock()
 	}
+	h.updateWallClock()
 	health := h.GetNodeHealth()
 	isUnhealthy := health.IsClockSkewed || health.IsDiskSlow
 	avoidsLeadership := isUnhealthy || h.config.IsDrained != nil && h.config.IsDrained()
@@ -201,6 +205,7 @@ func (h *Host) sendHeartbeat(p *peer, now time.Duration) {
 		ReceiverCounter:    p.counter,
 		SyncLatency:        int64(h.syncMonitor.GetLatency(now)),
 		WallTime:           h.config.Clock.ReadWall(),
+		TimestampOffset:    h.config.WallClock.GetTimestampOffset(),
 		AvoidsLeadership:   h.avoidsLeadership.Load(),
 	}
 	if p.hasConfirmedDisk.Load() {
@@ -226,6 +231,10 @@ func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 	}
 	p := h.getPeer(heartbeat.FromNodeId)
 	p.observeCounter(heartbeat.SenderCounter)
+	h.config.WallClock.RaiseTimestampOffset(heartbeat.TimestampOffset)
+	if !h.config.WallClock.IsKnown() {
+		defer h.updateWallClock() // The node can lead before the next tick.
+	}
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -233,8 +242,12 @@ func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 	isFirstContact := !p.hasConfirmedDisk.Swap(true)
 	needsReply := p.link.ReceiveHeartbeat(heartbeat, now)
 	// An expired grant echoes an old heartbeat, so this one may have waited through a pause.
-	if now < p.link.GetState().Grant.Expiry {
+	isRecent := now < p.link.GetState().Grant.Expiry
+	if isRecent {
 		p.clockOffset = time.Duration(heartbeat.WallTime - h.config.Clock.ReadWall())
+	}
+	if isRecent || !p.hasWallOrigin {
+		p.wallOrigin, p.hasWallOrigin = h.config.WallClock.GetOrigin(heartbeat.WallTime), true
 	}
 	p.syncLatency = time.Duration(heartbeat.SyncLatency)
 	hasAvoidanceChanged := p.avoidsLeadership.Swap(heartbeat.AvoidsLeadership) != heartbeat.AvoidsLeadership

@@ -46,9 +46,11 @@ type Command struct {
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// cost_limit, if not 0, bounds the bytes and rows that the mutations write. A Continuation runs the others.
 	// It is in the log so that all replicas use the same value, whichever version applies the entry.
-	CostLimit     uint32 `protobuf:"varint,12,opt,name=cost_limit,json=costLimit,proto3" json:"cost_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CostLimit uint32 `protobuf:"varint,12,opt,name=cost_limit,json=costLimit,proto3" json:"cost_limit,omitempty"`
+	// timestamp_offset is how far timestamps are ahead of the time. It is 0 unless most clocks were once ahead.
+	TimestampOffset int64 `protobuf:"varint,70,opt,name=timestamp_offset,json=timestampOffset,proto3" json:"timestamp_offset,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -202,6 +204,13 @@ func (x *Command) GetLogKey() *LogKeyRequest {
 func (x *Command) GetCostLimit() uint32 {
 	if x != nil {
 		return x.CostLimit
+	}
+	return 0
+}
+
+func (x *Command) GetTimestampOffset() int64 {
+	if x != nil {
+		return x.TimestampOffset
 	}
 	return 0
 }
@@ -586,6 +595,8 @@ type RangeState struct {
 	SizeBytes        int64   `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	IsSizeEstimated  bool    `protobuf:"varint,5,opt,name=is_size_estimated,json=isSizeEstimated,proto3" json:"is_size_estimated,omitempty"`
 	Holds            []*Hold `protobuf:"bytes,6,rep,name=holds,proto3" json:"holds,omitempty"`
+	// timestamp_offset is the highest one of any command.
+	TimestampOffset int64 `protobuf:"varint,70,opt,name=timestamp_offset,json=timestampOffset,proto3" json:"timestamp_offset,omitempty"`
 	// proposers holds the most recent ones, in order of sequence.
 	Proposers     []*Proposer `protobuf:"bytes,60,rep,name=proposers,proto3" json:"proposers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -662,6 +673,13 @@ func (x *RangeState) GetHolds() []*Hold {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *RangeState) GetTimestampOffset() int64 {
+	if x != nil {
+		return x.TimestampOffset
+	}
+	return 0
 }
 
 func (x *RangeState) GetProposers() []*Proposer {
@@ -966,7 +984,7 @@ var File_internal_net_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/command.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1finternal/net/wire/request.proto\x1a#internal/net/wire/transaction.proto\"\xb1\x05\n" +
+	"\x1finternal/net/wire/command.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1finternal/net/wire/request.proto\x1a#internal/net/wire/transaction.proto\"\xdc\x05\n" +
 	"\aCommand\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x1f\n" +
@@ -984,7 +1002,8 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\fcorrect_size\x18\v \x01(\v2\x1f.nereid.wire.CorrectSizeCommandH\x00R\vcorrectSize\x125\n" +
 	"\alog_key\x182 \x01(\v2\x1a.nereid.wire.LogKeyRequestH\x00R\x06logKey\x12\x1d\n" +
 	"\n" +
-	"cost_limit\x18\f \x01(\rR\tcostLimitB\x06\n" +
+	"cost_limit\x18\f \x01(\rR\tcostLimit\x12)\n" +
+	"\x10timestamp_offset\x18F \x01(\x03R\x0ftimestampOffsetB\x06\n" +
 	"\x04body\"\x83\x03\n" +
 	"\rCommitCommand\x125\n" +
 	"\n" +
@@ -1013,7 +1032,7 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12)\n" +
-	"\x10difference_bytes\x18\x02 \x01(\x12R\x0fdifferenceBytes\"\x96\x02\n" +
+	"\x10difference_bytes\x18\x02 \x01(\x12R\x0fdifferenceBytes\"\xc1\x02\n" +
 	"\n" +
 	"RangeState\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x14\n" +
@@ -1022,7 +1041,8 @@ const file_internal_net_wire_command_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12*\n" +
 	"\x11is_size_estimated\x18\x05 \x01(\bR\x0fisSizeEstimated\x12'\n" +
-	"\x05holds\x18\x06 \x03(\v2\x11.nereid.wire.HoldR\x05holds\x123\n" +
+	"\x05holds\x18\x06 \x03(\v2\x11.nereid.wire.HoldR\x05holds\x12)\n" +
+	"\x10timestamp_offset\x18F \x01(\x03R\x0ftimestampOffset\x123\n" +
 	"\tproposers\x18< \x03(\v2\x15.nereid.wire.ProposerR\tproposers\"\xf9\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\ahold_id\x18\x01 \x01(\x06R\x06holdId\x12\x1f\n" +

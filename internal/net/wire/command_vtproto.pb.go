@@ -29,6 +29,7 @@ func (m *Command) CloneVT() *Command {
 	r.Group = m.Group
 	r.ProposerId = m.ProposerId
 	r.CostLimit = m.CostLimit
+	r.TimestampOffset = m.TimestampOffset
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isCommand_Body }).CloneVT()
 	}
@@ -267,6 +268,7 @@ func (m *RangeState) CloneVT() *RangeState {
 	r.GarbageTimestamp = m.GarbageTimestamp
 	r.SizeBytes = m.SizeBytes
 	r.IsSizeEstimated = m.IsSizeEstimated
+	r.TimestampOffset = m.TimestampOffset
 	if rhs := m.Holds; rhs != nil {
 		tmpContainer := make([]*Hold, len(rhs))
 		for k, v := range rhs {
@@ -407,6 +409,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.TimestampOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampOffset))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ProposerId != 0 {
 		i -= 8
@@ -954,6 +963,13 @@ func (m *RangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimestampOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampOffset))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Proposers) > 0 {
 		for iNdEx := len(m.Proposers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Proposers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1290,6 +1306,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.ProposerId != 0 {
 		n += 10
 	}
+	if m.TimestampOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1556,6 +1575,9 @@ func (m *RangeState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TimestampOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2157,6 +2179,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProposerId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampOffset", wireType)
+			}
+			m.TimestampOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampOffset |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3113,6 +3154,25 @@ func (m *RangeState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampOffset", wireType)
+			}
+			m.TimestampOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampOffset |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -42,7 +42,7 @@ func (d *Delegation) affectsCondition(condition *Condition) bool {
 }
 
 // OverlayHeader returns the header as it is after record. It does not modify header.
-func (d *Delegation) OverlayHeader(header *Value, record *LogRecord) *Value {
+func (d *Delegation) OverlayHeader(header *Value, record *LogRecord, timestampOffset int64) *Value {
 	overlaid := &Value{Timestamp: record.Timestamp, Data: header.GetData(), Fields: slices.Clone(header.GetFields())}
 	setField := func(index uint32, field int64) {
 		overlaid.Fields = append(overlaid.Fields, make([]int64, max(int(index)+1-len(overlaid.Fields), 0))...)
@@ -51,7 +51,7 @@ func (d *Delegation) OverlayHeader(header *Value, record *LogRecord) *Value {
 	setField(ExtentFieldLength, record.MapLength)
 	setField(ExtentFieldCoveredBytes, record.CoveredBytes)
 	for _, index := range d.TimestampFieldIndexes {
-		setField(index, record.Timestamp)
+		setField(index, record.Timestamp-timestampOffset)
 	}
 	return overlaid
 }

@@ -157,6 +157,8 @@ type NodeHeartbeat struct {
 	// receiver_counter is the highest counter that the sender has seen from the receiver.
 	ReceiverCounter *WriteCounter `protobuf:"bytes,10,opt,name=receiver_counter,json=receiverCounter,proto3" json:"receiver_counter,omitempty"`
 	WallTime        int64         `protobuf:"varint,11,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// timestamp_offset is the highest Command.timestamp_offset that the sender knows.
+	TimestampOffset int64 `protobuf:"varint,70,opt,name=timestamp_offset,json=timestampOffset,proto3" json:"timestamp_offset,omitempty"`
 	// avoids_leadership is true while the sender has a skewed clock or a slow disk.
 	AvoidsLeadership bool `protobuf:"varint,12,opt,name=avoids_leadership,json=avoidsLeadership,proto3" json:"avoids_leadership,omitempty"`
 	// declines_support is true while the receiver's heartbeats are overdue at the sender.
@@ -270,6 +272,13 @@ func (x *NodeHeartbeat) GetReceiverCounter() *WriteCounter {
 func (x *NodeHeartbeat) GetWallTime() int64 {
 	if x != nil {
 		return x.WallTime
+	}
+	return 0
+}
+
+func (x *NodeHeartbeat) GetTimestampOffset() int64 {
+	if x != nil {
+		return x.TimestampOffset
 	}
 	return 0
 }
@@ -1072,7 +1081,7 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"#internal/net/wire/replication.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"F\n" +
 	"\fWriteCounter\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value\"\xd5\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\x80\x05\n" +
 	"\rNodeHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x06R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -1087,7 +1096,8 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\x0esender_counter\x18\t \x01(\v2\x19.nereid.wire.WriteCounterR\rsenderCounter\x12D\n" +
 	"\x10receiver_counter\x18\n" +
 	" \x01(\v2\x19.nereid.wire.WriteCounterR\x0freceiverCounter\x12\x1b\n" +
-	"\twall_time\x18\v \x01(\x03R\bwallTime\x12+\n" +
+	"\twall_time\x18\v \x01(\x03R\bwallTime\x12)\n" +
+	"\x10timestamp_offset\x18F \x01(\x03R\x0ftimestampOffset\x12+\n" +
 	"\x11avoids_leadership\x18\f \x01(\bR\x10avoidsLeadership\x12)\n" +
 	"\x10declines_support\x18\r \x01(\bR\x0fdeclinesSupport\x12!\n" +
 	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\"\xfc\x06\n" +

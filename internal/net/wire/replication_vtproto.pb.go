@@ -54,6 +54,7 @@ func (m *NodeHeartbeat) CloneVT() *NodeHeartbeat {
 	r.SenderCounter = m.SenderCounter.CloneVT()
 	r.ReceiverCounter = m.ReceiverCounter.CloneVT()
 	r.WallTime = m.WallTime
+	r.TimestampOffset = m.TimestampOffset
 	r.AvoidsLeadership = m.AvoidsLeadership
 	r.DeclinesSupport = m.DeclinesSupport
 	r.SyncLatency = m.SyncLatency
@@ -395,6 +396,13 @@ func (m *NodeHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimestampOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampOffset))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.SyncLatency != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncLatency))
@@ -1234,6 +1242,9 @@ func (m *NodeHeartbeat) SizeVT() (n int) {
 	if m.SyncLatency != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncLatency))
 	}
+	if m.TimestampOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1865,6 +1876,25 @@ func (m *NodeHeartbeat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SyncLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampOffset", wireType)
+			}
+			m.TimestampOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampOffset |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -140,7 +140,8 @@ func (HoldRequest_Action) EnumDescriptor() ([]byte, []int) {
 type RangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
-	// observed_timestamp is the highest timestamp that the sender has seen.
+	// observed_timestamp is the highest timestamp that the sender has seen. A node refuses
+	// a change whose timestamps are more than a few seconds ahead of the cluster's.
 	ObservedTimestamp int64 `protobuf:"varint,2,opt,name=observed_timestamp,json=observedTimestamp,proto3" json:"observed_timestamp,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -534,9 +535,11 @@ func (x *AppliedCommand) GetLastGroup() uint64 {
 type RangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// timestamp is at least the timestamp of everything in the response.
-	Timestamp int64       `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Error     *RangeError `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Outcome   *Outcome    `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Timestamp int64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// timestamp_offset is the node's Command.timestamp_offset.
+	TimestampOffset int64       `protobuf:"varint,70,opt,name=timestamp_offset,json=timestampOffset,proto3" json:"timestamp_offset,omitempty"`
+	Error           *RangeError `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Outcome         *Outcome    `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// read_results answers ReadRequest.reads or RangeRequest.leased_reads, in order.
 	ReadResults []*ReadResult `protobuf:"bytes,4,rep,name=read_results,json=readResults,proto3" json:"read_results,omitempty"`
 	// last_group is the upper bound of the range that answered a HoldRequest or a ChecksumRequest.
@@ -591,6 +594,13 @@ func (*RangeResponse) Descriptor() ([]byte, []int) {
 func (x *RangeResponse) GetTimestamp() int64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *RangeResponse) GetTimestampOffset() int64 {
+	if x != nil {
+		return x.TimestampOffset
 	}
 	return 0
 }
@@ -2272,9 +2282,10 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\vfirst_group\x18\x03 \x01(\x06R\n" +
 	"firstGroup\x12\x1d\n" +
 	"\n" +
-	"last_group\x18\x04 \x01(\x06R\tlastGroup\"\x94\x04\n" +
+	"last_group\x18\x04 \x01(\x06R\tlastGroup\"\xbf\x04\n" +
 	"\rRangeResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12-\n" +
+	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12)\n" +
+	"\x10timestamp_offset\x18F \x01(\x03R\x0ftimestampOffset\x12-\n" +
 	"\x05error\x18\x02 \x01(\v2\x17.nereid.wire.RangeErrorR\x05error\x12.\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x14.nereid.wire.OutcomeR\aoutcome\x12:\n" +
 	"\fread_results\x18\x04 \x03(\v2\x17.nereid.wire.ReadResultR\vreadResults\x12\x1d\n" +

@@ -193,6 +193,7 @@ func (m *RangeResponse) CloneVT() *RangeResponse {
 	}
 	r := new(RangeResponse)
 	r.Timestamp = m.Timestamp
+	r.TimestampOffset = m.TimestampOffset
 	r.Error = m.Error.CloneVT()
 	r.Outcome = m.Outcome.CloneVT()
 	r.LastGroup = m.LastGroup
@@ -1208,6 +1209,13 @@ func (m *RangeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimestampOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampOffset))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.LastCommand != nil {
 		size, err := m.LastCommand.MarshalToSizedBufferVT(dAtA[:i])
@@ -3014,6 +3022,9 @@ func (m *RangeResponse) SizeVT() (n int) {
 		l = m.LastCommand.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TimestampOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4724,6 +4735,25 @@ func (m *RangeResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampOffset", wireType)
+			}
+			m.TimestampOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampOffset |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

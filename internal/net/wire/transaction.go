@@ -48,6 +48,11 @@ func (id *RequestID) IsYoungerThan(other *RequestID) bool {
 	) > 0
 }
 
+// GetTime returns what SET_TO_TIMESTAMP has stored in the committed transaction, in nanoseconds since the Unix epoch.
+func (o *Outcome) GetTime() int64 {
+	return o.GetTimestamp() - o.GetTimestampOffset()
+}
+
 // IsMutation reports whether the operation can change a key.
 func (o *Operation) IsMutation() bool {
 	return o.GetMutation() != nil || o.GetMarkChange() != Operation_KEEP_MARK

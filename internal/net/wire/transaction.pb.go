@@ -134,9 +134,10 @@ func (Condition_Kind) EnumDescriptor() ([]byte, []int) {
 type FieldChange_Kind int32
 
 const (
-	FieldChange_SET              FieldChange_Kind = 0
-	FieldChange_ADD              FieldChange_Kind = 1
-	FieldChange_MAXIMUM          FieldChange_Kind = 2
+	FieldChange_SET     FieldChange_Kind = 0
+	FieldChange_ADD     FieldChange_Kind = 1
+	FieldChange_MAXIMUM FieldChange_Kind = 2
+	// SET_TO_TIMESTAMP stores the time of the commit, or of the timestamp operand if that is not 0.
 	FieldChange_SET_TO_TIMESTAMP FieldChange_Kind = 3
 )
 
@@ -1257,7 +1258,7 @@ type Delegation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Log       *LogDescriptor         `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	HeaderKey []byte                 `protobuf:"bytes,2,opt,name=header_key,json=headerKey,proto3" json:"header_key,omitempty"`
-	// Each record sets these fields of the header to its timestamp.
+	// Each record sets these fields of the header to the time of its timestamp.
 	TimestampFieldIndexes []uint32 `protobuf:"varint,3,rep,packed,name=timestamp_field_indexes,json=timestampFieldIndexes,proto3" json:"timestamp_field_indexes,omitempty"`
 	// The conditions of requirements hold at the grant, and their keys do not change afterwards.
 	Requirements []*Operation `protobuf:"bytes,4,rep,name=requirements,proto3" json:"requirements,omitempty"`
@@ -1436,8 +1437,10 @@ type Outcome struct {
 	LastSequence uint64 `protobuf:"varint,41,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	// pending_value_indexes names the values that a Continuation has yet to supply. A leader waits for them before it answers.
 	PendingValueIndexes []uint32 `protobuf:"varint,6,rep,packed,name=pending_value_indexes,json=pendingValueIndexes,proto3" json:"pending_value_indexes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// timestamp_offset is that of the range at the commit. See GetTime.
+	TimestampOffset int64 `protobuf:"varint,70,opt,name=timestamp_offset,json=timestampOffset,proto3" json:"timestamp_offset,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -1524,6 +1527,13 @@ func (x *Outcome) GetPendingValueIndexes() []uint32 {
 		return x.PendingValueIndexes
 	}
 	return nil
+}
+
+func (x *Outcome) GetTimestampOffset() int64 {
+	if x != nil {
+		return x.TimestampOffset
+	}
+	return 0
 }
 
 // LogDescriptor names the log of one delegation.
@@ -1817,7 +1827,7 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\rbase_sequence\x18\x02 \x01(\x04R\fbaseSequence\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12+\n" +
 	"\x11version_timestamp\x18\x04 \x01(\x03R\x10versionTimestamp\x12'\n" +
-	"\x0fends_delegation\x18\x05 \x01(\bR\x0eendsDelegation\"\xca\x03\n" +
+	"\x0fends_delegation\x18\x05 \x01(\bR\x0eendsDelegation\"\xf5\x03\n" +
 	"\aOutcome\x123\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1b.nereid.wire.Outcome.StatusR\x06status\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x124\n" +
@@ -1826,7 +1836,8 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\x06values\x18\x05 \x03(\v2\x12.nereid.wire.ValueR\x06values\x12!\n" +
 	"\fis_delegated\x18( \x01(\bR\visDelegated\x12#\n" +
 	"\rlast_sequence\x18) \x01(\x04R\flastSequence\x122\n" +
-	"\x15pending_value_indexes\x18\x06 \x03(\rR\x13pendingValueIndexes\"X\n" +
+	"\x15pending_value_indexes\x18\x06 \x03(\rR\x13pendingValueIndexes\x12)\n" +
+	"\x10timestamp_offset\x18F \x01(\x03R\x0ftimestampOffset\"X\n" +
 	"\x06Status\x12\x0f\n" +
 	"\vIN_PROGRESS\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\x14\n" +

@@ -439,6 +439,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.FailedConditionIndex = m.FailedConditionIndex
 	r.IsDelegated = m.IsDelegated
 	r.LastSequence = m.LastSequence
+	r.TimestampOffset = m.TimestampOffset
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([]*Value, len(rhs))
 		for k, v := range rhs {
@@ -1560,6 +1561,13 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimestampOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampOffset))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.LastSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSequence))
 		i--
@@ -2230,6 +2238,9 @@ func (m *Outcome) SizeVT() (n int) {
 	}
 	if m.LastSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastSequence))
+	}
+	if m.TimestampOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4876,6 +4887,25 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampOffset", wireType)
+			}
+			m.TimestampOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampOffset |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -190,8 +190,15 @@ func TestNodesEnforceRolesOnRawRequests(t *testing.T) {
 	assertDenied(reader, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Read{Read: &wire.ReadRequest{LeaseClientId: otherID.SenderId}}})
 	err = sendRequest(reader, d.addresses[0], kvclient.MethodPollRecalls, &wire.RecallRequest{ClientId: otherID.SenderId})
 	assert.ErrorIs(t, err, rpc.ErrAccessDenied)
-	err = sendRequest(reader, d.addresses[0], kvclient.MethodExecute, &wire.RangeRequest{ObservedTimestamp: time.Now().Add(day).UnixNano()})
-	assert.ErrorContains(t, err, "clock skew")
+	for _, address := range d.addresses {
+		for _, caller := range []*rpc.Client{reader, worker} {
+			request := &wire.RangeRequest{Group: root, ObservedTimestamp: time.Now().Add(day).UnixNano(), Body: &wire.RangeRequest_Read{Read: &wire.ReadRequest{}}}
+			assert.NoError(t, sendRequest(caller, address, kvclient.MethodExecute, request))
+		}
+	}
+	outcome, err := workerStore.CommitIdempotent(ctx, kvclient.Check(root, nil))
+	require.NoError(t, err)
+	assert.Less(t, time.Until(time.Unix(0, outcome.Timestamp)), time.Minute)
 	for _, caller := range []*rpc.Client{reader, worker} {
 		assertDenied(caller, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Prepare{Prepare: &wire.PrepareRequest{AttemptId: otherID, RequestId: otherID}}})
 		assertDenied(caller, &wire.RangeRequest{Group: root, Body: &wire.RangeRequest_Resolve{Resolve: &wire.ResolveRequest{AttemptId: otherID}}})

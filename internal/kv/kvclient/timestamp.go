@@ -1,0 +1,40 @@
+package kvclient
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// FetchClock asks one random node, once, for its timestamp.
+func (c *Client) FetchClock(ctx context.Context) (*wire.RangeResponse, error) {
+	response := &wire.RangeResponse{}
+	if err := c.callNode(ctx, c.drawAddress(), MethodExecute, &wire.RangeRequest{}, response); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// refreshTimestamp observes the timestamp of any node that knows the time. One without a replica does not.
+func (c *Client) refreshTimestamp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	for retry := (retryState{}); ; {
+		if err := retry.wait(ctx); err != nil {
+			return err
+		}
+		response := &wire.RangeResponse{}
+		if err := c.callAnyNode(ctx, MethodExecute, &wire.RangeRequest{}, response); err != nil {
+			return err
+		}
+		if response.Error == nil {
+			c.observeResponse(response)
+			return nil
+		}
+		retry.record(errors.New(response.Error.Message))
+		// A route brings the addresses of other nodes.
+		retry.record(c.refreshRoute(ctx, 0))
+		c.preferredNode.Store(nil)
+	}
+}

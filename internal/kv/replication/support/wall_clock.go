@@ -1,0 +1,77 @@
+package support
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/base/concurrent"
+)
+
+// WallClock is the wall clock on which a node agrees with its peers, so that no single wrong clock is used.
+// It is safe for concurrent use.
+//
+// It keeps each clock as an origin: its reading, less the node's monotonic clock at that time. An origin
+// stays valid until that clock is set, so a step of the node's own clock is noticed by the first reading.
+type WallClock struct {
+	source clock.Clock
+	// agreement is nil until the first SetOrigins.
+	agreement       atomic.Pointer[agreement]
+	timestampOffset atomic.Int64
+}
+
+// agreement holds the median origin. For an even count, origin is between the two middle ones, and maxOrigin is the later.
+type agreement struct {
+	origin, maxOrigin int64
+}
+
+// NewWallClock returns a clock whose time is still unknown.
+func NewWallClock(source clock.Clock) *WallClock {
+	return &WallClock{source: source}
+}
+
+// GetOrigin returns the origin of a clock that shows wallTime now.
+func (c *WallClock) GetOrigin(wallTime int64) int64 {
+	return wallTime - int64(c.source.ReadMonotonic())
+}
+
+// SetOrigins takes the origins of the live peers, and adds that of the node.
+// In a tie, the agreed time continues as it was, or else is the earlier one.
+func (c *WallClock) SetOrigins(peerOrigins []int64) {
+	origins := append(slices.Clip(peerOrigins), c.GetOrigin(c.source.ReadWall()))
+	slices.Sort(origins)
+	next := &agreement{origin: origins[(len(origins)-1)/2], maxOrigin: origins[len(origins)/2]}
+	if previous := c.agreement.Load(); previous != nil {
+		next.origin = min(max(previous.origin, next.origin), next.maxOrigin)
+	}
+	c.agreement.Store(next)
+}
+
+// IsKnown reports whether SetOrigins has been called.
+func (c *WallClock) IsKnown() bool {
+	return c.agreement.Load() != nil
+}
+
+// ReadTime returns the node's own wall time if that is within MaxClockOffset of the agreed one, and otherwise
+// the latter. maxTime is not behind the true time unless most clocks are. Both are 0 while the time is unknown.
+func (c *WallClock) ReadTime() (wallTime, maxTime int64) {
+	current := c.agreement.Load()
+	if current == nil {
+		return 0, 0
+	}
+	wallTime, elapsed := c.source.ReadWall(), int64(c.source.ReadMonotonic())
+	if agreedTime := current.origin + elapsed; wallTime < agreedTime-int64(MaxClockOffset) || wallTime > agreedTime+int64(MaxClockOffset) {
+		wallTime = agreedTime
+	}
+	return wallTime, max(wallTime, current.maxOrigin+elapsed)
+}
+
+// GetTimestampOffset returns how far the cluster's timestamps are ahead of its time. Heartbeats spread it.
+func (c *WallClock) GetTimestampOffset() int64 {
+	return c.timestampOffset.Load()
+}
+
+// RaiseTimestampOffset makes the offset at least offset. It never falls, because timestamps cannot.
+func (c *WallClock) RaiseTimestampOffset(offset int64) {
+	concurrent.StoreMax(&c.timestampOffset, offset)
+}

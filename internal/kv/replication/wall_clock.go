@@ -1,0 +1,23 @@
+package replication
+
+import "slices"
+
+// updateWallClock compares the node's clock with those of its live peers. Without
+// one, it trusts the node's own only if a range has no other member.
+func (h *Host) updateWallClock() {
+	var origins []int64
+	for _, p := range h.listPeers() {
+		p.mutex.Lock()
+		if p.hasWallOrigin && p.link.GetState().IsLive() {
+			origins = append(origins, p.wallOrigin)
+		}
+		p.mutex.Unlock()
+	}
+	isOnlyMember := func(replica *Replica) bool {
+		members := replica.GetDescriptor().GetReplicas()
+		return len(members) == 1 && members[0].NodeId == h.config.NodeID
+	}
+	if len(origins) > 0 || slices.ContainsFunc(h.ListReplicas(), isOnlyMember) {
+		h.config.WallClock.SetOrigins(origins)
+	}
+}
