@@ -8,8 +8,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"syscall"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
