@@ -38,7 +38,7 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// Directory is one node's cache of the cluster. Only DeclareLost blocks.
+// Directory is one node's cache of the cluster. Only DeclareLost and FindUsage block.
 type Directory struct {
 	config    Config
 	nodeID    uint64

@@ -32,13 +32,14 @@ const (
 // testNode is a directory on its own endpoint. savedPeers and usedBytes survive a restart.
 type testNode struct {
 	*Directory
-	id         uint64
-	clusterID  uint64
-	address    string
-	usedBytes  atomic.Uint64
-	savedPeers atomic.Pointer[[]*wire.NodeRecord]
-	endpoint   *memnet.Endpoint
-	stop       func()
+	id             uint64
+	clusterID      uint64
+	address        string
+	usedBytes      atomic.Uint64
+	availableBytes atomic.Uint64
+	savedPeers     atomic.Pointer[[]*wire.NodeRecord]
+	endpoint       *memnet.Endpoint
+	stop           func()
 }
 
 type testNetwork struct {
@@ -70,11 +71,13 @@ func (n *testNetwork) startNode(node *testNode, seedAddresses ...string) {
 		Self:          &wire.NodeRecord{NodeId: node.id, Address: node.address},
 		SeedAddresses: seedAddresses,
 		LossTimeout:   testLossTimeout,
-		GetUsage:      func() payload.Usage { return payload.Usage{CapacityBytes: 1 << 30, UsedBytes: node.usedBytes.Load()} },
-		SavePeers:     func(peers []*wire.NodeRecord) error { node.savedPeers.Store(&peers); return nil },
-		Client:        client,
-		Server:        server,
-		Logger:        logger,
+		GetUsage: func() payload.Usage {
+			return payload.Usage{CapacityBytes: 1 << 30, UsedBytes: node.usedBytes.Load(), AvailableBytes: node.availableBytes.Load()}
+		},
+		SavePeers: func(peers []*wire.NodeRecord) error { node.savedPeers.Store(&peers); return nil },
+		Client:    client,
+		Server:    server,
+		Logger:    logger,
 	}
 	if peers := node.savedPeers.Load(); peers != nil {
 		config.Peers = *peers
@@ -327,5 +330,21 @@ func TestCostAtScale(t *testing.T) {
 		assert.Less(t, routeDelay, 500*time.Millisecond)
 		assert.Less(t, failureDelay, 5*time.Second)
 		assert.Equal(t, nodeCount-1, survivors[0].countMembers(Live))
+	})
+}
+
+func TestFreedNodeIsNotFullBeforeItsRecordSpreads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startNetwork(t, 3)
+		leader, follower := n.nodes[0], n.nodes[1]
+		usage, isKnown := leader.FindUsage(t.Context(), follower.id, 0)
+		require.True(t, isKnown)
+		require.Zero(t, usage.AvailableBytes)
+
+		follower.availableBytes.Store(1 << 20)
+		usage, _ = leader.FindUsage(t.Context(), follower.id, 0)
+		assert.EqualValues(t, 1<<20, usage.AvailableBytes)
+		member, _ := leader.FindMember(follower.id)
+		assert.Zero(t, member.Record.AvailableBytes, "available bytes in the cached record")
 	})
 }

@@ -14,6 +14,7 @@ const maxLocateRouteCount = 4096
 
 func (d *Directory) registerHandlers() {
 	rpc.Handle(d.config.Server, methodGossip, d.handleGossip)
+	rpc.Handle(d.config.Server, methodGetUsage, d.handleGetUsage)
 	rpc.Handle(d.config.Server, kvclient.MethodLocate, func(_ context.Context, request *wire.LocateRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 		return d.locateRoutes(request), nil, nil
 	})

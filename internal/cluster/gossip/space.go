@@ -5,7 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/payload"
 )
@@ -26,7 +29,11 @@ const (
 	// A change of more than the available bytes divided by urgentThresholdDivisor
 	// is published at once, so that peers learn in time that a disk is full.
 	urgentThresholdDivisor = 16
+	// usageCallTimeout is how long FindUsage waits for a node.
+	usageCallTimeout = time.Second
 )
+
+var methodGetUsage = rpc.Method{ID: 49, Name: "get usage", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
 
 // cachedSpace is valid for as long as the directory has the same records, which are immutable.
 type cachedSpace struct {
@@ -81,10 +88,31 @@ func (d *Directory) GetSpace() *wire.SpaceResponse {
 	return space
 }
 
-// IsFull reports whether the node nodeID is live and has reported that it has no available bytes.
-func (d *Directory) IsFull(nodeID uint64) bool {
+// FindUsage returns the space of the node nodeID, if that is live and has reported any. If its record shows at most
+// requiredBytes for rows, it asks the node: the record may predate a deletion that the caller's client has
+// already seen. Without an answer, the record stands.
+func (d *Directory) FindUsage(ctx context.Context, nodeID, requiredBytes uint64) (usage payload.Usage, isKnown bool) {
 	member, isKnown := d.FindMember(nodeID)
-	return isKnown && member.Liveness == Live && member.Record.CapacityBytes > 0 && member.Record.AvailableBytes == 0
+	if !isKnown || member.Liveness != Live || member.Record.CapacityBytes == 0 {
+		return usage, false
+	}
+	if usage = getUsage(member.Record); usage.GetRowBytes() > requiredBytes {
+		return usage, true
+	}
+	ctx, cancel := context.WithTimeout(ctx, usageCallTimeout)
+	defer cancel()
+	current := &wire.NodeRecord{}
+	if _, err := d.config.Client.Call(ctx, member.Record.Address, methodGetUsage, &wire.SpaceRequest{}, current, nil); err == nil && current.NodeId == nodeID {
+		usage = getUsage(current)
+	}
+	return usage, true
+}
+
+// handleGetUsage returns a record that has only the node ID and the current space counters.
+func (d *Directory) handleGetUsage(context.Context, *wire.SpaceRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	record := &wire.NodeRecord{NodeId: d.nodeID}
+	setUsage(record, d.config.GetUsage())
+	return record, nil, nil
 }
 
 func (d *Directory) runUsageReports(ctx context.Context) {
@@ -101,11 +129,14 @@ func (d *Directory) publishUsage(usage payload.Usage, codedBytes uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	self := d.members[d.nodeID].record
-	availableChange := getDistance(self.AvailableBytes, usage.AvailableBytes)
+	hasAvailableChange := func(divisor uint64) bool {
+		return getDistance(self.AvailableBytes, usage.AvailableBytes) > usage.AvailableBytes/divisor ||
+			getDistance(self.EngineAvailableBytes, usage.EngineAvailableBytes) > usage.EngineAvailableBytes/divisor
+	}
 	usedChange := max(getDistance(self.UsedBytes, usage.UsedBytes), getDistance(self.CodedBytes, codedBytes))
-	hasChanged := usedChange >= usageThresholdBytes || availableChange > usage.AvailableBytes/availableThresholdDivisor
+	hasChanged := usedChange >= usageThresholdBytes || hasAvailableChange(availableThresholdDivisor)
 	isDue := time.Since(d.members[d.nodeID].changeTime) > usageInterval*time.Duration(len(d.members)/nodesPerUsageInterval)
-	if hasChanged && isDue || availableChange > usage.AvailableBytes/urgentThresholdDivisor {
+	if hasChanged && isDue || hasAvailableChange(urgentThresholdDivisor) || self.IsExhausted != usage.IsExhausted {
 		self = self.CloneVT()
 		self.Version++
 		setUsage(self, usage)
@@ -118,4 +149,12 @@ func getDistance(a, b uint64) uint64 { return max(a, b) - min(a, b) }
 
 func setUsage(record *wire.NodeRecord, usage payload.Usage) {
 	record.CapacityBytes, record.UsedBytes, record.AvailableBytes = usage.CapacityBytes, usage.UsedBytes, usage.AvailableBytes
+	record.EngineCapacityBytes, record.EngineAvailableBytes, record.IsExhausted = usage.EngineCapacityBytes, usage.EngineAvailableBytes, usage.IsExhausted
+}
+
+func getUsage(record *wire.NodeRecord) payload.Usage {
+	return payload.Usage{
+		CapacityBytes: record.CapacityBytes, UsedBytes: record.UsedBytes, AvailableBytes: record.AvailableBytes,
+		EngineCapacityBytes: record.EngineCapacityBytes, EngineAvailableBytes: record.EngineAvailableBytes, IsExhausted: record.IsExhausted,
+	}
 }

@@ -85,7 +85,14 @@ var nodeChecks = []nodeCheck{
 		"node_full", SeverityError, "full",
 		"Large writes to its ranges fail with ENOSPC. Delete files, free space on its disk, or add a node.",
 		func(m node.MemberStatus) bool {
-			return m.IsLive() && m.CapacityBytes > 0 && m.AvailableBytes < fullThresholdBytes
+			return m.IsLive() && isFull(m.CapacityBytes, m.AvailableBytes)
+		},
+	},
+	{
+		"engine_device_full", SeverityError, "with a full engine device",
+		"Writes to its ranges fail with ENOSPC. Delete files, free space on the device of --engine-directory, or add a node.",
+		func(m node.MemberStatus) bool {
+			return m.IsLive() && isFull(m.EngineCapacityBytes, m.EngineAvailableBytes)
 		},
 	},
 	{
@@ -102,7 +109,14 @@ var nodeChecks = []nodeCheck{
 		"node_nearly_full", SeverityWarning, "with under 10% of the space available",
 		"Delete files, free space on its disk, or add a node.",
 		func(m node.MemberStatus) bool {
-			return m.IsLive() && m.AvailableBytes >= fullThresholdBytes && m.AvailableBytes < m.CapacityBytes/nearlyFullDivisor
+			return m.IsLive() && isNearlyFull(m.CapacityBytes, m.AvailableBytes)
+		},
+	},
+	{
+		"engine_device_nearly_full", SeverityWarning, "with under 10% of the engine device available",
+		"Delete small files, free space on the device of --engine-directory, or add a node.",
+		func(m node.MemberStatus) bool {
+			return m.IsLive() && isNearlyFull(m.EngineCapacityBytes, m.EngineAvailableBytes)
 		},
 	},
 	{
@@ -220,4 +234,13 @@ func formatNames(names []string) string {
 // FormatCount returns a text such as "1 node" or "1,000 nodes".
 func FormatCount(count int, noun string) string {
 	return humanize.Comma(int64(count)) + " " + english.PluralWord(count, noun, "")
+}
+
+// isFull is false if capacityBytes is 0, which means that the device is unknown or absent.
+func isFull(capacityBytes, availableBytes uint64) bool {
+	return capacityBytes > 0 && availableBytes < fullThresholdBytes
+}
+
+func isNearlyFull(capacityBytes, availableBytes uint64) bool {
+	return availableBytes >= fullThresholdBytes && availableBytes < capacityBytes/nearlyFullDivisor
 }

@@ -45,6 +45,17 @@ func checkEngineLink(config Config, linkPath string) error {
 	return nil
 }
 
+// findSeparateEngine returns the directory of a store's engine, or "" if that is on the store's device.
+func findSeparateEngine(config Config, storeDirectory string) (string, error) {
+	engineDirectory := config.FS.PathJoin(storeDirectory, engineDirectoryName)
+	storeDevice, storeError := getDevice(config, storeDirectory)
+	engineDevice, engineError := getDevice(config, engineDirectory)
+	if err := errors.Join(storeError, engineError); err != nil || engineDevice == storeDevice {
+		return "", err
+	}
+	return engineDirectory, nil
+}
+
 // removeStore deletes a closed store, and the engine that it links to.
 func removeStore(config Config, storeDirectory string) error {
 	if config.EngineDirectory != "" {

@@ -40,13 +40,18 @@ func buildEngineConfig(config Config) engine.Config {
 }
 
 func openPayloads(config Config, storeEngine *engine.Engine, storeDirectory string) (*payload.Store, error) {
+	separateDirectory, err := findSeparateEngine(config, storeDirectory)
+	if err != nil {
+		return nil, err
+	}
 	return payload.Open(payload.Config{
-		Engine:        storeEngine,
-		FS:            config.FS,
-		Directory:     config.FS.PathJoin(storeDirectory, payloadDirectoryName),
-		CapacityBytes: config.CapacityBytes,
-		SegmentBytes:  config.SegmentBytes,
-		Logger:        config.Logger,
+		SeparateEngineDirectory: separateDirectory,
+		Engine:                  storeEngine,
+		FS:                      config.FS,
+		Directory:               config.FS.PathJoin(storeDirectory, payloadDirectoryName),
+		CapacityBytes:           config.CapacityBytes,
+		SegmentBytes:            config.SegmentBytes,
+		Logger:                  config.Logger,
 	})
 }
 
@@ -143,8 +148,16 @@ func (i *instance) open() (err error) {
 
 // findSharedDevice returns the value of wire.NodeRecord.Device.
 func findSharedDevice(config Config) (uint64, error) {
-	info, err := config.FS.Stat(config.DataDirectory)
-	if err != nil || config.CapacityBytes != 0 {
+	if config.CapacityBytes != 0 {
+		return 0, nil
+	}
+	return getDevice(config, config.DataDirectory)
+}
+
+// getDevice returns st_dev of path, or 0 on an in-memory disk.
+func getDevice(config Config, path string) (uint64, error) {
+	info, err := config.FS.Stat(path)
+	if err != nil {
 		return 0, err
 	}
 	if status, isReal := info.Sys().(*syscall.Stat_t); isReal {

@@ -152,7 +152,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		Router:           m.router,
 		RevokeDelegation: m.revoker.Revoke,
 		SplitBytes:       config.SplitBytes,
-		IsPeerFull:       m.directory.IsFull,
+		FindPeerUsage:    m.directory.FindUsage,
 		HasLiveMajority:  m.directory.HasLiveMajority,
 		GetClusterSpace:  m.directory.GetSpace,
 	})

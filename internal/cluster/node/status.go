@@ -72,6 +72,9 @@ type MemberStatus struct {
 	CapacityBytes  uint64 `json:"capacity_bytes"`
 	UsedBytes      uint64 `json:"used_bytes"`
 	AvailableBytes uint64 `json:"available_bytes"`
+	// These are 0 unless the engine is on a separate device.
+	EngineCapacityBytes  uint64 `json:"engine_capacity_bytes"`
+	EngineAvailableBytes uint64 `json:"engine_available_bytes"`
 
 	// HasAnswered is false if the node sent no wire.ConditionResponse. The remaining fields are then zero.
 	HasAnswered          bool    `json:"has_answered"`
@@ -244,6 +247,8 @@ func buildMemberStatus(member gossip.Member, condition *wire.ConditionResponse) 
 		CapacityBytes:          record.CapacityBytes,
 		UsedBytes:              record.UsedBytes,
 		AvailableBytes:         record.AvailableBytes,
+		EngineCapacityBytes:    record.EngineCapacityBytes,
+		EngineAvailableBytes:   record.EngineAvailableBytes,
 		HasAnswered:            condition != nil,
 		Version:                condition.GetVersion(),
 		ClockOffsetSeconds:     time.Duration(condition.GetClockOffsetNanoseconds()).Seconds(),

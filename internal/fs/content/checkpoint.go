@@ -27,15 +27,15 @@ type ExtentCommit struct {
 	Extents []*wire.Extent
 	// Timestamp becomes mtime and ctime, unless Extents is empty.
 	Timestamp int64
-	// Sources is nil to keep every byte inline, for which a full disk has a reserve.
+	// Sources is nil to keep every byte inline, for which the replicas of Inode have withheld space.
 	Sources *SourceAllocator
 	// FirstOperation precedes the writes, and has the only conditions.
 	FirstOperation *wire.Operation
 }
 
-// CommitExtents applies commit atomically, and returns the resulting header. It joins
+// CommitExtents applies commit atomically, and returns a Result without Values. It joins
 // contiguous extents, and stages the runs that are too long for an inline write.
-func (s *Store) CommitExtents(ctx context.Context, commit ExtentCommit) (*wire.Value, error) {
+func (s *Store) CommitExtents(ctx context.Context, commit ExtentCommit) (*Result, error) {
 	inode := commit.Inode
 	transaction := &wire.Transaction{AnchorGroup: inode, Operations: []*wire.Operation{commit.FirstOperation}}
 	inlineSpans, stagedSpans, err := planRuns(commit.Extents, commit.Sources != nil)
@@ -77,7 +77,7 @@ func (s *Store) CommitExtents(ctx context.Context, commit ExtentCommit) (*wire.V
 	if err != nil {
 		return nil, err
 	}
-	return outcome.Values[0], nil
+	return &Result{Header: outcome.Values[0], IsDelegated: outcome.IsDelegated}, nil
 }
 
 // stageRuns is stageSpans within the budget of checkpoints.

@@ -73,6 +73,7 @@ type Store struct {
 	appends          appendBatcher
 	requiresCode     bool
 	counters         stagingCounters
+	space            spaceCheck
 
 	// lifetime ends at Close.
 	lifetime context.Context

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -53,6 +54,9 @@ func (w *Writer) Write(ctx context.Context, request WriteRequest) (*Result, erro
 	}
 	for attemptCount := 1; ; attemptCount++ {
 		result, err := w.attemptWrite(ctx, request)
+		if errors.Is(err, kvclient.ErrNoSpace) {
+			w.store.space.refusalTime.Store(new(time.Now()))
+		}
 		if !errors.Is(err, kvclient.ErrAborted) || attemptCount == maxWriteAttemptCount {
 			return result, err
 		}
@@ -88,6 +92,9 @@ func (w *Writer) writeInline(ctx context.Context, request WriteRequest) (*Result
 }
 
 func (w *Writer) writeStaged(ctx context.Context, request WriteRequest) (*Result, error) {
+	if err := w.store.space.checkLength(ctx, w.store.kv, request.Length); err != nil {
+		return nil, err
+	}
 	sourceOffset, err := w.chooseSourceOffset(ctx, request)
 	if err != nil {
 		return nil, err

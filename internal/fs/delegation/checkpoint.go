@@ -117,12 +117,13 @@ func (h *holder) checkpointRecords(ctx context.Context, committer *committer, re
 	}
 	h.manager.checkpointCount.Add(1)
 	h.log.Truncate(committer.sequence)
-	h.dropRecords(committer.sequence)
-	h.correctCoveredBytes(committer.header)
 	// Only the ordinary path refuses a write for lack of space, or delays it for a compaction.
-	if committer.lacksSpace || content.HasBacklog(committer.header) {
+	// This precedes the release of the budget, which the withheld space covers only once.
+	if committer.lacksSpace || !committer.mayContinue || content.HasBacklog(committer.header) {
 		h.requestEnd(false)
 	}
+	h.dropRecords(committer.sequence)
+	h.correctCoveredBytes(committer.header)
 	return nil
 }
 

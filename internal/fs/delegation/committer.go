@@ -17,6 +17,8 @@ type committer struct {
 	// sequence is the last committed record, and header the result of the last commit.
 	sequence uint64
 	header   *wire.Value
+	// mayContinue reports that the replicas of the inode had the space for further records at the last commit.
+	mayContinue bool
 	// lacksSpace reports that staging has found a disk full. All later bytes are inline.
 	lacksSpace bool
 }
@@ -52,9 +54,9 @@ func (c *committer) commitCheckpoint(ctx context.Context, records []*wire.LogRec
 	if !c.lacksSpace {
 		commit.Sources = &c.sources
 	}
-	header, err := c.store.CommitExtents(ctx, commit)
+	result, err := c.store.CommitExtents(ctx, commit)
 	if err == nil {
-		c.sequence, c.header = checkpoint.Sequence, header
+		c.sequence, c.header, c.mayContinue = checkpoint.Sequence, result.Header, result.IsDelegated
 	}
 	return err
 }

@@ -19,7 +19,7 @@ import (
 
 const (
 	// holderBytes limits the records of one holder, and so the size of a log and the duration of a revocation.
-	holderBytes = 3 * schema.ChunkSize
+	holderBytes = wire.MaxHolderBytes
 	// budgetTimeout is the time without any checkpoint after which a write stops waiting for memory, and takes the ordinary path.
 	budgetTimeout = time.Second
 )

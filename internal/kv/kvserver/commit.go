@@ -20,19 +20,19 @@ func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.T
 		if !r.replica.IsLeader() {
 			return nil, replication.ErrNotLeader
 		}
-		if err := r.store.checkSpace(descriptor, transaction); err != nil {
+		releaseSpace, err := r.store.admitTransaction(ctx, descriptor, transaction)
+		if err != nil {
 			return nil, err
 		}
 		var result *machine.Result
-		var err error
 		if slices.ContainsFunc(transaction.Operations, func(operation *wire.Operation) bool { return !descriptor.ContainsGroup(operation.Group) }) {
 			result, err = r.runAttempt(ctx, descriptor, transaction)
 		} else {
 			commit := &wire.CommitCommand{RequestId: transaction.Id, Operations: transaction.Operations}
 			result, err = r.proposeUntilUnlocked(ctx, newCommitCommand(transaction, commit), nil)
 		}
-		if err == nil {
-			return result.Outcome, nil
+		if releaseSpace(); err == nil {
+			return r.confirmDelegation(ctx, transaction, result.Outcome), nil
 		}
 		if !errors.Is(err, machine.ErrAttemptAborted) {
 			return nil, err

@@ -90,7 +90,7 @@ func (s *Store) revokeConflicts(ctx context.Context, cause error) (mayRepeat boo
 // commitWithGrant is commitTransaction for a transaction that asks for grant.
 func (r *rangeServer) commitWithGrant(ctx context.Context, transaction *wire.Transaction, grant *wire.Delegation) (*wire.Outcome, error) {
 	contentionTime, isContended := r.store.revocations.contentionTimes.Peek(grant.GetGroup())
-	if isContended && time.Since(contentionTime) < regrantDelay || r.mayHaveOtherSubscribers(ctx, grant) {
+	if isContended && time.Since(contentionTime) < regrantDelay || r.mayHaveOtherSubscribers(ctx, grant) || !r.store.admitDelegation(ctx, r.replica.GetDescriptor()) {
 		operations := transaction.Operations[:len(transaction.Operations)-1]
 		transaction = &wire.Transaction{Id: transaction.Id, AnchorGroup: transaction.AnchorGroup, Operations: operations}
 	}
@@ -101,6 +101,15 @@ func (r *rangeServer) commitWithGrant(ctx context.Context, transaction *wire.Tra
 		outcome.IsDelegated = false // The client then settles the delegation, which ends it.
 	}
 	return outcome, err
+}
+
+// confirmDelegation returns outcome, which after a checkpoint also tells the holder whether it may write further records.
+func (r *rangeServer) confirmDelegation(ctx context.Context, transaction *wire.Transaction, outcome *wire.Outcome) *wire.Outcome {
+	if checkpoint := wire.FindCheckpoint(transaction.Operations); checkpoint != nil && !checkpoint.EndsDelegation && outcome.GetStatus() == wire.Outcome_COMMITTED {
+		outcome = outcome.CloneVT()
+		outcome.IsDelegated = r.store.canKeepDelegations(ctx, r.replica.GetDescriptor())
+	}
+	return outcome
 }
 
 func (r *rangeServer) mayHaveOtherSubscribers(ctx context.Context, grant *wire.Delegation) bool {

@@ -22,9 +22,9 @@ func (s *Store) loadLogs(config *replication.Config, isFirstStart bool) (err err
 		IsCopy:            config.RequiresAllPeers,
 		IsFirstStart:      isFirstStart,
 		SyncWrites:        func() error { return s.host.SyncWrites() },
-		GetAvailableBytes: func() int64 { return int64(s.payloads.GetUsage().AvailableBytes) },
+		GetAvailableBytes: func() int64 { return int64(s.payloads.GetUsage().GetRowBytes()) },
 	})
-	config.DetachOldRecords = s.logs.DetachOldRecords
+	config.MoveOldRecords = s.logs.MoveOldRecords
 	return err
 }
 

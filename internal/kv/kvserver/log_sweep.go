@@ -89,6 +89,7 @@ type logSweeper struct {
 func (s *Store) runLogSweeps(ctx context.Context) {
 	sweeper := &logSweeper{store: s}
 	for clock.Sleep(ctx, sweepInterval) {
+		s.countDelegations()
 		sweeper.dropClosedLogs()
 		sweeper.endOverdueLogs()
 	}

@@ -78,9 +78,6 @@ func (r *rangeServer) commitAppendBatch(key appendKey) {
 
 func (r *rangeServer) proposeAppends(ctx context.Context, batch []*queuedAppend) ([]*wire.Outcome, error) {
 	first, commit := batch[0].Request, &wire.CommitCommand{}
-	if err := r.store.checkSpace(r.replica.GetDescriptor(), first); err != nil {
-		return nil, err
-	}
 	var data []byte
 	for _, queued := range batch {
 		appended := getAppendedData(queued.Request)
@@ -90,6 +87,11 @@ func (r *rangeServer) proposeAppends(ctx context.Context, batch []*queuedAppend)
 	write := &wire.WriteExtent{Mode: wire.WriteExtent_APPEND, Extent: &wire.Extent{Length: int64(len(data)), Data: data}}
 	commit.Operations = slices.Clone(first.Operations)
 	commit.Operations[0] = kvclient.WriteExtent(first.AnchorGroup, first.Operations[0].Key, write)
+	releaseSpace, err := r.store.admitTransaction(ctx, r.replica.GetDescriptor(), &wire.Transaction{AnchorGroup: first.AnchorGroup, Operations: commit.Operations})
+	if err != nil {
+		return nil, err
+	}
+	defer releaseSpace()
 	// The command has no sender, so it recalls the leases of all clients.
 	result, err := r.proposeCommand(ctx, newCommitCommand(first, commit))
 	if err != nil {

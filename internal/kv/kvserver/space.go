@@ -1,30 +1,160 @@
 package kvserver
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/base/slowlog"
+	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/payload"
 )
 
-// checkSpace refuses a transaction that adds data while a replica's disk is full.
-// A follower cannot refuse a log entry, so its leader must. Every other
-// transaction may use the reserve, so that deletion and its bookkeeping still work.
-func (s *Store) checkSpace(descriptor *wire.RangeDescriptor, transaction *wire.Transaction) error {
-	// The bytes of a checkpoint have been acknowledged.
-	if !slices.ContainsFunc(transaction.Operations, needsSpace) || wire.FindCheckpoint(transaction.Operations) != nil {
-		return nil
+// A follower cannot refuse a log entry for good, so its leader decides what the disks of a range can take:
+//
+//	transaction                      is admitted
+//	-------------------------------  ---------------------------------------------------------------
+//	adds data                        while each replica has space outside its reserve
+//	asks for a delegation            with the grant only if each replica can withhold its space
+//	checkpoint of a delegation       into that withheld space, and otherwise into half of the reserve
+//	any other, such as a deletion    always
+const (
+	// delegationBytes is the space that each replica of an inode withholds while it is delegated. The holder's
+	// records are acknowledged, and may all be committed inline: to the write-ahead log, a table and its compaction.
+	delegationBytes = 3 * wire.MaxHolderBytes
+	// grantSpaceFactor keeps the withheld space a small part of the available space. That allows
+	// for the concurrent grants of other leaders, and for nodes that share a disk.
+	grantSpaceFactor = 4
+	// spacePollInterval is the period in which a checkpoint measures exhausted disks.
+	spacePollInterval = 100 * time.Millisecond
+	// minorityTimeout is how long it waits for those of a minority.
+	minorityTimeout = time.Second
+)
+
+// spaceAccount holds the claims on the disks that their free space does not show yet.
+type spaceAccount struct {
+	// delegationCount is the last count over the node's replicas, plus the node's grants since then.
+	delegationCount atomic.Int64
+	// inlineBytes is the data of the transactions that the node has admitted and not yet applied.
+	inlineBytes atomic.Int64
+	// checkpointLock is held by the one checkpoint that is using a reserve.
+	checkpointLock chan struct{}
+}
+
+// findUsage is Config.FindPeerUsage for any node.
+func (s *Store) findUsage(ctx context.Context, nodeID, requiredBytes uint64) (payload.Usage, bool) {
+	if nodeID == s.nodeID {
+		return s.payloads.GetUsage(), true
+	}
+	return s.findPeerUsage(ctx, nodeID, requiredBytes)
+}
+
+// findFullNode returns a live node of descriptor with at most byteCount bytes for rows, or 0. With
+// isExact it confirms that with the node, and otherwise only if the node has reported none at all.
+func (s *Store) findFullNode(ctx context.Context, descriptor *wire.RangeDescriptor, byteCount int64, isExact bool) uint64 {
+	var requiredBytes uint64
+	if isExact {
+		requiredBytes = uint64(byteCount)
 	}
 	for _, replica := range descriptor.Replicas {
-		if replica.NodeId == s.nodeID && s.payloads.GetUsage().AvailableBytes == 0 || replica.NodeId != s.nodeID && s.isPeerFull(replica.NodeId) {
-			return fmt.Errorf("group %#x on node %016x: %w", transaction.AnchorGroup, replica.NodeId, payload.ErrNoSpace)
+		if usage, isKnown := s.findUsage(ctx, replica.NodeId, requiredBytes); isKnown && usage.GetRowBytes() <= uint64(byteCount) {
+			return replica.NodeId
 		}
 	}
-	return nil
+	return 0
+}
+
+// admitTransaction returns payload.ErrNoSpace, or a function that must be called once transaction has applied or failed.
+func (s *Store) admitTransaction(ctx context.Context, descriptor *wire.RangeDescriptor, transaction *wire.Transaction) (release func(), err error) {
+	if !slices.ContainsFunc(transaction.Operations, needsSpace) {
+		return func() {}, nil
+	}
+	var byteCount int64
+	for _, operation := range transaction.Operations {
+		byteCount += int64(len(operation.GetWriteExtent().GetExtent().GetData()))
+	}
+	earlierBytes := s.space.inlineBytes.Add(byteCount) - byteCount
+	releaseBytes := func() { s.space.inlineBytes.Add(-byteCount) }
+	nodeID := s.findFullNode(ctx, descriptor, earlierBytes, true)
+	if nodeID == 0 {
+		return releaseBytes, nil
+	}
+	if releaseBytes(); wire.FindCheckpoint(transaction.Operations) != nil {
+		return s.admitCheckpoint(ctx, descriptor)
+	}
+	return nil, fmt.Errorf("group %#x on node %016x: %w", transaction.AnchorGroup, nodeID, payload.ErrNoSpace)
 }
 
 func needsSpace(operation *wire.Operation) bool {
 	write := operation.GetWriteExtent()
 	return operation.NeedsSpace || operation.GetPut().GetPayload() != nil || len(write.GetExtent().GetData()) > 0 && write.Mode != wire.WriteExtent_REPLACE
+}
+
+// admitCheckpoint is for a range that is full. The bytes of a checkpoint are acknowledged, so it is never refused.
+// Another program may have taken their space, however, and an engine without any space cannot even delete.
+// They are safe in their log, so it waits while this node or a majority has used half of its reserve. It
+// waits briefly for a minority too, which would fall behind and then need the space for a snapshot.
+func (s *Store) admitCheckpoint(ctx context.Context, descriptor *wire.RangeDescriptor) (release func(), err error) {
+	defer slowlog.BeginStep().End(ctx, "wait for disk space")
+	isExhausted := func(replica *wire.ReplicaDescriptor) bool {
+		usage, _ := s.findUsage(ctx, replica.NodeId, 0)
+		return usage.IsExhausted
+	}
+	hasReserve := func(replica *wire.ReplicaDescriptor) bool { return !isExhausted(replica) }
+	for startTime := time.Now(); ; {
+		select {
+		case s.space.checkpointLock <- struct{}{}:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		release = func() { <-s.space.checkpointLock }
+		if !slices.ContainsFunc(descriptor.Replicas, isExhausted) ||
+			time.Since(startTime) >= minorityTimeout && !s.payloads.GetUsage().IsExhausted && replication.HasQuorum(descriptor, hasReserve) {
+			return release, nil
+		}
+		if release(); !clock.Sleep(ctx, spacePollInterval) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// admitDelegation reports whether the replicas of descriptor can withhold the space of one more delegation.
+// The count of this node stands for those of the others, whose available bytes exclude their own.
+func (s *Store) admitDelegation(ctx context.Context, descriptor *wire.RangeDescriptor) bool {
+	for {
+		count := s.space.delegationCount.Load()
+		if s.findFullNode(ctx, descriptor, grantSpaceFactor*(count+1)*delegationBytes, false) != 0 {
+			return false
+		}
+		if s.space.delegationCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+}
+
+// canKeepDelegations is false well before the replicas of descriptor are full, so that
+// the holders have returned the withheld space by the time that other writes need it.
+func (s *Store) canKeepDelegations(ctx context.Context, descriptor *wire.RangeDescriptor) bool {
+	return s.findFullNode(ctx, descriptor, max(s.space.delegationCount.Load(), 1)*delegationBytes, false) == 0
+}
+
+// countDelegations withholds the space of the delegations in the node's replicas.
+func (s *Store) countDelegations() {
+	previousCount := s.space.delegationCount.Load()
+	var count int64
+	for _, replica := range s.host.ListReplicas() {
+		// A replica that cannot be read applies no checkpoint.
+		_ = replica.View(func(*wire.RangeDescriptor) error {
+			for range getRangeServer(replica).ListDelegations() {
+				count++
+			}
+			return nil
+		})
+	}
+	s.space.delegationCount.Add(count - previousCount)
+	s.payloads.SetPromisedBytes(count * delegationBytes)
 }

@@ -40,8 +40,8 @@ type Config struct {
 	RevokeDelegation RevokeFunc
 	// SplitBytes is the size at which a range splits. 0 selects DefaultSplitBytes.
 	SplitBytes int64
-	// IsPeerFull reports whether another node is live and has no available bytes.
-	IsPeerFull func(nodeID uint64) bool
+	// FindPeerUsage returns the space of another node, if that is live. A result with at most requiredBytes for rows is current.
+	FindPeerUsage func(ctx context.Context, nodeID, requiredBytes uint64) (usage payload.Usage, isKnown bool)
 	// HasLiveMajority reports whether a range can have a leader. It affects only the metrics.
 	HasLiveMajority func(*wire.RangeDescriptor) bool
 	// GetClusterSpace returns the sum over the live nodes.
@@ -59,7 +59,7 @@ type Store struct {
 	logger          *slog.Logger
 	slowLog         *slowlog.Log
 	splitBytes      int64
-	isPeerFull      func(nodeID uint64) bool
+	findPeerUsage   func(ctx context.Context, nodeID, requiredBytes uint64) (payload.Usage, bool)
 	hasLiveMajority func(*wire.RangeDescriptor) bool
 	getClusterSpace func() *wire.SpaceResponse
 	clock           *nodeClock
@@ -67,6 +67,7 @@ type Store struct {
 	leases          *readlease.Table
 	logs            *recordlog.Store
 	revocations     *revocationSet
+	space           spaceAccount
 
 	requestMetrics RequestMetrics
 
@@ -85,7 +86,8 @@ func Open(config Config) (*Store, error) {
 		logger:          cmp.Or(config.Replication.Logger, slog.Default()),
 		slowLog:         slowlog.New(cmp.Or(config.Replication.Logger, slog.Default())),
 		splitBytes:      cmp.Or(config.SplitBytes, DefaultSplitBytes),
-		isPeerFull:      config.IsPeerFull,
+		findPeerUsage:   config.FindPeerUsage,
+		space:           spaceAccount{checkpointLock: make(chan struct{}, 1)},
 		hasLiveMajority: config.HasLiveMajority,
 		getClusterSpace: config.GetClusterSpace,
 		clock:           &nodeClock{source: config.Replication.Clock, wall: support.NewWallClock(config.Replication.Clock)},

@@ -106,7 +106,7 @@ func (s *Server) fetchPart(ctx context.Context, own *wire.PayloadReference, part
 	// A node that cannot store the part does not fetch it. A repair overwrites the part in place.
 	if s.store.Pin(own) {
 		s.store.Unpin(own)
-	} else if err := s.store.CheckReplicationSpace(int(own.Length)); err != nil {
+	} else if err := s.store.CheckBackfillSpace(int(own.Length)); err != nil {
 		return nil, err
 	}
 	rand.Shuffle(len(part.sources), func(i, j int) { part.sources[i], part.sources[j] = part.sources[j], part.sources[i] })

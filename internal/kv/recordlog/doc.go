@@ -13,7 +13,7 @@
 //
 // The data of a record is an engine.Attachment: it is written once, to the write-ahead
 // log, and shares the syncs of Raft. A small row names it. Data that is still needed
-// when its segment has aged moves into that row (retention.go).
+// when its segment has aged moves to the end of the log (retention.go).
 //
 // Every reply follows a sync of all that it reports.
 //

@@ -31,9 +31,9 @@ type Config struct {
 	ResolveAddress func(nodeID uint64) (string, bool)
 	// IsDrained, if not nil, reports whether the node must give up its leadership. It must not block.
 	IsDrained func() bool
-	// DetachOldRecords, if not nil, is the other owner of attachments in the engine. It
-	// replaces its old ones by rows, and returns the position of the oldest that it keeps.
-	DetachOldRecords func(context.Context) (wal.Position, error)
+	// MoveOldRecords, if not nil, is the other owner of attachments in the engine. It
+	// moves its old ones before limit to the end of the log, and returns the position of the oldest that it keeps.
+	MoveOldRecords func(ctx context.Context, limit wal.Position) (wal.Position, error)
 	// IsFull reports whether the disk has only its reserve.
 	IsFull func() bool
 	// CheckSpace returns an error if the disk cannot take length bytes from another replica.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/kv/replication/truncation"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/wal"
 )
@@ -14,6 +15,8 @@ const (
 	retentionInterval = 100 * time.Millisecond
 	// idleRetentionInterval applies while the write-ahead log stays in one segment.
 	idleRetentionInterval = 5 * time.Second
+	// rowSpaceFactor counts an entry in the write-ahead log, a table, its parity, and their compaction.
+	rowSpaceFactor = 5
 )
 
 // runRetention tells the engine which part of its write-ahead log still holds entries.
@@ -36,10 +39,10 @@ func (h *Host) runRetention() {
 			}
 			released = min(released, oldest)
 		}
-		if h.config.DetachOldRecords != nil {
-			oldest, err := h.config.DetachOldRecords(h.ctx)
+		if h.config.MoveOldRecords != nil {
+			oldest, err := h.config.MoveOldRecords(h.ctx, released)
 			if err != nil {
-				h.stop(fmt.Errorf("move old records out of the write-ahead log: %w", err))
+				h.stop(fmt.Errorf("move old records in the write-ahead log: %w", err))
 				return
 			}
 			released = min(released, oldest)
@@ -56,6 +59,10 @@ func (r *Replica) detachOldEntries() (oldest wal.Position, err error) {
 	for retentionStart := db.GetRetentionStart(); ; {
 		var byteCount int
 		r.mutex.Lock()
+		// Without the space for rows, the entries stay attached. A long log is soon truncated, and only a short one may stay indefinitely.
+		if logBytes := r.log.MeasureSuffix(r.log.GetTruncatedIndex()); logBytes > truncation.SmallSuffixBytes && db.GetSurplusBytes() < rowSpaceFactor*int64(logBytes) {
+			retentionStart = 0
+		}
 		if oldest = math.MaxUint64; !r.isShutDown {
 			err = db.WriteBatch(engine.NoSync, func(batch *engine.Batch) (err error) {
 				oldest, err = r.log.DetachEntries(batch, retentionStart)

@@ -97,7 +97,12 @@ type NodeRecord struct {
 	CodedBytes uint64 `protobuf:"varint,11,opt,name=coded_bytes,json=codedBytes,proto3" json:"coded_bytes,omitempty"`
 	// is_replaced accompanies is_suspected. Only another node that runs at address sets it. Unlike a
 	// suspicion it is saved, so the former ID of a replaced disk stays apart from the nodes that may return.
-	IsReplaced    bool `protobuf:"varint,20,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	IsReplaced bool `protobuf:"varint,20,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	// These describe the engine's device. They are 0 if the engine is on the device of the data directory.
+	EngineCapacityBytes  uint64 `protobuf:"varint,12,opt,name=engine_capacity_bytes,json=engineCapacityBytes,proto3" json:"engine_capacity_bytes,omitempty"`
+	EngineAvailableBytes uint64 `protobuf:"varint,13,opt,name=engine_available_bytes,json=engineAvailableBytes,proto3" json:"engine_available_bytes,omitempty"`
+	// is_exhausted reports that the engine's device has under half of its reserve.
+	IsExhausted   bool `protobuf:"varint,14,opt,name=is_exhausted,json=isExhausted,proto3" json:"is_exhausted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +217,27 @@ func (x *NodeRecord) GetCodedBytes() uint64 {
 func (x *NodeRecord) GetIsReplaced() bool {
 	if x != nil {
 		return x.IsReplaced
+	}
+	return false
+}
+
+func (x *NodeRecord) GetEngineCapacityBytes() uint64 {
+	if x != nil {
+		return x.EngineCapacityBytes
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetEngineAvailableBytes() uint64 {
+	if x != nil {
+		return x.EngineAvailableBytes
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetIsExhausted() bool {
+	if x != nil {
+		return x.IsExhausted
 	}
 	return false
 }
@@ -521,7 +547,7 @@ var File_internal_net_wire_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\x97\x03\n" +
+	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xa4\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
@@ -539,7 +565,10 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\vcoded_bytes\x18\v \x01(\x04R\n" +
 	"codedBytes\x12\x1f\n" +
 	"\vis_replaced\x18\x14 \x01(\bR\n" +
-	"isReplaced\"\x8e\x01\n" +
+	"isReplaced\x122\n" +
+	"\x15engine_capacity_bytes\x18\f \x01(\x04R\x13engineCapacityBytes\x124\n" +
+	"\x16engine_available_bytes\x18\r \x01(\x04R\x14engineAvailableBytes\x12!\n" +
+	"\fis_exhausted\x18\x0e \x01(\bR\visExhausted\"\x8e\x01\n" +
 	"\bNodeMode\x121\n" +
 	"\x05value\x18\x01 \x01(\x0e2\x1b.nereid.wire.NodeMode.ValueR\x05value\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"5\n" +

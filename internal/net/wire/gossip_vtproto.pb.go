@@ -37,6 +37,9 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.Mode = m.Mode.CloneVT()
 	r.CodedBytes = m.CodedBytes
 	r.IsReplaced = m.IsReplaced
+	r.EngineCapacityBytes = m.EngineCapacityBytes
+	r.EngineAvailableBytes = m.EngineAvailableBytes
+	r.IsExhausted = m.IsExhausted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -195,6 +198,26 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.IsExhausted {
+		i--
+		if m.IsExhausted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.EngineAvailableBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EngineAvailableBytes))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.EngineCapacityBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EngineCapacityBytes))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.CodedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CodedBytes))
@@ -589,6 +612,15 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.CodedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CodedBytes))
 	}
+	if m.EngineCapacityBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EngineCapacityBytes))
+	}
+	if m.EngineAvailableBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EngineAvailableBytes))
+	}
+	if m.IsExhausted {
+		n += 2
+	}
 	if m.IsReplaced {
 		n += 3
 	}
@@ -971,6 +1003,64 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EngineCapacityBytes", wireType)
+			}
+			m.EngineCapacityBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EngineCapacityBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EngineAvailableBytes", wireType)
+			}
+			m.EngineAvailableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EngineAvailableBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExhausted = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsReplaced", wireType)

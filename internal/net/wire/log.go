@@ -10,6 +10,8 @@ const (
 	// as its data plus LogRecordOverheadBytes, so their number is bounded too.
 	MaxLogBytes            = 32 << 20
 	LogRecordOverheadBytes = 256
+	// MaxHolderBytes limits the records that a holder has sent and not yet committed.
+	MaxHolderBytes = 12 << 20
 )
 
 // LogKey identifies a log.

@@ -1431,7 +1431,7 @@ type Outcome struct {
 	// values holds one element for each operation with returns_value, in order.
 	// An absent key has timestamp 0.
 	Values []*Value `protobuf:"bytes,5,rep,name=values,proto3" json:"values,omitempty"`
-	// is_delegated reports that the sender may use the delegation that it asked for.
+	// is_delegated reports that the sender may use the delegation that it asked for, or after a checkpoint, continue to.
 	IsDelegated bool `protobuf:"varint,40,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	// last_sequence, in the outcome of a delegation, is its last record that took effect.
 	LastSequence uint64 `protobuf:"varint,41,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`

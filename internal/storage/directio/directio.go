@@ -1,4 +1,4 @@
-// Package directio lets a file bypass the page cache.
+// Package directio lets a file bypass the page cache, and assigns and frees its disk blocks.
 package directio
 
 import (

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/wal"
 )
@@ -81,6 +82,11 @@ func (e *Engine) readAttachment(attachment Attachment) ([]byte, error) {
 // attachments should replace them by rows, so that the log stays bounded.
 func (e *Engine) GetRetentionStart() wal.Position {
 	return wal.GetSegmentStart(max(e.GetLogEnd().GetSegmentNumber(), retainedSegmentCount) - retainedSegmentCount)
+}
+
+// GetSegmentBytes returns the usual size of a segment of the log.
+func (e *Engine) GetSegmentBytes() int64 {
+	return int64(e.options.MemTableSize/segmentsPerMemTable) &^ (buffer.Alignment - 1)
 }
 
 // ReleaseAttachments declares that the committed batches have removed every use of

@@ -2,8 +2,10 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,6 +19,10 @@ const (
 	// A write that the engine cannot survive the failure of waits for space this long.
 	spaceTimeout       = 10 * time.Minute
 	spaceRetryInterval = 100 * time.Millisecond
+	// compactionBackoff leaves the space of a failed compaction to the flushes and the log.
+	compactionBackoff = time.Second
+	// workingMemTableCount memtables are the space in which an engine can log, flush and release segments.
+	workingMemTableCount = 2 * maxMemTableCount
 )
 
 // ballastFS keeps the engine running when another program fills its disk.
@@ -34,9 +40,10 @@ type ballastFS struct {
 	waiterCount atomic.Int64
 }
 
-// restoreBallast creates the ballast file if it is absent and the disk has ample space for it.
+// restoreBallast creates the ballast file if it is absent and the disk has ample space for it. It also replaces one
+// of another length: that from a larger disk would free more than the reserve, and new writes would take the space.
 func (b *ballastFS) restoreBallast() error {
-	if _, err := b.Stat(b.path); !errors.Is(err, fs.ErrNotExist) {
+	if info, err := b.Stat(b.path); !errors.Is(err, fs.ErrNotExist) && (err != nil || info.Size() == b.length) {
 		return err
 	}
 	if disk, err := b.GetDiskUsage(b.PathDir(b.path)); err != nil || int64(disk.AvailBytes) < 4*b.length {
@@ -138,4 +145,33 @@ func (e *Engine) IsBlockedBySpace() bool {
 // RestoreBallast creates the ballast file again after a full disk has consumed it.
 func (e *Engine) RestoreBallast() error {
 	return e.ballast.restoreBallast()
+}
+
+// GetFreeBytes returns the free space of the engine's device, with the reserve. An in-memory disk has no limit.
+func (e *Engine) GetFreeBytes() int64 {
+	if disk, err := e.config.FS.GetDiskUsage(e.config.Directory); err == nil {
+		return int64(disk.AvailBytes)
+	}
+	return math.MaxInt64
+}
+
+// GetSurplusBytes returns the free space that the engine does not need for its own progress. It may be negative.
+func (e *Engine) GetSurplusBytes() int64 {
+	return e.GetFreeBytes() - workingMemTableCount*int64(e.options.MemTableSize)
+}
+
+// admitCompactionOutput precedes each table of a compaction. That holds its output until the manifest
+// names it, and the manifest would wait for good if the compaction had taken the last of the disk.
+func (e *Engine) admitCompactionOutput() error {
+	if refusalTime := e.compactionRefusalTime.Load(); refusalTime != nil && time.Since(*refusalTime) < compactionBackoff {
+		select {
+		case <-time.After(compactionBackoff - time.Since(*refusalTime)):
+		case <-e.closing:
+		}
+	}
+	if freeBytes := e.GetFreeBytes(); freeBytes < e.ballast.length/2 {
+		e.compactionRefusalTime.Store(new(time.Now()))
+		return fmt.Errorf("a compaction leaves the last %d bytes to the log: %w", freeBytes, syscall.ENOSPC)
+	}
+	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -27,4 +29,36 @@ func TestFlushUsesTheSpaceOfTheBallast(t *testing.T) {
 	require.NoError(t, engine.Flush())
 	require.EqualValues(t, 1, failureCount.Load())
 	require.NoError(t, engine.Close())
+}
+
+func TestBallastShrinksOnASmallerDisk(t *testing.T) {
+	disk := vfs.NewMem()
+	config := newTestConfig(disk)
+	config.CacheBytes = 64 << 20
+	for _, diskBytes := range []uint64{1 << 30, 128 << 20} {
+		disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes})
+		require.NoError(t, openEngine(t, config).Close())
+		info, err := disk.Stat(disk.PathJoin(testDirectory, ballastFileName))
+		require.NoError(t, err)
+		require.EqualValues(t, diskBytes/64, info.Size())
+	}
+}
+
+func TestCompactionLeavesTheLastSpaceToTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 100 << 10})
+		engine := openEngine(t, newTestConfig(disk))
+		defer engine.Close()
+		for range 4 {
+			require.NoError(t, engine.Set(EncodeKey(TableLatest, 1, nil), []byte("value"), Sync))
+			require.NoError(t, engine.Flush())
+		}
+		time.Sleep(5 * compactionBackoff)
+		require.InDelta(t, 5, engine.Metrics().Compact.FailedCount, 3, "one attempt for each backoff")
+		tableCount := engine.Metrics().Levels[0].TablesCount
+		disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 20})
+		time.Sleep(5 * compactionBackoff)
+		require.Less(t, engine.Metrics().Levels[0].TablesCount, tableCount)
+	})
 }

@@ -96,12 +96,17 @@ type flushOrderFS struct {
 }
 
 func (f flushOrderFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == flushCategory {
+	switch category {
+	case flushCategory:
 		// Only a flush releases log segments. Pebble repeats a failed one without a delay.
 		if f.engine.flushLacksSpace.Load() && !f.engine.ballast.releaseBallast() {
 			time.Sleep(spaceRetryInterval)
 		}
 		if err := f.engine.Sync(); err != nil {
+			return nil, err
+		}
+	case compactionCategory:
+		if err := f.engine.admitCompactionOutput(); err != nil {
 			return nil, err
 		}
 	}

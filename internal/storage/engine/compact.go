@@ -3,13 +3,24 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
 )
 
-// minGarbageDivisor spares a pass that would free less than the tables' size divided by it.
-const minGarbageDivisor = 50
+const (
+	// minGarbageDivisor spares a pass that would free less than the tables' size divided by it.
+	minGarbageDivisor = 50
+	// Pebble has no event for the statistics of a new table, so a pass polls for them.
+	statisticsPollInterval = 50 * time.Millisecond
+	statisticsTimeout      = 5 * time.Second
+)
 
 // Flush writes the memtables to tables.
 func (e *Engine) Flush() error {
@@ -34,10 +45,8 @@ func (e *Engine) CompactDeletions(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
-	metrics := e.Metrics()
-	garbageBytes := metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate
-	if garbageBytes <= metrics.Table.Local.LiveSize/minGarbageDivisor {
-		return nil
+	if hasGarbage, err := e.hasEnoughGarbage(ctx); !hasGarbage {
+		return err
 	}
 	levels, err := e.db.SSTables()
 	if err != nil {
@@ -58,6 +67,28 @@ func (e *Engine) CompactDeletions(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hasEnoughGarbage waits for the statistics that it needs. Pebble computes them in the
+// background after each flush and compaction, and until then a table appears to have no garbage.
+func (e *Engine) hasEnoughGarbage(ctx context.Context) (bool, error) {
+	for deadline := time.Now().Add(statisticsTimeout); time.Now().Before(deadline); {
+		levels, err := e.db.SSTables()
+		if err != nil {
+			return false, err
+		}
+		var garbageBytes, tableBytes uint64
+		isComplete := true
+		for _, table := range slices.Concat(levels...) {
+			garbageBytes += table.TableStats.PointDeletionsBytesEstimate + table.TableStats.RangeDeletionsBytesEstimate
+			tableBytes += table.Size
+			isComplete = isComplete && table.TableStats != pebble.SSTableInfo{}.TableStats
+		}
+		if isEnough := garbageBytes > tableBytes/minGarbageDivisor; isEnough || isComplete || !clock.Sleep(ctx, statisticsPollInterval) {
+			return isEnough, nil
+		}
+	}
+	return false, fmt.Errorf("the statistics of the tables are incomplete after %v", statisticsTimeout)
 }
 
 // RemoveSpareSegments frees the log files that only a later burst of writes would reuse.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,5 +61,38 @@ func TestRepeatedReadsOfACorruptBlockArePaced(t *testing.T) {
 			require.Error(t, iterator.Close())
 		}
 		require.GreaterOrEqual(t, time.Since(startTime), 2*corruptReadDelay, "virtual time")
+	})
+}
+
+func TestCompactDeletionsWaitsForTheStatisticsOfNewTables(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount, valueBytes = 50, 2000
+		f := newRepairFixture(t, rowCount, valueBytes)
+		var isSlow atomic.Bool
+		engine := openEngine(t, newTestConfig(errorfs.Wrap(f.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && isSlow.Load() {
+				time.Sleep(time.Millisecond)
+			}
+			return nil
+		}))))
+		defer engine.Close()
+		synctest.Wait()
+		isSlow.Store(true)
+		for group := range uint64(rowCount) {
+			require.NoError(t, engine.Delete(EncodeKey(TableLatest, 10+group, nil), NoSync))
+		}
+		require.NoError(t, engine.CompactDeletions(t.Context()))
+		require.Less(t, engine.Metrics().Table.Local.LiveSize, uint64(rowCount*valueBytes*11/10), "only the local rows remain")
+	})
+}
+
+func TestCompactDeletionsAcceptsTheEmptyReplacementOfALostTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newRepairFixture(t, 50, 2000)
+		editFile(t, f.disk, f.replicatedPath, lossEdits["removed"])
+		repairAndRead(t, f.disk)
+		engine := openEngine(t, newTestConfig(f.disk))
+		defer engine.Close()
+		require.NoError(t, engine.CompactDeletions(t.Context()))
 	})
 }

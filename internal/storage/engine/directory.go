@@ -63,33 +63,29 @@ func lockDirectory(fileSystem vfs.FS, directory string) (*pebble.Lock, error) {
 	return nil, fmt.Errorf("%s: %w (%w)", directory, ErrDirectoryInUse, err)
 }
 
-// checkFormatVersion refuses an unsupported version, and otherwise records
-// FormatVersion, so that an earlier binary never opens what this one has written.
-func checkFormatVersion(fileSystem vfs.FS, directory string) error {
+// readFormatVersion returns 0 for a new directory, and refuses an unsupported version.
+func readFormatVersion(fileSystem vfs.FS, directory string) (uint64, error) {
 	path := fileSystem.PathJoin(directory, formatFileName)
 	file, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return writeFormatVersion(fileSystem, directory, FormatVersion)
+		return 0, nil
 	}
 	if err != nil {
-		return fmt.Errorf("read disk format version: %w", err)
+		return 0, fmt.Errorf("read disk format version: %w", err)
 	}
 	content, err := io.ReadAll(io.LimitReader(file, 64))
 	if err = errors.Join(err, file.Close()); err != nil {
-		return fmt.Errorf("read disk format version: %w", err)
+		return 0, fmt.Errorf("read disk format version: %w", err)
 	}
 	version, err := strconv.ParseUint(strings.TrimSpace(string(content)), 10, 32)
 	if err != nil {
-		return fmt.Errorf("%s contains %q, expected a disk format version", path, content)
+		return 0, fmt.Errorf("%s contains %q, expected a disk format version", path, content)
 	}
 	if version > FormatVersion {
-		return fmt.Errorf("%s has disk format version %d, and this binary supports versions up to %d: upgrade the binary",
+		return 0, fmt.Errorf("%s has disk format version %d, and this binary supports versions up to %d: upgrade the binary",
 			directory, version, FormatVersion)
 	}
-	if version < FormatVersion {
-		return writeFormatVersion(fileSystem, directory, FormatVersion)
-	}
-	return nil
+	return version, nil
 }
 
 func writeFormatVersion(fileSystem vfs.FS, directory string, version int) error {

@@ -17,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
-	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/storage/wal"
 )
 
@@ -71,6 +70,8 @@ type Engine struct {
 	stalls  stallMeter
 	// flushLacksSpace is true if the last flush failed with ENOSPC.
 	flushLacksSpace atomic.Bool
+	// compactionRefusalTime is that of the last refusal by admitCompactionOutput, or nil.
+	compactionRefusalTime atomic.Pointer[time.Time]
 
 	log *wal.Log
 	// commitSlots holds the commit slots that no commit is using.
@@ -133,7 +134,15 @@ func lockEngine(config Config) (*Engine, error) {
 		logger: config.Logger,
 	}
 	engine.options = engine.buildOptions(memTableBytes)
-	if err := errors.Join(checkFormatVersion(config.FS, config.Directory), engine.RestoreBallast()); err != nil {
+	version, err := readFormatVersion(config.FS, config.Directory)
+	if err == nil && version != 0 {
+		engine.freeStartupSpace()
+	}
+	// An earlier binary must never open what this one has written.
+	if err == nil && version < FormatVersion {
+		err = writeFormatVersion(config.FS, config.Directory, FormatVersion)
+	}
+	if err = errors.Join(err, engine.RestoreBallast()); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return engine, nil
@@ -147,7 +156,7 @@ func (e *Engine) openFiles() (err error) {
 	e.log, err = wal.Open(wal.Config{
 		FS:            e.ballast,
 		Directory:     e.config.Directory,
-		SegmentBytes:  int(e.options.MemTableSize/segmentsPerMemTable) &^ (buffer.Alignment - 1),
+		SegmentBytes:  int(e.GetSegmentBytes()),
 		MaxSpareCount: maxReleasableSegmentCount,
 		OnSpareExpiry: e.checkpointSignal.notify,
 		OnSync:        e.config.OnSync,

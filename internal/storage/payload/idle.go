@@ -19,9 +19,6 @@ type idleCompactor struct {
 	store *Store
 	// lastCheckBytes and lastPassBytes are the bytes that the engine had written at those times.
 	lastCheckBytes, lastPassBytes uint64
-	// isRepeatDue is true after a pass that flushed new writes. The engine
-	// estimates their garbage in the background, so only the next pass sees it.
-	isRepeatDue bool
 }
 
 func (c *idleCompactor) compactIfIdle(ctx context.Context) error {
@@ -32,9 +29,12 @@ func (c *idleCompactor) compactIfIdle(ctx context.Context) error {
 	if !isIdle {
 		return nil
 	}
-	if err := c.store.engine.RemoveSpareSegments(); err != nil || !hasNewWrites && !c.isRepeatDue {
+	if err := c.store.engine.RemoveSpareSegments(); err != nil || !hasNewWrites {
 		return err
 	}
-	c.lastPassBytes, c.isRepeatDue = writtenBytes, hasNewWrites
-	return c.store.engine.CompactDeletions(ctx)
+	if err := c.store.engine.CompactDeletions(ctx); err != nil {
+		return err
+	}
+	c.lastPassBytes = writtenBytes
+	return nil
 }

@@ -34,7 +34,7 @@ func TestPayloadIsMissingUntilItsLocationIsDurable(t *testing.T) {
 	})
 }
 
-func TestBackfillUsesHalfOfReserve(t *testing.T) {
+func TestBackfillLeavesSpaceForLogEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const capacityBytes, length = 16 << 20, 256 << 10
 		f := newFixture(t, capacityBytes)
@@ -47,7 +47,8 @@ func TestBackfillUsesHalfOfReserve(t *testing.T) {
 			err = f.Backfill(t.Context(), payload.PayloadReference, payload.data)
 		}
 		require.ErrorIs(t, err, ErrNoSpace)
-		require.Equal(t, capacityBytes/16/length, count-1)
+		require.Equal(t, capacityBytes/32/length, count-1)
+		require.NoError(t, f.CheckReplicationSpace(length))
 	})
 }
 

@@ -1,7 +1,6 @@
 package payload
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -9,9 +8,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/base/metrics"
+	"github.com/nereidfs/nereid/internal/storage/directio"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
@@ -33,10 +32,6 @@ type segmentFile struct {
 	startedSyncCount atomic.Uint64
 	// completedSyncCount is guarded by syncLock.
 	completedSyncCount uint64
-}
-
-func (f *segmentFile) getDescriptor() (descriptor int, hasDescriptor bool) {
-	return int(f.Fd()), f.Fd() != vfs.InvalidFd
 }
 
 // writeGroup is a set of concurrent writes that share one sync. It accepts
@@ -98,24 +93,18 @@ func (f *segmentFile) syncWrites() {
 // preallocate assigns disk blocks to extents. ext4 runs direct writes to
 // assigned blocks in parallel, and others one at a time per file.
 func (f *segmentFile) preallocate(extents []extent) error {
-	return f.fallocate(0, extents)
+	return f.changeBlocks(directio.Preallocate, extents)
 }
 
 // punchHoles returns the disk blocks of extents to the filesystem.
 func (f *segmentFile) punchHoles(extents []extent) error {
-	return f.fallocate(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, extents)
+	return f.changeBlocks(directio.PunchHole, extents)
 }
 
-func (f *segmentFile) fallocate(mode uint32, extents []extent) error {
-	descriptor, hasDescriptor := f.getDescriptor()
-	for hasDescriptor && len(extents) > 0 {
-		switch err := unix.Fallocate(descriptor, mode, extents[0].offset, extents[0].length); {
-		case err == nil:
-			extents = extents[1:]
-		case errors.Is(err, unix.EOPNOTSUPP):
-			return nil
-		case !errors.Is(err, unix.EINTR):
-			return fmt.Errorf("fallocate mode %#x, offset %d, length %d: %w", mode, extents[0].offset, extents[0].length, err)
+func (f *segmentFile) changeBlocks(change func(file vfs.File, offset, length int64) error, extents []extent) error {
+	for _, target := range extents {
+		if err := change(f.File, target.offset, target.length); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -46,6 +46,8 @@ type Config struct {
 	Engine    *engine.Engine
 	FS        vfs.FS
 	Directory string
+	// SeparateEngineDirectory is the directory of Engine if that is on another device than Directory, and otherwise empty.
+	SeparateEngineDirectory string
 	// CapacityBytes limits the payloads and the engine together. Zero selects
 	// the size of the filesystem.
 	CapacityBytes int64
@@ -64,7 +66,7 @@ type Store struct {
 	allocator  *allocator
 	readBudget *semaphore.Weighted
 
-	engineBytes atomic.Int64
+	engineBytes, promisedBytes atomic.Int64
 	// refusalTime is that of the last ErrNoSpace, or nil.
 	refusalTime atomic.Pointer[time.Time]
 	// lastSequenceNumber is that of the newest candidate record.
@@ -135,12 +137,16 @@ func (s *Store) startWorker(ctx context.Context, name string, interval time.Dura
 }
 
 func (s *Store) releaseSpace(ctx context.Context) error {
+	var spareError error
+	if s.isNearlyFull() {
+		spareError = s.engine.RemoveSpareSegments()
+	}
 	s.updateEngineBytes()
 	deadline := time.Now()
 	if !s.hasSpareDisk() {
 		deadline = deadline.Add(releaseDelay)
 	}
-	return s.allocator.releaseSegments(ctx, deadline)
+	return errors.Join(spareError, s.allocator.releaseSegments(ctx, deadline))
 }
 
 // Close stops the background work and closes the segment files. It follows the

@@ -13,14 +13,29 @@ const compactionInterval = 2 * time.Second
 // unknownCapacityBytes is the capacity of a disk that reports none, such as an in-memory one.
 const unknownCapacityBytes = 1 << 40
 
+// payloadBytesPerEngineByte is a low estimate of the bytes of large files that one byte of keys describes.
+const payloadBytesPerEngineByte = 1 << 10
+
 // Usage is the space of a node.
 type Usage struct {
 	CapacityBytes uint64
 	// UsedBytes counts the payloads and the engine's files.
 	UsedBytes uint64
-	// AvailableBytes is what Stage accepts. It excludes the reserve and the
-	// space that other programs use on the same disk.
+	// AvailableBytes is what Stage accepts. It excludes the reserve, the bytes of
+	// SetPromisedBytes, and the space that other programs use on the same disk.
 	AvailableBytes uint64
+	// These describe the device of Config.SeparateEngineDirectory, which has its own reserve. They are 0 without one.
+	EngineCapacityBytes, EngineAvailableBytes uint64
+	// IsExhausted reports that the engine's device has under half of its reserve, which only deletions may use.
+	IsExhausted bool
+}
+
+// GetRowBytes returns the space that is available for keys and inline extents.
+func (u Usage) GetRowBytes() uint64 {
+	if u.EngineCapacityBytes == 0 {
+		return u.AvailableBytes
+	}
+	return min(u.AvailableBytes, u.EngineAvailableBytes)
 }
 
 // admission selects how much of the reserve a write may use.
@@ -29,8 +44,11 @@ type admission uint8
 const (
 	// admitNew leaves the whole reserve.
 	admitNew admission = iota
+	// admitBackfill may use a quarter of it. A replica can serve without the bytes of
+	// payloads, but not without log entries, so their space must outlast this.
+	admitBackfill
 	// admitReplicated leaves half of it, for the engine. A replica that refused
-	// the payload of a log entry could not apply the deletions that follow it.
+	// a log entry could not apply the deletions that follow it.
 	admitReplicated
 )
 
@@ -39,12 +57,31 @@ type space struct {
 	capacityBytes, usedBytes int64
 	// freeBytes includes the reserve.
 	freeBytes int64
+	// promisedBytes is the part of freeBytes that acknowledged writes may still need.
+	promisedBytes int64
 }
 
 // getReserveBytes is 1% of the capacity and at least 1 GiB, but at most an eighth.
 func (s space) getReserveBytes() int64 {
 	return min(s.capacityBytes/8, max(s.capacityBytes/100, 1<<30))
 }
+
+// getAvailableBytes is negative if more of the reserve is used than level allows.
+func (s space) getAvailableBytes(level admission) int64 {
+	switch level {
+	case admitReplicated:
+		return s.freeBytes - s.getReserveBytes()/2
+	case admitBackfill:
+		return s.freeBytes - s.getReserveBytes()*3/4 - s.promisedBytes
+	default:
+		return s.freeBytes - s.getReserveBytes() - s.promisedBytes
+	}
+}
+
+func (s space) isNearlyFull() bool { return s.getAvailableBytes(admitNew) < s.getReserveBytes() }
+
+// SetPromisedBytes withholds byteCount bytes of the engine's device from new data.
+func (s *Store) SetPromisedBytes(byteCount int64) { s.promisedBytes.Store(byteCount) }
 
 // measureSpace asks the filesystem on every call, because other nodes may fill
 // the same disk at gigabytes per second.
@@ -61,18 +98,38 @@ func (s *Store) measureSpace() space {
 	if measured.capacityBytes == 0 || measured.capacityBytes > diskBytes {
 		measured.capacityBytes = diskBytes
 	}
-	measured.freeBytes = min(measured.capacityBytes-measured.usedBytes, measured.freeBytes)
+	// A separate engine takes nothing from this disk, but counts toward Config.CapacityBytes.
+	if s.config.CapacityBytes != 0 || s.config.SeparateEngineDirectory == "" {
+		measured.freeBytes = min(measured.capacityBytes-measured.usedBytes, measured.freeBytes)
+		measured.promisedBytes = s.promisedBytes.Load()
+	}
 	return measured
+}
+
+// measureEngineSpace returns false unless the engine is on a separate device that reports its space.
+func (s *Store) measureEngineSpace() (space, bool) {
+	if s.config.SeparateEngineDirectory == "" {
+		return space{}, false
+	}
+	disk, err := s.config.FS.GetDiskUsage(s.config.SeparateEngineDirectory)
+	return space{capacityBytes: int64(disk.TotalBytes), freeBytes: int64(disk.AvailBytes), promisedBytes: s.promisedBytes.Load()}, err == nil
 }
 
 // GetUsage returns the space of the node in constant time.
 func (s *Store) GetUsage() Usage {
 	measured := s.measureSpace()
-	return Usage{
+	usage := Usage{
 		CapacityBytes:  uint64(measured.capacityBytes),
 		UsedBytes:      uint64(measured.usedBytes),
-		AvailableBytes: uint64(max(0, measured.freeBytes-measured.getReserveBytes())),
+		AvailableBytes: uint64(max(0, measured.getAvailableBytes(admitNew))),
 	}
+	if engineSpace, isSeparate := s.measureEngineSpace(); isSeparate {
+		usage.EngineCapacityBytes, usage.EngineAvailableBytes = uint64(engineSpace.capacityBytes), uint64(max(0, engineSpace.getAvailableBytes(admitNew)))
+		usage.AvailableBytes, measured = min(usage.AvailableBytes, usage.EngineAvailableBytes*payloadBytesPerEngineByte), engineSpace
+	}
+	// Exceeding Config.CapacityBytes stops no write to the disk.
+	usage.IsExhausted = usage.AvailableBytes == 0 && s.engine.GetFreeBytes() < measured.getReserveBytes()/2
+	return usage
 }
 
 // CheckReplicationSpace returns ErrNoSpace if length bytes from another replica would leave less than half of the reserve.
@@ -80,17 +137,26 @@ func (s *Store) CheckReplicationSpace(length int) error {
 	return s.checkSpace(int64(length), admitReplicated)
 }
 
+// CheckBackfillSpace returns ErrNoSpace if Backfill would refuse length bytes.
+func (s *Store) CheckBackfillSpace(length int) error {
+	return s.checkSpace(int64(length), admitBackfill)
+}
+
 func (s *Store) checkSpace(length int64, level admission) error {
-	measured := s.measureSpace()
-	reserveBytes := measured.getReserveBytes()
-	if level == admitReplicated {
-		reserveBytes /= 2
-	}
-	if measured.freeBytes-reserveBytes < length {
+	if measured := s.measureSpace(); measured.getAvailableBytes(level) < length {
 		s.refusalTime.Store(new(time.Now()))
-		return fmt.Errorf("%w: %d bytes requested, %d free, %d reserved", ErrNoSpace, length, max(0, measured.freeBytes), reserveBytes)
+		return fmt.Errorf("%w: %d bytes requested, %d free, %d reserved", ErrNoSpace, length, max(0, measured.freeBytes), measured.getReserveBytes()+measured.promisedBytes)
+	}
+	if measured, isSeparate := s.measureEngineSpace(); isSeparate && measured.getAvailableBytes(level) <= 0 {
+		return fmt.Errorf("%w: the engine's device has %d bytes free, %d reserved", ErrNoSpace, measured.freeBytes, measured.getReserveBytes()+measured.promisedBytes)
 	}
 	return nil
+}
+
+// isNearlyFull reports whether either device has less available than its reserve.
+func (s *Store) isNearlyFull() bool {
+	engineSpace, isSeparate := s.measureEngineSpace()
+	return isSeparate && engineSpace.isNearlyFull() || s.measureSpace().isNearlyFull()
 }
 
 func (s *Store) isUnderPressure() bool {
@@ -101,8 +167,7 @@ func (s *Store) isUnderPressure() bool {
 // hasSpareDisk reports whether blocks may stay assigned to free extents without
 // causing ErrNoSpace soon.
 func (s *Store) hasSpareDisk() bool {
-	measured := s.measureSpace()
-	return measured.freeBytes-measured.getReserveBytes() > 4*s.config.SegmentBytes
+	return s.measureSpace().getAvailableBytes(admitNew) > 4*s.config.SegmentBytes
 }
 
 func (s *Store) updateEngineBytes() {
@@ -113,7 +178,7 @@ func (s *Store) updateEngineBytes() {
 // The engine compacts only in response to writes, which a full disk refuses.
 // With more space, it restores the engine's ballast.
 func (s *Store) compactEngine(ctx context.Context) error {
-	if measured := s.measureSpace(); measured.freeBytes >= 2*measured.getReserveBytes() {
+	if !s.isNearlyFull() {
 		return s.engine.RestoreBallast()
 	}
 	return s.engine.CompactDeletions(ctx)

@@ -33,7 +33,7 @@ func (s *Store) StageAndNotify(ctx context.Context, reference *wire.PayloadRefer
 	return s.storePayload(ctx, pinned, reference, data, admitNew, onRecorded)
 }
 
-// Backfill stores or repairs a payload that has a holder. It borrows data, and may use half of the reserve.
+// Backfill stores or repairs a payload that has a holder. It borrows data, and may use a quarter of the reserve.
 func (s *Store) Backfill(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer) error {
 	pinned, location, err := s.pinEntry(reference)
 	if err != nil {
@@ -44,7 +44,7 @@ func (s *Store) Backfill(ctx context.Context, reference *wire.PayloadReference, 
 		return err
 	}
 	if !location.GetIsCorrupt() {
-		return s.storePayload(ctx, pinned, reference, data, admitReplicated, func() {})
+		return s.storePayload(ctx, pinned, reference, data, admitBackfill, func() {})
 	}
 	if err := s.repairPayload(location, data); err != nil {
 		return err

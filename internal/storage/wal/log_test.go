@@ -324,3 +324,25 @@ func TestSurplusSparesAreReusedUntilTheyExpire(t *testing.T) {
 		require.NoError(t, log.Close())
 	})
 }
+
+// The log keeps a spare at all times, and must not always keep the same file.
+func TestEverySpareIsReused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		log, _, err := recoverLog(disk, 0)
+		require.NoError(t, err)
+		random := rand.New(rand.NewPCG(1, 0))
+		for number := uint64(3); number < 10; number++ {
+			for log.GetEnd().GetSegmentNumber() < number {
+				appendRecord(t, log, random, 5000)
+				require.NoError(t, log.SyncTo(log.GetEnd()))
+			}
+			synctest.Wait()
+			require.NoError(t, log.Release(log.GetEnd()))
+		}
+		names, err := disk.List("/")
+		require.NoError(t, err)
+		require.Greater(t, slices.Min(names), "00000007")
+		require.NoError(t, log.Close())
+	})
+}

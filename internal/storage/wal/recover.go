@@ -19,7 +19,23 @@ func newCorruptionError(position Position, problem string) error {
 // log for Append. start is 0 or an earlier result of GetEnd that was durable. A record
 // is durable when it is visited, and valid only during the call. visit may call ReadAt and SyncTo.
 func (l *Log) Recover(start Position, visit func(position Position, record []byte) error) error {
-	var end Position
+	end, err := l.VisitRecords(start, visit)
+	if err != nil {
+		return err
+	}
+	nextNumber := uint64(1)
+	if live := l.segments.live; len(live) > 0 {
+		nextNumber = live[len(live)-1].number + 1
+	}
+	l.durableEnd.Store(uint64(end))
+	l.end.Store(uint64(end))
+	l.beginFrame(GetSegmentStart(nextNumber))
+	l.segments.startPreparing(nextNumber)
+	return nil
+}
+
+// VisitRecords is Recover without opening the log, so it needs no disk space. It returns the end of the last record.
+func (l *Log) VisitRecords(start Position, visit func(position Position, record []byte) error) (end Position, err error) {
 	visitFrame := func(decoded *frame) error {
 		// A gap before start holds no record that is replayed.
 		if decoded.previousEnd != end && max(decoded.previousEnd, end) > start {
@@ -33,24 +49,18 @@ func (l *Log) Recover(start Position, visit func(position Position, record []byt
 			return visit(position, record)
 		})
 	}
-	nextNumber := uint64(1)
 	for _, listed := range l.segments.live {
-		nextNumber = listed.number + 1
 		if listed.number < start.GetSegmentNumber() {
 			continue
 		}
 		if err := l.scanSegment(listed, visitFrame); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	if end < start {
-		return newCorruptionError(start, "is missing")
+		return 0, newCorruptionError(start, "is missing")
 	}
-	l.durableEnd.Store(uint64(end))
-	l.end.Store(uint64(end))
-	l.beginFrame(GetSegmentStart(nextNumber))
-	l.segments.startPreparing(nextNumber)
-	return nil
+	return end, nil
 }
 
 // Repair corrects the frames of all segments from their parity, as Recover does only from its start on. It precedes Recover.

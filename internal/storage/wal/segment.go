@@ -54,7 +54,7 @@ type segmentSet struct {
 	mutex sync.Mutex
 	// live is in order of number, and ends with the prepared segment.
 	live []segment
-	// spares is in order of release, and the last is reused first.
+	// spares is in order of release.
 	spares []segment
 
 	// prepared receives the result of the one preparation in progress. It is nil
@@ -132,7 +132,12 @@ func (s *segmentSet) prepareSegment(number uint64) (opened openSegment, err erro
 	s.live = append(s.live, opened.segment)
 	var sparePath string
 	if count := len(s.spares); count > 0 {
-		sparePath, s.spares = s.getPath(s.spares[count-1]), s.spares[:count-1]
+		// The files are reused in their order, so that no old name remains. The oldest release times stay, so that an excess expires.
+		sparePath = s.getPath(s.spares[0])
+		for index := range count - 1 {
+			s.spares[index].number, s.spares[index].salt = s.spares[index+1].number, s.spares[index+1].salt
+		}
+		s.spares = s.spares[:count-1]
 	}
 	s.mutex.Unlock()
 

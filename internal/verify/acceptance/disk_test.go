@@ -93,8 +93,75 @@ func TestNodeSurvivesInlineWritesThatFillOnlyItsFilesystem(t *testing.T) {
 	c.assertRecoveryFromFullDisks(30_000)
 }
 
-func TestClusterSurvivesAnotherProgramFillingItsSharedDisk(t *testing.T) {
+func TestStreamsOfSmallWritesStopAtTheReserve(t *testing.T) {
+	const writerCount, blockLength = 64, 64 << 10
 	t.Parallel()
+	c := startClusterOnSmallFilesystem(t)
+	block := generateBytes(blockLength)
+	blockCounts := make([]int, writerCount)
+	var files []*os.File
+	for index := range writerCount {
+		file, err := os.Create(c.getMountPath(index%2, strconv.Itoa(index)))
+		require.NoError(t, err)
+		defer file.Close()
+		files = append(files, file)
+	}
+	var writers sync.WaitGroup
+	for index, file := range files {
+		writers.Go(func() {
+			for {
+				if _, err := file.Write(block); err != nil {
+					assert.ErrorIs(t, err, syscall.ENOSPC)
+					assert.NoError(t, file.Close())
+					return
+				}
+				blockCounts[index]++
+			}
+		})
+	}
+	writers.Wait()
+	for index, count := range blockCounts {
+		path := c.getMountPath(1-index%2, strconv.Itoa(index))
+		assertContent(t, bytes.Repeat(block, count), path)
+		require.NoError(t, os.Remove(path))
+	}
+}
+
+func TestNodeRecoversFromFillingItsEngineDevice(t *testing.T) {
+	t.Parallel()
+	engineDirectory := t.TempDir()
+	mountSmallFilesystem(t, engineDirectory)
+	c := newCluster(t)
+	c.control("start", "--node-flag=--engine-directory="+engineDirectory)
+	writeFile(t, c.getMountPath(0, "file"), nil)
+
+	foreignPath := filepath.Join(engineDirectory, "foreign")
+	require.ErrorIs(t, os.WriteFile(foreignPath, make([]byte, 192*mebibyte), 0o644), syscall.ENOSPC)
+	require.ErrorIs(t, os.WriteFile(c.getMountPath(0, "file"), generateBytes(mebibyte), 0o644), syscall.ENOSPC)
+	require.ErrorIs(t, os.Mkdir(c.getMountPath(0, "directory"), 0o755), syscall.ENOSPC)
+	waitUntil(t, "no node reports available bytes", func() bool {
+		return !slices.ContainsFunc(c.getStatus().Nodes, func(node clusterdriver.NodeStatus) bool { return node.AvailableBytes > 0 })
+	})
+	require.NoError(t, os.Remove(foreignPath))
+	c.assertHandoff(0, 1) // Gossip still reports the nodes as full.
+
+	directories := c.fillDisks(30_000)
+	waitUntil(t, "the status reports the device", func() bool { return strings.Contains(c.runClient("status"), "3 nodes with a full engine device") })
+	for _, directory := range directories {
+		require.NoError(t, os.RemoveAll(directory))
+	}
+	var device syscall.Statfs_t
+	waitUntil(t, "the engines free half of the device", func() bool {
+		require.NoError(t, syscall.Statfs(engineDirectory, &device))
+		return device.Bavail > device.Blocks/2
+	})
+	c.waitUntilHealthy()
+	c.assertHandoff(0, 1)
+	c.waitForLiveNodes(3)
+}
+
+// startClusterOnSmallFilesystem starts three nodes that share one.
+func startClusterOnSmallFilesystem(t *testing.T) *cluster {
 	c := newCluster(t)
 	c.control("start")
 	c.control("stop")
@@ -104,6 +171,12 @@ func TestClusterSurvivesAnotherProgramFillingItsSharedDisk(t *testing.T) {
 	require.NoError(t, os.CopyFS(c.getPath("node"), os.DirFS(c.getPath("original"))))
 	c.control("start")
 	c.waitForLiveNodes(3)
+	return c
+}
+
+func TestClusterSurvivesAnotherProgramFillingItsSharedDisk(t *testing.T) {
+	t.Parallel()
+	c := startClusterOnSmallFilesystem(t)
 	assert.EqualValues(t, 192*mebibyte, c.getStatus().CapacityBytes)
 	for fileIndex := range 500 {
 		writeFile(t, c.getMountPath(0, strconv.Itoa(fileIndex)), nil)

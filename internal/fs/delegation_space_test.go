@@ -1,0 +1,112 @@
+package fs_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/vfs"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+const testDiskBytes, testReserveBytes = 16 << 30, 1 << 30
+
+// meteredFS reports freeBytes, whatever it stores.
+type meteredFS struct {
+	vfs.FS
+	freeBytes *atomic.Uint64
+}
+
+func (f meteredFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: testDiskBytes, AvailBytes: f.freeBytes.Load()}, nil
+}
+
+// runWithFreeBytes passes test a function that sets the free space of every disk.
+func runWithFreeBytes(t *testing.T, initialBytes uint64, test func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64))) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var freeBytes atomic.Uint64
+		freeBytes.Store(initialBytes)
+		cluster := testcluster.Start(t, testcluster.Config{RunsMaintenance: true, ConfigureNode: func(_ int, config *node.Config) {
+			config.FS = meteredFS{config.FS, &freeBytes}
+		}})
+		cluster.Network.SetLatency(100*time.Microsecond, 200*time.Microsecond)
+		test(t, &testCluster{Cluster: cluster, t: t, kv: cluster.NewClient()}, freeBytes.Store)
+	})
+}
+
+func TestDelegationsOfAllClientsFitOutsideTheReserve(t *testing.T) {
+	const availableBytes, clientCount = 600 << 20, 24
+	runWithFreeBytes(t, testReserveBytes+availableBytes, func(t *testing.T, cluster *testCluster, _ func(uint64)) {
+		clients := cluster.openClients(clientCount)
+		runConcurrently(clientCount, func(index int) {
+			stream := &testStream{client: clients[index], file: clients[index].openFile(fmt.Sprint("/file", index))}
+			for range 30 {
+				stream.extend(1000)
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+		var delegationCount uint64
+		for _, client := range clients {
+			counts := client.GetDelegationCounts()
+			delegationCount += counts.Grants - counts.Returns - counts.Revocations
+		}
+		require.NotZero(t, delegationCount)
+		space, err := cluster.kv.GetSpace(t.Context())
+		require.NoError(t, err)
+		assert.LessOrEqual(t, space.Files.AvailableBytes+2*delegationCount*wire.MaxHolderBytes, uint64(availableBytes), "%d delegations", delegationCount)
+	})
+}
+
+// Scattered records are never staged, so no refusal ends their delegation.
+func TestDelegationEndsBeforeTheDisksAreFull(t *testing.T) {
+	runWithFreeBytes(t, testDiskBytes, func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64)) {
+		writer := cluster.openClient()
+		stream := writer.startStream("/file")
+		setFreeBytes(testReserveBytes + 50<<20)
+		for index := range 70 {
+			stream.writeAt(10_000+index*200, 100)
+			time.Sleep(100 * time.Millisecond)
+		}
+		counts := writer.GetDelegationCounts()
+		assert.Equal(t, [2]uint64{1, 1}, [2]uint64{counts.Grants, counts.Returns}, "grants and returns")
+		stream.requireContent(cluster.openClient(), "/file")
+	})
+}
+
+func TestDelegatedFileIsReadAndDeletedAtTheReserve(t *testing.T) {
+	runWithFreeBytes(t, testDiskBytes, func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64)) {
+		writer, reader := cluster.openClient(), cluster.openClient()
+		stream := writer.startStream("/file")
+		stream.extend(200 << 10)
+		setFreeBytes(testReserveBytes)
+		stream.requireContent(reader, "/file")
+		assertErrno(t, syscall.ENOSPC, writeAt(t, stream.file, []byte("refused"), 0))
+		require.NoError(t, reader.Unlink(t.Context(), superuser, fs.RootInode, "file"))
+	})
+}
+
+func TestCheckpointLeavesHalfOfTheReserveToDeletions(t *testing.T) {
+	runWithFreeBytes(t, testDiskBytes, func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64)) {
+		writer, reader := cluster.openClient(), cluster.openClient()
+		reader.openFile("/other")
+		stream := writer.startStream("/file")
+		stream.extend(200 << 10)
+		setFreeBytes(testReserveBytes / 3)
+		time.Sleep(10 * time.Second)
+		counts := writer.GetDelegationCounts()
+		require.Zero(t, counts.Returns+counts.Revocations)
+		require.NoError(t, reader.Unlink(t.Context(), superuser, fs.RootInode, "other"))
+		setFreeBytes(testReserveBytes)
+		stream.requireContent(reader, "/file")
+	})
+}
