@@ -51,7 +51,7 @@ type Client struct {
 	credentials fs.Credentials
 	// lifetime ends at Close.
 	lifetime    context.Context
-	endLifetime context.CancelFunc
+	endLifetime context.CancelCauseFunc
 }
 
 // Connect starts a session. ctx bounds only this call.
@@ -74,13 +74,13 @@ func connectClient(ctx context.Context, clientConfig Config, options connection.
 	if err != nil {
 		return nil, err
 	}
-	lifetime, endLifetime := context.WithCancel(context.Background())
+	lifetime, endLifetime := context.WithCancelCause(context.Background())
 	return &Client{connection: opened, fileSystem: opened.FileSystem, credentials: credentials, lifetime: lifetime, endLifetime: endLifetime}, nil
 }
 
 // Close ends the session. Its open files become unusable, and its uncommitted transactions abort.
 func (c *Client) Close() error {
-	c.endLifetime()
+	c.endLifetime(iofs.ErrClosed)
 	c.connection.Close()
 	return nil
 }

@@ -76,3 +76,14 @@ func TestCloseEndsWait(t *testing.T) {
 	require.NoError(t, cluster.Close())
 	assert.ErrorIs(t, <-result, fs.ErrClosed)
 }
+
+func TestCloseAbortsTransactions(t *testing.T) {
+	_, _, directory := setUpTest(t)
+	cluster := connectClient(t.Context())
+	transaction, err := cluster.BeginWrite(t.Context(), directory+"/file", 0o644)
+	require.NoError(t, err)
+	require.NoError(t, cluster.Close())
+	_, err = transaction.Write([]byte("buffered"))
+	assert.ErrorIs(t, err, fs.ErrClosed)
+	assert.ErrorIs(t, transaction.Commit(), fs.ErrClosed)
+}

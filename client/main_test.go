@@ -66,7 +66,7 @@ func initializeCluster(authority certificate.Authority, directory string, addres
 	defer rpcClient.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	defer cancel()
-	exitOnError(node.Initialize(ctx, rpcClient, addresses))
+	exitOnError(node.InitializeWithLayout(ctx, rpcClient, addresses, node.Layout{MetadataRangeCount: 4, DataRangeCount: 4}))
 	exitOnError(issueCredential(authority, certificate.RoleWorker).Save(filepath.Join(directory, config.CredentialFileName)))
 	configPath := filepath.Join(directory, "client.toml")
 	exitOnError(config.WriteTOML(configPath, config.Client{Addresses: addresses}))

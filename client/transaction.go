@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	iofs "io/fs"
 	"os"
@@ -19,6 +20,7 @@ import (
 // It is safe for concurrent use. The caller must call Commit or Abort.
 type Transaction struct {
 	ctx         context.Context
+	client      *Client
 	path        string
 	transaction *fs.Transaction
 	// offset is where the next Write begins.
@@ -29,14 +31,14 @@ type Transaction struct {
 // there is no such file, Commit creates it with permissions.
 func (c *Client) BeginWrite(ctx context.Context, path string, permissions iofs.FileMode) (*Transaction, error) {
 	transaction, err := c.fileSystem.BeginWrite(ctx, c.credentials, path, encodePermissions(permissions), false)
-	return newTransaction(ctx, path, transaction, newPathError("open", path, err))
+	return c.newTransaction(ctx, path, transaction, newPathError("open", path, err))
 }
 
 // BeginReplace starts a transaction on a new, empty file, which Commit atomically
 // puts at path. Whoever has the previous file open keeps its content.
 func (c *Client) BeginReplace(ctx context.Context, path string, permissions iofs.FileMode) (*Transaction, error) {
 	transaction, err := c.fileSystem.BeginWrite(ctx, c.credentials, path, encodePermissions(permissions), true)
-	return newTransaction(ctx, path, transaction, newPathError("open", path, err))
+	return c.newTransaction(ctx, path, transaction, newPathError("open", path, err))
 }
 
 // Begin starts a transaction on the file, which must be open for writing without
@@ -50,14 +52,14 @@ func (f *File) Begin() (*Transaction, error) {
 		transaction, err = f.handle.Begin(f.ctx, f.client.credentials)
 		return err
 	})
-	return newTransaction(f.ctx, f.path, transaction, err)
+	return f.client.newTransaction(f.ctx, f.path, transaction, err)
 }
 
-func newTransaction(ctx context.Context, path string, transaction *fs.Transaction, err error) (*Transaction, error) {
+func (c *Client) newTransaction(ctx context.Context, path string, transaction *fs.Transaction, err error) (*Transaction, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Transaction{ctx: ctx, path: path, transaction: transaction}, nil
+	return &Transaction{ctx: ctx, client: c, path: path, transaction: transaction}, nil
 }
 
 // WriteFile atomically creates or replaces the file at path, as BeginReplace does.
@@ -73,9 +75,9 @@ func (c *Client) WriteFile(ctx context.Context, path string, data []byte, permis
 	return transaction.Commit()
 }
 
-// runCall fails the transaction if its context has ended, which a call that sends no request would not notice.
+// runCall fails the transaction if its context or its client has ended, which a call that sends no request would not notice.
 func (t *Transaction) runCall(operation string, call func() error) error {
-	if err := t.ctx.Err(); err != nil {
+	if err := cmp.Or(t.ctx.Err(), context.Cause(t.client.lifetime)); err != nil {
 		t.transaction.Fail(err)
 	}
 	return newPathError(operation, t.path, call())

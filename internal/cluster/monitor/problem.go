@@ -125,6 +125,11 @@ var nodeChecks = []nodeCheck{
 		func(m node.MemberStatus) bool { return m.IncompleteReplicaCount > 0 },
 	},
 	{
+		"links_relayed", SeverityWarning, "reaching some peers only through another node",
+		"The failure of that node could cut them off. Check the network and the MTU between them; the log names the peers.",
+		func(m node.MemberStatus) bool { return m.RelayedPeerCount > 0 },
+	},
+	{
 		"checksum_failures", SeverityWarning, "with checksum failures since the last start",
 		"Corrupt bytes are replaced from other replicas. Check the disk, and run 'nereid fsck' to verify every file.",
 		func(m node.MemberStatus) bool { return m.ChecksumFailureCount > 0 },

@@ -105,3 +105,13 @@ func TestRangesWithoutALiveReplicaHaveUnreadableChunksAndNoRebuild(t *testing.T)
 		assert.Equal(t, "Start the node process, or check the machine and its network.", findProblem(status, "node_down").Action)
 	})
 }
+
+func TestRelayedLinkIsAWarning(t *testing.T) {
+	runWithCluster(t, testcluster.Config{UsesRelays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+		cluster.Network.Partition([]string{"node0"}, []string{"node1"})
+		time.Sleep(10 * time.Second)
+		status := getStatus(t, cluster)
+		assert.Equal(t, monitor.Healthy, status.Health)
+		assert.Equal(t, []string{"node0", "node1"}, findProblem(status, "links_relayed").Addresses)
+	})
+}

@@ -30,6 +30,7 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 	response := &wire.ConditionResponse{
 		NodeId:                 m.nodeID,
 		IsWaitingForPeers:      !m.store.GetHost().IsVoting(),
+		RelayedPeerCount:       uint32(len(i.client.ListRelayedAddresses())),
 		SeesMajority:           hasLiveMajority(m.directory.ListMembers()),
 		ClockOffsetNanoseconds: int64(health.ClockOffset),
 		SyncLatencyNanoseconds: int64(health.SyncLatency),

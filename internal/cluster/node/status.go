@@ -87,8 +87,9 @@ type MemberStatus struct {
 	PayloadRepairCount   uint64  `json:"payload_repair_count"`
 	// IncompleteReplicaCount counts the replicas that wait for rows which the disk has lost.
 	IncompleteReplicaCount uint32 `json:"incomplete_replica_count"`
-	// IsWaitingForPeers is that of wire.ConditionResponse.
-	IsWaitingForPeers bool `json:"is_waiting_for_peers"`
+	// IsWaitingForPeers and RelayedPeerCount are those of wire.ConditionResponse.
+	IsWaitingForPeers bool   `json:"is_waiting_for_peers"`
+	RelayedPeerCount  uint32 `json:"relayed_peer_count"`
 	// IsDisconnected says that the leader of one of its ranges gets no heartbeats from the node, although it is live.
 	IsDisconnected bool `json:"is_disconnected"`
 }
@@ -258,6 +259,7 @@ func buildMemberStatus(member gossip.Member, condition *wire.ConditionResponse) 
 		ChecksumFailureCount:   condition.GetChecksumFailureCount(),
 		PayloadRepairCount:     condition.GetPayloadRepairCount(),
 		IsWaitingForPeers:      condition.GetIsWaitingForPeers(),
+		RelayedPeerCount:       condition.GetRelayedPeerCount(),
 		IncompleteReplicaCount: condition.GetIncompleteReplicaCount(),
 	}
 }

@@ -95,8 +95,10 @@ type ConditionResponse struct {
 	IsWaitingForPeers bool `protobuf:"varint,41,opt,name=is_waiting_for_peers,json=isWaitingForPeers,proto3" json:"is_waiting_for_peers,omitempty"`
 	// disconnected_node_ids names the voters of the led ranges from which no heartbeat arrives. It comes with range_size_bytes.
 	DisconnectedNodeIds []uint64 `protobuf:"fixed64,42,rep,packed,name=disconnected_node_ids,json=disconnectedNodeIds,proto3" json:"disconnected_node_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// relayed_peer_count counts the peers that the node reaches only through another node.
+	RelayedPeerCount uint32 `protobuf:"varint,43,opt,name=relayed_peer_count,json=relayedPeerCount,proto3" json:"relayed_peer_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConditionResponse) Reset() {
@@ -239,6 +241,13 @@ func (x *ConditionResponse) GetDisconnectedNodeIds() []uint64 {
 		return x.DisconnectedNodeIds
 	}
 	return nil
+}
+
+func (x *ConditionResponse) GetRelayedPeerCount() uint32 {
+	if x != nil {
+		return x.RelayedPeerCount
+	}
+	return 0
 }
 
 // ActivityRequest makes a node measure its work for a duration, and then answer.
@@ -585,7 +594,7 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\x1a\x1finternal/net/wire/payload.proto\"D\n" +
 	"\x10ConditionRequest\x120\n" +
-	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xd4\a\n" +
+	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\x82\b\n" +
 	"\x11ConditionResponse\x12#\n" +
 	"\rsees_majority\x18\x01 \x01(\bR\fseesMajority\x128\n" +
 	"\x18clock_offset_nanoseconds\x18\x02 \x01(\x03R\x16clockOffsetNanoseconds\x128\n" +
@@ -604,7 +613,8 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\bbacklogs\x18\x1a \x03(\v2,.nereid.wire.ConditionResponse.BacklogsEntryR\bbacklogs\x12\x17\n" +
 	"\anode_id\x18( \x01(\x06R\x06nodeId\x12/\n" +
 	"\x14is_waiting_for_peers\x18) \x01(\bR\x11isWaitingForPeers\x122\n" +
-	"\x15disconnected_node_ids\x18* \x03(\x06R\x13disconnectedNodeIds\x1aA\n" +
+	"\x15disconnected_node_ids\x18* \x03(\x06R\x13disconnectedNodeIds\x12,\n" +
+	"\x12relayed_peer_count\x18+ \x01(\rR\x10relayedPeerCount\x1aA\n" +
 	"\x13RangeSizeBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aX\n" +

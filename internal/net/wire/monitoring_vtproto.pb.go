@@ -55,6 +55,7 @@ func (m *ConditionResponse) CloneVT() *ConditionResponse {
 	r.IncompleteReplicaCount = m.IncompleteReplicaCount
 	r.NodeId = m.NodeId
 	r.IsWaitingForPeers = m.IsWaitingForPeers
+	r.RelayedPeerCount = m.RelayedPeerCount
 	if rhs := m.RangeSizeBytes; rhs != nil {
 		tmpContainer := make(map[uint64]int64, len(rhs))
 		for k, v := range rhs {
@@ -278,6 +279,13 @@ func (m *ConditionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RelayedPeerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayedPeerCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if len(m.DisconnectedNodeIds) > 0 {
 		for iNdEx := len(m.DisconnectedNodeIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -815,6 +823,9 @@ func (m *ConditionResponse) SizeVT() (n int) {
 	}
 	if len(m.DisconnectedNodeIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DisconnectedNodeIds)*8)) + len(m.DisconnectedNodeIds)*8
+	}
+	if m.RelayedPeerCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayedPeerCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1545,6 +1556,25 @@ func (m *ConditionResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisconnectedNodeIds", wireType)
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayedPeerCount", wireType)
+			}
+			m.RelayedPeerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayedPeerCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
