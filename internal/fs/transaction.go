@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs/content"
@@ -78,6 +79,14 @@ func (f *FileSystem) BeginWrite(ctx context.Context, credentials Credentials, pa
 func (t *Transaction) WriteAt(ctx context.Context, data []byte, offset int64) error {
 	return t.content.WriteAt(ctx, data, offset)
 }
+
+// WriteFrom is WriteAt of the first length bytes of source. A concurrent Commit includes all of them or none.
+func (t *Transaction) WriteFrom(ctx context.Context, source io.ReaderAt, offset, length int64) error {
+	return t.content.WriteFrom(ctx, source, offset, length)
+}
+
+// Extend adds a raise of the size to at least size, as fallocate(2) with mode 0.
+func (t *Transaction) Extend(size int64) error { return t.content.Extend(size) }
 
 // Truncate adds a change of the size, which applies to the file and to the earlier writes.
 func (t *Transaction) Truncate(ctx context.Context, size int64) error {

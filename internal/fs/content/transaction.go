@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -33,6 +35,8 @@ type Transaction struct {
 	// layers are applied in order at the commit.
 	layers        []*layer
 	intervalCount int
+	// minSize is the highest size given to Extend since the last truncation, or 0.
+	minSize int64
 	// pending holds the latest bytes, which begin at pendingOffset and cross no piece boundary.
 	pending       []byte
 	pendingOffset int64
@@ -87,25 +91,59 @@ func (t *Transaction) WriteAt(ctx context.Context, data []byte, offset int64) er
 		if err := ValidateSpan(offset, int64(len(data))); err != nil {
 			return err
 		}
-		for len(data) > 0 {
-			if offset != t.pendingOffset+int64(len(t.pending)) || offset%PieceSize == 0 {
-				if err := t.stagePending(ctx); err != nil {
-					return err
-				}
-				t.pendingOffset = offset
+		return t.addBytes(ctx, data, offset)
+	})
+}
+
+// WriteFrom is WriteAt of the first length bytes of source. A concurrent Commit includes all of them or none.
+func (t *Transaction) WriteFrom(ctx context.Context, source io.ReaderAt, offset, length int64) error {
+	return t.runStep(func() error {
+		if err := ValidateSpan(offset, length); err != nil {
+			return err
+		}
+		piece := buffer.Allocate(int(min(length, PieceSize)))
+		defer piece.Release()
+		for position := int64(0); position < length; {
+			data := piece.Bytes()[:min(length-position, GetNextBoundary(offset+position, PieceSize)-offset-position)]
+			if readLength, err := source.ReadAt(data, position); readLength < len(data) {
+				return err
 			}
-			length := min(int64(len(data)), GetNextBoundary(offset, PieceSize)-offset)
-			if length < PieceSize {
-				t.pending = append(t.pending, data[:length]...)
-			} else {
-				length = int64(len(data) - len(data)%PieceSize)
-				if err := t.stageBytes(ctx, data[:length], offset); err != nil {
-					return err
-				}
+			if err := t.addBytes(ctx, data, offset+position); err != nil {
+				return err
 			}
-			data, offset = data[length:], offset+length
+			position += int64(len(data))
 		}
 		return nil
+	})
+}
+
+func (t *Transaction) addBytes(ctx context.Context, data []byte, offset int64) error {
+	for len(data) > 0 {
+		if offset != t.pendingOffset+int64(len(t.pending)) || offset%PieceSize == 0 {
+			if err := t.stagePending(ctx); err != nil {
+				return err
+			}
+			t.pendingOffset = offset
+		}
+		length := min(int64(len(data)), GetNextBoundary(offset, PieceSize)-offset)
+		if length < PieceSize {
+			t.pending = append(t.pending, data[:length]...)
+		} else {
+			length = int64(len(data) - len(data)%PieceSize)
+			if err := t.stageBytes(ctx, data[:length], offset); err != nil {
+				return err
+			}
+		}
+		data, offset = data[length:], offset+length
+	}
+	return nil
+}
+
+// Extend adds a raise of the size to at least size.
+func (t *Transaction) Extend(size int64) error {
+	return t.runStep(func() error {
+		t.minSize = max(t.minSize, size)
+		return ValidateSpan(size, 0)
 	})
 }
 
@@ -118,7 +156,7 @@ func (t *Transaction) Truncate(ctx context.Context, size int64) error {
 		if err := t.stagePending(ctx); err != nil {
 			return err
 		}
-		t.layers = append(t.layers, &layer{size: size})
+		t.layers, t.minSize = append(t.layers, &layer{size: size}), 0
 		return t.addIntervalCount(1)
 	})
 }
@@ -171,7 +209,7 @@ func (t *Transaction) Fail(cause error) {
 }
 
 func (t *Transaction) commitLayers(ctx context.Context, operations []*wire.Operation) (*Result, error) {
-	if len(t.layers) == 0 && len(t.pending) == 0 {
+	if len(t.layers) == 0 && len(t.pending) == 0 && t.minSize == 0 {
 		return nil, nil
 	}
 	if t.stage == nil && len(t.pending) <= maxInlineLength {
@@ -215,6 +253,9 @@ func (t *Transaction) buildChange(operations []*wire.Operation) change {
 		}
 	}
 	slices.Reverse(mutations)
+	if t.minSize > 0 {
+		mutations = append(mutations, kvclient.Update(t.inode, schema.StatKey(), kvclient.RaiseField(wire.ExtentFieldLength, t.minSize)))
+	}
 	if lowestSize != noTruncation {
 		mutations = append(buildResize(t.inode, lowestSize), mutations...)
 	}

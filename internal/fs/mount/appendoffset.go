@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
@@ -19,12 +21,12 @@ const (
 type appendOffsets struct {
 	// lowest and highest bound the offsets.
 	lowest, highest int64
-	// latest is the cached size, unless the kernel has discarded a reply.
+	// latest is the cached size once the calls in progress have succeeded, unless the kernel has discarded a reply.
 	latest int64
-	// writtenSize is latest after the last write.
-	writtenSize int64
 	// replaced holds the last values of latest that the mount has replaced, oldest first. Its elements never change.
 	replaced []replacedSize
+	// ambiguous holds the sizes that were replaced while an append may have been using them. Its elements never change.
+	ambiguous []*ambiguousSize
 }
 
 type replacedSize struct {
@@ -32,33 +34,58 @@ type replacedSize struct {
 	time time.Time
 }
 
+// ambiguousSize is a former cached size at which an append may have begun of which a request has yet to arrive.
+type ambiguousSize struct {
+	size int64
+	// newSize has replaced size. It is unknown if mayNotBlock.
+	newSize int64
+	// mayNotBlock reports that the submitter of that append may have continued. See appendrace.go.
+	mayNotBlock bool
+	// expiryTime is zero while the append may still hold the inode lock. appendState.mutex guards it.
+	expiryTime time.Time
+}
+
 func (o appendOffsets) isPossible(offset int64) bool {
 	return o.lowest <= offset && offset <= o.highest
 }
 
-func (o appendOffsets) isRecent(offset int64) bool {
-	return offset == o.latest || offset >= o.lowest && slices.ContainsFunc(o.replaced, func(replaced replacedSize) bool { return replaced.size == offset })
+func (o appendOffsets) listAmbiguousSizes() (sizes []int64) {
+	for _, ambiguous := range o.ambiguous {
+		sizes = append(sizes, ambiguous.size)
+	}
+	return sizes
 }
 
-// isLikely is isPossible without the offsets that have been within the file for a while.
-func (o appendOffsets) isLikely(offset int64) bool {
-	return o.isRecent(offset) || o.latest < offset && offset <= o.highest
+func (o appendOffsets) listRecentSizes() (sizes []int64) {
+	for _, replaced := range o.replaced {
+		if replaced.size >= o.lowest {
+			sizes = append(sizes, replaced.size)
+		}
+	}
+	return sizes
 }
 
-// mayFollowLatest reports whether a request of an append that begins at o.latest, and at no other recent size, can have offset.
-func (o appendOffsets) mayFollowLatest(offset int64) bool {
-	return offset == o.latest || caller.IsFullRequest(int(offset-o.latest)) &&
-		!slices.ContainsFunc(o.replaced, func(replaced replacedSize) bool { return replaced.size >= o.lowest && replaced.size != o.latest })
+// precedesEveryAppend reports whether no outstanding append can have a request at offset.
+func (o appendOffsets) precedesEveryAppend(offset int64) bool {
+	return offset < o.lowest && !slices.ContainsFunc(o.ambiguous, func(a *ambiguousSize) bool { return a.size <= offset })
+}
+
+// mayBeUnblockedAppend reports whether a request at offset can be part of an append whose submitter has continued.
+func (o appendOffsets) mayBeUnblockedAppend(offset int64) bool {
+	return slices.ContainsFunc(o.ambiguous, func(a *ambiguousSize) bool { return a.mayNotBlock && caller.MayBeginRequest(offset-a.size) })
 }
 
 // appendState follows the appendOffsets of one node.
 type appendState struct {
-	// unknownWriteLock serializes the writes of unknown intent, from their check of the offsets to recordWrite.
+	// unknownWriteLock serializes the writes of unknown intent, from their check of the offsets to recordExtension.
 	unknownWriteLock sync.Mutex
 
 	mutex   sync.Mutex
 	hasSize bool
 	offsets appendOffsets
+	// undecidedCount counts the requests in service that may be one of several of an append, and whose call is not known.
+	undecidedCount int
+	extension      extension
 }
 
 func (s *appendState) getOffsets() appendOffsets {
@@ -74,6 +101,13 @@ func (s *appendState) expireSizesLocked() {
 		replaced = replaced[1:]
 	}
 	s.offsets.replaced = replaced
+	s.removeAmbiguousSizesLocked(func(a *ambiguousSize) bool { return !a.expiryTime.IsZero() && time.Now().After(a.expiryTime) })
+}
+
+func (s *appendState) removeAmbiguousSizesLocked(isRemoved func(*ambiguousSize) bool) {
+	if slices.ContainsFunc(s.offsets.ambiguous, isRemoved) {
+		s.offsets.ambiguous = slices.DeleteFunc(slices.Clone(s.offsets.ambiguous), isRemoved)
+	}
 }
 
 // recordSize must be called before the kernel can set its cached size to size.
@@ -87,7 +121,26 @@ func (s *appendState) recordSize(size int64) {
 func (s *appendState) recordRaise(size int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	isOwnGrowth := size <= s.extension.size && time.Since(s.extension.time) < recentSizeDuration
+	if s.undecidedCount > 0 && size > s.offsets.latest && !isOwnGrowth {
+		s.offsets.ambiguous = append(s.offsets.ambiguous,
+			&ambiguousSize{size: s.offsets.latest, newSize: size, expiryTime: time.Now().Add(recentSizeDuration)})
+	}
 	s.replaceSizeLocked(max(size, s.offsets.latest))
+}
+
+// recordUnlockedRaise precedes a raise without the inode lock. It returns a function
+// that must be called once the call that holds that lock has ended.
+func (s *appendState) recordUnlockedRaise() (recordUnlock func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ambiguous := &ambiguousSize{size: s.offsets.latest, mayNotBlock: true}
+	s.offsets.ambiguous = append(s.offsets.ambiguous, ambiguous)
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		ambiguous.expiryTime = time.Now().Add(recentSizeDuration)
+	}
 }
 
 func (s *appendState) replaceSizeLocked(size int64) {
@@ -107,15 +160,34 @@ func (s *appendState) recordGrowth(size int64) {
 	s.offsets.latest, s.offsets.highest = max(s.offsets.latest, size), max(s.offsets.highest, size)
 }
 
-// recordWrite follows a request that has written up to endOffset, and that arrived when the offsets were initial.
-func (s *appendState) recordWrite(endOffset int64, initial appendOffsets) {
+// recordLowerBound records that every later append begins at size or above, unless the mount lowers the cached size.
+// A successful request of an asynchronous call proves no such bound: the kernel keeps its size if another one fails.
+func (s *appendState) recordLowerBound(size int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	offsets := &s.offsets
-	// An asynchronous write within the cached size does not raise a size that was lowered meanwhile.
-	if endOffset > initial.latest {
-		offsets.latest = max(offsets.latest, endOffset)
+	s.offsets.lowest = max(s.offsets.lowest, min(size, s.offsets.latest))
+}
+
+// recordKnownCall follows a known call that holds the inode lock, and so excludes every append that blocks.
+func (s *appendState) recordKnownCall() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.removeAmbiguousSizesLocked(func(a *ambiguousSize) bool { return !a.mayNotBlock })
+}
+
+func (s *appendState) addUndecidedCount(delta int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.undecidedCount += delta
+}
+
+// readCachedSize returns the kernel's cached size, or estimate if the mount cannot open the node.
+func (c nodeCache) readCachedSize(estimate int64) int64 {
+	var status unix.Statx_t
+	if c.server.lacksHandles.Load() || !c.callOwnMount(&ownCall{}, unix.O_PATH, func(descriptor int) error {
+		return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status)
+	}) {
+		return estimate
 	}
-	offsets.writtenSize = offsets.latest
-	offsets.lowest, offsets.highest = max(offsets.lowest, min(endOffset, offsets.latest)), max(offsets.highest, endOffset)
+	return int64(status.Size)
 }

@@ -50,39 +50,49 @@ func (r *lockedRequests) runDuringRequest(function func()) bool {
 	return true
 }
 
-// mayHideAppend reports whether size raises the cached size of a node on which an append need not show O_APPEND.
+// mayHideAppend reports whether size raises the cached size of a node on which an append or a rollback can be reading it.
 func (c nodeCache) mayHideAppend(size int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.writerCount > int(c.node.appenderCount.Load()) && size > c.appends.getOffsets().latest
+	return c.writerCount > 0 && size > c.appends.getOffsets().latest
 }
 
 // runBetweenAppends calls raise while no append is between its two reads of the cached size.
+// If that is impossible, the former size becomes ambiguous.
 func (c nodeCache) runBetweenAppends(raise func()) {
 	if c.lockedRequests.runDuringRequest(raise) {
 		return
 	}
-	locked, raised := make(chan struct{}), make(chan struct{})
+	locked, raised, ended := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	defer close(raised)
-	endWait := sync.OnceFunc(func() { close(locked) })
-	call := &ownCall{holdInodeLock: func() {
-		endWait()
+	call := &ownCall{holdInodeLock: sync.OnceFunc(func() {
+		close(locked)
 		<-raised
-	}}
+	})}
 	c.server.cacheTasks.StartTask(func() {
-		defer endWait()
+		defer close(ended)
 		c.callOwnMount(call, unix.O_RDONLY, waitForInodeLock)
 	})
-	for startTime := time.Now(); time.Since(startTime) < inodeLockTimeout; {
+	for startTime, hasFailed := time.Now(), false; !hasFailed && time.Since(startTime) < inodeLockTimeout; {
 		select {
 		case <-locked:
 			raise()
 			return
+		case <-ended:
+			hasFailed = true
 		case <-time.After(kernelPollInterval):
 		}
 		if c.lockedRequests.runDuringRequest(raise) {
 			return
 		}
 	}
+	recordUnlock := c.appends.recordUnlockedRaise()
 	raise()
+	c.server.cacheTasks.StartTask(func() {
+		select {
+		case <-ended:
+			recordUnlock()
+		case <-c.server.ctx.Done():
+		}
+	})
 }

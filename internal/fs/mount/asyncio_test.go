@@ -19,11 +19,13 @@ type asyncRequest struct {
 	flags      uint32
 	// staleLength, if positive, is the length of an earlier use of data whose entry is still in the ring.
 	staleLength int
+	// isRegistered passes descriptor to io_uring as a registered file.
+	isRegistered bool
 }
 
 // aioControlBlock is struct iocb.
 type aioControlBlock struct {
-	_          uint64
+	index      uint64
 	_, flags   uint32
 	opcode, _  uint16
 	descriptor uint32
@@ -41,30 +43,49 @@ func runAIO(t *testing.T, request asyncRequest) int {
 }
 
 func createAIOContext(t *testing.T) (contextID uintptr, destroyContext func()) {
-	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&contextID)), 0)
+	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 2, uintptr(unsafe.Pointer(&contextID)), 0)
 	require.Zero(t, errno)
 	// io_destroy takes tens of milliseconds.
 	return contextID, func() { go func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, contextID, 0, 0) }() }
 }
 
 func runInAIOContext(t *testing.T, contextID uintptr, request asyncRequest) int {
-	var errno unix.Errno
-	block := &aioControlBlock{flags: request.flags, descriptor: uint32(request.descriptor), buffer: &request.data[0], length: uint64(len(request.data)), offset: request.offset}
-	if request.isWrite {
-		block.opcode = 1
-	}
+	return submitAIO(t, contextID, request)()[0]
+}
+
+// submitAIO passes requests to one io_submit, and returns a function that waits for their results.
+func submitAIO(t *testing.T, contextID uintptr, requests ...asyncRequest) (collectResults func() []int) {
 	var pinner runtime.Pinner
-	defer pinner.Unpin()
-	pinner.Pin(block)
-	if _, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, contextID, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
-		return -int(errno)
+	var blocks []*aioControlBlock
+	for index, request := range requests {
+		block := &aioControlBlock{
+			index: uint64(index), flags: request.flags, descriptor: uint32(request.descriptor),
+			buffer: &request.data[0], length: uint64(len(request.data)), offset: request.offset,
+		}
+		if request.isWrite {
+			block.opcode = 1
+		}
+		pinner.Pin(block)
+		blocks = append(blocks, block)
 	}
-	var event struct{ _, _, result, _ int64 }
-	for errno = unix.EINTR; errno == unix.EINTR; {
-		_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, contextID, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
+	_, _, submitErrno := unix.Syscall(unix.SYS_IO_SUBMIT, contextID, uintptr(len(blocks)), uintptr(unsafe.Pointer(&blocks[0])))
+	return func() []int {
+		defer pinner.Unpin()
+		if submitErrno != 0 {
+			return []int{-int(submitErrno)}
+		}
+		results := make([]int, len(requests))
+		for range results {
+			var event struct{ index, _, result, _ int64 }
+			errno := unix.EINTR
+			for errno == unix.EINTR {
+				_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, contextID, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
+			}
+			require.Zero(t, errno)
+			results[event.index] = int(event.result)
+		}
+		return results
 	}
-	require.Zero(t, errno)
-	return int(event.result)
 }
 
 // ringParameters is struct io_uring_params. Its other named fields are offsets in the ring.
@@ -78,17 +99,24 @@ type ringParameters struct {
 
 // ringSubmission is struct io_uring_sqe.
 type ringSubmission struct {
-	Opcode          uint8
-	_               [3]byte
-	Descriptor      int32
-	Offset, Address uint64
-	Length, Flags   uint32
-	_               [32]byte
+	Opcode, EntryFlags uint8
+	_                  [2]byte
+	Descriptor         int32
+	Offset, Address    uint64
+	Length, Flags      uint32
+	_                  [32]byte
 }
 
 // runIOURing runs request through io_uring, and returns its count or a negative errno.
 func runIOURing(t *testing.T, request asyncRequest) int {
 	const opcodeRead, opcodeWrite, submissionsOffset, enterGetEvents, resultOffset, mappedLength = 22, 23, 0x10000000, 1, 8, 4096
+	// A signal interrupts the creation of the thread's io_uring worker. After
+	// four such attempts, the kernel fails the request with ECANCELED, without sending it.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	preemptionSignal := unix.Sigset_t{Val: [16]uint64{1 << (unix.SIGURG - 1)}}
+	require.NoError(t, unix.PthreadSigmask(unix.SIG_BLOCK, &preemptionSignal, nil))
+	defer func() { _ = unix.PthreadSigmask(unix.SIG_UNBLOCK, &preemptionSignal, nil) }()
 	var parameters ringParameters
 	descriptor, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&parameters)), 0)
 	require.Zero(t, errno)
@@ -108,6 +136,12 @@ func runIOURing(t *testing.T, request asyncRequest) int {
 	}
 	if request.isWrite {
 		submission.Opcode = opcodeWrite
+	}
+	if request.isRegistered {
+		const registerFiles, fixedFileFlag = 2, 1
+		_, _, errno = unix.Syscall6(unix.SYS_IO_URING_REGISTER, descriptor, registerFiles, uintptr(unsafe.Pointer(&submission.Descriptor)), 1, 0, 0)
+		require.Zero(t, errno)
+		submission.EntryFlags, submission.Descriptor = fixedFileFlag, 0
 	}
 	_, err = binary.Encode(submissions, binary.NativeEndian, submission)
 	require.NoError(t, err)

@@ -6,14 +6,19 @@ package mount
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
+
+// siblingTimeout bounds the wait of an ambiguous request for another of its call that only one submission explains.
+const siblingTimeout = 250 * time.Millisecond
 
 // asyncState is the part of a fileHandle that describes its asynchronous writes.
 type asyncState struct {
@@ -21,16 +26,17 @@ type asyncState struct {
 	splitAppend atomic.Pointer[splitAppend]
 	// hasUsedAppendFlag reports that a request has matched a call with RWF_APPEND.
 	hasUsedAppendFlag atomic.Bool
-	// failedWrite holds the offsets at a failed request, until the next truncation.
-	failedWrite atomic.Pointer[appendOffsets]
+	// failedThreadID is the submitter of a call of which a request has been refused, until the kernel's rollback. Otherwise it is 0.
+	failedThreadID atomic.Uint32
 }
 
-// splitAppend is an asynchronous append of several requests. The first to arrive commits all of it.
+// splitAppend is an asynchronous append of several requests. The first to arrive commits all of it, and all share its result.
 type splitAppend struct {
-	threadID       uint32
-	call           *caller.Call
-	mayBeginAppend func(offset int64) bool
-	arrivedLength  atomic.Int64
+	threadID uint32
+	call     *caller.Call
+	// firstOffsets holds the kernel's offset of the first byte, or several if the buffer repeats.
+	firstOffsets  []int64
+	arrivedLength atomic.Int64
 	// arrivedOffsets is a set. A repeated offset belongs to a later call.
 	arrivedOffsets sync.Map
 
@@ -38,59 +44,72 @@ type splitAppend struct {
 	err    error
 }
 
-// resumeSplitAppend serves w if it is part of the handle's splitAppend.
-func (w *directWrite) resumeSplitAppend() (isServed bool, _ error) {
+// joinSplitAppend returns the handle's splitAppend if w is part of it. serveSplitAppend must then follow.
+func (w *directWrite) joinSplitAppend() *splitAppend {
 	split := w.handle.async.splitAppend.Load()
-	if split == nil || split.threadID != w.request.ThreadID {
-		w.unrelatedAppend = split
-		return false, nil
-	}
-	if isPart, err := split.call.Contains(w.request, split.mayBeginAppend); !isPart {
-		w.unrelatedAppend = split
-		return err != nil, err
+	if split == nil || split.threadID != w.request.ThreadID || !split.call.Contains(w.request, split.firstOffsets) {
+		return nil
 	}
 	if _, isRepeated := split.arrivedOffsets.LoadOrStore(w.request.Offset, nil); isRepeated {
-		w.unrelatedAppend = split
-		return false, nil
+		return nil
 	}
 	if split.arrivedLength.Add(int64(w.request.Length)) >= split.call.Length {
 		w.handle.async.splitAppend.CompareAndSwap(split, nil)
 	}
+	return split
+}
+
+func (w *directWrite) serveSplitAppend(split *splitAppend) error {
+	w.recordDecision()
 	discardPages(w.request.Data)
-	split.commit.Do(func() { split.err = w.commitCall(split.call) })
-	return true, split.err
+	w.isAcknowledgement = true
+	split.commit.Do(func() {
+		if split.err = w.commitCall(split.call); split.err == nil {
+			w.cache.appends.recordKnownCall()
+			split.err = w.completeChange()
+		}
+	})
+	return split.err
 }
 
 // recordFailure follows any error of w.
 func (w *directWrite) recordFailure(err error) {
 	async := &w.handle.async
-	async.failedWrite.Store(new(w.offsets))
 	// A kernel that sends the requests one by one sends no further one.
 	if split := async.splitAppend.Load(); split != nil && split.threadID == w.request.ThreadID && !isAsynchronous(w.input.Flags) {
 		async.splitAppend.CompareAndSwap(split, nil)
+	}
+	if w.getSpan().endOffset > w.offsets.lowest {
+		w.cache.appends.endExtension()
+	}
+	if w.usesPosition {
+		w.handle.position.releasePosition(w.request.Offset)
 	}
 	if w.transaction != nil {
 		w.transaction.Fail(err)
 	}
 }
 
+// recordAsynchronousFailure keeps the other requests of the call from committing all of it. The caller holds unknownWriteLock.
+func (w *directWrite) recordAsynchronousFailure() {
+	if isAsynchronous(w.input.Flags) && w.getSpan().endOffset > w.getCachedSize() {
+		w.handle.async.failedThreadID.Store(w.request.ThreadID)
+	}
+}
+
 // serveWithoutCall serves a request for which FindCall has returned single and inspectionError.
 func (w *directWrite) serveWithoutCall(ctx context.Context, single *caller.Call, inspectionError error) error {
-	if isServed, err := w.resumeSplitAppend(); isServed {
+	if split := w.joinSplitAppend(); split != nil {
+		return w.serveSplitAppend(split)
+	}
+	var err error
+	if w.usesPosition, err = w.server.claimPosition(w.handle, w.request, w.input.Flags); err != nil {
 		return err
 	}
-	if err := w.server.checkPosition(w.handle, w.request, w.input.Flags); err != nil {
-		return err
-	}
-	w.handle.position.recordTransfer(w.request.Offset, w.request.Length)
-	if w.request.Offset < w.offsets.lowest {
+	if w.offsets.precedesEveryAppend(w.getSpan().endOffset - 1) {
 		return w.commitAtOffset(single, inspectionError)
 	}
-	mayBeginAppend := w.offsets.isLikely
-	if w.request.IsAppend {
-		mayBeginAppend = w.offsets.isPossible
-	}
-	intent, err := w.server.inspector.FindIntent(w.request, mayBeginAppend)
+	intent, err := w.findIntent()
 	async := &w.handle.async
 	if intent.HasAppendFlag {
 		async.hasUsedAppendFlag.Store(true)
@@ -98,101 +117,68 @@ func (w *directWrite) serveWithoutCall(ctx context.Context, single *caller.Call,
 	switch {
 	case err != nil:
 		return err
-	case intent.IsPositional:
+	case intent.IsPositional || intent.IsNoBlockedAppend && !w.offsets.mayBeUnblockedAppend(w.request.Offset):
+		w.recordDecision()
 		return w.commitAtOffset(single, inspectionError)
 	case intent.Append != nil && intent.Append.Length == single.Length:
+		w.recordDecision()
 		return w.commitCall(intent.Append)
 	case intent.Append != nil:
-		if err := w.beginSplitAppend(intent.Append, mayBeginAppend); err != nil {
+		if split, err := w.beginSplitAppend(intent); err != nil {
 			return err
+		} else if split != nil {
+			return w.serveSplitAppend(split)
 		}
-		if isServed, err := w.resumeSplitAppend(); isServed {
-			return err
+	case intent.IsAmbiguous && isAsynchronous(w.input.Flags) && (caller.IsFullRequest(w.request.Length) || w.request.Offset > w.getCachedSize()):
+		if split := w.waitForSplitAppend(ctx); split != nil {
+			return w.serveSplitAppend(split)
 		}
 	}
 	mayAppend := w.request.IsAppend || intent.HasAppendFlag || intent.UsesRing && async.hasUsedAppendFlag.Load()
 	return w.serveUnknownIntent(ctx, single, mayAppend, inspectionError)
 }
 
-// beginSplitAppend makes call the handle's splitAppend, unless another of its requests has done so, or has been stored alone.
-func (w *directWrite) beginSplitAppend(call *caller.Call, mayBeginAppend func(offset int64) bool) error {
-	state := &w.handle.node.cache.appends
+// findIntent asks the kernel for its cached size only if a submission needs it.
+func (w *directWrite) findIntent() (caller.Intent, error) {
+	return w.server.inspector.FindIntent(w.request, func(offset int64) bool {
+		return offset == w.offsets.latest || slices.Contains(w.listAppendStarts(), offset) ||
+			offset > w.getCachedSize() && slices.Contains(w.offsets.listRecentSizes(), offset)
+	})
+}
+
+// beginSplitAppend returns the splitAppend of intent, or nil if a request of the call has been stored alone.
+func (w *directWrite) beginSplitAppend(intent caller.Intent) (*splitAppend, error) {
+	state, async := &w.cache.appends, &w.handle.async
 	state.unknownWriteLock.Lock()
 	defer state.unknownWriteLock.Unlock()
-	lowestOffset := state.getOffsets().lowest
-	isUnstored, err := call.Contains(w.request, func(offset int64) bool { return offset >= lowestOffset && mayBeginAppend(offset) })
-	if isUnstored {
-		w.handle.async.splitAppend.CompareAndSwap(w.unrelatedAppend, &splitAppend{threadID: w.request.ThreadID, call: call, mayBeginAppend: mayBeginAppend})
+	if split := w.joinSplitAppend(); split != nil {
+		return split, nil
 	}
-	return err
+	if async.failedThreadID.Load() == w.request.ThreadID {
+		return nil, fmt.Errorf("another request of the append at offset %d has failed: %w", intent.FirstOffsets[0], syscall.ESTALE)
+	}
+	if slices.Min(intent.FirstOffsets) < state.getExtension(w.handle).size {
+		return nil, nil
+	}
+	async.splitAppend.Store(&splitAppend{threadID: w.request.ThreadID, call: intent.Append, firstOffsets: intent.FirstOffsets})
+	return w.joinSplitAppend(), nil
+}
+
+func (w *directWrite) waitForSplitAppend(ctx context.Context) *splitAppend {
+	for startTime := time.Now(); time.Since(startTime) < siblingTimeout && clock.Sleep(ctx, time.Millisecond); {
+		if split := w.joinSplitAppend(); split != nil {
+			return split
+		}
+	}
+	return nil
 }
 
 func (w *directWrite) commitAtOffset(single *caller.Call, inspectionError error) error {
 	w.server.countUninspected(w.request, inspectionError)
 	single.IsAppend = false
-	return w.commitCall(single)
-}
-
-// serveUnknownIntent stores a request that may be any part of an append only where that
-// overwrites nothing and keeps the parts in order. mayAppend reports evidence of an append.
-func (w *directWrite) serveUnknownIntent(ctx context.Context, single *caller.Call, mayAppend bool, inspectionError error) (err error) {
-	state, offset := &w.handle.node.cache.appends, w.request.Offset
-	isDenied, isFull := caller.IsDenied(inspectionError), caller.IsFullRequest(w.request.Length)
-	trustsFlags := isDenied && w.server.allowsSplitCalls || w.transaction != nil
-	if !mayAppend && (trustsFlags || offset < w.offsets.latest) {
-		return w.commitAtOffset(single, inspectionError)
-	}
-	w.server.countUninspected(w.request, inspectionError)
-	if trustsFlags {
-		single.IsAppend = true
-		return w.commitCall(single)
-	}
-	state.unknownWriteLock.Lock()
-	defer state.unknownWriteLock.Unlock()
-	// Another request of the call may have found its submission before the program reused the entry.
-	if isServed, err := w.resumeSplitAppend(); isServed {
-		return err
-	}
-	switch offsets := state.getOffsets(); {
-	case offset < offsets.lowest: // A later request of the call has been stored.
-		single.IsAppend = false
-		err = w.commitCall(single)
-	case w.request.IsAppend && isFull && isDenied:
-		err = fmt.Errorf("an append of more than one request would not be whole (--allow-split-calls permits it): %w", syscall.EPERM)
-	case w.request.IsAppend && !isFull && (offsets.isRecent(offset) || isDenied && offsets.isPossible(offset)):
-		err = w.commitCall(single)
-	case offset < offsets.latest || mayAppend && !offsets.mayFollowLatest(offset):
-		err = fmt.Errorf("the size of the file has just changed: %w", syscall.ESTALE)
-	default:
-		err = w.handle.file.WriteIfSize(ctx, getWriteCredentials(w.input), w.request.Data, offset, offsets.latest)
-		if errors.Is(err, syscall.ESTALE) && offsets.latest < offsets.writtenSize && offsets.writtenSize <= offset {
-			// latest may be from a reply that the kernel has discarded.
-			err = w.handle.file.WriteIfSize(ctx, getWriteCredentials(w.input), w.request.Data, offset, offsets.writtenSize)
-		}
-	}
-	if err != nil {
-		w.server.countAndLog(&w.server.refusedRequestCount, "a write failed whose arguments the mount cannot read", fmt.Errorf("%w; %w", err, inspectionError))
-		return err
-	}
-	state.recordWrite(offset+single.Length, w.offsets)
-	return nil
-}
-
-// checkTruncation fails the truncation of threadID if that may be a rollback. After a failed
-// asynchronous write past its cached size, the kernel truncates the file to that size, which
-// would discard what others have appended. It ignores the result.
-func (s *server) checkTruncation(threadID uint32, handle *fileHandle, size int64) error {
-	// The inode lock excludes an append, so the kernel has abandoned this one.
-	handle.async.splitAppend.Store(nil)
-	failedWrite := handle.async.failedWrite.Swap(nil)
-	source, err := s.inspector.FindTruncationSource(threadID, size)
-	followsFailure := failedWrite != nil && (failedWrite.isPossible(size) || handle.node.cache.appends.getOffsets().isRecent(size))
-	if source == caller.TruncatedByKernel || source == caller.TruncatedByEither && followsFailure {
-		handle.node.cache.appends.recordSize(size)
-		err = fmt.Errorf("truncation to %d bytes may be the rollback of an asynchronous write: %w", size, syscall.ESTALE)
-	}
-	if transaction := handle.transaction.Load(); transaction != nil && err != nil {
-		transaction.Fail(err)
+	err := w.commitCall(single)
+	if stored := w.getSpan(); err == nil && stored.endOffset > w.offsets.latest {
+		w.cache.appends.recordExtension(w.handle, stored.offset, stored, false)
 	}
 	return err
 }

@@ -65,7 +65,10 @@ func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOu
 
 func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		change := func(ctx context.Context) (*fs.Attributes, error) { return s.changeAttributes(ctx, input, target) }
+		offsets := target.cache.appends.getOffsets()
+		change := func(ctx context.Context) (*fs.Attributes, error) {
+			return s.changeAttributes(ctx, input, target, offsets)
+		}
 		attributes, err := s.getCache(target).applyUpdate(ctx, input.Pid, input.Valid&fuse.FATTR_SIZE != 0, change)
 		if err == nil {
 			target.permissions.recordReply(attributes, input.Valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0)
@@ -75,16 +78,22 @@ func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.Att
 	})
 }
 
-func (s *server) changeAttributes(ctx context.Context, input *fuse.SetAttrIn, target *node) (*fs.Attributes, error) {
+func (s *server) changeAttributes(ctx context.Context, input *fuse.SetAttrIn, target *node, offsets appendOffsets) (*fs.Attributes, error) {
 	changes := decodeChanges(input)
 	if handleID, hasHandle := input.GetFh(); hasHandle && changes.Size != nil {
 		if handle := s.files.find(handleID); handle != nil {
 			handle.file.InheritFence(input.LockOwner)
-			if err := s.checkTruncation(input.Pid, handle, *changes.Size); err != nil {
+			mayBeRollback, err := s.checkTruncation(input.Pid, handle, *changes.Size, offsets)
+			switch transaction := handle.transaction.Load(); {
+			case transaction != nil && err != nil:
+				transaction.Fail(err)
 				return nil, err
-			}
-			if transaction := handle.transaction.Load(); transaction != nil {
+			case transaction != nil:
 				return s.truncateInTransaction(ctx, transaction, target, *changes.Size)
+			case err != nil:
+				return nil, err
+			case mayBeRollback:
+				return s.keepSize(ctx, getOwnerCredentials(input, target), handle, *changes.Size)
 			}
 			changes.File = handle.file
 		}

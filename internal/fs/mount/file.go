@@ -162,12 +162,9 @@ func (s *server) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 
 func (s *server) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
 	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
-		if handle.transaction.Load() != nil {
-			return syscall.EOPNOTSUPP
-		}
 		defer handle.node.cache.lockedRequests.beginRequest().endRequest()
 		s.flushOtherNodes(handle)
-		if err := handle.fenceByProcess(input.Pid).Allocate(ctx, getCredentials(&input.InHeader), input.Mode, int64(input.Offset), int64(input.Length)); err != nil {
+		if err := allocateSpace(ctx, input, handle); err != nil {
 			return err
 		}
 		var endOffset int64

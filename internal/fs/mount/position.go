@@ -14,27 +14,29 @@ import (
 
 // positionState is the part of a fileHandle that detects a repeated transfer.
 type positionState struct {
-	// lastOffset is one more than the offset of the last request without a known call that moved any byte, or 0.
-	lastOffset atomic.Int64
+	// usedPosition is one more than the offset of the last io_uring call at the file position, or 0.
+	usedPosition atomic.Int64
 }
 
-func (p *positionState) recordTransfer(offset int64, length int) {
-	if length > 0 {
-		p.lastOffset.Store(offset + 1)
-	}
+// releasePosition follows a call at position that has moved no byte.
+func (p *positionState) releasePosition(position int64) {
+	p.usedPosition.CompareAndSwap(position+1, 0)
 }
 
-// checkPosition takes a request without a known call, and the flags of its file. The requests
-// of a longer call arrive in any order, so such a call is checked without a repetition.
-func (s *server) checkPosition(handle *fileHandle, request caller.Request, fileFlags uint32) error {
-	isRepeated := handle.position.lastOffset.Load() == request.Offset+1
-	if !isRepeated && !caller.IsFullRequest(request.Length) || !isAsynchronous(fileFlags) {
-		return nil
+// claimPosition takes a request without a known call, and the flags of its file, and reports whether it uses the file
+// position. The requests of a longer call arrive in any order, so such a call fails without a repetition.
+func (s *server) claimPosition(handle *fileHandle, request caller.Request, fileFlags uint32) (usesPosition bool, _ error) {
+	if !isAsynchronous(fileFlags) {
+		return false, nil
 	}
-	usesPosition, err := s.inspector.UsesRingAtPosition(request)
-	if usesPosition {
-		err = fmt.Errorf("the kernel would not advance the file position from %d: %w", request.Offset, syscall.EOPNOTSUPP)
-		s.countAndLog(&s.refusedRequestCount, "refused an io_uring call at offset -1", err)
+	use, err := s.inspector.FindPositionUse(request)
+	if err != nil || use == caller.PositionUnused {
+		return false, err
 	}
-	return err
+	if use == caller.PositionUsedOnce && handle.position.usedPosition.Swap(request.Offset+1) != request.Offset+1 {
+		return true, nil
+	}
+	err = fmt.Errorf("the kernel would not advance the file position past offset %d: %w", request.Offset, syscall.EOPNOTSUPP)
+	s.countAndLog(&s.refusedRequestCount, "refused an io_uring call at offset -1", err)
+	return false, err
 }

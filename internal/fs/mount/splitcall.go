@@ -16,10 +16,8 @@ const sweepInterval = 5 * time.Second
 type splitCall struct {
 	call     caller.Call
 	handleID uint64
-	// view is the snapshot of a read. It is nil for a write.
+	// view is the snapshot of a read. It is nil for a write, all of which has been committed or staged.
 	view *fs.View
-	// transaction receives each request of a write. If it is nil, the whole write has been committed.
-	transaction *fs.Transaction
 	// nextOffset is the offset of the next request, and endOffset the end of the
 	// last. For an append they are the kernel's offsets, not the file's.
 	nextOffset, endOffset int64
@@ -72,19 +70,20 @@ func (t *splitCallTable) list() map[uint32]*splitCall {
 }
 
 // resumeSplitCall returns the call that request continues, which the caller then owns, or nil.
-func (s *server) resumeSplitCall(handleID uint64, request caller.Request) (*splitCall, error) {
+func (s *server) resumeSplitCall(handleID uint64, request caller.Request) *splitCall {
 	split := s.splitCalls.take(request.ThreadID, func(split *splitCall) bool {
 		return split.handleID == handleID && (split.view == nil) == request.IsWrite &&
 			split.nextOffset == request.Offset && request.Offset+int64(request.Length) <= split.endOffset
 	})
 	if split == nil {
-		return nil, nil
+		return nil
 	}
-	if isInProgress, err := s.inspector.IsInProgress(&split.call); !isInProgress {
+	// An error would shorten the call, and only a call that the kernel has shortened is followed by another at that offset.
+	if isInProgress, err := s.inspector.IsInProgress(&split.call); !isInProgress && err == nil {
 		split.close()
-		return nil, err
+		return nil
 	}
-	return split, nil
+	return split
 }
 
 // suspendSplitCall keeps split for the request that follows request, or closes it if none follows.

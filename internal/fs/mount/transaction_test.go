@@ -3,6 +3,7 @@ package mount_test
 import (
 	"testing"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -63,7 +64,7 @@ func TestTransactionRejectsMisuse(t *testing.T) {
 		require.ErrorIs(t, sendIoctl(appender, mount.IoctlBegin), unix.EBUSY)
 		_, err := unix.Write(appender, []byte("data"))
 		require.ErrorIs(t, err, unix.EINVAL)
-		require.ErrorIs(t, unix.Fallocate(appender, 0, 0, 1), unix.EOPNOTSUPP)
+		require.ErrorIs(t, unix.Fallocate(appender, unix.FALLOC_FL_ZERO_RANGE, 0, 1), unix.EOPNOTSUPP)
 	})
 }
 
@@ -97,5 +98,62 @@ func TestTransactionCannotCommitAfterFailedCall(t *testing.T) {
 			require.ErrorIs(t, sendIoctl(writer, mount.IoctlCommit), failure, name)
 			requireContent(t, readerPath, []byte("old"))
 		}
+	})
+}
+
+// The kernel sends no further request for a writer that is killed.
+func TestTransactionHasAllOfAbandonedWrite(t *testing.T) {
+	file, data := startOutcomeFile(t), generateBytes(3*mebibyte)
+	writer := openFile(t, file.path, unix.O_WRONLY)
+	require.NoError(t, sendIoctl(writer, mount.IoctlBegin))
+	file.setHook(func(input *fuse.WriteIn) fuse.Status {
+		if input.Offset > 0 {
+			return fuse.EINTR
+		}
+		return fuse.OK
+	})
+	length, err := unix.Pwrite(writer, data, 0)
+	require.NoError(t, err)
+	require.Less(t, length, len(data))
+	require.NoError(t, sendIoctl(writer, mount.IoctlCommit))
+	file.requireContent(t, data)
+}
+
+func TestTransactionStagesExtension(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		writerPath, readerPath := mounts.getPaths("file")
+		writer := openFile(t, writerPath, unix.O_RDWR|unix.O_CREAT)
+		var expected string
+		for _, step := range []struct {
+			change  func()
+			content string
+		}{
+			{func() { writeAt(t, writer, []byte("ab"), 0) }, "ab\x00\x00"},
+			{func() { writeAt(t, writer, []byte("cdef"), 2) }, "abcdef"},
+			{func() { require.NoError(t, unix.Fallocate(writer, 0, 0, 7)) }, "abcdef\x00"},
+			{func() {
+				require.NoError(t, unix.Fallocate(writer, 0, 0, 9))
+				require.NoError(t, unix.Ftruncate(writer, 1))
+			}, "a\x00\x00\x00"},
+		} {
+			require.NoError(t, sendIoctl(writer, mount.IoctlBegin))
+			step.change()
+			require.NoError(t, unix.Fallocate(writer, 0, 1, 3))
+			requireContent(t, readerPath, []byte(expected))
+			require.NoError(t, sendIoctl(writer, mount.IoctlCommit))
+			expected = step.content
+			requireContent(t, readerPath, []byte(expected))
+		}
+	})
+}
+
+func TestTransactionCannotCommitAfterPartlyMappedBuffer(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		path, _ := mounts.getPaths("file")
+		writer := openFile(t, path, unix.O_WRONLY|unix.O_CREAT)
+		require.NoError(t, sendIoctl(writer, mount.IoctlBegin))
+		require.ErrorIs(t, getError(unix.Write(writer, allocateWithInaccessiblePage(t, 3*mebibyte, 2*mebibyte))), unix.EFAULT)
+		require.ErrorIs(t, sendIoctl(writer, mount.IoctlCommit), unix.EFAULT)
+		requireContent(t, path, nil)
 	})
 }

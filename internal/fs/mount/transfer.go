@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -42,10 +43,7 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 // readDirectly serves every request of one read call from one snapshot.
 func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *fileHandle, destination []byte) (int, error) {
 	request := s.newRequest(&input.InHeader, handle, input.Offset, len(destination))
-	split, err := s.resumeSplitCall(input.Fh, request)
-	if err != nil {
-		return 0, err
-	}
+	split := s.resumeSplitCall(input.Fh, request)
 	if split == nil {
 		call, err := s.inspector.FindCall(request)
 		if errors.Is(err, caller.ErrNotInspectable) {
@@ -75,11 +73,14 @@ func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *f
 }
 
 func (s *server) readWithoutCall(ctx context.Context, input *fuse.ReadIn, handle *fileHandle, request caller.Request, destination []byte) (int, error) {
-	if err := s.checkPosition(handle, request, input.Flags); err != nil {
+	usesPosition, err := s.claimPosition(handle, request, input.Flags)
+	if err != nil {
 		return 0, err
 	}
 	length, err := handle.file.ReadAt(ctx, destination, request.Offset)
-	handle.position.recordTransfer(request.Offset, length)
+	if usesPosition && length == 0 {
+		handle.position.releasePosition(request.Offset)
+	}
 	return length, err
 }
 
@@ -88,20 +89,15 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 		return uint32(len(data)), s.writePages(input, data)
 	}
 	status := s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
-		offset := int64(input.Offset)
 		if input.Flags&unix.O_APPEND != 0 {
 			handle.node.cache.recordExclusiveRequest()
 		}
 		handle.file.InheritFence(input.LockOwner)
-		write := s.newDirectWrite(input, handle, data)
-		if offset+int64(len(data)) > write.offsets.latest {
-			write.recordInodeLock()
-		}
-		defer write.forgetInodeLock()
+		write := s.beginDirectWrite(input, handle, data)
+		defer write.end()
 		err := write.serve(ctx)
-		if endOffset := offset + int64(len(data)); err == nil {
-			handle.node.cache.appends.recordWrite(endOffset, write.offsets)
-			err = s.getCache(handle.node).completeChange(ctx, input.Pid, endOffset)
+		if err == nil {
+			err = write.prepareReply()
 		}
 		if err != nil {
 			write.recordFailure(err)
@@ -116,35 +112,66 @@ type directWrite struct {
 	server  *server
 	input   *fuse.WriteIn
 	handle  *fileHandle
+	cache   nodeCache
 	request caller.Request
 	// transaction and offsets are those at the arrival of the request. transaction may be nil.
 	transaction *fs.Transaction
 	offsets     appendOffsets
-	// unrelatedAppend is the splitAppend of the handle of which the request is no part, or nil.
-	unrelatedAppend *splitAppend
+	// cachedSize is set by getCachedSize.
+	cachedSize    int64
+	hasCachedSize bool
 	// hasInodeLock reports that the caller certainly holds that lock. An asynchronous call within the cached size does not.
 	hasInodeLock bool
+	// isUndecided reports that the request counts in appendState.undecidedCount.
+	isUndecided bool
+	// isSynchronous reports that the request is part of a known write call.
+	isSynchronous bool
+	// isCompleted reports that this request has run completeChange, and isAcknowledgement that another of its call has.
+	isCompleted, isAcknowledgement bool
+	// usesPosition is the result of claimPosition.
+	usesPosition bool
+}
+
+// beginDirectWrite returns a directWrite whose end must precede the reply.
+func (s *server) beginDirectWrite(input *fuse.WriteIn, handle *fileHandle, data []byte) *directWrite {
+	request := s.newRequest(&input.InHeader, handle, input.Offset, len(data))
+	request.IsWrite, request.Data, request.IsAppend = true, data, input.Flags&unix.O_APPEND != 0
+	w := &directWrite{
+		server: s, input: input, handle: handle, cache: s.getCache(handle.node), request: request,
+		transaction: handle.transaction.Load(), offsets: handle.node.cache.appends.getOffsets(),
+	}
+	if w.getSpan().endOffset > w.offsets.latest {
+		if w.isUndecided = caller.IsFullRequest(len(data)) || caller.IsFullRequest(int(request.Offset-w.offsets.latest)); w.isUndecided {
+			w.cache.appends.addUndecidedCount(1)
+		}
+		w.recordInodeLock()
+	}
+	return w
+}
+
+func (w *directWrite) end() {
+	w.recordDecision()
+	if w.hasInodeLock {
+		w.cache.lockedRequests.endRequest()
+	}
+}
+
+func (w *directWrite) getSpan() span {
+	return span{w.request.Offset, w.request.Offset + int64(w.request.Length)}
 }
 
 func (w *directWrite) recordInodeLock() {
 	if !w.hasInodeLock {
 		w.hasInodeLock = true
-		w.handle.node.cache.lockedRequests.beginRequest()
+		w.cache.lockedRequests.beginRequest()
 	}
 }
 
-func (w *directWrite) forgetInodeLock() {
-	if w.hasInodeLock {
-		w.handle.node.cache.lockedRequests.endRequest()
-	}
-}
-
-func (s *server) newDirectWrite(input *fuse.WriteIn, handle *fileHandle, data []byte) directWrite {
-	request := s.newRequest(&input.InHeader, handle, input.Offset, len(data))
-	request.IsWrite, request.Data, request.IsAppend = true, data, input.Flags&unix.O_APPEND != 0
-	return directWrite{
-		server: s, input: input, handle: handle, request: request,
-		transaction: handle.transaction.Load(), offsets: handle.node.cache.appends.getOffsets(),
+// recordDecision records that a raise of the cached size no longer changes how the requests of the call are served.
+func (w *directWrite) recordDecision() {
+	if w.isUndecided {
+		w.isUndecided = false
+		w.cache.appends.addUndecidedCount(-1)
 	}
 }
 
@@ -153,21 +180,22 @@ func (s *server) newDirectWrite(input *fuse.WriteIn, handle *fileHandle, data []
 // the call would still return the length of the requests before it.
 func (w *directWrite) serve(ctx context.Context) error {
 	s, request, length := w.server, w.request, int64(w.request.Length)
-	split, err := s.resumeSplitCall(w.input.Fh, request)
-	if split != nil && split.transaction != nil {
-		err = split.transaction.WriteAt(ctx, request.Data, request.Offset)
-	}
-	if err != nil {
-		return err
-	} else if split != nil {
+	if split := s.resumeSplitCall(w.input.Fh, request); split != nil {
+		w.recordSynchronousCall()
+		w.isAcknowledgement = true
 		s.suspendSplitCall(split, request, request.Length)
 		return nil
 	}
-	if err := s.prepareWrite(ctx, w.handle, request); err != nil {
-		return err
+	if split := w.handle.async.splitAppend.Load(); split == nil || split.threadID != request.ThreadID {
+		if err := s.prepareWrite(ctx, w.handle, request); err != nil {
+			return err
+		}
 	}
-	request.DropsData = w.transaction == nil && length >= minDroppedLength && s.heldWriteBytes.Load()+length > maxHeldWriteBytes
+	request.DropsData = length >= minDroppedLength && s.heldWriteBytes.Load()+length > maxHeldWriteBytes
 	call, err := s.inspector.FindCall(request)
+	if err == nil && call.IsAppend && !w.mayBeAppend() {
+		call, err = caller.NewSingleCall(request), fmt.Errorf("%w: no append begins at offset %d", caller.ErrNotInspectable, request.Offset)
+	}
 	if call.UsesRequestData() {
 		s.heldWriteBytes.Add(length)
 		defer s.heldWriteBytes.Add(-length)
@@ -179,16 +207,49 @@ func (w *directWrite) serve(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	w.recordInodeLock()
+	w.recordSynchronousCall()
 	if err := w.commitCall(&call); err != nil {
 		return err
 	}
-	split = &splitCall{call: call, handleID: w.input.Fh, transaction: w.transaction, endOffset: request.Offset + call.Length}
-	s.suspendSplitCall(split, request, request.Length)
+	if err := w.completeChange(); err != nil {
+		return err
+	}
+	s.suspendSplitCall(&splitCall{call: call, handleID: w.input.Fh, endOffset: request.Offset + call.Length}, request, request.Length)
 	return nil
 }
 
-// commitCall commits call. Within a transaction, whose commit makes the call atomic, it stages only the request.
+func (w *directWrite) recordSynchronousCall() {
+	w.isSynchronous = true
+	w.recordDecision()
+	w.recordInodeLock()
+}
+
+// completeChange has its own timeout, because the commit of a long call can outlast that of the request.
+func (w *directWrite) completeChange() error {
+	ctx := w.server.beginRequest(0)
+	defer w.server.endRequest(ctx, &w.input.InHeader)
+	w.isCompleted = true
+	return w.cache.completeChange(ctx, w.input.Pid, w.getSpan().endOffset)
+}
+
+// prepareReply follows the success of serve.
+func (w *directWrite) prepareReply() error {
+	switch {
+	case w.isCompleted:
+	case w.isAcknowledgement:
+		w.cache.acknowledgeChange(w.input.Pid, w.getSpan().endOffset)
+	default:
+		if err := w.completeChange(); err != nil {
+			return err
+		}
+	}
+	if w.isSynchronous {
+		w.cache.appends.recordLowerBound(w.getSpan().endOffset)
+	}
+	return nil
+}
+
+// commitCall commits call, or stages it in the transaction.
 func (w *directWrite) commitCall(call *caller.Call) error {
 	ctx := w.server.beginRequest(call.Length)
 	defer w.server.endRequest(ctx, &w.input.InHeader)
@@ -196,7 +257,7 @@ func (w *directWrite) commitCall(call *caller.Call) error {
 	case w.transaction != nil && call.IsAppend:
 		return unix.EINVAL // The end of the file is unknown until the commit.
 	case w.transaction != nil:
-		return w.transaction.WriteAt(ctx, w.request.Data, w.request.Offset)
+		return w.transaction.WriteFrom(ctx, call, w.request.Offset, call.Length)
 	case call.IsAppend:
 		// The offset of the request is the kernel's cached size, which another mount may have outdated.
 		_, err := w.handle.file.Append(ctx, getWriteCredentials(w.input), call, call.Length)

@@ -69,16 +69,15 @@ type transfer struct {
 	flags      uint32
 }
 
+// NewSingleCall returns a call that consists of request alone.
+func NewSingleCall(request Request) Call {
+	return Call{Length: int64(request.Length), IsAppend: request.IsAppend, threadID: request.ThreadID, isWrite: request.IsWrite, firstData: request.Data}
+}
+
 // FindCall returns the call whose first request is request. With an error that
 // matches ErrNotInspectable, the result describes a call of that request alone.
 func (i *Inspector) FindCall(request Request) (Call, error) {
-	single := Call{
-		Length:    int64(request.Length),
-		IsAppend:  request.IsAppend,
-		threadID:  request.ThreadID,
-		isWrite:   request.IsWrite,
-		firstData: request.Data,
-	}
+	single := NewSingleCall(request)
 	// A write is inspected at any length, because RWF_APPEND shows only in its arguments.
 	if !request.IsWrite && request.Length < MinFragmentLength {
 		return single, nil
@@ -189,7 +188,7 @@ func verifySource(request Request, arguments transfer, isAppend bool) error {
 			return newUnrelatedCallError(request, "offset")
 		}
 	}
-	return verifyData(request, arguments.segments, 0)
+	return verifyData(request, arguments.segments, 0, comparedLength)
 }
 
 // verifyFile checks that the file of request has descriptor in its caller.
@@ -207,9 +206,9 @@ func verifyFile(request Request, descriptor int32) error {
 	return nil
 }
 
-// verifyData checks that segments have the first bytes of request at position.
-func verifyData(request Request, segments []unix.RemoteIovec, position int64) error {
-	prefix := make([]byte, min(len(request.Data), comparedLength))
+// verifyData checks that segments have the first maxLength bytes of request at position.
+func verifyData(request Request, segments []unix.RemoteIovec, position int64, maxLength int) error {
+	prefix := make([]byte, min(len(request.Data), maxLength))
 	err := readSegments(request.ThreadID, sliceSegments(segments, position, len(prefix)), prefix)
 	if errors.Is(err, ErrBadAddress) || (err == nil && !bytes.HasPrefix(request.Data, prefix)) {
 		return newUnrelatedCallError(request, "data")

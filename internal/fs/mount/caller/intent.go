@@ -1,7 +1,6 @@
 package caller
 
 import (
-	"errors"
 	"math"
 	"os"
 	"slices"
@@ -15,13 +14,22 @@ const MaxRequestLength = 1 << 20
 // IsFullRequest reports whether a request of length bytes can be followed by another from the same buffer segment.
 func IsFullRequest(length int) bool { return length > MaxRequestLength-os.Getpagesize() }
 
-// Intent is what a caller's submissions show of a write request for which FindCall
-// has found no call. It is unknown unless IsPositional or Append is set.
+// MayBeginRequest reports whether a request can begin at position in a buffer of one segment.
+func MayBeginRequest(position int64) bool {
+	return position == 0 || position > 0 && IsFullRequest(int((position-1)%MaxRequestLength+1))
+}
+
+// Intent is what a caller's submissions show of a write request for which FindCall has found no call.
 type Intent struct {
 	// IsPositional reports that the caller chose the offset of the request.
 	IsPositional bool
-	// Append is the whole append of which the request is any part.
-	Append *Call
+	// IsNoBlockedAppend reports that the caller is not blocked in an append that contains the request.
+	IsNoBlockedAppend bool
+	// Append is the whole append of which the request is any part, and FirstOffsets are the offsets at which it can begin.
+	Append       *Call
+	FirstOffsets []int64
+	// IsAmbiguous reports that submissions with different effects contain the request.
+	IsAmbiguous bool
 	// HasAppendFlag reports that a call with RWF_APPEND may be the source of the request.
 	HasAppendFlag bool
 	// UsesRing reports that the source may be an entry of an io_uring that is no longer readable.
@@ -32,8 +40,9 @@ type Intent struct {
 // reports whether the kernel may have chosen an offset for the first byte of an append.
 func (i *Inspector) FindIntent(request Request, mayBeginAppend func(offset int64) bool) (Intent, error) {
 	intent, err := i.searchSubmissions(request, mayBeginAppend)
-	if err != nil || intent.IsPositional && intent.Append != nil {
-		intent.IsPositional, intent.Append = false, nil
+	intent.IsAmbiguous = intent.IsAmbiguous || intent.IsPositional && intent.Append != nil
+	if err != nil || intent.IsAmbiguous {
+		intent.IsPositional, intent.IsNoBlockedAppend, intent.Append = false, false, nil
 	}
 	return intent, ignoreNotInspectable(err)
 }
@@ -43,7 +52,7 @@ func (i *Inspector) searchSubmissions(request Request, mayBeginAppend func(offse
 	if IsDenied(err) || ignoreNotInspectable(err) != nil {
 		return intent, err
 	} else if err != nil {
-		return Intent{IsPositional: !request.IsAppend}, nil // An append blocks its submitter.
+		return Intent{IsNoBlockedAppend: !request.IsAppend}, nil
 	}
 	switch blockedCall.number {
 	case unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
@@ -56,7 +65,7 @@ func (i *Inspector) searchSubmissions(request Request, mayBeginAppend func(offse
 		intent, err = i.matchSubmissions(intent, request, submissions, mayBeginAppend)
 	}
 	// Without a ring, every call that could be appending has been seen.
-	intent.IsPositional = intent.IsPositional || !usesRing && !intent.HasAppendFlag && !request.IsAppend
+	intent.IsNoBlockedAppend = !usesRing && !intent.HasAppendFlag && !request.IsAppend
 	return intent, err
 }
 
@@ -75,21 +84,46 @@ func (i *Inspector) matchSubmissions(intent Intent, request Request, submissions
 		for firstOffset, call := range calls {
 			intent.IsPositional = intent.IsPositional || !isAppend
 			intent.HasAppendFlag = intent.HasAppendFlag || candidate.flags&unix.RWF_APPEND != 0
-			if !isAppend || !mayBeginAppend(firstOffset) {
+			if !isAppend || !mayBeginAppend(firstOffset) || verifyData(request, call.segments, request.Offset-firstOffset, request.Length) != nil {
 				continue
 			}
 			if intent.Append != nil && !intent.Append.hasSameData(call, request) {
-				return intent, ErrNotInspectable
+				intent.IsAmbiguous = true
+				return intent, nil
 			}
-			intent.Append = call
+			intent.Append, intent.FirstOffsets = call, append(intent.FirstOffsets, firstOffset)
 		}
 	}
 	return intent, nil
 }
 
-// hasSameData compares two calls that both contain request.
+// hasSameData compares two calls that both contain request. Either buffer may have been freed.
 func (c *Call) hasSameData(other *Call, request Request) bool {
-	return c.Length == other.Length && (c.Length == int64(request.Length) || slices.Equal(c.segments, other.segments))
+	if c.Length != other.Length {
+		return false
+	}
+	if c.Length == int64(request.Length) || slices.Equal(c.segments, other.segments) {
+		return true
+	}
+	// The other requests are recognized by their lengths.
+	if !slices.Equal(c.listRequestLengths(), other.listRequestLengths()) {
+		return false
+	}
+	piece := request
+	for position, length := range splitIntoRequests(c.segments, c.Length) {
+		piece.Data = make([]byte, length)
+		if _, err := c.ReadAt(piece.Data, position); err != nil || verifyData(piece, other.segments, position, len(piece.Data)) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Call) listRequestLengths() (lengths []int64) {
+	for _, length := range splitIntoRequests(c.segments, c.Length) {
+		lengths = append(lengths, length)
+	}
+	return lengths
 }
 
 // matchSubmission returns the ways in which candidate can contain request, by the offset of its first byte.
@@ -108,7 +142,7 @@ func matchSubmission(request Request, candidate submission, isAppend bool, sizeL
 		if min(length, sizeLimit-request.Offset) != int64(request.Length) || hasOffset && firstOffset != candidate.offset {
 			continue
 		}
-		err := verifyData(request, segments, position)
+		err := verifyData(request, segments, position, comparedLength)
 		if err == nil && !candidate.hasFixedFile {
 			err = verifyFile(request, candidate.descriptor)
 		}
@@ -129,16 +163,15 @@ func matchSubmission(request Request, candidate submission, isAppend bool, sizeL
 	return calls, nil
 }
 
-// Contains reports whether request can be one of those of Intent.Append c.
-func (c *Call) Contains(request Request, mayBeginAppend func(offset int64) bool) (bool, error) {
+// Contains reports whether request has the offset and the length of one of those of Intent.Append c.
+// It does not read the buffer, which may have changed since the call was committed.
+func (c *Call) Contains(request Request, firstOffsets []int64) bool {
 	for position, length := range splitIntoRequests(c.segments, c.Length) {
-		if length == int64(request.Length) && mayBeginAppend(request.Offset-position) {
-			if err := verifyData(request, c.segments, position); !errors.Is(err, ErrNotInspectable) {
-				return err == nil, err
-			}
+		if length == int64(request.Length) && slices.Contains(firstOffsets, request.Offset-position) {
+			return true
 		}
 	}
-	return false, nil
+	return false
 }
 
 // splitIntoRequests yields the position and the length of each request for the first

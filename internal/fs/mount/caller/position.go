@@ -1,32 +1,85 @@
 package caller
 
 import (
+	"math"
+
 	"golang.org/x/sys/unix"
 )
 
-// UsesRingAtPosition reports whether request is the first of an io_uring call at the file position, and of no other.
-func (i *Inspector) UsesRingAtPosition(request Request) (usesPosition bool, _ error) {
-	blockedCall, err := i.readSystemCall(request.ThreadID)
-	if err == nil && !blockedCall.isRingWorker && blockedCall.number != unix.SYS_IO_URING_ENTER {
-		// A read can outlast io_uring_enter, so only a transfer on this file excludes the ring.
-		if arguments, err := decodeTransfer(request.ThreadID, blockedCall); err == nil && verifyFile(request, arguments.descriptor) == nil {
-			return false, nil
-		}
-	} else if IsDenied(err) {
-		return false, nil
+// PositionUse tells whether a request is part of an io_uring call at the file position.
+type PositionUse int
+
+// The uses of the file position.
+const (
+	// PositionUnused also stands for a request that another call explains, or none.
+	PositionUnused PositionUse = iota
+	// PositionUsedOnce is a call of one request that is not full.
+	PositionUsedOnce
+	// PositionUsedByLongCall is any other call.
+	PositionUsedByLongCall
+)
+
+// FindPositionUse searches the rings of a thread for the source of request.
+func (i *Inspector) FindPositionUse(request Request) (use PositionUse, _ error) {
+	if request.ThreadID == 0 || !request.IsWrite && request.Length < MinFragmentLength && i.isBlockedInRead(request) {
+		return PositionUnused, nil
 	}
 	submissions, _, err := listRingSubmissions(request.ThreadID)
+	var others []submission
 	for _, candidate := range submissions {
-		isRelevant := !candidate.isTruncation && candidate.isRead != request.IsWrite &&
-			(candidate.offset == request.Offset || candidate.offset == currentPosition)
-		if !isRelevant || !candidate.hasFixedFile && verifyFile(request, candidate.descriptor) != nil {
+		switch {
+		case candidate.isTruncation || candidate.isRead == request.IsWrite:
+		case candidate.offset != currentPosition || isAppendWith(request, candidate.flags):
+			others = append(others, candidate)
+		default:
+			use = max(use, candidate.findUse(request))
+		}
+	}
+	for _, candidate := range others {
+		if use != PositionUnused && candidate.findUse(request) != PositionUnused {
+			return PositionUnused, nil
+		}
+	}
+	return use, ignoreNotInspectable(err)
+}
+
+// isBlockedInRead applies the test of FindCall, which does not inspect a short read.
+func (i *Inspector) isBlockedInRead(request Request) bool {
+	blockedCall, err := i.readSystemCall(request.ThreadID)
+	if err != nil {
+		return false
+	}
+	arguments, err := decodeTransfer(request.ThreadID, blockedCall)
+	return blockedCall.number == unix.SYS_EXECVE || err == nil && !arguments.isWrite && sumLengths(arguments.segments) == int64(request.Length)
+}
+
+// findUse returns PositionUnused unless s can contain request. The length and the bytes are the only
+// evidence for a registered file, whose inode and position /proc does not show.
+func (s submission) findUse(request Request) PositionUse {
+	firstOffset, hasOffset := s.offset, s.offset != currentPosition && !isAppendWith(request, s.flags)
+	if hasOffset && firstOffset > request.Offset || !s.hasFixedFile && verifyFile(request, s.descriptor) != nil {
+		return PositionUnused
+	}
+	if !hasOffset && !s.hasFixedFile && !isAppendWith(request, s.flags) {
+		position, err := transfer{descriptor: s.descriptor, offset: currentPosition}.readOffset(request.ThreadID)
+		if firstOffset, hasOffset = position, true; err != nil {
+			return PositionUnused
+		}
+	}
+	segments, _ := s.listSegments(request.ThreadID)
+	if len(segments) == 0 && hasOffset && firstOffset == request.Offset {
+		return PositionUsedOnce // The program has freed the vector.
+	}
+	for position, length := range splitIntoRequests(segments, math.MaxInt64) {
+		// The kernel shortens a read at the end of the file.
+		hasLength := length == int64(request.Length) || s.isRead && length > int64(request.Length) && hasOffset
+		if !hasLength || hasOffset && firstOffset+position != request.Offset || verifyData(request, segments, position, comparedLength) != nil {
 			continue
 		}
-		if candidate.offset == request.Offset || isAppendWith(request, candidate.flags) {
-			return false, nil
+		if length < sumLengths(segments) || IsFullRequest(int(length)) {
+			return PositionUsedByLongCall
 		}
-		position, err := transfer{descriptor: candidate.descriptor, offset: currentPosition}.readOffset(request.ThreadID)
-		usesPosition = usesPosition || !candidate.hasFixedFile && err == nil && position == request.Offset
+		return PositionUsedOnce
 	}
-	return usesPosition, ignoreNotInspectable(err)
+	return PositionUnused
 }

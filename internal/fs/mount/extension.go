@@ -1,0 +1,87 @@
+package mount
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+)
+
+// maxGapCount exceeds the number of requests that the kernel has outstanding.
+const maxGapCount = 256
+
+// extension describes the last requests that one handle has stored past the cached size without a known call.
+// The kernel raises that size only when a call ends, and the requests of an asynchronous call arrive in any order.
+type extension struct {
+	handle *fileHandle
+	time   time.Time
+	// size is the end of the highest request, which another of its call can follow only if mayContinue.
+	size        int64
+	mayContinue bool
+	// gaps holds the holes that the requests have left, which the earlier requests of their calls will fill.
+	gaps []span
+}
+
+type span struct{ offset, endOffset int64 }
+
+// findExtensionLocked returns the extension of handle, or nil.
+func (s *appendState) findExtensionLocked(handle *fileHandle) *extension {
+	if s.extension.handle != handle || time.Since(s.extension.time) > requestTimeout {
+		return nil
+	}
+	return &s.extension
+}
+
+// getExtension returns the extension of handle without its gaps, or the zero value.
+func (s *appendState) getExtension(handle *fileHandle) extension {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if found := s.findExtensionLocked(handle); found != nil {
+		return extension{size: found.size, mayContinue: found.mayContinue}
+	}
+	return extension{}
+}
+
+// recordExtension follows the commit of stored. formerSize is the size that the file had, or stored.offset if that is unknown.
+func (s *appendState) recordExtension(handle *fileHandle, formerSize int64, stored span, isConditional bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := &s.extension
+	if s.findExtensionLocked(handle) == nil || isConditional && formerSize != current.size {
+		*current = extension{handle: handle}
+	}
+	if current.time = time.Now(); stored.endOffset > current.size {
+		current.size, current.mayContinue = stored.endOffset, stored.endOffset-stored.offset >= caller.MinFragmentLength
+	}
+	if stored.offset-formerSize >= caller.MinFragmentLength {
+		current.gaps = append(current.gaps[max(0, len(current.gaps)-maxGapCount):], span{formerSize, stored.offset})
+	}
+	if isConditional {
+		s.removeAmbiguousSizesLocked(func(a *ambiguousSize) bool { return !a.mayNotBlock && a.newSize == stored.endOffset })
+	}
+}
+
+// takeGap reports whether filled is within a gap of handle, from which it then removes it.
+func (s *appendState) takeGap(handle *fileHandle, filled span) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.findExtensionLocked(handle)
+	if current == nil {
+		return false
+	}
+	index := slices.IndexFunc(current.gaps, func(gap span) bool { return gap.offset <= filled.offset && filled.endOffset <= gap.endOffset })
+	if index < 0 {
+		return false
+	}
+	gap := current.gaps[index]
+	current.gaps = slices.Replace(current.gaps, index, index+1, span{gap.offset, filled.offset}, span{filled.endOffset, gap.endOffset})
+	current.gaps = slices.DeleteFunc(current.gaps, func(gap span) bool { return gap.offset == gap.endOffset })
+	return true
+}
+
+// endExtension follows a failure or a truncation, after which an append can begin within the extension.
+func (s *appendState) endExtension() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.extension = extension{}
+}

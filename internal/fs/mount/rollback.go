@@ -1,0 +1,57 @@
+package mount
+
+// After a failed asynchronous write past its cached size, the kernel truncates the file to that size,
+// which would discard what others have appended. The request equals that of ftruncate, and the
+// kernel ignores its result. See journal/k3-rollback-truncates-appends.md.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+)
+
+// checkTruncation fails the truncation of threadID if that is a rollback, and reports whether it may be one.
+// offsets are those at the arrival of the request.
+func (s *server) checkTruncation(threadID uint32, handle *fileHandle, size int64, offsets appendOffsets) (mayBeRollback bool, _ error) {
+	cache := s.getCache(handle.node)
+	// The inode lock excludes an append, so the kernel has abandoned this one.
+	handle.async.splitAppend.Store(nil)
+	handle.async.failedThreadID.Store(0)
+	cache.appends.endExtension()
+	source, err := s.inspector.FindTruncationSource(threadID, size)
+	if err != nil || source == caller.TruncatedByCaller {
+		return false, err
+	}
+	isCachedSize := size == cache.readCachedSize(offsets.latest)
+	if isCachedSize || source == caller.TruncatedByKernel && size < offsets.latest {
+		cache.appends.recordSize(size) // The successful requests of the call have not raised the cached size.
+	}
+	if source == caller.TruncatedByKernel {
+		return true, fmt.Errorf("truncation to %d bytes is the rollback of an asynchronous write: %w", size, syscall.ESTALE)
+	}
+	return isCachedSize || size == offsets.latest || slices.Contains(offsets.listAmbiguousSizes(), size), nil
+}
+
+// keepSize serves a truncation that may be a rollback, which is right only if the file has that size.
+func (s *server) keepSize(ctx context.Context, credentials fs.Credentials, handle *fileHandle, size int64) (*fs.Attributes, error) {
+	attributes, err := s.fileSystem.GetAttributes(ctx, handle.node.inode)
+	if err != nil {
+		return nil, err
+	}
+	if attributes.Size != size {
+		err = fmt.Errorf("truncation from %d to the cached size of %d bytes may be the rollback of an asynchronous write: %w", attributes.Size, size, syscall.ESTALE)
+		s.countAndLog(&s.refusedRequestCount, "a truncation failed whose arguments the mount cannot read", err)
+		return nil, err
+	}
+	// This has the other effects of a truncation, on the times and the privilege bits, and spares a concurrent append.
+	if err := handle.file.Allocate(ctx, credentials, unix.FALLOC_FL_KEEP_SIZE, 0, 1); err != nil {
+		return nil, err
+	}
+	return s.fileSystem.GetAttributes(ctx, handle.node.inode)
+}
