@@ -19,10 +19,12 @@ const (
 // appendOffsets describes the offsets that the kernel may have chosen for an outstanding append.
 // It chooses its cached size, and then holds the inode lock, so only the mount changes that size.
 type appendOffsets struct {
-	// lowest and highest bound the offsets.
-	lowest, highest int64
+	// lowest is a lower bound of the offsets.
+	lowest int64
 	// latest is the cached size once the calls in progress have succeeded, unless the kernel has discarded a reply.
 	latest int64
+	// retainedSize is the size that the kernel still caches if a short page read has not lowered it, or 0.
+	retainedSize int64
 	// replaced holds the last values of latest that the mount has replaced, oldest first. Its elements never change.
 	replaced []replacedSize
 	// ambiguous holds the sizes that were replaced while an append may have been using them. Its elements never change.
@@ -43,10 +45,6 @@ type ambiguousSize struct {
 	mayNotBlock bool
 	// expiryTime is zero while the append may still hold the inode lock. appendState.mutex guards it.
 	expiryTime time.Time
-}
-
-func (o appendOffsets) isPossible(offset int64) bool {
-	return o.lowest <= offset && offset <= o.highest
 }
 
 func (o appendOffsets) listAmbiguousSizes() (sizes []int64) {
@@ -114,7 +112,27 @@ func (s *appendState) removeAmbiguousSizesLocked(isRemoved func(*ambiguousSize) 
 func (s *appendState) recordSize(size int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.offsets.retainedSize = 0
 	s.replaceSizeLocked(size)
+}
+
+// recordFirstSize is recordSize for a reply whose size the kernel discards, unless it creates its inode or that size has been recorded.
+func (s *appendState) recordFirstSize(size int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.hasSize {
+		s.replaceSizeLocked(size)
+	}
+}
+
+// recordLowering must precede a short page read, after which the kernel can lower its cached size to size.
+func (s *appendState) recordLowering(size int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if size < s.offsets.latest {
+		s.offsets.retainedSize = max(s.offsets.retainedSize, s.offsets.latest)
+		s.replaceSizeLocked(size)
+	}
 }
 
 // recordRaise must be called before the mount raises the cached size to at least size.
@@ -145,10 +163,10 @@ func (s *appendState) recordUnlockedRaise() (recordUnlock func()) {
 
 func (s *appendState) replaceSizeLocked(size int64) {
 	if offsets := &s.offsets; !s.hasSize {
-		s.hasSize, *offsets = true, appendOffsets{lowest: size, highest: size, latest: size}
+		s.hasSize, *offsets = true, appendOffsets{lowest: size, latest: size}
 	} else if size != offsets.latest {
 		offsets.replaced = append(offsets.replaced, replacedSize{offsets.latest, time.Now()})
-		offsets.lowest, offsets.highest, offsets.latest = min(offsets.lowest, size), max(offsets.highest, size), size
+		offsets.lowest, offsets.latest = min(offsets.lowest, size), size
 		s.expireSizesLocked()
 	}
 }
@@ -157,7 +175,7 @@ func (s *appendState) replaceSizeLocked(size int64) {
 func (s *appendState) recordGrowth(size int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.offsets.latest, s.offsets.highest = max(s.offsets.latest, size), max(s.offsets.highest, size)
+	s.offsets.latest = max(s.offsets.latest, size)
 }
 
 // recordLowerBound records that every later append begins at size or above, unless the mount lowers the cached size.
@@ -182,12 +200,12 @@ func (s *appendState) addUndecidedCount(delta int) {
 }
 
 // readCachedSize returns the kernel's cached size, or estimate if the mount cannot open the node.
-func (c nodeCache) readCachedSize(estimate int64) int64 {
+func (c nodeCache) readCachedSize(estimate int64) (size int64, isExact bool) {
 	var status unix.Statx_t
 	if c.server.lacksHandles.Load() || !c.callOwnMount(&ownCall{}, unix.O_PATH, func(descriptor int) error {
 		return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status)
 	}) {
-		return estimate
+		return estimate, false
 	}
-	return int64(status.Size)
+	return int64(status.Size), true
 }

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // inodeLockTimeout bounds the wait for the inode lock, whose holder may be waiting for the raise.
@@ -63,23 +61,17 @@ func (c nodeCache) runBetweenAppends(raise func()) {
 	if c.lockedRequests.runDuringRequest(raise) {
 		return
 	}
-	locked, raised, ended := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	raised := make(chan struct{})
 	defer close(raised)
-	call := &ownCall{holdInodeLock: sync.OnceFunc(func() {
-		close(locked)
-		<-raised
-	})}
-	c.server.cacheTasks.StartTask(func() {
-		defer close(ended)
-		c.callOwnMount(call, unix.O_RDONLY, waitForInodeLock)
-	})
-	for startTime, hasFailed := time.Now(), false; !hasFailed && time.Since(startTime) < inodeLockTimeout; {
+	isLocked := c.startWithInodeLock(func() { <-raised })
+	for startTime := time.Now(); time.Since(startTime) < inodeLockTimeout; {
 		select {
-		case <-locked:
+		case hasLock := <-isLocked:
+			if !hasLock {
+				defer c.appends.recordUnlockedRaise()()
+			}
 			raise()
 			return
-		case <-ended:
-			hasFailed = true
 		case <-time.After(kernelPollInterval):
 		}
 		if c.lockedRequests.runDuringRequest(raise) {
@@ -90,7 +82,7 @@ func (c nodeCache) runBetweenAppends(raise func()) {
 	raise()
 	c.server.cacheTasks.StartTask(func() {
 		select {
-		case <-ended:
+		case <-isLocked:
 			recordUnlock()
 		case <-c.server.ctx.Done():
 		}

@@ -106,13 +106,16 @@ func (w *directWrite) serveWithoutCall(ctx context.Context, single *caller.Call,
 	if w.usesPosition, err = w.server.claimPosition(w.handle, w.request, w.input.Flags); err != nil {
 		return err
 	}
-	if w.offsets.precedesEveryAppend(w.getSpan().endOffset - 1) {
+	if !w.request.IsAppend && w.offsets.precedesEveryAppend(w.getSpan().endOffset-1) {
 		return w.commitAtOffset(single, inspectionError)
 	}
 	intent, err := w.findIntent()
 	async := &w.handle.async
 	if intent.HasAppendFlag {
 		async.hasUsedAppendFlag.Store(true)
+	}
+	if intent.HoldsInodeLock {
+		w.recordInodeLock()
 	}
 	switch {
 	case err != nil:
@@ -140,10 +143,15 @@ func (w *directWrite) serveWithoutCall(ctx context.Context, single *caller.Call,
 
 // findIntent asks the kernel for its cached size only if a submission needs it.
 func (w *directWrite) findIntent() (caller.Intent, error) {
-	return w.server.inspector.FindIntent(w.request, func(offset int64) bool {
+	intent, err := w.server.inspector.FindIntent(w.request, func(offset int64) bool {
 		return offset == w.offsets.latest || slices.Contains(w.listAppendStarts(), offset) ||
 			offset > w.getCachedSize() && slices.Contains(w.offsets.listRecentSizes(), offset)
 	})
+	if err != nil || !w.request.IsAppend || intent.IsPositional || intent.IsAmbiguous || intent.Append != nil {
+		return intent, err
+	}
+	// The kernel may have discarded a reply, and so have kept an earlier size until a raise during this request.
+	return w.server.inspector.FindIntent(w.request, func(offset int64) bool { return offset >= w.offsets.lowest })
 }
 
 // beginSplitAppend returns the splitAppend of intent, or nil if a request of the call has been stored alone.

@@ -73,6 +73,7 @@ func (c nodeCache) Expire() {
 	}
 	c.mutex.Unlock()
 	if hasReader {
+		defer c.appends.recordUnlockedRaise()()
 		c.appends.recordRaise(fs.MaxFileSize)
 		c.notifySize(fs.MaxFileSize)
 		c.mutex.Lock()

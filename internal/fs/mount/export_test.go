@@ -70,3 +70,6 @@ func (m *Mount) DisableHandles() {
 func (m *Mount) CountFailedOwnCalls() uint64 {
 	return m.server.failedOwnCallCount.Load()
 }
+
+// DisableHandlesOf is Mount.DisableHandles for the handler that StartIntercepted passes on.
+func DisableHandlesOf(handler fuse.RawFileSystem) { handler.(*server).lacksHandles.Store(true) }

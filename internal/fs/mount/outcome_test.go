@@ -28,8 +28,9 @@ import (
 // outcomeFile is a file that one client has mounted, behind hooks, and that another appends to.
 type outcomeFile struct {
 	fuse.RawFileSystem
-	path   string
-	remote *fs.File
+	path             string
+	remote           *fs.File
+	remoteFileSystem *fs.FileSystem
 	// hidesCallers gives requests the thread ID of a caller outside the PID namespace.
 	hidesCallers atomic.Bool
 	// failsRefreshes fails each change after its commit, as an outage that begins then does.
@@ -42,9 +43,10 @@ type outcomeFile struct {
 func startOutcomeFile(t *testing.T) *outcomeFile {
 	requireFUSE(t)
 	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
-	remote, _, err := openFileSystem(t, cluster).OpenPath(t.Context(), fs.Credentials{}, "/file", unix.O_RDWR|unix.O_CREAT, 0o644)
+	remoteFileSystem := openFileSystem(t, cluster)
+	remote, _, err := remoteFileSystem.OpenPath(t.Context(), fs.Credentials{}, "/file", unix.O_RDWR|unix.O_CREAT, 0o644)
 	require.NoError(t, err)
-	file, local := &outcomeFile{remote: remote}, openFileSystem(t, cluster)
+	file, local := &outcomeFile{remote: remote, remoteFileSystem: remoteFileSystem}, openFileSystem(t, cluster)
 	file.path = mount.StartIntercepted(t, local, func(handler fuse.RawFileSystem) fuse.RawFileSystem {
 		file.RawFileSystem = handler
 		return file
@@ -85,6 +87,13 @@ func (f *outcomeFile) SetAttr(cancel <-chan struct{}, input *fuse.SetAttrIn, out
 		input.Pid = 0
 	}
 	return f.RawFileSystem.SetAttr(cancel, input, out)
+}
+
+func (f *outcomeFile) Read(cancel <-chan struct{}, input *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
+	if f.hidesCallers.Load() {
+		input.Pid = 0
+	}
+	return f.RawFileSystem.Read(cancel, input, destination)
 }
 
 func (f *outcomeFile) setHook(hook func(*fuse.WriteIn) fuse.Status) { f.beforeWrite.Store(&hook) }
@@ -268,6 +277,44 @@ func TestRollbackOfUninspectableCallerTruncatesNothing(t *testing.T) {
 	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
 	require.NoError(t, unix.Ftruncate(descriptor, int64(len("header"))))
 	file.requireContent(t, []byte("header"))
+}
+
+func TestOverwriteOfOwnExtensionOfMappedFileSucceeds(t *testing.T) {
+	file := startOutcomeFile(t)
+	descriptor := openFile(t, file.path, unix.O_RDWR)
+	writeAt(t, descriptor, []byte("header"), 0)
+	requireMapped(t, []byte("header"), mapFile(t, descriptor, len("header"), unix.PROT_READ, unix.MAP_PRIVATE))
+	file.hidesCallers.Store(true)
+	expected := append([]byte("header"), generateBytes(20000)...)
+	writeAt(t, descriptor, expected[6:], 6)
+	copy(expected[10000:], "overwrite")
+	writeAt(t, descriptor, []byte("overwrite"), 10000)
+	file.requireContent(t, expected)
+}
+
+// The kernel lowers its cached size after a short page read, and this mount can neither prevent nor observe that.
+func TestAppendAfterShortPageReadOverwritesNothing(t *testing.T) {
+	for name, form := range map[string]appendForm{
+		"O_APPEND":   {run: runSynchronously, openFlags: unix.O_APPEND},
+		"RWF_APPEND": {run: runSynchronously, callFlags: unix.RWF_APPEND},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := startOutcomeFile(t)
+			mount.DisableHandlesOf(file.RawFileSystem)
+			file.appendRemotely(t, "a record that is removed")
+			reader, writer := openFile(t, file.path, unix.O_RDONLY), openFile(t, file.path, unix.O_WRONLY|form.openFlags)
+			file.hidesCallers.Store(true)
+			require.NoError(t, getError(file.remoteFileSystem.SetAttributes(t.Context(), fs.Credentials{}, file.remote.GetInode(), fs.AttributeChanges{Size: new(int64)})))
+			file.appendRemotely(t, "first")
+			_, _ = unix.Sendfile(openFile(t, t.TempDir()+"/copy", unix.O_WRONLY|unix.O_CREAT), reader, new(int64), 100)
+			file.appendRemotely(t, "second")
+			expected := "firstsecond"
+			if form.appendData(t, writer, []byte("third")) != -int(unix.ESTALE) || form.callFlags == 0 {
+				expected += "third"
+			}
+			file.requireContent(t, []byte(expected))
+		})
+	}
 }
 
 // The mount cannot take the inode lock for the raise, as when a submitter is descheduled with it.

@@ -28,14 +28,16 @@ func (s *server) checkTruncation(threadID uint32, handle *fileHandle, size int64
 	if err != nil || source == caller.TruncatedByCaller {
 		return false, err
 	}
-	isCachedSize := size == cache.readCachedSize(offsets.latest)
+	cachedSize, isExact := cache.readCachedSize(offsets.latest)
+	isCachedSize := size == cachedSize
 	if isCachedSize || source == caller.TruncatedByKernel && size < offsets.latest {
 		cache.appends.recordSize(size) // The successful requests of the call have not raised the cached size.
 	}
 	if source == caller.TruncatedByKernel {
 		return true, fmt.Errorf("truncation to %d bytes is the rollback of an asynchronous write: %w", size, syscall.ESTALE)
 	}
-	return isCachedSize || size == offsets.latest || slices.Contains(offsets.listAmbiguousSizes(), size), nil
+	isRetainedSize := !isExact && size == offsets.retainedSize && size > cachedSize
+	return isCachedSize || isRetainedSize || size == offsets.latest || slices.Contains(offsets.listAmbiguousSizes(), size), nil
 }
 
 // keepSize serves a truncation that may be a rollback, which is right only if the file has that size.

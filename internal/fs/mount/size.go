@@ -68,7 +68,8 @@ func (c *kernelCache) recordReply(attributes *fs.Attributes) {
 	c.lastAttributes.Store(attributes)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.recordSizeLocked(attributes.Size)
+	c.minSize, c.maxSize = min(c.minSize, attributes.Size), max(c.maxSize, attributes.Size)
+	c.appends.recordFirstSize(attributes.Size)
 }
 
 // recordInitialSize returns the size for the reply that creates the kernel's inode.
@@ -185,6 +186,7 @@ func (c nodeCache) lowerSize(ctx context.Context, size int64, resizeSequence uin
 	if !mayLower {
 		return errTruncated
 	}
+	c.appends.recordLowering(size)
 	file := c.openOwnFile(&ownCall{})
 	if file == nil {
 		return nil

@@ -118,8 +118,8 @@ type directWrite struct {
 	transaction *fs.Transaction
 	offsets     appendOffsets
 	// cachedSize is set by getCachedSize.
-	cachedSize    int64
-	hasCachedSize bool
+	cachedSize                       int64
+	hasCachedSize, isCachedSizeExact bool
 	// hasInodeLock reports that the caller certainly holds that lock. An asynchronous call within the cached size does not.
 	hasInodeLock bool
 	// isUndecided reports that the request counts in appendState.undecidedCount.

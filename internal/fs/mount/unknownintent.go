@@ -16,7 +16,8 @@ import (
 // getCachedSize returns the kernel's cached size at some time during the request.
 func (w *directWrite) getCachedSize() int64 {
 	if !w.hasCachedSize {
-		w.cachedSize, w.hasCachedSize = w.cache.readCachedSize(w.offsets.latest), true
+		w.cachedSize, w.isCachedSizeExact = w.cache.readCachedSize(w.offsets.latest)
+		w.hasCachedSize = true
 	}
 	return w.cachedSize
 }
@@ -30,7 +31,7 @@ func (w *directWrite) listAppendStarts() []int64 {
 // An asynchronous overwrite can arrive while its submitter is appending the same bytes.
 func (w *directWrite) mayBeAppend() bool {
 	offset := w.request.Offset
-	return offset >= w.offsets.latest || offset >= slices.Min(w.listAppendStarts())
+	return offset >= w.offsets.latest || w.request.IsAppend && offset >= w.offsets.lowest || offset >= slices.Min(w.listAppendStarts())
 }
 
 // serveUnknownIntent stores the request only where that overwrites nothing, or where no
@@ -40,7 +41,8 @@ func (w *directWrite) serveUnknownIntent(ctx context.Context, single *caller.Cal
 	if mayAppend {
 		starts = append(starts, w.offsets.listRecentSizes()...)
 	}
-	isPositional := w.request.Offset < slices.Min(starts) && (!w.request.IsAppend || w.request.Offset < w.offsets.lowest)
+	// With O_APPEND, the estimates and the kernel must both exclude an append.
+	isPositional := w.request.Offset < slices.Min(starts) && (!w.request.IsAppend || w.request.Offset < w.offsets.lowest && w.isCachedSizeExact)
 	if isPositional && w.getSpan().endOffset <= w.getCachedSize() {
 		if !w.request.IsAppend {
 			w.cache.appends.recordLowerBound(slices.Min(starts))
@@ -91,7 +93,7 @@ func (w *directWrite) storeAtEnd(ctx context.Context, single *caller.Call, isDen
 	if w.request.IsAppend && (isDenied || !isLikelyContinued) {
 		isFull := caller.IsFullRequest(w.request.Length)
 		switch {
-		case !isFull && (slices.Contains(starts, offset) || isDenied && w.offsets.isPossible(offset) && offset < w.getCachedSize()):
+		case !isFull && (slices.Contains(starts, offset) || isDenied && offset < w.getCachedSize()):
 			if isDenied && isLikelyContinued && w.storeIfSize(ctx, stored.size) == nil {
 				return nil
 			}
@@ -130,6 +132,9 @@ func (w *directWrite) findAppendStart() (start int64, isUnique bool) {
 		}
 	}
 	isEarlierStart := func(size int64) bool { return size < start && caller.IsFullRequest(int(offset-size)) }
+	if !w.isCachedSizeExact && start < w.offsets.retainedSize && w.offsets.retainedSize <= offset {
+		return 0, false
+	}
 	return start, start >= 0 && !slices.ContainsFunc(w.offsets.listAmbiguousSizes(), isEarlierStart)
 }
 
