@@ -92,13 +92,15 @@ func (w *directWrite) storeAtEnd(ctx context.Context, single *caller.Call, isDen
 	isLikelyContinued := mayContinue && (slices.Min(starts) < stored.size || offset > stored.size)
 	if w.request.IsAppend && (isDenied || !isLikelyContinued) {
 		isFull := caller.IsFullRequest(w.request.Length)
+		mayBeLast := caller.IsFullRequest(int(offset - slices.Min(starts)))
+		isStart := slices.Contains(starts, offset) || !w.isCachedSizeExact && (offset == w.offsets.retainedSize || isDenied && !mayBeLast)
 		switch {
-		case !isFull && (slices.Contains(starts, offset) || isDenied && offset < w.getCachedSize()):
+		case !isFull && (isStart || isDenied && offset < w.getCachedSize()):
 			if isDenied && isLikelyContinued && w.storeIfSize(ctx, stored.size) == nil {
 				return nil
 			}
 			return w.commitCall(single)
-		case isDenied && (isFull || caller.IsFullRequest(int(offset-slices.Min(starts)))):
+		case isDenied && (isFull || mayBeLast):
 			return fmt.Errorf("an append of more than one request would not be whole (--allow-split-calls permits it): %w", syscall.EPERM)
 		}
 	}
