@@ -9,17 +9,16 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/storage/payload"
 	"github.com/nereidfs/nereid/internal/storage/wal"
 )
 
 // See journal/restored-disks.md for what these intervals cost and leave open.
 const (
-	// markerRenameInterval is the least time between two renames for which a sync of the log waits.
-	markerRenameInterval = time.Millisecond
+	// externalRenameTimeout is how long a sync of the log waits for the marker on a stalled system disk.
+	externalRenameTimeout = 100 * time.Millisecond
 	// markerSyncInterval bounds the renames that a power loss undoes.
 	markerSyncInterval = 200 * time.Millisecond
-	// externalMarkerInterval is longer, because that marker is usually on the system's disk.
-	externalMarkerInterval = time.Second
 	// copyWarningInterval is the period of the warning that a copied directory is unconfirmed.
 	copyWarningInterval = 10 * time.Second
 )
@@ -30,12 +29,15 @@ const (
 // node that knows that it runs on a copy therefore waits for all of them.
 type copyDetector struct {
 	config Config
-	// internal is in the store, and reveals restored files. external is in Config.MarkerDirectory,
-	// or nil without one, and reveals a rollback of the store's whole filesystem. Its errors
-	// are only logged, because a full system disk must not stop a node.
-	internal, external *marker
+	// internal is in the store, and reveals restored files.
+	internal *marker
+	// external is in Config.MarkerDirectory, or nil without one, and reveals a rollback of the store's
+	// whole filesystem. Its errors are only logged, because a full system disk must not stop a node.
+	external atomic.Pointer[marker]
 	// durableEnd is a wal.Position.
 	durableEnd atomic.Uint64
+	// isExternalRenaming is set while a rename of external that a sync has started is running.
+	isExternalRenaming atomic.Bool
 	// evidence says why the store counted as a copy at the start. It is empty for an original.
 	evidence string
 }
@@ -51,7 +53,23 @@ func (d *copyDetector) getDurableEnd() wal.Position { return wal.Position(d.dura
 // observeSync runs before the records up to end are acknowledged.
 func (d *copyDetector) observeSync(end wal.Position) {
 	d.durableEnd.Store(uint64(end))
-	d.internal.advanceTo(end, markerRenameInterval)
+	external := d.external.Load()
+	// A stalled system disk delays only the first sync that meets it.
+	if external == nil || d.isExternalRenaming.Swap(true) {
+		d.internal.advanceTo(end)
+		return
+	}
+	isRenamed := make(chan struct{})
+	go func() {
+		external.advanceTo(end)
+		d.isExternalRenaming.Store(false)
+		close(isRenamed)
+	}()
+	d.internal.advanceTo(end)
+	select {
+	case <-isRenamed:
+	case <-time.After(externalRenameTimeout):
+	}
 }
 
 // examineStore compares the markers with recoveredEnd, the end of the log before this start wrote to it.
@@ -63,18 +81,25 @@ func (d *copyDetector) examineStore(nodeID uint64, recoveredEnd wal.Position) er
 	}
 	var externalOriginals, externalCopies []markerName
 	if d.config.MarkerDirectory != "" {
-		d.external = newMarker(d.config, d.config.FS.PathJoin(d.config.MarkerDirectory, ID(nodeID).String()))
-		if externalOriginals, externalCopies, err = d.external.listNames(); err != nil {
-			d.external.logError(err)
+		external := newMarker(d.config, d.config.FS.PathJoin(d.config.MarkerDirectory, ID(nodeID).String()))
+		if externalOriginals, externalCopies, err = external.listNames(); err != nil {
+			external.logError(err)
 		}
+		d.external.Store(external)
 	}
 	isAhead := func(name markerName) bool { return name.position > recoveredEnd }
 	switch {
 	case recoveredEnd == 0: // The store is new, and so is nodeID.
+	case slices.ContainsFunc(copies, func(name markerName) bool { return name.fingerprint == unknownFingerprint }):
+		d.evidence = "its filesystem has neither birth times nor file handles, so every start may follow a restore"
 	case len(originals) == 0:
 		d.evidence = "it lacks the original marker"
 	case len(copies) > 0:
 		d.evidence = "it has a restored marker"
+		// The backup was extracted over later files. It may be too old to have the version of its segments.
+		if err := payload.InvalidateVersion(d.config.FS, d.config.FS.PathJoin(getStoreDirectory(d.config), payloadDirectoryName)); err != nil {
+			return err
+		}
 	case slices.ContainsFunc(slices.Concat(originals, externalOriginals, externalCopies), isAhead):
 		d.evidence = "its write-ahead log ends before a marker"
 	}
@@ -86,9 +111,9 @@ func (d *copyDetector) examineStore(nodeID uint64, recoveredEnd wal.Position) er
 }
 
 func (d *copyDetector) activateMarkers() error {
-	if d.external != nil {
-		if err := d.external.activate(d.getDurableEnd()); err != nil {
-			d.external.logError(err)
+	if external := d.external.Load(); external != nil {
+		if err := external.activate(d.getDurableEnd()); err != nil {
+			external.logError(err)
 		}
 	}
 	return d.internal.activate(d.getDurableEnd())
@@ -97,8 +122,8 @@ func (d *copyDetector) activateMarkers() error {
 // runMarkers returns when ctx has ended. A stalled disk under one marker does not delay the other.
 func (d *copyDetector) runMarkers(ctx context.Context) {
 	var tasks sync.WaitGroup
-	if d.external != nil {
-		tasks.Go(func() { d.external.followLog(ctx, externalMarkerInterval, d.getDurableEnd) })
+	if external := d.external.Load(); external != nil {
+		tasks.Go(func() { external.followLog(ctx, markerSyncInterval, d.getDurableEnd) })
 	}
 	d.internal.followLog(ctx, markerSyncInterval, d.getDurableEnd)
 	tasks.Wait()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"slices"
 	"strconv"
@@ -40,8 +41,7 @@ type marker struct {
 	// mutex is never held during a sync.
 	mutex sync.Mutex
 	// current is nil until activate. Its position was durable before it was named.
-	current    *markerName
-	renameTime time.Time
+	current *markerName
 }
 
 type markerName struct {
@@ -76,7 +76,7 @@ func (m *marker) listNames() (originals, copies []markerName, err error) {
 		}
 		if actual, err := readFingerprint(m.fileSystem, m.getPath(name)); err != nil {
 			return nil, nil, err
-		} else if actual == fingerprint {
+		} else if actual == fingerprint && actual != unknownFingerprint {
 			originals = append(originals, name)
 		} else {
 			copies = append(copies, name)
@@ -85,8 +85,11 @@ func (m *marker) listNames() (originals, copies []markerName, err error) {
 	return originals, copies, nil
 }
 
-// readFingerprint returns the inode number and birth time of directory, which a
-// rename or a reboot keeps and a copy does not. It is empty on an in-memory disk.
+// unknownFingerprint belongs to no original, because a copy can get the inode number that a deletion has freed.
+const unknownFingerprint = "unknown"
+
+// readFingerprint returns the inode number and birth time of directory, which a rename or a reboot keeps and a copy does not.
+// Without a birth time it uses the file handle, which includes the inode's generation. It is empty on an in-memory disk.
 func readFingerprint(fileSystem vfs.FS, directory string) (fingerprint string, err error) {
 	file, err := fileSystem.OpenDir(directory)
 	if err != nil {
@@ -100,7 +103,20 @@ func readFingerprint(fileSystem vfs.FS, directory string) (fingerprint string, e
 	if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &status); err != nil {
 		return "", fmt.Errorf("statx %s: %w", directory, err)
 	}
-	return fmt.Sprintf("%d-%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec), nil
+	return formatFingerprint(int(file.Fd()), &status)
+}
+
+func formatFingerprint(descriptor int, status *unix.Statx_t) (string, error) {
+	if status.Mask&unix.STATX_BTIME != 0 && status.Btime.Sec != 0 {
+		return fmt.Sprintf("%d-%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec), nil
+	}
+	handle, _, err := unix.NameToHandleAt(descriptor, "", unix.AT_EMPTY_PATH)
+	if errors.Is(err, unix.EOPNOTSUPP) || errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EPERM) {
+		return unknownFingerprint, nil
+	} else if err != nil {
+		return "", fmt.Errorf("name_to_handle_at of inode %d: %w", status.Ino, err)
+	}
+	return fmt.Sprintf("%d-%08x", status.Ino, crc32.ChecksumIEEE(handle.Bytes())), nil
 }
 
 // removeNames durably removes the markers in names.
@@ -143,22 +159,21 @@ func (m *marker) activate(position wal.Position) error {
 	return nil
 }
 
-// advanceTo renames an active marker, unless it was renamed within minInterval. It returns the marker's position.
+// advanceTo renames an active marker. It returns the marker's position.
 // A failure does not stop the node, because some filesystems cannot rename on a full disk.
-func (m *marker) advanceTo(position wal.Position, minInterval time.Duration) wal.Position {
+func (m *marker) advanceTo(position wal.Position) wal.Position {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.current == nil {
 		return 0
 	}
-	if position > m.current.position && time.Since(m.renameTime) >= minInterval {
+	if position > m.current.position {
 		next := markerName{position, m.current.fingerprint}
 		if err := m.fileSystem.Rename(m.getPath(*m.current), m.getPath(next)); err != nil {
 			m.logError(err)
 		} else {
 			*m.current = next
 		}
-		m.renameTime = time.Now()
 	}
 	return m.current.position
 }
@@ -174,7 +189,7 @@ func (m *marker) followLog(ctx context.Context, interval time.Duration, getPosit
 	var syncedPosition wal.Position
 	for isLast := false; !isLast; {
 		isLast = !clock.Sleep(ctx, interval)
-		if position := m.advanceTo(getPosition(), 0); position != syncedPosition {
+		if position := m.advanceTo(getPosition()); position != syncedPosition {
 			if err := engine.SyncDirectory(m.fileSystem, m.directory); err != nil {
 				m.logError(err)
 			}

@@ -61,10 +61,11 @@ func (r *storeRepairer) restartInstance(ctx context.Context, failure error) (*in
 		if next, failure = r.attemptRestart(failure); !isStoreFailure(failure) {
 			return next, failure
 		}
-		r.config.Logger.Error("the store cannot be repaired", "error", failure.Error())
 		if isReplaceable {
+			r.config.Logger.Error("the store cannot be repaired", "error", failure.Error())
 			return replaceStore(r.config, failure)
 		}
+		r.config.Logger.Warn("the repair of the store will be retried", "error", failure.Error())
 	}
 	return nil, ctx.Err()
 }

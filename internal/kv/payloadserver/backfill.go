@@ -9,8 +9,6 @@ import (
 	"math"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -37,7 +35,6 @@ var errIncomplete = errors.New("backfill is incomplete")
 
 // runBackfill starts a task for each replica that lacks bytes.
 func (s *Server) runBackfill(ctx context.Context) {
-	passSlots := semaphore.NewWeighted(maxPassCount)
 	var scanTime time.Time
 	var corruptCount uint64
 	// An announcement precedes the commit of its records, so each causes two scans.
@@ -49,12 +46,25 @@ func (s *Server) runBackfill(ctx context.Context) {
 			scanTime = time.Now()
 			s.backlogs.listEntries(s.host)
 			for _, replica := range s.listIncompleteReplicas() {
-				if entry := s.backlogs.getEntry(replica); !entry.isScheduled.Swap(true) {
-					s.tasks.StartTask(func() { s.runPasses(ctx, replica, entry, passSlots) })
-				}
+				s.schedulePasses(replica)
 			}
 		}
 		wasAnnounced = isAnnounced
+	}
+}
+
+// schedulePasses starts runPasses once the disk is confirmed, unless it is running.
+func (s *Server) schedulePasses(replica *replication.Replica) {
+	if entry := s.backlogs.getEntry(replica); !entry.isScheduled.Swap(true) {
+		s.startWhenConfirmed(func(ctx context.Context) { s.runPasses(ctx, replica, entry) })
+	}
+}
+
+// reportInitialBacklog keeps a node that lacks bytes at its start from counting as complete until its first pass.
+func (s *Server) reportInitialBacklog() {
+	for _, replica := range s.listIncompleteReplicas() {
+		s.backlogs.getEntry(replica).summary.Store(&passSummary{missingCount: 1})
+		s.schedulePasses(replica)
 	}
 }
 
@@ -85,18 +95,18 @@ func (s *Server) listIncompleteReplicas() (replicas []*replication.Replica) {
 }
 
 // runPasses repeats passes over replica until it lacks nothing.
-func (s *Server) runPasses(ctx context.Context, replica *replication.Replica, entry *backlog, passSlots *semaphore.Weighted) {
+func (s *Server) runPasses(ctx context.Context, replica *replication.Replica, entry *backlog) {
 	defer s.needsBackfill.Store(true)
 	defer entry.isScheduled.Store(false)
 	for {
 		// A range that the next failure could destroy does not queue behind the others.
 		weight := int64(min(max(s.estimateSpareCount(replica.GetDescriptor()), 0), 1))
-		if weight > 0 && passSlots.Acquire(ctx, weight) != nil {
+		if weight > 0 && s.passSlots.Acquire(ctx, weight) != nil {
 			return
 		}
 		startTime := time.Now()
 		err := s.backfillRange(ctx, replica, false)
-		passSlots.Release(weight)
+		s.passSlots.Release(weight)
 		if summary := entry.summary.Load(); errors.Is(err, replication.ErrReplicaRemoved) || err == nil && summary.lostCount+summary.abandonedCount == 0 {
 			return
 		}

@@ -33,7 +33,8 @@
 // the group again, or a newer and complete descriptor excludes the node (retention.go).
 // A move completes without a part that cannot be restored just then, so a former member
 // frees a part only once a voter has it or its key is gone. Until then it offers the
-// part to the voters' backfill (offer.go).
+// part to the voters' backfill (offer.go). A replica from which a range is recovered first restores
+// the keys and holders that a lost table has taken (recovery.go).
 //
 // # Lock order
 //

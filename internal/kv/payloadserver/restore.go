@@ -55,7 +55,7 @@ func (s *Server) restoreParts(ctx context.Context, descriptor *wire.RangeDescrip
 		case !isConclusive || !errors.Is(failure, errTooFewSources):
 			err = cmp.Or(err, failure)
 			summary.missingCount, summary.minSpareCount = summary.missingCount+1, min(summary.minSpareCount, max(part.getSpareCount(), 0))
-		case s.mayBeAbandoned(part.holder):
+		case s.mayBeAbandoned(descriptor, part):
 			summary.abandonedCount++
 		default:
 			summary.missingCount, summary.lostCount, summary.minSpareCount = summary.missingCount+1, summary.lostCount+1, -1
@@ -64,10 +64,11 @@ func (s *Server) restoreParts(ctx context.Context, descriptor *wire.RangeDescrip
 	return err
 }
 
-// mayBeAbandoned reports whether the key of holder is marked, or has been deleted since its listing.
-func (s *Server) mayBeAbandoned(holder []byte) bool {
-	value := mvcc.NewReader(s.config.Engine, 0).Get(engine.DecodeKey(holder))
-	return value == nil || value.IsMarked
+// mayBeAbandoned reports whether the key of part has been deleted since its listing, or is marked and its bytes never arrived here.
+func (s *Server) mayBeAbandoned(descriptor *wire.RangeDescriptor, part *missingPart) bool {
+	value := mvcc.NewReader(s.config.Engine, 0).Get(engine.DecodeKey(part.holder))
+	stored, _ := s.store.FindReference(s.getOwnPart(descriptor, part.reference).GetID()) // The engine reports its own errors.
+	return value == nil || value.IsMarked && stored == nil
 }
 
 func (s *Server) restorePart(ctx context.Context, descriptor *wire.RangeDescriptor, part *missingPart) error {

@@ -34,36 +34,57 @@ func (s *Server) runRetention(ctx context.Context) {
 	}
 }
 
-// retentionBatch holds retained parts that the members of one range should have instead of this node.
-type retentionBatch struct {
-	descriptor *wire.RangeDescriptor
-	retentions []payload.Retention
+func (s *Server) reviewRetentions(ctx context.Context) error {
+	return s.offerRetentions(ctx, s.store, s.reviewRetention, func(retention payload.Retention, isNeeded bool) error {
+		if isNeeded {
+			return nil
+		}
+		return s.endRetention(retention)
+	})
 }
 
-func (s *Server) reviewRetentions(ctx context.Context) error {
-	var batch retentionBatch
-	err := s.store.ScanRetentions(func(retention payload.Retention) error {
-		s.hasRetentions.Store(true)
-		successor, err := s.reviewRetention(retention)
+// offerRetentions offers each retained part of store to the range that findRange returns for
+// it, unless that is nil. It then calls handleAnswer with whether the range may need the part.
+func (s *Server) offerRetentions(
+	ctx context.Context, store *payload.Store,
+	findRange func(payload.Retention) (*wire.RangeDescriptor, error), handleAnswer func(retention payload.Retention, isNeeded bool) error,
+) error {
+	var descriptor *wire.RangeDescriptor
+	var batch []payload.Retention
+	offerBatch := func() (err error) {
+		var parts []*wire.PayloadReference
+		for _, retention := range batch {
+			parts = append(parts, retention.ID.NewReference())
+		}
+		if len(parts) > 0 {
+			for index, isNeeded := range s.offerParts(ctx, descriptor, parts) {
+				err = cmp.Or(err, handleAnswer(batch[index], isNeeded))
+			}
+		}
+		batch = nil
+		return err
+	}
+	err := store.ScanRetentions(func(retention payload.Retention) error {
+		successor, err := findRange(retention)
 		if err != nil || successor == nil {
 			return cmp.Or(ctx.Err(), err)
 		}
-		if successor != batch.descriptor || len(batch.retentions) == payloadclient.MaxSurveyCount {
-			err = s.releaseRetentions(ctx, batch)
-			batch = retentionBatch{descriptor: successor}
+		if successor != descriptor || len(batch) == payloadclient.MaxSurveyCount {
+			err = offerBatch()
 		}
-		batch.retentions = append(batch.retentions, retention)
+		descriptor, batch = successor, append(batch, retention)
 		return cmp.Or(ctx.Err(), err)
 	})
 	if err != nil {
 		return err
 	}
-	return s.releaseRetentions(ctx, batch)
+	return offerBatch()
 }
 
 // reviewRetention ends retention if the node's keys decide the fate of the part again.
 // It returns the descriptor of the range if the part has become that of another member.
 func (s *Server) reviewRetention(retention payload.Retention) (successor *wire.RangeDescriptor, err error) {
+	s.hasRetentions.Store(true)
 	if replica := s.host.FindReplica(retention.Group); replica != nil {
 		// The view waits for an installation in progress, and fails while the replica lacks rows.
 		_ = replica.View(func(descriptor *wire.RangeDescriptor) error {
@@ -85,23 +106,6 @@ func (s *Server) reviewRetention(retention payload.Retention) (successor *wire.R
 		return descriptor, nil
 	}
 	return nil, nil
-}
-
-// releaseRetentions ends those of batch whose parts its range does not need.
-func (s *Server) releaseRetentions(ctx context.Context, batch retentionBatch) (err error) {
-	if len(batch.retentions) == 0 {
-		return nil
-	}
-	var parts []*wire.PayloadReference
-	for _, retention := range batch.retentions {
-		parts = append(parts, retention.ID.NewReference())
-	}
-	for index, isNeeded := range s.offerParts(ctx, batch.descriptor, parts) {
-		if !isNeeded && err == nil {
-			err = s.endRetention(batch.retentions[index])
-		}
-	}
-	return err
 }
 
 func (s *Server) endRetention(retention payload.Retention) error {

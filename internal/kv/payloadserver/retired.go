@@ -42,8 +42,9 @@ func (s *Server) OfferRetiredParts(ctx context.Context, retired RetiredStore) er
 	err := raftlog.ScanRows(retired.Engine, span.Start, span.End, func(holder, value []byte) (bool, error) {
 		if group, _ := engine.DecodeKey(holder); descriptor == nil || !descriptor.ContainsGroup(group) || len(parts) == batchLength {
 			offerBatch()
-			if descriptor = s.config.Routes.FindRoute(group).GetRange(); descriptor == nil {
-				return false, fmt.Errorf("group %016x has no known range", group)
+			var err error
+			if descriptor, err = s.findRange(group); err != nil {
+				return false, err
 			}
 		}
 		reference, err := decodeReference(holder, value)
@@ -54,7 +55,35 @@ func (s *Server) OfferRetiredParts(ctx context.Context, retired RetiredStore) er
 		return err
 	}
 	offerBatch()
-	return failure
+	return errors.Join(failure, s.adoptRetentions(ctx, retired))
+}
+
+func (s *Server) findRange(group uint64) (*wire.RangeDescriptor, error) {
+	if descriptor := s.config.Routes.FindRoute(group).GetRange(); descriptor != nil {
+		return descriptor, nil
+	}
+	return nil, fmt.Errorf("group %016x has no known range", group)
+}
+
+// adoptRetentions makes the current store retain the parts that retired has retained and their ranges may need.
+func (s *Server) adoptRetentions(ctx context.Context, retired RetiredStore) error {
+	findRange := func(retention payload.Retention) (*wire.RangeDescriptor, error) { return s.findRange(retention.Group) }
+	return s.offerRetentions(ctx, retired.Store, findRange, func(retention payload.Retention, isNeeded bool) error {
+		stored, err := retired.Store.FindReference(retention.ID)
+		if !isNeeded || stored == nil {
+			return err
+		}
+		if isStaged, err := s.stageCopy(ctx, retired, stored); !isStaged {
+			return err
+		}
+		if !s.store.Pin(stored) {
+			return fmt.Errorf("%w: the staging of %x has expired", payload.ErrNotFound, retention.ID)
+		}
+		defer s.store.Unpin(stored)
+		return s.config.Engine.WriteBatch(engine.Sync, func(batch *engine.Batch) error {
+			return s.retainPart(batch, engine.EncodeKey(engine.TableReference, retention.Group, nil), retention.ID, 0)
+		})
+	})
 }
 
 // offerPart takes a part whose sources are the peers in descriptor.
@@ -74,12 +103,13 @@ func (s *Server) offerPart(ctx context.Context, retired RetiredStore, descriptor
 	if value, err := retired.GetValue(ctx, group, key); err != nil || value == nil {
 		return err
 	}
-	if isStaged, err := s.stageRetiredPart(ctx, retired, part); !isStaged || part.hasDirectSource() {
+	if isStaged, err := s.stageRetiredPart(ctx, retired, part); !isStaged {
 		return err
 	}
 	// This node serves the staged part like any other, so the voters' own parts can be decoded from it.
 	peerSources := part.sources
 	part.sources = append(slices.Clip(peerSources), payloadclient.Source{Address: ownAddress, Index: part.index})
+	failure := fmt.Errorf("%w: key %x, until a survey shows otherwise", errTooFewSources, part.holder)
 	for _, member := range descriptor.Replicas {
 		address, _ := s.config.ResolveAddress(member.NodeId)
 		target := payloadclient.Source{Address: address, Index: part.reference.GetFragmentIndex(member.Slot)}
@@ -92,26 +122,35 @@ func (s *Server) offerPart(ctx context.Context, retired RetiredStore, descriptor
 			_, err = s.config.Client.Call(ctx, address, payloadclient.MethodStore, request, &wire.StorePayloadResponse{}, data)
 			data.Release()
 		}
-		if err != nil {
-			return err
-		}
+		// A member that is down or has a corrupt part must not keep the others from getting theirs.
+		failure = errors.Join(failure, err)
 	}
-	return fmt.Errorf("%w: key %x, until a survey shows otherwise", errTooFewSources, part.holder)
+	return failure
 }
 
-// stageRetiredPart copies what retired has of the payload to the current store, and sets part.index. It reports false if that is nothing intact.
+// stageRetiredPart stages a part of the payload that retired has and no source has, and sets part.index.
+// It reports false if there is none. A node that has been a member in several slots may have several.
 func (s *Server) stageRetiredPart(ctx context.Context, retired RetiredStore, part *missingPart) (bool, error) {
 	for slot := range uint32(max(part.reference.Code.GetFragmentCount(), 1)) {
-		stored := part.reference.GetStoredPart(slot)
-		data, err := retired.Store.Read(ctx, stored, 0, int(stored.Length))
-		if errors.Is(err, payload.ErrNotFound) || errors.Is(err, payload.ErrCorrupt) {
+		if part.index = part.reference.GetFragmentIndex(slot); part.hasDirectSource() {
 			continue
 		}
-		if err == nil {
-			part.index, err = part.reference.GetFragmentIndex(slot), s.store.Stage(ctx, stored, data)
-			data.Release()
+		if isStaged, err := s.stageCopy(ctx, retired, part.reference.GetStoredPart(slot)); isStaged || err != nil {
+			return isStaged, err
 		}
-		return err == nil, err
 	}
 	return false, nil
+}
+
+// stageCopy copies stored from retired to the current store. It reports false if that part is absent or corrupt.
+func (s *Server) stageCopy(ctx context.Context, retired RetiredStore, stored *wire.PayloadReference) (bool, error) {
+	data, err := retired.Store.Read(ctx, stored, 0, int(stored.Length))
+	if errors.Is(err, payload.ErrNotFound) || errors.Is(err, payload.ErrCorrupt) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer data.Release()
+	err = s.store.Stage(ctx, stored, data)
+	return err == nil, err
 }

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/base/metrics"
 	"github.com/nereidfs/nereid/internal/kv/replication"
@@ -49,6 +51,8 @@ type Server struct {
 	pacer    pacer
 	cache    *fragmentCache
 	backlogs backlogTable
+	// passSlots has maxPassCount units.
+	passSlots *semaphore.Weighted
 	// needsBackfill and hasRetentions spare an idle node the scans of those records.
 	needsBackfill, hasRetentions atomic.Bool
 
@@ -59,7 +63,7 @@ var errNotServing = errors.New("node is stopping, or its peers have not yet conf
 
 // New returns a server that can observe rows. It serves after Start.
 func New(config Config) *Server {
-	s := &Server{config: config, store: config.Store, cache: newFragmentCache()}
+	s := &Server{config: config, store: config.Store, cache: newFragmentCache(), passSlots: semaphore.NewWeighted(maxPassCount)}
 	s.arrivals.waiters, s.arrivals.deadlines = map[wire.PayloadID][]chan struct{}{}, map[wire.PayloadID]time.Time{}
 	s.backlogs.entries = map[*replication.Replica]*backlog{}
 	s.tasks, s.lifetime = concurrent.NewGroup()
@@ -71,19 +75,24 @@ func New(config Config) *Server {
 // Start registers the handlers on server, and begins the background work.
 func (s *Server) Start(host *replication.Host, server *rpc.Server) {
 	s.host = host
+	s.reportInitialBacklog()
 	rpc.Handle(server, payloadclient.MethodStore, s.handleStore)
 	rpc.Handle(server, payloadclient.MethodFetch, s.handleFetch)
 	rpc.Handle(server, payloadclient.MethodSurvey, s.handleSurvey)
 	rpc.Handle(server, payloadclient.MethodCatchUp, s.handleCatchUp)
 	for _, run := range []func(context.Context){s.runBackfill, s.runRetention, s.releaseFormat1Holders} {
-		s.tasks.StartTask(func() {
-			select {
-			case <-host.DiskConfirmed():
-				run(s.lifetime)
-			case <-s.lifetime.Done():
-			}
-		})
+		s.startWhenConfirmed(run)
 	}
+}
+
+func (s *Server) startWhenConfirmed(run func(context.Context)) {
+	s.tasks.StartTask(func() {
+		select {
+		case <-s.host.DiskConfirmed():
+			run(s.lifetime)
+		case <-s.lifetime.Done():
+		}
+	})
 }
 
 // Close waits for the background work. The RPC server must be closed first.

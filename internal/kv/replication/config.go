@@ -75,4 +75,6 @@ type RowObserver interface {
 	ObserveInstalledRow(batch *engine.Batch, descriptor *wire.RangeDescriptor, key, value []byte) error
 	// ObserveLoss is called during Open for the keys of a lost table, with the node's ranges in group order.
 	ObserveLoss(lost engine.Span, descriptors []*wire.RangeDescriptor) error
+	// PrepareRecovery may rewrite the rows of descriptor, from which Host.Recover is about to make new ranges.
+	PrepareRecovery(descriptor *wire.RangeDescriptor, lacksRows bool) error
 }

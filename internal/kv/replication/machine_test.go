@@ -86,6 +86,8 @@ func (m rowMirror) ObserveLoss(lost engine.Span, _ []*wire.RangeDescriptor) erro
 	})
 }
 
+func (rowMirror) PrepareRecovery(*wire.RangeDescriptor, bool) error { return nil }
+
 func readRegister(reader engine.Reader, group uint64) (string, error) {
 	value, closer, err := reader.Get(engine.EncodeKey(engine.TableLatest, group, nil))
 	if errors.Is(err, engine.ErrNotFound) {

@@ -117,6 +117,11 @@ func (r *Replica) replaceWithRanges(ranges []recoveredRange) error {
 	if err := r.applyStoredCommands(r.log.GetLastIndex()); err != nil {
 		return err
 	}
+	if len(ranges) > 0 {
+		if err := r.host.config.RowObserver.PrepareRecovery(r.GetDescriptor(), r.LacksRows()); err != nil {
+			return err
+		}
+	}
 	discarded, state := listUncoveredBounds(r.GetDescriptor(), ranges), r.stateMachine.EncodeState()
 	if len(ranges) > 1 || len(discarded) > 0 {
 		state = r.stateMachine.EncodeSplitState()
@@ -157,11 +162,12 @@ func (r *Replica) applyStoredCommands(lastIndex uint64) error {
 }
 
 // listUncoveredBounds returns the intervals of source that are in none of ranges.
+// They keep its members, because the node's slot names the fragments of their rows.
 func listUncoveredBounds(source *wire.RangeDescriptor, ranges []recoveredRange) (uncovered []*wire.RangeDescriptor) {
 	nextGroup := source.FirstGroup
 	for _, recovered := range ranges {
 		if firstGroup := recovered.descriptor.FirstGroup; firstGroup > nextGroup {
-			uncovered = append(uncovered, &wire.RangeDescriptor{FirstGroup: nextGroup, LastGroup: firstGroup - 1})
+			uncovered = append(uncovered, &wire.RangeDescriptor{FirstGroup: nextGroup, LastGroup: firstGroup - 1, Replicas: source.Replicas})
 		}
 		if recovered.descriptor.LastGroup == math.MaxUint64 {
 			return uncovered
@@ -169,7 +175,7 @@ func listUncoveredBounds(source *wire.RangeDescriptor, ranges []recoveredRange) 
 		nextGroup = recovered.descriptor.LastGroup + 1
 	}
 	if nextGroup <= source.LastGroup {
-		uncovered = append(uncovered, &wire.RangeDescriptor{FirstGroup: nextGroup, LastGroup: source.LastGroup})
+		uncovered = append(uncovered, &wire.RangeDescriptor{FirstGroup: nextGroup, LastGroup: source.LastGroup, Replicas: source.Replicas})
 	}
 	return uncovered
 }

@@ -38,12 +38,8 @@ func (b *Batch) SetEncoded(key []byte, valueLength int, encode func(value []byte
 	return operation.Finish()
 }
 
-// Delete deletes key.
+// Delete deletes key. Pebble's SingleDelete is not offered: see upgradedFileName.
 func (b *Batch) Delete(key []byte) error { return b.inner.Delete(key, nil) }
-
-// SingleDelete deletes a key that was set exactly once since its last deletion. The
-// tombstone disappears as soon as it meets that value.
-func (b *Batch) SingleDelete(key []byte) error { return b.inner.SingleDelete(key, nil) }
 
 // DeleteRange deletes the keys [start, end).
 func (b *Batch) DeleteRange(start, end []byte) error { return b.inner.DeleteRange(start, end, nil) }

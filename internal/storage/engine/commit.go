@@ -142,6 +142,9 @@ func (e *Engine) replayLog(flushed checkpoint) error {
 			return nil
 		}
 		representation, err := decodeDelta(record[1:], e.readAttachment)
+		if err == nil {
+			err = replaceSingleDeletions(representation)
+		}
 		if err != nil {
 			return err
 		}

@@ -149,7 +149,7 @@ func lockEngine(config Config) (*Engine, error) {
 }
 
 // openFiles sets log and db.
-func (e *Engine) openFiles() (err error) {
+func (e *Engine) openFiles(options *pebble.Options) (err error) {
 	if err := errors.Join(reconcileManifest(e.ballast, e.config.Directory), e.removeFiles(isOptionsFile)); err != nil {
 		return err
 	}
@@ -170,15 +170,25 @@ func (e *Engine) openFiles() (err error) {
 	if err != nil {
 		return err
 	}
-	if e.db, err = pebble.Open(e.config.Directory, e.options); err != nil {
+	if e.db, err = pebble.Open(e.config.Directory, options); err != nil {
 		return err
 	}
 	e.reader = reader{source: e.db}
 	return nil
 }
 
+// openFilesWithoutBackgroundReads is openFiles for tables that may be corrupt.
+func (e *Engine) openFilesWithoutBackgroundReads() error {
+	options := e.options.Clone()
+	options.DisableAutomaticCompactions, options.DisableTableStats = true, true
+	return e.openFiles(options)
+}
+
 func (e *Engine) recoverState() error {
-	if err := e.openFiles(); err != nil {
+	if err := e.removeSingleDeletions(); err != nil {
+		return err
+	}
+	if err := e.openFiles(e.options); err != nil {
 		return err
 	}
 	var flushed checkpoint

@@ -40,8 +40,7 @@ func Repair(config Config, cause error) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(markCorruption(err), e.lock.Close()) }()
-	e.options.DisableAutomaticCompactions, e.options.DisableTableStats = true, true
-	if err := e.openFiles(); err != nil {
+	if err := e.openFilesWithoutBackgroundReads(); err != nil {
 		return err
 	}
 	suspect, _ := errors.AsType[corruptFileError](cause)

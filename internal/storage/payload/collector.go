@@ -50,10 +50,14 @@ func (c *collector) collectPayloads(ctx context.Context) error {
 		first = 1
 		s.evictExpiredEntries(isUnderPressure)
 	}
-	for first <= last && ctx.Err() == nil {
+	s.probeDrive()
+	for isFirstBatch := true; first <= last && ctx.Err() == nil; isFirstBatch = false {
 		candidates, err := s.readCandidates(first, last)
 		if err != nil || len(candidates) == 0 {
 			return err
+		}
+		if isFirstBatch {
+			s.advanceVersion()
 		}
 		if err := s.collectCandidates(candidates); err != nil {
 			return err
@@ -108,7 +112,7 @@ func (s *Store) collectCandidates(candidates []candidate) error {
 				deletedLocations = append(deletedLocations, location)
 			}
 		}
-		buildErr = errors.Join(buildErr, batch.SingleDelete(encodeNumericKey(kindCandidate, next.sequenceNumber)))
+		buildErr = errors.Join(buildErr, batch.Delete(encodeNumericKey(kindCandidate, next.sequenceNumber)))
 	}
 	s.commitBatch(batch, buildErr)
 
@@ -120,6 +124,7 @@ func (s *Store) collectCandidates(candidates []candidate) error {
 	close(deletionDone)
 
 	if len(deletedLocations) > 0 {
+		s.advanceVersion()
 		// A crash before this sync may restore the holders and the locations.
 		if err := s.engine.Sync(); err != nil {
 			s.engine.Fail(fmt.Errorf("sync payload deletions: %w", err))

@@ -32,6 +32,11 @@
 //  4. The collector deletes a location after it sees no holder, and syncs the
 //     engine before the extent is reused or punched.
 //
+// # Restores
+//
+// The index and the segments can be restored separately. Each has a version, and if
+// these differ, Open reads every payload and records the wrong ones as missing (version.go).
+//
 // # Lock order
 //
 // allocator.activeLock precedes allocator.mutex, fileCache.mutex and

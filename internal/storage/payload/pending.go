@@ -24,7 +24,7 @@ func (s *Store) resolvePendingWrites() (err error) {
 			return false
 		}
 		batch := s.engine.NewBatch()
-		buildErr := batch.SingleDelete(key)
+		buildErr := batch.Delete(key)
 		if isComplete {
 			buildErr = errors.Join(buildErr, putLocation(batch, location), s.putCandidate(batch, location.Reference.GetID()))
 		}

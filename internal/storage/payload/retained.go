@@ -31,6 +31,17 @@ func (s *Store) EndRetention(batch *engine.Batch, retention Retention) error {
 	return errors.Join(batch.Delete(key), s.RemoveHolder(batch, retention.ID, key))
 }
 
+// FindReference returns the length and the checksums with which a payload was stored, or nil if it is absent.
+func (s *Store) FindReference(id wire.PayloadID) (*wire.PayloadReference, error) {
+	location, err := readLocation(s.engine, id)
+	return location.GetReference(), err
+}
+
+// IsHeld reports whether a payload, which may be absent, has a key or a retention.
+func (s *Store) IsHeld(id wire.PayloadID) (bool, error) {
+	return hasHolder(s.engine, id)
+}
+
 // HasKey reports whether a payload has a holder in engine.TableReference.
 func (s *Store) HasKey(id wire.PayloadID) (hasKey bool, err error) {
 	err = scanHolders(s.engine, id, func(holder []byte) bool {

@@ -56,23 +56,33 @@ func (s *Store) scrubPayloads(ctx context.Context) (result scrubResult, err erro
 	rand.Read(firstID[:])
 	all, firstKey := engine.GetPrefixSpan(encodeNumericKey(kindLocation)), encodeLocationKey(firstID)
 	for _, bounds := range []engine.Span{{Start: firstKey, End: all.End}, {Start: all.Start, End: firstKey}} {
-		for {
-			references, err := readReferences(s.engine, bounds, scrubBatchSize)
-			if err != nil {
-				return result, err
-			}
+		err := s.visitReferences(bounds, func(references []*wire.PayloadReference) error {
 			for _, reference := range references {
 				if err := s.scrubPayload(ctx, reference, &result); err != nil {
-					return result, err
+					return err
 				}
 			}
-			if len(references) < scrubBatchSize {
-				break
-			}
-			bounds.Start = append(encodeLocationKey(references[len(references)-1].GetID()), 0)
+			return nil
+		})
+		if err != nil {
+			return result, err
 		}
 	}
 	return result, nil
+}
+
+// visitReferences passes the location records within bounds to visit, in batches, and holds no iterator meanwhile.
+func (s *Store) visitReferences(bounds engine.Span, visit func([]*wire.PayloadReference) error) error {
+	for {
+		references, err := readReferences(s.engine, bounds, scrubBatchSize)
+		if err == nil {
+			err = visit(references)
+		}
+		if err != nil || len(references) < scrubBatchSize {
+			return err
+		}
+		bounds.Start = append(encodeLocationKey(references[len(references)-1].GetID()), 0)
+	}
 }
 
 func (s *Store) scrubPayload(ctx context.Context, reference *wire.PayloadReference, result *scrubResult) error {

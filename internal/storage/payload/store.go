@@ -60,11 +60,13 @@ type Config struct {
 
 // Store holds the payloads of one node. Its methods may be called concurrently.
 type Store struct {
-	config     Config
-	engine     *engine.Engine
-	files      *fileCache
-	allocator  *allocator
-	readBudget *semaphore.Weighted
+	config    Config
+	engine    *engine.Engine
+	files     *fileCache
+	allocator *allocator
+	// versionFile is set by Open.
+	versionFile *versionFile
+	readBudget  *semaphore.Weighted
 
 	engineBytes, promisedBytes atomic.Int64
 	// refusalTime is that of the last ErrNoSpace, or nil.
@@ -112,8 +114,11 @@ func Open(config Config) (*Store, error) {
 	if s.lastSequenceNumber.Store(lastSequenceNumber); err == nil {
 		err = s.resolvePendingWrites()
 	}
-	if err = errors.Join(err, s.allocator.loadSegments()); err != nil {
-		return nil, fmt.Errorf("open payload store in %s: %w", config.Directory, err)
+	if err = errors.Join(err, s.allocator.loadSegments()); err == nil {
+		err = s.checkVersion()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open payload store in %s: %w", config.Directory, err), s.files.closeFiles())
 	}
 	s.updateEngineBytes()
 
@@ -154,5 +159,5 @@ func (s *Store) releaseSpace(ctx context.Context) error {
 func (s *Store) Close() error {
 	s.cancelWorkers()
 	s.workers.Wait()
-	return s.files.closeFiles()
+	return errors.Join(s.files.closeFiles(), s.versionFile.Close())
 }

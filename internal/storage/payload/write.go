@@ -105,11 +105,11 @@ func (s *Store) writePayload(ctx context.Context, reference *wire.PayloadReferen
 	onRecorded()
 	batch = s.engine.NewBatch()
 	if err := s.writeExtent(location, data); err != nil {
-		s.commitBatch(batch, batch.SingleDelete(pendingKey))
+		s.commitBatch(batch, batch.Delete(pendingKey))
 		s.allocator.freeExtent(segmentID, allocated)
 		return nil, err
 	}
-	s.commitBatch(batch, errors.Join(batch.SingleDelete(pendingKey), putLocation(batch, location), s.putCandidate(batch, reference.GetID())))
+	s.commitBatch(batch, errors.Join(batch.Delete(pendingKey), putLocation(batch, location), s.putCandidate(batch, reference.GetID())))
 	s.allocator.confirmExtent(segmentID, allocated)
 	return location, nil
 }

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/storage/wal"
+)
+
+func TestFingerprintWithoutBirthTimeDistinguishesAReusedInodeNumber(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "marker")
+	readWithoutBirthTime := func() string {
+		directory, err := os.Open(path)
+		require.NoError(t, err)
+		defer directory.Close()
+		fingerprint, err := formatFingerprint(int(directory.Fd()), &unix.Statx_t{Mask: unix.STATX_INO, Ino: 12})
+		require.NoError(t, err)
+		return fingerprint
+	}
+	require.NoError(t, os.Mkdir(path, 0o700))
+	original := readWithoutBirthTime()
+	require.Equal(t, original, readWithoutBirthTime())
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Mkdir(path, 0o700))
+	if restored := readWithoutBirthTime(); restored != unknownFingerprint {
+		require.NotEqual(t, original, restored)
+	}
+}
+
+func TestBothMarkersNameEverySyncBeforeItIsAcknowledged(t *testing.T) {
+	synctest.Test(t, testMarkerLag)
+}
+
+// testMarkerLag needs virtual time, in which no rename exceeds externalRenameTimeout.
+func testMarkerLag(t *testing.T) {
+	detector := newCopyDetector(Config{DataDirectory: t.TempDir(), MarkerDirectory: t.TempDir()}.applyDefaults())
+	require.NoError(t, detector.examineStore(1, 0))
+	for end := wal.Position(1); end <= 20; end++ {
+		detector.observeSync(end)
+		for _, m := range []*marker{detector.internal, detector.external.Load()} {
+			originals, copies, err := m.listNames()
+			require.NoError(t, err)
+			require.Equal(t, end, append(originals, copies...)[0].position, m.directory)
+		}
+	}
+}

@@ -1,0 +1,17 @@
+# N6: an engine and file bytes from different times
+
+Found by independent tests of restores and of the operator's procedures.
+
+**Symptom.** After `tar -x` into a data directory, or a restore without `--engine-directory`, a node had its current engine and old segments. It was accepted, `status` was healthy, and files were unreadable, or became so with a tolerated failure.
+
+**Cause.** A copy was compared only with its peers' Raft logs. Nothing tied the segments to the index that describes them.
+
+**Fix.** The segments have a version, in a file beside them and in the engine. It rises before the collector deletes the candidate records of new payloads, and again before it frees an extent. If the two differ at a start, the node reads every payload before it joins, and records the wrong ones as missing. If they agree, it reads only the payloads that still have a candidate, which are those of about the last 0.5 s. A backup that is extracted over a later marker always counts as different, because it may predate the version file.
+
+Two more things hid the result from `status`. A node reported no backlog until its first pass, and a lost chunk with a marked key counted as an abandoned write even if its bytes had once arrived.
+
+Retiring such a store was rejected: if every node is restored that way, none would remain. Verifying every copied directory would delay a harmless move by a read of the whole disk.
+
+**Cost.** Up to four small syncs per 0.5 s while chunks are written or freed. A node with such a mixture reads all its file bytes before it starts. A restore of single segment files is still found only by a read or the scrub.
+
+**Tests.** `version_test.go` in `internal/storage/payload`, and `TestNodeWithRestoredSegmentsCountsAsLackingTheLaterParts` in `internal/kv/payloadserver`.
