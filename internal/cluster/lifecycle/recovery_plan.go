@@ -17,6 +17,8 @@ type interval struct {
 	// best is the most current surviving replica, or nil.
 	best        *wire.ReplicaPosition
 	hasMajority bool
+	// isIncomplete reports that best lacks rows, or is behind the log of a replica that does and so sends no snapshot.
+	isIncomplete bool
 }
 
 // intervalList covers all groups, in order.
@@ -66,6 +68,20 @@ func isMoreCurrent(a, b *wire.ReplicaPosition) bool {
 	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.NodeId, b.NodeId)) > 0
 }
 
+// markIncomplete requires the best replica of each interval.
+func (l intervalList) markIncomplete(replicas []*wire.ReplicaPosition) {
+	for _, replica := range replicas {
+		covered := l.findWithin(replica.Range)
+		for index, i := range covered {
+			if !replica.LacksRows || replica.Range.RangeId != i.best.Range.RangeId {
+				continue
+			}
+			isBehindLog := cmp.Or(cmp.Compare(i.best.LastTerm, replica.TruncatedTerm), cmp.Compare(i.best.LastIndex, replica.TruncatedIndex)) < 0
+			covered[index].isIncomplete = i.isIncomplete || i.best.LacksRows || isBehindLog
+		}
+	}
+}
+
 // planSteps returns the steps after which every group is in a range with a majority on
 // survivorIDs. A prefix of them leaves a state from which it plans the remainder.
 func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor, survivorIDs []uint64) ([]*wire.RecoveryStep, error) {
@@ -82,9 +98,10 @@ func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor,
 			}
 		}
 	}
+	intervals.markIncomplete(replicas)
 	for index := range intervals {
 		newest := intervals[index].newest
-		intervals[index].hasMajority = newest != nil && !intervals[index].best.GetLacksRows() &&
+		intervals[index].hasMajority = newest != nil && !intervals[index].isIncomplete &&
 			hasMajority(newest, func(nodeID uint64) bool { return slices.Contains(survivorIDs, nodeID) })
 	}
 
@@ -103,6 +120,11 @@ func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor,
 				ErrRefused, replica.Range.RangeId, replica.NodeId)
 		}
 		step := &wire.RecoveryStep{NodeId: replica.NodeId, Source: replica.Range, Ranges: rangesBySource[replica]}
+		for _, i := range covered {
+			if i.isIncomplete && !slices.Contains(step.IncompleteRanges, i.newest) {
+				step.IncompleteRanges = append(step.IncompleteRanges, i.newest)
+			}
+		}
 		if len(step.Ranges) > 0 {
 			sourceSteps = append(sourceSteps, step)
 		} else {

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
@@ -52,8 +53,10 @@ func (s *service) handleRecover(_ context.Context, step *wire.RecoveryStep, _ *b
 	if err := s.checkStep(step); err != nil {
 		return nil, nil, err
 	}
+	source := s.Host.FindReplica(step.Source.GetFirstGroup())
+	mayLackRows := step.Source == nil || source != nil && source.LacksRows()
 	err := s.Host.Recover(step, func(descriptor *wire.RangeDescriptor) (commands [][]byte, err error) {
-		for _, operation := range fs.BuildRecoveryOperations(int64(descriptor.GetRecoveryNumber()), step.Source == nil) {
+		for _, operation := range fs.BuildRecoveryOperations(int64(descriptor.GetRecoveryNumber()), mayLackRows) {
 			if !descriptor.ContainsGroup(operation.Group) {
 				continue
 			}
@@ -82,8 +85,11 @@ func (s *service) checkStep(step *wire.RecoveryStep) error {
 		return isKnown && !gossip.IsDeclaredLost(member.Record)
 	}
 	for _, route := range s.Directory.ListRoutes() {
+		isIncomplete := slices.ContainsFunc(step.IncompleteRanges, func(incomplete *wire.RangeDescriptor) bool {
+			return incomplete.RangeId == route.Range.RangeId && incomplete.Generation >= route.Range.Generation
+		})
 		for _, bounds := range step.Ranges {
-			if route.Range.OverlapsRange(bounds) && hasMajority(route.Range, mayReturn) {
+			if route.Range.OverlapsRange(bounds) && !isIncomplete && hasMajority(route.Range, mayReturn) {
 				return fmt.Errorf("%w: range %016x has a majority on nodes that are not declared lost", ErrRefused, route.Range.RangeId)
 			}
 		}

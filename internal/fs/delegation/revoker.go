@@ -28,9 +28,9 @@ func (r *Revoker) Close() { r.store.Close() }
 // delegation has ended or has a later checkpoint. The holder or the log's own nodes then close the log.
 func (r *Revoker) Revoke(ctx context.Context, delegation *wire.Delegation) error {
 	records, err := r.kv.FenceLog(ctx, delegation.Log, delegation.CheckpointSequence)
-	if errors.Is(err, kvclient.ErrLogTruncated) {
-		return nil
-	} else if err != nil {
+	// A log is truncated only after a later checkpoint, so the commit below then has a false condition,
+	// unless a recovery has lost that checkpoint. It then ends the delegation, whose records no longer continue the file.
+	if err != nil && !errors.Is(err, kvclient.ErrLogTruncated) {
 		return fmt.Errorf("fence the log of inode %#x: %w", delegation.GetGroup(), err)
 	}
 	committer := &committer{store: r.store, delegation: delegation, sequence: delegation.CheckpointSequence}

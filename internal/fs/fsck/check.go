@@ -34,6 +34,14 @@ type checker struct {
 	inodeBlocks [][]inodeRecord
 	// surplusEntries name a missing inode, or give a directory a second name. inodeMutex guards it.
 	surplusEntries []*wire.Row
+	// incompleteGroups lack a key, or have a wrong entry count. inodeMutex guards it.
+	incompleteGroups []groupSummary
+	// reclaimedInodes have lost their access key to maintenance, which frees their chunks. inodeMutex guards it.
+	reclaimedInodes map[uint64]bool
+	// cycleMembers holds one directory of each cycle.
+	cycleMembers []*inodeRecord
+	// unreadableInodes holds the files whose bytes are reported.
+	unreadableInodes sync.Map
 
 	// reportMutex guards report.
 	reportMutex sync.Mutex
@@ -52,7 +60,7 @@ func runCheck(ctx context.Context, config Config, finish func(context.Context, *
 		return nil, fmt.Errorf("take a snapshot: %w", err)
 	}
 	defer snapshot.ReleaseAndWait()
-	c := &checker{config: config, snapshot: snapshot, content: content.New(content.Config{KV: config.KV})}
+	c := &checker{config: config, snapshot: snapshot, reclaimedInodes: map[uint64]bool{}, content: content.New(content.Config{KV: config.KV})}
 	defer c.content.Close()
 	c.report.Timestamp = snapshot.Timestamp
 

@@ -62,7 +62,10 @@ func (c *checker) checkExtents(ctx context.Context, group groupSummary, interval
 
 // checkBytes reads the current bytes of an interval, which verifies their checksums.
 func (c *checker) checkBytes(ctx context.Context, inode uint64, offset, length int64) error {
-	count, err := c.readBytes(ctx, inode, offset, length)
+	if _, isReported := c.unreadableInodes.Load(inode); isReported {
+		return nil
+	}
+	count, err := c.readBytes(kvclient.WithoutDamageRetries(ctx), inode, offset, length)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -71,7 +74,9 @@ func (c *checker) checkBytes(ctx context.Context, inode uint64, offset, length i
 		return fmt.Errorf("read %d bytes at offset %d of inode %#x: %w", length, offset, inode, err)
 	}
 	if err != nil && !errors.Is(err, content.ErrInodeGone) {
-		c.reportProblem(KindUnreadableBytes, inode, "%v", err)
+		if _, isReported := c.unreadableInodes.LoadOrStore(inode, true); !isReported {
+			c.reportProblem(KindUnreadableBytes, inode, "%v", err)
+		}
 	}
 	c.reportMutex.Lock()
 	defer c.reportMutex.Unlock()

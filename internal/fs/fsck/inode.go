@@ -43,9 +43,15 @@ type groupSummary struct {
 	access, stat            *wire.Value
 	hasOrphanRecord         bool
 	entryCount, extentCount int64
+	// endOffset is that of the last extent.
+	endOffset int64
+	hasRows   bool
 }
 
+func isEntry(row *wire.Row) bool { return bytes.HasPrefix(row.Key, schema.EntryPrefix()) }
+
 func (g *groupSummary) addRow(row *wire.Row) {
+	g.hasRows = true
 	switch {
 	case bytes.Equal(row.Key, schema.AccessKey()):
 		g.access = row.Value
@@ -53,10 +59,11 @@ func (g *groupSummary) addRow(row *wire.Row) {
 		g.stat = row.Value
 	case bytes.Equal(row.Key, schema.OrphanKey()):
 		g.hasOrphanRecord = true
-	case bytes.HasPrefix(row.Key, schema.EntryPrefix()):
+	case isEntry(row):
 		g.entryCount++
 	case bytes.HasPrefix(row.Key, wire.ExtentPrefix(schema.StatKey())):
 		g.extentCount++
+		g.endOffset = max(g.endOffset, int64(schema.ParseTrailingID(row.Key)))
 	}
 }
 
@@ -135,16 +142,20 @@ func (c *checker) checkGroup(group groupSummary) (record inodeRecord, isComplete
 	case group.access == nil && group.stat == nil:
 		// Records of unfinished maintenance may outlive an inode.
 		if group.inode == schema.RootInode || group.entryCount+group.extentCount > 0 {
-			c.reportProblem(KindIncompleteInode, group.inode, "has %d entries and %d extents, but no access key and no stat key", group.entryCount, group.extentCount)
+			c.reportIncompleteGroup(KindIncompleteInode, group, "has %d entries and %d extents, but no access key and no stat key", group.entryCount, group.extentCount)
+		} else if group.hasRows {
+			c.addReclaimedInode(group.inode)
 		}
 		return record, false
 	case group.access == nil:
 		if isBeingReclaimed := linkCount < 0 && group.hasOrphanRecord; !isBeingReclaimed {
-			c.reportProblem(KindIncompleteInode, group.inode, "has no access key")
+			c.reportIncompleteGroup(KindIncompleteInode, group, "has no access key")
+		} else {
+			c.addReclaimedInode(group.inode)
 		}
 		return record, false
 	case group.stat == nil:
-		c.reportProblem(KindIncompleteInode, group.inode, "has no stat key")
+		c.reportIncompleteGroup(KindIncompleteInode, group, "has no stat key")
 		return record, false
 	}
 	record = inodeRecord{
@@ -161,7 +172,22 @@ func (c *checker) checkGroup(group groupSummary) (record inodeRecord, isComplete
 		c.reportProblem(KindWrongType, group.inode, "has type %#o and %d extents, expected a regular file", record.fileType, group.extentCount)
 	}
 	if storedCount := group.stat.GetField(schema.StatFieldEntryCount); storedCount != group.entryCount {
-		c.reportProblem(KindWrongEntryCount, group.inode, "the entry count is %d, but it has %d entries", storedCount, group.entryCount)
+		c.reportIncompleteGroup(KindWrongEntryCount, group, "the entry count is %d, but it has %d entries", storedCount, group.entryCount)
 	}
 	return record, true
+}
+
+func (c *checker) reportIncompleteGroup(kind Kind, group groupSummary, format string, arguments ...any) {
+	c.reportProblem(kind, group.inode, format, arguments...)
+	// The values may alias a whole page of rows.
+	group.access, group.stat = group.access.CloneVT(), group.stat.CloneVT()
+	c.inodeMutex.Lock()
+	defer c.inodeMutex.Unlock()
+	c.incompleteGroups = append(c.incompleteGroups, group)
+}
+
+func (c *checker) addReclaimedInode(inode uint64) {
+	c.inodeMutex.Lock()
+	defer c.inodeMutex.Unlock()
+	c.reclaimedInodes[inode] = true
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -15,7 +17,7 @@ import (
 const (
 	lostAndFoundName = "lost+found"
 	// maxRepairPassCount bounds the passes on a filesystem whose writers defeat the conditions of the repairs.
-	maxRepairPassCount = 8
+	maxRepairPassCount = 16
 )
 
 // repairer holds the repairs that one check has found.
@@ -28,15 +30,18 @@ type repairer struct {
 }
 
 // Repair makes the tree consistent after ranges have lost entries. It removes the
-// entries of missing inodes, links nameless inodes into /lost+found, and corrects
-// link counts and parents. It deletes no inode and no byte. Each repair is
+// entries of missing inodes, completes inodes that lack a key, breaks cycles, links nameless inodes
+// into /lost+found, and corrects counts and parents. It deletes no inode and no byte of one. Each repair is
 // conditional on the values of the snapshot, so concurrent calls can only delay it.
 func Repair(ctx context.Context, client *kvclient.Client, onRepair func(description string)) error {
 	for range maxRepairPassCount {
 		r := &repairer{onRepair: onRepair}
 		_, err := runCheck(ctx, Config{KV: client, SkipsData: true}, func(ctx context.Context, c *checker) error {
 			r.checker = c
-			return r.repairTree(ctx)
+			if err := r.repairTree(ctx); err != nil || r.repairCount > 0 {
+				return err
+			}
+			return r.freeChunksOfLostInodes(ctx)
 		})
 		if err != nil || r.repairCount == 0 {
 			return err
@@ -45,18 +50,23 @@ func Repair(ctx context.Context, client *kvclient.Client, onRepair func(descript
 	return nil
 }
 
-// repairTree leaves the counts to a pass that finds no surplus entry, because each removal changes them.
+// repairTree repairs one kind of damage, because each changes what the later ones depend on.
 func (r *repairer) repairTree(ctx context.Context) error {
-	for _, row := range r.surplusEntries {
-		if err := r.removeEntry(ctx, row); err != nil {
-			return err
-		}
+	switch {
+	case len(r.surplusEntries) > 0:
+		return repairEach(ctx, slices.Values(r.surplusEntries), r.removeEntry)
+	case len(r.incompleteGroups) > 0:
+		return repairEach(ctx, slices.Values(r.incompleteGroups), r.completeInode)
+	case len(r.cycleMembers) > 0:
+		return repairEach(ctx, slices.Values(r.cycleMembers), r.breakCycle)
+	default:
+		return repairEach(ctx, r.listInodes(), r.repairInode)
 	}
-	if len(r.surplusEntries) > 0 {
-		return nil
-	}
-	for record := range r.listInodes() {
-		if err := r.repairInode(ctx, record); err != nil {
+}
+
+func repairEach[T any](ctx context.Context, items iter.Seq[T], repair func(context.Context, T) error) error {
+	for item := range items {
+		if err := repair(ctx, item); err != nil {
 			return err
 		}
 	}

@@ -164,6 +164,7 @@ func (c *checker) checkReachability() {
 		result := unreachable
 		if current != nil && current.reachability == onCurrentPath {
 			c.reportProblem(KindDirectoryCycle, current.number, "the directory is its own ancestor")
+			c.cycleMembers = append(c.cycleMembers, current)
 		} else if current != nil {
 			result = current.reachability
 		}

@@ -24,6 +24,17 @@ const (
 	maxFragmentWait   = 1200 * time.Millisecond
 )
 
+// conclusiveAttemptCount is the number of consecutive attempts after which WithoutDamageRetries ends a read.
+const conclusiveAttemptCount = 2
+
+type skipsDamageRetriesKey struct{}
+
+// WithoutDamageRetries makes ReadBytes return ErrBytesDamaged as soon as every voter of the current route has answered
+// without the bytes, instead of waiting for a repair until its timeout.
+func WithoutDamageRetries(ctx context.Context) context.Context {
+	return context.WithValue(ctx, skipsDamageRetriesKey{}, true)
+}
+
 // readCodedBytes asks the members that have the bytes if their payload has the expected bounds.
 func (c *Client) readCodedBytes(ctx context.Context, group uint64, prefix []byte, offset int64, length int) (*buffer.Buffer, error) {
 	if offset < 0 || length <= 0 || length > wire.MaxPayloadSize {
@@ -95,6 +106,7 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 	request.GetReadBytes().OmitsFragment = true
 	// The timeout can interrupt any step, so damageErr keeps the result of the last complete attempt.
 	var damageErr error
+	var conclusiveCount int
 	defer func() {
 		if damageErr != nil && errors.Is(err, ErrUnavailable) {
 			err = fmt.Errorf("group %#x: %w: %w: %w", request.Group, ErrUnavailable, ErrBytesDamaged, damageErr)
@@ -129,24 +141,32 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 			c.coding.layouts.recordSlices(request.Group, request.GetReadBytes(), parts)
 			return data, nil
 		}
+		responseCount, voterCount := c.countRespondingVoters(route.Range, err)
 		if retry.attemptCount > 1 && ctx.Err() == nil {
 			damageErr = nil
-			if c.hasRespondingMajority(route.Range, err) {
+			if 2*responseCount > voterCount {
 				damageErr = err
 			}
 		}
-		retry.record(c.refreshRoute(ctx, request.Group))
+		refreshErr := c.refreshRoute(ctx, request.Group)
+		retry.record(refreshErr)
 		retry.record(err)
+		isRouteCurrent := refreshErr == nil && c.routes.Find(request.Group).GetRange().GetGeneration() == route.Range.Generation
+		if conclusiveCount++; damageErr == nil || responseCount < voterCount || !isRouteCurrent {
+			conclusiveCount = 0
+		}
+		if conclusiveCount == conclusiveAttemptCount && ctx.Value(skipsDamageRetriesKey{}) != nil {
+			return nil, ErrUnavailable
+		}
 	}
 }
 
-// hasRespondingMajority reports whether most voters of descriptor responded to the fetches that ended with restoreErr.
-func (c *Client) hasRespondingMajority(descriptor *wire.RangeDescriptor, restoreErr error) bool {
+// countRespondingVoters counts the voters of descriptor that responded to the fetches that ended with restoreErr.
+func (c *Client) countRespondingVoters(descriptor *wire.RangeDescriptor, restoreErr error) (responseCount, voterCount int) {
 	var unreachableAddresses []string
 	if notRestorable, isNotRestorable := errors.AsType[*payloadclient.NotRestorableError](restoreErr); isNotRestorable {
 		unreachableAddresses = notRestorable.UnreachableAddresses
 	}
-	var voterCount, responseCount int
 	for _, member := range descriptor.Replicas {
 		if member.Role == wire.ReplicaDescriptor_LEARNER {
 			continue
@@ -156,7 +176,7 @@ func (c *Client) hasRespondingMajority(descriptor *wire.RangeDescriptor, restore
 			responseCount++
 		}
 	}
-	return 2*responseCount > voterCount
+	return responseCount, voterCount
 }
 
 func (c *Client) restoreSlice(ctx context.Context, members []*wire.ReplicaDescriptor, part *wire.PayloadSlice) (*buffer.Buffer, error) {

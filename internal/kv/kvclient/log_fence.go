@@ -11,8 +11,12 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// fenceGracePeriod is how long a fence waits for two intact nodes, before it accepts restarted ones and reads the key.
-const fenceGracePeriod = 100 * time.Millisecond
+const (
+	// fenceGracePeriod is how long a fence waits for two intact nodes, before it accepts restarted ones and reads the key.
+	fenceGracePeriod = 100 * time.Millisecond
+	// stalledNodeTimeout is how long a node may stay connected without an answer, before it counts as down.
+	stalledNodeTimeout = 5 * time.Second
+)
 
 // fenceEvent is the answer of the node nodeID, or if that is 0, a read of the log's key.
 type fenceEvent struct {
@@ -53,18 +57,23 @@ func (c *Client) FenceLog(ctx context.Context, log *wire.LogDescriptor, afterSeq
 		}
 	}()
 
-	fence := fenceProgress{memberIDs: log.NodeIds, replies: map[uint64]*wire.LogReply{}}
+	fence := fenceProgress{memberIDs: log.NodeIds, replies: map[uint64]*wire.LogReply{}, hasFailed: map[uint64]bool{}}
 	var retry retryState
-	for gracePeriodEnd := time.After(fenceGracePeriod); !fence.isComplete(); {
+	for gracePeriodEnd, stallEnd := time.After(fenceGracePeriod), time.After(stalledNodeTimeout); !fence.isComplete(); {
 		select {
 		case <-ctx.Done():
 			return nil, fmt.Errorf("fence the log of group %#x: %w", log.AnchorGroup, retry.wait(ctx))
 		case <-gracePeriodEnd:
-			fence.acceptedIntegrity = wire.LogIntegrity_RESTARTED
+			fence.isGracePeriodOver = true
+		case <-stallEnd:
+			for _, nodeID := range log.NodeIds {
+				fence.hasFailed[nodeID] = true
+			}
 		case event := <-events:
 			switch {
 			case event.err != nil:
 				retry.record(event.err)
+				fence.hasFailed[event.nodeID] = true
 			case event.nodeID == 0 && event.current == nil, event.reply.GetStatus() == wire.LogReply_CLOSED:
 				return nil, nil
 			case event.nodeID == 0:
@@ -83,9 +92,11 @@ func (c *Client) FenceLog(ctx context.Context, log *wire.LogDescriptor, afterSeq
 type fenceProgress struct {
 	// memberIDs are the nodes of the log that are still members of its range.
 	memberIDs         []uint64
-	acceptedIntegrity wire.LogIntegrity
+	isGracePeriodOver bool
 	replies           map[uint64]*wire.LogReply
-	records           []*wire.LogRecord
+	// hasFailed holds the nodes to which a call has failed, as it does when the failure detector gives up.
+	hasFailed map[uint64]bool
+	records   []*wire.LogRecord
 }
 
 func (f *fenceProgress) addReply(nodeID uint64, reply *wire.LogReply) {
@@ -97,9 +108,13 @@ func (f *fenceProgress) addReply(nodeID uint64, reply *wire.LogReply) {
 // isComplete requires a quorum of disks that have lost nothing, or else every disk that remains.
 // Members are missing only after an administrator has recovered the range without them.
 func (f *fenceProgress) isComplete() bool {
-	acceptedCount := 0
+	// A restarted disk may have been rolled back unnoticed, so it stands in only for a node that is down, and not for a slow one.
+	acceptedCount, acceptedIntegrity := 0, wire.LogIntegrity_INTACT
+	if f.isGracePeriodOver && !slices.ContainsFunc(f.memberIDs, func(nodeID uint64) bool { return f.replies[nodeID] == nil && !f.hasFailed[nodeID] }) {
+		acceptedIntegrity = wire.LogIntegrity_RESTARTED
+	}
 	for _, reply := range f.replies {
-		if reply.Integrity <= f.acceptedIntegrity {
+		if reply.Integrity <= acceptedIntegrity {
 			acceptedCount++
 		}
 	}

@@ -28,8 +28,12 @@ func (r *Replica) GetPosition() *wire.ReplicaPosition {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	lastIndex := r.log.GetLastIndex()
-	lastTerm, _ := r.log.Term(lastIndex) // The last index always has a term.
-	return &wire.ReplicaPosition{NodeId: r.host.config.NodeID, Range: r.GetDescriptor(), LastTerm: lastTerm, LastIndex: lastIndex, LacksRows: r.LacksRows()}
+	lastTerm, _ := r.log.Term(lastIndex) // The last index and the truncated one always have a term.
+	truncatedTerm, _ := r.log.Term(r.log.GetTruncatedIndex())
+	return &wire.ReplicaPosition{
+		NodeId: r.host.config.NodeID, Range: r.GetDescriptor(), LastTerm: lastTerm, LastIndex: lastIndex,
+		LacksRows: r.LacksRows(), TruncatedTerm: truncatedTerm, TruncatedIndex: r.log.GetTruncatedIndex(),
+	}
 }
 
 // Recover performs step durably and without consensus. The caller guarantees that no

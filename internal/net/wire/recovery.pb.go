@@ -150,9 +150,12 @@ type ReplicaPosition struct {
 	LastTerm  uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// lacks_rows is true if the disk has lost rows of the replica.
-	LacksRows     bool `protobuf:"varint,10,opt,name=lacks_rows,json=lacksRows,proto3" json:"lacks_rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksRows bool `protobuf:"varint,10,opt,name=lacks_rows,json=lacksRows,proto3" json:"lacks_rows,omitempty"`
+	// truncated_term and truncated_index are those of the entry before the first one of the log.
+	TruncatedTerm  uint64 `protobuf:"varint,11,opt,name=truncated_term,json=truncatedTerm,proto3" json:"truncated_term,omitempty"`
+	TruncatedIndex uint64 `protobuf:"varint,12,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaPosition) Reset() {
@@ -220,6 +223,20 @@ func (x *ReplicaPosition) GetLacksRows() bool {
 	return false
 }
 
+func (x *ReplicaPosition) GetTruncatedTerm() uint64 {
+	if x != nil {
+		return x.TruncatedTerm
+	}
+	return 0
+}
+
+func (x *ReplicaPosition) GetTruncatedIndex() uint64 {
+	if x != nil {
+		return x.TruncatedIndex
+	}
+	return 0
+}
+
 type DeclareLostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeIds       []uint64               `protobuf:"fixed64,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
@@ -272,9 +289,11 @@ type RecoveryStep struct {
 	Source *RangeDescriptor `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	// ranges are in order and within source. They have only bounds and a generation.
 	// The rows of source outside them are deleted.
-	Ranges        []*RangeDescriptor `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ranges []*RangeDescriptor `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// incomplete_ranges may have a majority, but no replica that has their rows and can catch up.
+	IncompleteRanges []*RangeDescriptor `protobuf:"bytes,4,rep,name=incomplete_ranges,json=incompleteRanges,proto3" json:"incomplete_ranges,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecoveryStep) Reset() {
@@ -328,6 +347,13 @@ func (x *RecoveryStep) GetRanges() []*RangeDescriptor {
 	return nil
 }
 
+func (x *RecoveryStep) GetIncompleteRanges() []*RangeDescriptor {
+	if x != nil {
+		return x.IncompleteRanges
+	}
+	return nil
+}
+
 var File_internal_net_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_recovery_proto_rawDesc = "" +
@@ -340,7 +366,7 @@ const file_internal_net_wire_recovery_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\x1c.nereid.wire.ReplicaPositionR\breplicas\x12-\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\x12\"\n" +
 	"\rlive_node_ids\x18\x04 \x03(\x06R\vliveNodeIds\x124\n" +
-	"\x06routes\x18\x05 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06routes\"\xb9\x01\n" +
+	"\x06routes\x18\x05 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06routes\"\x89\x02\n" +
 	"\x0fReplicaPosition\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12\x1b\n" +
@@ -349,13 +375,16 @@ const file_internal_net_wire_recovery_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x1d\n" +
 	"\n" +
 	"lacks_rows\x18\n" +
-	" \x01(\bR\tlacksRows\"/\n" +
+	" \x01(\bR\tlacksRows\x12%\n" +
+	"\x0etruncated_term\x18\v \x01(\x04R\rtruncatedTerm\x12'\n" +
+	"\x0ftruncated_index\x18\f \x01(\x04R\x0etruncatedIndex\"/\n" +
 	"\x12DeclareLostRequest\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\"\x93\x01\n" +
+	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\"\xde\x01\n" +
 	"\fRecoveryStep\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x124\n" +
 	"\x06source\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x06source\x124\n" +
-	"\x06ranges\x18\x03 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06rangesB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\x06ranges\x18\x03 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06ranges\x12I\n" +
+	"\x11incomplete_ranges\x18\x04 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x10incompleteRangesB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_recovery_proto_rawDescOnce sync.Once
@@ -386,11 +415,12 @@ var file_internal_net_wire_recovery_proto_depIdxs = []int32{
 	6, // 3: nereid.wire.ReplicaPosition.range:type_name -> nereid.wire.RangeDescriptor
 	6, // 4: nereid.wire.RecoveryStep.source:type_name -> nereid.wire.RangeDescriptor
 	6, // 5: nereid.wire.RecoveryStep.ranges:type_name -> nereid.wire.RangeDescriptor
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 6: nereid.wire.RecoveryStep.incomplete_ranges:type_name -> nereid.wire.RangeDescriptor
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_recovery_proto_init() }

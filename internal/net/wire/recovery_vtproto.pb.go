@@ -90,6 +90,8 @@ func (m *ReplicaPosition) CloneVT() *ReplicaPosition {
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
 	r.LacksRows = m.LacksRows
+	r.TruncatedTerm = m.TruncatedTerm
+	r.TruncatedIndex = m.TruncatedIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -135,6 +137,13 @@ func (m *RecoveryStep) CloneVT() *RecoveryStep {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Ranges = tmpContainer
+	}
+	if rhs := m.IncompleteRanges; rhs != nil {
+		tmpContainer := make([]*RangeDescriptor, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.IncompleteRanges = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -304,6 +313,16 @@ func (m *ReplicaPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TruncatedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TruncatedIndex))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.TruncatedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TruncatedTerm))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.LacksRows {
 		i--
 		if m.LacksRows {
@@ -415,6 +434,18 @@ func (m *RecoveryStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IncompleteRanges) > 0 {
+		for iNdEx := len(m.IncompleteRanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.IncompleteRanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.Ranges) > 0 {
 		for iNdEx := len(m.Ranges) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Ranges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -515,6 +546,12 @@ func (m *ReplicaPosition) SizeVT() (n int) {
 	if m.LacksRows {
 		n += 2
 	}
+	if m.TruncatedTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TruncatedTerm))
+	}
+	if m.TruncatedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TruncatedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -547,6 +584,12 @@ func (m *RecoveryStep) SizeVT() (n int) {
 	}
 	if len(m.Ranges) > 0 {
 		for _, e := range m.Ranges {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.IncompleteRanges) > 0 {
+		for _, e := range m.IncompleteRanges {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -974,6 +1017,44 @@ func (m *ReplicaPosition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksRows = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TruncatedTerm", wireType)
+			}
+			m.TruncatedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TruncatedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TruncatedIndex", wireType)
+			}
+			m.TruncatedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TruncatedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1205,6 +1286,40 @@ func (m *RecoveryStep) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Ranges = append(m.Ranges, &RangeDescriptor{})
 			if err := m.Ranges[len(m.Ranges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteRanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IncompleteRanges = append(m.IncompleteRanges, &RangeDescriptor{})
+			if err := m.IncompleteRanges[len(m.IncompleteRanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

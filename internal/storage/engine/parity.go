@@ -7,7 +7,9 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"syscall"
 
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -80,7 +82,7 @@ func decodeParity(output io.Writer, table, parity *sectorReader, tableBytes, str
 	return nil
 }
 
-// sectorReader reads zeros for the sectors of a file that are absent or unreadable.
+// sectorReader reads zeros for the sectors of a file that are absent or unreadable. Its reads suit direct I/O.
 type sectorReader struct {
 	// file is nil if it could not be opened.
 	file io.ReaderAt
@@ -90,11 +92,17 @@ type sectorReader struct {
 
 func (r *sectorReader) readBytes(offset, length int64) []byte {
 	content := make([]byte, length)
+	sector := buffer.Allocate(paritySectorBytes)
+	defer sector.Release()
 	for remaining := content; len(remaining) > 0 && r.file != nil; {
-		partBytes := min(int64(len(remaining)), paritySectorBytes-offset%paritySectorBytes)
-		if _, err := r.file.ReadAt(remaining[:partBytes], offset); err != nil && !errors.Is(err, io.EOF) {
+		start := offset % paritySectorBytes
+		count, err := r.file.ReadAt(sector.Bytes(), offset-start)
+		// After the partial last sector, ReadAt continues at an offset that direct I/O may refuse.
+		if err != nil && !errors.Is(err, io.EOF) && (count == 0 || !errors.Is(err, syscall.EINVAL)) {
 			r.err = err
 		}
+		clear(sector.Bytes()[count:])
+		partBytes := int64(copy(remaining, sector.Bytes()[start:]))
 		remaining, offset = remaining[partBytes:], offset+partBytes
 	}
 	return content

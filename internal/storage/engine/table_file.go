@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nereidfs/nereid/internal/storage/directio"
 )
 
 // tableFile accesses one sstable and its parity file, without Pebble's caches.
@@ -97,7 +99,8 @@ func (t tableFile) restoreFromParity(tableBytes uint64) error {
 	for index, path := range []string{t.path, t.path + paritySuffix} {
 		if file, err := t.fileSystem.Open(path); err == nil {
 			defer file.Close()
-			inputs[index].file = file
+			// Through the page cache, one bad sector would fail its whole folio, which can exceed what the parity covers.
+			inputs[index] = sectorReader{file: file, err: directio.Enable(file)}
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			inputs[index].err = err
 		}
