@@ -50,8 +50,8 @@ func ConfirmRedundancy(ctx context.Context, client *rpc.Client, directory *gossi
 		led := ledRanges[descriptor.RangeId]
 		// After a split that the routes do not show yet, the leader's report covers only a part.
 		if led == nil || led.Range.LastGroup != descriptor.LastGroup || !replication.HasQuorum(led.Range, func(member *wire.ReplicaDescriptor) bool {
-			index, isComplete := reports[member.NodeId].GetCompleteIndexes()[descriptor.RangeId]
-			return isComplete && index >= led.CommitIndex
+			replica := reports[member.NodeId].GetReplicas()[descriptor.RangeId]
+			return replica != nil && !replica.HasBacklog && replica.AppliedIndex >= led.CommitIndex
 		}) {
 			return fmt.Errorf("range %016x has no leader, or no majority with all of its bytes", descriptor.RangeId)
 		}

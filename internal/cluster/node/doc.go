@@ -16,6 +16,7 @@
 // acknowledged, the node must not vote again under its ID. It renames its store
 // and joins with an empty one and a new ID. The old store is deleted only after
 // every range has replaced the old ID, which takes a majority of the other replicas.
+// If the disk cannot hold both stores, it is deleted once those replicas are complete.
 //
 // A node whose engine is corrupt or unreadable stops, repairs it and starts again under
 // the same ID (repair.go). It replaces a store that it cannot repair, but only

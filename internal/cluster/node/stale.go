@@ -11,6 +11,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/kv/payloadserver"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -20,6 +21,8 @@ import (
 const (
 	staleDirectoryPrefix = "stale-"
 	staleCheckInterval   = 5 * time.Second
+	// minRefillPercent is the share of the disk in which a store as large as the rest fits, with a margin for growth.
+	minRefillPercent = 55
 )
 
 func getStaleDirectory(config Config, nodeID uint64) string {
@@ -82,6 +85,7 @@ func loadStaleMembership(config Config) (*wire.ClusterMembership, error) {
 }
 
 // deleteStaleStores deletes each retired store once no range has a replica on its node ID, or needs its bytes.
+// On a disk that cannot hold both stores, it does so as soon as the other replicas are complete.
 func (i *instance) deleteStaleStores(m *member) {
 	for delay := staleCheckInterval; ; {
 		nodeIDs, err := listStaleNodeIDs(i.config)
@@ -91,7 +95,7 @@ func (i *instance) deleteStaleStores(m *member) {
 		routes, startTime := m.directory.ListRoutes(), time.Now()
 		for _, nodeID := range nodeIDs {
 			hasReplica := slices.ContainsFunc(routes, func(route *wire.Route) bool { return route.Range.FindReplica(nodeID) != nil })
-			if hasReplica || countGaps(routes) > 0 {
+			if countGaps(routes) > 0 || hasReplica && !i.mustMakeRoom(m, nodeID) {
 				continue
 			}
 			if cause := i.offerStaleParts(m, nodeID); cause != nil {
@@ -106,6 +110,19 @@ func (i *instance) deleteStaleStores(m *member) {
 		}
 		delay = staleCheckInterval + time.Since(startTime)
 	}
+}
+
+// mustMakeRoom reports whether the replacements of the replicas of nodeID may not fit beside its retired store, and can be filled without it.
+func (i *instance) mustMakeRoom(m *member, nodeID uint64) bool {
+	// The retired store is at most as large as what the current one cannot use of the disk.
+	if usage := i.payloads.GetUsage(); usage.UsedBytes+usage.AvailableBytes >= usage.CapacityBytes/100*minRefillPercent {
+		return false
+	}
+	err := lifecycle.ConfirmRedundancy(i.lifetime, i.client, m.directory, nodeID)
+	if err != nil {
+		i.config.Logger.Warn("keeping a stale store that may leave no space for the refill, because a range may need it", "node", ID(nodeID), "cause", err)
+	}
+	return err == nil
 }
 
 // offerStaleParts returns nil once the cluster needs no copy or fragment in the retired store of nodeID.
