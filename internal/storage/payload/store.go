@@ -60,12 +60,11 @@ type Config struct {
 
 // Store holds the payloads of one node. Its methods may be called concurrently.
 type Store struct {
-	config    Config
-	engine    *engine.Engine
-	files     *fileCache
-	allocator *allocator
-	// versionFile is set by Open.
-	versionFile *versionFile
+	config      Config
+	engine      *engine.Engine
+	files       *fileCache
+	allocator   *allocator
+	versionFile versionFile
 	readBudget  *semaphore.Weighted
 
 	engineBytes, promisedBytes atomic.Int64
@@ -159,5 +158,5 @@ func (s *Store) releaseSpace(ctx context.Context) error {
 func (s *Store) Close() error {
 	s.cancelWorkers()
 	s.workers.Wait()
-	return errors.Join(s.files.closeFiles(), s.versionFile.Close())
+	return errors.Join(s.files.closeFiles(), s.versionFile.close())
 }

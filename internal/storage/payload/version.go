@@ -33,7 +33,8 @@ const (
 
 // versionFile is used by Open, and then only by the collector.
 type versionFile struct {
-	vfs.File
+	// file is nil while the disk is too full to create it.
+	file      vfs.File
 	version   uint64
 	writeTime time.Time
 }
@@ -59,8 +60,7 @@ func (s *Store) checkVersion() error {
 	if err != nil && !errors.Is(err, engine.ErrNotFound) {
 		return err
 	}
-	path := s.config.FS.PathJoin(s.config.Directory, versionFileName)
-	content, err := engine.ReadFile(s.config.FS, path)
+	content, err := engine.ReadFile(s.config.FS, s.config.FS.PathJoin(s.config.Directory, versionFileName))
 	// A store of disk format 2 has neither version, and a crash may interrupt the creation of the file.
 	actual, isValid := uint64(0), errors.Is(err, fs.ErrNotExist) || err == nil && len(content) == 0
 	if len(content) >= 8 {
@@ -80,16 +80,34 @@ func (s *Store) checkVersion() error {
 	if err != nil {
 		return fmt.Errorf("verify the payloads: %w", err)
 	}
-	file, err := s.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	s.versionFile.version = expected
+	if err := s.openVersionFile(); err != nil && !errors.Is(classifyWriteError(err), ErrNoSpace) {
 		return err
-	}
-	s.versionFile = &versionFile{File: file, version: expected}
-	if err := errors.Join(directio.Enable(file), engine.SyncDirectory(s.config.FS, s.config.Directory)); err != nil {
-		return errors.Join(err, file.Close())
 	}
 	s.advanceVersion()
 	return nil
+}
+
+func (s *Store) openVersionFile() error {
+	if s.versionFile.file != nil {
+		return nil
+	}
+	file, err := s.config.FS.OpenReadWrite(s.config.FS.PathJoin(s.config.Directory, versionFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(directio.Enable(file), engine.SyncDirectory(s.config.FS, s.config.Directory)); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	s.versionFile.file = file
+	return nil
+}
+
+func (f *versionFile) close() error {
+	if f.file == nil {
+		return nil
+	}
+	return f.file.Close()
 }
 
 // advanceVersion changes nothing while the disk cannot take the block of the file. The collector must go on freeing space.
@@ -118,9 +136,12 @@ func (s *Store) writeVersionFile(version uint64) bool {
 	clear(block.Bytes())
 	binary.BigEndian.PutUint64(block.Bytes(), version)
 	s.versionFile.writeTime = time.Now()
-	_, err := s.versionFile.WriteAt(block.Bytes(), 0)
+	err := s.openVersionFile()
 	if err == nil {
-		err = s.versionFile.SyncData()
+		_, err = s.versionFile.file.WriteAt(block.Bytes(), 0)
+	}
+	if err == nil {
+		err = s.versionFile.file.SyncData()
 	}
 	if err != nil && !errors.Is(classifyWriteError(err), ErrNoSpace) {
 		s.engine.Fail(fmt.Errorf("write the version of the segments in %s: %w", s.config.Directory, err))

@@ -2,6 +2,7 @@ package payload
 
 import (
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -89,5 +90,24 @@ func TestIdleStoreStopsTheNodeWhenItsDriveFails(t *testing.T) {
 		time.Sleep(versionProbeInterval + time.Second)
 		require.Len(t, failures, 1)
 		require.ErrorIs(t, <-failures, syscall.EIO)
+	})
+}
+
+func TestStoreWithoutSpaceForItsVersionOpensAndFreesPayloads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, deleted := newFixture(t, 0), generatePayload(1, 100_000)
+		f.holdPayload(deleted, "deleted")
+		var openCount atomic.Int64
+		f.setFileHook(versionFileName, errorfs.OpOpen, func() error {
+			if openCount.Add(1) == 1 {
+				return nil // The first one only reads.
+			}
+			return syscall.ENOSPC
+		})
+		f.crashStore(vfs.CrashCloneCfg{})
+		require.Nil(t, f.versionFile.file)
+		f.removeHolder(deleted, "deleted")
+		time.Sleep(time.Minute)
+		f.requireAbsent(deleted)
 	})
 }
