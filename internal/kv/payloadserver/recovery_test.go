@@ -155,6 +155,7 @@ func TestNodeWithRestoredSegmentsCountsAsLackingTheLaterParts(t *testing.T) {
 		f.StopNode(1)
 		disk := f.GetDisk(1)
 		directory := disk.FS.PathJoin(disk.Directory, "store", "payload")
+		require.NoError(t, cmp.Or(disk.FS.RemoveAll(directory), engine.CreateDirectory(disk.FS, directory)))
 		names, err := backup.FS.List(directory)
 		require.NoError(t, err)
 		for _, name := range names {
