@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,10 +61,11 @@ func TestRecoveryOfRangeWhoseOnlyCompleteReplicaCannotCatchUp(t *testing.T) {
 		client := f.NewClient()
 		f.putKey(client, testGroup, "old")
 		time.Sleep(time.Second)
+		lastIndex := f.GetStore(2).GetHost().FindReplica(testGroup).GetPosition().LastIndex
 		f.StopNode(2)
 		f.WaitUntil("the logs are truncated beyond node 2", func() bool {
-			f.putKey(client, testGroup+1, "new")
-			return f.GetStore(0).GetHost().FindReplica(testGroup).GetPosition().TruncatedIndex > 100
+			f.putKey(client, testGroup+1, strings.Repeat("new", 20_000))
+			return f.GetStore(0).GetHost().FindReplica(testGroup).GetPosition().TruncatedIndex > lastIndex+10
 		})
 		f.loseRows(testGroup, 0, 1)
 		f.restartAndRequireUsableFilesystem(true)

@@ -42,13 +42,17 @@ func newObservedHistory() *observedHistory {
 	return &observedHistory{intervals: []observedInterval{{}}}
 }
 
-// prepareRequest sets request.ObservedCommand, or returns ErrStateLost.
-func (h *observedHistory) prepareRequest(request *wire.RangeRequest) error {
-	if h == nil {
+func (h *observedHistory) getFailure() error {
+	if h == nil || h.failure.Load() == nil {
 		return nil
 	}
-	if failure := h.failure.Load(); failure != nil {
-		return *failure
+	return *h.failure.Load()
+}
+
+// prepareRequest sets request.ObservedCommand, or returns ErrStateLost.
+func (h *observedHistory) prepareRequest(request *wire.RangeRequest) error {
+	if err := h.getFailure(); err != nil || h == nil {
+		return err
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
