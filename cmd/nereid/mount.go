@@ -11,11 +11,10 @@ import (
 )
 
 type mountOptions struct {
-	daemon           daemonOptions
-	connection       connectionOptions
-	flags            mount.Flags
-	allowSplitCalls  bool
-	defersDurability bool
+	daemon          daemonOptions
+	connection      connectionOptions
+	flags           mount.Flags
+	allowSplitCalls bool
 }
 
 func newMountCommand() *cobra.Command {
@@ -32,8 +31,6 @@ the process receives SIGINT or SIGTERM.`,
 	command.Flags().BoolVar(&options.flags.ForbidsExecution, "no-exec", false, "refuse to execute programs from this mount")
 	command.Flags().BoolVar(&options.allowSplitCalls, "allow-split-calls", false,
 		"mount even if callers cannot be inspected; a read or write is then atomic only per kernel request (1 MiB at most)")
-	command.Flags().BoolVar(&options.defersDurability, "defer-durability", false,
-		"let small writes return before they are durable and visible elsewhere; fsync, close and rename wait for them")
 	options.connection.addFlags(command.Flags())
 	options.daemon.addFlags(command.Flags(), defaultMountMemoryTarget)
 	return command
@@ -51,7 +48,7 @@ func runMount(ctx context.Context, options mountOptions, mountPoint string) erro
 	ctx, stop := catchInterrupt(ctx)
 	defer stop()
 	session, err := connection.Open(ctx, clientConfig, connection.Options{
-		Network: daemon.network, Logger: daemon.logger, UsesLeases: true, DefersDurability: options.defersDurability, Name: mountPoint,
+		Network: daemon.network, Logger: daemon.logger, UsesLeases: true, Name: mountPoint,
 	})
 	if err != nil {
 		return err

@@ -203,42 +203,36 @@ func TestFileWithPrivilegeBitsGetsNoDelegation(t *testing.T) {
 	})
 }
 
-func TestDeferredWritesSurviveRevocationInOrder(t *testing.T) {
+func TestWritesAfterARevocationAreVisibleInOrder(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		writer, reader := cluster.openConfiguredClient(fs.Config{DefersDurability: true}), cluster.openClient()
+		writer, reader := cluster.openClient(), cluster.openClient()
 		stream := writer.startStream("/file")
-		require.NoError(t, stream.file.Sync(t.Context()))
 		stream.requireContent(reader, "/file")
 
-		// The log is fenced, so the holder must repeat each of these.
-		startTime := time.Now()
+		// The holder does not know yet that its log is fenced.
 		for index := range 20 {
 			stream.writeAt(index*500, 30_000-index*1000)
+			stream.requireContent(writer, "/file")
 		}
-		require.Zero(t, time.Since(startTime), "virtual time of deferred writes")
-		writer.renamePath("/file", "/renamed")
 		writer.process.Crash()
-		stream.requireContent(reader, "/renamed")
+		stream.requireContent(reader, "/file")
 		assert.EqualValues(t, 1, writer.GetDelegationCounts().Revocations)
 	})
 }
 
-func TestLostDeferredWriteFailsLaterCalls(t *testing.T) {
+func TestDelegatedWriteOfAnIsolatedClientFailsItself(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		writer := cluster.openConfiguredClient(fs.Config{DefersDurability: true})
+		writer := cluster.openClient()
 		stream := writer.startStream("/file")
-		require.NoError(t, stream.file.Sync(t.Context()))
 		cluster.Network.Isolate(writer.process.Name)
-		require.NoError(t, writeAt(t, stream.file, []byte("lost"), 0))
+		require.ErrorIs(t, writeAt(t, stream.file, []byte("lost"), 0), kvclient.ErrUnavailable)
 		time.Sleep(4 * wire.OutcomeRetention)
 		cluster.Heal()
 
-		assertErrno(t, syscall.EIO, stream.file.Sync(t.Context()))
-		assertErrno(t, syscall.EIO, writeAt(t, stream.file, []byte("later"), 10))
-		assertErrno(t, syscall.EIO, getError(writer.Rename(t.Context(), superuser, fs.RootInode, "file", fs.RootInode, "renamed", 0)))
-		assertErrno(t, syscall.EIO, stream.file.Close(t.Context()))
 		writer.renamePath("/file", "/renamed")
-		stream.requireContent(writer, "/renamed")
+		stream.extend(1000)
+		require.NoError(t, stream.file.Close(t.Context()))
+		stream.requireContent(cluster.openClient(), "/renamed")
 	})
 }
 

@@ -47,12 +47,12 @@ func (f *FileSystem) newFile(inode uint64, flags int) *File {
 func (file *File) GetInode() uint64 { return file.open.inode }
 
 // Flush returns the write delegation of the inode, if the file is open for writing.
-// That spares the inode's next user a revocation. Its only errors are those of Sync.
+// That spares the inode's next user a revocation. It fails only for a closed file.
 func (file *File) Flush(ctx context.Context) error {
-	if file.flags&syscall.O_ACCMODE == syscall.O_RDONLY {
-		return nil
+	if file.flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+		file.open.stream.Flush(ctx)
 	}
-	return file.open.stream.Flush(ctx)
+	return file.checkOpen()
 }
 
 // Close calls Flush, and releases the locks that were set through the file.
@@ -61,11 +61,8 @@ func (file *File) Close(ctx context.Context) error {
 		return file.checkOpen()
 	}
 	defer file.fileSystem.openTable.removeHandle(file.open)
-	flushError := file.Flush(ctx)
-	if flushError != nil {
-		file.open.stream.ForgetLoss()
-	}
-	return errors.Join(flushError, file.releaseHolders(ctx, func(holder lockHolder) bool { return holder.file == file }))
+	_ = file.Flush(ctx) // The file is closed.
+	return file.releaseHolders(ctx, func(holder lockHolder) bool { return holder.file == file })
 }
 
 func (file *File) checkOpen() error {
@@ -202,13 +199,8 @@ func convertFenceError(err error, fenceIndex int) error {
 	return err
 }
 
-// Sync has nothing to wait for without Config.DefersDurability, because every call is then durable when it returns.
-func (file *File) Sync(ctx context.Context) error {
-	if err := file.checkOpen(); err != nil {
-		return err
-	}
-	return file.open.stream.Sync(ctx)
-}
+// Sync has nothing to wait for, because every call is durable when it returns.
+func (file *File) Sync(context.Context) error { return file.checkOpen() }
 
 // Allocate implements fallocate(2) with FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE
 // and FALLOC_FL_ZERO_RANGE. It reserves no space, because every write needs new space.

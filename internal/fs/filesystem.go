@@ -20,8 +20,6 @@ type Config struct {
 	// CacheBytes and StagingBytes bound the memory for file bytes, as in content.Config.
 	CacheBytes   int64
 	StagingBytes int64
-	// DefersDurability is that of delegation.Config.
-	DefersDurability bool
 }
 
 // FileSystem is one client of the filesystem, with its own session. It is safe for concurrent use.
@@ -60,9 +58,7 @@ func Open(ctx context.Context, config Config) (*FileSystem, error) {
 		prefetcher:     newPrefetcher(config.KV),
 		stopBackground: stop,
 	}
-	fileSystem.delegations = delegation.NewManager(delegation.Config{
-		KV: config.KV, Store: fileSystem.content, Logger: logger, DefersDurability: config.DefersDurability,
-	})
+	fileSystem.delegations = delegation.NewManager(delegation.Config{KV: config.KV, Store: fileSystem.content, Logger: logger})
 	fileSystem.openTable.newStream = fileSystem.delegations.NewStream
 	fileSystem.background.Go(func() { fileSystem.runHeartbeats(lifetime) })
 	return fileSystem, nil

@@ -51,12 +51,9 @@ type testClient struct {
 	process *testcluster.Client
 }
 
-func (c *testCluster) openClient() *testClient { return c.openConfiguredClient(fs.Config{}) }
-
-func (c *testCluster) openConfiguredClient(config fs.Config) *testClient {
+func (c *testCluster) openClient() *testClient {
 	process := c.StartClient()
-	config.KV, config.Logger = process.KV, c.GetLogger().With("process", process.Name)
-	fileSystem, err := fs.Open(c.t.Context(), config)
+	fileSystem, err := fs.Open(c.t.Context(), fs.Config{KV: process.KV, Logger: c.GetLogger().With("process", process.Name)})
 	require.NoError(c.t, err)
 	c.t.Cleanup(fileSystem.Close)
 	return &testClient{FileSystem: fileSystem, t: c.t, process: process}

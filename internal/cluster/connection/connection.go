@@ -32,8 +32,6 @@ type Options struct {
 	Logger  *slog.Logger
 	// UsesLeases is kv.Config.UsesLeases.
 	UsesLeases bool
-	// DefersDurability is that of fs.Config.
-	DefersDurability bool
 	// OmitsSession connects to the store only, so that an idle connection sends no heartbeats.
 	OmitsSession bool
 	// OutlastsOutage makes Open wait for a majority until its context ends, instead of for one timeout.
@@ -62,7 +60,7 @@ func Open(ctx context.Context, client config.Client, options Options) (*Connecti
 		err = fs.WaitUntilFormatted(ctx, kvClient)
 	}
 	if err == nil && !options.OmitsSession {
-		fileSystem, err = fs.Open(ctx, fs.Config{KV: kvClient, Logger: options.Logger, DefersDurability: options.DefersDurability})
+		fileSystem, err = fs.Open(ctx, fs.Config{KV: kvClient, Logger: options.Logger})
 	}
 	if err != nil {
 		kvClient.Close()

@@ -42,14 +42,11 @@ func (h *holder) run(ctx context.Context) {
 	if h.outcomeError == nil {
 		m.closeLog(h.grant.Log)
 	}
-	h.lossError = h.replayDeferredWrites(ctx)
 	h.dropRecords(math.MaxUint64)
 	m.holders.Delete(h)
 	m.holderCount.Add(-1)
-	if h.lossError == nil {
-		m.kv.RemoveHolder(h)
-		h.stream.removeHolder(isReturned && !committer.lacksSpace && h.lastSequence >= minProfitableRecordCount)
-	}
+	m.kv.RemoveHolder(h)
+	h.stream.removeHolder(isReturned && !committer.lacksSpace && h.lastSequence >= minProfitableRecordCount)
 	close(h.ended)
 }
 
@@ -137,7 +134,6 @@ func (h *holder) dropRecords(sequence uint64) {
 		byteCount += getRecordBytes(h.records[count])
 	}
 	h.records = slices.Clone(h.records[count:]) // Readers may still use the old slice.
-	h.deferredWrites = slices.Delete(h.deferredWrites, 0, min(count, len(h.deferredWrites)))
 	h.bufferedBytes -= byteCount
 	h.releaseMemory(byteCount)
 }

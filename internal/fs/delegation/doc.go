@@ -20,9 +20,6 @@
 // apply, package kvserver answers stat from the tail of the log, and package kvclient
 // adds the holder's records to its own reads.
 //
-// With Config.DefersDurability a write does not wait for its record, and the
-// holder repeats the writes that a revocation has omitted (deferred.go).
-//
 // # Invariants
 //
 //  1. While a delegation exists, no other request reads or changes what it covers,
@@ -38,6 +35,8 @@
 //     pin that fences a lock holder, and the privilege bits and capabilities, which must be clear.
 //  7. Record timestamps increase, and the entry that commits a record has a higher
 //     one. They are the file's mtime for good, and its version while the delegation lasts.
+//  8. The inode's replicas withhold the space of the records that a holder may buffer. The
+//     holder frees its budget after a checkpoint only once it knows whether they still can.
 //
 // # Lock order
 //

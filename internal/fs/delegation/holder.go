@@ -41,8 +41,6 @@ type holder struct {
 	// records holds the records after the last checkpoint. They are immutable.
 	records       []*wire.LogRecord
 	bufferedBytes int64
-	// deferredWrites is parallel to records with Config.DefersDurability, and otherwise empty.
-	deferredWrites []deferredWrite
 	// last is the last record that was sent, and durable the last that is known to be durable.
 	// Until the first record, they describe the header at the grant.
 	last, durable *wire.LogRecord
@@ -56,8 +54,6 @@ type holder struct {
 	ended        chan struct{}
 	lastSequence uint64
 	outcomeError error
-	// lossError reports a lost deferred write. The holder then stays, and fails each change of the file.
-	lossError error
 }
 
 // startHolder returns nil if the manager is closed. header is the result of the write that carried grant.
@@ -102,9 +98,7 @@ func (h *holder) write(ctx context.Context, request content.WriteRequest) (int64
 		h.releaseMemory(getRecordBytes(record))
 		return 0, err
 	}
-	if h.manager.defersDurability {
-		h.publishRecord(record)
-	} else if err := h.waitForRecord(ctx, record); err != nil {
+	if err := h.waitForRecord(ctx, record); err != nil {
 		return 0, err
 	}
 	return record.MapLength, nil
@@ -168,9 +162,6 @@ func (h *holder) sendRecord(record *wire.LogRecord, request content.WriteRequest
 	record.MapLength, record.CoveredBytes = computeLengths(h.last, record)
 	h.records, h.last, h.lastWriteTime = append(h.records, record), record, time.Now()
 	h.bufferedBytes += getRecordBytes(record)
-	if h.manager.defersDurability {
-		h.deferredWrites = append(h.deferredWrites, deferredWrite{record, request.IsAppend, request.Operations})
-	}
 	h.log.Append(record)
 	h.manager.recordCount.Add(1)
 
@@ -273,18 +264,11 @@ func (h *holder) GetDelegation() *wire.Delegation { return h.grant }
 func (h *holder) GetVersion() wire.HeaderVersion {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	record := h.durable
-	if h.manager.defersDurability {
-		record = h.last
-	}
-	return wire.HeaderVersion{Timestamp: record.Timestamp, Length: record.MapLength}
+	return wire.HeaderVersion{Timestamp: h.durable.Timestamp, Length: h.durable.MapLength}
 }
 
 // WaitForRecords implements kvclient.Holder.
 func (h *holder) WaitForRecords(ctx context.Context) (records []*wire.LogRecord, isHeld bool, err error) {
-	if h.isReplaying(ctx) {
-		return nil, false, nil
-	}
 	h.mutex.Lock()
 	records, last, isDurable, isEnding := h.records, h.last, h.last.Sequence == h.durable.Sequence, h.isEnding
 	h.mutex.Unlock()
@@ -302,12 +286,6 @@ func (h *holder) WaitForRecords(ctx context.Context) (records []*wire.LogRecord,
 
 // Return implements kvclient.Holder.
 func (h *holder) Return(ctx context.Context) error {
-	if h.isReplaying(ctx) {
-		return nil
-	}
 	h.requestEnd(false)
-	if err := h.waitForEnd(ctx); err != nil {
-		return err
-	}
-	return h.lossError
+	return h.waitForEnd(ctx)
 }

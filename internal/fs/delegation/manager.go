@@ -35,19 +35,13 @@ type Config struct {
 	KV     *kvclient.Client
 	Store  *content.Store
 	Logger *slog.Logger
-	// DefersDurability makes a delegated write return before its record is acknowledged, so
-	// one stream is no longer limited to a write per round trip. It is off because such a
-	// write is neither durable nor visible to other clients when it returns. It suits output
-	// that is used only after fsync, close or rename. See journal/write-delegations.md.
-	DefersDurability bool
 }
 
 // Manager holds the delegations of one client. It is safe for concurrent use.
 type Manager struct {
-	kv               *kvclient.Client
-	store            *content.Store
-	logger           *slog.Logger
-	defersDurability bool
+	kv     *kvclient.Client
+	store  *content.Store
+	logger *slog.Logger
 
 	budget *semaphore.Weighted
 	// bufferedBytes is the part of budget that holders have.
@@ -64,10 +58,7 @@ type Manager struct {
 
 // NewManager returns a Manager. The caller must Close it before it closes config.Store.
 func NewManager(config Config) *Manager {
-	manager := &Manager{
-		kv: config.KV, store: config.Store, logger: config.Logger, defersDurability: config.DefersDurability,
-		budget: semaphore.NewWeighted(bufferBytes),
-	}
+	manager := &Manager{kv: config.KV, store: config.Store, logger: config.Logger, budget: semaphore.NewWeighted(bufferBytes)}
 	manager.tasks, manager.lifetime = concurrent.NewGroup()
 	return manager
 }

@@ -100,8 +100,7 @@ func (s *Stream) Write(ctx context.Context, writer *content.Writer, request cont
 }
 
 // Flush returns the delegation, if there is one, so that the file's next user need not revoke it.
-// Its only errors are those of Sync.
-func (s *Stream) Flush(ctx context.Context) error {
+func (s *Stream) Flush(ctx context.Context) {
 	s.mutex.Lock()
 	held := s.holder
 	s.writeCount = 0
@@ -110,7 +109,6 @@ func (s *Stream) Flush(ctx context.Context) error {
 	if held != nil {
 		held.flush(ctx)
 	}
-	return s.Sync(ctx)
 }
 
 // waitForHolder returns the holder, or nil, once the grant that is in progress has ended.
