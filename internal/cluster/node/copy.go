@@ -19,6 +19,8 @@ const (
 	externalRenameTimeout = 100 * time.Millisecond
 	// markerSyncInterval bounds the renames that a power loss undoes.
 	markerSyncInterval = 200 * time.Millisecond
+	// formerAddressTimeout delays the first start at a new address, if nothing answers at the former one.
+	formerAddressTimeout = 3 * time.Second
 	// copyWarningInterval is the period of the warning that a copied directory is unconfirmed.
 	copyWarningInterval = 10 * time.Second
 )
@@ -127,6 +129,22 @@ func (d *copyDetector) runMarkers(ctx context.Context) {
 	}
 	d.internal.followLog(ctx, markerSyncInterval, d.getDurableEnd)
 	tasks.Wait()
+}
+
+// checkFormerAddress refuses a copy whose original still runs. The peers would find the copy
+// stale, and it would join their cluster as a new node, although it was meant to form its own.
+func (i *instance) checkFormerAddress() error {
+	saved, err := readMembershipFile(i.config, getStoreDirectory(i.config))
+	if err != nil || saved.Node.GetAddress() == i.self.Address {
+		return nil //nolint:nilerr // A new node has no such file.
+	}
+	ctx, cancel := context.WithTimeout(i.lifetime, formerAddressTimeout)
+	defer cancel()
+	if original, _ := describeNode(ctx, i.client, saved.Node.GetAddress()); original.GetNode().GetNodeId() == i.self.NodeId {
+		return fmt.Errorf("data directory %s is a copy of node %v, which runs at %s: stop that node, or run the copy where it cannot reach that cluster",
+			i.config.DataDirectory, ID(i.self.NodeId), saved.Node.GetAddress())
+	}
+	return nil
 }
 
 // acceptCopy makes the copy an original once it has every write that its peers know of.

@@ -126,6 +126,9 @@ func (i *instance) open() (err error) {
 	if i.self.Device, err = findSharedDevice(config); err != nil {
 		return err
 	}
+	if err := i.checkFormerAddress(); err != nil {
+		return err
+	}
 
 	membership, err := i.recoverMembership()
 	if err != nil {

@@ -141,6 +141,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 			Clock:            config.Clock,
 			Logger:           config.Logger,
 			RequiresAllPeers: isCopy && !config.TrustsCopiedDirectory,
+			FindRoute:        m.directory.FindRoute,
 			ResolveAddress:   m.directory.ResolveAddress,
 			IsDrained:        func() bool { return m.directory.GetOwnMode() != wire.NodeMode_SERVING },
 			OnRouteChange:    m.directory.InsertRoute,

@@ -27,6 +27,8 @@ type Config struct {
 	// range has confirmed the write counter, not only the reachable ones, and keeps
 	// each log floor until it is reached. It suits a data directory that is known to be a copy.
 	RequiresAllPeers bool
+	// FindRoute, if not nil, returns what the node has heard of the range of group, or nil. It must not block.
+	FindRoute func(group uint64) *wire.Route
 	// ResolveAddress must not block.
 	ResolveAddress func(nodeID uint64) (string, bool)
 	// IsDrained, if not nil, reports whether the node must give up its leadership. It must not block.

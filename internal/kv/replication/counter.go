@@ -104,13 +104,15 @@ func (w *writeHistory) contains(counter *wire.WriteCounter) bool {
 
 // waitForDiskConfirmation returns true once every peer that shares a range has
 // reported a counter that this disk has had, or after confirmationTimeout.
-// A copy also waits for its log floors. An original gets them before firstVoteTime.
+// A copy has no timeout, and also waits for its log floors. An original gets them before firstVoteTime.
 func (h *Host) waitForDiskConfirmation() bool {
-	deadline := time.Now().Add(confirmationTimeout)
-	isAwaited := func(p *peer) bool {
-		return p.sharesRanges() && (!p.hasConfirmedDisk.Load() || h.config.RequiresAllPeers && !p.hasReportedPositions.Load())
+	if h.config.RequiresAllPeers {
+		h.waitForWitnesses()
+		return h.ctx.Err() == nil
 	}
-	for slices.ContainsFunc(h.listPeers(), isAwaited) && (h.config.RequiresAllPeers || time.Now().Before(deadline)) {
+	deadline := time.Now().Add(confirmationTimeout)
+	isAwaited := func(p *peer) bool { return p.sharesRanges() && !p.hasConfirmedDisk.Load() }
+	for slices.ContainsFunc(h.listPeers(), isAwaited) && time.Now().Before(deadline) {
 		if !clock.Sleep(h.ctx, confirmationPollInterval) {
 			break
 		}

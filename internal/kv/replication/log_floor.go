@@ -103,14 +103,19 @@ func (h *Host) runLogFloors() {
 	defer cancel()
 	if h.config.RequiresAllPeers {
 		ctx = h.ctx
-	}
-	var fetches sync.WaitGroup
-	for _, p := range h.listPeers() {
-		if p.sharesRanges() {
-			fetches.Go(func() { h.fetchPositions(ctx, p) })
+		select {
+		case <-h.diskConfirmed: // waitForWitnesses has collected them.
+		case <-ctx.Done():
 		}
+	} else {
+		var fetches sync.WaitGroup
+		for _, p := range h.listPeers() {
+			if p.sharesRanges() {
+				fetches.Go(func() { h.fetchPositions(ctx, p) })
+			}
+		}
+		fetches.Wait()
 	}
-	fetches.Wait()
 	unreached := logFloors{}
 	if floors := h.logFloors.Load(); floors != nil {
 		maps.Copy(unreached, *floors)

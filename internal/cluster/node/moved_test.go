@@ -1,0 +1,80 @@
+package node_test
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+// replaceReplicas moves every replica of the node sourceIndex to a new node, and returns its index.
+func replaceReplicas(cluster *testcluster.Cluster, sourceIndex int) int {
+	targetIndex := cluster.AddNode()
+	for _, replica := range cluster.GetStore(sourceIndex).GetHost().ListReplicas() {
+		cluster.MoveReplica(replica.GetDescriptor().FirstGroup, sourceIndex, targetIndex)
+	}
+	return targetIndex
+}
+
+func TestMovedDirectoryDoesNotWaitForAPeerThatHasBeenReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true})
+		client, nodeID := cluster.NewClient(), cluster.GetNode(0).GetID()
+		cluster.StopNode(0)
+		cluster.RestoreDisk(0, cluster.CopyDisk(0))
+		putValue(t, client, "saved")
+		replaceReplicas(cluster, 2)
+		cluster.StopNode(2)
+
+		cluster.RestartNode(0)
+		cluster.WaitUntil("the moved node votes", cluster.GetStore(0).GetHost().IsVoting)
+		cluster.CrashNode(1)
+		assert.Equal(t, "saved", getValue(t, client))
+		assert.Equal(t, nodeID, cluster.GetNode(0).GetID())
+	})
+}
+
+func TestCopyWaitsForTheSuccessorOfAReplacedPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true})
+		cluster.StopNode(0)
+		cluster.RestoreDisk(0, cluster.CopyDisk(0))
+		successorIndex := replaceReplicas(cluster, 2)
+		cluster.StopNode(2)
+		cluster.StopNode(successorIndex)
+
+		cluster.RestartNode(0)
+		time.Sleep(time.Minute)
+		require.False(t, cluster.GetStore(0).GetHost().IsVoting())
+		cluster.RestartNode(successorIndex)
+		cluster.WaitUntil("the copy votes", cluster.GetStore(0).GetHost().IsVoting)
+	})
+}
+
+func TestCopyAtAnotherAddressStartsOnlyWithoutItsOriginal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{})
+		disk, nodeID := cluster.CopyDisk(0), cluster.GetNode(0).GetID()
+		config := node.Config{
+			DataDirectory: disk.Directory, FS: disk.FS, ListenAddress: "copy", Network: cluster.Network.NewEndpoint("copy"),
+			CacheBytes: engine.MinCacheBytes, Logger: slog.New(slog.DiscardHandler),
+		}
+		copied, err := node.Start(config)
+		if err == nil {
+			require.NoError(t, copied.Close())
+		}
+		require.ErrorContains(t, err, "is a copy of node "+node.ID(nodeID).String()+", which runs at node0")
+
+		cluster.StopNode(0)
+		copied, err = node.Start(config)
+		require.NoError(t, err)
+		require.NoError(t, copied.Close())
+	})
+}
