@@ -58,7 +58,11 @@ func checkCallsDuringLinkFault(t *testing.T, cluster *testCluster, fault linkFau
 		client.writeFile(directory+"/large", data)
 		client.renamePath(directory+"/large", nextDirectory+"/renamed")
 		require.True(t, bytes.Equal(data, writer.readFile(nextDirectory+"/renamed")))
-		stream := writer.startStream(directory + "/stream")
+		// A stream gets no delegation while a link of its log is being replaced.
+		stream := &testStream{client: writer, file: writer.openFile(directory + "/stream")}
+		for range 20 {
+			stream.extend(1000)
+		}
 		stream.requireContent(client, directory+"/stream")
 		require.NoError(t, stream.file.Close(t.Context()))
 	}
