@@ -6,7 +6,7 @@
 
 **Fix.**
 
-- A node uses its own clock only within 2 s of the median of itself and its live peers, and otherwise that median (`support.WallClock`). Each reading checks this against the monotonic clock, so a step is never used. With two clocks that disagree, the time continues as it was. A node that has heard no peer since its start has no time, unless a range has no other member.
+- A node uses its own clock only within 2 s of the median of itself and its live peers, and otherwise that median (`support.WallClock`). Each reading checks this against the monotonic clock, so a step is never used. With two clocks that disagree, the time continues as it was; after a start, the earlier one counts unless stored timestamps refute it. A node that has heard no peer since its start has no time, unless a range has no other member.
 - If timestamps are over 10 s ahead all the same, because most clocks were wrong or an earlier version stored them, the distance becomes the **timestamp offset**. Timestamps continue at the wall time plus the offset, and a file's time is its timestamp less the offset. Commands store it in their range, and heartbeats spread it.
 
 Letting timestamps stand still until the time catches up was rejected: delegated writes estimate them from elapsed time, and nodes could not tell such an estimate from a forged one.

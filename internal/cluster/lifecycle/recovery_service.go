@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
@@ -61,7 +60,7 @@ func (s *service) handleRecover(_ context.Context, step *wire.RecoveryStep, _ *b
 				continue
 			}
 			commit := &wire.Command_Commit{Commit: &wire.CommitCommand{Operations: []*wire.Operation{operation}}}
-			command, err := (&wire.Command{Timestamp: time.Now().UnixNano(), Group: operation.Group, Body: commit}).MarshalVT()
+			command, err := (&wire.Command{Timestamp: s.Host.ReadWallTime(), Group: operation.Group, Body: commit}).MarshalVT()
 			if err != nil {
 				return nil, err
 			}

@@ -7,6 +7,11 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
+// GetObservedTimestamp returns the highest timestamp that the client has seen.
+func (c *Client) GetObservedTimestamp() int64 {
+	return c.observedTimestamp.Load()
+}
+
 // FetchClock asks one random node, once, for its timestamp.
 func (c *Client) FetchClock(ctx context.Context) (*wire.RangeResponse, error) {
 	response := &wire.RangeResponse{}

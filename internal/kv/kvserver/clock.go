@@ -59,10 +59,14 @@ func (c *nodeClock) observeOffset(offset int64) {
 func (c *nodeClock) readBase() (base, offset int64) {
 	highest := c.highest.Load()
 	wallTime, maxTime := c.wall.ReadTime()
+	minTime := highest - c.wall.GetTimestampOffset() - maxTimestampLead
+	if wallTime < minTime {
+		wallTime = maxTime // Of two clocks that disagree, the timestamps refute the earlier.
+	}
 	if wallTime <= 0 || wallTime > maxWallTime {
 		return 0, c.wall.GetTimestampOffset()
 	}
-	if highest-maxTime > c.wall.GetTimestampOffset()+maxTimestampLead {
+	if wallTime < minTime {
 		c.observeOffset(highest - wallTime)
 	}
 	if offset = c.wall.GetTimestampOffset(); wallTime > maxBaseTimestamp-offset {

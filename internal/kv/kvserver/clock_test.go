@@ -170,3 +170,19 @@ func TestLeasedReadWithASelectionIsRefused(t *testing.T) {
 		}, "leased read 1 has a selection")
 	})
 }
+
+func TestStoredTimestampsDecideBetweenTwoClocks(t *testing.T) {
+	runCluster(t, testcluster.Config{}, 2, func(t *testing.T, cluster *testcluster.Cluster) {
+		requireCorrectTimestamp(t, cluster.NewClient(), 2)
+		cluster.CrashNode(0, 1, 2)
+		cluster.GetClock(0).StepWall(-9 * time.Hour)
+		time.Sleep(time.Minute)
+		cluster.RestartNode(0)
+		cluster.RestartNode(1)
+		client := cluster.NewClient()
+		for range 3 {
+			requireCorrectTimestamp(t, client, 2)
+			time.Sleep(10 * time.Second)
+		}
+	})
+}

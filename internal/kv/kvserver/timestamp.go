@@ -58,6 +58,8 @@ func getStoredTimestamp(request *wire.RangeRequest) (timestamp int64, isStored b
 // fetchClock raises the clock to that of a random node. A client may have its timestamp
 // from a node that is ahead, and that shares no range with this one or with its peers.
 func (s *Store) fetchClock(ctx context.Context) {
+	// The node's own requests carry the timestamps of the records that it revokes, which an earlier version did not limit.
+	s.clock.observeTimestamp(s.router.GetObservedTimestamp())
 	done := s.clock.fetches.DoChan("", func() (any, error) {
 		ctx, cancel := context.WithTimeout(s.lifetime, clockFetchTimeout)
 		defer cancel()

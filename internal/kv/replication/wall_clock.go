@@ -1,6 +1,9 @@
 package replication
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // updateWallClock compares the node's clock with those of its live peers. Without
 // one, it trusts the node's own only if a range has no other member.
@@ -20,4 +23,10 @@ func (h *Host) updateWallClock() {
 	if len(origins) > 0 || slices.ContainsFunc(h.ListReplicas(), isOnlyMember) {
 		h.config.WallClock.SetOrigins(origins)
 	}
+}
+
+// ReadWallTime returns the time on which the node agrees with its peers, or its own if it has heard none.
+func (h *Host) ReadWallTime() int64 {
+	wallTime, _ := h.config.WallClock.ReadTime()
+	return cmp.Or(wallTime, h.config.Clock.ReadWall())
 }
