@@ -145,8 +145,8 @@ func startProcess(tb testing.TB, engineConfig engine.Config, config Config, desc
 	require.NoError(tb, err)
 	require.NoError(tb, Bootstrap(config.Engine, config.NodeID, descriptors))
 	config.RowObserver = rowMirror{config.Engine}
-	config.CheckSpace = func(int) error {
-		if usage, err := engineConfig.FS.GetDiskUsage(engineConfig.Directory); err == nil && usage.AvailBytes == 0 {
+	config.CheckSpace = func(length int) error {
+		if usage, err := engineConfig.FS.GetDiskUsage(engineConfig.Directory); err == nil && usage.AvailBytes < usage.TotalBytes/16+uint64(length) {
 			return syscall.ENOSPC
 		}
 		return nil

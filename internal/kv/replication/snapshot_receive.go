@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/semaphore"
@@ -25,6 +26,8 @@ type snapshotReceiver struct {
 	host    *Host
 	slots   *semaphore.Weighted
 	limiter *rate.Limiter
+	// stagedBytes is the size of the snapshots that are neither installed nor discarded yet.
+	stagedBytes atomic.Int64
 }
 
 func newSnapshotReceiver(host *Host) *snapshotReceiver {
@@ -85,7 +88,9 @@ func (s *snapshotReceiver) receiveSnapshot(ctx context.Context, offer *wire.Raft
 	if err != nil || !isNeeded {
 		return err
 	}
-	if err = s.stageSnapshot(ctx, offer); err == nil {
+	var byteCount int64
+	defer func() { s.stagedBytes.Add(-byteCount) }()
+	if err = s.stageSnapshot(ctx, offer, &byteCount); err == nil {
 		err = s.runWithReplica(message, func(r *Replica) error { return s.stepSnapshot(r, offer) })
 	}
 	if s.host.ctx.Err() != nil {

@@ -11,8 +11,12 @@ import (
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
-// stageSnapshot copies the rows of offer under recordStagedRow, a page at a time.
-func (s *snapshotReceiver) stageSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer) error {
+// installSpaceFactor is the space that a staged byte still needs: in the write-ahead log, in
+// its own row, and in the compaction that frees the staged one. An installation cannot be refused.
+const installSpaceFactor = 3
+
+// stageSnapshot copies the rows of offer under recordStagedRow, a page at a time. It adds their size to byteCount and to s.stagedBytes.
+func (s *snapshotReceiver) stageSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer, byteCount *int64) error {
 	request := &wire.RaftSnapshotPageRequest{SnapshotId: offer.SnapshotId}
 	for {
 		page := &wire.RaftSnapshotPage{}
@@ -20,6 +24,11 @@ func (s *snapshotReceiver) stageSnapshot(ctx context.Context, offer *wire.RaftSn
 			return err
 		}
 		if err := validatePage(page, offer.Message.Range); err != nil {
+			return err
+		}
+		*byteCount += int64(page.SizeVT())
+		stagedBytes := s.stagedBytes.Add(int64(page.SizeVT()))
+		if err := s.host.checkSpace(offer.Message.Range, installSpaceFactor*int(stagedBytes)); err != nil && *byteCount > maxReserveWriteBytes {
 			return err
 		}
 		if err := s.stagePage(ctx, offer.Message, page); err != nil || len(page.NextKey) == 0 {
@@ -45,9 +54,6 @@ func validatePage(page *wire.RaftSnapshotPage, descriptor *wire.RangeDescriptor)
 }
 
 func (s *snapshotReceiver) stagePage(ctx context.Context, message *wire.RaftMessage, page *wire.RaftSnapshotPage) error {
-	if err := s.host.config.CheckSpace(page.SizeVT()); err != nil && page.SizeVT() > maxReserveWriteBytes {
-		return err
-	}
 	if err := s.limiter.WaitN(ctx, page.SizeVT()); err != nil {
 		return err
 	}

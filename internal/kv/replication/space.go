@@ -22,6 +22,22 @@ type spaceRefusal struct {
 	time  time.Duration
 }
 
+// checkSpace is Config.CheckSpace for the local replica of descriptor. If the range has no majority without that one,
+// a refusal would also stop the deletions that free the disk, so it may use all that the engine does not need itself.
+func (h *Host) checkSpace(descriptor *wire.RangeDescriptor, length int) error {
+	err := h.config.CheckSpace(length)
+	if err == nil || descriptor == nil {
+		return err
+	}
+	isOtherLive := func(member *wire.ReplicaDescriptor) bool {
+		return member.NodeId != h.config.NodeID && h.isMemberLive(member)
+	}
+	if !HasQuorum(descriptor, isOtherLive) && HasQuorum(descriptor, h.isMemberLive) && h.config.Engine.GetSurplusBytes() >= int64(length) {
+		return nil
+	}
+	return err
+}
+
 // refuseForSpace reports whether to drop an append that would use the last half of the reserve.
 //
 // A leader stops its writers only once gossip has told it of a full follower, and
@@ -30,7 +46,7 @@ type spaceRefusal struct {
 // It finally accepts an entry that is neither committed nor dropped, which would block the deletions behind it.
 func (r *Replica) refuseForSpace(message *wire.RaftMessage) bool {
 	position := slices.IndexFunc(message.Entries, func(entry *wire.RaftEntry) bool { return len(entry.Data) > maxReserveWriteBytes })
-	if position < 0 || r.host.config.CheckSpace(measureEntries(message)) == nil {
+	if position < 0 || r.host.checkSpace(r.GetDescriptor(), measureEntries(message)) == nil {
 		return false
 	}
 	index, now := message.Index+1+uint64(position), r.host.readClock()

@@ -1,0 +1,15 @@
+# T13: a full follower did not count toward a majority
+
+Found by an independent test of the core.
+
+**Symptom.** A node with a small disk filled while it caught up, and missed some small writes during a restart. When another node was killed, reads and deletions gave `EIO` with two of three nodes up.
+
+**Cause.** Backfills used the disk down to half of the reserve, which is also where a follower refuses log entries and snapshots for good.
+
+**Fix.** Backfills stop at a quarter of the reserve. A follower without which its range has no majority accepts entries and snapshots until only the engine's own working space is left, twelve memtables.
+
+The same investigation showed that a snapshot was admitted page by page, although its installation cannot be refused and needs the space again. Moves of small files drove two of seven disks to the last byte that way. A page now needs three times the size of all snapshots in progress.
+
+**What remains.** A node that has missed more small writes than its disk can hold cannot vote in those ranges until it has space.
+
+**Tests.** `TestFullFollowerCatchesUpWhenTheMajorityNeedsIt`, `TestSnapshotNeedsTheSpaceForItsInstallation`, `TestBackfillLeavesSpaceForLogEntries`.
