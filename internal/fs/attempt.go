@@ -2,6 +2,7 @@ package fs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -73,8 +74,10 @@ type loadedValue struct {
 func (t *transactor) runTransaction(ctx context.Context, anchorGroup uint64, plan func(*attempt) error) (*wire.Outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, getCallTimeout(t.kv))
 	defer cancel()
+	contention := contention{startTime: time.Now()}
+	defer func() { contention.reservation.Release() }()
 	for attemptIndex := 0; ; attemptIndex++ {
-		if err := waitBeforeAttempt(ctx, attemptIndex); err != nil {
+		if err := contention.prepareAttempt(ctx, t.kv, attemptIndex); err != nil {
 			return nil, err
 		}
 		current := &attempt{
@@ -83,9 +86,12 @@ func (t *transactor) runTransaction(ctx context.Context, anchorGroup uint64, pla
 		}
 		planError := plan(current)
 		if planError == nil && len(current.mutations) > 0 {
-			if outcome, err := current.commitMutations(anchorGroup); !isConditionError(err) {
+			outcome, err := current.commitMutations(anchorGroup, contention.reservation.IsValid())
+			failure, isConflict := errors.AsType[*kvclient.ConditionError](err)
+			if !isConflict {
 				return outcome, err
 			}
+			contention.contested = current.findContestedCheck(anchorGroup, failure)
 			continue
 		}
 		if isUnavailable(planError) {
@@ -109,8 +115,8 @@ func waitBeforeAttempt(ctx context.Context, attemptIndex int) error {
 	return nil
 }
 
-func (a *attempt) commitMutations(anchorGroup uint64) (*wire.Outcome, error) {
-	transaction := &wire.Transaction{AnchorGroup: anchorGroup, Operations: append(a.checks, a.mutations...)}
+func (a *attempt) commitMutations(anchorGroup uint64, isReserved bool) (*wire.Outcome, error) {
+	transaction := &wire.Transaction{AnchorGroup: anchorGroup, Operations: append(a.checks, a.mutations...), IsReserved: isReserved}
 	outcome, err := a.kv.Commit(a.ctx, transaction, a.leasedMutations...)
 	if err != nil {
 		return nil, err

@@ -37,6 +37,12 @@ type Cache interface {
 	Expire()
 }
 
+// BlockableCache is a Cache whose Refresh waits for its reads in progress.
+type BlockableCache interface {
+	// IsBlocked reports whether the cluster is late with one of those. Other clients then wait only for Expire.
+	IsBlocked() bool
+}
+
 // CacheSet holds this client's caches of one file, and the subscription that keeps them
 // current. It exists while it has a cache. It is safe for concurrent use.
 type CacheSet struct {
@@ -116,6 +122,14 @@ func (s *CacheSet) Expire() {
 		workers.Go(cache.Expire)
 	}
 	workers.Wait()
+}
+
+// IsBlocked implements kvclient.Subscriber.
+func (s *CacheSet) IsBlocked() bool {
+	return slices.ContainsFunc(*s.caches.Load(), func(cache Cache) bool {
+		blockable, isBlockable := cache.(BlockableCache)
+		return isBlockable && blockable.IsBlocked()
+	})
 }
 
 // IsRegistered implements kvclient.Subscriber.

@@ -97,7 +97,7 @@ func (d *Directory) beginListing(ctx context.Context) error {
 	if err != nil || len(d.pageStarts) == 1 {
 		return err
 	}
-	if d.snapshot, err = client.Hold(ctx, inode, inode); err != nil {
+	if d.snapshot, err = client.HoldShared(ctx, inode); err != nil {
 		return err
 	}
 	d.pageStarts = d.pageStarts[:1]

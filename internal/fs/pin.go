@@ -130,8 +130,8 @@ func buildPinChangeNotice(inode uint64) *wire.Operation {
 	return kvclient.Update(inode, schema.OrphanKey(), kvclient.SetFieldToTimestamp(schema.OrphanFieldTimestamp)).WithGuards(kvclient.Exists()).WithMark()
 }
 
-// releasePin removes a pin together with the session's locks on inode, and then the pin's index key.
-func (t *transactor) releasePin(ctx context.Context, sessionID, inode uint64) error {
+// removePin removes a pin together with the session's locks on inode.
+func (t *transactor) removePin(ctx context.Context, sessionID, inode uint64) error {
 	_, err := t.runTransaction(ctx, inode, func(a *attempt) error {
 		a.addMutations(kvclient.Delete(inode, schema.PinKey(sessionID)), kvclient.Delete(inode, schema.SubscriberKey(sessionID)), buildPinChangeNotice(inode))
 		_, _, err := a.updateLockTable(inode, func(table locktable.Table) (locktable.Table, error) {
@@ -139,13 +139,18 @@ func (t *transactor) releasePin(ctx context.Context, sessionID, inode uint64) er
 		})
 		return err
 	})
-	if err != nil {
+	return err
+}
+
+// releasePin is removePin, followed by the removal of the session's tickets and of the pin's index key.
+func (t *transactor) releasePin(ctx context.Context, sessionID, inode uint64) error {
+	if err := t.removePin(ctx, sessionID, inode); err != nil {
 		return err
 	}
 	if err := t.deleteLockTickets(ctx, sessionID, inode); err != nil {
 		return err
 	}
 	unindex := kvclient.Delete(schema.GetSessionGroup(sessionID), schema.PinIndexKey(sessionID, inode))
-	_, err = t.kv.Commit(ctx, &wire.Transaction{AnchorGroup: unindex.Group, Operations: []*wire.Operation{unindex}})
+	_, err := t.kv.Commit(ctx, &wire.Transaction{AnchorGroup: unindex.Group, Operations: []*wire.Operation{unindex}})
 	return err
 }

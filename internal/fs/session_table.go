@@ -1,23 +1,33 @@
 package fs
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"sort"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/nereidfs/nereid/internal/fs/locktable"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
+// maxPinReleaseCount is the capacity of SessionTable.pinReleases.
+const maxPinReleaseCount = 16 * pinConcurrency
+
 // SessionTable acts on the sessions of other clients, for package maintenance.
 type SessionTable struct {
 	transactor *transactor
+	// pinReleases bounds the releases in progress of pins without locks.
+	pinReleases *semaphore.Weighted
 }
 
 // NewSessionTable returns a SessionTable, which holds no resources.
 func NewSessionTable(client *kvclient.Client) *SessionTable {
-	return &SessionTable{newTransactor(client)}
+	return &SessionTable{newTransactor(client), semaphore.NewWeighted(maxPinReleaseCount)}
 }
 
 // ReadEpoch returns the value of schema.EpochKey.
@@ -41,19 +51,72 @@ func (t *SessionTable) ReleasePin(ctx context.Context, sessionID, inode uint64) 
 }
 
 // RemoveEndedSession releases the pins and locks of a session that has ended, and then its last key.
+// Each range proceeds by itself and begins with the locks, so neither the other pins nor an outage delays those.
 func (t *SessionTable) RemoveEndedSession(ctx context.Context, sessionID uint64) error {
-	group := schema.GetSessionGroup(sessionID)
-	err := t.transactor.kv.VisitPrefix(ctx, group, schema.PinIndexPrefix(sessionID), func(rows []*wire.Row) error {
-		var workers errgroup.Group
-		workers.SetLimit(pinConcurrency)
+	client, group := t.transactor.kv, schema.GetSessionGroup(sessionID)
+	var inodes []uint64
+	err := client.VisitPrefix(ctx, group, schema.PinIndexPrefix(sessionID), func(rows []*wire.Row) error {
 		for _, row := range rows {
-			workers.Go(func() error { return t.ReleasePin(ctx, sessionID, schema.ParseTrailingID(row.Key)) })
+			inodes = append(inodes, schema.ParseTrailingID(row.Key))
 		}
-		return workers.Wait()
+		return nil
 	})
-	if err != nil {
+	var ranges errgroup.Group
+	if err == nil && len(inodes) > 0 {
+		err = client.VisitRanges(ctx, inodes[0], inodes[len(inodes)-1], 1, func(_ context.Context, firstGroup, lastGroup uint64) error {
+			startIndex, _ := slices.BinarySearch(inodes, firstGroup)
+			if count := sort.Search(len(inodes)-startIndex, func(index int) bool { return inodes[startIndex+index] > lastGroup }); count > 0 {
+				ranges.Go(func() error { return t.releaseRangePins(ctx, sessionID, inodes[startIndex:][:count]) })
+			}
+			return nil
+		})
+	}
+	if err := cmp.Or(err, ranges.Wait()); err != nil {
 		return err
 	}
-	_, err = t.transactor.kv.CommitIdempotent(ctx, kvclient.Delete(group, schema.EndedSessionKey(sessionID)))
+	_, err = client.CommitIdempotent(ctx, kvclient.Delete(group, schema.EndedSessionKey(sessionID)))
 	return err
+}
+
+// releaseRangePins takes the pinned inodes of one range.
+func (t *SessionTable) releaseRangePins(ctx context.Context, sessionID uint64, inodes []uint64) error {
+	if err := t.releaseLocks(ctx, sessionID, inodes); err != nil {
+		return err
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(pinConcurrency)
+	for _, inode := range inodes {
+		workers.Go(func() error {
+			if err := t.pinReleases.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer t.pinReleases.Release(1)
+			return t.ReleasePin(ctx, sessionID, inode)
+		})
+	}
+	return workers.Wait()
+}
+
+// releaseLocks removes the pins of sessionID from those of inodes on which it has locks.
+func (t *SessionTable) releaseLocks(ctx context.Context, sessionID uint64, inodes []uint64) error {
+	var workers errgroup.Group
+	workers.SetLimit(kvclient.MaxBatchLength)
+	for batch := range slices.Chunk(inodes, kvclient.MaxBatchLength) {
+		reads := make([]*wire.Read, len(batch))
+		for index, inode := range batch {
+			reads[index] = kvclient.ReadKey(inode, schema.LockTableKey())
+		}
+		results, err := t.transactor.kv.Read(ctx, reads...)
+		if err != nil {
+			return cmp.Or(workers.Wait(), err)
+		}
+		for index, result := range results {
+			// The release of the pin reports a damaged table.
+			table, _ := locktable.Decode(result.Value.GetData())
+			if slices.ContainsFunc(table, func(lock locktable.Lock) bool { return lock.Owner.SessionID == sessionID }) {
+				workers.Go(func() error { return t.transactor.removePin(ctx, sessionID, batch[index]) })
+			}
+		}
+	}
+	return workers.Wait()
 }

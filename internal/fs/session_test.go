@@ -152,7 +152,7 @@ func (c *testCluster) listHeartbeats() (rows []*wire.Row) {
 
 // expireAll asks for the expiry of the sessions in heartbeats, as if they were far behind.
 func (c *testCluster) expireAll(heartbeats []*wire.Row) {
-	_, err := maintenance.NewSessionMonitor(c.kv, &maintenance.Metrics{}, slog.New(slog.DiscardHandler)).ExpireSessions(c.t.Context(), heartbeats, 1<<40)
+	_, err := maintenance.NewSessionMonitor(c.kv, &maintenance.Metrics{}, slog.New(slog.DiscardHandler)).ExpireSessions(c.t.Context(), heartbeats, 1<<40, 0)
 	require.NoError(c.t, err)
 }
 

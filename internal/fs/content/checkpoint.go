@@ -86,11 +86,13 @@ func (s *staging) stageRuns(ctx context.Context, commit ExtentCommit, runs []Spa
 	for _, run := range runs {
 		byteCount = min(byteCount+int64(buffer.GetCapacity(int(min(run.EndOffset-run.Offset, schema.ChunkSize)))), checkpointBytes)
 	}
-	if err := s.store.checkpointBudget.Acquire(ctx, byteCount); err != nil {
+	memory, err := s.store.checkpointBudget.reserve(ctx, byteCount)
+	if err != nil {
 		return nil, err
 	}
-	defer s.store.checkpointBudget.Release(byteCount)
-	return s.stageSpans(ctx, commit.Extents, runs, commit.Sources)
+	extents, err := s.stageSpans(ctx, commit.Extents, runs, commit.Sources)
+	memory.release(err == nil)
+	return extents, err
 }
 
 // planRuns divides the bytes of extents into inline extents and staged runs.

@@ -56,11 +56,12 @@ func (s *Store) readPiece(ctx context.Context, inode uint64, piece *wire.Extent,
 		return nil
 	}
 	missing := piece.Slice(piece.Offset+cachedLength, piece.GetEndOffset())
-	if err := s.fetchBudget.Acquire(ctx, missing.Length); err != nil {
+	memory, err := s.fetchBudget.reserve(ctx, missing.Length)
+	if err != nil {
 		return err
 	}
-	defer s.fetchBudget.Release(missing.Length)
 	data, err := s.fetchPiece(ctx, inode, missing)
+	defer memory.release(err == nil)
 	if err != nil {
 		return err
 	}

@@ -40,9 +40,11 @@ type staging struct {
 	// sourceExtents holds the source intervals that were sent.
 	sourceExtents []*wire.Extent
 	// slots counts the pieces in flight.
-	slots  *semaphore.Weighted
-	pieces sync.WaitGroup
-	coded  codedIntervals
+	slots *semaphore.Weighted
+	// overdraftSlot is held by the one piece that may be outside the store's budget.
+	overdraftSlot *semaphore.Weighted
+	pieces        sync.WaitGroup
+	coded         codedIntervals
 }
 
 // beginStaging starts the heartbeats of a new request. The caller must call end.
@@ -52,6 +54,7 @@ func (s *Store) beginStaging(ctx context.Context, inode uint64) (*staging, error
 		return nil, err
 	}
 	stage := &staging{store: s, inode: inode, id: id, encodedID: encodeMessage(id), slots: semaphore.NewWeighted(maxPiecesInFlight)}
+	stage.overdraftSlot = semaphore.NewWeighted(1)
 	stage.ctx, stage.cancel = context.WithCancelCause(s.lifetime)
 	stage.pieceContext, stage.cancelPieces = context.WithCancel(s.lifetime)
 	context.AfterFunc(stage.ctx, stage.endPieces)
@@ -123,14 +126,15 @@ func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.
 		if hasSlowRead.Swap(false) {
 			reads.Wait() // The memory of a slow read is outside the budget.
 		}
-		if !s.reserveMemory(intent.Length) {
+		memory, isReserved := s.reserveMemory(intent.Length)
+		if !isReserved {
 			break
 		}
 		payload := buffer.Allocate(int(intent.Length))
 		reads.Add(1)
 		s.pieces.Go(func() {
-			defer s.releaseMemory(payload)
-			err := ReadWithinBudget(s.store.stagingBudget, data, payload.Bytes(), intent.Offset-extent.Offset, func() { hasSlowRead.Store(true) })
+			defer s.releaseMemory(payload, memory)
+			err := ReadWithinBudget(memory.semaphore, data, payload.Bytes(), intent.Offset-extent.Offset, func() { hasSlowRead.Store(true) })
 			if err != nil {
 				s.cancel(err)
 			}
@@ -161,21 +165,24 @@ func (s *staging) failIntent(intent *wire.Extent, err error) {
 func countPieces(length int64) int64 { return (length + PieceSize - 1) / PieceSize }
 
 // reserveMemory waits for slots and for the budget. It reports false if the staging has failed.
-func (s *staging) reserveMemory(length int64) bool {
+func (s *staging) reserveMemory(length int64) (_ reservation, isReserved bool) {
 	if s.slots.Acquire(s.ctx, countPieces(length)) != nil {
-		return false
+		return reservation{}, false
 	}
-	if s.store.stagingBudget.Acquire(s.ctx, int64(buffer.GetCapacity(int(length)))) != nil {
+	memory, err := s.store.stagingBudget.reserve(s.ctx, int64(buffer.GetCapacity(int(length))))
+	if err != nil || memory.isOverdraft() && s.overdraftSlot.Acquire(s.ctx, 1) != nil {
 		s.slots.Release(countPieces(length))
-		return false
+		return reservation{}, false
 	}
-	return true
+	return memory, true
 }
 
-func (s *staging) releaseMemory(payload *buffer.Buffer) {
+func (s *staging) releaseMemory(payload *buffer.Buffer, memory reservation) {
 	length := int64(len(payload.Bytes()))
 	payload.Release()
-	s.store.stagingBudget.Release(int64(buffer.GetCapacity(int(length))))
+	if memory.release(s.ctx.Err() == nil); memory.isOverdraft() {
+		s.overdraftSlot.Release(1)
+	}
 	s.slots.Release(countPieces(length))
 }
 

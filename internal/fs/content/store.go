@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"syscall"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -65,10 +63,10 @@ type Config struct {
 // Store reads and writes the bytes of files. It is safe for concurrent use.
 type Store struct {
 	kv               *kvclient.Client
-	stagingBudget    *semaphore.Weighted
-	inlineBudget     *semaphore.Weighted
-	fetchBudget      *semaphore.Weighted
-	checkpointBudget *semaphore.Weighted
+	stagingBudget    *budget
+	inlineBudget     *budget
+	fetchBudget      *budget
+	checkpointBudget *budget
 	cache            *cache
 	appends          appendBatcher
 	requiresCode     bool
@@ -84,12 +82,12 @@ type Store struct {
 func New(config Config) *Store {
 	store := &Store{
 		kv:               config.KV,
-		stagingBudget:    semaphore.NewWeighted(max(cmp.Or(config.StagingBytes, defaultStagingBytes), schema.ChunkSize)),
+		stagingBudget:    newBudget(max(cmp.Or(config.StagingBytes, defaultStagingBytes), schema.ChunkSize)),
 		requiresCode:     config.RequiresCode,
 		appends:          appendBatcher{MaxSlotCount: 1, MaxBatchLength: wire.MaxSharedAppendLength},
-		inlineBudget:     semaphore.NewWeighted(inlineBytes),
-		fetchBudget:      semaphore.NewWeighted(fetchBytes),
-		checkpointBudget: semaphore.NewWeighted(checkpointBytes),
+		inlineBudget:     newBudget(inlineBytes),
+		fetchBudget:      newBudget(fetchBytes),
+		checkpointBudget: newBudget(checkpointBytes),
 		cache:            newCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
 	}
 	store.tasks, store.lifetime = concurrent.NewGroup()

@@ -76,13 +76,14 @@ func (w *Writer) attemptWrite(ctx context.Context, request WriteRequest) (*Resul
 	return w.writeStaged(ctx, request)
 }
 
-func (w *Writer) writeInline(ctx context.Context, request WriteRequest) (*Result, error) {
-	if err := w.store.inlineBudget.Acquire(ctx, request.Length); err != nil {
+func (w *Writer) writeInline(ctx context.Context, request WriteRequest) (_ *Result, err error) {
+	memory, err := w.store.inlineBudget.reserve(ctx, request.Length)
+	if err != nil {
 		return nil, err
 	}
-	defer w.store.inlineBudget.Release(request.Length)
+	defer func() { memory.release(err == nil) }()
 	extent := &wire.Extent{Offset: request.Offset, Length: request.Length, Data: make([]byte, request.Length)}
-	if err := ReadWithinBudget(w.store.inlineBudget, request.Data, extent.Data, 0, func() {}); err != nil {
+	if err := ReadWithinBudget(memory.semaphore, request.Data, extent.Data, 0, func() {}); err != nil {
 		return nil, err
 	}
 	if request.IsAppend && request.MayShareCommit && request.Length <= maxSharedAppendLength {

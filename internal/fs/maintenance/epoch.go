@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,11 +17,14 @@ import (
 
 const (
 	epochDuration = time.Second
-	// sessionTimeoutEpochs is the lag after which a session expires. An epoch ends
-	// only after every session group has been read, so an outage does not count.
+	// sessionTimeoutEpochs is the lag after which a session expires. An epoch ends only after every
+	// session group has been read or recorded as unavailable, so an outage does not count.
 	sessionTimeoutEpochs = 11
+	// A session group is unavailable after groupOutageTimeout, and until it answers within groupProbeTimeout.
+	groupOutageTimeout = 2 * time.Second
+	groupProbeTimeout  = 200 * time.Millisecond
 	// endedSessionConcurrency bounds the ended sessions that one node removes at once.
-	endedSessionConcurrency = 16
+	endedSessionConcurrency = 512
 )
 
 // SessionMonitor advances the epoch, expires silent sessions and removes ended ones.
@@ -45,34 +49,65 @@ func (m *SessionMonitor) advanceEpoch(ctx context.Context, _ []*wire.Row) error 
 	// A session that the scan misses has started during currentEpoch, and so has passed it.
 	currentEpoch := epoch.GetField(schema.EpochFieldCurrent)
 	safeEpoch, sessionCount := currentEpoch, 0
+	var outages []*wire.FieldChange
 	var mutex sync.Mutex
 	var workers errgroup.Group
-	for index := range schema.SessionGroupCount {
+	for index := range uint32(schema.SessionGroupCount) {
 		workers.Go(func() error {
-			return m.kv.VisitPrefix(ctx, schema.FirstSessionGroup+index, schema.HeartbeatPrefix(), func(rows []*wire.Row) error {
-				passedEpoch, err := m.ExpireSessions(ctx, rows, currentEpoch)
+			outageEpoch := epoch.GetField(schema.EpochFieldFirstOutage + index)
+			rows, err := m.readHeartbeats(ctx, schema.FirstSessionGroup+uint64(index), outageEpoch == currentEpoch)
+			if err != nil {
 				mutex.Lock()
 				defer mutex.Unlock()
-				safeEpoch, sessionCount = min(safeEpoch, passedEpoch), sessionCount+len(rows)
-				return err
-			})
+				if outages = append(outages, kvclient.SetField(schema.EpochFieldFirstOutage+index, currentEpoch+1)); len(outages) == int(schema.SessionGroupCount) {
+					return err
+				}
+				return nil
+			}
+			passedEpoch, err := m.ExpireSessions(ctx, rows, currentEpoch, outageEpoch)
+			mutex.Lock()
+			defer mutex.Unlock()
+			safeEpoch, sessionCount = min(safeEpoch, passedEpoch), sessionCount+len(rows)
+			return err
 		})
 	}
 	if err := workers.Wait(); err != nil {
 		return err
 	}
-	m.metrics.sessionCount.Store(int64(sessionCount))
-	advance := kvclient.Update(schema.EpochGroup, schema.EpochKey(),
-		kvclient.AddToField(schema.EpochFieldCurrent, 1), kvclient.RaiseField(schema.EpochFieldSafe, safeEpoch))
+	changes := append(slices.Clip(outages), kvclient.AddToField(schema.EpochFieldCurrent, 1))
+	if len(outages) == 0 {
+		m.metrics.sessionCount.Store(int64(sessionCount))
+		changes = append(changes, kvclient.RaiseField(schema.EpochFieldSafe, safeEpoch))
+	}
+	advance := kvclient.Update(schema.EpochGroup, schema.EpochKey(), changes...)
 	_, err = m.kv.CommitIdempotent(ctx, advance.WithConditions(kvclient.IsUnchanged(epoch)))
 	return kvclient.IgnoreConditionError(err)
 }
 
+// readHeartbeats fails soon if group was unavailable in the last epoch and still is, so that the epochs keep their duration.
+func (m *SessionMonitor) readHeartbeats(ctx context.Context, group uint64, wasUnavailable bool) (heartbeats []*wire.Row, err error) {
+	if wasUnavailable {
+		ctx, cancel := context.WithTimeout(ctx, groupProbeTimeout)
+		defer cancel()
+		if _, err := m.kv.Get(ctx, group, schema.HeartbeatPrefix()); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, groupOutageTimeout)
+	defer cancel()
+	err = m.kv.VisitPrefix(ctx, group, schema.HeartbeatPrefix(), func(rows []*wire.Row) error {
+		heartbeats = append(heartbeats, rows...)
+		return nil
+	})
+	return heartbeats, err
+}
+
 // ExpireSessions ends the silent sessions among heartbeats, and returns the lowest epoch that the others have passed.
-func (m *SessionMonitor) ExpireSessions(ctx context.Context, heartbeats []*wire.Row, currentEpoch int64) (int64, error) {
+// Their group was unavailable until outageEpoch.
+func (m *SessionMonitor) ExpireSessions(ctx context.Context, heartbeats []*wire.Row, currentEpoch, outageEpoch int64) (int64, error) {
 	passedEpoch := currentEpoch
 	for _, row := range heartbeats {
-		if currentEpoch-row.Value.GetField(schema.HeartbeatFieldObservedEpoch) >= sessionTimeoutEpochs {
+		if currentEpoch-max(outageEpoch, row.Value.GetField(schema.HeartbeatFieldObservedEpoch)) >= sessionTimeoutEpochs {
 			sessionID := schema.ParseTrailingID(row.Key)
 			err := m.sessions.EndSession(ctx, sessionID, kvclient.IsUnchanged(row.Value))
 			if err == nil {
@@ -89,11 +124,15 @@ func (m *SessionMonitor) ExpireSessions(ctx context.Context, heartbeats []*wire.
 	return passedEpoch, nil
 }
 
-func (m *SessionMonitor) removeEndedSessions(ctx context.Context, rows []*wire.Row) error {
-	var workers errgroup.Group
-	workers.SetLimit(endedSessionConcurrency)
-	for _, row := range rows {
-		workers.Go(func() error { return m.sessions.RemoveEndedSession(ctx, schema.ParseTrailingID(row.Key)) })
+// newRemovalHandler makes each ended session a task, so that one whose inodes are unavailable delays no other.
+func (m *SessionMonitor) newRemovalHandler() *handler {
+	return &handler{
+		name: "remove an ended session", maxRunningCount: endedSessionConcurrency,
+		matchRow: func(row *wire.Row) (subject, bool) {
+			return subject{inode: schema.ParseTrailingID(row.Key)}, isEndedSessionRow(row)
+		},
+		handleRows: func(ctx context.Context, sessionID uint64, _ []*wire.Row) error {
+			return m.sessions.RemoveEndedSession(ctx, sessionID)
+		},
 	}
-	return workers.Wait()
 }

@@ -49,7 +49,7 @@ func Run(ctx context.Context, config Config) {
 	var schedulers sync.WaitGroup
 	for _, s := range []*scheduler{
 		newBatchScheduler(config, "advance the epoch", epochDuration, schema.EpochGroup, isEpochRow, sessions.advanceEpoch),
-		newBatchScheduler(config, "remove ended sessions", batchScanInterval, wire.FirstCodedGroup-1, isEndedSessionRow, sessions.removeEndedSessions),
+		{config: config, interval: batchScanInterval, lastGroup: wire.FirstCodedGroup - 1, handlers: []*handler{sessions.newRemovalHandler()}},
 		newBatchScheduler(config, "reclaim orphans", batchScanInterval, wire.FirstDataGroup-1, isOrphanRow, NewReclaimer(config.KV).reclaimOrphans),
 		{config: measuredConfig, interval: contentScanInterval, lastGroup: math.MaxUint64, handlers: NewCollector(config.KV, store).listHandlers()},
 	} {

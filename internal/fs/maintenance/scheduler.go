@@ -40,6 +40,8 @@ type handler struct {
 	sharesDelay bool
 	// maxTaskRows of 0 selects defaultMaxTaskRows.
 	maxTaskRows int
+	// maxRunningCount of 0 selects maxRunningTasks.
+	maxRunningCount int
 	// handleRows receives the rows of one task. It may run twice, concurrently or late. Work that it leaves stays marked.
 	handleRows func(ctx context.Context, inode uint64, rows []*wire.Row) error
 
@@ -51,6 +53,7 @@ type handler struct {
 
 // subject is what the rows of a task have in common. It is zero for a handler with a single task.
 type subject struct {
+	// inode is the session ID for an ended session.
 	inode uint64
 	// encodedRequestID is empty except for intents.
 	encodedRequestID string
@@ -94,7 +97,7 @@ func (s *scheduler) run(ctx context.Context) {
 	defer s.tasks.Wait()
 	s.queuedTasks = map[taskKey]bool{}
 	for _, handler := range s.handlers {
-		handler.slots = make(chan struct{}, maxRunningTasks)
+		handler.slots = make(chan struct{}, cmp.Or(handler.maxRunningCount, maxRunningTasks))
 	}
 	for pause := s.interval; clock.Sleep(ctx, pause); {
 		startTime := time.Now()

@@ -7,15 +7,17 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 )
 
-// requestContext is context.WithTimeout, deferred until its first use. A request
+// requestContext is server.withRequestTimeout, deferred until its first use. A request
 // that the lease cache answers never uses its context, and a timer would be a
 // fifth of its cost.
 type requestContext struct {
-	trace   slowlog.Trace
-	timeout time.Duration
+	trace     slowlog.Trace
+	server    *server
+	byteCount int64
 	// header is valid until close. It is nil for a request that no signal ends.
 	header *fuse.InHeader
 
@@ -26,9 +28,18 @@ type requestContext struct {
 	stopSignalChecks func()
 }
 
+// withRequestTimeout bounds a request that moves byteCount bytes. Such requests share the link,
+// so none of them times out while the mount completes transfers. Each store call has its own timeout.
+func (s *server) withRequestTimeout(ctx context.Context, byteCount int64) (context.Context, context.CancelFunc) {
+	if byteCount == 0 {
+		return context.WithTimeout(ctx, requestTimeout)
+	}
+	return clock.WithSlidingTimeout(ctx, getRequestTimeout(byteCount), func() time.Time { return s.fileSystem.GetLastTransferTime().Add(requestTimeout) })
+}
+
 func (c *requestContext) getTimed() context.Context {
 	c.once.Do(func() {
-		c.timed, c.cancel = context.WithTimeout(&c.trace, c.timeout)
+		c.timed, c.cancel = c.server.withRequestTimeout(&c.trace, c.byteCount)
 		if c.header != nil && isAbandonable(c.header.Opcode) {
 			c.timed, c.stopSignalChecks = cancelOnFatalSignal(c.timed, c.header.Pid)
 		}

@@ -161,7 +161,7 @@ func (s *server) startTask(state *inodeState, byteCount int, step func(context.C
 	go func() {
 		defer s.cacheTasks.EndTask()
 		defer close(task.done)
-		ctx, cancel := context.WithTimeout(s.ctx, getRequestTimeout(int64(byteCount)))
+		ctx, cancel := s.withRequestTimeout(s.ctx, int64(byteCount))
 		defer cancel()
 		task.err = step(ctx)
 		state.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -14,6 +15,9 @@ import (
 
 // maxShortReaderCount bounds pageState.shortReadThreadIDs for a file that never changes.
 const maxShortReaderCount = 64
+
+// blockedReadDuration is the age from which a page read no longer delays the writers on other mounts.
+const blockedReadDuration = time.Second
 
 // pageState is the part of kernelCache that describes the cached pages.
 type pageState struct {
@@ -32,6 +36,31 @@ type pageState struct {
 	shortReadThreadIDs []uint32
 	// readCounts counts the page reads that may still wait for the cluster.
 	readCounts map[pageInterval]int
+	// blockedReadCount counts those of them whose first attempt has lasted for blockedReadDuration.
+	blockedReadCount int
+}
+
+// IsBlocked implements fs.BlockableCache.
+func (c *kernelCache) IsBlocked() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.blockedReadCount > 0
+}
+
+// watchPageRead counts a read as blocked from blockedReadDuration until the first call of stop.
+// An expiry repeats the read, so counting the repetition too could starve it on a slow link.
+func (c *kernelCache) watchPageRead() (stop func()) {
+	addBlockedReads := func(count int) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.blockedReadCount += count
+	}
+	timer := time.AfterFunc(blockedReadDuration, func() { addBlockedReads(1) })
+	return sync.OnceFunc(func() {
+		if !timer.Stop() {
+			addBlockedReads(-1)
+		}
+	})
 }
 
 func (c *kernelCache) isWritablyOpen() bool {
@@ -71,14 +100,14 @@ func (s *server) readPages(ctx context.Context, threadID uint32, handle *fileHan
 	cache, interval := s.getCache(handle.node), pageInterval{offset, roundUpToPage(offset + int64(len(destination)))}
 	cache.beginPageRead(interval)
 	cache.lastCallerID.Store(threadID)
-	for {
+	for stopWatching := cache.watchPageRead(); ; {
 		expiryCount := cache.getExpiryCount()
 		handle.inode.waitForCommits()
 		cache.subscribe()
 		if err = cache.confirmVersion(ctx, fs.ContentVersion{}); err == nil {
 			length, err = cache.readWithinCachedSize(ctx, threadID, handle.file, destination, offset)
 		}
-		if cache.endPageRead(interval, expiryCount, err != nil) {
+		if stopWatching(); cache.endPageRead(interval, expiryCount, err != nil) {
 			break
 		}
 	}

@@ -135,7 +135,7 @@ func (s *server) serveFile(header *fuse.InHeader, handleID uint64, handler func(
 		return fuse.EBADF
 	}
 	handle.inode.waitForCommits()
-	ctx := s.beginRequest(0)
+	ctx := s.beginRequest(maxRequestLength)
 	ctx.header = header
 	defer s.endRequest(ctx, header)
 	return s.getRequestStatus(ctx, handler(ctx, handle))
@@ -147,7 +147,7 @@ func getRequestTimeout(byteCount int64) time.Duration {
 
 // beginRequest returns the context of a request that moves byteCount bytes. endRequest must follow.
 func (s *server) beginRequest(byteCount int64) *requestContext {
-	ctx := &requestContext{timeout: getRequestTimeout(byteCount)}
+	ctx := &requestContext{server: s, byteCount: byteCount}
 	ctx.trace.Begin(s.ctx)
 	return ctx
 }

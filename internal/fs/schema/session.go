@@ -23,6 +23,8 @@ const (
 	EpochFieldCurrent = iota
 	// EpochFieldSafe is an epoch that every live session has passed.
 	EpochFieldSafe
+	// EpochFieldFirstOutage begins one field for each session group: the epoch after the last in which it was unavailable.
+	EpochFieldFirstOutage
 )
 
 // The fields of a heartbeat key.

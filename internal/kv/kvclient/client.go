@@ -96,12 +96,14 @@ type Client struct {
 	cache         *leaseCache
 	pollers       recallPollers
 	subscriptions subscriptionTable
+	sharedHolds   sharedHoldTable
 
 	// overdueBytes limits the payloads that are committed but still on their way to a follower.
 	overdueBytes *semaphore.Weighted
-	// slowUntil maps a node ID to the time.Time until which no writer waits for it, and readers prefer the leader.
+	// slowUntil maps a node ID to the time.Time until which no writer waits for it, and readers prefer another replica.
 	slowUntil sync.Map
 	coding    codingState
+	progress  transferProgress
 }
 
 // New returns a client. It connects on first use.
@@ -119,6 +121,7 @@ func New(config Config) *Client {
 		senderID:      generateID(config.OwnerID),
 		startTime:     time.Now(),
 		coding:        codingState{layouts: newLayoutCache(), openBatches: map[fragmentBatchKey]*fragmentBatch{}},
+		sharedHolds:   sharedHoldTable{holds: map[uint64][]*sharedHold{}},
 		overdueBytes:  semaphore.NewWeighted(maxOverdueBytes),
 		pollers:       recallPollers{lastReadTimes: map[uint64]time.Time{}},
 	}

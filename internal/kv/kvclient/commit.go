@@ -45,7 +45,10 @@ func (c *Client) Commit(ctx context.Context, transaction *wire.Transaction, leas
 		if err != nil {
 			return nil, err
 		}
-		identified := &wire.Transaction{Id: id, AnchorGroup: transaction.AnchorGroup, Operations: transaction.Operations, MayShareCommand: transaction.MayShareCommand}
+		identified := &wire.Transaction{
+			Id: id, AnchorGroup: transaction.AnchorGroup, Operations: transaction.Operations,
+			MayShareCommand: transaction.MayShareCommand, IsReserved: transaction.IsReserved,
+		}
 		if outcome, err := c.commitRequest(ctx, identified, leasedOperations); !errors.Is(err, ErrAborted) {
 			return outcome, err
 		}

@@ -169,16 +169,19 @@ func (c *Client) chooseNode(route *wire.Route, failedNodeID uint64, ignoresLeade
 		return route.LeaderNodeId
 	}
 	replicas := route.Range.Replicas
-	var nodeID uint64
+	var nodeID, slowNodeID uint64
 	for _, index := range rand.Perm(len(replicas)) {
-		if nodeID = replicas[index].NodeId; isUsable(nodeID) {
-			if ignoresLeader && c.isSlow(nodeID) && isUsable(route.LeaderNodeId) {
-				return route.LeaderNodeId
-			}
+		switch nodeID = replicas[index].NodeId; {
+		case !isUsable(nodeID):
+		case !ignoresLeader || !c.isSlow(nodeID):
 			return nodeID
+		case isUsable(route.LeaderNodeId) && !c.isSlow(route.LeaderNodeId):
+			return route.LeaderNodeId
+		case slowNodeID == 0 || nodeID == route.LeaderNodeId:
+			slowNodeID = nodeID
 		}
 	}
-	return cmp.Or(failedNodeID, nodeID)
+	return cmp.Or(slowNodeID, failedNodeID, nodeID)
 }
 
 // Forward sends another client's request to nodeID once, and returns that node's answer, which may be a refusal.
@@ -238,7 +241,8 @@ func getMethod(request *wire.RangeRequest) rpc.Method {
 	if request.GetReadBytes() != nil {
 		return MethodExecuteBulk
 	}
-	if request.GetWatch() != nil {
+	// A writer's wait for subscribers is short, and must not compete with idle watches.
+	if watch := request.GetWatch(); watch != nil && watch.PendingChange == nil {
 		return MethodWatch
 	}
 	return MethodExecute

@@ -3,10 +3,15 @@ package kvclient
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
+
+// lateReadDelay is the time without progress after which a read of a copy also asks the other replicas.
+const lateReadDelay = 1200 * time.Millisecond
 
 // CommitPayload applies operation, which must be an idempotent put, with data as its payload.
 // It sends data to every replica directly, and borrows it. It returns once a majority has synced both.
@@ -17,16 +22,59 @@ func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, d
 // ReadBytes returns [offset, offset+length) of the byte stream under prefix,
 // from any replica, or from the fragments in the coded space. The caller releases the buffer.
 func (c *Client) ReadBytes(ctx context.Context, group uint64, prefix []byte, offset int64, length int) (*buffer.Buffer, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	ctx, cancel := c.withTransferTimeout(ctx, c.timeout)
 	defer cancel()
+	read, startTime := c.readReplicatedBytes, time.Now()
 	if wire.GetSpace(group) == wire.SpaceCoded {
-		return c.readCodedBytes(ctx, group, prefix, offset, length)
+		read = c.readCodedBytes
 	}
-	body := &wire.RangeRequest_ReadBytes{ReadBytes: &wire.ReadBytesRequest{Prefix: prefix, Offset: offset, Length: uint32(length)}}
-	request := &wire.RangeRequest{Group: group, Body: body}
-	response, data, err := c.executeCall(ctx, rangeCall{request: request, acceptsFollower: true})
+	data, err := read(ctx, group, prefix, offset, length)
+	if err == nil {
+		c.recordTransfer(startTime)
+	}
+	return data, err
+}
+
+// readReplicatedBytes asks one replica. If that is late, it also asks the others, and returns the first answer.
+// A leader whose data drive stalls keeps its leadership, because its log can be on another device.
+func (c *Client) readReplicatedBytes(ctx context.Context, group uint64, prefix []byte, offset int64, length int) (*buffer.Buffer, error) {
+	newRequest := func() *wire.RangeRequest {
+		body := &wire.RangeRequest_ReadBytes{ReadBytes: &wire.ReadBytesRequest{Prefix: prefix, Offset: offset, Length: uint32(length)}}
+		return &wire.RangeRequest{Group: group, Body: body}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var askedNodeID atomic.Uint64
+	hedgeResult := make(chan *buffer.Buffer, 1)
+	lateContext, stopTimer := c.withTransferTimeout(ctx, lateReadDelay)
+	defer stopTimer()
+	stopHedge := context.AfterFunc(lateContext, func() {
+		lateNodeID := askedNodeID.Load()
+		data, err := c.assembleBytes(ctx, newRequest(), nil, lateNodeID)
+		if hedgeResult <- data; err == nil {
+			c.markSlow(lateNodeID)
+			cancel()
+		}
+	})
+	data, err := c.readFromReplica(ctx, rangeCall{
+		request: newRequest(), acceptsFollower: true, beforeAttempt: func(_ *wire.Route, nodeID uint64) { askedNodeID.Store(nodeID) },
+	})
+	if stopHedge() {
+		return data, err
+	}
+	cancel()
+	if hedgeData := <-hedgeResult; hedgeData != nil {
+		data.Release()
+		return hedgeData, nil
+	}
+	return data, err
+}
+
+func (c *Client) readFromReplica(ctx context.Context, call rangeCall) (*buffer.Buffer, error) {
+	length := int(call.request.GetReadBytes().Length)
+	response, data, err := c.executeCall(ctx, call)
 	if parts := response.GetPayloadSlices(); parts != nil {
-		return c.assembleBytes(ctx, request, parts, 0)
+		return c.assembleBytes(ctx, call.request, parts, 0)
 	}
 	if err == nil && len(data.Bytes()) != length {
 		defer data.Release()

@@ -95,7 +95,7 @@ func (c *Client) writePayload(ctx context.Context, operation *wire.Operation, re
 // collectAcknowledgements returns nil once the key is committed and a write quorum has acknowledged one generation.
 func (w *payloadWrite) collectAcknowledgements(ctx context.Context) error {
 	c, group := w.client, w.operation.Group
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	ctx, cancel := c.withTransferTimeout(ctx, c.timeout)
 	defer cancel()
 	keyResult := make(chan error, 1)
 	c.startBackground(func() { keyResult <- w.commitKey(ctx) })
@@ -205,12 +205,15 @@ func (w *payloadWrite) startTransfer(member *wire.ReplicaDescriptor, generation 
 	request := &wire.StorePayloadRequest{
 		NodeId: member.NodeId, Group: w.operation.Group, Key: w.operation.Key, Part: w.reference.GetStoredPart(member.Slot), Generation: generation,
 	}
-	ctx, cancel := context.WithTimeout(c.lifetime, c.timeout)
+	ctx, cancel := c.withTransferTimeout(c.lifetime, c.timeout)
 	started := &transfer{cancel: cancel, finished: make(chan struct{})}
 	w.transfers[recipient{member.NodeId, member.Slot}] = started
 	c.startBackground(func() {
 		defer cancel()
-		_, started.err = c.rpc.Call(ctx, address, payloadclient.MethodStore, request, &started.response, data)
+		startTime := time.Now()
+		if _, started.err = c.rpc.Call(ctx, address, payloadclient.MethodStore, request, &started.response, data); started.err == nil && data != nil {
+			c.recordTransfer(startTime)
+		}
 		data.Release()
 		if route := started.response.Route; route != nil {
 			c.routes.Insert(route)

@@ -186,11 +186,3 @@ func (b *readBatch) readRange(ctx context.Context, indexes []int) error {
 	}
 	return nil
 }
-
-// Watch returns once the timestamp of key differs from timestamp, which is 0 for
-// an absent key. It outlasts any outage, and fails only when ctx ends.
-func (c *Client) Watch(ctx context.Context, group uint64, key []byte, timestamp int64) error {
-	request := &wire.RangeRequest{Group: group, Body: &wire.RangeRequest_Watch{Watch: &wire.WatchRequest{Key: key, Timestamp: timestamp}}}
-	_, _, err := c.executeCall(ctx, rangeCall{request: request})
-	return err
-}

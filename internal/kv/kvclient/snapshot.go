@@ -38,10 +38,7 @@ type Snapshot struct {
 
 // Hold returns a snapshot of the groups [firstGroup, lastGroup]. The caller releases it.
 func (c *Client) Hold(ctx context.Context, firstGroup, lastGroup uint64) (*Snapshot, error) {
-	renewalContext, stopRenewal := context.WithCancel(c.lifetime)
-	snapshot := &Snapshot{client: c, holdID: rand.Uint64(), firstGroup: firstGroup, lastGroup: lastGroup, stopRenewal: stopRenewal, released: make(chan struct{})}
-	c.startBackground(func() { snapshot.renewUntilReleased(renewalContext) })
-
+	snapshot := c.startSnapshot(firstGroup, lastGroup)
 	timestamp, rangeCount, err := snapshot.sendToRanges(ctx, wire.HoldRequest_ACQUIRE)
 	snapshot.chosenTimestamp.Store(timestamp)
 	// The renewal raises every range's clock to timestamp, so that no later commit falls below it.
@@ -54,6 +51,14 @@ func (c *Client) Hold(ctx context.Context, firstGroup, lastGroup uint64) (*Snaps
 	}
 	snapshot.Timestamp = timestamp
 	return snapshot, nil
+}
+
+// startSnapshot starts the renewals of a hold that the caller acquires.
+func (c *Client) startSnapshot(firstGroup, lastGroup uint64) *Snapshot {
+	renewalContext, stopRenewal := context.WithCancel(c.lifetime)
+	snapshot := &Snapshot{client: c, holdID: rand.Uint64(), firstGroup: firstGroup, lastGroup: lastGroup, stopRenewal: stopRenewal, released: make(chan struct{})}
+	c.startBackground(func() { snapshot.renewUntilReleased(renewalContext) })
+	return snapshot
 }
 
 // sendToRanges applies action to each range, and returns their highest timestamp.

@@ -22,6 +22,8 @@ type Subscriber interface {
 	// Expire disables the cache, because writers are about to stop waiting for it. It can overlap
 	// Refresh, and is followed by one when the subscription has been renewed.
 	Expire()
+	// IsBlocked reports whether Refresh may be waiting for a read that the cluster does not answer.
+	IsBlocked() bool
 	// Register stores clientID in a key under wire.SubscriberPrefix, in the group of the subscription.
 	Register(ctx context.Context, clientID uint64) error
 	// IsRegistered reports whether that key will exist for wire.SubscriptionDuration. It must not block.
@@ -45,7 +47,7 @@ type Subscription struct {
 	requestSlot *semaphore.Weighted
 
 	mutex sync.Mutex
-	// latest is the newest version that the client has seen, and acknowledged is that of the last Refresh.
+	// latest is the newest version that the client has seen, and acknowledged is the newest that the cache is known to reflect.
 	latest, acknowledged wire.HeaderVersion
 	// expiry is the time until which writers wait.
 	expiry                    clock.Instant
@@ -219,11 +221,13 @@ func (s *Subscription) refreshSubscriber(ctx context.Context, isAwaited bool) er
 	if err != nil {
 		return err
 	}
-	if err := s.subscriber.Refresh(ctx, version); err != nil {
+	if err := s.runRefresh(ctx, version); err != nil {
 		return err
 	}
 	s.mutex.Lock()
-	s.acknowledged = version
+	if version.IsAfter(s.acknowledged) {
+		s.acknowledged = version
+	}
 	s.mutex.Unlock()
 	if !isAwaited {
 		return nil

@@ -12,6 +12,9 @@ import (
 
 // commitTransaction decides a transaction whose anchor is in this range.
 func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.Transaction) (*wire.Outcome, error) {
+	if err := r.reservations.waitForReservations(ctx, transaction); err != nil {
+		return nil, err
+	}
 	for {
 		descriptor := r.replica.GetDescriptor()
 		if !descriptor.ContainsGroup(transaction.AnchorGroup) {

@@ -17,6 +17,7 @@ type idleSubscriber struct{}
 func (idleSubscriber) Refresh(context.Context, wire.HeaderVersion) error { return nil }
 func (idleSubscriber) Expire()                                           {}
 func (idleSubscriber) Register(context.Context, uint64) error            { return nil }
+func (idleSubscriber) IsBlocked() bool                                   { return false }
 func (idleSubscriber) IsRegistered() bool                                { return false }
 
 func TestClientCutOffFromLeaderSubscribesThroughFollower(t *testing.T) {

@@ -116,6 +116,8 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 		}
 	case *wire.RangeRequest_Heartbeat:
 		response.Outcome, err = r.proposeForOutcome(ctx, &wire.Command{Group: group, Body: &wire.Command_Heartbeat{Heartbeat: body.Heartbeat.Id}})
+	case *wire.RangeRequest_Reserve:
+		err = r.changeReservation(ctx, group, body.Reserve)
 	case *wire.RangeRequest_Hold:
 		response.Outcome, response.LastGroup, err = r.changeHold(ctx, group, body.Hold)
 	case *wire.RangeRequest_Prepare:

@@ -19,11 +19,12 @@ type rangeServer struct {
 	store   *Store
 	replica *replication.Replica
 
-	waiters     waiterSet
-	appends     *appendBatcher
-	tenure      tenureTracker
-	load        loadMeter
-	maintenance maintenanceState
+	waiters      waiterSet
+	appends      *appendBatcher
+	tenure       tenureTracker
+	reservations reservationTable
+	load         loadMeter
+	maintenance  maintenanceState
 	// continuations has one proposer for each continuation, so that other commands alternate with its steps.
 	continuations singleflight.Group
 }

@@ -18,8 +18,11 @@ import (
 // readBytes serves immutable payloads. Any replica that has them answers, but only the leader can tell
 // that their keys are absent. A replica that lacks some of the bytes returns the keys, because no one member need have them all.
 func (r *rangeServer) readBytes(ctx context.Context, group uint64, request *wire.ReadBytesRequest, response *wire.RangeResponse) (*buffer.Buffer, error) {
-	if err := rpc.ReserveResponse(ctx, int(request.Length)); err != nil {
-		return nil, err
+	// A request for the keys alone must not wait behind the reads of a stalled drive.
+	if !request.OmitsFragment {
+		if err := rpc.ReserveResponse(ctx, int(request.Length)); err != nil {
+			return nil, err
+		}
 	}
 	data, err := r.readPayloads(ctx, group, request, response, true)
 	if errors.Is(err, errBytesMissing) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -26,6 +27,10 @@ func validateRequest(request *wire.RangeRequest) error {
 		return validateID(body.Settle.Id)
 	case *wire.RangeRequest_Heartbeat:
 		return validateID(body.Heartbeat.Id)
+	case *wire.RangeRequest_Reserve:
+		if duration := time.Duration(body.Reserve.DurationNanoseconds); duration < 0 || duration > wire.MaxReservationDuration || body.Reserve.ReservationId == 0 {
+			return fmt.Errorf("reservation %d lasts %v; the ID must not be 0, and the duration must be in [0, %v]", body.Reserve.ReservationId, duration, wire.MaxReservationDuration)
+		}
 	case *wire.RangeRequest_Hold:
 		if _, isKnown := wire.HoldRequest_Action_name[int32(body.Hold.Action)]; !isKnown || body.Hold.LastGroup < request.Group {
 			return fmt.Errorf("hold action %d on groups [%#x, %#x] is invalid", body.Hold.Action, request.Group, body.Hold.LastGroup)

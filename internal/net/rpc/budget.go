@@ -30,9 +30,10 @@ const (
 // depend on it. A request above the attachment limit waits, because that is the
 // normal state when writers are faster than the disk.
 type classBudget struct {
-	callLimiter
-	attachmentBytes *semaphore.Weighted
-	responseBytes   *semaphore.Weighted
+	// Long polls can be idle for hours, so they take no room from the other calls.
+	calls, longPolls callLimiter
+	attachmentBytes  *semaphore.Weighted
+	responseBytes    *semaphore.Weighted
 }
 
 func newClassBudgets(maxMessageBytes int64) (budgets [classCount]*classBudget) {
@@ -42,12 +43,20 @@ func newClassBudgets(maxMessageBytes int64) (budgets [classCount]*classBudget) {
 			attachmentBytes, responseBytes = bulkAttachmentBytes, bulkResponseBytes
 		}
 		budgets[class] = &classBudget{
-			callLimiter:     callLimiter{maxCallCount: maxCallCount, maxMessageBytes: maxMessageBytes},
+			calls:           callLimiter{maxCallCount: maxCallCount, maxMessageBytes: maxMessageBytes},
+			longPolls:       callLimiter{maxCallCount: maxCallCount, maxMessageBytes: maxMessageBytes},
 			attachmentBytes: semaphore.NewWeighted(attachmentBytes),
 			responseBytes:   semaphore.NewWeighted(responseBytes),
 		}
 	}
 	return budgets
+}
+
+func (b *classBudget) getLimiter(method Method) *callLimiter {
+	if method.IsLongPoll {
+		return &b.longPolls
+	}
+	return &b.calls
 }
 
 // callLimiter counts requests and the bytes of their messages.

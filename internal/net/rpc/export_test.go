@@ -11,7 +11,7 @@ const (
 // SetMaxCallCount lowers the limit of each class, because the race detector needs gigabytes for maxCallCount goroutines.
 func (s *Server) SetMaxCallCount(callCount int64) {
 	for _, budget := range s.budgets {
-		budget.callCount.Add(maxCallCount - callCount)
+		budget.calls.callCount.Add(maxCallCount - callCount)
 	}
 }
 
@@ -19,7 +19,7 @@ func (s *Server) SetMaxCallCount(callCount int64) {
 func (s *Server) AreBudgetsUnused() bool {
 	for class, attachmentBytes := range [classCount]int64{otherAttachmentBytes, otherAttachmentBytes, otherAttachmentBytes, bulkAttachmentBytes} {
 		budget := s.budgets[class]
-		if budget.callCount.Load() != 0 || budget.messageBytes.Load() != 0 || !budget.attachmentBytes.TryAcquire(attachmentBytes) {
+		if budget.calls.callCount.Load()+budget.longPolls.callCount.Load() != 0 || budget.calls.messageBytes.Load()+budget.longPolls.messageBytes.Load() != 0 || !budget.attachmentBytes.TryAcquire(attachmentBytes) {
 			return false
 		}
 	}

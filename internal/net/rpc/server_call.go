@@ -58,7 +58,7 @@ func (c *serverCall) admit() bool {
 	if !c.admitToQuota() {
 		return false
 	}
-	if !c.budget.acquire(1, c.header) {
+	if !c.budget.getLimiter(c.handler.method).acquire(1, c.header) {
 		c.releaseQuota()
 		return false
 	}
@@ -74,7 +74,7 @@ func (c *serverCall) releaseAttachment() {
 
 func (c *serverCall) releaseReservations() {
 	c.releaseAttachment()
-	c.budget.release(1, c.header)
+	c.budget.getLimiter(c.handler.method).release(1, c.header)
 }
 
 func (c *serverCall) execute() {

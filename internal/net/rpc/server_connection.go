@@ -184,7 +184,7 @@ func (c *serverConnection) receiveRequest(header frameHeader) error {
 		return c.reader.discardBody(header)
 	}
 	if err := c.reserveAttachment(budget, int64(header.attachmentBytes)); err != nil {
-		budget.release(1, header)
+		budget.getLimiter(handler.method).release(1, header)
 		call.releaseQuota()
 		return err
 	}

@@ -82,7 +82,7 @@ func (x RangeError_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeError_Code.Descriptor instead.
 func (RangeError_Code) EnumDescriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type HoldRequest_Action int32
@@ -132,7 +132,7 @@ func (x HoldRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldRequest_Action.Descriptor instead.
 func (HoldRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // RangeRequest is addressed to the range that contains group. Without a body,
@@ -155,6 +155,7 @@ type RangeRequest struct {
 	//	*RangeRequest_Prepare
 	//	*RangeRequest_Resolve
 	//	*RangeRequest_Checksum
+	//	*RangeRequest_Reserve
 	//	*RangeRequest_LogKey
 	Body isRangeRequest_Body `protobuf_oneof:"body"`
 	// unreachable_node_id, if not 0, is a node that the sender cannot reach. Its followers forward the request to it.
@@ -309,6 +310,15 @@ func (x *RangeRequest) GetChecksum() *ChecksumRequest {
 	return nil
 }
 
+func (x *RangeRequest) GetReserve() *ReserveRequest {
+	if x != nil {
+		if x, ok := x.Body.(*RangeRequest_Reserve); ok {
+			return x.Reserve
+		}
+	}
+	return nil
+}
+
 func (x *RangeRequest) GetLogKey() *LogKeyRequest {
 	if x != nil {
 		if x, ok := x.Body.(*RangeRequest_LogKey); ok {
@@ -383,6 +393,10 @@ type RangeRequest_Checksum struct {
 	Checksum *ChecksumRequest `protobuf:"bytes,12,opt,name=checksum,proto3,oneof"`
 }
 
+type RangeRequest_Reserve struct {
+	Reserve *ReserveRequest `protobuf:"bytes,14,opt,name=reserve,proto3,oneof"`
+}
+
 type RangeRequest_LogKey struct {
 	LogKey *LogKeyRequest `protobuf:"bytes,50,opt,name=log_key,json=logKey,proto3,oneof"`
 }
@@ -407,7 +421,72 @@ func (*RangeRequest_Resolve) isRangeRequest_Body() {}
 
 func (*RangeRequest_Checksum) isRangeRequest_Body() {}
 
+func (*RangeRequest_Reserve) isRangeRequest_Body() {}
+
 func (*RangeRequest_LogKey) isRangeRequest_Body() {}
+
+// ReserveRequest makes the leader delay the transactions that change key, unless they have is_reserved.
+type ReserveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// reservation_id is not 0.
+	ReservationId uint64 `protobuf:"fixed64,2,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
+	// duration_nanoseconds is at most MaxReservationDuration. 0 releases the reservation.
+	DurationNanoseconds int64 `protobuf:"varint,3,opt,name=duration_nanoseconds,json=durationNanoseconds,proto3" json:"duration_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ReserveRequest) Reset() {
+	*x = ReserveRequest{}
+	mi := &file_internal_net_wire_request_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveRequest) ProtoMessage() {}
+
+func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_request_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
+func (*ReserveRequest) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReserveRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ReserveRequest) GetReservationId() uint64 {
+	if x != nil {
+		return x.ReservationId
+	}
+	return 0
+}
+
+func (x *ReserveRequest) GetDurationNanoseconds() int64 {
+	if x != nil {
+		return x.DurationNanoseconds
+	}
+	return 0
+}
 
 // Proposer is a node's process, with the last of its commands that a range has applied.
 type Proposer struct {
@@ -421,7 +500,7 @@ type Proposer struct {
 
 func (x *Proposer) Reset() {
 	*x = Proposer{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[1]
+	mi := &file_internal_net_wire_request_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +512,7 @@ func (x *Proposer) String() string {
 func (*Proposer) ProtoMessage() {}
 
 func (x *Proposer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[1]
+	mi := &file_internal_net_wire_request_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +525,7 @@ func (x *Proposer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposer.ProtoReflect.Descriptor instead.
 func (*Proposer) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{1}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Proposer) GetId() uint64 {
@@ -476,7 +555,7 @@ type AppliedCommand struct {
 
 func (x *AppliedCommand) Reset() {
 	*x = AppliedCommand{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[2]
+	mi := &file_internal_net_wire_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +567,7 @@ func (x *AppliedCommand) String() string {
 func (*AppliedCommand) ProtoMessage() {}
 
 func (x *AppliedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[2]
+	mi := &file_internal_net_wire_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +580,7 @@ func (x *AppliedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedCommand.ProtoReflect.Descriptor instead.
 func (*AppliedCommand) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{2}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AppliedCommand) GetProposer() *Proposer {
@@ -563,7 +642,7 @@ type RangeResponse struct {
 
 func (x *RangeResponse) Reset() {
 	*x = RangeResponse{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[3]
+	mi := &file_internal_net_wire_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +654,7 @@ func (x *RangeResponse) String() string {
 func (*RangeResponse) ProtoMessage() {}
 
 func (x *RangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[3]
+	mi := &file_internal_net_wire_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +667,7 @@ func (x *RangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeResponse.ProtoReflect.Descriptor instead.
 func (*RangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{3}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RangeResponse) GetTimestamp() int64 {
@@ -688,7 +767,7 @@ type RangeError struct {
 
 func (x *RangeError) Reset() {
 	*x = RangeError{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[4]
+	mi := &file_internal_net_wire_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +779,7 @@ func (x *RangeError) String() string {
 func (*RangeError) ProtoMessage() {}
 
 func (x *RangeError) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[4]
+	mi := &file_internal_net_wire_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +792,7 @@ func (x *RangeError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeError.ProtoReflect.Descriptor instead.
 func (*RangeError) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RangeError) GetCode() RangeError_Code {
@@ -755,7 +834,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[5]
+	mi := &file_internal_net_wire_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +846,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[5]
+	mi := &file_internal_net_wire_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +859,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadRequest) GetReads() []*Read {
@@ -836,7 +915,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[6]
+	mi := &file_internal_net_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +927,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[6]
+	mi := &file_internal_net_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +940,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Read) GetGroup() uint64 {
@@ -970,7 +1049,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[7]
+	mi := &file_internal_net_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1061,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[7]
+	mi := &file_internal_net_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1074,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Subscribe) GetSequence() uint64 {
@@ -1053,7 +1132,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[8]
+	mi := &file_internal_net_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1144,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[8]
+	mi := &file_internal_net_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1157,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Change) GetGroup() uint64 {
@@ -1121,7 +1200,7 @@ type KeyHashScan struct {
 
 func (x *KeyHashScan) Reset() {
 	*x = KeyHashScan{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[9]
+	mi := &file_internal_net_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1212,7 @@ func (x *KeyHashScan) String() string {
 func (*KeyHashScan) ProtoMessage() {}
 
 func (x *KeyHashScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[9]
+	mi := &file_internal_net_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1225,7 @@ func (x *KeyHashScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHashScan.ProtoReflect.Descriptor instead.
 func (*KeyHashScan) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyHashScan) GetKeyLimit() uint32 {
@@ -1171,7 +1250,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[10]
+	mi := &file_internal_net_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1262,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[10]
+	mi := &file_internal_net_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1275,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Scan) GetEndKey() []byte {
@@ -1238,7 +1317,7 @@ type ExtentScan struct {
 
 func (x *ExtentScan) Reset() {
 	*x = ExtentScan{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[11]
+	mi := &file_internal_net_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1329,7 @@ func (x *ExtentScan) String() string {
 func (*ExtentScan) ProtoMessage() {}
 
 func (x *ExtentScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[11]
+	mi := &file_internal_net_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1342,7 @@ func (x *ExtentScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentScan.ProtoReflect.Descriptor instead.
 func (*ExtentScan) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExtentScan) GetOffset() int64 {
@@ -1319,7 +1398,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[12]
+	mi := &file_internal_net_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1410,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[12]
+	mi := &file_internal_net_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1423,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Row) GetGroup() uint64 {
@@ -1394,7 +1473,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[13]
+	mi := &file_internal_net_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1485,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[13]
+	mi := &file_internal_net_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1498,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadResult) GetValue() *Value {
@@ -1511,7 +1590,7 @@ type ExtentWindow struct {
 
 func (x *ExtentWindow) Reset() {
 	*x = ExtentWindow{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[14]
+	mi := &file_internal_net_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1602,7 @@ func (x *ExtentWindow) String() string {
 func (*ExtentWindow) ProtoMessage() {}
 
 func (x *ExtentWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[14]
+	mi := &file_internal_net_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1615,7 @@ func (x *ExtentWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentWindow.ProtoReflect.Descriptor instead.
 func (*ExtentWindow) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExtentWindow) GetOffset() int64 {
@@ -1572,7 +1651,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[15]
+	mi := &file_internal_net_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1663,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[15]
+	mi := &file_internal_net_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1676,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecallRequest) GetClientId() uint64 {
@@ -1626,7 +1705,7 @@ type RecallResponse struct {
 
 func (x *RecallResponse) Reset() {
 	*x = RecallResponse{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[16]
+	mi := &file_internal_net_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1717,7 @@ func (x *RecallResponse) String() string {
 func (*RecallResponse) ProtoMessage() {}
 
 func (x *RecallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[16]
+	mi := &file_internal_net_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1730,7 @@ func (x *RecallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
 func (*RecallResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecallResponse) GetBatchId() uint64 {
@@ -1691,7 +1770,7 @@ type ReadBytesRequest struct {
 
 func (x *ReadBytesRequest) Reset() {
 	*x = ReadBytesRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[17]
+	mi := &file_internal_net_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1782,7 @@ func (x *ReadBytesRequest) String() string {
 func (*ReadBytesRequest) ProtoMessage() {}
 
 func (x *ReadBytesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[17]
+	mi := &file_internal_net_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1795,7 @@ func (x *ReadBytesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBytesRequest.ProtoReflect.Descriptor instead.
 func (*ReadBytesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadBytesRequest) GetPrefix() []byte {
@@ -1759,7 +1838,7 @@ type PayloadSlice struct {
 
 func (x *PayloadSlice) Reset() {
 	*x = PayloadSlice{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[18]
+	mi := &file_internal_net_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1850,7 @@ func (x *PayloadSlice) String() string {
 func (*PayloadSlice) ProtoMessage() {}
 
 func (x *PayloadSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[18]
+	mi := &file_internal_net_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1863,7 @@ func (x *PayloadSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadSlice.ProtoReflect.Descriptor instead.
 func (*PayloadSlice) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PayloadSlice) GetReference() *PayloadReference {
@@ -1824,7 +1903,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[19]
+	mi := &file_internal_net_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1915,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[19]
+	mi := &file_internal_net_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1928,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchRequest) GetKey() []byte {
@@ -1897,7 +1976,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[20]
+	mi := &file_internal_net_wire_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +1988,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[20]
+	mi := &file_internal_net_wire_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2001,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{20}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SettleRequest) GetId() *RequestID {
@@ -1963,7 +2042,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[21]
+	mi := &file_internal_net_wire_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2054,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[21]
+	mi := &file_internal_net_wire_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2067,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{21}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HeartbeatRequest) GetId() *RequestID {
@@ -2015,7 +2094,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[22]
+	mi := &file_internal_net_wire_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2106,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[22]
+	mi := &file_internal_net_wire_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2119,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{22}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HoldRequest) GetAction() HoldRequest_Action {
@@ -2092,7 +2171,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[23]
+	mi := &file_internal_net_wire_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2183,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[23]
+	mi := &file_internal_net_wire_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2196,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{23}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PrepareRequest) GetAttemptId() *RequestID {
@@ -2160,7 +2239,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[24]
+	mi := &file_internal_net_wire_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2251,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[24]
+	mi := &file_internal_net_wire_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2264,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{24}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ResolveRequest) GetAttemptId() *RequestID {
@@ -2213,7 +2292,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_net_wire_request_proto_msgTypes[25]
+	mi := &file_internal_net_wire_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2304,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_request_proto_msgTypes[25]
+	mi := &file_internal_net_wire_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2317,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{25}
+	return file_internal_net_wire_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChecksumRequest) GetTimestamp() int64 {
@@ -2252,7 +2331,7 @@ var File_internal_net_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/request.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/transaction.proto\"\xf4\x06\n" +
+	"\x1finternal/net/wire/request.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/transaction.proto\"\xad\a\n" +
 	"\fRangeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
 	"\x12observed_timestamp\x18\x02 \x01(\x03R\x11observedTimestamp\x12<\n" +
@@ -2267,12 +2346,17 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\aprepare\x18\n" +
 	" \x01(\v2\x1b.nereid.wire.PrepareRequestH\x00R\aprepare\x127\n" +
 	"\aresolve\x18\v \x01(\v2\x1b.nereid.wire.ResolveRequestH\x00R\aresolve\x12:\n" +
-	"\bchecksum\x18\f \x01(\v2\x1c.nereid.wire.ChecksumRequestH\x00R\bchecksum\x125\n" +
+	"\bchecksum\x18\f \x01(\v2\x1c.nereid.wire.ChecksumRequestH\x00R\bchecksum\x127\n" +
+	"\areserve\x18\x0e \x01(\v2\x1b.nereid.wire.ReserveRequestH\x00R\areserve\x125\n" +
 	"\alog_key\x182 \x01(\v2\x1a.nereid.wire.LogKeyRequestH\x00R\x06logKey\x12.\n" +
 	"\x13unreachable_node_id\x18\r \x01(\x06R\x11unreachableNodeId\x124\n" +
 	"\fleased_reads\x18\x14 \x03(\v2\x11.nereid.wire.ReadR\vleasedReads\x12F\n" +
 	"\x10observed_command\x18< \x01(\v2\x1b.nereid.wire.AppliedCommandR\x0fobservedCommandB\x06\n" +
-	"\x04body\"6\n" +
+	"\x04body\"|\n" +
+	"\x0eReserveRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
+	"\x0ereservation_id\x18\x02 \x01(\x06R\rreservationId\x121\n" +
+	"\x14duration_nanoseconds\x18\x03 \x01(\x03R\x13durationNanoseconds\"6\n" +
 	"\bProposer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xac\x01\n" +
@@ -2448,101 +2532,103 @@ func file_internal_net_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_net_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_net_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_net_wire_request_proto_goTypes = []any{
 	(RangeError_Code)(0),     // 0: nereid.wire.RangeError.Code
 	(HoldRequest_Action)(0),  // 1: nereid.wire.HoldRequest.Action
 	(*RangeRequest)(nil),     // 2: nereid.wire.RangeRequest
-	(*Proposer)(nil),         // 3: nereid.wire.Proposer
-	(*AppliedCommand)(nil),   // 4: nereid.wire.AppliedCommand
-	(*RangeResponse)(nil),    // 5: nereid.wire.RangeResponse
-	(*RangeError)(nil),       // 6: nereid.wire.RangeError
-	(*ReadRequest)(nil),      // 7: nereid.wire.ReadRequest
-	(*Read)(nil),             // 8: nereid.wire.Read
-	(*Subscribe)(nil),        // 9: nereid.wire.Subscribe
-	(*Change)(nil),           // 10: nereid.wire.Change
-	(*KeyHashScan)(nil),      // 11: nereid.wire.KeyHashScan
-	(*Scan)(nil),             // 12: nereid.wire.Scan
-	(*ExtentScan)(nil),       // 13: nereid.wire.ExtentScan
-	(*Row)(nil),              // 14: nereid.wire.Row
-	(*ReadResult)(nil),       // 15: nereid.wire.ReadResult
-	(*ExtentWindow)(nil),     // 16: nereid.wire.ExtentWindow
-	(*RecallRequest)(nil),    // 17: nereid.wire.RecallRequest
-	(*RecallResponse)(nil),   // 18: nereid.wire.RecallResponse
-	(*ReadBytesRequest)(nil), // 19: nereid.wire.ReadBytesRequest
-	(*PayloadSlice)(nil),     // 20: nereid.wire.PayloadSlice
-	(*WatchRequest)(nil),     // 21: nereid.wire.WatchRequest
-	(*SettleRequest)(nil),    // 22: nereid.wire.SettleRequest
-	(*HeartbeatRequest)(nil), // 23: nereid.wire.HeartbeatRequest
-	(*HoldRequest)(nil),      // 24: nereid.wire.HoldRequest
-	(*PrepareRequest)(nil),   // 25: nereid.wire.PrepareRequest
-	(*ResolveRequest)(nil),   // 26: nereid.wire.ResolveRequest
-	(*ChecksumRequest)(nil),  // 27: nereid.wire.ChecksumRequest
-	(*Transaction)(nil),      // 28: nereid.wire.Transaction
-	(*LogKeyRequest)(nil),    // 29: nereid.wire.LogKeyRequest
-	(*Outcome)(nil),          // 30: nereid.wire.Outcome
-	(*LogDescriptor)(nil),    // 31: nereid.wire.LogDescriptor
-	(*Route)(nil),            // 32: nereid.wire.Route
-	(*RequestID)(nil),        // 33: nereid.wire.RequestID
-	(*Value)(nil),            // 34: nereid.wire.Value
-	(*Extent)(nil),           // 35: nereid.wire.Extent
-	(*PayloadReference)(nil), // 36: nereid.wire.PayloadReference
-	(*Operation)(nil),        // 37: nereid.wire.Operation
+	(*ReserveRequest)(nil),   // 3: nereid.wire.ReserveRequest
+	(*Proposer)(nil),         // 4: nereid.wire.Proposer
+	(*AppliedCommand)(nil),   // 5: nereid.wire.AppliedCommand
+	(*RangeResponse)(nil),    // 6: nereid.wire.RangeResponse
+	(*RangeError)(nil),       // 7: nereid.wire.RangeError
+	(*ReadRequest)(nil),      // 8: nereid.wire.ReadRequest
+	(*Read)(nil),             // 9: nereid.wire.Read
+	(*Subscribe)(nil),        // 10: nereid.wire.Subscribe
+	(*Change)(nil),           // 11: nereid.wire.Change
+	(*KeyHashScan)(nil),      // 12: nereid.wire.KeyHashScan
+	(*Scan)(nil),             // 13: nereid.wire.Scan
+	(*ExtentScan)(nil),       // 14: nereid.wire.ExtentScan
+	(*Row)(nil),              // 15: nereid.wire.Row
+	(*ReadResult)(nil),       // 16: nereid.wire.ReadResult
+	(*ExtentWindow)(nil),     // 17: nereid.wire.ExtentWindow
+	(*RecallRequest)(nil),    // 18: nereid.wire.RecallRequest
+	(*RecallResponse)(nil),   // 19: nereid.wire.RecallResponse
+	(*ReadBytesRequest)(nil), // 20: nereid.wire.ReadBytesRequest
+	(*PayloadSlice)(nil),     // 21: nereid.wire.PayloadSlice
+	(*WatchRequest)(nil),     // 22: nereid.wire.WatchRequest
+	(*SettleRequest)(nil),    // 23: nereid.wire.SettleRequest
+	(*HeartbeatRequest)(nil), // 24: nereid.wire.HeartbeatRequest
+	(*HoldRequest)(nil),      // 25: nereid.wire.HoldRequest
+	(*PrepareRequest)(nil),   // 26: nereid.wire.PrepareRequest
+	(*ResolveRequest)(nil),   // 27: nereid.wire.ResolveRequest
+	(*ChecksumRequest)(nil),  // 28: nereid.wire.ChecksumRequest
+	(*Transaction)(nil),      // 29: nereid.wire.Transaction
+	(*LogKeyRequest)(nil),    // 30: nereid.wire.LogKeyRequest
+	(*Outcome)(nil),          // 31: nereid.wire.Outcome
+	(*LogDescriptor)(nil),    // 32: nereid.wire.LogDescriptor
+	(*Route)(nil),            // 33: nereid.wire.Route
+	(*RequestID)(nil),        // 34: nereid.wire.RequestID
+	(*Value)(nil),            // 35: nereid.wire.Value
+	(*Extent)(nil),           // 36: nereid.wire.Extent
+	(*PayloadReference)(nil), // 37: nereid.wire.PayloadReference
+	(*Operation)(nil),        // 38: nereid.wire.Operation
 }
 var file_internal_net_wire_request_proto_depIdxs = []int32{
-	28, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
-	7,  // 1: nereid.wire.RangeRequest.read:type_name -> nereid.wire.ReadRequest
-	19, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
-	21, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
-	22, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
-	23, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
-	24, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
-	25, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
-	26, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
-	27, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
-	29, // 10: nereid.wire.RangeRequest.log_key:type_name -> nereid.wire.LogKeyRequest
-	8,  // 11: nereid.wire.RangeRequest.leased_reads:type_name -> nereid.wire.Read
-	4,  // 12: nereid.wire.RangeRequest.observed_command:type_name -> nereid.wire.AppliedCommand
-	3,  // 13: nereid.wire.AppliedCommand.proposer:type_name -> nereid.wire.Proposer
-	6,  // 14: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
-	30, // 15: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
-	15, // 16: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
-	20, // 17: nereid.wire.RangeResponse.payload_slices:type_name -> nereid.wire.PayloadSlice
-	10, // 18: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
-	31, // 19: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
-	4,  // 20: nereid.wire.RangeResponse.last_command:type_name -> nereid.wire.AppliedCommand
-	0,  // 21: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
-	32, // 22: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
-	8,  // 23: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
-	33, // 24: nereid.wire.ReadRequest.held_delegation_ids:type_name -> nereid.wire.RequestID
-	12, // 25: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
-	13, // 26: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
-	11, // 27: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
-	9,  // 28: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
-	34, // 29: nereid.wire.Row.value:type_name -> nereid.wire.Value
-	34, // 30: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
-	14, // 31: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
-	35, // 32: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
-	16, // 33: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
-	33, // 34: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
-	35, // 35: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
-	8,  // 36: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
-	10, // 37: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
-	36, // 38: nereid.wire.PayloadSlice.reference:type_name -> nereid.wire.PayloadReference
-	10, // 39: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
-	33, // 40: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
-	33, // 41: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
-	33, // 42: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
-	1,  // 43: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
-	33, // 44: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
-	33, // 45: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
-	37, // 46: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
-	33, // 47: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	29, // 0: nereid.wire.RangeRequest.transaction:type_name -> nereid.wire.Transaction
+	8,  // 1: nereid.wire.RangeRequest.read:type_name -> nereid.wire.ReadRequest
+	20, // 2: nereid.wire.RangeRequest.read_bytes:type_name -> nereid.wire.ReadBytesRequest
+	22, // 3: nereid.wire.RangeRequest.watch:type_name -> nereid.wire.WatchRequest
+	23, // 4: nereid.wire.RangeRequest.settle:type_name -> nereid.wire.SettleRequest
+	24, // 5: nereid.wire.RangeRequest.heartbeat:type_name -> nereid.wire.HeartbeatRequest
+	25, // 6: nereid.wire.RangeRequest.hold:type_name -> nereid.wire.HoldRequest
+	26, // 7: nereid.wire.RangeRequest.prepare:type_name -> nereid.wire.PrepareRequest
+	27, // 8: nereid.wire.RangeRequest.resolve:type_name -> nereid.wire.ResolveRequest
+	28, // 9: nereid.wire.RangeRequest.checksum:type_name -> nereid.wire.ChecksumRequest
+	3,  // 10: nereid.wire.RangeRequest.reserve:type_name -> nereid.wire.ReserveRequest
+	30, // 11: nereid.wire.RangeRequest.log_key:type_name -> nereid.wire.LogKeyRequest
+	9,  // 12: nereid.wire.RangeRequest.leased_reads:type_name -> nereid.wire.Read
+	5,  // 13: nereid.wire.RangeRequest.observed_command:type_name -> nereid.wire.AppliedCommand
+	4,  // 14: nereid.wire.AppliedCommand.proposer:type_name -> nereid.wire.Proposer
+	7,  // 15: nereid.wire.RangeResponse.error:type_name -> nereid.wire.RangeError
+	31, // 16: nereid.wire.RangeResponse.outcome:type_name -> nereid.wire.Outcome
+	16, // 17: nereid.wire.RangeResponse.read_results:type_name -> nereid.wire.ReadResult
+	21, // 18: nereid.wire.RangeResponse.payload_slices:type_name -> nereid.wire.PayloadSlice
+	11, // 19: nereid.wire.RangeResponse.pending_changes:type_name -> nereid.wire.Change
+	32, // 20: nereid.wire.RangeResponse.log:type_name -> nereid.wire.LogDescriptor
+	5,  // 21: nereid.wire.RangeResponse.last_command:type_name -> nereid.wire.AppliedCommand
+	0,  // 22: nereid.wire.RangeError.code:type_name -> nereid.wire.RangeError.Code
+	33, // 23: nereid.wire.RangeError.route:type_name -> nereid.wire.Route
+	9,  // 24: nereid.wire.ReadRequest.reads:type_name -> nereid.wire.Read
+	34, // 25: nereid.wire.ReadRequest.held_delegation_ids:type_name -> nereid.wire.RequestID
+	13, // 26: nereid.wire.Read.scan:type_name -> nereid.wire.Scan
+	14, // 27: nereid.wire.Read.extent_scan:type_name -> nereid.wire.ExtentScan
+	12, // 28: nereid.wire.Read.key_hash_scan:type_name -> nereid.wire.KeyHashScan
+	10, // 29: nereid.wire.Read.subscribe:type_name -> nereid.wire.Subscribe
+	35, // 30: nereid.wire.Row.value:type_name -> nereid.wire.Value
+	35, // 31: nereid.wire.ReadResult.value:type_name -> nereid.wire.Value
+	15, // 32: nereid.wire.ReadResult.rows:type_name -> nereid.wire.Row
+	36, // 33: nereid.wire.ReadResult.extents:type_name -> nereid.wire.Extent
+	17, // 34: nereid.wire.ReadResult.window:type_name -> nereid.wire.ExtentWindow
+	34, // 35: nereid.wire.ReadResult.delegation_id:type_name -> nereid.wire.RequestID
+	36, // 36: nereid.wire.ExtentWindow.extents:type_name -> nereid.wire.Extent
+	9,  // 37: nereid.wire.RecallResponse.keys:type_name -> nereid.wire.Read
+	11, // 38: nereid.wire.RecallResponse.changes:type_name -> nereid.wire.Change
+	37, // 39: nereid.wire.PayloadSlice.reference:type_name -> nereid.wire.PayloadReference
+	11, // 40: nereid.wire.WatchRequest.pending_change:type_name -> nereid.wire.Change
+	34, // 41: nereid.wire.SettleRequest.id:type_name -> nereid.wire.RequestID
+	34, // 42: nereid.wire.SettleRequest.waiter_id:type_name -> nereid.wire.RequestID
+	34, // 43: nereid.wire.HeartbeatRequest.id:type_name -> nereid.wire.RequestID
+	1,  // 44: nereid.wire.HoldRequest.action:type_name -> nereid.wire.HoldRequest.Action
+	34, // 45: nereid.wire.PrepareRequest.attempt_id:type_name -> nereid.wire.RequestID
+	34, // 46: nereid.wire.PrepareRequest.request_id:type_name -> nereid.wire.RequestID
+	38, // 47: nereid.wire.PrepareRequest.operations:type_name -> nereid.wire.Operation
+	34, // 48: nereid.wire.ResolveRequest.attempt_id:type_name -> nereid.wire.RequestID
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_request_proto_init() }
@@ -2564,9 +2650,10 @@ func file_internal_net_wire_request_proto_init() {
 		(*RangeRequest_Prepare)(nil),
 		(*RangeRequest_Resolve)(nil),
 		(*RangeRequest_Checksum)(nil),
+		(*RangeRequest_Reserve)(nil),
 		(*RangeRequest_LogKey)(nil),
 	}
-	file_internal_net_wire_request_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_net_wire_request_proto_msgTypes[7].OneofWrappers = []any{
 		(*Read_Scan)(nil),
 		(*Read_ExtentScan)(nil),
 		(*Read_KeyHashScan)(nil),
@@ -2578,7 +2665,7 @@ func file_internal_net_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_request_proto_rawDesc), len(file_internal_net_wire_request_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -76,6 +76,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Id = m.Id.CloneVT()
 	r.AnchorGroup = m.AnchorGroup
 	r.MayShareCommand = m.MayShareCommand
+	r.IsReserved = m.IsReserved
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*Operation, len(rhs))
 		for k, v := range rhs {
@@ -678,6 +679,16 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReserved {
+		i--
+		if m.IsReserved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.MayShareCommand {
 		i--
@@ -1849,6 +1860,9 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.MayShareCommand {
 		n += 2
 	}
+	if m.IsReserved {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2767,6 +2781,26 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayShareCommand = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReserved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -13,6 +14,9 @@ import (
 
 // windowBytes bounds the unread bytes in each direction of a connection.
 const windowBytes = 1 << 20
+
+// packetBytes is the length of the segments of a connection with a limited bandwidth.
+const packetBytes = 8 << 10
 
 // segment is one write in transit. A segment without data is the end of the stream.
 type segment struct {
@@ -34,6 +38,8 @@ type connection struct {
 	incomingBytes int
 	isClosed      bool
 	isReset       bool
+	// lastSendTime is when the last write will have left a connection with a limited bandwidth.
+	lastSendTime time.Time
 }
 
 func newConnectionLocked(endpoint *Endpoint, address memoryAddress) *connection {
@@ -118,17 +124,31 @@ func (c *connection) writeLocked(data []byte) (int, error) {
 		return 0, syscall.EPIPE
 	}
 	acceptedBytes := min(len(data), windowBytes-c.remote.incomingBytes)
-	if acceptedBytes > 0 {
-		content := buffer.Allocate(acceptedBytes)
-		copy(content.Bytes(), data)
-		c.transmitLocked(content)
-		c.endpoint.sentBytes += int64(acceptedBytes)
+	segmentBytes := windowBytes
+	if c.getBandwidthLocked() > 0 {
+		segmentBytes = packetBytes
 	}
+	for part := range slices.Chunk(data[:acceptedBytes], segmentBytes) {
+		content := buffer.Allocate(len(part))
+		copy(content.Bytes(), part)
+		c.transmitLocked(content)
+	}
+	c.endpoint.sentBytes += int64(acceptedBytes)
 	return acceptedBytes, nil
 }
 
+func (c *connection) getBandwidthLocked() int {
+	bandwidths := c.endpoint.network.bandwidths
+	return max(bandwidths[c.endpoint.name], bandwidths[c.remote.endpoint.name])
+}
+
 func (c *connection) transmitLocked(data *buffer.Buffer) {
-	arrivalTime := time.Now().Add(c.endpoint.network.drawLatencyLocked(c.endpoint, c.remote.endpoint))
+	sendTime := time.Now()
+	if bandwidth := c.getBandwidthLocked(); bandwidth > 0 {
+		sendTime = sendTime.Add(max(time.Until(c.lastSendTime), 0) + time.Duration(len(data.Bytes()))*time.Second/time.Duration(bandwidth))
+		c.lastSendTime = sendTime
+	}
+	arrivalTime := sendTime.Add(c.endpoint.network.drawLatencyLocked(c.endpoint, c.remote.endpoint))
 	c.remote.incoming = append(c.remote.incoming, segment{data: data, arrivalTime: arrivalTime})
 	c.remote.incomingBytes += len(data.Bytes())
 	c.remote.changed.Broadcast()

@@ -25,7 +25,9 @@ type Network struct {
 	blockedLinks    map[link]bool
 	isolatedNames   map[string]bool
 	// packetLimits maps the name of an endpoint to the largest write that its links carry.
-	packetLimits  map[string]int
+	packetLimits map[string]int
+	// bandwidths maps the name of an endpoint to the bytes per second of each of its connections.
+	bandwidths    map[string]int
 	messageFaults MessageFaults
 }
 
@@ -38,6 +40,7 @@ func New(seed uint64) *Network {
 		blockedLinks:  map[link]bool{},
 		isolatedNames: map[string]bool{},
 		packetLimits:  map[string]int{},
+		bandwidths:    map[string]int{},
 	}
 	network.linksChanged = sync.NewCond(&network.mutex)
 	return network
@@ -48,6 +51,13 @@ func (n *Network) SetLatency(latency, jitter time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.latency, n.jitter = latency, jitter
+}
+
+// LimitBandwidth limits each direction of each connection of the endpoint name. 0 removes the limit.
+func (n *Network) LimitBandwidth(name string, bytesPerSecond int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.bandwidths[name] = bytesPerSecond
 }
 
 // Block stops the bytes from the endpoint source to the endpoint destination.

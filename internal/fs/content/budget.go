@@ -1,0 +1,77 @@
+package content
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+)
+
+// budgetStallTimeout is the time without a success of any holder after which waiters exceed a budget.
+const budgetStallTimeout = time.Second
+
+// budget limits the bytes that requests have in flight. Requests to an unavailable range keep
+// their part until they time out. They must not delay the others, which then overdraw the budget.
+type budget struct {
+	semaphore *semaphore.Weighted
+
+	mutex       sync.Mutex
+	successTime time.Time
+	// isStalled is true from a timeout of a waiter until the next success of a holder or a waiter.
+	isStalled bool
+}
+
+// reservation is a part of a budget, or an overdraft.
+type reservation struct {
+	// budget is nil for an overdraft, whose semaphore is its own.
+	budget    *budget
+	semaphore *semaphore.Weighted
+	byteCount int64
+}
+
+func newBudget(byteCount int64) *budget {
+	return &budget{semaphore: semaphore.NewWeighted(byteCount)}
+}
+
+// reserve fails only if ctx ends. The caller must release the result.
+func (b *budget) reserve(ctx context.Context, byteCount int64) (reservation, error) {
+	isAcquired := b.semaphore.TryAcquire(byteCount)
+	b.mutex.Lock()
+	b.isStalled = b.isStalled && !isAcquired
+	isStalled := b.isStalled
+	b.mutex.Unlock()
+	if !isAcquired && !isStalled {
+		waitContext, cancel := clock.WithSlidingTimeout(ctx, budgetStallTimeout, b.checkProgress)
+		isAcquired = b.semaphore.Acquire(waitContext, byteCount) == nil
+		cancel()
+	}
+	if isAcquired {
+		return reservation{b, b.semaphore, byteCount}, nil
+	}
+	overdraft := reservation{nil, semaphore.NewWeighted(byteCount), byteCount}
+	return overdraft, overdraft.semaphore.Acquire(ctx, byteCount)
+}
+
+// checkProgress updates isStalled for a waiter, and returns the time at which that will be true.
+func (b *budget) checkProgress() time.Time {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	stallTime := b.successTime.Add(budgetStallTimeout)
+	b.isStalled = !time.Now().Before(stallTime)
+	return stallTime
+}
+
+func (r reservation) isOverdraft() bool { return r.budget == nil }
+
+// release ends the reservation. isSuccess reports the outcome of its request.
+func (r reservation) release(isSuccess bool) {
+	if b := r.budget; b != nil && isSuccess {
+		b.mutex.Lock()
+		b.successTime, b.isStalled = time.Now(), false
+		b.mutex.Unlock()
+	}
+	r.semaphore.Release(r.byteCount)
+}

@@ -1,0 +1,118 @@
+package fs_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
+)
+
+// checkDistantClient requires prompt calls of a client whose requests take 20 ms longer, while each rival repeats its step.
+func checkDistantClient(t *testing.T, cluster *testCluster, distant *testClient, call func(), rivalSteps ...func()) {
+	cluster.Network.SetMessageFaults(memnet.MessageFaults{
+		DelayProbability: 1, MinDelay: 20 * time.Millisecond,
+		Matches: func(source, _ string, _ rpc.Method) bool { return source == distant.process.Name },
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	var rivals sync.WaitGroup
+	defer rivals.Wait()
+	defer cancel()
+	for _, step := range rivalSteps {
+		rivals.Go(func() {
+			for ctx.Err() == nil {
+				step()
+			}
+		})
+	}
+	for range 3 {
+		startTime := time.Now()
+		call()
+		require.Less(t, time.Since(startTime), time.Second, "virtual time")
+	}
+}
+
+func TestDistantClientLocksBesideBusyClient(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cycleLock := func(file *fs.File, offset int64) func() {
+			return func() {
+				for _, lockType := range []fs.LockType{fs.LockWrite, fs.LockUnlock} {
+					assert.NoError(t, file.SetLock(t.Context(), makeRecordLock(lockType, 1, offset, offset), false))
+				}
+			}
+		}
+		distant := cluster.openClient()
+		checkDistantClient(t, cluster, distant, cycleLock(distant.openFile("file"), 0), cycleLock(cluster.openClient().openFile("file"), 100))
+	})
+}
+
+func TestDistantClientRenamesOntoContestedName(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		clients := cluster.openClients(4)
+		clients[0].makeDirectory("/shared")
+		var steps []func()
+		for index, client := range clients {
+			// The inodes of these directories are spread over the ranges.
+			source := fmt.Sprintf("/%d/new", index)
+			client.makeDirectory(fmt.Sprint("/", index))
+			steps = append(steps, func() {
+				client.makeSymlink(source, "target")
+				client.renamePath(source, "/shared/latest")
+			})
+		}
+		checkDistantClient(t, cluster, clients[0], steps[0], steps[1:]...)
+	})
+}
+
+func TestReservationOfCrashedClientExpires(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file, crashed := cluster.openClient().openFile("file"), cluster.StartClient()
+		_, err := crashed.KV.Reserve(t.Context(), file.GetInode(), schema.LockTableKey(), time.Second)
+		require.NoError(t, err)
+		crashed.Crash()
+		startTime := time.Now()
+		require.NoError(t, file.SetLock(t.Context(), exclusiveFlock(1), false))
+		require.InDelta(t, 1, time.Since(startTime).Seconds(), 0.1)
+		_, err = cluster.kv.Reserve(t.Context(), file.GetInode(), schema.LockTableKey(), time.Hour)
+		require.ErrorIs(t, err, kvclient.ErrInvalidRequest)
+	})
+}
+
+func TestListingsOfOneDirectoryShareHoldsAndKeepTheirSnapshots(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		const nameCount = 2100
+		client := cluster.openClient()
+		inode := client.makeDirectory("/large")
+		create := func(name string) {
+			_, err := client.MakeNode(t.Context(), superuser, inode, name, syscall.S_IFIFO|0o644, 0)
+			assert.NoError(t, err)
+		}
+		runConcurrently(nameCount, func(index int) { create(fmt.Sprint(index)) })
+		directories := make([]*fs.Directory, 6)
+		for index := range directories {
+			var err error
+			directories[index], err = client.OpenDirectory(t.Context(), superuser, inode)
+			require.NoError(t, err)
+			require.NoError(t, getError(directories[index].ReadEntries(t.Context(), 0)))
+			create(fmt.Sprint("z", index))
+		}
+		require.Equal(t, 2, cluster.CountHolds(inode))
+		time.Sleep(2 * time.Minute)
+		for index, directory := range directories {
+			assert.Len(t, readNames(t, directory, 2), nameCount+index)
+			directory.Close()
+			time.Sleep(time.Second)
+		}
+		require.Zero(t, cluster.CountHolds(inode))
+	})
+}

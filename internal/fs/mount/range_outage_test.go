@@ -1,0 +1,35 @@
+package mount_test
+
+import (
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
+)
+
+func TestBlockedPageReadFailsNoWriteOfAnotherClient(t *testing.T) {
+	file, data := startRemoteFile(t), generateBytes(mebibyte)
+	file.write(t, data, 0)
+	mapping := mapFile(t, openFile(t, file.path, unix.O_RDONLY), len(data), unix.PROT_READ, unix.MAP_PRIVATE)
+	fetch := newEvent()
+	file.cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
+		isFetch := source == file.mountClient.Name && method.Class == kvclient.MethodExecuteBulk.Class
+		if isFetch {
+			fetch.signal()
+		}
+		return isFetch
+	}})
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer file.cluster.Network.SetMessageFaults(memnet.MessageFaults{})
+	reader.Go(func() { requireMapped(t, []byte("new"), mapping[:len("new")]) })
+	fetch.wait(t, "fetch of the page")
+	file.write(t, []byte("new"), 0)
+	require.Zero(t, countResidentPages(t, mapping[len(data)-os.Getpagesize():]))
+}

@@ -1,0 +1,141 @@
+package fs_test
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+func runWithNodes(t *testing.T, nodeCount int, test func(*testing.T, *testCluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{NodeCount: nodeCount, RunsMaintenance: true})
+		cluster.Network.SetLatency(100*time.Microsecond, 200*time.Microsecond)
+		test(t, &testCluster{Cluster: cluster, t: t, kv: cluster.NewClient()})
+	})
+}
+
+// makeDirectoriesInTwoRanges returns the paths of two directories. The first has the lower inode number.
+func (c *testCluster) makeDirectoriesInTwoRanges(client *testClient) (paths [2]string) {
+	for index := 0; paths[0] == "" || paths[1] == ""; index++ {
+		path := fmt.Sprint("/", index)
+		inode := client.makeDirectory(path)
+		paths[min(c.GetNode(0).GetDirectory().FindRoute(inode).Range.FirstGroup-wire.FirstMetadataGroup, 1)] = path
+	}
+	return paths
+}
+
+// requireLockRelease crashes victim, which has a lock on the file of waiter.
+func requireLockRelease(t *testing.T, victim *testClient, waiter *fs.File, beforeWait func()) {
+	victim.process.Crash()
+	ctx, cancel := context.WithTimeout(t.Context(), sessionExpiryBound)
+	defer cancel()
+	beforeWait()
+	require.NoError(t, waiter.SetLock(ctx, exclusiveFlock(1), true))
+}
+
+// pinFiles opens fileCount files in directory, and waits for their pins.
+func (c *testCluster) pinFiles(client *testClient, directory string, fileCount int) {
+	initialCount := c.countSessionKeys()
+	runConcurrently(fileCount, func(index int) { client.openFile(fmt.Sprint(directory, "/", index)) })
+	c.WaitUntil("the files are pinned", func() bool { return c.countSessionKeys() >= initialCount+fileCount })
+}
+
+func TestLocksOfDeadClientEndBeforeItsOtherPins(t *testing.T) {
+	runWithNodes(t, 3, func(t *testing.T, cluster *testCluster) {
+		victim := cluster.openClient()
+		victim.makeDirectory("/files")
+		cluster.pinFiles(victim, "/files", 1000)
+		require.NoError(t, victim.openFile("/files/locked").SetLock(t.Context(), exclusiveFlock(1), false))
+		waiter := cluster.openClient().openFile("/files/locked")
+		requireLockRelease(t, victim, waiter, func() { cluster.Network.SetLatency(10*time.Millisecond, 0) })
+		assert.Greater(t, cluster.countSessionKeys(), 500)
+	})
+}
+
+func TestLocksOfDeadClientEndDespiteUnavailableRange(t *testing.T) {
+	runWithNodes(t, 5, func(t *testing.T, cluster *testCluster) {
+		victim := cluster.openClient()
+		directories := cluster.makeDirectoriesInTwoRanges(victim)
+		cluster.pinFiles(victim, directories[0], 40)
+		require.NoError(t, victim.openFile(directories[1]+"/locked").SetLock(t.Context(), exclusiveFlock(1), false))
+		waiter := cluster.openClient().openFile(directories[1] + "/locked")
+		cluster.CrashMajorityOf(victim.statPath(directories[0]).Inode)
+		time.Sleep(3 * time.Second)
+		requireLockRelease(t, victim, waiter, func() {})
+	})
+}
+
+func TestUnavailableSessionGroupAffectsOnlyItsSessions(t *testing.T) {
+	runWithNodes(t, 8, func(t *testing.T, cluster *testCluster) {
+		unavailableGroup := schema.FirstSessionGroup + schema.SessionGroupCount/2
+		cluster.SplitRange(unavailableGroup)
+		// The victim and the waiter have sessions in the lower groups, and the bystander in the upper ones.
+		var clients [2][]*testClient
+		for len(clients[0]) < 2 || len(clients[1]) < 1 {
+			client := cluster.openClient()
+			side := min(schema.GetSessionGroup(client.GetSessionID())/unavailableGroup, 1)
+			clients[side] = append(clients[side], client)
+		}
+		victim, waiter, bystander := clients[0][0], clients[0][1].openFile("locked"), clients[1][0].openFile("kept")
+		require.NoError(t, victim.openFile("locked").SetLock(t.Context(), exclusiveFlock(1), false))
+		require.NoError(t, bystander.SetLock(t.Context(), exclusiveFlock(1), false))
+		crashedIndexes := cluster.CrashMajorityOf(unavailableGroup)
+		time.Sleep(5 * time.Second)
+		requireLockRelease(t, victim, waiter, func() {})
+		for _, index := range crashedIndexes {
+			cluster.RestartNode(index)
+		}
+		time.Sleep(observationTime)
+		require.NoError(t, writeAt(t, bystander, []byte("data"), 0), "the outage must not end the bystander's session")
+	})
+}
+
+// blockedCache is a testCache whose Refresh waits for a read.
+type blockedCache struct {
+	*testCache
+	isBlocked atomic.Bool
+}
+
+func (c *blockedCache) IsBlocked() bool { return c.isBlocked.Load() }
+
+func (c *blockedCache) Refresh(ctx context.Context, version fs.ContentVersion) error {
+	for c.isBlocked.Load() {
+		time.Sleep(refreshDuration)
+	}
+	return c.testCache.Refresh(ctx, version)
+}
+
+func TestBlockedCacheExpiresInsteadOfDelayingWriters(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file, reader, cache := cluster.openClient().openFile("file"), cluster.openClient(), &blockedCache{testCache: &testCache{}}
+		cache.set = reader.AddCache(reader.openFile("file").GetInode(), cache)
+		defer cache.set.RemoveCache(cache)
+		require.NoError(t, getError(cache.set.Confirm(t.Context(), fs.ContentVersion{}, true)))
+		time.Sleep(3 * time.Second)
+		cache.isBlocked.Store(true)
+		defer cache.isBlocked.Store(false)
+		for range 3 {
+			previousCount := cache.countExpiries()
+			require.Less(t, appendAndCheck(t, file, cache.testCache), wire.SubscriptionDuration)
+			require.Greater(t, cache.countExpiries(), previousCount)
+		}
+		cache.isBlocked.Store(false)
+		time.Sleep(time.Second)
+		cache.mutex.Lock()
+		defer cache.mutex.Unlock()
+		assert.False(t, cache.isExpired)
+		assert.EqualValues(t, 3, cache.version.Length)
+	})
+}

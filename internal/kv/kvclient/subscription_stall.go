@@ -1,0 +1,46 @@
+package kvclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// stalledRefreshDuration leaves time to expire the cache within wire.SubscriptionDuration, the longest wait for a dead subscriber.
+const stalledRefreshDuration = 1200 * time.Millisecond
+
+// runRefresh calls Refresh, which can wait for a read of an unavailable range. The renewals would keep the writers
+// waiting for as long. After stalledRefreshDuration, a blocked subscriber therefore acknowledges each change by an Expire.
+func (s *Subscription) runRefresh(ctx context.Context, version wire.HeaderVersion) error {
+	ctx, cancel := context.WithCancel(ctx)
+	finished := make(chan struct{})
+	timer := time.AfterFunc(stalledRefreshDuration, func() {
+		defer close(finished)
+		for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, maxRetryDelay) {
+			s.acknowledgeByExpiry(ctx)
+		}
+	})
+	err := s.subscriber.Refresh(ctx, version)
+	if cancel(); !timer.Stop() {
+		<-finished
+	}
+	return err
+}
+
+func (s *Subscription) acknowledgeByExpiry(ctx context.Context) {
+	s.mutex.Lock()
+	version := s.latest
+	isBehind := !s.isClosed && version.IsAfter(s.acknowledged)
+	s.mutex.Unlock()
+	if !isBehind || !s.subscriber.IsBlocked() {
+		return
+	}
+	s.subscriber.Expire()
+	s.mutex.Lock()
+	s.acknowledged = version
+	s.startRefresh()
+	s.mutex.Unlock()
+	_ = s.renewNow(ctx) // The next renewal repeats it.
+}

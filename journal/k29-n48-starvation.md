@@ -1,0 +1,15 @@
+# K29, N48: a distant client's transactions starve
+
+K29 was found in the design notes, and N48 by an independent test of the store.
+
+**Symptom.** With a longer round trip than its rivals, a rename onto a contested name, or even an unlock, gave `EIO` after 28 s on a healthy cluster.
+
+**Cause.** Transactions are optimistic, and a faster client changed the key between each read and its commit.
+
+**Fix.** After three conflicts, or one after 100 ms, the client **reserves** the contested key at its leader (`fs/contention.go`, `kvserver/reservation.go`). Reservations and the other transactions that change the key then pass in the order of their arrival. A reservation ends with its call, or after 1 s, which doubles up to 4 s for a call that needs longer. It only delays, so it is not replicated.
+
+**Limit.** A transaction that is anchored in another range does not wait, because it holds locks that the reserving one may need.
+
+**Cost.** A contested key changes at the pace of its slowest contender, and one that dies stops it for the rest of its reservation.
+
+**Tests.** `TestDistantClientLocksBesideBusyClient`, `TestDistantClientRenamesOntoContestedName`, `TestReservationOfCrashedClientExpires`.
