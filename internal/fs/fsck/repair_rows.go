@@ -70,6 +70,10 @@ func (r *repairer) freeChunksOfLostInodes(ctx context.Context) error {
 		if !isIntent || row.Value.Payload == nil || row.Value.IsMarked || r.findInode(inode) != nil || r.reclaimedInodes[inode] {
 			return nil
 		}
+		// The deletion cannot be undone, so it does not rest on the order of timestamps across a recovery alone.
+		if access, err := r.config.KV.Get(ctx, inode, schema.AccessKey()); err != nil || access != nil {
+			return err
+		}
 		if deletions = append(deletions, kvclient.Delete(row.Group, row.Key).WithGuards(kvclient.IsUnchanged(row.Value))); len(deletions) < kvclient.MaxBatchLength {
 			return nil
 		}

@@ -79,7 +79,7 @@ func readFormatVersion(fileSystem vfs.FS, directory string) (uint64, error) {
 	}
 	version, err := strconv.ParseUint(strings.TrimSpace(string(content)), 10, 32)
 	if err != nil {
-		return 0, fmt.Errorf("%s contains %q, expected a disk format version", path, content)
+		return 0, fmt.Errorf("%w: %s contains %q, expected a disk format version", ErrCorrupt, path, content)
 	}
 	if version > FormatVersion {
 		return 0, fmt.Errorf("%s has disk format version %d, and this binary supports versions up to %d: upgrade the binary",

@@ -40,16 +40,18 @@ type manifestCopy struct {
 // forget the later tables, delete them and replay the newest logs, which leaves a
 // state with a gap that the write counter does not reveal.
 func reconcileManifest(fileSystem vfs.FS, directory string) error {
-	description, err := pebble.Peek(directory, fileSystem)
+	names, err := fileSystem.List(directory)
 	if err != nil {
 		return err
 	}
-	if !description.Exists {
-		// Pebble would start a new database, and delete the tables.
-		names, err := fileSystem.List(directory)
-		if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, tableSuffix) }) {
-			return fmt.Errorf("%w: %s has tables, and no marker of a manifest", ErrCorrupt, directory)
+	// Without the first, Pebble would start a new database, and delete the tables.
+	for _, prefix := range []string{"marker.manifest.", "marker.format-version."} {
+		if hasTables(names) && !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) }) {
+			return fmt.Errorf("%w: %s has tables, and no file %s*", ErrCorrupt, directory, prefix)
 		}
+	}
+	description, err := pebble.Peek(directory, fileSystem)
+	if err != nil || !description.Exists {
 		return err
 	}
 	best, other := readManifest(fileSystem, description.ManifestFilename), readManifest(fileSystem, description.ManifestFilename+mirrorSuffix)
@@ -60,6 +62,10 @@ func reconcileManifest(fileSystem vfs.FS, directory string) error {
 		return best.err
 	}
 	return ReplaceFile(fileSystem, other.path, best.content)
+}
+
+func hasTables(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, tableSuffix) })
 }
 
 func readManifest(fileSystem vfs.FS, path string) manifestCopy {

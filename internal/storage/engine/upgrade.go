@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,7 +20,7 @@ func (e *Engine) removeSingleDeletions() error {
 	if err != nil || slices.Contains(names, upgradedFileName) {
 		return err
 	}
-	if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, tableSuffix) }) {
+	if hasTables(names) {
 		if err = e.openFilesWithoutBackgroundReads(); err == nil {
 			err = errors.Join(e.compactPayloadIndex(), e.db.Close(), e.log.Close())
 		}
