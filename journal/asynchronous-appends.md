@@ -51,8 +51,4 @@ only to a file that is open for writing without `O_APPEND` and that grows elsewh
 
 ## What remains
 
-- With unreadable arguments, `RWF_APPEND` is identical to a write at the cached size. If the mount raises that size while the request is queued, it looks like an overwrite. Failing writes at every recent size would fail a database that rewrites a page which another mount has just added. A descriptor that has once shown the flag in a ring fails instead.
-- A submitter that is descheduled for over 250 ms between its two reads of the cached size can still look like an overwrite.
-- With unreadable arguments, `RWF_NOAPPEND` at a cached size of an `O_APPEND` file appends. The alternative is to fail every shared log of such callers.
-- A reused ring entry can explain a request by coincidence, if it has the same file and the same bytes.
-- A caller that cannot be inspected and submits an unmapped buffer sends only the rollback, which is identical to `ftruncate`.
+See [k1-unreadable-append-flags.md](k1-unreadable-append-flags.md), [k3-rollback-truncates-appends.md](k3-rollback-truncates-appends.md) and [n25-wrong-submission.md](n25-wrong-submission.md).

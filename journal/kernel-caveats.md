@@ -13,8 +13,8 @@ A write kept a program's `security.capability`, because `fuse_direct_write_iter`
 | Caveat | Source | Outcome |
 |---|---|---|
 | `../name` in a directory that another mount has moved was a file of the former parent | `fs/namei.c`, `follow_dotdot`, takes `d_parent` and calls no filesystem | Now `ESTALE`: the permission checks reveal the step. Moving the kernel's entry instead needs the rename lock, which the caller may hold. |
-| The same for a final `..` with `O_PATH`, or in `chmod`, `chown` and `utimensat` | No permission request follows the step | Stays |
-| The same for a caller that is not inspectable | Its two requests equal those of two `fstat` calls, where `ESTALE` would be a false error | Stays |
+| The same for a final `..` with `O_PATH`, or in `chmod`, `chown` and `utimensat` | No permission request follows the step | Now `ESTALE`. See [k16-former-parent.md](k16-former-parent.md). |
+| The same for a caller that is not inspectable | Its two requests equal those of two `fstat` calls, where `ESTALE` would be a false error | The same |
 | A bind mount on a remotely renamed name is detached, so later writes go beneath it | `fs/namei.c`, `lookup_fast`; `fs/dcache.c`, `d_invalidate`, calls `detach_mounts` | Stays. The only other reply says that the old name still exists. |
 | A transaction commits after a write that the kernel has refused or shortened | `fs/fuse/file.c` (upstream): `fuse_direct_write_iter` calls `generic_write_checks`, and `fuse_direct_io` calls `fuse_get_user_pages`, before the request | Stays. The caller got the true count. |
 | A FIFO or socket connects only one name on one mount | `fs/pipe.c`, `fifo_open`, uses the inode's `i_pipe`. No byte reaches the filesystem. | Stays. Hard links on one mount could share an inode, but the kernel then skips renames between its names. |
@@ -27,7 +27,6 @@ An independent review found these to be choices. No kernel source excuses them.
 |---|---|
 | A hypervisor that hides a freeze allows 0.63 s of stale reads | Every lease. No clock in the guest shows the freeze, so each read and path component would need a majority's answer. |
 | A cut-off mount with an `O_APPEND` descriptor keeps its cached size | The kernel has one size for both purposes. An inflated one would leave an append that outlasts the outage at position 2^62, or would have to fail it. |
-| `..` and `RWF_APPEND` for a caller that cannot be inspected | False errors for ordinary calls of those callers |
 
 ## Errors without effect, and local behavior
 

@@ -64,7 +64,7 @@ Functions are those of `fs/fuse/file.c` in Linux 6.1.197, and in mainline commit
 | AIO and io_uring overwrites and reads are atomic per request | `fuse_direct_IO` returns `-EIOCBQUEUED`, so the arguments can be gone before the request arrives. `fuse_send_read` and `fuse_send_write` mark no request as first or last. |
 | So are the calls of a caller that cannot be inspected, or whose descriptor or buffer changes | The same two functions. `fuse_get_req` (`dev.c`) reports PID 0 for a caller in an outer namespace. |
 | So are `sendfile` and `splice` into a file | `fuse_splice_write` writes one pipe load at a time. The later bytes of a pipe need not exist yet. |
-| A short count after the death of the mount, or the loss of the cluster | `fuse_direct_io` ends with `return res > 0 ? res : err`. |
+| A short count after the death of the mount | `fuse_direct_io` ends with `return res > 0 ? res : err`. |
 | The position after an append | `fuse_direct_io` computes it from the cached size. A reply has only a count. |
 
 In the first three, every byte is at its right offset. Refusing them was rejected: any request of 256 bytes can be

@@ -136,7 +136,9 @@ func (file *File) SetLock(ctx context.Context, lock Lock, waits bool) error {
 
 // attemptLock runs trySetLock to its end, because an interruption must not leave the outcome unknown.
 func (file *File) attemptLock(ctx context.Context, lock Lock) (tableTimestamp int64, err error) {
-	err = file.open.runExclusively(context.WithoutCancel(ctx), func(ctx context.Context) (err error) {
+	ctx, cancel := detachFromCall(ctx)
+	defer cancel()
+	err = file.open.runExclusively(ctx, func(ctx context.Context) (err error) {
 		tableTimestamp, err = file.trySetLock(ctx, lock)
 		return err
 	})
@@ -227,7 +229,9 @@ func (file *File) releaseHolders(ctx context.Context, isSelected func(lockHolder
 	if !f.openTable.scheduleRelease(file.open, f.session.id.Load(), isSelected) {
 		return nil
 	}
-	return file.open.runExclusively(context.WithoutCancel(ctx), func(ctx context.Context) error {
+	ctx, cancel := detachFromCall(ctx)
+	defer cancel()
+	return file.open.runExclusively(ctx, func(ctx context.Context) error {
 		return f.releaseScheduledLocks(ctx, file.open)
 	})
 }

@@ -53,8 +53,8 @@ func (f *FileSystem) SetAttributes(ctx context.Context, credentials Credentials,
 			if err := a.truncateFile(credentials, access, *changes.Size, changes.File); err != nil {
 				return err
 			}
-			if access.getPrivilegeBits() != 0 && credentials.clearsPrivilegeBits() {
-				access.mode &^= access.getPrivilegeBits()
+			if access.mode&(syscall.S_ISUID|syscall.S_ISGID) != 0 && credentials.clearsPrivilegeBits() {
+				access = access.clearPrivilegeBits(credentials)
 			}
 		}
 		if access, err = changes.applyOwner(credentials, access); err != nil {

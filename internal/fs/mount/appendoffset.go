@@ -84,6 +84,7 @@ type appendState struct {
 	// undecidedCount counts the requests in service that may be one of several of an append, and whose call is not known.
 	undecidedCount int
 	extension      extension
+	lastProbe      capabilityProbe
 }
 
 func (s *appendState) getOffsets() appendOffsets {

@@ -5,22 +5,52 @@ package mount
 // The mount sees a GETATTR of the moved directory and then one of its former parent,
 // and fails the latter with ESTALE. The kernel repeats a call once after that error,
 // so if the two requests came from separate calls, the program never sees it.
+// Some calls send no request after a last "..". They fail at the moved directory, or see placeholder.go.
 
 import (
 	"fmt"
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
-// recordAncestry notes a GETATTR of threadID that has found attributes for directory.
-func (s *server) recordAncestry(threadID uint32, directory *node, attributes *fs.Attributes) {
-	if attributes.Parent == 0 || directory.isRenaming.Load() {
-		return
+// recordLink notes that threadID has read target from a symbolic link.
+func (l *lastLookups) recordLink(threadID uint32, target string) {
+	slot := &l[threadID%lookupSlotCount]
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	slot.hasParentLink = slot.threadID == threadID && caller.EndsInParent(target)
+}
+
+// takeParentLink reports, once, that threadID has read a link that ends in ".." since its last lookup.
+func (l *lastLookups) takeParentLink(threadID uint32) bool {
+	slot := &l[threadID%lookupSlotCount]
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	hasLink := slot.threadID == threadID && slot.hasParentLink
+	slot.hasParentLink = slot.hasParentLink && !hasLink
+	return hasLink
+}
+
+// recordAncestry notes a GETATTR of threadID that has found attributes for directory, and fails
+// it if no later request would reveal a "..". parent is the result of findParent before those were read.
+func (s *server) recordAncestry(threadID uint32, directory, parent *node, attributes *fs.Attributes) error {
+	if parent == nil || attributes.Parent == 0 || attributes.Parent == parent.inode || directory.isInPlaceholder.Load() {
+		return nil
 	}
-	if parent := s.nodes.findParent(directory); parent != nil && parent.inode != attributes.Parent {
+	if directory.move.Load() != nil || s.nodes.findParent(directory) != parent || s.findOwnCall(threadID) != nil {
+		return nil
+	}
+	switch s.inspector.FindAscent(threadID, s.lastLookups.takeParentLink(threadID)) {
+	case caller.AscentHidden:
+		return fmt.Errorf("directory %#x has moved to another parent: %w", directory.inode, syscall.ESTALE)
+	case caller.AscentUnknown:
+		s.insertPlaceholder(parent, directory)
+	case caller.AscentRevealed:
 		s.formerParents.Store(threadID, parent)
 	}
+	return nil
 }
 
 // checkAscent fails a GETATTR of directory if threadID has reached it from a former subdirectory.

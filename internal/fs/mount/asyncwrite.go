@@ -26,6 +26,8 @@ type asyncState struct {
 	splitAppend atomic.Pointer[splitAppend]
 	// hasUsedAppendFlag reports that a request has matched a call with RWF_APPEND.
 	hasUsedAppendFlag atomic.Bool
+	// hasFailedWrite reports that a request has failed since the last truncation.
+	hasFailedWrite atomic.Bool
 	// failedThreadID is the submitter of a call of which a request has been refused, until the kernel's rollback. Otherwise it is 0.
 	failedThreadID atomic.Uint32
 }
@@ -75,6 +77,7 @@ func (w *directWrite) serveSplitAppend(split *splitAppend) error {
 // recordFailure follows any error of w.
 func (w *directWrite) recordFailure(err error) {
 	async := &w.handle.async
+	async.hasFailedWrite.Store(true)
 	// A kernel that sends the requests one by one sends no further one.
 	if split := async.splitAppend.Load(); split != nil && split.threadID == w.request.ThreadID && !isAsynchronous(w.input.Flags) {
 		async.splitAppend.CompareAndSwap(split, nil)

@@ -24,8 +24,12 @@ const (
 )
 
 func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if inserted := s.findPlaceholder(&input.InHeader); inserted != nil && inserted.id == input.NodeId {
+		inserted.fillAttributes(&out.Attr)
+		return fuse.OK
+	}
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		attributes, err := s.readAttributes(ctx, input.Pid, target, input.Flags(), input.Fh())
+		attributes, err := s.readNodeAttributes(ctx, input.Pid, target, input.Flags(), input.Fh())
 		if err != nil {
 			return err
 		}
@@ -36,7 +40,7 @@ func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.Att
 
 func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		attributes, err := s.readAttributes(ctx, input.Pid, target, input.GetattrFlags, input.Fh)
+		attributes, err := s.readNodeAttributes(ctx, input.Pid, target, input.GetattrFlags, input.Fh)
 		if err != nil {
 			return err
 		}
@@ -65,9 +69,9 @@ func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOu
 
 func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		offsets := target.cache.appends.getOffsets()
+		arrival := target.cache.recordUpdateArrival(input.Uid)
 		change := func(ctx context.Context) (*fs.Attributes, error) {
-			return s.changeAttributes(ctx, input, target, offsets)
+			return s.changeAttributes(ctx, input, target, arrival)
 		}
 		attributes, err := s.getCache(target).applyUpdate(ctx, input.Pid, input.Valid&fuse.FATTR_SIZE != 0, change)
 		if err == nil {
@@ -78,12 +82,12 @@ func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.Att
 	})
 }
 
-func (s *server) changeAttributes(ctx context.Context, input *fuse.SetAttrIn, target *node, offsets appendOffsets) (*fs.Attributes, error) {
+func (s *server) changeAttributes(ctx context.Context, input *fuse.SetAttrIn, target *node, arrival updateArrival) (*fs.Attributes, error) {
 	changes := decodeChanges(input)
 	if handleID, hasHandle := input.GetFh(); hasHandle && changes.Size != nil {
 		if handle := s.files.find(handleID); handle != nil {
 			handle.file.InheritFence(input.LockOwner)
-			mayBeRollback, err := s.checkTruncation(input.Pid, handle, *changes.Size, offsets)
+			mayBeRollback, err := s.checkTruncation(input.Pid, handle, *changes.Size, arrival)
 			switch transaction := handle.transaction.Load(); {
 			case transaction != nil && err != nil:
 				transaction.Fail(err)
@@ -163,6 +167,7 @@ func fillAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
 	if target.isRegular {
 		target.cache.recordReply(attributes)
 	}
+	target.lastAttributes.Store(attributes)
 	target.permissions.recordReply(attributes, false)
 	if attributes.IsDirectory() {
 		target.directoryAttributes.Store(attributes)

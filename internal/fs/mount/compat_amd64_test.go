@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,17 +11,40 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestCallOf32BitProgramIsInspected(t *testing.T) {
+func build32BitProgram(t *testing.T, name string) (programPath string) {
+	programPath = filepath.Join(t.TempDir(), name)
+	build := exec.Command("go", "build", "-o", programPath, "./testdata/"+name)
+	build.Env = append(os.Environ(), "GOARCH=386", "CGO_ENABLED=0")
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return programPath
+}
+
+func requireGoToolchain(t *testing.T) {
 	if _, err := exec.LookPath("go"); err != nil {
 		t.Skip("needs the Go toolchain")
 	}
-	mounts := runOnMounts(t, func(mounts mountPair) {
-		programPath := filepath.Join(t.TempDir(), "append32")
-		build := exec.Command("go", "build", "-o", programPath, "./testdata/append32")
-		build.Env = append(os.Environ(), "GOARCH=386", "CGO_ENABLED=0")
-		output, err := build.CombinedOutput()
-		require.NoError(t, err, "%s", output)
+}
 
+func TestStatOf32BitProgramIsCurrent(t *testing.T) {
+	requireGoToolchain(t)
+	runOnMounts(t, func(mounts mountPair) {
+		programPath := build32BitProgram(t, "stat32")
+		localPath, remotePath := mounts.getPaths("directory")
+		require.NoError(t, os.Mkdir(localPath, 0o755))
+		for index := range 5 {
+			require.NoError(t, os.Mkdir(fmt.Sprint(remotePath, "/", index), 0o755))
+			linkCount, err := exec.Command(programPath, localPath).Output()
+			require.NoError(t, err)
+			require.Equal(t, fmt.Sprint(3+index), string(linkCount))
+		}
+	})
+}
+
+func TestCallOf32BitProgramIsInspected(t *testing.T) {
+	requireGoToolchain(t)
+	mounts := runOnMounts(t, func(mounts mountPair) {
+		programPath := build32BitProgram(t, "append32")
 		localPath, remotePath := mounts.getPaths("file")
 		file, err := os.OpenFile(localPath, os.O_WRONLY|os.O_CREATE, 0o644)
 		require.NoError(t, err)

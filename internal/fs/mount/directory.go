@@ -25,6 +25,7 @@ func (n *node) findChangingDirectory() *fs.Attributes {
 
 // readDirectoryAttributes returns the reply to a GETATTR or STATX request on a directory.
 func (s *server) readDirectoryAttributes(ctx context.Context, threadID uint32, target *node) (attributes *fs.Attributes, err error) {
+	parent := s.nodes.findParent(target)
 	position := s.pathWalks.recordCheck(threadID, target)
 	if err := s.checkAscent(threadID, target); err != nil {
 		return nil, err
@@ -37,7 +38,7 @@ func (s *server) readDirectoryAttributes(ctx context.Context, threadID uint32, t
 		}
 	}
 	if err == nil {
-		s.recordAncestry(threadID, target, attributes)
+		return attributes, s.recordAncestry(threadID, target, parent, attributes)
 	}
 	if errors.Is(err, syscall.ESTALE) {
 		// A working directory is not open, so it can be reclaimed. Calls in it must get as far as ENOENT.

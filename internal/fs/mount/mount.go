@@ -23,7 +23,7 @@ type Config struct {
 	// AllowSplitCalls permits a mount whose self-test shows that callers cannot
 	// be inspected, as in a container without CAP_SYS_PTRACE. It is off by default
 	// because such a mount makes a read or write atomic only in pieces of up to
-	// 1 MiB, and takes RWF_APPEND for a write at the cached size. See
+	// 1 MiB, appends included. See
 	// journal/whole-call-atomicity.md and journal/asynchronous-appends.md.
 	AllowSplitCalls bool
 	// Logger may be nil.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"syscall"
 
@@ -11,10 +12,21 @@ import (
 )
 
 func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if inserted := s.findPlaceholder(header); inserted != nil && inserted.answerLookup(s.nodes, header.NodeId, name, out) {
+		return fuse.OK
+	}
 	return s.serveNode(header, func(ctx context.Context, parent *node) error {
 		bound := s.nodes.findBinding(nodeName{parent.id, name})
+		move := bound.findMove(nodeName{parent.id, name})
 		attributes, err := s.lookUpName(ctx, header.Pid, parent, name, bound)
 		s.formerParents.Delete(header.Pid)
+		if move = cmp.Or(move, bound.findMove(nodeName{parent.id, name})); move != nil && s.waitForMove(ctx, parent, move) {
+			s.pathWalks.recordLookup(header.Pid, parent, nil, nil)
+			s.formerParents.Store(header.Pid, bound)
+			s.nodes.addReference(bound)
+			fillEntry(out, bound, bound.directoryAttributes.Load())
+			return nil
+		}
 		if err != nil {
 			s.pathWalks.recordLookup(header.Pid, parent, nil, nil)
 			return err
@@ -109,6 +121,7 @@ func (s *server) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fus
 	var target string
 	status := s.serveNode(header, func(ctx context.Context, link *node) (err error) {
 		target, err = s.fileSystem.ReadSymlink(ctx, link.inode)
+		s.lastLookups.recordLink(header.Pid, target)
 		return err
 	})
 	return []byte(target), status
@@ -141,15 +154,15 @@ func (s *server) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fu
 // Rename passes names, not the nodes that the kernel looked up: another mount
 // may have replaced either entry since, and fs checks both in its transaction.
 func (s *server) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newName string) fuse.Status {
-	return s.serveNode(&input.InHeader, func(ctx context.Context, oldParent *node) error {
+	return s.serveNode(&input.InHeader, func(ctx context.Context, oldParent *node) (err error) {
 		newParent := s.nodes.findNode(input.Newdir)
 		if newParent == nil {
 			return syscall.ESTALE
 		}
 		credentials := getCredentials(&input.InHeader)
 		if moved := s.nodes.findBinding(nodeName{oldParent.id, oldName}); moved != nil {
-			moved.isRenaming.Store(true)
-			defer moved.isRenaming.Store(false)
+			endMove := moved.beginMove(nodeName{oldParent.id, oldName})
+			defer func() { endMove(err == nil) }()
 		}
 		victim := s.lastLookups.findDirectory(input.Pid, nodeName{newParent.id, newName})
 		if _, err := s.fileSystem.RenameExpecting(ctx, credentials, oldParent.inode, oldName, newParent.inode, newName, input.Flags, victim); err != nil {

@@ -34,8 +34,14 @@ type node struct {
 	appenderCount atomic.Int32
 	// lastChangeTime is the time of this mount's last create or rename in this directory, or nil.
 	lastChangeTime atomic.Pointer[time.Time]
-	// isRenaming reports that this mount is moving the node, so name may lag behind the store.
-	isRenaming atomic.Bool
+	// move is set while this mount is moving the node, so that name may lag behind the store.
+	move atomic.Pointer[localMove]
+	// isInPlaceholder never becomes false again. See placeholder.go.
+	isInPlaceholder atomic.Bool
+	// isUnchecked is set from the creation of the inode to its first GETATTR.
+	isUnchecked atomic.Bool
+	// lastAttributes holds the attributes of the last reply.
+	lastAttributes atomic.Pointer[fs.Attributes]
 	// hasAppenders reports that a file in this directory has been looked up for O_APPEND.
 	hasAppenders atomic.Bool
 	// directoryAttributes holds the attributes of the last reply. It is nil unless the node is a directory.
@@ -130,6 +136,7 @@ func (t *nodeTable) create(name nodeName, inode uint64, isRegular bool) *node {
 	defer t.mutex.Unlock()
 	created := t.addLocked(name, inode, isRegular)
 	created.lookupCount++
+	created.isUnchecked.Store(true)
 	return created
 }
 
@@ -172,6 +179,32 @@ func (t *nodeTable) unbind(name nodeName) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.bindLocked(name, nil)
+}
+
+// unbindNode makes the next lookup of the name of n create a new node, and returns that name.
+func (t *nodeTable) unbindNode(n *node) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.bindings[n.name] == n {
+		delete(t.bindings, n.name)
+	}
+	return n.name.name
+}
+
+// addReference adds a kernel reference to n, which the kernel may just have forgotten.
+func (t *nodeTable) addReference(n *node) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.nodes[n.id] = n
+	n.lookupCount++
+}
+
+// allocateID returns an ID that no node will have.
+func (t *nodeTable) allocateID() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.lastID++
+	return t.lastID
 }
 
 // rename moves bindings as the kernel moves its entries after a rename on this mount.

@@ -274,7 +274,7 @@ func TestRollbackOfUninspectableCallerTruncatesNothing(t *testing.T) {
 	require.Equal(t, -int(unix.EFAULT), runAIO(t, asyncRequest{descriptor: descriptor, data: allocateWithInaccessiblePage(t, 4096, 0), isWrite: true}))
 	file.requireContent(t, []byte("headerremote"))
 
-	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
+	// A truncation of the program to the same cached size takes effect.
 	require.NoError(t, unix.Ftruncate(descriptor, int64(len("header"))))
 	file.requireContent(t, []byte("header"))
 }
@@ -301,12 +301,13 @@ func TestAppendAfterShortPageReadOverwritesNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			file := startOutcomeFile(t)
 			mount.DisableHandlesOf(file.RawFileSystem)
-			file.appendRemotely(t, "a record that is removed")
-			reader, writer := openFile(t, file.path, unix.O_RDONLY), openFile(t, file.path, unix.O_WRONLY|form.openFlags)
+			writer, reader := openFile(t, file.path, unix.O_WRONLY|form.openFlags), openDescriptor(t, file.path, unix.O_RDONLY)
 			file.hidesCallers.Store(true)
+			writeAt(t, writer, []byte("a record that is removed"), 0)
 			require.NoError(t, getError(file.remoteFileSystem.SetAttributes(t.Context(), fs.Credentials{}, file.remote.GetInode(), fs.AttributeChanges{Size: new(int64)})))
 			file.appendRemotely(t, "first")
 			_, _ = unix.Sendfile(openFile(t, t.TempDir()+"/copy", unix.O_WRONLY|unix.O_CREAT), reader, new(int64), 100)
+			require.NoError(t, unix.Close(reader))
 			file.appendRemotely(t, "second")
 			expected := "firstsecond"
 			if form.appendData(t, writer, []byte("third")) != -int(unix.ESTALE) || form.callFlags == 0 {

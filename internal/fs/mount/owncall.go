@@ -23,6 +23,8 @@ type ownCall struct {
 	resizeSequence uint64
 	// holdInodeLock, if set, runs while waitForInodeLock holds that lock.
 	holdInodeLock func()
+	// placeholder is set in the call of insertPlaceholder.
+	placeholder *placeholder
 }
 
 // newSizingCall returns a call in which a stat sets the cached size to size.

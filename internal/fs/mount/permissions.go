@@ -103,3 +103,11 @@ func (s *server) openCreatedElsewhere(ctx context.Context, input *fuse.CreateIn,
 	}
 	return file, attributes, err
 }
+
+// clearSetGroupIDBit precedes a change of the bytes through handle. See fs.File.ClearPrivilegeBits.
+func clearSetGroupIDBit(ctx context.Context, header *fuse.InHeader, handle *fileHandle) error {
+	if handle.node.permissions.last.Load().mode&(unix.S_ISGID|unix.S_IXGRP) != unix.S_ISGID {
+		return nil
+	}
+	return handle.file.ClearPrivilegeBits(ctx, getCredentials(header))
+}

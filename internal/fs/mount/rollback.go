@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -16,16 +17,47 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
+// capabilityName is the attribute whose length the kernel reads before ftruncate, but not before a rollback.
+const capabilityName = "security.capability"
+
+// capabilityProbe is such a read, which lockedRequestNumber requests with the inode lock have preceded.
+type capabilityProbe struct {
+	userID              uint32
+	lockedRequestNumber uint64
+	time                time.Time
+}
+
+func (c *kernelCache) recordCapabilityProbe(userID uint32) {
+	c.appends.mutex.Lock()
+	defer c.appends.mutex.Unlock()
+	c.appends.lastProbe = capabilityProbe{userID, c.lockedRequests.lastNumber.Load(), time.Now()}
+}
+
+// updateArrival is the state of a node before a SETATTR request can change it.
+type updateArrival struct {
+	offsets appendOffsets
+	// followsProbe reports that no other change has come between a capabilityProbe of the same user and the request.
+	followsProbe bool
+}
+
+func (c *kernelCache) recordUpdateArrival(userID uint32) updateArrival {
+	arrival := updateArrival{offsets: c.appends.getOffsets()}
+	c.appends.mutex.Lock()
+	defer c.appends.mutex.Unlock()
+	probe := c.appends.lastProbe
+	arrival.followsProbe = probe.userID == userID && probe.lockedRequestNumber == c.lockedRequests.lastNumber.Load() && time.Since(probe.time) < kernelTimeout
+	return arrival
+}
+
 // checkTruncation fails the truncation of threadID if that is a rollback, and reports whether it may be one.
-// offsets are those at the arrival of the request.
-func (s *server) checkTruncation(threadID uint32, handle *fileHandle, size int64, offsets appendOffsets) (mayBeRollback bool, _ error) {
-	cache := s.getCache(handle.node)
+func (s *server) checkTruncation(threadID uint32, handle *fileHandle, size int64, arrival updateArrival) (mayBeRollback bool, _ error) {
+	cache, offsets, followsFailure := s.getCache(handle.node), arrival.offsets, handle.async.hasFailedWrite.Swap(false)
 	// The inode lock excludes an append, so the kernel has abandoned this one.
 	handle.async.splitAppend.Store(nil)
 	handle.async.failedThreadID.Store(0)
 	cache.appends.endExtension()
 	source, err := s.inspector.FindTruncationSource(threadID, size)
-	if err != nil || source == caller.TruncatedByCaller {
+	if err != nil || source == caller.TruncatedByCaller || source == caller.TruncatedByEither && arrival.followsProbe && !followsFailure {
 		return false, err
 	}
 	cachedSize, isExact := cache.readCachedSize(offsets.latest)

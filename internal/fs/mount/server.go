@@ -89,6 +89,7 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, kernel kernelB
 		nodes:         newNodeTable(fs.RootInode),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.ctx = fs.WithLifetime(s.ctx)
 	s.cacheTasks, _ = concurrent.NewGroup()
 	s.copyBudget = newCopyBudget()
 	s.refreshSlots, s.expirySlots, s.suspensionSlots = semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxCacheTaskCount)
@@ -108,7 +109,7 @@ func (s *server) close() {
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	for _, handle := range s.files.list() {
-		_ = s.closeFile(ctx, handle) // The end of the session releases whatever remains.
+		_ = s.closeFile(fs.WithLifetime(ctx), handle) // The end of the session releases whatever remains.
 	}
 	for _, directory := range s.directories.list() {
 		directory.Close()

@@ -16,8 +16,11 @@ const sweepInterval = 5 * time.Second
 type splitCall struct {
 	call     caller.Call
 	handleID uint64
-	// view is the snapshot of a read. It is nil for a write, all of which has been committed or staged.
-	view *fs.View
+	// isRead is false for a write, all of which has been committed or staged.
+	isRead bool
+	// The buffer of a read at offset has filledLength bytes of the snapshot. view is nil if those are all.
+	offset, filledLength int64
+	view                 *fs.View
 	// nextOffset is the offset of the next request, and endOffset the end of the
 	// last. For an append they are the kernel's offsets, not the file's.
 	nextOffset, endOffset int64
@@ -26,6 +29,7 @@ type splitCall struct {
 func (c *splitCall) close() {
 	if c.view != nil {
 		c.view.Close()
+		c.view = nil
 	}
 }
 
@@ -34,6 +38,7 @@ func (c *splitCall) close() {
 type splitCallTable struct {
 	mutex sync.Mutex
 	calls map[uint32]*splitCall
+	fills bufferFills
 }
 
 // put stores the call of a thread, and closes an abandoned call that it replaces.
@@ -72,7 +77,7 @@ func (t *splitCallTable) list() map[uint32]*splitCall {
 // resumeSplitCall returns the call that request continues, which the caller then owns, or nil.
 func (s *server) resumeSplitCall(handleID uint64, request caller.Request) *splitCall {
 	split := s.splitCalls.take(request.ThreadID, func(split *splitCall) bool {
-		return split.handleID == handleID && (split.view == nil) == request.IsWrite &&
+		return split.handleID == handleID && split.isRead != request.IsWrite &&
 			split.nextOffset == request.Offset && request.Offset+int64(request.Length) <= split.endOffset
 	})
 	if split == nil {
@@ -107,6 +112,7 @@ func (s *server) sweepSplitCalls() {
 			return
 		case <-ticker.C:
 		}
+		s.splitCalls.fills.sweepFills(s.inspector)
 		for threadID, split := range s.splitCalls.list() {
 			if isInProgress, err := s.inspector.IsInProgress(&split.call); isInProgress || err != nil {
 				continue

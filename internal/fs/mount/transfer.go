@@ -57,13 +57,13 @@ func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *f
 		if call.Length == int64(request.Length) {
 			return handle.file.ReadAt(ctx, destination, request.Offset)
 		}
-		view, err := handle.file.OpenView(ctx, request.Offset, call.Length)
-		if err != nil {
-			return 0, err
+		split, length, err := s.beginSplitRead(input, handle, request, call, destination)
+		if err == nil {
+			s.suspendSplitCall(split, request, length)
 		}
-		split = &splitCall{call: call, handleID: input.Fh, view: view, endOffset: request.Offset + call.Length}
+		return length, err
 	}
-	length, err := split.view.ReadAt(ctx, destination, request.Offset)
+	length, err := split.readAt(ctx, destination, request.Offset)
 	if err != nil {
 		split.close()
 		return 0, err

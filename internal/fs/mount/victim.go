@@ -25,13 +25,15 @@ type lastLookups [lookupSlotCount]struct {
 	name     nodeName
 	// directory is the inode that was found, or 0 if it is not a directory.
 	directory uint64
+	// hasParentLink is set by recordLink. See ascent.go.
+	hasParentLink bool
 }
 
 func (l *lastLookups) record(threadID uint32, name nodeName, found *fs.Attributes) {
 	slot := &l[threadID%lookupSlotCount]
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
-	slot.threadID, slot.name, slot.directory = threadID, name, 0
+	slot.threadID, slot.name, slot.directory, slot.hasParentLink = threadID, name, 0, false
 	if found.Mode&syscall.S_IFMT == syscall.S_IFDIR {
 		slot.directory = found.Inode
 	}

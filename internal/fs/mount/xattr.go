@@ -20,6 +20,9 @@ func getXattrCredentials(header *fuse.InHeader, name string) fs.Credentials {
 
 func (s *server) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
 	return s.serveBytes(header, destination, func(ctx context.Context, target *node) ([]byte, error) {
+		if name == capabilityName && len(destination) == 0 {
+			defer target.cache.recordCapabilityProbe(header.Uid)
+		}
 		return s.fileSystem.GetXattr(ctx, getXattrCredentials(header, name), target.inode, name)
 	})
 }

@@ -46,6 +46,8 @@ type Call struct {
 	Length int64
 	// IsAppend reports that a write appends, given O_APPEND, RWF_APPEND and RWF_NOAPPEND.
 	IsAppend bool
+	// IsShortened reports that RLIMIT_FSIZE has reduced Length.
+	IsShortened bool
 
 	threadID uint32
 	isWrite  bool
@@ -121,6 +123,7 @@ func (i *Inspector) inspectCall(request Request, call Call) (Call, error) {
 		if err != nil {
 			return call, err
 		}
+		call.IsShortened = length > sizeLimit-request.Offset
 		length = max(min(length, sizeLimit-request.Offset), call.Length)
 	}
 	call.Length, call.IsAppend, call.segments = length, isAppend, arguments.segments

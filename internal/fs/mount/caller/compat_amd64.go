@@ -2,6 +2,7 @@ package caller
 
 import (
 	"math"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,10 +18,8 @@ var nativeNumbers = map[int64]int64{
 // translateCompatCall returns the native form of a 32-bit call, and any other call unchanged.
 func translateCompatCall(call systemCall) systemCall {
 	number, isCompat := nativeNumbers[call.number]
-	for _, argument := range call.arguments {
-		isCompat = isCompat && argument <= math.MaxUint32
-	}
-	if !isCompat {
+	if hasShortArguments := slices.Max(call.arguments[:]) <= math.MaxUint32; !isCompat || !hasShortArguments {
+		call.isNumberUncertain = hasShortArguments
 		return call
 	}
 	call.number, call.isCompat = number, true

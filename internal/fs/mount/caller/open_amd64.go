@@ -13,3 +13,5 @@ var legacyPermissionOnlyCalls = []int64{
 	unix.SYS_OPEN, unix.SYS_CREAT, unix.SYS_MKDIR, unix.SYS_RMDIR, unix.SYS_UNLINK, unix.SYS_RENAME, unix.SYS_LINK, unix.SYS_SYMLINK,
 	unix.SYS_READLINK, unix.SYS_CHMOD, unix.SYS_ACCESS, unix.SYS_CHOWN, unix.SYS_LCHOWN,
 }
+
+var legacyUncheckedTargetCalls = []int64{unix.SYS_CHMOD, unix.SYS_CHOWN, unix.SYS_LCHOWN}

@@ -28,20 +28,20 @@ func (i *Inspector) GetChangedPaths(threadID uint32) []string {
 	return nil
 }
 
-// readPath returns the string at address in the memory of a thread, or "" if it is unreadable or very long.
+// readPath returns the string at address in the memory of a thread, or "" if it is unreadable or too long for a path.
 func readPath(threadID uint32, address uint64) string {
 	var buffer [512]byte
-	for length := 0; length < len(buffer); {
+	for prefix := ""; len(prefix) < unix.PathMax; {
 		// The page after the end of the string need not be mapped.
-		start, pageLength := address+uint64(length), uint64(os.Getpagesize())
-		end := min(len(buffer), length+int(pageLength-start%pageLength))
-		if readMemory(threadID, start, buffer[length:end]) != nil {
+		start, pageLength := address+uint64(len(prefix)), uint64(os.Getpagesize())
+		chunk := buffer[:min(len(buffer), int(pageLength-start%pageLength))]
+		if readMemory(threadID, start, chunk) != nil {
 			break
 		}
-		if path, _, isTerminated := bytes.Cut(buffer[:end], []byte{0}); isTerminated {
-			return string(path)
+		chunk, _, isTerminated := bytes.Cut(chunk, []byte{0})
+		if prefix += string(chunk); isTerminated {
+			return prefix
 		}
-		length = end
 	}
 	return ""
 }

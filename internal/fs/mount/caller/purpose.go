@@ -18,7 +18,7 @@ var permissionOnlyCalls = slices.Concat(legacyPermissionOnlyCalls, []int64{
 // IsCheckingPermission reports whether a thread is certain to use only the mode and the owner in a GETATTR reply.
 func (i *Inspector) IsCheckingPermission(threadID uint32) bool {
 	call, err := i.readSystemCall(threadID)
-	return err == nil && slices.Contains(permissionOnlyCalls, call.number)
+	return err == nil && !call.isNumberUncertain && slices.Contains(permissionOnlyCalls, call.number)
 }
 
 // WillRequestAttributes reports whether the kernel sends a GETATTR before it uses those of a regular file that a thread is looking up.

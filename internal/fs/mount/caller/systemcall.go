@@ -33,6 +33,8 @@ type systemCall struct {
 	// isCompat reports a call of a 32-bit program, which has been translated except for what its arguments point to.
 	isCompat     bool
 	isRingWorker bool
+	// isNumberUncertain reports an untranslated call whose arguments allow a 32-bit program, for which number means another call.
+	isNumberUncertain bool
 }
 
 // readSystemCall returns the system call in which a thread is blocked.

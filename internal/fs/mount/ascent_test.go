@@ -1,0 +1,104 @@
+package mount_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+const hiddenUserID = 1234
+
+// threadIDFilter reports the GETATTR requests of hiddenUserID as from outside the PID namespace of the mount.
+type threadIDFilter struct{ fuse.RawFileSystem }
+
+func (f threadIDFilter) GetAttr(cancel <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if input.Uid == hiddenUserID {
+		input.Pid = 0
+	}
+	return f.RawFileSystem.GetAttr(cancel, input, out)
+}
+
+// openMovedDirectory opens a new directory parentName and a subdirectory on the first mount. The second then moves the latter.
+func openMovedDirectory(t *testing.T, mounts mountPair, parentName string) (formerParent, moved int) {
+	localPath, remotePath := mounts.getPaths(parentName)
+	require.NoError(t, os.MkdirAll(localPath+"/job/child", 0o755))
+	require.NoError(t, os.Mkdir(localPath+"/sibling", 0o755))
+	formerParent, moved = openFile(t, localPath, unix.O_DIRECTORY), openFile(t, localPath+"/job", unix.O_DIRECTORY)
+	require.NoError(t, unix.Rename(remotePath+"/job", remotePath+"-job"))
+	return formerParent, moved
+}
+
+func TestUninspectableCallerNeverReachesFormerParent(t *testing.T) {
+	requireFUSE(t)
+	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
+	addFilter := func(handler fuse.RawFileSystem) fuse.RawFileSystem { return threadIDFilter{handler} }
+	mounts := mountPair{mount.StartIntercepted(t, openFileSystem(t, cluster), addFilter), createMountPoint(t)}
+	startMount(t, openFileSystem(t, cluster), mounts[1])
+	formerParent, moved := openMovedDirectory(t, mounts, "parent")
+	runConcurrently(4, func(int) {
+		runAsUser(t, hiddenUserID, []int{hiddenUserID}, func() {
+			var status unix.Stat_t
+			for _, path := range []string{"../sibling", "..", "child/../../sibling"} {
+				assert.ErrorIs(t, unix.Fstatat(moved, path, &status, 0), unix.ESTALE, path) //nolint:testifylint // This is not the test's goroutine.
+			}
+			assert.NoError(t, unix.Fstatat(moved, "child/../child", &status, 0))
+			assert.NoError(t, unix.Fstat(moved, &status))
+			assert.NoError(t, unix.Fstat(formerParent, &status))
+			assert.NoError(t, unix.Fstatat(formerParent, "../parent-job/../parent/sibling", &status, 0))
+		})
+	})
+	require.NoError(t, unix.Rmdir(mounts[0]+"/parent/sibling"))
+	require.NoError(t, unix.Rmdir(mounts[0]+"/parent"))
+	require.NoError(t, unix.Renameat(moved, "child", unix.AT_FDCWD, mounts[0]+"/child"))
+}
+
+func TestLastComponentIsNeverTheFormerParent(t *testing.T) {
+	requireFUSE(t)
+	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
+	privileged, unprivileged := createMountPoint(t), createMountPoint(t)
+	startMount(t, openFileSystem(t, cluster), privileged)
+	startMount(t, openFileSystem(t, cluster), unprivileged).DisableHandles()
+	for mountName, mounts := range map[string]mountPair{"privileged": {privileged, unprivileged}, "unprivileged": {unprivileged, privileged}} {
+		for callName, call := range map[string]func(directory int, path string) error{
+			"chmod": func(directory int, path string) error { return unix.Fchmodat(directory, path, 0o700, 0) },
+			"chown": func(directory int, path string) error { return unix.Fchownat(directory, path, 1, 1, 0) },
+			"utimensat": func(directory int, path string) error {
+				return unix.UtimesNanoAt(directory, path, make([]unix.Timespec, 2), 0)
+			},
+			"O_PATH": func(directory int, path string) error {
+				descriptor, err := unix.Openat(directory, path, unix.O_PATH|unix.O_CLOEXEC, 0)
+				if err != nil {
+					return err
+				}
+				defer unix.Close(descriptor)
+				return unix.Fstat(descriptor, new(unix.Stat_t))
+			},
+		} {
+			t.Run(mountName+" "+callName, func(t *testing.T) {
+				_, moved := openMovedDirectory(t, mounts, mountName+callName)
+				require.ErrorIs(t, call(moved, ".."), unix.ESTALE)
+				require.NoError(t, call(moved, "child"))
+				require.NoError(t, call(moved, "child/.."))
+			})
+		}
+	}
+}
+
+func TestIndirectPathsNeverReachFormerParent(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		_, moved := openMovedDirectory(t, mounts, "parent")
+		longPath := "." + strings.Repeat("/", 3000) + "../sibling"
+		require.ErrorIs(t, unix.Fstatat(moved, longPath, new(unix.Stat_t), 0), unix.ESTALE)
+		require.NoError(t, unix.Symlinkat("..", moved, "link"))
+		require.ErrorIs(t, unix.Renameat(moved, "child", moved, "link/child"), unix.ESTALE)
+		require.NoError(t, unix.Renameat(moved, "child", moved, "renamed"))
+	})
+}

@@ -1,0 +1,83 @@
+package mount_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"runtime/pprof"
+	"sync/atomic"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+// moveScheduler runs beforeLookup for the first LOOKUP after it is set.
+type moveScheduler struct {
+	fuse.RawFileSystem
+	beforeLookup atomic.Pointer[func()]
+	beforeRename func()
+}
+
+func (s *moveScheduler) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if hook := s.beforeLookup.Swap(nil); hook != nil {
+		(*hook)()
+	}
+	return s.RawFileSystem.Lookup(cancel, header, name, out)
+}
+
+func (s *moveScheduler) Rename(cancel <-chan struct{}, input *fuse.RenameIn, oldName, newName string) fuse.Status {
+	s.beforeRename()
+	return s.RawFileSystem.Rename(cancel, input, oldName, newName)
+}
+
+func waitUntilRunning(t *testing.T, functionName string) {
+	waitUntil(t, "a goroutine is in "+functionName, func() bool {
+		var stacks bytes.Buffer
+		return pprof.Lookup("goroutine").WriteTo(&stacks, 1) == nil && bytes.Contains(stacks.Bytes(), []byte(functionName))
+	})
+}
+
+func TestLookupDuringLocalRenameKeepsDirectoryAttached(t *testing.T) {
+	requireFUSE(t)
+	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
+	client := cluster.StartClient()
+	fileSystem, err := fs.Open(t.Context(), fs.Config{KV: client.KV, Logger: cluster.GetLogger()})
+	require.NoError(t, err)
+	t.Cleanup(fileSystem.Close)
+	// The isolation keeps the RENAME in service until the LOOKUP is too.
+	scheduler := &moveScheduler{beforeRename: func() { cluster.Network.Isolate(client.Name) }}
+	mountPoint := mount.StartIntercepted(t, fileSystem, func(handler fuse.RawFileSystem) fuse.RawFileSystem {
+		scheduler.RawFileSystem = handler
+		return scheduler
+	})
+	require.NoError(t, os.MkdirAll(mountPoint+"/old/child", 0o755))
+	directory := openFile(t, mountPoint+"/old", unix.O_DIRECTORY)
+
+	revalidating, renaming := newEvent(), newEvent()
+	scheduler.beforeLookup.Store(new(func() {
+		revalidating.signal()
+		renaming.wait(t, "RENAME request")
+	}))
+	var poller, renamer errgroup.Group
+	poller.Go(func() error { return unix.Access(mountPoint+"/old/child", unix.F_OK) })
+	revalidating.wait(t, "LOOKUP request")
+	renamer.Go(func() error { return unix.Rename(mountPoint+"/old", mountPoint+"/new") })
+	waitUntilRunning(t, "RenameExpecting")
+	renaming.signal()
+	waitUntilRunning(t, "(*server).Lookup.func")
+	cluster.Heal()
+	require.NoError(t, renamer.Wait())
+	pollError := poller.Wait()
+
+	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", directory))
+	require.NoError(t, err)
+	require.Equal(t, mountPoint+"/new", path)
+	require.ErrorIs(t, pollError, unix.ENOENT)
+}

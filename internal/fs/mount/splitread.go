@@ -1,0 +1,148 @@
+package mount
+
+// If a later request of a read call fails, the kernel returns the length of the earlier ones, which programs
+// take for the end of the file. So the first request stores the whole snapshot in the caller's buffer, or
+// fails the call, and every reply repeats its part of that buffer. See journal/k13-short-read-in-outage.md.
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+)
+
+// maxSnapshotCount bounds the attempts of a read whose snapshot is freed, as after a pause of the mount.
+const maxSnapshotCount = 3
+
+// bufferFills holds the last call of each thread whose buffer a request has begun to fill.
+//
+// An asynchronous read can be mistaken for the first request of a call. Its stores are
+// safe only while that call is blocked, so the true first request waits for them.
+type bufferFills struct {
+	mutex sync.Mutex
+	fills map[uint32]*bufferFill
+}
+
+type bufferFill struct {
+	call  caller.Call
+	ended chan struct{}
+}
+
+// beginFill returns a fill whose channel the caller must close, or nil once an earlier fill of call has ended.
+func (f *bufferFills) beginFill(threadID uint32, call caller.Call) *bufferFill {
+	for {
+		f.mutex.Lock()
+		previous := f.fills[threadID]
+		if previous == nil || previous.hasEnded() && !previous.call.IsSameCall(&call) {
+			defer f.mutex.Unlock()
+			if f.fills == nil {
+				f.fills = make(map[uint32]*bufferFill)
+			}
+			f.fills[threadID] = &bufferFill{call: call, ended: make(chan struct{})}
+			return f.fills[threadID]
+		}
+		f.mutex.Unlock()
+		if <-previous.ended; previous.call.IsSameCall(&call) {
+			return nil
+		}
+	}
+}
+
+func (f *bufferFill) hasEnded() bool {
+	select {
+	case <-f.ended:
+		return true
+	default:
+		return false
+	}
+}
+
+// sweepFills forgets the calls that have returned.
+func (f *bufferFills) sweepFills(inspector *caller.Inspector) {
+	f.mutex.Lock()
+	fills := maps.Clone(f.fills)
+	f.mutex.Unlock()
+	for threadID, fill := range fills {
+		if isInProgress, err := inspector.IsInProgress(&fill.call); isInProgress || err != nil || !fill.hasEnded() {
+			continue
+		}
+		f.mutex.Lock()
+		if f.fills[threadID] == fill {
+			delete(f.fills, threadID)
+		}
+		f.mutex.Unlock()
+	}
+}
+
+// beginSplitRead serves request, the first of call, into destination. The caller owns the result.
+func (s *server) beginSplitRead(input *fuse.ReadIn, handle *fileHandle, request caller.Request, call caller.Call, destination []byte) (*splitCall, int, error) {
+	ctx := s.beginRequest(call.Length)
+	ctx.header = &input.InHeader
+	defer s.endRequest(ctx, &input.InHeader)
+	// The claim precedes every reply, also one without a fill, so that no fill outlasts the call.
+	fill := s.splitCalls.fills.beginFill(request.ThreadID, call)
+	if fill != nil {
+		defer close(fill.ended)
+	}
+	mayFill := sync.OnceValue(func() bool {
+		current, err := s.inspector.FindCall(request)
+		return fill != nil && err == nil && current.IsSameCall(&call)
+	})
+	for snapshotCount := 1; ; snapshotCount++ {
+		split := &splitCall{call: call, handleID: input.Fh, isRead: true, offset: request.Offset, endOffset: request.Offset + call.Length}
+		length, err := split.readSnapshot(ctx, handle.file, destination, mayFill)
+		if err == nil {
+			return split, length, nil
+		}
+		split.close()
+		if errors.Is(context.Cause(ctx), errInterrupted) {
+			return nil, 0, errInterrupted
+		} else if !fs.IsSnapshotLost(err) || snapshotCount == maxSnapshotCount {
+			return nil, 0, err
+		}
+	}
+}
+
+// readSnapshot opens the view of c, and serves its first request into destination.
+func (c *splitCall) readSnapshot(ctx context.Context, file *fs.File, destination []byte, mayFill func() bool) (length int, err error) {
+	if c.view, err = file.OpenView(ctx, c.offset, c.call.Length); err != nil {
+		return 0, err
+	}
+	if length, err = c.view.ReadAt(ctx, destination, c.offset); err != nil || length < len(destination) || !mayFill() {
+		return length, err
+	}
+	piece, endOffset := destination, min(c.endOffset, c.view.GetSize())
+	if pieceLength := min(endOffset-c.offset, maxRequestLength); int64(len(piece)) < pieceLength/2 {
+		piece = append(make([]byte, 0, pieceLength), destination...)[:pieceLength]
+	}
+	for {
+		// The view serves the requests for a part of the buffer that the mount cannot write.
+		if err := c.call.StoreAt(piece[:length], c.filledLength); errors.Is(err, caller.ErrBadAddress) || errors.Is(err, caller.ErrNotInspectable) {
+			break
+		} else if err != nil {
+			return 0, err
+		}
+		if c.filledLength += int64(length); c.offset+c.filledLength == endOffset {
+			c.close()
+			break
+		}
+		if length, err = c.view.ReadAt(ctx, piece, c.offset+c.filledLength); err != nil {
+			return 0, err
+		}
+	}
+	return c.readAt(ctx, destination, c.offset)
+}
+
+// readAt serves a request of the read call c.
+func (c *splitCall) readAt(ctx context.Context, destination []byte, offset int64) (int, error) {
+	position := offset - c.offset
+	if c.view != nil && position+int64(len(destination)) > c.filledLength {
+		return c.view.ReadAt(ctx, destination, offset)
+	}
+	return c.call.ReadAt(destination[:min(int64(len(destination)), c.filledLength-position)], position)
+}

@@ -1,0 +1,13 @@
+# N41: `getcwd` failed after a rename on the same mount
+
+**Found by** a test with real programs: 140 of 200 renames, while other processes polled the old path.
+
+**Cause.** `fuse_dentry_revalidate` runs without the directory's lock. If it gets `ENOENT` for the old name, the kernel detaches the entry, which the rename has moved by then.
+
+**Fix.** A LOOKUP of the old name of a directory that overlaps the RENAME request waits until the kernel has moved the entry, and gets that directory. The next step of its call gets `ESTALE`, so the kernel repeats the call, and finds no such name.
+
+**What remains.** A revalidation that the mount reads only after it has answered the RENAME. It equals a first lookup, and giving that the directory would move the entry back (`d_splice_alias`). The window ends when the renaming thread runs again, and the next lookup of the new name attaches the entry again.
+
+**Cost.** Those lookups wait for the rename.
+
+**Test.** `TestLookupDuringLocalRenameKeepsDirectoryAttached`.
