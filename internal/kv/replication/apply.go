@@ -98,19 +98,27 @@ func (r *Replica) writeCommands(entries []*raftpb.Entry) (results []any, change 
 	if len(results) == 0 {
 		return nil, change, nil
 	}
-	r.appliedIndex, r.encodedState = entries[len(results)-1].GetIndex(), r.stateMachine.EncodeState()
-	if err := writeAppliedState(batch, r.rangeID, r.appliedIndex, r.encodedState); err != nil {
+	appliedIndex, encodedState := entries[len(results)-1].GetIndex(), r.stateMachine.EncodeState()
+	if err := writeAppliedState(batch, r.rangeID, appliedIndex, encodedState); err != nil {
 		return nil, nil, err
 	}
-	return results, change, r.host.config.Engine.ApplyDerived(batch, sources)
+	if err := r.host.config.Engine.ApplyDerived(batch, sources); err != nil {
+		return nil, nil, err
+	}
+	// Another round can run before a failure has stopped the host, and truncates the log up to r.appliedIndex.
+	r.appliedIndex, r.encodedState = appliedIndex, encodedState
+	return results, change, nil
 }
 
 // skipToIndex records that the remaining entries up to index have no effect.
 func (r *Replica) skipToIndex(index uint64) error {
-	r.appliedIndex = index
-	return r.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
+	err := r.host.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
 		return writeAppliedState(batch, r.rangeID, index, r.encodedState)
 	})
+	if err == nil {
+		r.appliedIndex = index
+	}
+	return err
 }
 
 // applyChange applies a split or a membership change if it is based on the current generation.

@@ -69,6 +69,20 @@ func markLostSpan(batch *engine.Batch, lost engine.Span, replicas []*storedRepli
 	return err
 }
 
+// markSkippedEntries makes a replica lack its rows if its log was truncated beyond
+// its applied state. Earlier versions could do that after an apply had failed.
+func (h *Host) markSkippedEntries(rangeID uint64, stored *storedReplica, truncatedIndex uint64) error {
+	if truncatedIndex <= stored.applied.Index {
+		return nil
+	}
+	h.logger.Warn("the log begins after the applied state; the replica waits for a snapshot",
+		"range_id", rangeID, "applied_index", stored.applied.Index, "truncated_index", truncatedIndex)
+	stored.applied.Index, stored.lacksRows = truncatedIndex, true
+	return h.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
+		return errors.Join(writeLacksRows(batch, rangeID, true), writeAppliedState(batch, rangeID, truncatedIndex, stored.applied.State))
+	})
+}
+
 func writeLacksRows(batch *engine.Batch, rangeID uint64, lacksRows bool) error {
 	if lacksRows {
 		return batch.Set(encodeRecordKey(recordLacksRows, rangeID), nil)

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -184,4 +185,31 @@ func TestLostSpanKeepsNoRowOutsideTheReplicas(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, !bytes.Equal(key, keys[1]) && !bytes.Equal(key, keys[3]), exists, "key %x", key)
 	}
+}
+
+// Earlier versions could truncate their log through an entry whose batch had failed.
+func TestReplicaWhoseLogBeginsAfterItsStateGetsASnapshot(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
+		c.writeValue(1, "first")
+		c.requireConvergence()
+		follower := c.findReplica(2, 0)
+		follower.mutex.Lock()
+		appliedIndex, state := follower.appliedIndex, follower.encodedState
+		follower.mutex.Unlock()
+		c.writeValue(1, "second")
+		c.requireConvergence()
+
+		follower.mutex.Lock()
+		require.NoError(t, follower.truncateLog(follower.appliedIndex))
+		require.NoError(t, c.getProcess(2).config.Engine.WriteBatch(engine.Sync, func(batch *engine.Batch) error {
+			return errors.Join(writeAppliedState(batch, follower.rangeID, appliedIndex, state), batch.Set(engine.EncodeKey(engine.TableLatest, 1, nil), []byte("first")))
+		}))
+		follower.mutex.Unlock()
+		c.crashNode(2)
+		c.startNode(2)
+		c.waitForRows(0)
+		value, err := readRegister(c.getProcess(2).config.Engine, 1)
+		require.NoError(t, err)
+		assert.Equal(t, "second", value)
+	})
 }

@@ -188,6 +188,9 @@ func (h *Host) loadReplica(rangeID uint64, stored *storedReplica, log *raftlog.L
 	if stored.descriptor == nil {
 		return nil
 	}
+	if err := h.markSkippedEntries(rangeID, stored, log.GetTruncatedIndex()); err != nil {
+		return err
+	}
 	r.log = log
 	r.lacksRows.Store(stored.lacksRows)
 	r.stateMutex.Lock()
