@@ -5,6 +5,7 @@ package fs
 
 import (
 	"slices"
+	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs/locktable"
 )
@@ -85,4 +86,10 @@ func (file *File) forgetLostLocks(ownerID uint64) {
 			file.open.holders[index].isReleased = true
 		}
 	}
+}
+
+// mayGuardStores reports whether the holder fences a descriptor that can have a writable mapping.
+func (h lockHolder) mayGuardStores() bool {
+	return !h.isReleased && (h.file.flags&syscall.O_ACCMODE == syscall.O_RDWR ||
+		!h.owner.IsFlock && slices.ContainsFunc(h.locks, func(lock locktable.Lock) bool { return lock.Type == locktable.Write }))
 }

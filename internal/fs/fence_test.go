@@ -46,3 +46,18 @@ func TestLostLockFencesEveryKindOfChange(t *testing.T) {
 		assert.ErrorIs(t, writeAt(t, locked, []byte("stale"), 0), fs.ErrSessionExpired)
 	})
 }
+
+func TestLostLockOfReadOnlyFileFencesNoWriteback(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client, ctx := cluster.openClient(), t.Context()
+		client.writeFile("file", []byte("old"))
+		reader, _, err := client.OpenPath(ctx, superuser, "/file", unix.O_RDONLY, 0)
+		require.NoError(t, err)
+		require.NoError(t, reader.SetLock(ctx, exclusiveFlock(1), false))
+		require.NoError(t, reader.SetLock(ctx, makeRecordLock(fs.LockRead, 1, 0, 99), false))
+		cluster.Network.Isolate(client.process.Name)
+		cluster.WaitUntil("the session is removed", func() bool { return cluster.countSessionKeys() == 0 })
+		cluster.Heal()
+		assert.NoError(t, client.openFile("file").WriteChanges(ctx, superuser, []byte("new"), []byte("old"), 0))
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"runtime"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
@@ -30,8 +31,11 @@ type connection struct {
 	// device is st_dev of the mount's files.
 	device uint64
 	// descriptor is valid until serve returns.
-	descriptor int
-	metrics    requestMetrics
+	descriptor      int
+	metrics         requestMetrics
+	backgroundSlots backgroundSlots
+	// heldPageSlots bounds the pages of all held writebacks, each of which takes a thread.
+	heldPageSlots *semaphore.Weighted
 }
 
 // openConnection mounts a connection, on which calls block until it is served.
@@ -40,7 +44,7 @@ func openConnection(mountPoint, subtype string, flags Flags) (*connection, error
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{mountPoint: mountPoint, descriptor: descriptor}
+	c := &connection{mountPoint: mountPoint, descriptor: descriptor, heldPageSlots: semaphore.NewWeighted(maxHeldPageCount)}
 	if c.device, err = getDevice(unix.AT_FDCWD, mountPoint); err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor), Detach(mountPoint))
 	}

@@ -47,13 +47,12 @@
 //
 //  1. An expiry waits for nothing that needs the cluster. See expiry.go.
 //  2. A commit waits for the cluster, and for the memory of its caller.
-//  3. A writeback waits for its commit, unless the node is expiring. It waits for other caches
-//     only while no refresh of its node is blocked. See writeback.go and inodestate.go.
-//  4. A page read waits for the cluster, and for the commit of a truncation.
-//  5. The truncation of a node that may have dirty pages waits for the caches of other
-//     nodes, unless they do the same for this one. See truncation.go.
+//  3. A writeback waits for its commit, unless the node is expiring (heldwriteback.go). It waits for
+//     other caches only while no refresh of its node is blocked. See writeback.go and inodestate.go.
+//  4. A truncation waits for the caches of other nodes, unless they do the same for this one. See truncation.go.
+//  5. A page read waits for the cluster, and beyond the end of the file, for a truncation.
 //  6. A refresh holds kernelCache.refreshLock, and waits for pages. Its waits for the inode lock have a timeout.
-//  7. Every other request can wait for a refresh of any node.
+//  7. Every other request can wait for a refresh of any node, unless that needs its slot (backgroundslots.go).
 //
 // Lock order: kernelCache.refreshLock, kernelCache.mutex, then the other mutexes. Only the first is held during I/O.
 // No lock is held while the memory of a caller is read, because that

@@ -7,6 +7,7 @@ package mount
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -31,7 +32,11 @@ type pageInterval struct{ offset, endOffset int64 }
 type expiryState struct {
 	// expiryCount counts the calls of Expire, and runningExpiryCount those that have not returned.
 	expiryCount, runningExpiryCount int
-	// cancelTruncation is nil, or ends the truncation in service of a node that may have dirty pages.
+	// droppingCount counts those that are dropping pages.
+	droppingCount int
+	// heldWriteback may be nil.
+	heldWriteback *heldWriteback
+	// cancelTruncation is nil, or ends the truncation in service.
 	cancelTruncation context.CancelFunc
 }
 
@@ -47,6 +52,12 @@ func (c *kernelCache) isExpiring() bool {
 	return c.runningExpiryCount > 0
 }
 
+func (c *kernelCache) isDroppingPages() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.droppingCount > 0
+}
+
 // Expire implements fs.Cache.
 func (c nodeCache) Expire() {
 	s := c.server
@@ -56,14 +67,13 @@ func (c nodeCache) Expire() {
 	defer s.cacheTasks.EndTask()
 	hasPages, threadIDs := c.beginExpiry()
 	defer c.endExpiry()
+	if hasPages {
+		c.dropExpiredPages(threadIDs)
+	}
 	if s.expirySlots.Acquire(s.ctx, 1) != nil {
 		return
 	}
 	defer s.expirySlots.Release(1)
-	if hasPages {
-		c.dropPagesAroundReads()
-		c.waitForSplices(threadIDs)
-	}
 	c.waitForExactReply()
 	c.suspendAppends()
 	c.mutex.Lock()
@@ -88,6 +98,9 @@ func (c *kernelCache) beginExpiry() (hasPages bool, shortReadThreadIDs []uint32)
 	defer c.mutex.Unlock()
 	c.expiryCount, c.runningExpiryCount, c.resizeSequence = c.expiryCount+1, c.runningExpiryCount+1, c.resizeSequence+2
 	c.allowSizeLocked(fs.MaxFileSize)
+	if c.hasPages {
+		c.droppingCount++
+	}
 	return c.hasPages, c.shortReadThreadIDs
 }
 
@@ -97,7 +110,24 @@ func (c *kernelCache) endExpiry() {
 	c.runningExpiryCount, c.resizeSequence = c.runningExpiryCount-1, c.resizeSequence+2
 }
 
-// dropPagesAroundReads drops all pages but those that are being read, at which an invalidation would
+// dropExpiredPages returns once an inflation can expose no zeros. shortReadThreadIDs is the result of beginExpiry.
+func (c nodeCache) dropExpiredPages(shortReadThreadIDs []uint32) {
+	s := c.server
+	if s.expirySlots.Acquire(s.ctx, 1) == nil {
+		c.dropPagesAroundReads()
+		s.expirySlots.Release(1)
+	}
+	c.mutex.Lock()
+	c.droppingCount--
+	c.mutex.Unlock()
+	for held := c.getHeldWriteback(); held != nil && held.endsFile; held = c.getHeldWriteback() {
+		<-held.answered
+		c.dropPagesAroundReads()
+	}
+	c.waitForSplices(shortReadThreadIDs)
+}
+
+// dropPagesAroundReads drops all pages but those that are being read or held, at which an invalidation would
 // stop. It abandons an invalidation only for a read that has begun since, and so for a blocked thread.
 func (c nodeCache) dropPagesAroundReads() {
 	startTime := time.Now()
@@ -117,16 +147,19 @@ func (c nodeCache) dropPagesAroundReads() {
 				return false
 			}
 			c.mutex.Lock()
-			if c.cancelTruncation != nil && time.Since(startTime) > blockedExpiryDelay {
+			if c.cancelTruncation != nil && c.mayBeDirty && time.Since(startTime) > blockedExpiryDelay {
 				c.cancelTruncation()
 			}
 			c.mutex.Unlock()
 		}
 	}
-	if c.mayHaveDirtyPages() && c.copies.countPages() > maxLaunderedPageCount {
-		waitUnless(c.startWriteback, func() bool { return time.Since(startTime) > blockedExpiryDelay })
-	}
+	hasStartedWriteback := false
 	for intervals := []pageInterval{{0, noLimit}}; len(intervals) > 0; intervals = intervals[1:] {
+		// The first dirty page is written alone, so that few pages are held.
+		if !hasStartedWriteback && c.getHeldWriteback() != nil && c.copies.countPages() > maxLaunderedPageCount {
+			hasStartedWriteback = true
+			waitUnless(c.startWriteback, func() bool { return time.Since(startTime) > blockedExpiryDelay })
+		}
 		interval := intervals[0]
 		splitAtReads := func() bool {
 			gaps, hasRead := c.excludeReads(interval)
@@ -141,16 +174,17 @@ func (c nodeCache) dropPagesAroundReads() {
 	}
 }
 
-// excludeReads returns the parts of interval that no page read in progress covers.
+// excludeReads returns the parts of interval that neither a page read nor the held writeback covers.
 func (c *kernelCache) excludeReads(interval pageInterval) (gaps []pageInterval, hasRead bool) {
-	var reads []pageInterval
 	c.mutex.Lock()
-	for read := range c.readCounts {
-		if read.offset < interval.endOffset && interval.offset < read.endOffset {
-			reads = append(reads, read)
-		}
+	reads := slices.Collect(maps.Keys(c.readCounts))
+	if c.heldWriteback != nil {
+		reads = append(reads, c.heldWriteback.pageInterval)
 	}
 	c.mutex.Unlock()
+	reads = slices.DeleteFunc(reads, func(read pageInterval) bool {
+		return read.offset >= interval.endOffset || interval.offset >= read.endOffset
+	})
 	slices.SortFunc(reads, func(a, b pageInterval) int { return cmp.Compare(a.offset, b.offset) })
 	offset := interval.offset
 	for _, read := range append(reads, pageInterval{interval.endOffset, interval.endOffset}) {

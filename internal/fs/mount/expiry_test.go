@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -24,14 +25,14 @@ func getCachedSize(t *testing.T, descriptor int) int64 {
 	return int64(cached.Size)
 }
 
-// The outage lasts until the pages are gone, so their drop has not waited for the cluster.
+// The outage lasts until all pages but the held one are gone, so their drop has not waited for the cluster.
 // There are more dirty pages than background slots, and no two are adjacent.
 func TestIsolatedMountDropsDirtyPagesAndKeepsTheirStores(t *testing.T) {
 	requireWritableMappings(t)
 	length := 400 * os.Getpagesize()
 	file, expected := startRemoteFile(t), generateBytes(length)
 	file.write(t, expected, 0)
-	_, mapping := mapForWriting(t, file.path, length)
+	descriptor, mapping := mapForWriting(t, file.path, length)
 	for offset := 0; offset < length; offset += 2 * os.Getpagesize() {
 		expected[offset]++
 		copyInKernel(t, mapping[offset:][:1], expected[offset:][:1])
@@ -41,8 +42,19 @@ func TestIsolatedMountDropsDirtyPagesAndKeepsTheirStores(t *testing.T) {
 	defer file.cluster.Heal()
 	expected[1]++
 	file.write(t, expected[1:2], 1)
-	waitUntil(t, "the pages are dropped", func() bool { return countResidentPages(t, mapping) == 0 })
+	waitUntil(t, "the pages are dropped", func() bool { return countResidentPages(t, mapping) <= 1 })
+	// munmap waits as this call does. It would keep the mmap_lock of the process that serves the mount.
+	var writeback sync.WaitGroup
+	var hasReturned atomic.Bool
+	writeback.Go(func() {
+		assert.NoError(t, unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
+		hasReturned.Store(true)
+	})
+	if isKernelAtLeast(6, 16) { // Earlier kernels write back from temporary pages, for which neither call waits.
+		assert.Never(t, hasReturned.Load, 100*time.Millisecond, time.Millisecond, "the stores are not committed")
+	}
 	file.cluster.Heal()
+	writeback.Wait()
 
 	requireContent(t, file.path, expected)
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))

@@ -42,11 +42,6 @@ func (m *Mount) CountResources() int {
 	return len(s.nodes.nodes) - 1 + len(s.nodes.bindings) + len(s.files.list()) + len(s.directories.list()) + len(s.splitCalls.list())
 }
 
-// IsSubscribed reports whether the writers of inode wait for this mount.
-func (m *Mount) IsSubscribed(inode uint64) bool {
-	return len(m.server.fileSystem.ListCaches(inode)) > 0
-}
-
 // LimitPageCopies sets the number of page copies above which some are evicted.
 func (m *Mount) LimitPageCopies(pageCount int) {
 	m.server.copyBudget.mutex.Lock()

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
 // kernelExecuteFlag marks the open of a program (__FMODE_EXEC).
@@ -48,7 +47,7 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 			return err
 		}
 		handle := &fileHandle{node: target, file: file, flags: input.Flags, isBuffered: s.needsBufferedReads(input.Pid, input.Flags)}
-		return s.addFile(ctx, out, handle, attributes, nodeCache.prepareOpen)
+		return s.addFile(ctx, out, handle, attributes, nodeCache.refreshCache)
 	})
 }
 
@@ -189,30 +188,4 @@ func (s *server) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOu
 		out.Offset = uint64(offset)
 		return err
 	})
-}
-
-func (s *server) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	source, destination := s.files.find(input.FhIn), s.files.find(input.FhOut)
-	if source == nil || destination == nil {
-		return 0, fuse.EBADF
-	}
-	if destination.transaction.Load() != nil {
-		// The kernel then copies with WRITE requests, which join the transaction.
-		return 0, fuse.ENOTSUP
-	}
-	if destination.node.cache.mayHaveDirtyPages() {
-		// After a reply, the kernel would discard the first and the last page with their stores. It copies with WRITE requests instead.
-		return 0, fuse.ENOTSUP
-	}
-	length := int64(min(input.Len, uint64(caller.MaxCallLength)))
-	ctx := s.beginRequest(length)
-	defer s.endRequest(ctx, &input.InHeader)
-	defer destination.node.cache.lockedRequests.beginRequest().endRequest()
-	s.flushOtherNodes(source)
-	s.flushOtherNodes(destination)
-	length, err := destination.fenceByProcess(input.Pid).CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), int64(input.OffOut), length)
-	if length > 0 {
-		err = s.getCache(destination.node).completeChange(ctx, input.Pid, int64(input.OffOut)+length)
-	}
-	return uint32(length), s.getStatus(&input.InHeader, err)
 }

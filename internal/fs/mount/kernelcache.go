@@ -49,7 +49,7 @@ type kernelCache struct {
 	// mutex guards the other fields.
 	mutex                                 sync.Mutex
 	handleCount, readerCount, writerCount int
-	// set is nil unless the node has a reader. It is also nil while its size is inflated to spare the writers.
+	// set is nil unless the node has a reader.
 	set *fs.CacheSet
 	// version is the newest that the node has seen.
 	version fs.ContentVersion
@@ -125,7 +125,7 @@ func (c nodeCache) subscribe() *fs.CacheSet {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.set == nil && c.readerCount > 0 {
-		c.set, c.growthCount = c.server.fileSystem.AddCache(c.node.inode, c), 0
+		c.set = c.server.fileSystem.AddCache(c.node.inode, c)
 	}
 	return c.set
 }
@@ -155,7 +155,7 @@ func (c nodeCache) confirmVersion(ctx context.Context, observed fs.ContentVersio
 }
 
 // correctCache makes the invariants hold for c.version, and returns that. The caller holds
-// refreshLock. raisedSize is the size to which the kernel is about to raise its own, or 0.
+// refreshLock. raisedSize is the size to which the kernel may be about to raise its own, or 0.
 func (c nodeCache) correctCache(raisedSize int64) fs.ContentVersion {
 	c.mutex.Lock()
 	version, resizeSequence, hasReader := c.version, c.resizeSequence, c.readerCount > 0
@@ -169,7 +169,8 @@ func (c nodeCache) correctCache(raisedSize int64) fs.ContentVersion {
 	if isCurrent && needsLowering {
 		c.setExactSize(version.Length, resizeSequence)
 	}
-	if isCurrent && hasReader && (usesPages || version.Length > raisedSize) {
+	// The kernel does not raise it for an asynchronous write that began within the cached size.
+	if isCurrent && hasReader {
 		c.raiseSize(version.Length)
 	}
 	if usesPages {
@@ -203,14 +204,8 @@ func (c nodeCache) Refresh(ctx context.Context, version fs.ContentVersion) error
 	}
 	defer c.server.refreshSlots.Release(1)
 	c.refreshLock.lock()
+	defer c.refreshLock.unlock()
 	c.correctCache(0)
-	c.refreshLock.unlock()
-	if c.countGrowth() && c.server.refreshSlots.TryAcquire(1) {
-		c.server.cacheTasks.StartTask(func() {
-			defer c.server.refreshSlots.Release(1)
-			c.inflateSize()
-		})
-	}
 	return nil
 }
 

@@ -118,8 +118,7 @@ func (s *server) readPages(ctx context.Context, threadID uint32, handle *fileHan
 	return length, err
 }
 
-// readWithinCachedSize returns a short count only while the cached size is at most the end of the file,
-// or a truncation is about to make it so.
+// readWithinCachedSize returns a short count only while the cached size is at most the end of the file.
 func (c nodeCache) readWithinCachedSize(ctx context.Context, threadID uint32, file *fs.File, destination []byte, offset int64) (int, error) {
 	for recordedSize := int64(noLimit); ; {
 		truncation := c.getTruncationState()
@@ -128,22 +127,20 @@ func (c nodeCache) readWithinCachedSize(ctx context.Context, threadID uint32, fi
 			return length, err
 		}
 		switch {
-		case truncation.isTruncationCommitted && truncation == c.getTruncationState():
-			return length, nil // Its reply may be waiting for this one.
 		case !c.mayLower(truncation.resizeSequence):
-			if err := c.waitBeforeRetry(ctx); err != nil {
-				return 0, err
-			}
-			size = noLimit
+			err = c.waitToLowerSize(ctx, size, truncation)
 		case size >= recordedSize:
 			// Lowering the size must not undo a refresh to a later version. Since
 			// recordedSize was recorded, every refresh beyond it has been waiting for this read.
-			if err := c.lowerSize(ctx, size, truncation.resizeSequence); !errors.Is(err, errTruncated) {
-				return length, err
-			}
-			size = noLimit
+			err = c.lowerSize(ctx, size, truncation.resizeSequence)
+		default:
+			recordedSize = size
+			continue
 		}
-		recordedSize = size
+		if !errors.Is(err, errTruncated) {
+			return length, err
+		}
+		recordedSize = noLimit
 	}
 }
 

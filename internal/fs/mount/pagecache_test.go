@@ -24,14 +24,16 @@ func mapFile(t *testing.T, descriptor, length, protection, flags int) []byte {
 	return mapping
 }
 
-// hasWritableMappings reports whether the kernel, from 6.6 on, maps a file with direct I/O for writing.
-var hasWritableMappings = sync.OnceValue(func() bool {
+func isKernelAtLeast(version ...int) bool {
 	var system unix.Utsname
 	var major, minor int
 	_ = unix.Uname(&system)
 	_, _ = fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor)
-	return slices.Compare([]int{major, minor}, []int{6, 6}) >= 0
-})
+	return slices.Compare([]int{major, minor}, version) >= 0
+}
+
+// hasWritableMappings reports whether the kernel maps a file with direct I/O for writing.
+var hasWritableMappings = sync.OnceValue(func() bool { return isKernelAtLeast(6, 6) })
 
 func requireWritableMappings(t *testing.T) {
 	if !hasWritableMappings() {

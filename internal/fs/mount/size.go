@@ -22,8 +22,6 @@ const (
 	// microseconds. The wait would not end if the waiter held a lock that the kernel needs.
 	kernelTimeout      = time.Second
 	kernelPollInterval = 100 * time.Microsecond
-	// maxGrowthCount is the number of times that writers wait for a node that only follows the size of a growing file.
-	maxGrowthCount = 4
 	// maxStatCount allows for replies that the kernel discards because of a concurrent write.
 	maxStatCount = 3
 )
@@ -39,12 +37,7 @@ type sizeState struct {
 	loweredSize int64
 	// isInflated reports that the cached size may be fs.MaxFileSize, which keeps invariant 2 without a subscription.
 	isInflated bool
-	// growthCount is the number of refreshes that have raised the size, last to grownSize.
-	growthCount int
-	grownSize   int64
-	// exactReplyCount counts the replies that an inflation must not overtake: those to lseek and SETATTR.
-	exactReplyCount int
-	// exactReplyTime is that of the last one.
+	// exactReplyTime is that of the last reply that an inflation must not overtake: one to lseek or SETATTR.
 	exactReplyTime time.Time
 	// exactRequestNumber is lockedRequests.lastNumber at that time.
 	exactRequestNumber uint64
@@ -109,7 +102,8 @@ func (c nodeCache) storeSize(size int64, store func()) {
 	c.storedSize = 0
 }
 
-// raiseSize makes the cached size at least size, and keeps older replies from lowering it. The caller holds refreshLock.
+// raiseSize makes the cached size at least size, which is that of an admitted version, and keeps older
+// replies from lowering it. The caller holds refreshLock.
 func (c nodeCache) raiseSize(size int64) {
 	c.mutex.Lock()
 	isRaised := c.minSize >= size
@@ -119,9 +113,15 @@ func (c nodeCache) raiseSize(size int64) {
 	}
 	c.storeSize(size, func() {
 		c.mutex.Lock()
-		c.minSize = size
+		// A truncation does not wait for refreshLock, and may have set a lower size since.
+		isCurrent := size <= c.admittedVersion.Length || size == fs.MaxFileSize
+		if isCurrent {
+			c.minSize = size
+		}
 		c.mutex.Unlock()
-		c.notifySize(size)
+		if isCurrent {
+			c.notifySize(size)
+		}
 	})
 }
 
@@ -151,7 +151,7 @@ func (c nodeCache) setExactSize(size int64, resizeSequence uint64) {
 			return
 		}
 		defer file.close()
-		c.waitForRaises(c.server.ctx, file, size)
+		c.waitForRaises(c.server.ctx, file, size, resizeSequence)
 		c.server.connection.invalidateAttributes(c.node.id)
 		for statCount := 0; c.prepareStat(file.getCachedSize(), size, resizeSequence) && statCount < maxStatCount; statCount++ {
 			c.loweringCount.Add(1)
@@ -192,7 +192,7 @@ func (c nodeCache) lowerSize(ctx context.Context, size int64, resizeSequence uin
 		return nil
 	}
 	defer file.close()
-	c.waitForRaises(ctx, file, size)
+	c.waitForRaises(ctx, file, size, resizeSequence)
 	c.server.connection.invalidateAttributes(c.node.id)
 	stat := newSizingCall(size, resizeSequence)
 	var isStatRunning atomic.Bool
@@ -237,23 +237,6 @@ func (c *kernelCache) beginLowering(size int64, resizeSequence uint64) (loweredS
 	return c.loweredSize, true
 }
 
-// countGrowth follows a refresh, and reports whether the node should stop delaying the file's writers.
-func (c *kernelCache) countGrowth() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	hasGrown := c.version.Length > c.grownSize
-	if c.grownSize = c.version.Length; hasGrown {
-		c.growthCount++
-	}
-	return hasGrown && c.growthCount%maxGrowthCount == 0 && c.isOnlyTailingLocked()
-}
-
-// isOnlyTailingLocked reports whether the node has no use for the exact size of a growing file.
-// The kernel derives the offset of an append from that size, so a writer has.
-func (c *kernelCache) isOnlyTailingLocked() bool {
-	return c.set != nil && c.growthCount >= maxGrowthCount && c.writerCount == 0 && !c.hasPages
-}
-
 // needsInflationLocked reports whether the node has a reader that writers may not wait for.
 func (c *kernelCache) needsInflationLocked() bool {
 	return c.readerCount > 0 && (c.set == nil || c.runningExpiryCount > 0 || c.set.HasExpired())
@@ -261,42 +244,5 @@ func (c *kernelCache) needsInflationLocked() bool {
 
 // recordExactReplyLocked precedes the reply to an lseek or a SETATTR. needsInflationLocked must be false.
 func (c *kernelCache) recordExactReplyLocked() {
-	c.exactReplyCount, c.exactReplyTime, c.exactRequestNumber = c.exactReplyCount+1, time.Now(), c.lockedRequests.lastNumber.Load()
-}
-
-// inflateSize raises the cached size of a node that only tails its file to fs.MaxFileSize, and ends its subscription.
-func (c nodeCache) inflateSize() {
-	c.mutex.Lock()
-	exactReplyCount := c.exactReplyCount
-	c.mutex.Unlock()
-	// This needs a call by handle, which can lower the size again at any time.
-	mayInflate := c.callOwnMount(&ownCall{}, unix.O_RDONLY, func(descriptor int) error {
-		if exactReplyCount == 0 {
-			return nil
-		}
-		return waitForInodeLock(descriptor)
-	})
-	if !mayInflate || c.server.lacksHandles.Load() {
-		return
-	}
-	c.refreshLock.lock()
-	defer c.refreshLock.unlock()
-	c.mutex.Lock()
-	inflates := c.exactReplyCount == exactReplyCount && c.isOnlyTailingLocked()
-	c.isInflated = c.isInflated || inflates
-	c.mutex.Unlock()
-	if !inflates {
-		return
-	}
-	c.raiseSize(fs.MaxFileSize)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	// A truncation does not always take refreshLock, and its reply ends the inflation.
-	if c.exactReplyCount != exactReplyCount {
-		return
-	}
-	c.setStableSizeLocked(fs.MaxFileSize)
-	if c.isOnlyTailingLocked() && c.resizeSequence%2 == 0 {
-		c.unsubscribeLocked()
-	}
+	c.exactReplyTime, c.exactRequestNumber = time.Now(), c.lockedRequests.lastNumber.Load()
 }

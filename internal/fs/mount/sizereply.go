@@ -174,7 +174,6 @@ func (c nodeCache) makeSizeExact() (size int64, isExact bool) {
 		if isExact = c.resizeSequence == resizeSequence && !c.needsInflationLocked(); isExact {
 			c.recordSizeLocked(size)
 			c.recordExactReplyLocked()
-			c.growthCount = 0
 		}
 	})
 	return size, isExact

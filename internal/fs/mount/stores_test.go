@@ -207,3 +207,23 @@ func TestEvictionOfPageCopiesLosesNoStore(t *testing.T) {
 		requireContent(t, path, data)
 	})
 }
+
+func TestCopyRangeIntoMappedFileIsAtomic(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		const length = 2*mebibyte + 100
+		path, remotePath := mounts.getPaths("file")
+		writeFile(t, path, make([]byte, length+2))
+		descriptor, mapping := mapForWriting(t, path, length+2)
+		reader := openFile(t, remotePath, unix.O_RDONLY)
+		defer repeatInBackground(t, func() { assert.True(t, isUniform(readAt(t, reader, length, 1))) })()
+		for value := range byte(4) {
+			writeFile(t, path+".source", bytes.Repeat([]byte{value}, length))
+			mapping[0]++
+			count, err := unix.CopyFileRange(openFile(t, path+".source", unix.O_RDONLY), nil, descriptor, new(int64(1)), length, 0)
+			require.NoError(t, err)
+			require.Equal(t, length, count)
+			require.Equal(t, []byte{value + 1, value, value, 0}, []byte{mapping[0], mapping[1], mapping[length], mapping[length+1]})
+		}
+	})
+}

@@ -118,33 +118,22 @@ func TestIsolatedMountReportsNoOutdatedEndOfFile(t *testing.T) {
 	}
 }
 
-func TestTailingReaderEndsItsSubscription(t *testing.T) {
+// FIONREAD and AT_STATX_DONT_SYNC use the cached size.
+func TestTailingReaderKeepsTheExactSize(t *testing.T) {
 	file := startRemoteFile(t)
-	flags := unix.O_RDONLY
-	if !hasWritableMappings() {
-		flags |= unix.O_DIRECT // A buffered reader has pages, and so stays subscribed.
-	}
-	descriptor := openFile(t, file.path, flags)
-	var size int64
-	appendAndRead := func() {
+	descriptor := openFile(t, file.path, unix.O_RDONLY|unix.O_DIRECT)
+	for size := int64(0); size < 200; {
 		file.write(t, []byte("record"), size)
 		data := make([]byte, 100)
 		require.Equal(t, "record", string(data[:runAIO(t, asyncRequest{descriptor: descriptor, data: data, offset: size})]))
 		size += int64(len("record"))
 		require.Equal(t, size, getStatus(t, file.path).Size)
-	}
-	waitUntil(t, "the subscription ends", func() bool {
-		appendAndRead()
-		return !file.mount.IsSubscribed(file.writer.GetInode())
-	})
-	for range 20 {
-		appendAndRead()
-		require.False(t, file.mount.IsSubscribed(file.writer.GetInode()))
+		// An overloaded machine can let the subscription expire.
+		waitUntil(t, "the cached size is exact", func() bool { return getCachedSize(t, descriptor) == size })
 	}
 	endOffset, err := unix.Seek(descriptor, 0, unix.SEEK_END)
 	require.NoError(t, err)
-	require.Equal(t, size, endOffset)
-	appendAndRead()
+	require.Equal(t, getCachedSize(t, descriptor), endOffset)
 }
 
 func TestUnprivilegedMountLowersTheCachedSize(t *testing.T) {

@@ -95,6 +95,8 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 		handle.file.InheritFence(input.LockOwner)
 		write := s.beginDirectWrite(input, handle, data)
 		defer write.end()
+		s.connection.backgroundSlots.addWrites(1)
+		defer s.connection.backgroundSlots.addWrites(-1)
 		err := write.serve(ctx)
 		if err == nil {
 			err = write.prepareReply()
@@ -187,7 +189,7 @@ func (w *directWrite) serve(ctx context.Context) error {
 		return nil
 	}
 	if split := w.handle.async.splitAppend.Load(); split == nil || split.threadID != request.ThreadID {
-		if err := s.prepareWrite(ctx, w.handle, request); err != nil {
+		if err := w.prepareCaches(ctx); err != nil {
 			return err
 		}
 	}
@@ -226,10 +228,10 @@ func (w *directWrite) recordSynchronousCall() {
 
 // completeChange has its own timeout, because the commit of a long call can outlast that of the request.
 func (w *directWrite) completeChange() error {
-	ctx := w.server.beginRequest(0)
-	defer w.server.endRequest(ctx, &w.input.InHeader)
 	w.isCompleted = true
-	return w.cache.completeChange(ctx, w.input.Pid, w.getSpan().endOffset)
+	return w.refreshUnlessStalled(func(ctx context.Context) error {
+		return w.cache.completeChange(ctx, w.request.ThreadID, w.getSpan().endOffset)
+	})
 }
 
 // prepareReply follows the success of serve.
@@ -237,7 +239,10 @@ func (w *directWrite) prepareReply() error {
 	switch {
 	case w.isCompleted:
 	case w.isAcknowledgement:
-		w.cache.acknowledgeChange(w.input.Pid, w.getSpan().endOffset)
+		_ = w.refreshUnlessStalled(func(context.Context) error {
+			w.cache.acknowledgeChange(w.request.ThreadID, w.getSpan().endOffset)
+			return nil
+		})
 	default:
 		if err := w.completeChange(); err != nil {
 			return err

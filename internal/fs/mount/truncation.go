@@ -1,16 +1,25 @@
 package mount
 
 // From before the request of a truncation until after its reply, the kernel holds the inode lock,
-// holds back the inode's writebacks, and discards every other size that the mount gives it. Whatever
-// drops a dirty page meanwhile waits for that reply, so the truncation of a node that may have one waits
-// for no correction of that node. The kernel drops the pages itself when the reply changes the size.
+// holds back the inode's writebacks, and discards every other size that the mount gives it. So a
+// refresh can be waiting for that reply, behind a dirty page or a page read, and a truncation waits
+// for no refresh of its own node. The kernel drops the pages itself when the reply changes the size.
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// pageReadCycleDelay exceeds the time for which a dead or cut-off mount delays a change.
+	pageReadCycleDelay = wire.SubscriptionDuration + 150*time.Millisecond
+	// truncationCycleDelay leaves the page reads time to end a cycle first.
+	truncationCycleDelay = pageReadCycleDelay + 150*time.Millisecond
 )
 
 // errTruncated means that a size is outdated because of an expiry, or of a truncation through the same node.
@@ -19,10 +28,9 @@ var errTruncated = errors.New("a truncation has replaced the size")
 // truncationState is the part of kernelCache that describes the truncation in service.
 type truncationState struct {
 	// resizeSequence rises by 1 at the request and at the reply, so it is odd in between. An expiry adds 2.
-	resizeSequence        uint64
-	isTruncationCommitted bool
-	// truncationDropsPages reports that the node had no dirty page at the request, and must get none.
-	truncationDropsPages bool
+	resizeSequence uint64
+	// truncationCommitTime is zero until the commit.
+	truncationCommitTime time.Time
 }
 
 func (c *kernelCache) getTruncationState() truncationState {
@@ -43,18 +51,17 @@ func (c *kernelCache) mayLower(resizeSequence uint64) bool {
 	return c.mayLowerLocked(resizeSequence)
 }
 
-// beginTruncation reports whether the truncation may wait for refreshLock. endTruncation must follow.
-func (c *kernelCache) beginTruncation() (dropsPages bool) {
+// beginTruncation records a truncation that cancel ends. endTruncation must follow.
+func (c *kernelCache) beginTruncation(cancel context.CancelFunc) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.truncationState = truncationState{resizeSequence: c.resizeSequence + 1, truncationDropsPages: !c.mayBeDirty}
-	return c.truncationDropsPages
+	c.resizeSequence, c.cancelTruncation = c.resizeSequence+1, cancel
 }
 
 func (c *kernelCache) recordTruncationCommit() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isTruncationCommitted = true
+	c.truncationCommitTime = time.Now()
 }
 
 func (c *kernelCache) endTruncation() {
@@ -63,14 +70,29 @@ func (c *kernelCache) endTruncation() {
 	c.truncationState, c.cancelTruncation = truncationState{resizeSequence: c.resizeSequence + 1}, nil
 }
 
-// prepareOpen precedes the reply to an OPEN that countHandle has recorded.
-func (c nodeCache) prepareOpen(ctx context.Context, observed fs.ContentVersion) error {
-	for c.isWritablyOpen() && c.getTruncationState().truncationDropsPages {
+// waitToLowerSize serves a page read of a file that ends at size, below the cached size, when mayLower is false for
+// state. It returns errTruncated once the pages must be read again, and nil if the short reply is possible as it is.
+func (c nodeCache) waitToLowerSize(ctx context.Context, size int64, state truncationState) error {
+	if state.resizeSequence%2 == 1 {
+		if cachedSize, _ := c.readCachedSize(noLimit); cachedSize <= size && c.getTruncationState().resizeSequence == state.resizeSequence {
+			return nil
+		}
+	}
+	for {
 		if err := c.waitBeforeRetry(ctx); err != nil {
 			return err
 		}
+		switch current := c.getTruncationState(); {
+		case current != state || current.resizeSequence%2 == 0:
+			return errTruncated
+		case state.truncationCommitTime.IsZero() || time.Since(state.truncationCommitTime) < pageReadCycleDelay:
+		case len(c.listBufferedReads(noLimit)) > 0:
+			return fmt.Errorf("the truncation of inode %#x has not lowered its cached size within %s", c.node.inode, pageReadCycleDelay)
+		default:
+			// The truncation may be waiting for another mount's, and that for this read. As on a local filesystem, a splice can then end in zeros.
+			return nil
+		}
 	}
-	return c.refreshCache(ctx, observed)
 }
 
 // attributeChange commits a SETATTR request.
@@ -85,16 +107,12 @@ func (c nodeCache) applyUpdate(ctx context.Context, threadID uint32, isTruncatio
 	c.recordExclusiveRequest()
 	request := c.lockedRequests.beginRequest()
 	update := c.beginUpdate(threadID)
-	dropsPages := !isTruncation || c.beginTruncation()
 	if isTruncation {
-		defer c.endTruncation()
-	}
-	if dropsPages {
-		defer request.endRequest()
-		attributes, err = c.updateAndRefresh(ctx, update, isTruncation, change)
-	} else {
 		defer c.endRequestUnlessBlocking(request)
-		attributes, err = c.truncateWithDirtyPages(ctx, update, change)
+		attributes, err = c.truncateFile(ctx, update, change)
+	} else {
+		defer request.endRequest()
+		attributes, err = c.updateAndRefresh(ctx, update, change)
 	}
 	if err != nil {
 		c.forgetUpdate(update)
@@ -116,16 +134,9 @@ func (c nodeCache) endRequestUnlessBlocking(request *lockedRequests) {
 	}
 }
 
-func (c nodeCache) updateAndRefresh(ctx context.Context, update *attributeUpdate, isTruncation bool, change attributeChange) (*fs.Attributes, error) {
-	var pending fs.PendingChange
-	attributes, err := change(pending.Defer(ctx))
+func (c nodeCache) updateAndRefresh(ctx context.Context, update *attributeUpdate, change attributeChange) (*fs.Attributes, error) {
+	attributes, err := change(ctx)
 	if err != nil {
-		return nil, err
-	}
-	if isTruncation {
-		c.recordTruncationCommit()
-	}
-	if err := c.server.fileSystem.WaitForCaches(ctx, &pending); err != nil {
 		return nil, err
 	}
 	if err := c.refreshOtherNodes(ctx); err != nil {
@@ -145,12 +156,11 @@ func (c nodeCache) updateAndRefresh(ctx context.Context, update *attributeUpdate
 	}
 }
 
-func (c nodeCache) truncateWithDirtyPages(ctx context.Context, update *attributeUpdate, change attributeChange) (*fs.Attributes, error) {
+func (c nodeCache) truncateFile(ctx context.Context, update *attributeUpdate, change attributeChange) (*fs.Attributes, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c.mutex.Lock()
-	c.cancelTruncation = cancel
-	c.mutex.Unlock()
+	c.beginTruncation(cancel)
+	defer c.endTruncation()
 	state := c.server.inodes.findState(c.node.inode)
 	attributes, err := change(state.deferredChange.Defer(ctx))
 	if err != nil {
@@ -180,7 +190,7 @@ func (c nodeCache) truncateWithDirtyPages(ctx context.Context, update *attribute
 
 // prepareUpdateReply returns the reply to update, whose commit has given attributes.
 // It returns nil if the subscription has expired since expiryCount was read.
-func (c nodeCache) prepareUpdateReply(update *attributeUpdate, attributes *fs.Attributes, expiryCount int, resizesDirtyPages bool) *fs.Attributes {
+func (c nodeCache) prepareUpdateReply(update *attributeUpdate, attributes *fs.Attributes, expiryCount int, isTruncation bool) *fs.Attributes {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.expiryCount != expiryCount || c.needsInflationLocked() {
@@ -194,10 +204,12 @@ func (c nodeCache) prepareUpdateReply(update *attributeUpdate, attributes *fs.At
 		c.admittedVersion = version
 	}
 	update.size, update.replyTime = min(c.admittedVersion.Length, c.version.Length), time.Now()
-	update.resizesDirtyPages, update.zeroedOffset = resizesDirtyPages, c.stableSize
-	c.updateCount++
+	update.resizesDirtyPages, update.zeroedOffset = isTruncation, c.stableSize
+	// The reply replaces the size of a raise that is only waiting for a page.
+	c.updateCount, c.storedSize = c.updateCount+1, min(c.storedSize, update.size)
 	c.setStableSizeLocked(update.size)
 	c.recordExactReplyLocked()
+	update.requestNumber = c.exactRequestNumber
 	c.recordSizeLocked(update.size)
 	c.allowSizeLocked(update.size)
 	c.recordRaiseLocked(update.threadID, update.size)

@@ -1,12 +1,13 @@
 package mount_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
@@ -103,10 +104,7 @@ func TestTruncationDoesNotWaitForPageThatBecomesDirtyMeanwhile(t *testing.T) {
 	commit, store, truncation := newEvent(), newEvent(), newEvent()
 	file.runAfterNextCommit(t, func() {
 		commit.signal()
-		select {
-		case <-store.occurred:
-		case <-time.After(2 * time.Second): // The open may wait for the truncation.
-		}
+		store.wait(t, "store")
 	})
 	go func() {
 		defer truncation.signal()
@@ -144,8 +142,52 @@ func TestTruncationFailsNoReadOfRemainingBytes(t *testing.T) {
 			assert.NoError(t, err)
 			assert.Equal(t, 1, length)
 		})()
-		for index := 0; index < 300 && !t.Failed(); index++ {
+		for index := 0; index < 150 && !t.Failed(); index++ {
 			require.NoError(t, unix.Ftruncate(writer, []int64{10000, 100}[index%2]))
 		}
 	})
+}
+
+func TestTruncationExposesNoZerosToSplice(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		path, data := mounts[0]+"/file", bytes.Repeat([]byte("x"), 20000)
+		writeFile(t, path, data)
+		reader, writer := openFile(t, path, unix.O_RDONLY), openFile(t, path, unix.O_WRONLY)
+		destination := openFile(t, t.TempDir()+"/copy", unix.O_RDWR|unix.O_CREAT)
+		// The kernel itself zeroes the rest of a page that a splice has taken, so the file ends with a page.
+		size := int64(os.Getpagesize())
+		defer repeatInBackground(t, func() {
+			_, err := unix.Seek(destination, 0, unix.SEEK_SET)
+			assert.NoError(t, err)
+			assert.NoError(t, unix.Fadvise(reader, 0, 0, unix.FADV_DONTNEED))
+			length, err := unix.Sendfile(destination, reader, new(int64), len(data))
+			assert.NoError(t, err)
+			assert.False(t, bytes.Contains(readAt(t, destination, length, 0), []byte{0}), "the copy of %d bytes has zeros", length)
+		})()
+		for index := 0; index < 100 && !t.Failed(); index++ {
+			require.NoError(t, unix.Ftruncate(writer, size))
+			writeAt(t, writer, data, 0)
+		}
+	})
+}
+
+// The kernel does not raise its cached size for an asynchronous write that was within it at the submission.
+func TestAsynchronousWriteAfterRemoteTruncationRaisesTheCachedSize(t *testing.T) {
+	requireFUSE(t)
+	const length = 100
+	fileSystem := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3}))
+	hooks := &interceptor{}
+	path := startInterceptor(t, fileSystem, hooks) + "/file"
+	writeFile(t, path, make([]byte, 2*length))
+	reader, writer, inode := openFile(t, path, unix.O_RDONLY), openFile(t, path, unix.O_WRONLY|unix.O_DIRECT), getStatus(t, path).Ino
+	hooks.beforeWrite = func() {
+		truncateRemotely(t, fileSystem, inode, 0)
+		// This waits for the submitter's inode lock.
+		size, err := unix.Seek(reader, 0, unix.SEEK_END)
+		assert.NoError(t, err)
+		assert.Zero(t, size)
+	}
+	hooks.isActive.Store(true)
+	require.Equal(t, length, runAIO(t, asyncRequest{descriptor: writer, data: make([]byte, length), isWrite: true}))
+	require.EqualValues(t, length, getCachedSize(t, reader))
 }

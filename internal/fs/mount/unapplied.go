@@ -30,6 +30,8 @@ type attributeUpdate struct {
 	// size and replyTime are zero until the reply is prepared. kernelCache.mutex guards them.
 	size      int64
 	replyTime time.Time
+	// requestNumber is lockedRequests.lastNumber at the reply. The next such request proves that the reply has been applied.
+	requestNumber uint64
 	// resizesDirtyPages reports that the kernel may discard dirty pages after the reply, and zero cached bytes from zeroedOffset.
 	resizesDirtyPages bool
 	zeroedOffset      int64
@@ -178,6 +180,9 @@ func (c nodeCache) waitForUpdateWhile(isRelevant func(*attributeUpdate) bool) {
 	isPending := func() bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		if c.update == update && !update.replyTime.IsZero() && update.requestNumber != c.lockedRequests.lastNumber.Load() {
+			c.update = nil
+		}
 		return c.update == update && isRelevant(update)
 	}
 	for update != nil && isPending() && c.server.ctx.Err() == nil {
@@ -186,8 +191,9 @@ func (c nodeCache) waitForUpdateWhile(isRelevant func(*attributeUpdate) bool) {
 	}
 }
 
-// waitForRaises returns once nothing that admitSize has admitted can still raise the cached size of file above size.
-func (c nodeCache) waitForRaises(ctx context.Context, file *ownFile, size int64) {
+// waitForRaises returns once nothing that admitSize has admitted can still raise the cached size of file above size,
+// or size, which was read at resizeSequence, is outdated.
+func (c nodeCache) waitForRaises(ctx context.Context, file *ownFile, size int64, resizeSequence uint64) {
 	c.mutex.Lock()
 	raise, isRaising := c.raise, c.getRaisedSizeLocked() > size
 	c.mutex.Unlock()
@@ -213,6 +219,6 @@ func (c nodeCache) waitForRaises(ctx context.Context, file *ownFile, size int64)
 		if hasReached(c.raise.size) {
 			c.raise = sizeRaise{}
 		}
-		return (isApplied || c.getRaisedSizeLocked() <= size) && (c.storedSize <= size || hasReached(c.storedSize))
+		return !c.mayLowerLocked(resizeSequence) || (isApplied || c.getRaisedSizeLocked() <= size) && (c.storedSize <= size || hasReached(c.storedSize))
 	})
 }

@@ -3,21 +3,15 @@ package mount
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
-
-	"github.com/nereidfs/nereid/internal/fs/mount/caller"
-	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-const (
-	// blockedRefreshDelay is the duration after which a refresh is presumed to be waiting for a writeback.
-	blockedRefreshDelay = 2 * time.Millisecond
-	// truncationCycleDelay exceeds the time for which a dead or cut-off mount delays a change.
-	truncationCycleDelay = wire.SubscriptionDuration + 300*time.Millisecond
-)
+// blockedRefreshDelay is the duration after which a refresh is presumed to be waiting for a writeback.
+const blockedRefreshDelay = 2 * time.Millisecond
 
 // writePages serves the writeback of dirty pages.
 func (s *server) writePages(input *fuse.WriteIn, data []byte) fuse.Status {
@@ -39,7 +33,7 @@ func (s *server) writePages(input *fuse.WriteIn, data []byte) fuse.Status {
 		}
 		return err
 	})
-	if cache.detachDuringExpiry(state, commit, data, offset) {
+	if cache.waitForCommit(state, commit, data, offset) {
 		return fuse.OK
 	}
 	err := commit.err
@@ -52,30 +46,6 @@ func (s *server) writePages(input *fuse.WriteIn, data []byte) fuse.Status {
 		state.recordFailure(err, handle.node)
 	}
 	return s.getStatus(&input.InHeader, err)
-}
-
-// detachDuringExpiry waits for commit, unless the node must drop its pages first. It then keeps the stores in the mount, and reports true.
-func (c nodeCache) detachDuringExpiry(state *inodeState, commit *backgroundTask, data []byte, offset int64) bool {
-	publish := func(err error) {
-		if err == nil {
-			publication := c.startPublication(state)
-			if state.detachPublication(publication) {
-				return
-			}
-			err = publication.err
-		}
-		if err != nil {
-			state.recordFailure(err, nil)
-		}
-	}
-	for !c.isExpiring() || !state.detachCommit(commit, data, offset, publish) {
-		select {
-		case <-commit.done:
-			return false
-		case <-time.After(outagePollInterval):
-		}
-	}
-	return true
 }
 
 // recordWriteback returns what data, which belongs at offset, was before programs stored to it.
@@ -174,13 +144,18 @@ func (s *server) flushOtherNodes(handle *fileHandle) {
 	handle.inode.waitForCommits()
 }
 
-// prepareWrite precedes the first request of a direct write.
-func (s *server) prepareWrite(ctx context.Context, handle *fileHandle, request caller.Request) error {
-	s.flushOtherNodes(handle)
-	if !request.IsAppend {
+// prepareCaches precedes the first request of a direct write.
+func (w *directWrite) prepareCaches(ctx context.Context) error {
+	if slices.ContainsFunc(w.handle.inode.listDirtyNodes(), func(other *node) bool { return other != w.handle.node }) {
+		_, _ = w.runUnlessStalled(func(context.Context) error {
+			w.server.flushOtherNodes(w.handle)
+			return nil
+		})
+	}
+	if !w.request.IsAppend {
 		return nil
 	}
-	return s.getCache(handle.node).checkInflatedOffset(ctx, request.ThreadID, request.Offset)
+	return w.cache.checkInflatedOffset(ctx, w.request.ThreadID, w.request.Offset)
 }
 
 // syncStores serves fsync, close and an unlock, once the node of handle has written back its dirty pages.
