@@ -102,6 +102,32 @@ func TestUnavailableSessionGroupAffectsOnlyItsSessions(t *testing.T) {
 	})
 }
 
+func TestOutageAbortsNoTransaction(t *testing.T) {
+	for _, duration := range []time.Duration{18 * time.Second, 100 * time.Second} {
+		t.Run(duration.String(), func(t *testing.T) {
+			runWithNodes(t, 3, func(t *testing.T, cluster *testCluster) {
+				client, data := cluster.openClient(), makeRandomBytes(1, 5<<20)
+				transaction, err := client.openFile("file").Begin(t.Context(), superuser)
+				require.NoError(t, err)
+				require.NoError(t, transaction.WriteAt(t.Context(), data, 0))
+				time.Sleep(45 * time.Second)
+				for index := range cluster.CountNodes() {
+					cluster.IsolateNode(index)
+				}
+				time.Sleep(duration)
+				// The maintenance of the nodes precedes the client's next heartbeat.
+				cluster.Heal()
+				cluster.Network.Isolate(client.process.Name)
+				time.Sleep(7 * time.Second)
+				cluster.Heal()
+				time.Sleep(observationTime)
+				require.NoError(t, transaction.Commit(t.Context()))
+				require.Len(t, client.readFile("file"), len(data))
+			})
+		})
+	}
+}
+
 // blockedCache is a testCache whose Refresh waits for a read.
 type blockedCache struct {
 	*testCache

@@ -22,6 +22,7 @@ type rangeServer struct {
 	waiters      waiterSet
 	appends      *appendBatcher
 	tenure       tenureTracker
+	availability availabilityTracker
 	reservations reservationTable
 	load         loadMeter
 	maintenance  maintenanceState

@@ -110,20 +110,29 @@ func (r *rangeServer) settleRequest(ctx context.Context, group uint64, settle *w
 			return &wire.Outcome{Status: wire.Outcome_IN_PROGRESS}, nil
 		}
 	}
-	var outcome *wire.Outcome
-	err := r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) (err error) {
+	outcome, err := r.readOutcome(ctx, group, settle.Id)
+	if err != nil || outcome.Status != wire.Outcome_IN_PROGRESS {
+		return outcome, err
+	}
+	if settle.SparesActive {
+		if isAbandoned, err := r.isAbandoned(ctx, group, settle.Id, outcome.Timestamp); err != nil || !isAbandoned {
+			return outcome, err
+		}
+	}
+	return r.proposeForOutcome(ctx, &wire.Command{Group: group, Body: &wire.Command_Abort{Abort: settle.Id}})
+}
+
+func (r *rangeServer) readOutcome(ctx context.Context, group uint64, id *wire.RequestID) (outcome *wire.Outcome, err error) {
+	err = r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) (err error) {
 		if !descriptor.ContainsGroup(group) {
 			return machine.ErrOutOfBounds
 		}
-		outcome, err = r.GetOutcome(group, settle.Id)
+		outcome, err = r.GetOutcome(group, id)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	r.store.clock.observeTimestamp(outcome.Timestamp)
-	if outcome.Status != wire.Outcome_IN_PROGRESS || settle.SparesActive && outcome.Timestamp >= r.store.clock.getPastTimestamp(activityTimeout) {
-		return outcome, nil
-	}
-	return r.proposeForOutcome(ctx, &wire.Command{Group: group, Body: &wire.Command_Abort{Abort: settle.Id}})
+	return outcome, nil
 }

@@ -92,12 +92,17 @@ func (s *Store) runSweeps(ctx context.Context) {
 }
 
 func (r *rangeServer) startSweep(limits sweepLimits, slots *semaphore.Weighted) {
+	// Clients must have had the time to renew their holds, and the outcomes that record their heartbeats.
+	mayExpire := r.isContinuouslyAvailable()
+	if !mayExpire {
+		limits.holdTimestamp = 0
+	}
 	if !r.maintenance.isRunning.CompareAndSwap(false, true) {
 		return
 	}
 	var tasks []sweepTask
 	err := r.replica.View(func(descriptor *wire.RangeDescriptor) error {
-		tasks = append(r.planRecovery(descriptor.FirstGroup, limits), r.planCollection(descriptor.FirstGroup), r.planSplit(descriptor, limits))
+		tasks = append(r.planRecovery(descriptor.FirstGroup, limits), r.planCollection(descriptor.FirstGroup, mayExpire), r.planSplit(descriptor, limits))
 		return nil
 	})
 	if tasks = slices.DeleteFunc(tasks, func(task sweepTask) bool { return task == nil }); err != nil || len(tasks) == 0 {
@@ -153,9 +158,9 @@ func (r *rangeServer) planRecovery(firstGroup uint64, limits sweepLimits) []swee
 }
 
 // planCollection returns the task that deletes old outcomes and versions, or nil if none is due.
-func (r *rangeServer) planCollection(firstGroup uint64) sweepTask {
+func (r *rangeServer) planCollection(firstGroup uint64, mayExpire bool) sweepTask {
 	now, candidate := r.store.clock.source.ReadMonotonic(), r.maintenance.floorCandidate
-	if r.GetState().GarbageTimestamp == 0 || candidate.timestamp != 0 && now-candidate.time < wire.OutcomeRetention {
+	if r.GetState().GarbageTimestamp == 0 || candidate.timestamp != 0 && (!mayExpire || now-candidate.time < wire.OutcomeRetention) {
 		return nil
 	}
 	r.maintenance.floorCandidate = clockSample{timestamp: r.GetState().Timestamp + 1, time: now}
