@@ -6,7 +6,7 @@ K29 was found in the design notes, and N48 by an independent test of the store.
 
 **Cause.** Transactions are optimistic, and a faster client changed the key between each read and its commit.
 
-**Fix.** After three conflicts, or one after 100 ms, the client **reserves** the contested key at its leader (`fs/contention.go`, `kvserver/reservation.go`). Reservations and the other transactions that change the key then pass in the order of their arrival. A reservation ends with its call, or after 1 s, which doubles up to 4 s for a call that needs longer. It only delays, so it is not replicated.
+**Fix.** After three conflicts, or one after 100 ms, the client **reserves** the contested key at its leader (`fs/contention.go`, `kvserver/reservation.go`). Reservations and the other transactions that change the key then pass in the order of their arrival. A reservation ends with its commit or its call, or after 1 s, which doubles up to 4 s for a call that needs longer. It only delays, so it is not replicated.
 
 **Limit.** A transaction that is anchored in another range does not wait, because it holds locks that the reserving one may need.
 

@@ -86,7 +86,7 @@ func (t *transactor) runTransaction(ctx context.Context, anchorGroup uint64, pla
 		}
 		planError := plan(current)
 		if planError == nil && len(current.mutations) > 0 {
-			outcome, err := current.commitMutations(anchorGroup, contention.reservation.IsValid())
+			outcome, err := current.commitMutations(anchorGroup, contention.reservation.GetID())
 			failure, isConflict := errors.AsType[*kvclient.ConditionError](err)
 			if !isConflict {
 				return outcome, err
@@ -115,8 +115,8 @@ func waitBeforeAttempt(ctx context.Context, attemptIndex int) error {
 	return nil
 }
 
-func (a *attempt) commitMutations(anchorGroup uint64, isReserved bool) (*wire.Outcome, error) {
-	transaction := &wire.Transaction{AnchorGroup: anchorGroup, Operations: append(a.checks, a.mutations...), IsReserved: isReserved}
+func (a *attempt) commitMutations(anchorGroup, reservationID uint64) (*wire.Outcome, error) {
+	transaction := &wire.Transaction{AnchorGroup: anchorGroup, Operations: append(a.checks, a.mutations...), ReservationId: reservationID}
 	outcome, err := a.kv.Commit(a.ctx, transaction, a.leasedMutations...)
 	if err != nil {
 		return nil, err

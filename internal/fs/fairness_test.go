@@ -16,6 +16,7 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // checkDistantClient requires prompt calls of a client whose requests take 20 ms longer, while each rival repeats its step.
@@ -85,6 +86,21 @@ func TestReservationOfCrashedClientExpires(t *testing.T) {
 		require.InDelta(t, 1, time.Since(startTime).Seconds(), 0.1)
 		_, err = cluster.kv.Reserve(t.Context(), file.GetInode(), schema.LockTableKey(), time.Hour)
 		require.ErrorIs(t, err, kvclient.ErrInvalidRequest)
+	})
+}
+
+func TestReservationDelaysNoRevocationAndEndsWithItsCommit(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		stream := cluster.openClient().startStream("/file")
+		inode, startTime := stream.file.GetInode(), time.Now()
+		reservation, err := cluster.kv.Reserve(t.Context(), inode, schema.StatKey(), wire.MaxReservationDuration)
+		require.NoError(t, err)
+		stream.requireContent(cluster.openClient(), "/file")
+		touch := kvclient.Update(inode, schema.StatKey(), kvclient.SetFieldToTimestamp(schema.StatFieldChangeTime))
+		_, err = cluster.kv.Commit(t.Context(), &wire.Transaction{AnchorGroup: inode, Operations: []*wire.Operation{touch}, ReservationId: reservation.GetID()})
+		require.NoError(t, err)
+		stream.extend(1)
+		require.Less(t, time.Since(startTime), time.Second, "virtual time")
 	})
 }
 

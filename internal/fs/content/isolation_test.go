@@ -22,20 +22,25 @@ import (
 )
 
 func TestTransfersOnSaturatedLinkOutlastTheTimeout(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		const timeout = 5 * time.Second
-		f := newFixture(t, testcluster.Config{ConfigureClient: func(config *kvclient.Config) { config.Timeout = timeout }})
-		store, client := f.startClient()
-		f.cluster.Network.LimitBandwidth(client.Name, 512<<10)
-		data, startTime := f.generateBytes(24*mebibyte), time.Now()
-		_, err := store.NewWriter(f.inode).Write(f.ctx, makeRequest(data, 0))
-		require.NoError(t, err)
-		require.Greater(t, time.Since(startTime), 2*timeout)
-		actual, err := f.readSpan(store.NewReader(f.inode), 0, len(data))
-		require.NoError(t, err)
-		requireSameBytes(t, data, actual)
-	})
+	const timeout = 5 * time.Second
+	for name, config := range map[string]testcluster.Config{"replicated": {}, "coded": {NodeCount: 6, CodedRangeCount: 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				config.ConfigureClient = func(config *kvclient.Config) { config.Timeout = timeout }
+				f := newFixture(t, config)
+				store, client := f.startClient()
+				f.cluster.Network.LimitBandwidth(client.Name, 512<<10)
+				data, startTime := f.generateBytes(24*mebibyte), time.Now()
+				_, err := store.NewWriter(f.inode).Write(f.ctx, makeRequest(data, 0))
+				require.NoError(t, err)
+				actual, err := f.readSpan(store.NewReader(f.inode), 0, len(data))
+				require.NoError(t, err)
+				requireSameBytes(t, data, actual)
+				require.Greater(t, time.Since(startTime), timeout)
+			})
+		})
+	}
 }
 
 func TestReadAvoidsLeaderWithStalledDataDrive(t *testing.T) {

@@ -47,7 +47,7 @@ func (c *Client) Commit(ctx context.Context, transaction *wire.Transaction, leas
 		}
 		identified := &wire.Transaction{
 			Id: id, AnchorGroup: transaction.AnchorGroup, Operations: transaction.Operations,
-			MayShareCommand: transaction.MayShareCommand, IsReserved: transaction.IsReserved,
+			MayShareCommand: transaction.MayShareCommand, ReservationId: transaction.ReservationId,
 		}
 		if outcome, err := c.commitRequest(ctx, identified, leasedOperations); !errors.Is(err, ErrAborted) {
 			return outcome, err

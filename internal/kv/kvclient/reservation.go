@@ -18,7 +18,7 @@ type Reservation struct {
 }
 
 // Reserve waits behind the earlier reservations of key, and returns one that lasts for duration, which is at most
-// wire.MaxReservationDuration. It delays the transactions that are anchored in the key's range and lack IsReserved.
+// wire.MaxReservationDuration. It delays the transactions that are anchored in the key's range and lack a ReservationId.
 // Nothing may depend on it for safety, because a new leader knows no reservation.
 func (c *Client) Reserve(ctx context.Context, group uint64, key []byte, duration time.Duration) (*Reservation, error) {
 	r := &Reservation{client: c, group: group, key: key, id: c.NewID()}
@@ -38,6 +38,14 @@ func (r *Reservation) sendRequest(ctx context.Context, duration time.Duration) e
 // IsValid reports whether the reservation has not expired. It accepts nil.
 func (r *Reservation) IsValid() bool {
 	return r != nil && time.Now().Before(r.endTime)
+}
+
+// GetID returns the ReservationId of a transaction, which is 0 unless the reservation is valid.
+func (r *Reservation) GetID() uint64 {
+	if !r.IsValid() {
+		return 0
+	}
+	return r.id
 }
 
 // Release ends the reservation in the background. It accepts nil.

@@ -101,6 +101,7 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 			response.Outcome, err = r.completeOutcome(ctx, group, body.Transaction.Id, response.Outcome)
 		}
 		if response.Outcome.GetStatus() == wire.Outcome_COMMITTED {
+			r.reservations.releaseAfterCommit(body.Transaction)
 			response.ReadResults = r.leaseAfterCommit(ctx, body.Transaction.Id, request.LeasedReads)
 			response.PendingChanges = r.publishChanges(ctx, body.Transaction, response.Outcome)
 		}

@@ -97,11 +97,31 @@ func (r *rangeServer) changeReservation(ctx context.Context, group uint64, reque
 	return nil
 }
 
+// releaseAfterCommit ends the reservation of transaction. Its sender goes on to wait for subscribers, which may need the key.
+func (t *reservationTable) releaseAfterCommit(transaction *wire.Transaction) {
+	if transaction.ReservationId == 0 {
+		return
+	}
+	release := func() {}
+	t.mutex.Lock()
+	for _, queue := range t.queues {
+		if queue.holderID == transaction.ReservationId {
+			release = queue.release
+		}
+	}
+	t.mutex.Unlock()
+	release()
+}
+
 // waitForReservations returns once the reservations that transaction has found on its changed keys have ended.
 func (t *reservationTable) waitForReservations(ctx context.Context, transaction *wire.Transaction) error {
+	// A holder's read can be waiting for a checkpoint, which ends a delegation.
+	if transaction.ReservationId != 0 || wire.FindCheckpoint(transaction.Operations) != nil {
+		return nil
+	}
 	for _, operation := range transaction.Operations {
 		t.mutex.Lock()
-		if len(t.queues) == 0 || transaction.IsReserved {
+		if len(t.queues) == 0 {
 			t.mutex.Unlock()
 			return nil
 		}

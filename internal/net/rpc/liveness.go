@@ -88,7 +88,7 @@ func (p *peer) handleTick() {
 		p.wasUsed, p.lastUseTime = false, now
 	}
 	isBusy := p.checkConnectionsLocked(now)
-	p.sendLargePingsLocked()
+	p.sendLargePingsLocked(now)
 	isBusy = p.closeObsoleteTunnelsLocked(now) || isBusy
 	hasConnection := p.slots != [slotCount]*clientConnection{}
 	if !hasConnection && now.Sub(p.lastUseTime) >= idleTimeout {

@@ -31,6 +31,8 @@ const (
 	largePingBytes = 10 << 10
 	// largePingTicks is the silence of one connection at which all connections of its peer send a large ping.
 	largePingTicks = 5
+	// minLargePingInterval keeps those pings from adding to the congestion that may have caused the silence.
+	minLargePingInterval = 2 * time.Second
 )
 
 // pathState is the part of a peer that selects between the direct path and a relay.
@@ -38,7 +40,8 @@ type pathState struct {
 	// relayAddress is the relay of new connections. It is empty for the direct path, and while the peer is unreachable.
 	relayAddress string
 	// directTime is when the peer last returned from a relay to the direct path.
-	directTime time.Time
+	directTime    time.Time
+	largePingTime time.Time
 	// cancelPathTask is not nil while searchRelay or waitForDirectPath runs.
 	cancelPathTask context.CancelFunc
 }
@@ -212,11 +215,12 @@ func exchangeLargePing(stream io.ReadWriter, socket *socket) error {
 // sendLargePingsLocked tests whether one connection is silent because the path drops large packets.
 // If so, the others become silent too, and the peer unreachable. Small messages such
 // as heartbeats would otherwise keep a path in use that can carry no data.
-func (p *peer) sendLargePingsLocked() {
-	isStalled := func(c *clientConnection) bool { return c != nil && c.silentTicks == largePingTicks }
-	if p.client.listRelays == nil || !slices.ContainsFunc(p.slots[:], isStalled) {
+func (p *peer) sendLargePingsLocked(now time.Time) {
+	isStalled := func(c *clientConnection) bool { return c != nil && c.silentTicks >= largePingTicks }
+	if p.client.listRelays == nil || !slices.ContainsFunc(p.slots[:], isStalled) || now.Sub(p.largePingTime) < minLargePingInterval {
 		return
 	}
+	p.largePingTime = now
 	for _, connection := range p.slots {
 		if connection != nil && connection.isEstablished && !connection.writer.isFull() {
 			connection.hasUnansweredFrame = true

@@ -425,7 +425,7 @@ func (*RangeRequest_Reserve) isRangeRequest_Body() {}
 
 func (*RangeRequest_LogKey) isRangeRequest_Body() {}
 
-// ReserveRequest makes the leader delay the transactions that change key, unless they have is_reserved.
+// ReserveRequest makes the leader delay the transactions that change key, unless they have a reservation_id.
 type ReserveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`

@@ -464,8 +464,9 @@ type Transaction struct {
 	// unconditional APPEND of an inline extent, and the first returned value is its header.
 	// No other changes extents or clears marks, and there are at most MaxSharedOperationCount.
 	MayShareCommand bool `protobuf:"varint,5,opt,name=may_share_command,json=mayShareCommand,proto3" json:"may_share_command,omitempty"`
-	// is_reserved states that the sender has the reservation of a ReserveRequest, so the transaction waits for none.
-	IsReserved    bool `protobuf:"varint,14,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
+	// reservation_id, if not 0, is that of the sender's ReserveRequest. The transaction
+	// then waits for no reservation, and its commit releases that one.
+	ReservationId uint64 `protobuf:"fixed64,14,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,11 +529,11 @@ func (x *Transaction) GetMayShareCommand() bool {
 	return false
 }
 
-func (x *Transaction) GetIsReserved() bool {
+func (x *Transaction) GetReservationId() uint64 {
 	if x != nil {
-		return x.IsReserved
+		return x.ReservationId
 	}
-	return false
+	return 0
 }
 
 // Operation tests and optionally changes one key.
@@ -1728,16 +1729,15 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\tRequestID\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x1b\n" +
 	"\tsender_id\x18\x02 \x01(\x06R\bsenderId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe3\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe9\x01\n" +
 	"\vTransaction\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\x02id\x12!\n" +
 	"\fanchor_group\x18\x02 \x01(\x06R\vanchorGroup\x126\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x16.nereid.wire.OperationR\n" +
 	"operations\x12*\n" +
-	"\x11may_share_command\x18\x05 \x01(\bR\x0fmayShareCommand\x12\x1f\n" +
-	"\vis_reserved\x18\x0e \x01(\bR\n" +
-	"isReservedJ\x04\b\x04\x10\x05\"\x9e\x06\n" +
+	"\x11may_share_command\x18\x05 \x01(\bR\x0fmayShareCommand\x12%\n" +
+	"\x0ereservation_id\x18\x0e \x01(\x06R\rreservationIdJ\x04\b\x04\x10\x05\"\x9e\x06\n" +
 	"\tOperation\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x126\n" +

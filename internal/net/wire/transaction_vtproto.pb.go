@@ -76,7 +76,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Id = m.Id.CloneVT()
 	r.AnchorGroup = m.AnchorGroup
 	r.MayShareCommand = m.MayShareCommand
-	r.IsReserved = m.IsReserved
+	r.ReservationId = m.ReservationId
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*Operation, len(rhs))
 		for k, v := range rhs {
@@ -680,15 +680,11 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsReserved {
+	if m.ReservationId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReservationId))
 		i--
-		if m.IsReserved {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x70
+		dAtA[i] = 0x71
 	}
 	if m.MayShareCommand {
 		i--
@@ -1860,8 +1856,8 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.MayShareCommand {
 		n += 2
 	}
-	if m.IsReserved {
-		n += 2
+	if m.ReservationId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2782,25 +2778,15 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MayShareCommand = bool(v != 0)
 		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsReserved", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservationId", wireType)
 			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.ReservationId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
-			m.IsReserved = bool(v != 0)
+			m.ReservationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
