@@ -13,10 +13,10 @@ Found by an independent test of write delegations.
 | On a full disk, old records moved from the write-ahead log into rows: three times their size, with the parity of local rows. The log also kept 384 segments of dropped records until then. | Records move to the end of the log instead, and its excess is at most half of the available space. A long Raft log becomes rows only if they fit. |
 | A compaction could take the last byte, and then wait for the manifest while it held its output. | It leaves half of the ballast's length, and pauses 1 s after a refusal. |
 
-Ordinary inline writes now also count those in flight at their leader, which no number of mounts bounded.
+Inline writes now also count those in flight at their leader, and payloads those in flight to their disk. Both grew with the number of mounts.
 
-**A cluster that is already dead.** Everything that frees space needs some first. The first attempt deleted parity files at the start, and one node in three had too few. A start on a full disk now punches out the blocks of the log that no row and no logged batch names, which freed about 210 MiB per node. Without the last two rows of the table, a node then filled up again within 3 s. With them, two clusters that e840ad4 had left dead (3 and 6 mounts) returned every acknowledged byte, and `fsck` was clean.
+**A cluster that is already dead.** Everything that frees space needs some first. The first attempt deleted parity files at the start, and one node in three had too few. A start on a full disk now punches out the blocks of the log that no row and no logged batch names, which freed about 210 MiB per node. Without the last two rows of the table, a node then filled up again within 3 s. With them, three clusters that e840ad4 had left dead (3, 3 and 6 mounts) returned every acknowledged byte, and `fsck` was clean.
 
 **Cost.** A node gets at most one delegation per 144 MiB of available space; further streams take the ordinary path. `df` is lower by the withheld space while they last. If another program takes half of the reserve, a file that was being written is unavailable until there is space. Nodes that share a disk each withhold only their own part.
 
-**Tests.** `TestStreamsOfSmallWritesStopAtTheReserve`, `internal/fs/delegation_space_test.go`, `TestOldRecordsOnFullDiskTakeNoFurtherSpace`, `TestStartOnFullDiskFreesTheUnusedPartsOfTheLog`, `TestCompactionLeavesTheLastSpaceToTheLog`.
+**Tests.** `TestStreamsOfSmallWritesStopAtTheReserve`, `internal/fs/delegation_space_test.go`, `TestOldRecordsOnFullDiskTakeNoFurtherSpace`, `TestStartOnFullDiskFreesTheUnusedPartsOfTheLog`, `TestCompactionLeavesTheLastSpaceToTheLog`, `TestWritesInProgressCountAgainstTheFreeSpace`.

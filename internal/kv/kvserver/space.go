@@ -139,7 +139,7 @@ func (s *Store) admitDelegation(ctx context.Context, descriptor *wire.RangeDescr
 // canKeepDelegations is false well before the replicas of descriptor are full, so that
 // the holders have returned the withheld space by the time that other writes need it.
 func (s *Store) canKeepDelegations(ctx context.Context, descriptor *wire.RangeDescriptor) bool {
-	return s.findFullNode(ctx, descriptor, max(s.space.delegationCount.Load(), 1)*delegationBytes, false) == 0
+	return s.findFullNode(ctx, descriptor, grantSpaceFactor/2*max(s.space.delegationCount.Load(), 1)*delegationBytes, false) == 0
 }
 
 // countDelegations withholds the space of the delegations in the node's replicas.

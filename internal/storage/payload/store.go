@@ -68,6 +68,8 @@ type Store struct {
 	readBudget  *semaphore.Weighted
 
 	engineBytes, promisedBytes atomic.Int64
+	// writingBytes counts the payloads that are admitted, and that the free space of the disk may not show yet.
+	writingBytes atomic.Int64
 	// refusalTime is that of the last ErrNoSpace, or nil.
 	refusalTime atomic.Pointer[time.Time]
 	// lastSequenceNumber is that of the newest candidate record.

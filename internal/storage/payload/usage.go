@@ -93,7 +93,7 @@ func (s *Store) measureSpace() space {
 	}
 	diskBytes := max(unknownCapacityBytes, measured.capacityBytes)
 	if disk, err := s.config.FS.GetDiskUsage(s.config.Directory); err == nil {
-		diskBytes, measured.freeBytes = int64(disk.TotalBytes), int64(disk.AvailBytes)
+		diskBytes, measured.freeBytes = int64(disk.TotalBytes), int64(disk.AvailBytes)-s.writingBytes.Load()
 	}
 	if measured.capacityBytes == 0 || measured.capacityBytes > diskBytes {
 		measured.capacityBytes = diskBytes

@@ -95,7 +95,16 @@ func (s *Store) storePayload(ctx context.Context, pinned *entry, reference *wire
 // leaves only the pending record, the next Open decides by the checksums.
 func (s *Store) writePayload(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, level admission, onRecorded func()) (*wire.PayloadLocation, error) {
 	length := alignUp(int64(reference.Length), buffer.Alignment)
-	segmentID, allocated, err := s.allocator.allocateExtent(ctx, length, func() error { return s.checkSpace(length, level) })
+	var admittedBytes int64
+	defer func() { s.writingBytes.Add(-admittedBytes) }()
+	segmentID, allocated, err := s.allocator.allocateExtent(ctx, length, func() error {
+		err := s.checkSpace(length, level)
+		if err == nil {
+			admittedBytes = length
+			s.writingBytes.Add(length)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, classifyWriteError(err)
 	}

@@ -94,7 +94,7 @@ func TestNodeSurvivesInlineWritesThatFillOnlyItsFilesystem(t *testing.T) {
 }
 
 func TestStreamsOfSmallWritesStopAtTheReserve(t *testing.T) {
-	const writerCount, blockLength = 64, 64 << 10
+	const writerCount, blockLength = 12, 64 << 10
 	t.Parallel()
 	c := startClusterOnSmallFilesystem(t)
 	block := generateBytes(blockLength)

@@ -1,0 +1,17 @@
+# K22: ENOSPC while `df` offers space
+
+Found by the developers' own measurements.
+
+**The engine's device is fixed.** A node with `--engine-directory` on another device now measures both, and each has a reserve. Its available bytes are at most 1,024 times those of the engine's device, so both reach 0 together and every check of a full node applies. `status` reports `engine_device_full`. `TestNodeRecoversFromFillingItsEngineDevice` shows it.
+
+**The small files of one directory are open.** They fill the ranges that split from one, on the same three nodes, and placement weighs replicas without reading a source's space.
+
+The attempt moved metadata from nodes whose engine is 40% full, and split at 1/32 of the capacity. 16 threads wrote 64 KiB files on seven disks of 500 MiB, where 962 MiB would fit.
+
+| Design | First ENOSPC, MiB | Stored, MiB | Least free space, MiB |
+|---|---|---|---|
+| Weights only | 384 | 411 | 58 |
+| Moves for space | 603 | 757 | 0: two nodes stopped, and deletions failed |
+| The same, with [snapshots admitted whole](t13-full-follower-blocks-majority.md) | 593, 520 | 791, 718 | 30, 6 |
+
+Each move leaves garbage on both nodes, which only a compaction frees, and the first run made 485. An early `ENOSPC` loses nothing, whereas a node without space serves no read. The moves were therefore left out. `TestSmallFilesOfOneDirectoryFillAllDisks` is an expected failure.
