@@ -14,6 +14,8 @@ Both tests were wrong. The first withheld two entries from a node by a partition
 
 The first drops those messages, and the second sends SIGUSR1. Their assertions are unchanged.
 
+`TestUnreadableStoresAreKeptWhileAMajorityNeedsThem` panicked once in Pebble, with "zombie object not found". Its own goroutine was still in `VerifyTables` while the node closed the engine. It now stops when the node has failed, as the node's own scrub does.
+
 ## Test
 
 The first passed 400 runs beside other load.

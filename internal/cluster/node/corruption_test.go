@@ -202,8 +202,14 @@ func TestLeaderWithReadErrorsFailsNoClient(t *testing.T) {
 func TestUnreadableStoresAreKeptWhileAMajorityNeedsThem(t *testing.T) {
 	runCorruptibleCluster(t, func(t *testing.T, c *corruptibleCluster) {
 		for index := range 2 {
+			synctest.Wait()
 			c.isUnreadable[index].Store(true)
-			require.Error(t, c.GetNode(index).GetEngine().VerifyTables(func(int64) error { return nil }))
+			// The node closes its engine after the first failure, and waits only for its own scrub.
+			running := c.GetNode(index)
+			require.Error(t, running.GetEngine().VerifyTables(func(int64) error {
+				synctest.Wait()
+				return running.GetFailure()
+			}))
 		}
 		time.Sleep(2 * time.Minute)
 		for index := range 2 {
