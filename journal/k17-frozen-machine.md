@@ -10,4 +10,4 @@
 
 **Still open.** After such a pause, a client or a leader can serve stale reads for the rest of its lease, up to 0.63 s. Its state is identical to that of a machine that never paused, so only a round trip for every read could exclude that.
 
-**Test.** `TestExpiredRequestIsRepeatedOnlyIfNoAttemptCanHaveCommitted`.
+**Tests.** `TestExpiredRequestIsRepeatedOnlyIfNoAttemptCanHaveCommitted`. `TestLeaderWhoseClockHidesAPauseServesNoStaleRead` is an expected failure.
