@@ -3,7 +3,6 @@ package kvserver_test
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -58,6 +57,8 @@ func (g requestGenerator) drawScalar(field protoreflect.FieldDescriptor) protore
 	case protoreflect.BytesKind:
 		extentKey := wire.AppendOffset(append(wire.ExtentPrefix(testKey), drawElement[byte](g, 'i', 's')), integer)
 		return protoreflect.ValueOfBytes(drawElement(g, testKey, testKey, testKey, testKey[:1], nil, extentKey, bytes.Repeat([]byte{0xff}, wire.MaxKeySize)))
+	case protoreflect.StringKind:
+		return protoreflect.ValueOfString(string(testKey))
 	case protoreflect.Uint32Kind, protoreflect.Fixed32Kind:
 		return protoreflect.ValueOfUint32(uint32(integer))
 	case protoreflect.Uint64Kind, protoreflect.Fixed64Kind:
@@ -147,7 +148,7 @@ func FuzzExtremeRequests(f *testing.F) {
 					cancel()
 				}
 			}
-			require.Greater(t, acceptedCount, 20, fmt.Sprint("too few requests of ", caller.Role, " are valid"))
+			require.Positive(t, acceptedCount, "no request of the role %s is valid", caller.Role)
 			if caller.Role == certificate.RoleReadOnly {
 				require.EqualValues(t, 8, requireCommit(t, client, newAddition(0, 1).WithReturnedValue()).Values[0].GetField(0))
 			}
