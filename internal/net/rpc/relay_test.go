@@ -128,6 +128,20 @@ func TestTunnelPassesThroughTwoRelays(t *testing.T) {
 	})
 }
 
+func TestRelaysStopProbingPeerThatNobodyCalls(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		relays := []*rpc.Client{f.startRelay("relay0", []string{serverAddress}, "relay1"), f.startRelay("relay1", []string{serverAddress}, "relay0")}
+		f.network.Isolate("server")
+		for _, relay := range relays {
+			relay.Send(serverAddress, methodNotify, nil)
+		}
+		advanceTime(2 * time.Minute)
+		for _, relay := range relays {
+			assert.True(t, relay.IsReachable(serverAddress), "a forgotten peer counts as reachable")
+		}
+	})
+}
+
 func TestRelayConnectsOnlyToItsDestinations(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startRelay("relay", nil)

@@ -113,13 +113,10 @@ func (c *serverConnection) dialDestination(address string, relayCount uint8) (ne
 	if relay == nil || !relay.IsDestination(address) {
 		return nil, fmt.Errorf("this server relays no connection to %q", address)
 	}
-	peer, err := relay.Client.lockReachablePeer(address)
+	relayAddress, err := relay.Client.findPath(address)
 	if err != nil {
 		return nil, fmt.Errorf("%s is unreachable: %s", address, err.Error())
 	}
-	relayAddress := peer.relayAddress
-	peer.startMonitorLocked()
-	peer.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 	defer cancel()
 	switch {
@@ -130,6 +127,22 @@ func (c *serverConnection) dialDestination(address string, relayCount uint8) (ne
 	default:
 		return relay.Client.dialTunnel(ctx, relayAddress, address, relayCount-1)
 	}
+}
+
+// findPath returns the relay to address, or "", or the cause of its failure. A failed
+// peer does not count as used, or the probes of two relays would keep each other running.
+func (c *Client) findPath(address string) (relayAddress string, err error) {
+	value, exists := c.peers.Load(address)
+	if !exists {
+		return "", nil
+	}
+	peer := value.(*peer)
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	if peer.failure == nil {
+		peer.wasUsed = true
+	}
+	return peer.relayAddress, peer.failure
 }
 
 // copyBytes returns after the first error of either side. transferCount tells the server's monitor that the tunnel is in use.
