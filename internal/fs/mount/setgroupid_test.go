@@ -12,6 +12,7 @@ import (
 func TestChangeByNonMemberClearsSetGroupIDBit(t *testing.T) {
 	runOnMounts(t, func(mounts mountPair) {
 		for name, change := range map[string]func(descriptor int) error{
+			"write":     func(descriptor int) error { return getError(unix.Write(descriptor, []byte("data"))) },
 			"truncate":  func(descriptor int) error { return unix.Ftruncate(descriptor, 1) },
 			"fallocate": func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, 1) },
 		} {

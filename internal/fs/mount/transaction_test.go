@@ -147,6 +147,18 @@ func TestTransactionStagesExtension(t *testing.T) {
 	})
 }
 
+func TestTransactionCannotCommitAfterShortenedWrite(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		path, _ := mounts.getPaths("file")
+		writer := openFile(t, path, unix.O_WRONLY|unix.O_CREAT)
+		require.NoError(t, sendIoctl(writer, mount.IoctlBegin))
+		require.NoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 2 * mebibyte, Max: unix.RLIM_INFINITY}))
+		require.ErrorIs(t, getError(unix.Write(writer, make([]byte, 3*mebibyte))), unix.EFBIG)
+		require.ErrorIs(t, sendIoctl(writer, mount.IoctlCommit), unix.EFBIG)
+		requireContent(t, path, nil)
+	})
+}
+
 func TestTransactionCannotCommitAfterPartlyMappedBuffer(t *testing.T) {
 	runOnMounts(t, func(mounts mountPair) {
 		path, _ := mounts.getPaths("file")

@@ -192,6 +192,9 @@ func (w *directWrite) serve(ctx context.Context) error {
 		if err := w.prepareCaches(ctx); err != nil {
 			return err
 		}
+		if err := clearSetGroupIDBit(ctx, &w.input.InHeader, w.handle); err != nil {
+			return err
+		}
 	}
 	request.DropsData = length >= minDroppedLength && s.heldWriteBytes.Load()+length > maxHeldWriteBytes
 	call, err := s.inspector.FindCall(request)
@@ -261,6 +264,8 @@ func (w *directWrite) commitCall(call *caller.Call) error {
 	switch {
 	case w.transaction != nil && call.IsAppend:
 		return unix.EINVAL // The end of the file is unknown until the commit.
+	case w.transaction != nil && call.IsShortened:
+		return unix.EFBIG // The kernel would refuse the rest without a request.
 	case w.transaction != nil:
 		return w.transaction.WriteFrom(ctx, call, w.request.Offset, call.Length)
 	case call.IsAppend:
