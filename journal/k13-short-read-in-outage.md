@@ -13,6 +13,8 @@
 
 **Fix.** The first request stores all bytes with `process_vm_writev`, or fails the call. If the snapshot is freed meanwhile, it starts over with a new one. Each reply then repeats its part of that buffer. An asynchronous request can be mistaken for the first of a call, so only one request fills a call's buffer, and the true first one waits for it.
 
+A buffer with `PROT_WRITE` alone cannot be read back, as an independent test showed, so its requests use the snapshot and can still end short.
+
 **Cost.** Two more copies of a read above 1 MiB. A failed read can have changed its buffer.
 
 **What remains.** If the mount process dies between two requests, a read or a write returns a short count, and a write has been committed whole. No process is left to answer, and the kernel computes that count. Committing in the last request would report bytes that were never stored. The next call gives `ENOTCONN`.

@@ -166,6 +166,9 @@ func (s *appendState) replaceSizeLocked(size int64) {
 	if offsets := &s.offsets; !s.hasSize {
 		s.hasSize, *offsets = true, appendOffsets{lowest: size, latest: size}
 	} else if size != offsets.latest {
+		if size < min(offsets.latest, s.extension.size) && s.undecidedCount == 0 {
+			s.extension = extension{} // A truncation has removed its bytes.
+		}
 		offsets.replaced = append(offsets.replaced, replacedSize{offsets.latest, time.Now()})
 		offsets.lowest, offsets.latest = min(offsets.lowest, size), size
 		s.expireSizesLocked()

@@ -202,6 +202,17 @@ func TestAppendsWithEqualHeadersAreWhole(t *testing.T) {
 	}
 }
 
+func TestAsynchronousAppendIsWholeAfterTruncationOfOwnExtension(t *testing.T) {
+	file, data := startOutcomeFile(t), generateBytes(3*mebibyte)
+	descriptor := openFile(t, file.path, unix.O_WRONLY|unix.O_DIRECT)
+	require.Equal(t, 4096, runAIO(t, asyncRequest{descriptor: descriptor, data: data[:4096], isWrite: true}))
+	truncateRemotely(t, file.remoteFileSystem, file.remote.GetInode(), 0)
+	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
+	file.appendRemotely(t, "remote")
+	require.Equal(t, len(data), runAIO(t, asyncRequest{descriptor: descriptor, data: data, isWrite: true, flags: unix.RWF_APPEND}))
+	file.requireContent(t, append([]byte("remote"), data...))
+}
+
 func TestAmbiguousAppendFailsWithoutEffect(t *testing.T) {
 	file, data := startOutcomeFile(t), generateBytes(4*mebibyte)
 	descriptor := openFile(t, file.path, unix.O_WRONLY|unix.O_DIRECT)

@@ -1,7 +1,10 @@
 package mount_test
 
 import (
+	"encoding/binary"
+	"math"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -49,5 +52,26 @@ func TestRingWriteAtFilePositionOverwritesNothingAfterOtherCalls(t *testing.T) {
 			require.Equal(t, 1, runAIO(t, asyncRequest{descriptor: descriptor, data: make([]byte, 1), offset: 2}))
 		}
 		requireContent(t, path, expected)
+	})
+}
+
+func TestRingEntryOfOtherRegisteredFileFailsNoRead(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		const submissionsOffset, opcodeRead, fixedFile = 0x10000000, 22, 1
+		ring, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(new(ringParameters))), 0)
+		require.Zero(t, errno)
+		submissions, err := unix.Mmap(int(ring), submissionsOffset, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		require.NoError(t, err)
+		// This is what a read of a registered pipe leaves in the ring.
+		_, err = binary.Encode(submissions, binary.NativeEndian, ringSubmission{Opcode: opcodeRead, Offset: math.MaxUint64, Length: 4})
+		require.NoError(t, err)
+		submissions[1] = fixedFile
+
+		path, _ := mounts.getPaths("file")
+		writeFile(t, path, []byte("data"))
+		request := asyncRequest{descriptor: openFile(t, path, unix.O_RDONLY|unix.O_DIRECT), data: make([]byte, 4)}
+		for range 2 {
+			require.Equal(t, len(request.data), runAIO(t, request))
+		}
 	})
 }

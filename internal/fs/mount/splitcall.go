@@ -18,8 +18,9 @@ type splitCall struct {
 	handleID uint64
 	// isRead is false for a write, all of which has been committed or staged.
 	isRead bool
-	// The buffer of a read at offset has filledLength bytes of the snapshot. view is nil if those are all.
+	// The buffer of a read at offset has filledLength bytes of the snapshot. isFilled reports that those are all.
 	offset, filledLength int64
+	isFilled             bool
 	view                 *fs.View
 	// nextOffset is the offset of the next request, and endOffset the end of the
 	// last. For an append they are the kernel's offsets, not the file's.
@@ -29,7 +30,6 @@ type splitCall struct {
 func (c *splitCall) close() {
 	if c.view != nil {
 		c.view.Close()
-		c.view = nil
 	}
 }
 

@@ -128,7 +128,7 @@ func (c *splitCall) readSnapshot(ctx context.Context, file *fs.File, destination
 			return 0, err
 		}
 		if c.filledLength += int64(length); c.offset+c.filledLength == endOffset {
-			c.close()
+			c.isFilled = true
 			break
 		}
 		if length, err = c.view.ReadAt(ctx, piece, c.offset+c.filledLength); err != nil {
@@ -141,8 +141,12 @@ func (c *splitCall) readSnapshot(ctx context.Context, file *fs.File, destination
 // readAt serves a request of the read call c.
 func (c *splitCall) readAt(ctx context.Context, destination []byte, offset int64) (int, error) {
 	position := offset - c.offset
-	if c.view != nil && position+int64(len(destination)) > c.filledLength {
-		return c.view.ReadAt(ctx, destination, offset)
+	if c.isFilled || position+int64(len(destination)) <= c.filledLength {
+		length, err := c.call.ReadAt(destination[:min(int64(len(destination)), c.filledLength-position)], position)
+		// A buffer with PROT_WRITE alone is not readable.
+		if !errors.Is(err, caller.ErrBadAddress) {
+			return length, err
+		}
 	}
-	return c.call.ReadAt(destination[:min(int64(len(destination)), c.filledLength-position)], position)
+	return c.view.ReadAt(ctx, destination, offset)
 }

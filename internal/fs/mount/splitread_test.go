@@ -65,6 +65,19 @@ func TestSplitReadChangesOnlyItsOwnBytesOfTheBuffer(t *testing.T) {
 	})
 }
 
+func TestSplitReadFillsWriteOnlyBuffer(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		writerPath, readerPath := mounts.getPaths("file")
+		data := generateBytes(3 * mebibyte)
+		writeFile(t, writerPath, data)
+		buffer, err := unix.Mmap(-1, 0, len(data), unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+		require.NoError(t, err)
+		require.Equal(t, len(data), getLength(t)(unix.Pread(openFile(t, readerPath, unix.O_RDWR), buffer, 0)))
+		require.NoError(t, unix.Mprotect(buffer, unix.PROT_READ))
+		require.True(t, bytes.Equal(data, buffer))
+	})
+}
+
 func getLength(t *testing.T) func(int, error) int {
 	return func(length int, err error) int {
 		require.NoError(t, err)

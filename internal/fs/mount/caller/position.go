@@ -2,6 +2,7 @@ package caller
 
 import (
 	"math"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,12 +26,18 @@ func (i *Inspector) FindPositionUse(request Request) (use PositionUse, _ error) 
 		return PositionUnused, nil
 	}
 	submissions, _, err := listRingSubmissions(request.ThreadID)
+	isInRing := sync.OnceValue(func() bool {
+		blockedCall, err := i.readSystemCall(request.ThreadID)
+		return err == nil && (blockedCall.isRingWorker || blockedCall.number == unix.SYS_IO_URING_ENTER)
+	})
 	var others []submission
 	for _, candidate := range submissions {
 		switch {
 		case candidate.isTruncation || candidate.isRead == request.IsWrite:
 		case candidate.offset != currentPosition || isAppendWith(request, candidate.flags):
 			others = append(others, candidate)
+		case candidate.isRead && candidate.hasFixedFile && !isInRing():
+			// Only its length is evidence for such an entry, which may be of any file.
 		default:
 			use = max(use, candidate.findUse(request))
 		}
