@@ -8,6 +8,6 @@ Found by independent tests of disks and of write delegations.
 | With an outdated replica as the only complete one, it found nothing to recover | The planner assumed that this replica could catch up | Replicas report where their logs begin. A range is incomplete if its best replica is behind that point of one that lacks rows. |
 | Files gave EIO for good, and `fsck` could not take a snapshot | A log that was truncated beyond the survivor's checkpoint was taken for a later checkpoint | The revoker then ends the delegation without records, on the condition that its checkpoint is unchanged. |
 
-**Cost.** In the second case the range continues from the outdated replica, and loses the later writes, although the others have part of them. Rows of different replicas are not merged.
+**Cost.** In the second case the range continues from the outdated replica, and loses the later writes, although the others have part of them. Only the keys of chunks are merged from different replicas.
 
 **Tests.** `lost_rows_test.go` in `internal/cluster/lifecycle`, and `TestRecoveryThatLosesACheckpointEndsItsDelegation` in `internal/fs`.

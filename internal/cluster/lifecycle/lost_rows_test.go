@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -9,8 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/fsck"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
@@ -18,6 +22,10 @@ import (
 // loseRows stops the nodes, with what engine.Repair leaves of a lost table that had the values of the groups up to lastGroup.
 func (f *fixture) loseRows(lastGroup uint64, indexes ...int) {
 	start, end := engine.GetGroupSpan(engine.TableLatest, 0, lastGroup)
+	f.loseSpan(start, end, indexes...)
+}
+
+func (f *fixture) loseSpan(start, end []byte, indexes ...int) {
 	for _, index := range indexes {
 		f.IsolateNode(index)
 	}
@@ -80,5 +88,39 @@ func TestRangeWithOneCurrentAndCompleteReplicaNeedsNoRecovery(t *testing.T) {
 		f.loseRows(testGroup, 0, 1)
 		f.restartAndRequireUsableFilesystem(false)
 		f.assertKey(f.NewClient(), testGroup, "kept")
+	})
+}
+
+func TestRecoveryKeepsChunksThatOnlyDiscardedReplicasName(t *testing.T) {
+	runWithConfig(t, testcluster.Config{RunsPlacement: true}, func(t *testing.T, f *fixture) {
+		const chunkLength = 5000
+		client, prefix := f.NewClient(), []byte("chunk")
+		getContent := func(index uint64) []byte { return bytes.Repeat([]byte{byte(index + 1)}, chunkLength) }
+		for index := range uint64(3) {
+			data := buffer.Allocate(chunkLength)
+			copy(data.Bytes(), getContent(index))
+			put := kvclient.Put(wire.FirstDataGroup+index, wire.AppendOffset(prefix, chunkLength), &wire.Value{}).WithGuards(kvclient.IsAbsent())
+			require.NoError(t, client.CommitPayload(t.Context(), put, data))
+			data.Release()
+		}
+		time.Sleep(5 * time.Second)
+		// Each node loses both rows of another chunk.
+		for index := range 3 {
+			group := wire.FirstDataGroup + uint64(index)
+			require.NoError(t, f.GetNode(index).GetEngine().WriteBatch(engine.Sync, func(batch *engine.Batch) error {
+				start, end := engine.GetGroupSpan(engine.TableReference, group, group)
+				return cmp.Or(batch.DeleteRange(start, end), batch.Set(slices.Concat([]byte("Ex"), make([]byte, 16), start), end))
+			}))
+			start, end := engine.GetGroupSpan(engine.TableLatest, group, group)
+			f.loseSpan(start, end, index)
+		}
+		f.restartAndRequireUsableFilesystem(true)
+		time.Sleep(2 * time.Minute)
+		for index := range uint64(3) {
+			data, err := f.NewClient().ReadBytes(t.Context(), wire.FirstDataGroup+index, prefix, 0, chunkLength)
+			require.NoError(t, err)
+			require.Equal(t, getContent(index), data.Bytes())
+			data.Release()
+		}
 	})
 }

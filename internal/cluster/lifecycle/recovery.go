@@ -7,11 +7,15 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
+
+// recoveryStepTimeout allows for a step that reads or copies every key of a range.
+const recoveryStepTimeout = 10 * time.Minute
 
 // RecoveryPlan is what Recover does. It has no step if every range has a majority.
 type RecoveryPlan struct {
@@ -66,7 +70,9 @@ func (o *Operator) Recover(ctx context.Context, plan *RecoveryPlan) error {
 	}
 	for index, step := range plan.Steps {
 		node := plan.Survivors[step.NodeId]
-		if err := o.callNode(ctx, node.Address, methodRecover, step, nil); err != nil {
+		stepContext, cancel := context.WithTimeout(ctx, recoveryStepTimeout)
+		_, err := o.client.Call(stepContext, node.Address, methodRecover, step, nil, nil)
+		if cancel(); err != nil {
 			return fmt.Errorf("step %d of %d at %s: %w", index+1, len(plan.Steps), node.Address, err)
 		}
 		o.reportProgress(node, fmt.Sprintf("completed step %d of %d", index+1, len(plan.Steps)))

@@ -128,6 +128,8 @@ func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor,
 		if len(step.Ranges) > 0 {
 			sourceSteps = append(sourceSteps, step)
 		} else {
+			step.SalvagesKeys = replica.LacksRows && wire.GetSpace(replica.Range.FirstGroup).HoldsPayloads() &&
+				!slices.ContainsFunc(covered, func(i interval) bool { return !isSuperseded(i) })
 			otherSteps = append(otherSteps, step)
 		}
 	}

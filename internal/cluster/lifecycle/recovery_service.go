@@ -48,9 +48,14 @@ func (s *service) handleDeclareLost(_ context.Context, request *wire.DeclareLost
 	return nil, nil, s.Directory.DeclareLost(request.NodeIds)
 }
 
-func (s *service) handleRecover(_ context.Context, step *wire.RecoveryStep, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+func (s *service) handleRecover(ctx context.Context, step *wire.RecoveryStep, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	if err := s.checkStep(step); err != nil {
 		return nil, nil, err
+	}
+	if step.SalvagesKeys && step.Source != nil {
+		if err := s.SalvageKeys(ctx, step.Source); err != nil {
+			return nil, nil, err
+		}
 	}
 	source := s.Host.FindReplica(step.Source.GetFirstGroup())
 	mayLackRows := step.Source == nil || source != nil && source.LacksRows()

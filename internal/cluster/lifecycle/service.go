@@ -37,8 +37,10 @@ type ServiceConfig struct {
 	Host      *replication.Host
 	// HasBacklog reports whether the node has yet to backfill bytes of the range.
 	HasBacklog func(*wire.RangeDescriptor) bool
-	Client     *rpc.Client
-	Logger     *slog.Logger
+	// SalvageKeys implements wire.RecoveryStep.SalvagesKeys.
+	SalvageKeys func(context.Context, *wire.RangeDescriptor) error
+	Client      *rpc.Client
+	Logger      *slog.Logger
 	// RequestRestart must not block.
 	RequestRestart func()
 }

@@ -174,6 +174,9 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		Logger:         config.Logger,
 		HasBacklog:     m.store.GetPayloadServer().HasBacklog,
 		RequestRestart: config.OnRestartRequest,
+		SalvageKeys: func(ctx context.Context, descriptor *wire.RangeDescriptor) error {
+			return m.store.GetPayloadServer().SalvageKeys(ctx, m.router, descriptor)
+		},
 	})
 	i.member.Store(m)
 	i.startBackgroundTasks(m)

@@ -292,8 +292,10 @@ type RecoveryStep struct {
 	Ranges []*RangeDescriptor `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// incomplete_ranges may have a majority, but no replica that has their rows and can catch up.
 	IncompleteRanges []*RangeDescriptor `protobuf:"bytes,4,rep,name=incomplete_ranges,json=incompleteRanges,proto3" json:"incomplete_ranges,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// salvages_keys first adds the chunks of source to the ranges that earlier steps have created in its place.
+	SalvagesKeys  bool `protobuf:"varint,5,opt,name=salvages_keys,json=salvagesKeys,proto3" json:"salvages_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryStep) Reset() {
@@ -354,6 +356,13 @@ func (x *RecoveryStep) GetIncompleteRanges() []*RangeDescriptor {
 	return nil
 }
 
+func (x *RecoveryStep) GetSalvagesKeys() bool {
+	if x != nil {
+		return x.SalvagesKeys
+	}
+	return false
+}
+
 var File_internal_net_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_recovery_proto_rawDesc = "" +
@@ -379,12 +388,13 @@ const file_internal_net_wire_recovery_proto_rawDesc = "" +
 	"\x0etruncated_term\x18\v \x01(\x04R\rtruncatedTerm\x12'\n" +
 	"\x0ftruncated_index\x18\f \x01(\x04R\x0etruncatedIndex\"/\n" +
 	"\x12DeclareLostRequest\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\"\xde\x01\n" +
+	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\"\x83\x02\n" +
 	"\fRecoveryStep\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x124\n" +
 	"\x06source\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x06source\x124\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06ranges\x12I\n" +
-	"\x11incomplete_ranges\x18\x04 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x10incompleteRangesB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\x11incomplete_ranges\x18\x04 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x10incompleteRanges\x12#\n" +
+	"\rsalvages_keys\x18\x05 \x01(\bR\fsalvagesKeysB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_recovery_proto_rawDescOnce sync.Once

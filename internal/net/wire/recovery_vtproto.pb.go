@@ -131,6 +131,7 @@ func (m *RecoveryStep) CloneVT() *RecoveryStep {
 	r := new(RecoveryStep)
 	r.NodeId = m.NodeId
 	r.Source = m.Source.CloneVT()
+	r.SalvagesKeys = m.SalvagesKeys
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*RangeDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -434,6 +435,16 @@ func (m *RecoveryStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SalvagesKeys {
+		i--
+		if m.SalvagesKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.IncompleteRanges) > 0 {
 		for iNdEx := len(m.IncompleteRanges) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.IncompleteRanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -593,6 +604,9 @@ func (m *RecoveryStep) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SalvagesKeys {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1323,6 +1337,26 @@ func (m *RecoveryStep) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SalvagesKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SalvagesKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
