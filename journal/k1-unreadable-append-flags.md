@@ -6,6 +6,8 @@
 
 **Fix.** The option no longer turns the check off. A size that is replaced in either way stays ambiguous until 1 s after the call has released the lock. A request that can belong to an append at that size is stored only if the file still has it.
 
+The requests of such a call can arrive in any order, so a later one leaves a hole for the earlier ones. An independent test showed that a later call could fill that hole after a remote truncation, on top of other appends. Only a request with a lower ID now does (`TestAppendIntoHoleOfEarlierCallOverwritesNothing`).
+
 **Cost.** With `--allow-split-calls`, a write at or past the end gives `ESTALE` after a remote size change, as it does without. So can an overwrite at an ambiguous size.
 
 **What remains.**

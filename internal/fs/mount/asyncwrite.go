@@ -188,8 +188,8 @@ func (w *directWrite) commitAtOffset(single *caller.Call, inspectionError error)
 	w.server.countUninspected(w.request, inspectionError)
 	single.IsAppend = false
 	err := w.commitCall(single)
-	if stored := w.getSpan(); err == nil && stored.endOffset > w.offsets.latest {
-		w.cache.appends.recordExtension(w.handle, stored.offset, stored, false)
+	if err == nil && w.getSpan().endOffset > w.offsets.latest {
+		w.cache.appends.recordExtension(w, w.request.Offset, false)
 	}
 	return err
 }

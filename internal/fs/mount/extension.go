@@ -19,10 +19,16 @@ type extension struct {
 	size        int64
 	mayContinue bool
 	// gaps holds the holes that the requests have left, which the earlier requests of their calls will fill.
-	gaps []span
+	gaps []gap
 }
 
 type span struct{ offset, endOffset int64 }
+
+// gap is the hole before the request with requestID. The kernel numbers the requests of a call in order, and those of a later call higher.
+type gap struct {
+	span
+	requestID uint64
+}
 
 // findExtensionLocked returns the extension of handle, or nil.
 func (s *appendState) findExtensionLocked(handle *fileHandle) *extension {
@@ -42,8 +48,9 @@ func (s *appendState) getExtension(handle *fileHandle) extension {
 	return extension{}
 }
 
-// recordExtension follows the commit of stored. formerSize is the size that the file had, or stored.offset if that is unknown.
-func (s *appendState) recordExtension(handle *fileHandle, formerSize int64, stored span, isConditional bool) {
+// recordExtension follows the commit of w. formerSize is the size that the file had, or the offset of w if that is unknown.
+func (s *appendState) recordExtension(w *directWrite, formerSize int64, isConditional bool) {
+	handle, stored := w.handle, w.getSpan()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := &s.extension
@@ -54,29 +61,21 @@ func (s *appendState) recordExtension(handle *fileHandle, formerSize int64, stor
 		current.size, current.mayContinue = stored.endOffset, stored.endOffset-stored.offset >= caller.MinFragmentLength
 	}
 	if stored.offset-formerSize >= caller.MinFragmentLength {
-		current.gaps = append(current.gaps[max(0, len(current.gaps)-maxGapCount):], span{formerSize, stored.offset})
+		current.gaps = append(current.gaps[max(0, len(current.gaps)-maxGapCount):], gap{span{formerSize, stored.offset}, w.input.Unique})
 	}
 	if isConditional {
 		s.removeAmbiguousSizesLocked(func(a *ambiguousSize) bool { return !a.mayNotBlock && a.newSize == stored.endOffset })
 	}
 }
 
-// takeGap reports whether filled is within a gap of handle, from which it then removes it.
-func (s *appendState) takeGap(handle *fileHandle, filled span) bool {
+// fillsGap reports whether w is within a gap that a later request has left.
+func (s *appendState) fillsGap(w *directWrite) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current := s.findExtensionLocked(handle)
-	if current == nil {
-		return false
-	}
-	index := slices.IndexFunc(current.gaps, func(gap span) bool { return gap.offset <= filled.offset && filled.endOffset <= gap.endOffset })
-	if index < 0 {
-		return false
-	}
-	gap := current.gaps[index]
-	current.gaps = slices.Replace(current.gaps, index, index+1, span{gap.offset, filled.offset}, span{filled.endOffset, gap.endOffset})
-	current.gaps = slices.DeleteFunc(current.gaps, func(gap span) bool { return gap.offset == gap.endOffset })
-	return true
+	current, filled := s.findExtensionLocked(w.handle), w.getSpan()
+	return current != nil && slices.ContainsFunc(current.gaps, func(hole gap) bool {
+		return w.input.Unique < hole.requestID && hole.offset <= filled.offset && filled.endOffset <= hole.endOffset
+	})
 }
 
 // endExtension follows a failure or a truncation, after which an append can begin within the extension.

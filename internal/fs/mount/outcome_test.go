@@ -33,6 +33,8 @@ type outcomeFile struct {
 	remoteFileSystem *fs.FileSystem
 	// hidesCallers gives requests the thread ID of a caller outside the PID namespace.
 	hidesCallers atomic.Bool
+	// dropsTruncations fails each SETATTR before the mount sees it, as the kernel does for a killed caller.
+	dropsTruncations atomic.Bool
 	// failsRefreshes fails each change after its commit, as an outage that begins then does.
 	failsRefreshes atomic.Bool
 	// beforeWrite can change a request, or answer it with an error. afterWrite follows any other.
@@ -83,6 +85,9 @@ func (f *outcomeFile) Write(cancel <-chan struct{}, input *fuse.WriteIn, data []
 }
 
 func (f *outcomeFile) SetAttr(cancel <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if f.dropsTruncations.Load() {
+		return fuse.EINTR
+	}
 	if f.hidesCallers.Load() {
 		input.Pid = 0
 	}
@@ -211,6 +216,27 @@ func TestAsynchronousAppendIsWholeAfterTruncationOfOwnExtension(t *testing.T) {
 	file.appendRemotely(t, "remote")
 	require.Equal(t, len(data), runAIO(t, asyncRequest{descriptor: descriptor, data: data, isWrite: true, flags: unix.RWF_APPEND}))
 	file.requireContent(t, append([]byte("remote"), data...))
+}
+
+func TestAppendIntoHoleOfEarlierCallOverwritesNothing(t *testing.T) {
+	file := startOutcomeFile(t)
+	descriptor := openFile(t, file.path, unix.O_WRONLY)
+	file.hidesCallers.Store(true)
+	// The kernel keeps its cached size of 0, because another request of the call fails.
+	file.setHook(func(input *fuse.WriteIn) fuse.Status {
+		if input.Size == mebibyte {
+			return fuse.EIO
+		}
+		return fuse.OK
+	})
+	file.dropsTruncations.Store(true)
+	require.NoError(t, getError(unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT)))
+	data := allocateWithInaccessiblePage(t, 2*mebibyte, mebibyte+4096)[:mebibyte+9]
+	require.Equal(t, -int(unix.EIO), runAIO(t, asyncRequest{descriptor: descriptor, data: data, isWrite: true}))
+	truncateRemotely(t, file.remoteFileSystem, file.remote.GetInode(), 0)
+	file.appendRemotely(t, "remote")
+	require.ErrorIs(t, getError(unix.Pwritev2(descriptor, [][]byte{[]byte("new")}, 0, unix.RWF_APPEND)), unix.ESTALE)
+	file.requireContent(t, []byte("remote"))
 }
 
 func TestAmbiguousAppendFailsWithoutEffect(t *testing.T) {

@@ -47,7 +47,6 @@ func (w *directWrite) serveUnknownIntent(ctx context.Context, single *caller.Cal
 		if !w.request.IsAppend {
 			w.cache.appends.recordLowerBound(slices.Min(starts))
 		}
-		w.cache.appends.takeGap(w.handle, w.getSpan())
 		return w.commitAtOffset(single, inspectionError)
 	}
 	if w.transaction != nil && !mayAppend {
@@ -73,7 +72,7 @@ func (w *directWrite) storeInOrder(ctx context.Context, single *caller.Call, isP
 	if split := w.joinSplitAppend(); split != nil {
 		return split, nil
 	}
-	if state.takeGap(w.handle, w.getSpan()) || isPositional {
+	if state.fillsGap(w) || isPositional {
 		return nil, w.commitAtOffset(single, inspectionError)
 	}
 	w.server.countUninspected(w.request, inspectionError)
@@ -143,7 +142,7 @@ func (w *directWrite) findAppendStart() (start int64, isUnique bool) {
 func (w *directWrite) storeIfSize(ctx context.Context, expectedSize int64) error {
 	err := w.handle.file.WriteIfSize(ctx, getWriteCredentials(w.input), w.request.Data, w.request.Offset, expectedSize)
 	if err == nil {
-		w.cache.appends.recordExtension(w.handle, expectedSize, w.getSpan(), true)
+		w.cache.appends.recordExtension(w, expectedSize, true)
 	}
 	return err
 }
