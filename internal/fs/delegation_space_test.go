@@ -67,6 +67,21 @@ func TestDelegationsOfAllClientsFitOutsideTheReserve(t *testing.T) {
 	})
 }
 
+func TestStreamsOfOneClientShareTheirWithheldSpace(t *testing.T) {
+	const streamCount = 64
+	runWithFreeBytes(t, testReserveBytes+2<<30, func(t *testing.T, cluster *testCluster, _ func(uint64)) {
+		writer := cluster.openClient()
+		runConcurrently(streamCount, func(index int) {
+			stream := &testStream{client: writer, file: writer.openFile(fmt.Sprint("/file", index))}
+			for range 20 {
+				stream.extend(1000)
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+		assert.EqualValues(t, streamCount, writer.GetDelegationCounts().Grants)
+	})
+}
+
 // Scattered records are never staged, so no refusal ends their delegation.
 func TestDelegationEndsBeforeTheDisksAreFull(t *testing.T) {
 	runWithFreeBytes(t, testDiskBytes, func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64)) {

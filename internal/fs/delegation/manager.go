@@ -19,7 +19,7 @@ import (
 const (
 	// bufferBytes limits the records of all holders of a client. Above
 	// pressureBytes, the holders that have more than the mean checkpoint early.
-	bufferBytes   = 80 << 20
+	bufferBytes   = wire.MaxClientRecordBytes
 	pressureBytes = bufferBytes * 3 / 4
 	// closeTimeout limits the returns in Close. The nodes revoke what remains.
 	closeTimeout = 2 * time.Second

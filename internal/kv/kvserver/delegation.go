@@ -90,7 +90,7 @@ func (s *Store) revokeConflicts(ctx context.Context, cause error) (mayRepeat boo
 // commitWithGrant is commitTransaction for a transaction that asks for grant.
 func (r *rangeServer) commitWithGrant(ctx context.Context, transaction *wire.Transaction, grant *wire.Delegation) (*wire.Outcome, error) {
 	contentionTime, isContended := r.store.revocations.contentionTimes.Peek(grant.GetGroup())
-	if isContended && time.Since(contentionTime) < regrantDelay || r.mayHaveOtherSubscribers(ctx, grant) || !r.store.admitDelegation(ctx, r.replica.GetDescriptor()) {
+	if isContended && time.Since(contentionTime) < regrantDelay || r.mayHaveOtherSubscribers(ctx, grant) || !r.store.admitDelegation(ctx, r.replica.GetDescriptor(), grant) {
 		operations := transaction.Operations[:len(transaction.Operations)-1]
 		transaction = &wire.Transaction{Id: transaction.Id, AnchorGroup: transaction.AnchorGroup, Operations: operations}
 	}

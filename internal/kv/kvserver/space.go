@@ -3,7 +3,9 @@ package kvserver
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,9 +25,9 @@ import (
 //	checkpoint of a delegation       into that withheld space, and otherwise into half of the reserve
 //	any other, such as a deletion    always
 const (
-	// delegationBytes is the space that each replica of an inode withholds while it is delegated. The holder's
-	// records are acknowledged, and may all be committed inline: to the write-ahead log, a table and its compaction.
-	delegationBytes = 3 * wire.MaxHolderBytes
+	// recordSpaceFactor is the space that each replica of an inode withholds for a byte that its holder may buffer. Those
+	// are acknowledged, and may all be committed inline: to the write-ahead log, a table and its compaction.
+	recordSpaceFactor = 3
 	// grantSpaceFactor keeps the withheld space a small part of the available space. That allows
 	// for the concurrent grants of other leaders, and for nodes that share a disk.
 	grantSpaceFactor = 4
@@ -35,10 +37,32 @@ const (
 	minorityTimeout = time.Second
 )
 
+// delegationTally counts delegations, and the space that they need. The zero value is empty.
+type delegationTally struct {
+	countsByClient map[uint64]int64
+	spaceBytes     int64
+}
+
+// computeAddedBytes returns the space that one more delegation of clientID needs. The holders of a client share one buffer.
+func (t *delegationTally) computeAddedBytes(clientID uint64) int64 {
+	return recordSpaceFactor * min(wire.MaxHolderBytes, max(wire.MaxClientRecordBytes-t.countsByClient[clientID]*wire.MaxHolderBytes, 0))
+}
+
+func (t *delegationTally) addDelegation(clientID uint64) {
+	if t.spaceBytes += t.computeAddedBytes(clientID); t.countsByClient == nil {
+		t.countsByClient = map[uint64]int64{}
+	}
+	t.countsByClient[clientID]++
+}
+
 // spaceAccount holds the claims on the disks that their free space does not show yet.
 type spaceAccount struct {
-	// delegationCount is the last count over the node's replicas, plus the node's grants since then.
-	delegationCount atomic.Int64
+	// mutex guards the next two fields.
+	mutex sync.Mutex
+	// delegations is the last count over the node's replicas, plus the node's grants since then.
+	delegations delegationTally
+	// grantClientIDs holds the client of each grant since that count began.
+	grantClientIDs []uint64
 	// inlineBytes is the data of the transactions that the node has admitted and not yet applied.
 	inlineBytes atomic.Int64
 	// checkpointLock is held by the one checkpoint that is using a reserve.
@@ -53,19 +77,25 @@ func (s *Store) findUsage(ctx context.Context, nodeID, requiredBytes uint64) (pa
 	return s.findPeerUsage(ctx, nodeID, requiredBytes)
 }
 
-// findFullNode returns a live node of descriptor with at most byteCount bytes for rows, or 0. With
-// isExact it confirms that with the node, and otherwise only if the node has reported none at all.
-func (s *Store) findFullNode(ctx context.Context, descriptor *wire.RangeDescriptor, byteCount int64, isExact bool) uint64 {
-	var requiredBytes uint64
-	if isExact {
-		requiredBytes = uint64(byteCount)
-	}
+// findFullNode returns a live node of descriptor with at most byteCount bytes for rows, or 0.
+func (s *Store) findFullNode(ctx context.Context, descriptor *wire.RangeDescriptor, byteCount int64) uint64 {
 	for _, replica := range descriptor.Replicas {
-		if usage, isKnown := s.findUsage(ctx, replica.NodeId, requiredBytes); isKnown && usage.GetRowBytes() <= uint64(byteCount) {
+		if usage, isKnown := s.findUsage(ctx, replica.NodeId, uint64(byteCount)); isKnown && usage.GetRowBytes() <= uint64(byteCount) {
 			return replica.NodeId
 		}
 	}
 	return 0
+}
+
+// findLeastRowBytes returns the space for rows of the fullest live node of descriptor, as last reported.
+func (s *Store) findLeastRowBytes(ctx context.Context, descriptor *wire.RangeDescriptor) int64 {
+	leastBytes := uint64(math.MaxInt64)
+	for _, replica := range descriptor.Replicas {
+		if usage, isKnown := s.findUsage(ctx, replica.NodeId, 0); isKnown {
+			leastBytes = min(leastBytes, usage.GetRowBytes())
+		}
+	}
+	return int64(leastBytes)
 }
 
 // admitTransaction returns payload.ErrNoSpace, or a function that must be called once transaction has applied or failed.
@@ -79,7 +109,7 @@ func (s *Store) admitTransaction(ctx context.Context, descriptor *wire.RangeDesc
 	}
 	earlierBytes := s.space.inlineBytes.Add(byteCount) - byteCount
 	releaseBytes := func() { s.space.inlineBytes.Add(-byteCount) }
-	nodeID := s.findFullNode(ctx, descriptor, earlierBytes, true)
+	nodeID := s.findFullNode(ctx, descriptor, earlierBytes)
 	if nodeID == 0 {
 		return releaseBytes, nil
 	}
@@ -122,39 +152,50 @@ func (s *Store) admitCheckpoint(ctx context.Context, descriptor *wire.RangeDescr
 	}
 }
 
-// admitDelegation reports whether the replicas of descriptor can withhold the space of one more delegation.
-// The count of this node stands for those of the others, whose available bytes exclude their own.
-func (s *Store) admitDelegation(ctx context.Context, descriptor *wire.RangeDescriptor) bool {
-	for {
-		count := s.space.delegationCount.Load()
-		if s.findFullNode(ctx, descriptor, grantSpaceFactor*(count+1)*delegationBytes, false) != 0 {
-			return false
-		}
-		if s.space.delegationCount.CompareAndSwap(count, count+1) {
-			return true
-		}
+// admitDelegation reports whether the replicas of descriptor can withhold the space of grant.
+// The tally of this node stands for those of the others, whose available bytes exclude their own.
+func (s *Store) admitDelegation(ctx context.Context, descriptor *wire.RangeDescriptor, grant *wire.Delegation) bool {
+	account, clientID, availableBytes := &s.space, grant.GetID().SenderId, s.findLeastRowBytes(ctx, descriptor)
+	account.mutex.Lock()
+	defer account.mutex.Unlock()
+	if availableBytes <= grantSpaceFactor*(account.delegations.spaceBytes+account.delegations.computeAddedBytes(clientID)) {
+		return false
 	}
+	account.delegations.addDelegation(clientID)
+	account.grantClientIDs = append(account.grantClientIDs, clientID)
+	return true
 }
 
 // canKeepDelegations is false well before the replicas of descriptor are full, so that
 // the holders have returned the withheld space by the time that other writes need it.
 func (s *Store) canKeepDelegations(ctx context.Context, descriptor *wire.RangeDescriptor) bool {
-	return s.findFullNode(ctx, descriptor, grantSpaceFactor/2*max(s.space.delegationCount.Load(), 1)*delegationBytes, false) == 0
+	availableBytes := s.findLeastRowBytes(ctx, descriptor)
+	s.space.mutex.Lock()
+	defer s.space.mutex.Unlock()
+	return availableBytes > grantSpaceFactor/2*max(s.space.delegations.spaceBytes, recordSpaceFactor*wire.MaxHolderBytes)
 }
 
 // countDelegations withholds the space of the delegations in the node's replicas.
 func (s *Store) countDelegations() {
-	previousCount := s.space.delegationCount.Load()
-	var count int64
+	account := &s.space
+	account.mutex.Lock()
+	account.grantClientIDs = nil
+	account.mutex.Unlock()
+	var tally delegationTally
 	for _, replica := range s.host.ListReplicas() {
 		// A replica that cannot be read applies no checkpoint.
 		_ = replica.View(func(*wire.RangeDescriptor) error {
-			for range getRangeServer(replica).ListDelegations() {
-				count++
+			for row := range getRangeServer(replica).ListDelegations() {
+				tally.addDelegation(row.Delegation.GetID().SenderId)
 			}
 			return nil
 		})
 	}
-	s.space.delegationCount.Add(count - previousCount)
-	s.payloads.SetPromisedBytes(count * delegationBytes)
+	s.payloads.SetPromisedBytes(tally.spaceBytes)
+	account.mutex.Lock()
+	defer account.mutex.Unlock()
+	for _, clientID := range account.grantClientIDs {
+		tally.addDelegation(clientID)
+	}
+	account.delegations = tally
 }

@@ -10,8 +10,9 @@ const (
 	// as its data plus LogRecordOverheadBytes, so their number is bounded too.
 	MaxLogBytes            = 32 << 20
 	LogRecordOverheadBytes = 256
-	// MaxHolderBytes limits the records that a holder has sent and not yet committed.
-	MaxHolderBytes = 12 << 20
+	// MaxHolderBytes limits the records that a holder has sent and not yet committed, and MaxClientRecordBytes those of all holders of a client.
+	MaxHolderBytes       = 12 << 20
+	MaxClientRecordBytes = 80 << 20
 )
 
 // LogKey identifies a log.
