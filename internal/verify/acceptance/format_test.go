@@ -98,7 +98,7 @@ func getFixturePath(suffix string) string {
 // extractFixture returns a stopped cluster. Two copies of a fixture trust each
 // other and know the same addresses, so only one at a time runs on a machine.
 func extractFixture(t *testing.T, archivePath string) *cluster {
-	lock := flock.New(filepath.Join(os.TempDir(), "nereid-format-"+filepath.Base(archivePath)+".lock"))
+	lock := flock.New(filepath.Join("/tmp", "nereid-format-"+filepath.Base(archivePath)+".lock"))
 	require.NoError(t, lock.Lock())
 	t.Cleanup(func() { assert.NoError(t, lock.Close()) })
 	c := newCluster(t)
