@@ -8,15 +8,17 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 )
 
-// budgetStallTimeout is the time without a success of any holder after which waiters exceed a budget.
+// budgetStallTimeout is the time without a success of any holder after which waiters exceed a budget in an outage.
 const budgetStallTimeout = time.Second
 
 // budget limits the bytes that requests have in flight. Requests to an unavailable range keep
 // their part until they time out. They must not delay the others, which then overdraw the budget.
 type budget struct {
 	semaphore *semaphore.Weighted
+	kv        *kvclient.Client
 
 	mutex       sync.Mutex
 	successTime time.Time
@@ -32,8 +34,8 @@ type reservation struct {
 	byteCount int64
 }
 
-func newBudget(byteCount int64) *budget {
-	return &budget{semaphore: semaphore.NewWeighted(byteCount)}
+func newBudget(client *kvclient.Client, byteCount int64) *budget {
+	return &budget{semaphore: semaphore.NewWeighted(byteCount), kv: client}
 }
 
 // reserve fails only if ctx ends. The caller must release the result.
@@ -55,11 +57,15 @@ func (b *budget) reserve(ctx context.Context, byteCount int64) (reservation, err
 	return overdraft, overdraft.semaphore.Acquire(ctx, byteCount)
 }
 
-// checkProgress updates isStalled for a waiter, and returns the time at which that will be true.
+// checkProgress updates isStalled for a waiter, and returns the earliest time at which that can be true.
 func (b *budget) checkProgress() time.Time {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	stallTime := b.successTime.Add(budgetStallTimeout)
+	// In an overload the holders are only slow, and more requests would add to it.
+	if recheckTime := time.Now().Add(budgetStallTimeout / 4); !b.kv.HasBlockedCall() && stallTime.Before(recheckTime) {
+		stallTime = recheckTime
+	}
 	b.isStalled = !time.Now().Before(stallTime)
 	return stallTime
 }

@@ -16,6 +16,9 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/payloadclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/vfs/errorfs"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
@@ -41,6 +44,33 @@ func TestTransfersOnSaturatedLinkOutlastTheTimeout(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSlowWritesStayWithinTheirBudget(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		client := f.cluster.StartClient()
+		store := content.New(content.Config{KV: client.KV, StagingBytes: schema.ChunkSize})
+		defer store.Close()
+		f.cluster.Network.LimitBandwidth(client.Name, 200<<10)
+		var startedCount atomic.Int64
+		f.cluster.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(_, address string, method rpc.Method) bool {
+			if method == payloadclient.MethodStore && address == f.cluster.GetNodeName(0) {
+				startedCount.Add(1)
+			}
+			return false
+		}})
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		data := f.generateBytes(mebibyte)
+		for range 6 {
+			writers.Go(func() {
+				_, err := store.NewWriter(f.inode).Write(f.ctx, makeRequest(data, 0))
+				assert.NoError(t, err)
+			})
+		}
+		time.Sleep(4 * time.Second)
+		require.EqualValues(t, 4, startedCount.Load())
+	})
 }
 
 func TestReadAvoidsLeaderWithStalledDataDrive(t *testing.T) {

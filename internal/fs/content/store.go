@@ -82,12 +82,12 @@ type Store struct {
 func New(config Config) *Store {
 	store := &Store{
 		kv:               config.KV,
-		stagingBudget:    newBudget(max(cmp.Or(config.StagingBytes, defaultStagingBytes), schema.ChunkSize)),
+		stagingBudget:    newBudget(config.KV, max(cmp.Or(config.StagingBytes, defaultStagingBytes), schema.ChunkSize)),
 		requiresCode:     config.RequiresCode,
 		appends:          appendBatcher{MaxSlotCount: 1, MaxBatchLength: wire.MaxSharedAppendLength},
-		inlineBudget:     newBudget(inlineBytes),
-		fetchBudget:      newBudget(fetchBytes),
-		checkpointBudget: newBudget(checkpointBytes),
+		inlineBudget:     newBudget(config.KV, inlineBytes),
+		fetchBudget:      newBudget(config.KV, fetchBytes),
+		checkpointBudget: newBudget(config.KV, checkpointBytes),
 		cache:            newCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
 	}
 	store.tasks, store.lifetime = concurrent.NewGroup()

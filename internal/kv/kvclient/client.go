@@ -85,6 +85,8 @@ type Client struct {
 	timestampOffset atomic.Int64
 	// clusterOffset is the highest RangeResponse.TimestampOffset.
 	clusterOffset atomic.Int64
+	// outageEndTime is relative to startTime. See HasBlockedCall.
+	outageEndTime atomic.Int64
 	// holders maps a group to the Holder of its delegation.
 	holders sync.Map
 

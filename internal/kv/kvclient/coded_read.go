@@ -116,7 +116,7 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 		if err := retry.wait(ctx); err != nil {
 			return nil, fmt.Errorf("group %#x: %w", request.Group, err)
 		}
-		if parts == nil {
+		if c.observeAttempt(&retry); parts == nil {
 			// A follower may still have a key whose fragments the others have freed, so a repetition asks the leader.
 			response, _, err := c.executeCall(ctx, rangeCall{request: request, acceptsFollower: retry.attemptCount == 1})
 			if err != nil {

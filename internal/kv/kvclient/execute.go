@@ -105,7 +105,7 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 		if err := retry.wait(ctx); err != nil {
 			return nil, nil, fmt.Errorf("group %#x: %w", call.request.Group, err)
 		}
-		if retry.attemptCount%refreshPeriod == 0 {
+		if c.observeAttempt(&retry); retry.attemptCount%refreshPeriod == 0 {
 			retry.record(c.refreshRoute(ctx, call.request.Group))
 		}
 		route, err := c.findRoute(ctx, call.request.Group)
