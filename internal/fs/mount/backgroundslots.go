@@ -13,7 +13,8 @@ import (
 // slotStallDelay is the time without the end of a write after which the writes in all slots are presumed to be deadlocked.
 const slotStallDelay = 20 * time.Millisecond
 
-// backgroundSlots follows the direct WRITE requests in service. A synchronous one needs no slot, but counts too.
+// backgroundSlots follows the direct WRITE requests in service, and the direct reads that wait for a refresh.
+// A synchronous one needs no slot, but counts too.
 type backgroundSlots struct {
 	mutex      sync.Mutex
 	writeCount int
@@ -40,6 +41,20 @@ func (b *backgroundSlots) claimStall() bool {
 	return isStalled
 }
 
+// waitUnlessStalled reports true once task has ended, and false if its request must free its slot and mayEnd permits that.
+func (b *backgroundSlots) waitUnlessStalled(task *backgroundTask, mayEnd func() bool) bool {
+	for {
+		select {
+		case <-task.done:
+			return true
+		case <-time.After(slotStallDelay):
+		}
+		if mayEnd() && b.claimStall() {
+			return false
+		}
+	}
+}
+
 // runUnlessStalled runs step, which can wait for a writeback. It reports false, and leaves step running, if w must free its slot.
 func (w *directWrite) runUnlessStalled(step func(context.Context) error) (isDone bool, _ error) {
 	s := w.server
@@ -49,17 +64,11 @@ func (w *directWrite) runUnlessStalled(step func(context.Context) error) (isDone
 		return true, step(ctx)
 	}
 	task := s.startTask(w.handle.inode, 0, step)
-	for {
-		select {
-		case <-task.done:
-			return true, task.err
-		case <-time.After(slotStallDelay):
-		}
-		// After the last request of a call that holds the inode lock, the kernel raises its size, which step has yet to admit.
-		if (!w.hasInodeLock || w.cache.lockedRequests.count.Load() > 1) && s.connection.backgroundSlots.claimStall() {
-			return false, nil
-		}
+	// After the last request of a call that holds the inode lock, the kernel raises its size, which step has yet to admit.
+	if !s.connection.backgroundSlots.waitUnlessStalled(task, func() bool { return !w.hasInodeLock || w.cache.lockedRequests.count.Load() > 1 }) {
+		return false, nil
 	}
+	return true, task.err
 }
 
 // refreshUnlessStalled runs refresh after the commit of w.

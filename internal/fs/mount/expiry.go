@@ -114,7 +114,7 @@ func (c *kernelCache) endExpiry() {
 func (c nodeCache) dropExpiredPages(shortReadThreadIDs []uint32) {
 	s := c.server
 	if s.expirySlots.Acquire(s.ctx, 1) == nil {
-		c.dropPagesAroundReads()
+		c.dropPagesAroundReads(0)
 		s.expirySlots.Release(1)
 	}
 	c.mutex.Lock()
@@ -122,14 +122,14 @@ func (c nodeCache) dropExpiredPages(shortReadThreadIDs []uint32) {
 	c.mutex.Unlock()
 	for held := c.getHeldWriteback(); held != nil && held.endsFile; held = c.getHeldWriteback() {
 		<-held.answered
-		c.dropPagesAroundReads()
+		c.dropPagesAroundReads(0)
 	}
 	c.waitForSplices(shortReadThreadIDs)
 }
 
-// dropPagesAroundReads drops all pages but those that are being read or held, at which an invalidation would
+// dropPagesAroundReads drops the pages from offset but those that are being read or held, at which an invalidation would
 // stop. It abandons an invalidation only for a read that has begun since, and so for a blocked thread.
-func (c nodeCache) dropPagesAroundReads() {
+func (c nodeCache) dropPagesAroundReads(offset int64) {
 	startTime := time.Now()
 	// waitUnless reports whether step has returned before isBlocked was true.
 	waitUnless := func(step func(), isBlocked func() bool) bool {
@@ -147,14 +147,14 @@ func (c nodeCache) dropPagesAroundReads() {
 				return false
 			}
 			c.mutex.Lock()
-			if c.cancelTruncation != nil && c.mayBeDirty && time.Since(startTime) > blockedExpiryDelay {
+			if c.cancelTruncation != nil && c.droppingCount > 0 && c.mayBeDirty && time.Since(startTime) > blockedExpiryDelay {
 				c.cancelTruncation()
 			}
 			c.mutex.Unlock()
 		}
 	}
 	hasStartedWriteback := false
-	for intervals := []pageInterval{{0, noLimit}}; len(intervals) > 0; intervals = intervals[1:] {
+	for intervals := []pageInterval{{offset, noLimit}}; len(intervals) > 0; intervals = intervals[1:] {
 		// The first dirty page is written alone, so that few pages are held.
 		if !hasStartedWriteback && c.getHeldWriteback() != nil && c.copies.countPages() > maxLaunderedPageCount {
 			hasStartedWriteback = true

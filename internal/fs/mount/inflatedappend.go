@@ -13,13 +13,16 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 )
 
+// maxSuspensionCount bounds the nodes with suspended appends, each of which takes a thread.
+const maxSuspensionCount = 2048
+
 // suspensionTimeout bounds the wait for the inode lock, because the inflation must precede the end of the writers' wait.
 const suspensionTimeout = 20 * time.Millisecond
 
 // suspendAppends blocks the node's appends in the kernel until the size is exact, or that has timed out. It is part of Expire.
 func (c nodeCache) suspendAppends() {
 	s := c.server
-	if c.node.appenderCount.Load() == 0 || !s.suspensionSlots.TryAcquire(1) {
+	if c.node.appenderCount.Load() == 0 && !c.hasAppended.Load() || !s.suspensionSlots.TryAcquire(1) {
 		return
 	}
 	isLocked := c.startWithInodeLock(func() {
@@ -59,7 +62,7 @@ func (c nodeCache) deflateSize(ctx context.Context) error {
 // checkInflatedOffset fails the first request of an O_APPEND write that suspendAppends has not blocked, and whose
 // offset is therefore the inflated size. The error is EINTR once a retry would get the exact size.
 func (c nodeCache) checkInflatedOffset(ctx context.Context, threadID uint32, offset int64) error {
-	if offset < fs.MaxFileSize {
+	if c.hasAppended.Store(true); offset < fs.MaxFileSize {
 		return nil
 	}
 	if failureTime := c.suspensionFailureTime.Load(); failureTime != nil && time.Since(*failureTime) < kernelTimeout {

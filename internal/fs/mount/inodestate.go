@@ -26,6 +26,8 @@ type inodeState struct {
 	mutex sync.Mutex
 	// handles maps each open handle to the failure that it has yet to report.
 	handles map[*fileHandle]lostStores
+	// unseenFailure is nil, or a failure that neither the kernel nor any call has been told. Later handles inherit it.
+	unseenFailure error
 	// nodes counts the handles of each node.
 	nodes map[*node]int
 	// detachedCommits and detachedPublications hold the running tasks whose request has been answered.
@@ -40,7 +42,7 @@ type lostStores struct {
 	failsClose, failsSync, failsUnlock bool
 }
 
-// inodeTable holds the inodeState of each inode with an open handle. Its mutex is taken before theirs.
+// inodeTable holds the inodeState of each inode with an open handle or an unseenFailure. Its mutex is taken before theirs.
 type inodeTable struct {
 	mutex  sync.Mutex
 	states map[uint64]*inodeState
@@ -59,7 +61,7 @@ func (t *inodeTable) addHandle(handle *fileHandle) {
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	handle.inode, state.handles[handle] = state, lostStores{}
+	handle.inode, state.handles[handle] = state, lostStores{cause: state.unseenFailure, failsSync: true}
 	state.nodes[handle.node]++
 }
 
@@ -72,7 +74,7 @@ func (t *inodeTable) removeHandle(handle *fileHandle) {
 	if state.nodes[handle.node]--; state.nodes[handle.node] == 0 {
 		delete(state.nodes, handle.node)
 	}
-	if delete(state.handles, handle); len(state.handles) == 0 {
+	if delete(state.handles, handle); len(state.handles) == 0 && state.unseenFailure == nil {
 		delete(t.states, handle.node.inode)
 	}
 }
@@ -99,9 +101,12 @@ func (s *inodeState) listDirtyNodes() []*node {
 func (s *inodeState) recordFailure(cause error, notifiedNode *node) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if notifiedNode == nil {
+		s.unseenFailure = cause
+	}
 	for handle, earlier := range s.handles {
 		s.handles[handle] = lostStores{
-			cause: cause, failsClose: handle.flags&unix.O_ACCMODE == unix.O_RDWR, failsSync: earlier.failsSync || handle.node != notifiedNode, failsUnlock: true,
+			cause: cause, failsClose: handle.flags&unix.O_ACCMODE == unix.O_RDWR, failsSync: earlier.cause != nil && earlier.failsSync || handle.node != notifiedNode, failsUnlock: true,
 		}
 	}
 }
@@ -118,6 +123,7 @@ func (s *inodeState) reportFailure(handle *fileHandle, isReported func(*lostStor
 	if !isReported(&lost) {
 		return nil
 	}
+	s.unseenFailure = nil
 	errno := unix.EIO
 	if fs.GetErrno(lost.cause) == unix.ENOSPC {
 		errno = unix.ENOSPC

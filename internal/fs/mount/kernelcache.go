@@ -42,9 +42,11 @@ type kernelCache struct {
 	loweringCount atomic.Int32
 	// suspensionFailureTime is nil, or when suspendAppends last released the inode lock without a refresh.
 	suspensionFailureTime atomic.Pointer[time.Time]
-	copies                pageCopies
-	appends               appendState
-	lockedRequests        lockedRequests
+	// hasAppended reports a write with O_APPEND since handleCount was last 0. fcntl can set that flag without a request.
+	hasAppended    atomic.Bool
+	copies         pageCopies
+	appends        appendState
+	lockedRequests lockedRequests
 
 	// mutex guards the other fields.
 	mutex                                 sync.Mutex
@@ -116,6 +118,7 @@ func (c nodeCache) countHandle(flags uint32, delta int) {
 	}
 	if c.handleCount == 0 {
 		c.mayBeDirty, c.isSharedMemory = false, false
+		c.hasAppended.Store(false)
 		c.server.copyBudget.discardCopies(c.node, math.MaxUint64)
 	}
 }

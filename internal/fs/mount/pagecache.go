@@ -81,13 +81,17 @@ func (c *kernelCache) beginPageRead(interval pageInterval) {
 	c.readCounts[interval]++
 }
 
-// endPageRead precedes the reply. Unless the read has failed, it only reports false if there has been an expiry since
-// expiryCount was read, because that has dropped every page but those of the read.
-func (c *kernelCache) endPageRead(interval pageInterval, expiryCount int, hasFailed bool) bool {
+// endPageRead precedes the reply, which has length bytes of pages. Unless the read has failed, it only reports
+// false if there has been an expiry since expiryCount was read, because that has dropped every page but those of the read.
+func (c nodeCache) endPageRead(interval pageInterval, expiryCount int, pages []byte, length int, hasFailed bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.expiryCount != expiryCount && !hasFailed {
-		return false
+	if !hasFailed {
+		stableSize := c.waitForRaiseLocked(interval.offset + int64(length))
+		if c.expiryCount != expiryCount {
+			return false
+		}
+		c.storeSuppliedPagesLocked(pages, interval.offset, length, stableSize)
 	}
 	if c.readCounts[interval]--; c.readCounts[interval] == 0 {
 		delete(c.readCounts, interval)
@@ -107,12 +111,11 @@ func (s *server) readPages(ctx context.Context, threadID uint32, handle *fileHan
 		if err = cache.confirmVersion(ctx, fs.ContentVersion{}); err == nil {
 			length, err = cache.readWithinCachedSize(ctx, threadID, handle.file, destination, offset)
 		}
-		if stopWatching(); cache.endPageRead(interval, expiryCount, err != nil) {
+		if stopWatching(); cache.endPageRead(interval, expiryCount, destination, length, err != nil) {
 			break
 		}
 	}
 	if err == nil {
-		cache.storeSuppliedPages(destination, offset, length)
 		cache.enforceCopyBudget()
 	}
 	return length, err
@@ -133,6 +136,10 @@ func (c nodeCache) readWithinCachedSize(ctx context.Context, threadID uint32, fi
 			// Lowering the size must not undo a refresh to a later version. Since
 			// recordedSize was recorded, every refresh beyond it has been waiting for this read.
 			err = c.lowerSize(ctx, size, truncation.resizeSequence)
+			if errors.Is(err, errSizeUnstable) && c.server.inspector.IsInPageFault(threadID) {
+				// A mapping shows zeros after the end of a file in any case. The call that prevents the lowering then drops the page.
+				return length, nil
+			}
 		default:
 			recordedSize = size
 			continue
@@ -206,6 +213,9 @@ func (c nodeCache) dropOutdatedPages(version fs.ContentVersion) {
 
 // deliverRead precedes the reply to a direct read, whose buffer can be a mapping that has lost the pages that the kernel has pinned.
 func (s *server) deliverRead(input *fuse.ReadIn, handle *fileHandle, data []byte) error {
+	if len(data) > 0 {
+		s.showDirectRead(handle, int64(input.Offset)+int64(len(data)))
+	}
 	// A buffer can be a file of another mount too. Where looking costs more than the read, only this mount's files count.
 	isCheap := caller.CanQueryMappings() && input.Size >= caller.MinFragmentLength
 	if len(data) == 0 || !isCheap && !s.copyBudget.hasCopies() {

@@ -27,6 +27,8 @@ type pageCopy struct {
 	generation uint64
 	// isUnstable is nil, or marks the bytes that the kernel may zero. See stablesize.go.
 	isUnstable []bool
+	// isUncommitted is nil, or marks the bytes of a failed writeback, whose value in the file is unknown.
+	isUncommitted []bool
 }
 
 func roundUpToPage(offset int64) int64 {
@@ -50,7 +52,7 @@ func (p *pageCopies) replacePages(pages []byte, offset int64) {
 	defer p.mutex.Unlock()
 	visitPages(pages, offset, func(pageOffset int64, startIndex int, part []byte) {
 		page := p.getOrAddPageLocked(pageOffset)
-		page.isUnstable = nil
+		page.isUnstable, page.isUncommitted = nil, nil
 		copy(page.data[startIndex:], part)
 	})
 }
@@ -98,21 +100,40 @@ func (p *pageCopies) exchangeBytes(data []byte, offset int64) []byte {
 		hasCopy := p.pages[pageOffset] != nil
 		page := p.getOrAddPageLocked(pageOffset)
 		previous := page.data[startIndex:][:len(part)]
-		for index := 0; index < len(part) && (!hasCopy || page.isUnstable != nil); index++ {
+		for index := 0; index < len(part) && (!hasCopy || page.isUnstable != nil || page.isUncommitted != nil); index++ {
+			isUnstable := page.isUnstable != nil && page.isUnstable[startIndex+index]
+			if isUnstable && part[index] != previous[index] {
+				page.isUnstable[startIndex+index] = false
+			}
 			switch {
+			case isUnstable && part[index] == 0:
+				previous[index] = 0
 			case !hasCopy:
 				previous[index] = ^part[index]
-			case part[index] == previous[index]:
-			case page.isUnstable[startIndex+index] && part[index] == 0:
-				previous[index], page.isUnstable[startIndex+index] = 0, false
-			default:
-				page.isUnstable[startIndex+index] = false
+			case page.isUncommitted != nil && page.isUncommitted[startIndex+index]:
+				previous[index], page.isUncommitted[startIndex+index] = ^part[index], false
 			}
 		}
 		base = append(base, previous...)
 		copy(previous, part)
 	})
 	return base
+}
+
+// markUncommitted follows an exchangeBytes of data at offset that returned base, and whose commit has failed.
+func (p *pageCopies) markUncommitted(data, base []byte, offset int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	visitPages(data, offset, func(pageOffset int64, startIndex int, part []byte) {
+		page := p.pages[pageOffset]
+		if page != nil && page.isUncommitted == nil {
+			page.isUncommitted = make([]bool, len(page.data))
+		}
+		for index := 0; page != nil && index < len(part); index++ {
+			page.isUncommitted[startIndex+index] = page.isUncommitted[startIndex+index] || part[index] != base[index]
+		}
+		base = base[len(part):]
+	})
 }
 
 func (p *pageCopies) beginGeneration() uint64 {

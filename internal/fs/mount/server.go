@@ -27,7 +27,7 @@ const (
 	minBytesPerSecond = 4 << 20
 	// closeTimeout bounds closing the files that are open when the connection ends.
 	closeTimeout = 2 * time.Second
-	// maxCacheTaskCount bounds each kind of background correction of the kernel's cache.
+	// maxCacheTaskCount bounds the refreshes in progress, and the expiries.
 	maxCacheTaskCount = 128
 )
 
@@ -92,7 +92,7 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, kernel kernelB
 	s.ctx = fs.WithLifetime(s.ctx)
 	s.cacheTasks, _ = concurrent.NewGroup()
 	s.copyBudget = newCopyBudget()
-	s.refreshSlots, s.expirySlots, s.suspensionSlots = semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxCacheTaskCount)
+	s.refreshSlots, s.expirySlots, s.suspensionSlots = semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxSuspensionCount)
 	s.background.Go(s.sweepSplitCalls)
 	return s
 }

@@ -7,6 +7,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,9 @@ const (
 	// maxStatCount allows for replies that the kernel discards because of a concurrent write.
 	maxStatCount = 3
 )
+
+// errSizeUnstable means that a call that changes the size is outstanding, and is presumably waiting for the page that is being read.
+var errSizeUnstable = errors.New("the kernel did not lower its cached size")
 
 // sizeState is the part of kernelCache that describes the cached size.
 type sizeState struct {
@@ -112,15 +116,21 @@ func (c nodeCache) raiseSize(size int64) {
 		return
 	}
 	c.storeSize(size, func() {
+		c.beginRaise(size)
 		c.mutex.Lock()
 		// A truncation does not wait for refreshLock, and may have set a lower size since.
-		isCurrent := size <= c.admittedVersion.Length || size == fs.MaxFileSize
+		isCurrent, updateCount := size <= c.admittedVersion.Length || size == fs.MaxFileSize, c.updateCount
 		if isCurrent {
 			c.minSize = size
 		}
 		c.mutex.Unlock()
 		if isCurrent {
 			c.notifySize(size)
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.raisingSize = 0; isCurrent && c.updateCount == updateCount {
+			c.setStableSizeLocked(max(c.stableSize, size))
 		}
 	})
 }
@@ -219,7 +229,7 @@ func (c nodeCache) lowerSize(ctx context.Context, size int64, resizeSequence uin
 	case !c.mayLowerLocked(resizeSequence):
 		return errTruncated
 	case !isLowered:
-		return fmt.Errorf("the kernel did not lower its cached size of inode %#x to %d within %s", c.node.inode, size, kernelTimeout)
+		return fmt.Errorf("%w of inode %#x to %d within %s", errSizeUnstable, c.node.inode, size, kernelTimeout)
 	}
 	c.maxSize = size
 	return nil

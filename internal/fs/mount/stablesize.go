@@ -5,29 +5,64 @@ package mount
 //
 // The stable size is the offset below which that cannot happen. A page that has bytes of the file
 // beyond it is unstable. A writeback ignores the zeros in such bytes, and the page is dropped before
-// any call returns that would entitle a program to store there.
+// the cached size rises, and so before any call shows those bytes to a program that might store there.
 
-import "github.com/nereidfs/nereid/internal/fs"
+import (
+	"context"
+	"os"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
 
 // stableSizeState is the part of kernelCache that describes the stable size.
 type stableSizeState struct {
 	stableSize int64
 	// unstableOffset is the lowest offset of an unstable byte that may be cached, or noLimit.
 	unstableOffset int64
+	// raisingSize is the size of the raise in progress, or 0. A page read with unstable bytes waits for it.
+	raisingSize int64
 	// admittedVersion is the newest version that a refresh or a SETATTR reply has begun to give to the kernel.
 	admittedVersion fs.ContentVersion
 }
 
-// storeSuppliedPages copies the pages of a read at offset, of which length bytes are within the file.
-func (c nodeCache) storeSuppliedPages(pages []byte, offset int64, length int) {
+// beginRaise drops the unstable pages, and makes later reads of such pages wait. The caller holds refreshLock.
+func (c nodeCache) beginRaise(size int64) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	offset := c.unstableOffset
+	c.raisingSize, c.unstableOffset = size, noLimit
+	c.mutex.Unlock()
+	if offset != noLimit {
+		c.dropPagesAroundReads(offset - offset%int64(os.Getpagesize()))
+	}
+}
+
+// waitForRaiseLocked delays a page read whose bytes end at endOffset while a raise is about to make some of them stable.
+// It returns the stable size for that read. The mutex is released meanwhile.
+func (c nodeCache) waitForRaiseLocked(endOffset int64) (stableSize int64) {
+	for startTime := time.Now(); c.mayBeDirty && min(endOffset, c.raisingSize) > c.stableSize && time.Since(startTime) < inodeLockTimeout; {
+		raisingSize, updateCount := c.raisingSize, c.updateCount
+		c.mutex.Unlock()
+		// After it has raised the size, the notification can be waiting for the page of this read.
+		time.Sleep(kernelPollInterval)
+		cachedSize, isKnown := c.readCachedSize(0)
+		c.mutex.Lock()
+		if cachedSize >= raisingSize && c.raisingSize == raisingSize && c.updateCount == updateCount {
+			return max(c.stableSize, raisingSize)
+		} else if !isKnown && time.Since(startTime) > blockedRaiseDelay {
+			break
+		}
+	}
+	return c.stableSize
+}
+
+// storeSuppliedPagesLocked copies the pages of a read at offset, of which length bytes are within the file.
+func (c nodeCache) storeSuppliedPagesLocked(pages []byte, offset int64, length int, stableSize int64) {
 	if !c.mayBeDirty {
 		return
 	}
 	clear(pages[length:])
 	c.copies.replacePages(pages, offset)
-	stableSize := c.stableSize
 	if update := c.update; update != nil && update.mayZeroPages() {
 		stableSize = min(stableSize, update.zeroedOffset)
 	}
@@ -76,4 +111,28 @@ func (c nodeCache) stabilizePages(version fs.ContentVersion, updateCount int) {
 		c.unstableOffset = noLimit
 		c.dropPagesLocked(min(offset, c.shortReadEnd))
 	}
+}
+
+// showDirectRead precedes the reply to a direct read up to endOffset. Its bytes can be of a change whose refresh has yet
+// to raise the cached size, and a program may use them through a mapping next.
+func (s *server) showDirectRead(handle *fileHandle, endOffset int64) {
+	c := s.getCache(handle.node)
+	c.mutex.Lock()
+	needsRefresh := (c.mayBeDirty || c.hasPages) && endOffset > c.stableSize
+	c.mutex.Unlock()
+	if !needsRefresh {
+		return
+	}
+	// A failure means an outage, in which the expiry inflates the size.
+	task := s.startTask(handle.inode, 0, func(ctx context.Context) error {
+		attributes, err := s.fileSystem.GetAttributes(ctx, c.node.inode)
+		if err != nil {
+			return err
+		}
+		return c.refreshCache(ctx, attributes.GetContentVersion())
+	})
+	slots := &s.connection.backgroundSlots
+	slots.addWrites(1)
+	defer slots.addWrites(-1)
+	slots.waitUnlessStalled(task, func() bool { return true })
 }

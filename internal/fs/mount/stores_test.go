@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
@@ -224,6 +225,42 @@ func TestCopyRangeIntoMappedFileIsAtomic(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, length, count)
 			require.Equal(t, []byte{value + 1, value, value, 0}, []byte{mapping[0], mapping[1], mapping[length], mapping[length+1]})
+		}
+	})
+}
+
+// A consumer clears each record as soon as a call has shown it, which can be before the append returns.
+func TestStoresToBytesThatWereJustReadAreCommitted(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		const recordCount, recordLength = 150, 32
+		for _, method := range []string{"pread", "splice"} {
+			path, producerPath := mounts.getPaths(method)
+			producer := openFile(t, producerPath, unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND)
+			descriptor, mapping := mapForWriting(t, path, recordCount*recordLength)
+			sink := openFile(t, "/dev/null", unix.O_WRONLY)
+			hasRecord := func(offset int64) bool {
+				if method == "pread" {
+					return len(readAt(t, descriptor, recordLength, offset)) > 0
+				}
+				length, err := unix.Sendfile(sink, descriptor, &offset, recordLength)
+				require.NoError(t, err)
+				return length > 0
+			}
+			runConcurrently(2, func(index int) {
+				for offset := 0; offset < len(mapping); offset += recordLength {
+					if index == 0 {
+						writeAt(t, producer, bytes.Repeat([]byte("r"), recordLength), 0)
+						continue
+					}
+					for !hasRecord(int64(offset)) && !t.Failed() {
+						runtime.Gosched()
+					}
+					clear(mapping[offset:][:recordLength])
+				}
+			})
+			require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+			requireContent(t, producerPath, make([]byte, len(mapping)))
 		}
 	})
 }

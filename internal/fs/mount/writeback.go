@@ -29,6 +29,7 @@ func (s *server) writePages(input *fuse.WriteIn, data []byte) fuse.Status {
 		}
 		err := handle.file.WriteChanges(state.deferredChange.Defer(ctx), credentials, data, base, offset)
 		if err != nil {
+			cache.copies.markUncommitted(data, base, offset)
 			cache.discardUncommittedStores()
 		}
 		return err
