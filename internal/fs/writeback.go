@@ -43,11 +43,21 @@ type changedBytes struct {
 // Concurrent calls on the inode can share a commit, so their contexts must have the same PendingChange.
 func (file *File) WriteChanges(ctx context.Context, credentials Credentials, data, base []byte, offset int64) error {
 	file = file.fenceByHolders(lockHolder.mayGuardStores)
-	changes := &changedBytes{data: data, offset: offset, runs: findChangedRuns(data, base)}
+	return file.writeRuns(ctx, credentials, &changedBytes{data: data, offset: offset, runs: findChangedRuns(data, base)})
+}
+
+func (file *File) writeRuns(ctx context.Context, credentials Credentials, changes *changedBytes) error {
 	for attemptCount := 0; len(changes.runs) > maxUnmergedRunCount && attemptCount < maxMergeAttemptCount; attemptCount++ {
 		if err := file.writeMerged(ctx, credentials, changes); !errors.Is(err, errFileChanged) {
 			return err
 		}
+	}
+	// Another client keeps writing between these runs. Merges still take those that are far from its bytes.
+	if runCount := len(changes.runs); runCount > maxBatchRunCount {
+		if err := file.writeRuns(ctx, credentials, changes.sliceRuns(0, runCount/2)); err != nil {
+			return err
+		}
+		return file.writeRuns(ctx, credentials, changes.sliceRuns(runCount/2, runCount))
 	}
 	for len(changes.runs) > 0 {
 		err := file.writeBatch(ctx, credentials, changes)
@@ -75,6 +85,16 @@ func findChangedRuns(data, base []byte) (runs []byteRun) {
 		}
 	}
 	return runs
+}
+
+// sliceRuns returns the runs with indexes in [firstIndex, endIndex), and only the data that they span.
+func (c *changedBytes) sliceRuns(firstIndex, endIndex int) *changedBytes {
+	start := c.runs[firstIndex].start
+	part := &changedBytes{data: c.data[start:c.runs[endIndex-1].end], offset: c.offset + start}
+	for _, run := range c.runs[firstIndex:endIndex] {
+		part.runs = append(part.runs, byteRun{run.start - start, run.end - start})
+	}
+	return part
 }
 
 // clipRuns drops the bytes beyond the end of a file of size bytes.

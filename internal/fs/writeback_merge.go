@@ -1,9 +1,10 @@
 package fs
 
-// A merge depends on the version of the whole file, so this client's merges would
-// fail each other. They take turns instead, and those that have waited share a commit.
+// A merge depends on the bytes between its runs, so this client's merges of one page
+// would fail each other. They take turns instead, and those that have waited share a commit.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -87,7 +88,7 @@ func (b *mergeBatch) overlapsMerge(merge *queuedMerge) bool {
 	})
 }
 
-// writeMerged writes all runs and the current bytes between them, on condition that the file has not changed since it read those.
+// writeMerged writes all runs and the current bytes between them, on condition that those have not changed since it read them.
 func (file *File) writeMerged(ctx context.Context, credentials Credentials, changes *changedBytes) error {
 	queue := &file.open.merges
 	merge := &queuedMerge{changedBytes: changes, file: file, clearsPrivilegeBits: credentials.clearsPrivilegeBits()}
@@ -107,7 +108,7 @@ func (file *File) writeMerged(ctx context.Context, credentials Credentials, chan
 
 func (file *File) commitMerges(ctx context.Context, credentials Credentials, batch *mergeBatch) error {
 	adjacentBytes := make([]byte, batch.endOffset-batch.offset)
-	buffers, headers := make([][]byte, len(batch.merges)), make([]*wire.Value, len(batch.merges))
+	buffers, sizes, conditions := make([][]byte, len(batch.merges)), make([]int64, len(batch.merges)), make([]*wire.Condition, len(batch.merges))
 	var readers errgroup.Group
 	for index, merge := range batch.merges {
 		if index < batch.adjacentCount {
@@ -116,21 +117,21 @@ func (file *File) commitMerges(ctx context.Context, credentials Credentials, bat
 			buffers[index] = make([]byte, len(merge.data))
 		}
 		readers.Go(func() (err error) {
-			headers[index], err = merge.readMerged(ctx, buffers[index])
+			sizes[index], conditions[index], err = merge.readMerged(ctx, buffers[index])
 			return err
 		})
 	}
 	if err := readers.Wait(); err != nil {
 		return err
 	}
-	size := headers[0].GetField(wire.ExtentFieldLength)
+	size := slices.Min(sizes)
 	clipToSize := func(data []byte, offset int64) []byte { return data[:max(0, min(int64(len(data)), size-offset))] }
 	data, offset := clipToSize(adjacentBytes, batch.offset), batch.offset
-	operations := []*wire.Operation{kvclient.Check(file.GetInode(), schema.StatKey(), kvclient.IsUnchanged(headers[0]))}
+	endOffset := slices.MaxFunc(batch.merges, func(a, b *queuedMerge) int { return cmp.Compare(a.offset, b.offset) }).getEndOffset()
+	conditions = append(conditions, kvclient.FieldAtLeast(wire.ExtentFieldLength, min(size, endOffset)))
+	operations := []*wire.Operation{kvclient.Check(file.GetInode(), schema.StatKey(), conditions...)}
 	for index, merge := range batch.merges {
 		switch clipped := clipToSize(buffers[index], merge.offset); {
-		case headers[index].GetTimestamp() != headers[0].GetTimestamp():
-			return errFileChanged
 		case index < batch.adjacentCount || len(clipped) == 0:
 		case len(data) == 0:
 			data, offset = clipped, merge.offset
@@ -144,18 +145,19 @@ func (file *File) commitMerges(ctx context.Context, credentials Credentials, bat
 	return file.writeConditionally(ctx, credentials, data, offset, operations...)
 }
 
-// readMerged fills destination with the file's bytes and then the runs, and returns the stat key of that snapshot.
-func (m *queuedMerge) readMerged(ctx context.Context, destination []byte) (*wire.Value, error) {
+// readMerged fills destination with the file's bytes and then the runs. It returns the size
+// in that snapshot, and the condition that those bytes are unchanged.
+func (m *queuedMerge) readMerged(ctx context.Context, destination []byte) (int64, *wire.Condition, error) {
 	view, err := m.file.OpenViewWithoutReadahead(ctx, m.offset, int64(len(destination)))
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	defer view.Close()
 	if _, err := view.ReadAt(ctx, destination, m.offset); err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	for _, run := range m.runs {
 		copy(destination[run.start:], m.data[run.start:run.end])
 	}
-	return view.GetHeader(), nil
+	return view.GetSize(), view.BuildUnchangedCondition(), nil
 }

@@ -91,6 +91,18 @@ func (v *View) GetHeader() *wire.Value {
 	return v.snapshot.header
 }
 
+// BuildUnchangedCondition returns a condition on the stat key, which holds only if the bytes of the span are
+// those of the snapshot. Changes outside the span do not affect it. It must follow a ReadAt.
+func (v *View) BuildUnchangedCondition() *wire.Condition {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	condition := &wire.Condition{Kind: wire.Condition_EXTENTS_UNCHANGED, Operand: v.snapshot.header.GetTimestamp(), Offset: v.offset, EndOffset: v.endOffset}
+	for _, extent := range FindOverlapping(v.snapshot.extents, v.offset, v.endOffset) {
+		condition.CoveredBytes += extent.Slice(v.offset, v.endOffset).Length
+	}
+	return condition
+}
+
 // ReadAt reads at a file offset within the span. The count is below
 // len(destination) only at the end of the file or of the span, which is no error.
 func (v *View) ReadAt(ctx context.Context, destination []byte, offset int64) (int, error) {

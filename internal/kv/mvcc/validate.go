@@ -22,6 +22,9 @@ func ValidateOperation(operation *wire.Operation) error {
 		if _, isKnown := wire.Condition_Kind_name[int32(condition.Kind)]; !isKnown {
 			return fmt.Errorf("condition kind %d is unknown", condition.Kind)
 		}
+		if condition.Offset < 0 || condition.EndOffset < condition.Offset {
+			return fmt.Errorf("condition interval [%d, %d) is not valid", condition.Offset, condition.EndOffset)
+		}
 	}
 	switch mutation := operation.Mutation.(type) {
 	case *wire.Operation_Put:

@@ -80,6 +80,10 @@ const (
 	Condition_FIELD_AT_LEAST   Condition_Kind = 5
 	Condition_FIELD_AT_MOST    Condition_Kind = 6
 	Condition_IS_MARKED        Condition_Kind = 7
+	// EXTENTS_UNCHANGED holds if the header has the timestamp operand, or the extents within
+	// [offset, end_offset) were written by then and have covered_bytes. Very many extents make it false.
+	// As a guard it equals TIMESTAMP_EQUALS.
+	Condition_EXTENTS_UNCHANGED Condition_Kind = 8
 )
 
 // Enum value maps for Condition_Kind.
@@ -92,15 +96,17 @@ var (
 		5: "FIELD_AT_LEAST",
 		6: "FIELD_AT_MOST",
 		7: "IS_MARKED",
+		8: "EXTENTS_UNCHANGED",
 	}
 	Condition_Kind_value = map[string]int32{
-		"EXISTS":           0,
-		"IS_ABSENT":        1,
-		"TIMESTAMP_EQUALS": 2,
-		"FIELD_EQUALS":     4,
-		"FIELD_AT_LEAST":   5,
-		"FIELD_AT_MOST":    6,
-		"IS_MARKED":        7,
+		"EXISTS":            0,
+		"IS_ABSENT":         1,
+		"TIMESTAMP_EQUALS":  2,
+		"FIELD_EQUALS":      4,
+		"FIELD_AT_LEAST":    5,
+		"FIELD_AT_MOST":     6,
+		"IS_MARKED":         7,
+		"EXTENTS_UNCHANGED": 8,
 	}
 )
 
@@ -788,6 +794,9 @@ type Condition struct {
 	Kind          Condition_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=nereid.wire.Condition_Kind" json:"kind,omitempty"`
 	FieldIndex    uint32                 `protobuf:"varint,2,opt,name=field_index,json=fieldIndex,proto3" json:"field_index,omitempty"`
 	Operand       int64                  `protobuf:"zigzag64,3,opt,name=operand,proto3" json:"operand,omitempty"`
+	Offset        int64                  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	EndOffset     int64                  `protobuf:"varint,5,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	CoveredBytes  int64                  `protobuf:"varint,6,opt,name=covered_bytes,json=coveredBytes,proto3" json:"covered_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +848,27 @@ func (x *Condition) GetFieldIndex() uint32 {
 func (x *Condition) GetOperand() int64 {
 	if x != nil {
 		return x.Operand
+	}
+	return 0
+}
+
+func (x *Condition) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Condition) GetEndOffset() int64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *Condition) GetCoveredBytes() int64 {
+	if x != nil {
+		return x.CoveredBytes
 	}
 	return 0
 }
@@ -1769,12 +1799,16 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\n" +
 	"CLEAR_MARK\x10\x02B\n" +
 	"\n" +
-	"\bmutation\"\xff\x01\n" +
+	"\bmutation\"\xf2\x02\n" +
 	"\tCondition\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.nereid.wire.Condition.KindR\x04kind\x12\x1f\n" +
 	"\vfield_index\x18\x02 \x01(\rR\n" +
 	"fieldIndex\x12\x18\n" +
-	"\aoperand\x18\x03 \x01(\x12R\aoperand\"\x85\x01\n" +
+	"\aoperand\x18\x03 \x01(\x12R\aoperand\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x05 \x01(\x03R\tendOffset\x12#\n" +
+	"\rcovered_bytes\x18\x06 \x01(\x03R\fcoveredBytes\"\x9c\x01\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06EXISTS\x10\x00\x12\r\n" +
@@ -1783,7 +1817,8 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\fFIELD_EQUALS\x10\x04\x12\x12\n" +
 	"\x0eFIELD_AT_LEAST\x10\x05\x12\x11\n" +
 	"\rFIELD_AT_MOST\x10\x06\x12\r\n" +
-	"\tIS_MARKED\x10\a\"\x04\b\x03\x10\x03\"\b\n" +
+	"\tIS_MARKED\x10\a\x12\x15\n" +
+	"\x11EXTENTS_UNCHANGED\x10\b\"\x04\b\x03\x10\x03\"\b\n" +
 	"\x06Delete\"<\n" +
 	"\x06Update\x122\n" +
 	"\achanges\x18\x01 \x03(\v2\x18.nereid.wire.FieldChangeR\achanges\"\xb8\x01\n" +
