@@ -32,6 +32,8 @@ type File struct {
 	isClosed    atomic.Bool
 	// fenceSessionID, if not nil, replaces the session of the file's own locks. See fenceByHolders.
 	fenceSessionID *uint64
+	// writebackObserver may be nil.
+	writebackObserver WritebackObserver
 }
 
 // newFile adds a handle to the open table. It must precede the read or the
@@ -174,6 +176,9 @@ func (file *File) write(ctx context.Context, credentials Credentials, request co
 	result, err := file.writer.Write(ctx, request)
 	if err != nil {
 		return 0, convertFenceError(err, fenceIndex)
+	}
+	if request.ReturnsPreviousHeader {
+		file.writebackObserver.ObserveWriteback(result.PreviousHeader.GetTimestamp(), result.Header.GetTimestamp())
 	}
 	return result.Header.GetField(wire.ExtentFieldLength), nil
 }

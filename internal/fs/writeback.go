@@ -23,6 +23,15 @@ const (
 // errFileChanged means that a conditional write had no effect.
 var errFileChanged = errors.New("file changed before the write")
 
+// WritebackObserver learns which versions of a file differ only by a commit of WriteChanges. It must be comparable.
+type WritebackObserver interface {
+	// ObserveWriteback gets the timestamps of the versions before and after such a commit.
+	ObserveWriteback(previousTimestamp, timestamp int64)
+}
+
+// SetWritebackObserver must precede every other use of the file.
+func (file *File) SetWritebackObserver(observer WritebackObserver) { file.writebackObserver = observer }
+
 // byteRun is the interval [start, end) of a buffer.
 type byteRun struct {
 	start, end int64
@@ -134,7 +143,9 @@ func (file *File) buildInlineWrite(data []byte, offset int64) *wire.Operation {
 
 // writeConditionally returns errFileChanged if a condition of operations fails.
 func (file *File) writeConditionally(ctx context.Context, credentials Credentials, data []byte, offset int64, operations ...*wire.Operation) error {
-	_, err := file.write(ctx, credentials, content.WriteRequest{Offset: offset, Data: bytes.NewReader(data), Length: int64(len(data)), Operations: operations})
+	_, err := file.write(ctx, credentials, content.WriteRequest{
+		Offset: offset, Data: bytes.NewReader(data), Length: int64(len(data)), Operations: operations, ReturnsPreviousHeader: file.writebackObserver != nil,
+	})
 	if isConditionError(err) {
 		return errFileChanged
 	}

@@ -31,6 +31,11 @@ type queuedMerge struct {
 
 func (m *queuedMerge) getEndOffset() int64 { return m.offset + int64(len(m.data)) }
 
+func (m *queuedMerge) canShareCommit(other *queuedMerge) bool {
+	return m.file.getLockSession() == other.file.getLockSession() && m.file.writebackObserver == other.file.writebackObserver &&
+		m.clearsPrivilegeBits == other.clearsPrivilegeBits
+}
+
 // mergeQueue holds the merges of one inode.
 type mergeQueue struct {
 	// commitSlot has a capacity of 1. It is full from the reads of a batch until its commit.
@@ -60,7 +65,7 @@ func (q *mergeQueue) takeBatch(first *queuedMerge) *mergeBatch {
 	batch := &mergeBatch{offset: first.offset, endOffset: first.getEndOffset()}
 	takeMerge := func(matches func(*queuedMerge) bool) *queuedMerge {
 		for index, merge := range q.waiting {
-			if merge.file.getLockSession() == first.file.getLockSession() && merge.clearsPrivilegeBits == first.clearsPrivilegeBits && matches(merge) && !batch.overlapsMerge(merge) {
+			if merge.canShareCommit(first) && matches(merge) && !batch.overlapsMerge(merge) {
 				batch.merges, q.waiting = append(batch.merges, merge), slices.Delete(q.waiting, index, index+1)
 				return merge
 			}

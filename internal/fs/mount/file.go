@@ -99,6 +99,7 @@ func (s *server) addFile(
 		s.nodes.addAppender(handle.node)
 	}
 	cache := s.getCache(handle.node)
+	handle.file.SetWritebackObserver(&handle.node.cache)
 	s.inodes.addHandle(handle)
 	cache.countHandle(handle.flags, 1)
 	cache.subscribe()

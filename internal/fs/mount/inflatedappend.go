@@ -51,12 +51,18 @@ func (c nodeCache) suspendAppends() {
 
 // deflateSize returns once the subscription has been renewed and the cached size corrected.
 func (c nodeCache) deflateSize(ctx context.Context) error {
-	if err := c.subscribeAndLock(ctx, fs.ContentVersion{}); err != nil {
-		return err
+	for {
+		expiryCount := c.getExpiryCount()
+		if err := c.subscribeAndLock(ctx, fs.ContentVersion{}); err != nil {
+			return err
+		}
+		c.correctCache(0)
+		c.refreshLock.unlock()
+		// The first renewal after an outage can arrive so late that it expires at once.
+		if c.getExpiryCount() == expiryCount {
+			return nil
+		}
 	}
-	defer c.refreshLock.unlock()
-	c.correctCache(0)
-	return nil
 }
 
 // checkInflatedOffset fails the first request of an O_APPEND write that suspendAppends has not blocked, and whose

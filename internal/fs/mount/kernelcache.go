@@ -60,6 +60,7 @@ type kernelCache struct {
 	truncationState
 	expiryState
 	pageState
+	ownVersionState
 	bufferedReadState
 }
 

@@ -203,10 +203,12 @@ func (c nodeCache) waitForSplices(threadIDs []uint32) {
 
 // dropOutdatedPages drops the cached pages if one may be older than version. The caller holds refreshLock.
 func (c nodeCache) dropOutdatedPages(version fs.ContentVersion) {
+	c.waitForOwnVersions(version.Timestamp)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.hasPages && c.pageTimestamp < version.Timestamp {
 		c.hasPages, c.pageTimestamp = c.readerCount > 0, version.Timestamp
+		c.skipOwnVersionsLocked()
 		c.dropPagesLocked(0)
 	}
 }

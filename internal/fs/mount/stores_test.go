@@ -264,3 +264,24 @@ func TestStoresToBytesThatWereJustReadAreCommitted(t *testing.T) {
 		}
 	})
 }
+
+// A drop would lose the bytes of an asynchronous read into the mapping, or of a direct read of another filesystem.
+func TestOwnWritebackDropsNoPage(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		path, length := mounts[0]+"/file", 4*os.Getpagesize()
+		writeFile(t, path, make([]byte, length))
+		_, mapping := mapForWriting(t, path, length)
+		// An overloaded machine can let the subscription expire, which drops the pages too.
+		for value := range byte(20) {
+			copy(mapping, bytes.Repeat([]byte{value + 1}, length))
+			require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+			// Each renewal of the subscription refreshes the node. Nothing shows one that changes nothing.
+			time.Sleep(time.Second)
+			if countResidentPages(t, mapping) == length/os.Getpagesize() {
+				return
+			}
+		}
+		t.Error("the pages were dropped after every writeback")
+	})
+}

@@ -24,6 +24,7 @@ func (s *server) writePages(input *fuse.WriteIn, data []byte) fuse.Status {
 	data, credentials := bytes.Clone(data), getWriteCredentials(input)
 	base, earlierCommits := cache.recordWriteback(data, offset), state.listEarlierCommits(data, offset)
 	commit := s.startTask(state, len(data), func(ctx context.Context) error {
+		defer cache.recordCommitEnd()
 		for _, earlier := range earlierCommits {
 			<-earlier.done
 		}
@@ -52,7 +53,7 @@ func (s *server) writePages(input *fuse.WriteIn, data []byte) fuse.Status {
 // recordWriteback returns what data, which belongs at offset, was before programs stored to it.
 func (c nodeCache) recordWriteback(data []byte, offset int64) (base []byte) {
 	c.mutex.Lock()
-	c.isSharedMemory = true
+	c.isSharedMemory, c.startedCommitCount = true, c.startedCommitCount+1
 	if c.update != nil && offset+int64(len(data)) > c.update.zeroedOffset {
 		// From now on, a byte there that is not zero can be this node's own store.
 		c.update.zeroedOffset = noLimit
