@@ -4,10 +4,12 @@
 
 **Cause.** A page could be read between the drop of the pages and the raise of the cached size, so it held bytes beyond that size. The kernel zeroes those in place: at a writeback (`iomap_writeback_handle_eof`), and after a reply that changes the size (`truncate_pagecache` in `fuse_change_attributes_i` and `fuse_do_setattr`, and `truncate_pagecache_range` for a growing `SETATTR`). After the raise, the next writeback took the zeros for stores.
 
-**Fix.** A node knows its *stable size*, below which the kernel zeroes nothing (`stablesize.go`). The copy of a page marks the bytes that were supplied beyond it. A writeback ignores a zero in a marked byte, and the page is dropped after the raise, before the change returns, so no program is entitled to store there meanwhile. A node with pages or an `O_RDWR` descriptor gets each new size from a notification or from the mount's own `stat`, never from the reply to a caller, whose effect on the pages comes at an unknown time.
+**Fix.** A node knows its *stable size*, below which the kernel zeroes nothing (`stablesize.go`). The copy of a page marks the bytes that were supplied beyond it. A writeback ignores a zero in a marked byte, and the page is dropped before the raise, while a new read of it waits for the raise. A direct read of bytes beyond the stable size waits for the refresh. So no call shows a byte to a program before it may store there. A node with pages or an `O_RDWR` descriptor gets each new size from a notification or from the mount's own `stat`, never from the reply to a caller, whose effect on the pages comes at an unknown time.
+
+The first version dropped the page only after the raise, and did not delay direct reads. An independent test lost 3% of the zeros that a consumer stored to records that `sendfile` had just returned. It also lost half of the stores after a `pread`, as the release did. A store to bytes that only the mapping itself has shown, beyond the size that any call has reported, can still be lost.
 
 Clipping the reply to the cached size was rejected: the raise would then expose those zeros to `sendfile`.
 
 **Cost.** Two notifications for each write that extends a file that is open with `O_RDWR`, and sometimes a second drop of the last page.
 
-**Tests.** `TestWritebackKeepsRemoteAppends`, `TestConcurrentCallsLoseNoBytes`.
+**Tests.** `TestWritebackKeepsRemoteAppends`, `TestStoresToBytesThatWereJustReadAreCommitted`, `TestConcurrentCallsLoseNoBytes`.

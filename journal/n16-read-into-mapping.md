@@ -6,8 +6,10 @@
 
 **Fix.** If the buffer of a read is a shared mapping of a file that may be FUSE's, the mount that serves the read stores the bytes itself, a page at a time, and reads each page back until it has them (`caller/delivery.go`). The reply then only repeats them.
 
+A node also keeps its pages after its own writeback: the commit returns the version that it has replaced, which shows that nobody else changed the file (`ownversion.go`).
+
 **Cost.** Each read of 256 bytes or more opens the caller's `maps` for one `PROCMAP_QUERY`. A read into a shared mapping makes two more system calls per page. Shorter reads, and all reads before Linux 6.11, are checked only while this mount has supplied a page that can become dirty.
 
-**What remains.** The mount cannot find the buffer of an AIO or io_uring read or of an uninspectable caller, and takes no part in an `O_DIRECT` read of another filesystem. Those can still lose bytes if the mapped file changes or is mapped again during the read.
+**What remains.** The mount cannot find the buffer of an AIO or io_uring read or of an uninspectable caller, and takes no part in an `O_DIRECT` read of another filesystem. Those can still lose bytes if anything else drops the pages during the read: another change of the file, an `mmap`, or the kernel itself when a `stat` shows a new modification time.
 
-**Tests.** `TestReadIntoMappingSurvivesTheDropOfItsPages`, `TestConcurrentCallsLoseNoBytes`.
+**Tests.** `TestReadIntoMappingSurvivesTheDropOfItsPages`, `TestOwnWritebackDropsNoPage`, `TestConcurrentCallsLoseNoBytes`.

@@ -4,8 +4,8 @@
 
 **Cause.** Only `WRITE` and `SETATTR` name a lock owner, and only they inherited its fence. A writeback used the fence of whichever descriptor the kernel chose.
 
-**Fix** (`internal/fs/fence.go`). A record lock call inherits its owner's fence. `fallocate` and `copy_file_range` are fenced by the record locks of the calling process, or of every process if the caller is unknown. A writeback is fenced by every lock on the inode, because nothing shows who stored to a page. The pages of a failed writeback are dropped, so their stores do not commit later. A `close` ends the inheritance, since the process then expects no lock.
+**Fix** (`internal/fs/fence.go`). A record lock call inherits its owner's fence. `fallocate` and `copy_file_range` are fenced by the record locks of the calling process, or of every process if the caller is unknown. A writeback is fenced by every lock on the inode that was set through an `O_RDWR` descriptor, and by every record lock for writing, because nothing shows who stored to a page. At first every lock counted, and an independent test showed that one idle reader then failed everybody's stores. The pages of a failed writeback are dropped, so their stores do not commit later. A `close` ends the inheritance, since the process then expects no lock.
 
 **Cost.** Until the former holder closes the file, the stores of all processes of that mount to that file fail with `EIO`.
 
-**Test.** `TestLostLockFencesEveryKindOfChange`.
+**Tests.** `TestLostLockFencesEveryKindOfChange`, `TestLostLockOfReadOnlyFileFencesNoWriteback`.

@@ -8,8 +8,12 @@
 2. Its reply waited for a change of the cached size, which waited for a dirty page.
 3. It waited for a page read, which waited for the kernel to take a lower size, and failed after 1 s (N36).
 
-**Fix** (`truncation.go`). An `O_RDWR` open waits for a truncation that drops pages. Any other truncation waits for a change of the size only with a timeout. A page read waits only for the commit of a truncation, and then ends short, as on a local filesystem. The package's `doc.go` has the order of all waits.
+**Fix** (`truncation.go`). No truncation waits for a refresh or a page read of its own node, and it waits for a change of the size only with a timeout. The kernel drops the pages after the reply. A page read beyond the new end waits for that reply. The package's `doc.go` has the order of all waits.
+
+Letting that read end short at once was tried first. It showed zeros beyond the end to buffered reads, which `TestBufferedReadIsOneSnapshot` found.
+
+After another mount's truncation, a local truncation or `fallocate` can still keep the kernel from taking the lower size. After 1 s a page fault then gets the short page. A splice would show its zeros, so its read fails, and the kernel repeats that once.
 
 **What remains.** If two mounts with dirty pages of one file truncate it at once, neither kernel can drop those pages before its own call has returned, and no request follows the reply within that call. One call returns after 2 s, and the other mount's pages are outdated until its own call returns.
 
-**Tests.** `TestTruncationDoesNotWaitForPageThatBecomesDirtyMeanwhile`, `TestTruncationFailsNoReadOfRemainingBytes`, `TestConcurrentCallsLoseNoBytes`.
+**Tests.** `TestTruncationDoesNotWaitForPageThatBecomesDirtyMeanwhile`, `TestTruncationFailsNoReadOfRemainingBytes`, `TestTruncationExposesNoZerosToSplice`, `TestConcurrentCallsLoseNoBytes`.

@@ -4,7 +4,7 @@
 
 **Cause.** All subscriptions expired and were refreshed at once, and each correction of a size takes a thread for a call of the mount on itself.
 
-**Fix.** At most 128 refreshes, 128 expiries and 128 suspensions of appends run at once. The slot covers a whole correction, so no call waits for a slot while it holds one. An expiry needs no such call for an ordinary file.
+**Fix.** At most 128 refreshes, 128 expiries and 2,048 suspensions of appends run at once. The slot covers a whole correction, so no call waits for a slot while it holds one. An expiry needs no such call for an ordinary file.
 
 **Cost.** After an outage, a file's writers may wait for the refreshes of the mount's other files.
 

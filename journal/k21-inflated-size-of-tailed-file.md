@@ -1,0 +1,11 @@
+# K21: `FIONREAD` and `AT_STATX_DONT_SYNC` gave 2^62 for a tailed file
+
+**Found in** the documents.
+
+**Cause.** After four appends, a mount that only read a file inflated its cached size and ended its subscription, so that the appenders need not wait for it.
+
+**Fix.** It stays subscribed. Only a cut-off mount inflates a size, where nothing else makes the kernel ask.
+
+**Cost.** Each append waits one round trip for the mounts that tail the file. [page-cache.md](page-cache.md) measured about half the appends per second for six such readers with `sendfile`.
+
+**Test.** `TestTailingReaderKeepsTheExactSize`.
