@@ -24,7 +24,7 @@ const maxDeliveryCount = 100
 type mappingQuery struct {
 	size, flags, address     uint64
 	startAddress, endAddress uint64
-	_, _, _, _               uint64
+	mappingFlags, _, _, _    uint64
 	deviceMajor, deviceMinor uint32
 	_                        [3]uint64
 }
@@ -32,8 +32,8 @@ type mappingQuery struct {
 const (
 	// ioctlQueryMapping is PROCMAP_QUERY.
 	ioctlQueryMapping = 0xc0006611 | unsafe.Sizeof(mappingQuery{})<<16
-	// querySharedFile selects the first shared mapping of a file that covers or follows the address.
-	querySharedFile = 0x08 | 0x10 | 0x20
+	// mappingIsShared is PROCMAP_QUERY_VMA_SHARED. As a filter of the query, it would walk all later mappings.
+	mappingIsShared = 0x08
 )
 
 // getSharedMemoryDevice returns the device of anonymous shared memory, or 0.
@@ -69,21 +69,22 @@ func queryMappings(threadID uint32, segments []unix.RemoteIovec) (bool, error) {
 		return false, err
 	}
 	defer unix.Close(descriptor)
-	address, endAddress := ^uint64(0), uint64(0)
+	var query mappingQuery
 	for _, segment := range segments {
-		address, endAddress = min(address, uint64(segment.Base)), max(endAddress, uint64(segment.Base)+uint64(segment.Len))
-	}
-	for address < endAddress {
-		query := mappingQuery{size: uint64(unsafe.Sizeof(mappingQuery{})), flags: querySharedFile, address: address}
-		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), ioctlQueryMapping, uintptr(unsafe.Pointer(&query))); errno == unix.ENOENT {
-			break
-		} else if errno != 0 {
-			return false, errno
+		for address := uint64(segment.Base); address < uint64(segment.Base)+uint64(segment.Len); address = query.endAddress {
+			if query.startAddress <= address && address < query.endAddress {
+				continue
+			}
+			query = mappingQuery{size: uint64(unsafe.Sizeof(query)), address: address}
+			if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), ioctlQueryMapping, uintptr(unsafe.Pointer(&query))); errno == unix.ENOENT {
+				return false, nil // The call ends at this address.
+			} else if errno != 0 {
+				return false, errno
+			}
+			if query.mappingFlags&mappingIsShared != 0 && mayBeFUSE(unix.Mkdev(query.deviceMajor, query.deviceMinor)) {
+				return true, nil
+			}
 		}
-		if mayBeFUSE(unix.Mkdev(query.deviceMajor, query.deviceMinor)) && overlapsSegment(segments, query.startAddress, query.endAddress) {
-			return true, nil
-		}
-		address = query.endAddress
 	}
 	return false, nil
 }
