@@ -133,8 +133,8 @@ func (file *File) commitMerges(ctx context.Context, credentials Credentials, bat
 	clipToSize := func(data []byte, offset int64) []byte { return data[:max(0, min(int64(len(data)), size-offset))] }
 	data, offset := clipToSize(adjacentBytes, batch.offset), batch.offset
 	endOffset := slices.MaxFunc(batch.merges, func(a, b *queuedMerge) int { return cmp.Compare(a.offset, b.offset) }).getEndOffset()
-	conditions = append(conditions, kvclient.FieldAtLeast(wire.ExtentFieldLength, min(size, endOffset)))
-	operations := []*wire.Operation{kvclient.Check(file.GetInode(), schema.StatKey(), conditions...)}
+	isWithinFile := kvclient.FieldAtLeast(wire.ExtentFieldLength, min(size, endOffset))
+	operations := []*wire.Operation{kvclient.Check(file.GetInode(), schema.StatKey(), isWithinFile).WithConditions(conditions...)}
 	for index, merge := range batch.merges {
 		switch clipped := clipToSize(buffers[index], merge.offset); {
 		case index < batch.adjacentCount || len(clipped) == 0:
