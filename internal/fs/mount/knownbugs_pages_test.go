@@ -1,0 +1,75 @@
+package mount_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
+)
+
+// expectIntermittentFailureOnMounts runs check in the subprocess, in a subtest because that must pass.
+func expectIntermittentFailureOnMounts(t *testing.T, bugID string, check func(t *testing.T, mounts mountPair) error) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		t.Run(bugID, func(t *testing.T) {
+			knownbug.ExpectIntermittentFailure(t, bugID, func() error { return check(t, mounts) })
+		})
+	})
+}
+
+// The mount cannot find the buffer of an asynchronous read, and mmap drops the pages that the read has pinned.
+func TestAsynchronousReadIntoMappingSurvivesTheDropOfItsPages(t *testing.T) {
+	expectIntermittentFailureOnMounts(t, "N16", func(t *testing.T, mounts mountPair) error {
+		path, data := mounts[0]+"/output", generateBytes(mebibyte)
+		writeFile(t, mounts[0]+"/input", data)
+		writeFile(t, path, make([]byte, len(data)))
+		descriptor, mapping := mapForWriting(t, path, len(data))
+		stop := repeatInBackground(t, func() {
+			other, err := unix.Mmap(descriptor, 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+			assert.NoError(t, err)
+			assert.NoError(t, unix.Munmap(other))
+		})
+		count := runAIO(t, asyncRequest{descriptor: openFile(t, mounts[0]+"/input", unix.O_RDONLY|unix.O_DIRECT), data: mapping})
+		stop()
+		require.Equal(t, len(data), count)
+		if !bytes.Equal(data, mapping) {
+			return errors.New("the mapping lacks bytes of the read")
+		}
+		return nil
+	})
+}
+
+// Each kernel holds back the writeback for which the other mount's truncation waits.
+func TestSimultaneousTruncationsWithDirtyPagesAreVisibleAtOnce(t *testing.T) {
+	expectIntermittentFailureOnMounts(t, "N31", func(t *testing.T, mounts mountPair) error {
+		length := 2 * os.Getpagesize()
+		for roundIndex := range 3 {
+			var descriptors [2]int
+			var mappings [2][]byte
+			var results [2]error
+			name, sink := fmt.Sprint("/file", roundIndex), openFile(t, "/dev/null", unix.O_WRONLY)
+			writeFile(t, mounts[0]+name, make([]byte, length))
+			for index, mountPoint := range mounts {
+				descriptors[index], mappings[index] = mapForWriting(t, mountPoint+name, length)
+			}
+			mappings[0][0], mappings[1][1] = 1+mappings[0][length-1], 1+mappings[1][length-1]
+			runConcurrently(len(mounts), func(index int) {
+				assert.NoError(t, unix.Ftruncate(descriptors[index], int64(length/2)))
+				if count, _ := unix.Sendfile(sink, descriptors[1-index], new(int64(length-1)), 1); count > 0 {
+					results[index] = errors.New("the other mount has served a removed byte")
+				}
+			})
+			if err := errors.Join(results[:]...); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
