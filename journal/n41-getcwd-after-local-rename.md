@@ -6,7 +6,9 @@
 
 **Fix.** A LOOKUP of the old name of a directory that overlaps the RENAME request waits until the kernel has moved the entry, and gets that directory. The next step of its call gets `ESTALE`, so the kernel repeats the call, and finds no such name.
 
-**What remains.** A revalidation that the mount reads only after it has answered the RENAME. It equals a first lookup, and giving that the directory would move the entry back (`d_splice_alias`). The window ends when the renaming thread runs again, and the next lookup of the new name attaches the entry again.
+The kernel repeats a call only once, and an independent test showed `ESTALE` during repeated renames. So a thread gets it at most once a second, and never for an exchange (`TestPathsStayValidDuringLocalExchanges`).
+
+**What remains.** A lookup during `RENAME_EXCHANGE`. A revalidation that the mount reads only after it has answered the RENAME. It equals a first lookup, and giving that the directory would move the entry back (`d_splice_alias`). The window ends when the renaming thread runs again, and the next lookup of the new name attaches the entry again.
 
 **Cost.** Those lookups wait for the rename.
 

@@ -182,6 +182,16 @@ func (s *appendState) recordGrowth(size int64) {
 	s.offsets.latest = max(s.offsets.latest, size)
 }
 
+// revertGrowth records that the successful requests of a failed call have left the cached size
+// at size, unless the mount has changed that since it was estimated as formerSize.
+func (s *appendState) revertGrowth(formerSize, size int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.offsets.latest == formerSize && size < formerSize {
+		s.replaceSizeLocked(size)
+	}
+}
+
 // recordLowerBound records that every later append begins at size or above, unless the mount lowers the cached size.
 // A successful request of an asynchronous call proves no such bound: the kernel keeps its size if another one fails.
 func (s *appendState) recordLowerBound(size int64) {

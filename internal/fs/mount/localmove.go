@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,6 +17,8 @@ import (
 // localMove is a RENAME request of a node.
 type localMove struct {
 	oldName nodeName
+	// isExchange reports that oldName stays, so that a lookup must get the other directory.
+	isExchange bool
 	// isCommitted is set before ended is closed.
 	isCommitted bool
 	ended       chan struct{}
@@ -25,8 +28,8 @@ type localMove struct {
 }
 
 // beginMove records a RENAME request of n, and returns the function that must precede its reply.
-func (n *node) beginMove(oldName nodeName) (endMove func(isCommitted bool)) {
-	move := &localMove{oldName: oldName, ended: make(chan struct{}), applied: make(chan struct{})}
+func (n *node) beginMove(oldName nodeName, isExchange bool) (endMove func(isCommitted bool)) {
+	move := &localMove{oldName: oldName, isExchange: isExchange, ended: make(chan struct{}), applied: make(chan struct{})}
 	n.move.Store(move)
 	return func(isCommitted bool) {
 		move.isCommitted = isCommitted
@@ -40,10 +43,23 @@ func (n *node) findMove(name nodeName) *localMove {
 	if n == nil || n.directoryAttributes.Load() == nil {
 		return nil
 	}
-	if move := n.move.Load(); move != nil && move.oldName == name {
+	if move := n.move.Load(); move != nil && move.oldName == name && !move.isExchange {
 		return move
 	}
 	return nil
+}
+
+// mayRepeatCall reports false if the call of threadID may already be the repetition, whose ESTALE the program would see.
+// That call continues in the moved directory, as one that has passed it just before the rename.
+func (l *lastLookups) mayRepeatCall(threadID uint32) bool {
+	slot := &l[threadID%lookupSlotCount]
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	if time.Since(slot.repetitionTime) < kernelTimeout {
+		return false
+	}
+	slot.repetitionTime = time.Now()
+	return true
 }
 
 // waitForMove reports whether move has succeeded. It then also waits for the kernel, so that the next lookup of the caller cannot overlap it.

@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"runtime/pprof"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -80,4 +82,17 @@ func TestLookupDuringLocalRenameKeepsDirectoryAttached(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, mountPoint+"/new", path)
 	require.ErrorIs(t, pollError, unix.ENOENT)
+}
+
+func TestPathsStayValidDuringLocalExchanges(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		current, next := mounts[0]+"/current", mounts[0]+"/next"
+		require.NoError(t, errors.Join(os.MkdirAll(current+"/child", 0o755), os.MkdirAll(next+"/child", 0o755)))
+		defer repeatInBackground(t, func() {
+			assert.NoError(t, unix.Renameat2(unix.AT_FDCWD, current, unix.AT_FDCWD, next, unix.RENAME_EXCHANGE))
+		})()
+		for range 200 {
+			require.NoError(t, unix.Access(current+"/child", unix.F_OK))
+		}
+	})
 }

@@ -22,7 +22,9 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 		s.formerParents.Delete(header.Pid)
 		if move = cmp.Or(move, bound.findMove(nodeName{parent.id, name})); move != nil && s.waitForMove(ctx, parent, move) {
 			s.pathWalks.recordLookup(header.Pid, parent, nil, nil)
-			s.formerParents.Store(header.Pid, bound)
+			if s.lastLookups.mayRepeatCall(header.Pid) {
+				s.formerParents.Store(header.Pid, bound)
+			}
 			s.nodes.addReference(bound)
 			fillEntry(out, bound, bound.directoryAttributes.Load())
 			return nil
@@ -161,7 +163,7 @@ func (s *server) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newNam
 		}
 		credentials := getCredentials(&input.InHeader)
 		if moved := s.nodes.findBinding(nodeName{oldParent.id, oldName}); moved != nil {
-			endMove := moved.beginMove(nodeName{oldParent.id, oldName})
+			endMove := moved.beginMove(nodeName{oldParent.id, oldName}, input.Flags&unix.RENAME_EXCHANGE != 0)
 			defer func() { endMove(err == nil) }()
 		}
 		victim := s.lastLookups.findDirectory(input.Pid, nodeName{newParent.id, newName})

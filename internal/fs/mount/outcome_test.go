@@ -316,6 +316,22 @@ func TestRollbackOfUninspectableCallerTruncatesNothing(t *testing.T) {
 	file.requireContent(t, []byte("header"))
 }
 
+// The cached size rises after the kernel has read it for the rollback.
+func TestRollbackToReplacedSizeTruncatesNothing(t *testing.T) {
+	file := startOutcomeFile(t)
+	descriptor := openFile(t, file.path, unix.O_WRONLY|unix.O_DIRECT)
+	file.hidesCallers.Store(true)
+	writeAt(t, descriptor, []byte("header"), 0)
+	file.appendRemotely(t, "remote")
+	require.Equal(t, -int(unix.ESTALE), runSynchronously(t, asyncRequest{descriptor: descriptor, data: []byte("new"), flags: unix.RWF_APPEND}))
+	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
+	// After a failed write, this request equals that rollback.
+	require.ErrorIs(t, unix.Ftruncate(descriptor, int64(len("header"))), unix.ESTALE)
+	file.requireContent(t, []byte("headerremote"))
+	require.NoError(t, unix.Ftruncate(descriptor, int64(len("header"))))
+	file.requireContent(t, []byte("header"))
+}
+
 func TestOverwriteOfOwnExtensionOfMappedFileSucceeds(t *testing.T) {
 	file := startOutcomeFile(t)
 	descriptor := openFile(t, file.path, unix.O_RDWR)

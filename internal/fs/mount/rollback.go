@@ -20,6 +20,9 @@ import (
 // capabilityName is the attribute whose length the kernel reads before ftruncate, but not before a rollback.
 const capabilityName = "security.capability"
 
+// probeTimeout allows for a caller that is descheduled between its probe and its truncation.
+const probeTimeout = 10 * time.Second
+
 // capabilityProbe is such a read, which lockedRequestNumber requests with the inode lock have preceded.
 type capabilityProbe struct {
 	userID              uint32
@@ -45,7 +48,7 @@ func (c *kernelCache) recordUpdateArrival(userID uint32) updateArrival {
 	c.appends.mutex.Lock()
 	defer c.appends.mutex.Unlock()
 	probe := c.appends.lastProbe
-	arrival.followsProbe = probe.userID == userID && probe.lockedRequestNumber == c.lockedRequests.lastNumber.Load() && time.Since(probe.time) < kernelTimeout
+	arrival.followsProbe = probe.userID == userID && probe.lockedRequestNumber == c.lockedRequests.lastNumber.Load() && time.Since(probe.time) < probeTimeout
 	return arrival
 }
 
@@ -61,15 +64,19 @@ func (s *server) checkTruncation(threadID uint32, handle *fileHandle, size int64
 		return false, err
 	}
 	cachedSize, isExact := cache.readCachedSize(offsets.latest)
-	isCachedSize := size == cachedSize
-	if isCachedSize || source == caller.TruncatedByKernel && size < offsets.latest {
-		cache.appends.recordSize(size) // The successful requests of the call have not raised the cached size.
+	if size == cachedSize || source == caller.TruncatedByKernel {
+		cache.appends.revertGrowth(offsets.latest, size)
 	}
 	if source == caller.TruncatedByKernel {
 		return true, fmt.Errorf("truncation to %d bytes is the rollback of an asynchronous write: %w", size, syscall.ESTALE)
 	}
-	isRetainedSize := !isExact && size == offsets.retainedSize && size > cachedSize
-	return isCachedSize || isRetainedSize || size == offsets.latest || slices.Contains(offsets.listAmbiguousSizes(), size), nil
+	// The mount may have changed the cached size since the kernel read it, so every size that it has had counts.
+	current := cache.appends.getOffsets()
+	formerSizes := slices.Concat([]int64{cachedSize, offsets.latest}, offsets.listAmbiguousSizes(), offsets.listRecentSizes(), current.listRecentSizes())
+	if !isExact && offsets.retainedSize > 0 {
+		formerSizes = append(formerSizes, offsets.retainedSize)
+	}
+	return slices.Contains(formerSizes, size) || followsFailure && offsets.lowest <= size && size <= slices.Max(formerSizes), nil
 }
 
 // keepSize serves a truncation that may be a rollback, which is right only if the file has that size.

@@ -3,6 +3,7 @@ package mount
 import (
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
 )
@@ -27,6 +28,8 @@ type lastLookups [lookupSlotCount]struct {
 	directory uint64
 	// hasParentLink is set by recordLink. See ascent.go.
 	hasParentLink bool
+	// repetitionTime is set by mayRepeatCall. See localmove.go.
+	repetitionTime time.Time
 }
 
 func (l *lastLookups) record(threadID uint32, name nodeName, found *fs.Attributes) {
