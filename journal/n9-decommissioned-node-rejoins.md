@@ -12,10 +12,12 @@ The node gave up its store and joined under a new ID, whose mode is serving. The
 
 ## Fix
 
-The new ID inherits a decommission of a retired store's ID that began before the node's start, whether it learns of it from its disk or by gossip. A later one is meant for the former ID alone. The command then waits for the new ID too, and fails if a node that is not decommissioned has appeared at the address.
+The new ID inherits a decommission of a retired store's ID that began before the first start of the new ID, whether it learns of it from its disk or by gossip. A later one is meant for the former ID alone. The command then waits for the new ID too, and fails if a node that is not decommissioned has appeared at the address.
+
+The first version inherited at every start. An independent test of the fix showed that a restart then decommissioned a node whose former ID had been decommissioned later.
 
 A drain is not inherited: a drained node receives no replica, so a cluster of three would stay without redundancy.
 
 ## Test
 
-`TestNodeThatGivesUpItsStoreStaysDecommissioned` and `TestDecommissionReportsANewDiskAtTheAddress`.
+`TestNodeThatGivesUpItsStoreStaysDecommissioned`, `TestLaterDecommissionOfTheFormerIDIsNotInheritedAtARestart` and `TestDecommissionReportsANewDiskAtTheAddress`.

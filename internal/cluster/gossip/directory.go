@@ -21,7 +21,7 @@ type Config struct {
 	Self *wire.NodeRecord
 	// Peers holds the nodes that were known before this start.
 	Peers []*wire.NodeRecord
-	// FormerNodeIDs are those of the stores that this node has given up.
+	// FormerNodeIDs are those of the stores that this node has given up, if this is the first start of its ID.
 	FormerNodeIDs []uint64
 	// SeedAddresses are probed unless a known node answers there.
 	SeedAddresses []string

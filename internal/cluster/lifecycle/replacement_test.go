@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/cluster/placement"
@@ -24,15 +25,38 @@ func (f *fixture) startDecommission(index int) <-chan error {
 	return result
 }
 
+// restartWithDestroyedManifest makes the node index give up its store.
+func (f *fixture) restartWithDestroyedManifest(index int) {
+	f.CrashNode(index)
+	for _, path := range f.ListStoreFiles(index, "engine/MANIFEST-*") {
+		f.EditFile(index, path, func(content []byte) []byte { return slices.Repeat([]byte{0xff}, len(content)) })
+	}
+	f.RestartNode(index)
+}
+
+func TestLaterDecommissionOfTheFormerIDIsNotInheritedAtARestart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		// No placement runs, so the retired store stays.
+		f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Config{})}
+		formerID := f.GetNode(2).GetID()
+		f.restartWithDestroyedManifest(2)
+		time.Sleep(10 * time.Second)
+		require.NotEqual(t, formerID, f.GetNode(2).GetID())
+		f.GetNode(0).GetDirectory().MergeMode(formerID, &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED, Version: gossip.ComputeModeVersion(0)})
+		time.Sleep(5 * time.Second)
+		f.CrashNode(2)
+		f.RestartNode(2)
+		time.Sleep(5 * time.Second)
+		assert.Equal(t, wire.NodeMode_SERVING, f.GetNode(2).GetDirectory().GetOwnMode())
+	})
+}
+
 func TestNodeThatGivesUpItsStoreStaysDecommissioned(t *testing.T) {
 	runWithCluster(t, 5, func(t *testing.T, f *fixture) {
 		formerID, result := f.GetNode(4).GetID(), f.startDecommission(4)
 		time.Sleep(100 * time.Millisecond)
-		f.CrashNode(4)
-		for _, path := range f.ListStoreFiles(4, "engine/MANIFEST-*") {
-			f.EditFile(4, path, func(content []byte) []byte { return slices.Repeat([]byte{0xff}, len(content)) })
-		}
-		f.RestartNode(4)
+		f.restartWithDestroyedManifest(4)
 		require.NoError(t, <-result)
 		time.Sleep(30 * time.Second)
 		require.NotEqual(t, formerID, f.GetNode(4).GetID())

@@ -105,11 +105,13 @@ func (i *instance) saveMembership(membership *wire.ClusterMembership) error {
 	return saveIdentity(i.engine, i.identity)
 }
 
-func (i *instance) startMember(membership *wire.ClusterMembership) error {
+func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 	config := i.config
-	formerNodeIDs, err := listStaleNodeIDs(config)
-	if err != nil {
-		return err
+	var formerNodeIDs []uint64
+	if i.isFirstStart {
+		if formerNodeIDs, err = listStaleNodeIDs(config); err != nil {
+			return err
+		}
 	}
 	m := &member{nodeID: i.self.NodeId, manifest: membership.Manifest}
 	m.directory = gossip.New(gossip.Config{
