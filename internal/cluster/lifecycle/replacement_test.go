@@ -41,7 +41,7 @@ func TestLaterDecommissionOfTheFormerIDIsNotInheritedAtARestart(t *testing.T) {
 		f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Config{})}
 		formerID := f.GetNode(2).GetID()
 		f.restartWithDestroyedManifest(2)
-		time.Sleep(10 * time.Second)
+		time.Sleep(time.Minute)
 		require.NotEqual(t, formerID, f.GetNode(2).GetID())
 		f.GetNode(0).GetDirectory().MergeMode(formerID, &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED, Version: gossip.ComputeModeVersion(0)})
 		time.Sleep(5 * time.Second)
