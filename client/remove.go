@@ -72,8 +72,9 @@ func (t removalTarget) newError(err error) error {
 	return newPathError("remove", strings.Join(labels, "/"), err)
 }
 
+// removeTree continues after a refusal, as package os does, and returns the first error.
 func (c *Client) removeTree(ctx context.Context, target removalTarget) error {
-	if err := c.removeName(ctx, target.parent, target.name); !errors.Is(err, syscall.ENOTEMPTY) {
+	if err := c.removeName(ctx, target.parent, target.name); !errors.Is(err, syscall.ENOTEMPTY) && !errors.Is(err, iofs.ErrPermission) {
 		return target.newError(err)
 	}
 	if err := c.removeEntries(ctx, target); err != nil {
@@ -82,8 +83,8 @@ func (c *Client) removeTree(ctx context.Context, target removalTarget) error {
 	return target.newError(c.removeName(ctx, target.parent, target.name))
 }
 
-// removeEntries empties target, if it is still a directory.
-func (c *Client) removeEntries(ctx context.Context, target removalTarget) error {
+// removeEntries empties target, if it is still a directory. It stops at EIO, because each further call would wait for its timeout.
+func (c *Client) removeEntries(ctx context.Context, target removalTarget) (firstErr error) {
 	attributes, err := c.fileSystem.Lookup(ctx, c.credentials, target.parent, target.name)
 	if err != nil || !attributes.IsDirectory() {
 		return target.newError(err)
@@ -96,19 +97,24 @@ func (c *Client) removeEntries(ctx context.Context, target removalTarget) error 
 	for position := (listing{directory: directory}); ; {
 		entries, err := position.readEntries(ctx, removalConcurrency)
 		if err != nil || len(entries) == 0 {
-			return target.newError(err)
+			return cmp.Or(target.newError(err), firstErr)
 		}
 		var removals errgroup.Group
 		for _, entry := range entries {
 			child := removalTarget{parent: attributes.Inode, name: entry.Name, label: entry.Name, ancestor: &target}
 			if entry.Type != syscall.S_IFDIR {
 				removals.Go(func() error { return c.removeTree(ctx, child) })
-			} else if err == nil {
+			} else if !errors.Is(err, syscall.EIO) {
 				err = c.removeTree(ctx, child)
+				firstErr = cmp.Or(firstErr, err)
 			}
 		}
-		if err := cmp.Or(removals.Wait(), err); err != nil {
-			return err
+		fileErr := removals.Wait()
+		firstErr = cmp.Or(firstErr, fileErr)
+		for _, batchErr := range []error{err, fileErr} {
+			if errors.Is(batchErr, syscall.EIO) {
+				return batchErr
+			}
 		}
 	}
 }

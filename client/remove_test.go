@@ -102,3 +102,15 @@ func TestTrailingSlashMatchesLocalFilesystem(t *testing.T) {
 		}
 	}
 }
+
+func TestRemoveAllContinuesAfterARefusal(t *testing.T) {
+	owner, user, directory := setUpTest(t)
+	ctx := t.Context()
+	user.SetUser(uint32(os.Geteuid()) + 1)
+	require.NoError(t, owner.MkdirAll(ctx, directory+"/tree/later/child", 0o777))
+	require.NoError(t, owner.MkdirAll(ctx, directory+"/tree/forbidden/child", 0o755))
+	assert.Equal(t, &fs.PathError{Op: "remove", Path: directory + "/tree/forbidden/child", Err: syscall.EACCES}, user.RemoveAll(ctx, directory+"/tree"))
+	names, err := fs.Glob(owner.FS(ctx, directory), "tree/*")
+	require.NoError(t, err)
+	assert.Equal(t, []string{"tree/forbidden"}, names)
+}

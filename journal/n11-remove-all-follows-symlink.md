@@ -12,8 +12,8 @@ Each entry was removed by its path, which was resolved from the root again.
 
 ## Fix
 
-`RemoveAll` resolves the parent of its root once, and descends by inode, as package `os` does with `openat`. That also lifts the limit of 4,095 bytes on the depth of the tree.
+`RemoveAll` resolves the parent of its root once, and descends by inode, as package `os` does with `openat`. That also lifts the limit of 4,095 bytes on the depth of the tree. An independent test of the fix found that it also stopped at the first refusal; it now removes what it can.
 
 ## Test
 
-`TestRemoveAllFollowsNoSymlinkThatAppearsMeanwhile` replaces the directory between two requests. `TestRemoveAllExceedsThePathLimit`.
+`TestRemoveAllFollowsNoSymlinkThatAppearsMeanwhile` replaces the directory between two requests. `TestRemoveAllExceedsThePathLimit` and `TestRemoveAllContinuesAfterARefusal`.

@@ -21,8 +21,10 @@ type Config struct {
 	Self *wire.NodeRecord
 	// Peers holds the nodes that were known before this start.
 	Peers []*wire.NodeRecord
-	// FormerNodeIDs are those of the stores that this node has given up, if this is the first start of its ID.
+	// FormerNodeIDs are those of the stores that this node has given up.
 	FormerNodeIDs []uint64
+	// IsFirstStart says that the ID of Self is new.
+	IsFirstStart bool
 	// SeedAddresses are probed unless a known node answers there.
 	SeedAddresses []string
 	// LossTimeout is how long a node is Unreachable before it is Lost.

@@ -51,14 +51,23 @@ func (d *Directory) mergeModeLocked(nodeID uint64, mode *wire.NodeMode) {
 	if nodeID == d.nodeID && IsDeclaredLost(entry.record) {
 		signal(d.lossSignal)
 	}
+	d.inheritDecommissionLocked(nodeID)
 }
 
 // inheritDecommissionLocked continues the decommission of a node that has given up its store and
-// rejoined under this ID. A decommission after the start of this node means only the former ID.
+// rejoined under this ID. A decommission after the first start of this ID means only the former one.
+// A cancellation is inherited too, because a retired store may remember a decommission that has ended.
 func (d *Directory) inheritDecommissionLocked(nodeID uint64) {
-	mode := d.members[nodeID].record.GetMode()
-	if mode.GetValue() == wire.NodeMode_DECOMMISSIONED && mode.Version < d.startVersion && slices.Contains(d.config.FormerNodeIDs, nodeID) {
-		d.mergeModeLocked(d.nodeID, mode)
+	if !slices.Contains(d.config.FormerNodeIDs, nodeID) {
+		return
+	}
+	switch mode := d.members[nodeID].record.GetMode(); {
+	case mode.GetValue() == wire.NodeMode_DECOMMISSIONED:
+		if d.config.IsFirstStart && mode.Version < d.startVersion {
+			d.mergeModeLocked(d.nodeID, mode)
+		}
+	case d.members[d.nodeID].record.GetMode().GetValue() == wire.NodeMode_DECOMMISSIONED:
+		d.mergeModeLocked(d.nodeID, &wire.NodeMode{Value: wire.NodeMode_SERVING, Version: mode.GetVersion()})
 	}
 }
 

@@ -25,9 +25,8 @@ func (f *fixture) startDecommission(index int) <-chan error {
 	return result
 }
 
-// restartWithDestroyedManifest makes the node index give up its store.
+// restartWithDestroyedManifest makes the stopped node index give up its store.
 func (f *fixture) restartWithDestroyedManifest(index int) {
-	f.CrashNode(index)
 	for _, path := range f.ListStoreFiles(index, "engine/MANIFEST-*") {
 		f.EditFile(index, path, func(content []byte) []byte { return slices.Repeat([]byte{0xff}, len(content)) })
 	}
@@ -40,6 +39,7 @@ func TestLaterDecommissionOfTheFormerIDIsNotInheritedAtARestart(t *testing.T) {
 		// No placement runs, so the retired store stays.
 		f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Config{})}
 		formerID := f.GetNode(2).GetID()
+		f.CrashNode(2)
 		f.restartWithDestroyedManifest(2)
 		time.Sleep(time.Minute)
 		require.NotEqual(t, formerID, f.GetNode(2).GetID())
@@ -52,10 +52,30 @@ func TestLaterDecommissionOfTheFormerIDIsNotInheritedAtARestart(t *testing.T) {
 	})
 }
 
+func TestCanceledDecommissionInARetiredStoreIsNotInherited(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Config{})}
+		formerID := f.GetNode(2).GetID()
+		setMode := func(value wire.NodeMode_Value) {
+			f.GetNode(0).GetDirectory().MergeMode(formerID, &wire.NodeMode{Value: value, Version: gossip.ComputeModeVersion(0)})
+			time.Sleep(5 * time.Second)
+		}
+		setMode(wire.NodeMode_DECOMMISSIONED)
+		f.CrashNode(2)
+		setMode(wire.NodeMode_SERVING)
+		f.restartWithDestroyedManifest(2)
+		time.Sleep(time.Minute)
+		require.NotEqual(t, formerID, f.GetNode(2).GetID())
+		assert.Equal(t, wire.NodeMode_SERVING, f.GetNode(2).GetDirectory().GetOwnMode())
+	})
+}
+
 func TestNodeThatGivesUpItsStoreStaysDecommissioned(t *testing.T) {
 	runWithCluster(t, 5, func(t *testing.T, f *fixture) {
 		formerID, result := f.GetNode(4).GetID(), f.startDecommission(4)
 		time.Sleep(100 * time.Millisecond)
+		f.CrashNode(4)
 		f.restartWithDestroyedManifest(4)
 		require.NoError(t, <-result)
 		time.Sleep(30 * time.Second)

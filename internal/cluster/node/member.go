@@ -105,13 +105,11 @@ func (i *instance) saveMembership(membership *wire.ClusterMembership) error {
 	return saveIdentity(i.engine, i.identity)
 }
 
-func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
+func (i *instance) startMember(membership *wire.ClusterMembership) error {
 	config := i.config
-	var formerNodeIDs []uint64
-	if i.isFirstStart {
-		if formerNodeIDs, err = listStaleNodeIDs(config); err != nil {
-			return err
-		}
+	formerNodeIDs, err := listStaleNodeIDs(config)
+	if err != nil {
+		return err
 	}
 	m := &member{nodeID: i.self.NodeId, manifest: membership.Manifest}
 	m.directory = gossip.New(gossip.Config{
@@ -119,6 +117,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) (err error) {
 		Self:            i.self,
 		Peers:           slices.Concat(membership.Peers, m.manifest.Nodes),
 		FormerNodeIDs:   formerNodeIDs,
+		IsFirstStart:    i.isFirstStart,
 		SeedAddresses:   config.JoinAddresses,
 		LossTimeout:     config.RepairDelay,
 		GetUsage:        i.payloads.GetUsage,

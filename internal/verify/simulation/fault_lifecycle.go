@@ -3,9 +3,11 @@ package simulation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -46,13 +48,19 @@ func (s *simulation) runOperation(operate nodeOperation, record *wire.NodeRecord
 	return operate(operator, ctx, record)
 }
 
-// resumeNode returns once the node of record serves again, or has been replaced by one with a new ID.
+// resumeNode returns once the node of record serves again, or has been replaced by one with a new ID that does.
 func (s *simulation) resumeNode(index int, record *wire.NodeRecord) {
 	s.retryUntilSuccess("resumption", repairTimeout, func() error {
-		if subject := s.cluster.GetNode(index); subject != nil && subject.GetID() != record.NodeId {
-			return nil
+		subject := s.cluster.GetNode(index)
+		switch {
+		case subject == nil || subject.GetID() == record.NodeId:
+			return s.runOperation((*lifecycle.Operator).Resume, record)
+		case subject.GetDirectory() == nil:
+			return fmt.Errorf("node%d has not yet joined under its new ID", index)
 		}
-		return s.runOperation((*lifecycle.Operator).Resume, record)
+		// A node that gives up its store inherits a decommission, also one that it has yet to hear of.
+		subject.GetDirectory().MergeMode(subject.GetID(), &wire.NodeMode{Value: wire.NodeMode_SERVING, Version: gossip.ComputeModeVersion(0)})
+		return nil
 	})
 }
 
