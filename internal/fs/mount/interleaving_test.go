@@ -86,7 +86,9 @@ func (i *interceptor) Open(cancel <-chan struct{}, input *fuse.OpenIn, out *fuse
 }
 
 func (i *interceptor) Write(cancel <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	i.runHook(i.beforeWrite)
+	if i.isActive.Load() { // A test may set the hook after its first write.
+		i.runHook(i.beforeWrite)
+	}
 	return i.RawFileSystem.Write(cancel, input, data)
 }
 
