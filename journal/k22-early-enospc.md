@@ -12,6 +12,6 @@ The attempt moved metadata from nodes whose engine is 40% full, and split at 1/3
 |---|---|---|---|
 | Weights only | 384 | 411 | 58 |
 | Moves for space | 603 | 757 | 0: two nodes stopped, and deletions failed |
-| The same, with [snapshots admitted whole](t13-full-follower-blocks-majority.md) | 593, 520 | 791, 718 | 30, 6 |
+| The same, with [snapshots admitted whole](t13-full-follower-blocks-majority.md) at three times their size | 593, 520 | 791, 718 | 30, 6 |
 
 Each move leaves garbage on both nodes, which only a compaction frees, and the first run made 485. An early `ENOSPC` loses nothing, whereas a node without space serves no read. The moves were therefore left out. `TestSmallFilesOfOneDirectoryFillAllDisks` is an expected failure.

@@ -8,8 +8,8 @@ Found by an independent test of the core.
 
 **Fix.** Backfills stop at a quarter of the reserve. A follower without which its range has no majority accepts entries and snapshots until only the engine's own working space is left, twelve memtables.
 
-The same investigation showed that a snapshot was admitted page by page, although its installation cannot be refused and needs the space again. Moves of small files drove two of seven disks to the last byte that way. A page now needs three times the size of all snapshots in progress.
+The same investigation showed that a snapshot was admitted page by page, although its installation cannot be refused and needs the space again. Moves of small files drove two of seven disks to the last byte that way. A page now needs the size of all snapshots in progress, and after a refusal they go one at a time. The first version asked for three times that size and kept them concurrent; an independent test then showed that a replaced disk of 500 MiB was never refilled.
 
 **What remains.** A node that has missed more small writes than its disk can hold cannot vote in those ranges until it has space.
 
-**Tests.** `TestFullFollowerCatchesUpWhenTheMajorityNeedsIt`, `TestSnapshotNeedsTheSpaceForItsInstallation`, `TestBackfillLeavesSpaceForLogEntries`.
+**Tests.** `TestFullFollowerCatchesUpWhenTheMajorityNeedsIt`, `TestSnapshotNeedsTheSpaceForItsInstallation`, `TestSnapshotsThatFitOnlyAloneAllComplete`, `TestBackfillLeavesSpaceForLogEntries`.

@@ -2,6 +2,7 @@ package fs_test
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -30,23 +31,30 @@ func (f meteredFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: testDiskBytes, AvailBytes: f.freeBytes.Load()}, nil
 }
 
-// runWithFreeBytes passes test a function that sets the free space of every disk.
-func runWithFreeBytes(t *testing.T, initialBytes uint64, test func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64))) {
+// runWithFreeBytes passes test a function that sets the free space of the given nodes, or else of all.
+func runWithFreeBytes(t *testing.T, initialBytes uint64, test func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64, ...int))) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		var freeBytes atomic.Uint64
-		freeBytes.Store(initialBytes)
-		cluster := testcluster.Start(t, testcluster.Config{RunsMaintenance: true, ConfigureNode: func(_ int, config *node.Config) {
-			config.FS = meteredFS{config.FS, &freeBytes}
+		var freeBytes [3]atomic.Uint64
+		setFreeBytes := func(byteCount uint64, nodeIndexes ...int) {
+			for index := range freeBytes {
+				if len(nodeIndexes) == 0 || slices.Contains(nodeIndexes, index) {
+					freeBytes[index].Store(byteCount)
+				}
+			}
+		}
+		setFreeBytes(initialBytes)
+		cluster := testcluster.Start(t, testcluster.Config{RunsMaintenance: true, ConfigureNode: func(index int, config *node.Config) {
+			config.FS = meteredFS{config.FS, &freeBytes[index]}
 		}})
 		cluster.Network.SetLatency(100*time.Microsecond, 200*time.Microsecond)
-		test(t, &testCluster{Cluster: cluster, t: t, kv: cluster.NewClient()}, freeBytes.Store)
+		test(t, &testCluster{Cluster: cluster, t: t, kv: cluster.NewClient()}, setFreeBytes)
 	})
 }
 
 func TestDelegationsOfAllClientsFitOutsideTheReserve(t *testing.T) {
 	const availableBytes, clientCount = 600 << 20, 24
-	runWithFreeBytes(t, testReserveBytes+availableBytes, func(t *testing.T, cluster *testCluster, _ func(uint64)) {
+	runWithFreeBytes(t, testReserveBytes+availableBytes, func(t *testing.T, cluster *testCluster, _ func(uint64, ...int)) {
 		clients := cluster.openClients(clientCount)
 		runConcurrently(clientCount, func(index int) {
 			stream := &testStream{client: clients[index], file: clients[index].openFile(fmt.Sprint("/file", index))}
@@ -69,7 +77,7 @@ func TestDelegationsOfAllClientsFitOutsideTheReserve(t *testing.T) {
 
 func TestStreamsOfOneClientShareTheirWithheldSpace(t *testing.T) {
 	const streamCount = 64
-	runWithFreeBytes(t, testReserveBytes+2<<30, func(t *testing.T, cluster *testCluster, _ func(uint64)) {
+	runWithFreeBytes(t, testReserveBytes+2<<30, func(t *testing.T, cluster *testCluster, _ func(uint64, ...int)) {
 		writer := cluster.openClient()
 		runConcurrently(streamCount, func(index int) {
 			stream := &testStream{client: writer, file: writer.openFile(fmt.Sprint("/file", index))}
@@ -84,7 +92,7 @@ func TestStreamsOfOneClientShareTheirWithheldSpace(t *testing.T) {
 
 // Scattered records are never staged, so no refusal ends their delegation.
 func TestDelegationEndsBeforeTheDisksAreFull(t *testing.T) {
-	runWithFreeBytes(t, testDiskBytes, func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64)) {
+	runWithFreeBytes(t, testDiskBytes, func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64, ...int)) {
 		writer := cluster.openClient()
 		stream := writer.startStream("/file")
 		setFreeBytes(testReserveBytes + 50<<20)
@@ -99,7 +107,7 @@ func TestDelegationEndsBeforeTheDisksAreFull(t *testing.T) {
 }
 
 func TestDelegatedFileIsReadAndDeletedAtTheReserve(t *testing.T) {
-	runWithFreeBytes(t, testDiskBytes, func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64)) {
+	runWithFreeBytes(t, testDiskBytes, func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64, ...int)) {
 		writer, reader := cluster.openClient(), cluster.openClient()
 		stream := writer.startStream("/file")
 		stream.extend(200 << 10)
@@ -111,7 +119,7 @@ func TestDelegatedFileIsReadAndDeletedAtTheReserve(t *testing.T) {
 }
 
 func TestCheckpointLeavesHalfOfTheReserveToDeletions(t *testing.T) {
-	runWithFreeBytes(t, testDiskBytes, func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64)) {
+	runWithFreeBytes(t, testDiskBytes, func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64, ...int)) {
 		writer, reader := cluster.openClient(), cluster.openClient()
 		reader.openFile("/other")
 		stream := writer.startStream("/file")
@@ -123,5 +131,18 @@ func TestCheckpointLeavesHalfOfTheReserveToDeletions(t *testing.T) {
 		require.NoError(t, reader.Unlink(t.Context(), superuser, fs.RootInode, "other"))
 		setFreeBytes(testReserveBytes)
 		stream.requireContent(reader, "/file")
+	})
+}
+
+func TestLeaderWithoutItsReserveBlocksNoDelegatedFile(t *testing.T) {
+	runWithFreeBytes(t, testDiskBytes, func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64, ...int)) {
+		writer, reader := cluster.openClient(), cluster.openClient()
+		stream := writer.startStream("/file")
+		stream.extend(200 << 10)
+		fullIndex := cluster.WaitForLeader(stream.file.GetInode())
+		setFreeBytes(testReserveBytes/4, fullIndex)
+		stream.requireContent(reader, "/file")
+		require.NoError(t, reader.Unlink(t.Context(), superuser, fs.RootInode, "file"))
+		assert.NotEqual(t, fullIndex, cluster.WaitForLeader(stream.file.GetInode()))
 	})
 }

@@ -23,7 +23,7 @@ func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.T
 		if !r.replica.IsLeader() {
 			return nil, replication.ErrNotLeader
 		}
-		releaseSpace, err := r.store.admitTransaction(ctx, descriptor, transaction)
+		releaseSpace, err := r.admitTransaction(ctx, descriptor, transaction)
 		if err != nil {
 			return nil, err
 		}

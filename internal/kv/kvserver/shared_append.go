@@ -87,7 +87,7 @@ func (r *rangeServer) proposeAppends(ctx context.Context, batch []*queuedAppend)
 	write := &wire.WriteExtent{Mode: wire.WriteExtent_APPEND, Extent: &wire.Extent{Length: int64(len(data)), Data: data}}
 	commit.Operations = slices.Clone(first.Operations)
 	commit.Operations[0] = kvclient.WriteExtent(first.AnchorGroup, first.Operations[0].Key, write)
-	releaseSpace, err := r.store.admitTransaction(ctx, r.replica.GetDescriptor(), &wire.Transaction{AnchorGroup: first.AnchorGroup, Operations: commit.Operations})
+	releaseSpace, err := r.admitTransaction(ctx, r.replica.GetDescriptor(), &wire.Transaction{AnchorGroup: first.AnchorGroup, Operations: commit.Operations})
 	if err != nil {
 		return nil, err
 	}

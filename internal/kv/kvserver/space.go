@@ -99,10 +99,11 @@ func (s *Store) findLeastRowBytes(ctx context.Context, descriptor *wire.RangeDes
 }
 
 // admitTransaction returns payload.ErrNoSpace, or a function that must be called once transaction has applied or failed.
-func (s *Store) admitTransaction(ctx context.Context, descriptor *wire.RangeDescriptor, transaction *wire.Transaction) (release func(), err error) {
+func (r *rangeServer) admitTransaction(ctx context.Context, descriptor *wire.RangeDescriptor, transaction *wire.Transaction) (release func(), err error) {
 	if !slices.ContainsFunc(transaction.Operations, needsSpace) {
 		return func() {}, nil
 	}
+	s := r.store
 	var byteCount int64
 	for _, operation := range transaction.Operations {
 		byteCount += int64(len(operation.GetWriteExtent().GetExtent().GetData()))
@@ -114,7 +115,7 @@ func (s *Store) admitTransaction(ctx context.Context, descriptor *wire.RangeDesc
 		return releaseBytes, nil
 	}
 	if releaseBytes(); wire.FindCheckpoint(transaction.Operations) != nil {
-		return s.admitCheckpoint(ctx, descriptor)
+		return r.admitCheckpoint(ctx, descriptor)
 	}
 	return nil, fmt.Errorf("group %#x on node %016x: %w", transaction.AnchorGroup, nodeID, payload.ErrNoSpace)
 }
@@ -126,9 +127,10 @@ func needsSpace(operation *wire.Operation) bool {
 
 // admitCheckpoint is for a range that is full. The bytes of a checkpoint are acknowledged, so it is never refused.
 // Another program may have taken their space, however, and an engine without any space cannot even delete.
-// They are safe in their log, so it waits while this node or a majority has used half of its reserve. It
-// waits briefly for a minority too, which would fall behind and then need the space for a snapshot.
-func (s *Store) admitCheckpoint(ctx context.Context, descriptor *wire.RangeDescriptor) (release func(), err error) {
+// They are safe in their log, so it waits while a majority has used half of its reserve. It waits briefly for a minority
+// too, which would fall behind and then need the space for a snapshot. A leader among them hands over first.
+func (r *rangeServer) admitCheckpoint(ctx context.Context, descriptor *wire.RangeDescriptor) (release func(), err error) {
+	s := r.store
 	defer slowlog.BeginStep().End(ctx, "wait for disk space")
 	isExhausted := func(replica *wire.ReplicaDescriptor) bool {
 		usage, _ := s.findUsage(ctx, replica.NodeId, 0)
@@ -142,11 +144,22 @@ func (s *Store) admitCheckpoint(ctx context.Context, descriptor *wire.RangeDescr
 			return nil, ctx.Err()
 		}
 		release = func() { <-s.space.checkpointLock }
-		if !slices.ContainsFunc(descriptor.Replicas, isExhausted) ||
-			time.Since(startTime) >= minorityTimeout && !s.payloads.GetUsage().IsExhausted && replication.HasQuorum(descriptor, hasReserve) {
+		isAdmitted := !slices.ContainsFunc(descriptor.Replicas, isExhausted) ||
+			time.Since(startTime) >= minorityTimeout && replication.HasQuorum(descriptor, hasReserve)
+		if isAdmitted && s.payloads.GetUsage().IsExhausted {
+			for _, replica := range descriptor.Replicas {
+				if hasReserve(replica) && r.replica.TransferLeadership(ctx, replica.NodeId) == nil {
+					break
+				}
+			}
+		}
+		if isAdmitted && r.replica.IsLeader() {
 			return release, nil
 		}
-		if release(); !clock.Sleep(ctx, spacePollInterval) {
+		if release(); !r.replica.IsLeader() {
+			return nil, replication.ErrNotLeader
+		}
+		if !clock.Sleep(ctx, spacePollInterval) {
 			return nil, ctx.Err()
 		}
 	}

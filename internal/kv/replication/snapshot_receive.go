@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/semaphore"
@@ -21,6 +22,10 @@ var errHostNotRunning = errors.New("replication is not running on this node")
 // snapshotBytesPerSecond limits the rows that a node receives through snapshots.
 const snapshotBytesPerSecond = 256 << 20
 
+// serialSnapshotDuration is how long a node receives one snapshot at a time after
+// one has lacked space. Several that each fit would otherwise keep refusing each other.
+const serialSnapshotDuration = time.Minute
+
 // snapshotReceiver stages and installs the snapshots of all replicas of a node.
 type snapshotReceiver struct {
 	host    *Host
@@ -28,6 +33,8 @@ type snapshotReceiver struct {
 	limiter *rate.Limiter
 	// stagedBytes is the size of the snapshots that are neither installed nor discarded yet.
 	stagedBytes atomic.Int64
+	// refusalTime is when a snapshot last lacked space, or nil.
+	refusalTime atomic.Pointer[time.Time]
 }
 
 func newSnapshotReceiver(host *Host) *snapshotReceiver {
@@ -67,10 +74,14 @@ func (s *snapshotReceiver) validateOffer(message *wire.RaftMessage) error {
 
 func (s *snapshotReceiver) receiveSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer) error {
 	message := offer.Message
-	if err := s.slots.Acquire(ctx, 1); err != nil {
+	slotCount := int64(1)
+	if refusalTime := s.refusalTime.Load(); refusalTime != nil && time.Since(*refusalTime) < serialSnapshotDuration {
+		slotCount = maxSnapshotCount
+	}
+	if err := s.slots.Acquire(ctx, slotCount); err != nil {
 		return err
 	}
-	defer s.slots.Release(1)
+	defer s.slots.Release(slotCount)
 	if err := s.host.replicas.reserve(message.Range); err != nil {
 		return err
 	}

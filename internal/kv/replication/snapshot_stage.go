@@ -5,15 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
-
-// installSpaceFactor is the space that a staged byte still needs: in the write-ahead log, in
-// its own row, and in the compaction that frees the staged one. An installation cannot be refused.
-const installSpaceFactor = 3
 
 // stageSnapshot copies the rows of offer under recordStagedRow, a page at a time. It adds their size to byteCount and to s.stagedBytes.
 func (s *snapshotReceiver) stageSnapshot(ctx context.Context, offer *wire.RaftSnapshotOffer, byteCount *int64) error {
@@ -28,7 +25,9 @@ func (s *snapshotReceiver) stageSnapshot(ctx context.Context, offer *wire.RaftSn
 		}
 		*byteCount += int64(page.SizeVT())
 		stagedBytes := s.stagedBytes.Add(int64(page.SizeVT()))
-		if err := s.host.checkSpace(offer.Message.Range, installSpaceFactor*int(stagedBytes)); err != nil && *byteCount > maxReserveWriteBytes {
+		// An installation cannot be refused, and writes each staged row again before a compaction frees it.
+		if err := s.host.checkSpace(offer.Message.Range, int(stagedBytes)); err != nil && *byteCount > maxReserveWriteBytes {
+			s.refusalTime.Store(new(time.Now()))
 			return err
 		}
 		if err := s.stagePage(ctx, offer.Message, page); err != nil || len(page.NextKey) == 0 {

@@ -45,11 +45,29 @@ func TestSnapshotNeedsTheSpaceForItsInstallation(t *testing.T) {
 		c.requireConvergence()
 		c.crashNode(2)
 		c.writePages()
-		c.nodes[2].disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 64<<20 + writtenPageCount*snapshotPageBytes*3/2})
+		c.nodes[2].disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 64<<20 + writtenPageCount*snapshotPageBytes/2})
 		c.startNode(2)
 		time.Sleep(5 * time.Second)
 		require.Less(t, c.findReplica(2, 1).GetStatus().AppliedIndex, c.findReplica(0, 1).GetStatus().AppliedIndex)
 		c.nodes[2].disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30})
+		c.requireConvergence()
+	})
+}
+
+func TestSnapshotsThatFitOnlyAloneAllComplete(t *testing.T) {
+	runCluster(t, clusterOptions{rangeCount: maxSnapshotCount}, func(t *testing.T, c *testCluster) {
+		c.requireConvergence()
+		c.crashNode(2)
+		for rangeIndex := range uint64(maxSnapshotCount) {
+			for group := range uint64(10*writtenPageCount - 5) {
+				c.writeValue(rangeIndex*groupsPerRange+group, strings.Repeat("v", snapshotPageBytes/10))
+			}
+		}
+		for rangeIndex := range uint64(maxSnapshotCount) {
+			c.waitForEmptyLog(c.waitForLeader(rangeIndex * groupsPerRange))
+		}
+		c.nodes[2].disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 64<<20 + writtenPageCount*snapshotPageBytes})
+		c.startNode(2)
 		c.requireConvergence()
 	})
 }

@@ -142,12 +142,11 @@ func TestNodeRecoversFromFillingItsEngineDevice(t *testing.T) {
 	waitUntil(t, "no node reports available bytes", func() bool {
 		return !slices.ContainsFunc(c.getStatus().Nodes, func(node clusterdriver.NodeStatus) bool { return node.AvailableBytes > 0 })
 	})
+	waitUntil(t, "the status reports the device", func() bool { return strings.Contains(c.runClient("status"), "3 nodes with a full engine device") })
 	require.NoError(t, os.Remove(foreignPath))
 	c.assertHandoff(0, 1) // Gossip still reports the nodes as full.
 
-	directories := c.fillDisks(30_000)
-	waitUntil(t, "the status reports the device", func() bool { return strings.Contains(c.runClient("status"), "3 nodes with a full engine device") })
-	for _, directory := range directories {
+	for _, directory := range c.fillDisks(30_000) {
 		require.NoError(t, os.RemoveAll(directory))
 	}
 	var device syscall.Statfs_t
