@@ -27,7 +27,7 @@ func expectIntermittentFailureOnMounts(t *testing.T, bugID string, check func(t 
 // The mount cannot find the buffer of an asynchronous read, and mmap drops the pages that the read has pinned.
 func TestAsynchronousReadIntoMappingSurvivesTheDropOfItsPages(t *testing.T) {
 	expectIntermittentFailureOnMounts(t, "N16", func(t *testing.T, mounts mountPair) error {
-		path, data := mounts[0]+"/output", generateBytes(mebibyte)
+		path, data := mounts[0]+"/output", generateBytes(150_000)
 		writeFile(t, mounts[0]+"/input", data)
 		writeFile(t, path, make([]byte, len(data)))
 		descriptor, mapping := mapForWriting(t, path, len(data))

@@ -176,17 +176,19 @@ func TestAsynchronousWriteAfterRemoteTruncationRaisesTheCachedSize(t *testing.T)
 	requireFUSE(t)
 	const length = 100
 	fileSystem := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3}))
-	hooks := &interceptor{}
+	// The kernel orders the hook after this goroutine, which the race detector cannot see.
+	var beforeWrite atomic.Pointer[func()]
+	hooks := &interceptor{beforeWrite: func() { (*beforeWrite.Load())() }}
 	path := startInterceptor(t, fileSystem, hooks) + "/file"
 	writeFile(t, path, make([]byte, 2*length))
 	reader, writer, inode := openFile(t, path, unix.O_RDONLY), openFile(t, path, unix.O_WRONLY|unix.O_DIRECT), getStatus(t, path).Ino
-	hooks.beforeWrite = func() {
+	beforeWrite.Store(new(func() {
 		truncateRemotely(t, fileSystem, inode, 0)
 		// This waits for the submitter's inode lock.
 		size, err := unix.Seek(reader, 0, unix.SEEK_END)
 		assert.NoError(t, err)
 		assert.Zero(t, size)
-	}
+	}))
 	hooks.isActive.Store(true)
 	require.Equal(t, length, runAIO(t, asyncRequest{descriptor: writer, data: make([]byte, length), isWrite: true}))
 	require.EqualValues(t, length, getCachedSize(t, reader))
