@@ -163,3 +163,35 @@ This review read the reported changes and ran no test. Two are weaker. Neither r
 | The chunk workload writes at 4 offsets instead of 12 | A narrower new workload with the same checks, changed for undecided histories and not for a violation. |
 
 The previous section covers the check of payload quorums and the size of the soak. After a corruption, that check still omits the members that a move has added.
+
+# Fourth review: from e840ad4 to e7d3963
+
+A model that wrote none of the changes read every changed or removed line of the tests, fixtures, simulation and scripts that existed at e840ad4, and the edits of new tests in df9652a, 2058fab, fa537a8 and e7d3963. It broke the product or counted events where a row says so. The other verdicts rest on reading alone, and no planted bug of the simulation was run again.
+
+## Weaker as of e7d3963
+
+| Change | What it lets through | What restores it |
+|---|---|---|
+| `FuzzExtremeRequests` needs one accepted request instead of more than 20 | A generator whose requests are nearly all invalid | The old floor. The eight seeds give 31 to 152. |
+| `TestCallsSucceedDespiteLinkFault` requires no delegation | Streams that are never delegated during the fault | A floor of 80 delegated records. 30 runs gave 173 to 187. |
+| `TestNodeTableSeparatesAppenders` follows the name's new binding | A node with an open appender that is given to another. It passed with `appenderCount` ignored. | An open appender on the bound node, with which that break fails |
+| `TestTailingReaderKeepsTheExactSize` compares `SEEK_END` with the cached size | A wrong size that both report. Other tests check `SEEK_END`. | A comparison with the written size |
+| `TestReadIntoMappingSurvivesTheDropOfItsPages` drops no page during its 2 MiB read | A loss that needs a drop during a read of several requests | A bounded number of drops (not tried) |
+| `make race` omits five tests | A race in their first minute, which used to fail the step. The step is otherwise stricter, since any failed test now fails it. | A run of one minute whose exit status is ignored (not tried) |
+| The simulation sets every replaced node to serving when it ends a fault | A mode that is wrongly inherited during a drain or a restart. Only a decommission needs this. | The same call, only after a decommission (not tried) |
+
+## Justified
+
+| Change | Verdict |
+|---|---|
+| `TestRestartDiscardsStagedSnapshot` drops log messages instead of partitioning | As strict. A restart that installs the staged rows fails 10 of 10 runs. One that keeps them passes, because neither version looks for them; with a scan of the staged rows it fails 10 of 10. |
+| `TestSnapshotNeedsTheSpaceForItsInstallation` leaves less space | It follows the product's new bound, and fails with admission page by page. |
+| Two tests of `--defer-durability` were replaced, and that of a tailing reader's ended subscription | Those mechanisms are gone. Order after a revocation and the write of an isolated client are still checked. |
+| `TestNodesEnforceRolesOnRawRequests` | Stricter. Each operation is now tried in its own group, so the new rule against other groups hides nothing. A future timestamp is accepted, and must not move the next commit. |
+| The backfill's share of the reserve, the voters of the system range, `fallocate` in a transaction, and the wire version | As strict. Exact expectations follow changes of the product. |
+| `TestEvictionOfPageCopiesLosesNoStore` uses another process; the scrub of a corruption test stops with its node; `SIGUSR1` replaces `SIGHUP`; io_uring calls block `SIGURG`; two hooks lose a data race | As strict. Only the setup changed. |
+| The tests of `client` have 8 ranges instead of 60; the expected failure of an asynchronous read into a mapping uses 150 kB instead of 1 MiB | Smaller workloads with the same assertions. Neither injects a fault. |
+| `TestNodeRecoversFromFillingItsEngineDevice` reads the status while another program fills the device | The same message is required, but no longer after the node's own writes have filled it. |
+| Half of the simulation's runs use relays | The same checks. Only the other half shows a blocked link to the protocols above. |
+
+At 053a9eb, pjdfstest (85a8aea) passed 8,798 of 8,798 on one mount of a local cluster.
