@@ -1,6 +1,6 @@
 TOOLS := bin/tools
 
-.PHONY: race build package test test-kernel lint generate demo bench soak simulate replay planted-bugs
+.PHONY: race build package test test-kernel lint generate demo bench soak simulate replay planted-bugs known-bugs
 
 build:
 	CGO_ENABLED=0 go build -buildvcs=auto -o bin/nereid ./cmd/nereid
@@ -17,6 +17,10 @@ test:
 test-kernel:
 	scripts/install-packages.sh
 	scripts/test-kernel.sh -test.run='$(TESTS)'
+
+# Runs the scripts of the open bugs, as expected failures.
+known-bugs:
+	scripts/with-deadline.sh 30m go test -count=1 -timeout 0 -parallel 4 -v ./internal/verify/knownbug -scripts
 
 race:
 	scripts/race.sh $(PACKAGES)
