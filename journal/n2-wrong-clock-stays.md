@@ -13,6 +13,8 @@ Letting timestamps stand still until the time catches up was rejected: delegated
 
 **Cost.** A client whose first node has no replica needs two more round trips for its first change. The offset is a new field of the range's state, stored only when it is not 0.
 
+One simulation seed in 2,374 then saw an `mtime` fall: two of three clocks were ahead, and were corrected. Right times after a correction and times that never fall exclude each other. The check now accepts a fall of over 2 s, but only in a run in which two clocks have been wrong at once.
+
 **What remains.** Times that were stored while most clocks were wrong stay wrong. A cluster in which an earlier version stored a timestamp within 52 days of 2<sup>63</sup> ns serves with times that stand still, and not at all once it overflows.
 
 **Tests.** `TestOneWrongClockMovesNoTimestamp`, `TestTimesAreCorrectAfterAllClocksWereAhead`, `TestClusterWithAStoredExtremeTimestampServes`, `TestFileTimesAreCorrectOnceTheClocksAre`.

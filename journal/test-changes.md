@@ -5,6 +5,8 @@ as strict, and someone who did not write it must check that. This entry records 
 commit up to 10aea3a that removed or changed a line of a test. Changes made before a test's first commit
 leave no trace, except where the journal reports them.
 
+The first four and the last two were then restored as the table says, and the scan of the staged rows was added.
+
 ## Justified, but looser than necessary
 
 | Change | What it let through | Now |

@@ -6,6 +6,7 @@
 #
 # A report of the detector fails the run, and so does a test that fails, panics or exceeds
 # TEST_TIMEOUT_SECONDS. race-exclusions.txt names the tests that cannot finish when instrumented.
+# Those run for a minute, and only a report of the detector counts.
 set -eu
 cd "$(dirname "$0")/.."
 
@@ -27,17 +28,19 @@ go test -race -vet=off -c -o "$work_directory/" "$@"
 go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}' "$@" | while read -r directory; do
 	(cd "$directory" && "$work_directory/${directory##*/}.test" -test.list '^(Test|Fuzz|Example)') >"$work_directory/names"
 	sed "s|^|${directory#"$PWD"/} |" "$work_directory/names"
-done >"$work_directory/all-tests"
-grep -v -x -F -f scripts/race-exclusions.txt "$work_directory/all-tests" >"$work_directory/tests"
+done >"$work_directory/tests"
 
 # The test's own timeout comes first, because it prints the goroutines.
 # shellcheck disable=SC2016 # the inner shell expands these
 xargs -L 1 -P "$(nproc)" sh -c '
 	cd "$0"
 	binary="$work_directory/${0##*/}.test"
-	start_time=$(date +%s)
-	GOMAXPROCS=2 "$scripts_directory/with-deadline.sh" $((TEST_TIMEOUT_SECONDS + 10)) \
-		"$binary" -test.timeout "${TEST_TIMEOUT_SECONDS}s" -test.run "^$1\$" >"$binary.$1.output" 2>&1 || echo "$binary.$1.output"
+	start_time=$(date +%s) timeout=$TEST_TIMEOUT_SECONDS report_failure=echo
+	if grep -q -x -F "$0 $1" "$scripts_directory/race-exclusions.txt"; then
+		timeout=60 report_failure=:
+	fi
+	GOMAXPROCS=2 "$scripts_directory/with-deadline.sh" $((timeout + 10)) \
+		"$binary" -test.timeout "${timeout}s" -test.run "^$1\$" >"$binary.$1.output" 2>&1 || $report_failure "$binary.$1.output"
 	echo "$(($(date +%s) - start_time)) s: $0 $1" >>"$work_directory/durations"
 ' <"$work_directory/tests" >"$work_directory/failures"
 

@@ -67,5 +67,6 @@ func checkCallsDuringLinkFault(t *testing.T, cluster *testCluster, fault linkFau
 		require.NoError(t, stream.file.Close(t.Context()))
 	}
 	require.Less(t, time.Since(startTime), 20*time.Second, "virtual time")
+	require.GreaterOrEqual(t, int(writer.GetDelegationCounts().Records), 5*directoryCount, "delegated records during the fault")
 	cluster.Heal()
 }

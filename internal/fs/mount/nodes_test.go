@@ -45,6 +45,8 @@ func TestNodeTableSeparatesAppenders(t *testing.T) {
 	table.addAppender(second)
 	require.Same(t, shared, table.lookUp(firstName, 10, true, 0), "the mappings of the name share one node")
 	require.NotSame(t, second, table.lookUp(firstName, 10, true, 101))
+	table.addAppender(shared)
+	require.NotSame(t, shared, table.lookUp(firstName, 10, true, 100), "the first appender is open")
 }
 
 func TestNodeTableIsEmptyAfterForget(t *testing.T) {

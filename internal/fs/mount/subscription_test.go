@@ -122,7 +122,8 @@ func TestIsolatedMountReportsNoOutdatedEndOfFile(t *testing.T) {
 func TestTailingReaderKeepsTheExactSize(t *testing.T) {
 	file := startRemoteFile(t)
 	descriptor := openFile(t, file.path, unix.O_RDONLY|unix.O_DIRECT)
-	for size := int64(0); size < 200; {
+	var size int64
+	for size < 200 {
 		file.write(t, []byte("record"), size)
 		data := make([]byte, 100)
 		require.Equal(t, "record", string(data[:runAIO(t, asyncRequest{descriptor: descriptor, data: data, offset: size})]))
@@ -133,7 +134,7 @@ func TestTailingReaderKeepsTheExactSize(t *testing.T) {
 	}
 	endOffset, err := unix.Seek(descriptor, 0, unix.SEEK_END)
 	require.NoError(t, err)
-	require.Equal(t, getCachedSize(t, descriptor), endOffset)
+	require.Equal(t, size, endOffset)
 }
 
 func TestUnprivilegedMountLowersTheCachedSize(t *testing.T) {

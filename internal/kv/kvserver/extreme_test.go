@@ -148,7 +148,7 @@ func FuzzExtremeRequests(f *testing.F) {
 					cancel()
 				}
 			}
-			require.Positive(t, acceptedCount, "no request of the role %s is valid", caller.Role)
+			require.Greater(t, acceptedCount, 20, "valid requests of the role %s", caller.Role)
 			if caller.Role == certificate.RoleReadOnly {
 				require.EqualValues(t, 8, requireCommit(t, client, newAddition(0, 1).WithReturnedValue()).Values[0].GetField(0))
 			}

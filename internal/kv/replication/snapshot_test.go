@@ -124,6 +124,10 @@ func TestRestartDiscardsStagedSnapshot(t *testing.T) {
 		value, err := readRegister(c.getProcess(2).config.Engine, 1)
 		require.NoError(t, err)
 		assert.Equal(t, "old", value)
+		start := encodeRecordKey(recordStagedRow, replica.rangeID)
+		assert.NoError(t, raftlog.ScanRows(c.getProcess(2).config.Engine, start, encodeRecordKey(recordStagedRow, replica.rangeID+1), func(_, _ []byte) (bool, error) {
+			return false, errors.New("a staged row remains")
+		}))
 		c.waitUntil("the staged row has left the mirror", func() bool { return !hasMirroredRow(c.getProcess(2).Host, key) })
 	})
 }

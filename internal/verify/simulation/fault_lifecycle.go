@@ -35,6 +35,9 @@ func (s *simulation) changeMode(name string, operate nodeOperation) {
 		s.recordEvent("fault: %s node%d: %v", name, index, s.runOperation(operate, record))
 		s.waitForOutage()
 		s.resumeNode(index, record)
+		if name == "decommission" {
+			s.resumeSuccessor(index, record)
+		}
 	}
 }
 
@@ -48,18 +51,25 @@ func (s *simulation) runOperation(operate nodeOperation, record *wire.NodeRecord
 	return operate(operator, ctx, record)
 }
 
-// resumeNode returns once the node of record serves again, or has been replaced by one with a new ID that does.
+// resumeNode returns once the node of record serves again, or has been replaced by one with a new ID.
 func (s *simulation) resumeNode(index int, record *wire.NodeRecord) {
 	s.retryUntilSuccess("resumption", repairTimeout, func() error {
-		subject := s.cluster.GetNode(index)
-		switch {
-		case subject == nil || subject.GetID() == record.NodeId:
-			return s.runOperation((*lifecycle.Operator).Resume, record)
-		case subject.GetDirectory() == nil:
-			return fmt.Errorf("node%d has not yet joined under its new ID", index)
+		if subject := s.cluster.GetNode(index); subject != nil && subject.GetID() != record.NodeId {
+			return nil
 		}
-		// A node that gives up its store inherits a decommission, also one that it has yet to hear of.
-		subject.GetDirectory().MergeMode(subject.GetID(), &wire.NodeMode{Value: wire.NodeMode_SERVING, Version: gossip.ComputeModeVersion(0)})
+		return s.runOperation((*lifecycle.Operator).Resume, record)
+	})
+}
+
+// resumeSuccessor cancels the decommission that the node index inherits if it has replaced the node of record.
+func (s *simulation) resumeSuccessor(index int, record *wire.NodeRecord) {
+	s.retryUntilSuccess("resumption", repairTimeout, func() error {
+		switch subject := s.cluster.GetNode(index); {
+		case subject == nil || subject.GetDirectory() == nil:
+			return fmt.Errorf("node%d is down, or has not yet joined under its new ID", index)
+		case subject.GetID() != record.NodeId:
+			subject.GetDirectory().MergeMode(subject.GetID(), &wire.NodeMode{Value: wire.NodeMode_SERVING, Version: gossip.ComputeModeVersion(0)})
+		}
 		return nil
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/kv/replication/support"
 )
 
 const streamMode = 0o777
@@ -44,7 +45,7 @@ func (w *streamWorkload) runStreamStep(c *client, target *stream, step fileStep)
 			shared.credentials, clearsSetuid = streamUser, target.isSetuidSet
 		}
 		shared.checkAttributes = func(attributes *fs.Attributes) {
-			if err := target.observeAttributes(before, attributes); err != nil {
+			if err := target.observeAttributes(before, attributes, w.faults.hadSeveralWrongClocks); err != nil {
 				w.reportViolation("attributes", "%s: stat of %s: %v", c.Name, target.name, err)
 			}
 		}
@@ -66,9 +67,12 @@ func (w *streamWorkload) runStreamStep(c *client, target *stream, step fileStep)
 }
 
 // observeAttributes checks the result of a stat. before is h at the start of that call.
-func (h *attributeHistory) observeAttributes(before attributeHistory, attributes *fs.Attributes) error {
+// mayCorrectTime allows mtime to return from a time that several wrong clocks had agreed on.
+func (h *attributeHistory) observeAttributes(before attributeHistory, attributes *fs.Attributes, mayCorrectTime bool) error {
 	modifyTime := attributes.ModifyTime.UnixNano()
-	if attributes.ModifyTime.Before(before.latestModifyTime) {
+	if mayCorrectTime && before.latestModifyTime.Sub(attributes.ModifyTime) > support.MaxClockOffset {
+		h.latestModifyTime = attributes.ModifyTime
+	} else if attributes.ModifyTime.Before(before.latestModifyTime) {
 		return fmt.Errorf("mtime %d follows mtime %d", modifyTime, before.latestModifyTime.UnixNano())
 	}
 	if before.isSetuidCleared && attributes.Mode&syscall.S_ISUID != 0 {
