@@ -89,6 +89,38 @@ func TestReservationOfCrashedClientExpires(t *testing.T) {
 	})
 }
 
+func TestQueuedReservationsOfPausedClientsExpireTogether(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file := cluster.openClient().openFile("file")
+		// The leader sees a paused client as one that keeps its requests open and sends no further one.
+		var pausedCalls sync.WaitGroup
+		ctx, cancel := context.WithCancel(t.Context())
+		defer pausedCalls.Wait()
+		defer cancel()
+		leaderID := cluster.GetNode(cluster.WaitForLeader(file.GetInode())).GetDirectory().FindRoute(file.GetInode()).LeaderNodeId
+		for range 4 {
+			client := cluster.StartClient().KV
+			for range 16 {
+				reserve := &wire.ReserveRequest{Key: schema.LockTableKey(), ReservationId: client.NewID(), DurationNanoseconds: int64(time.Second)}
+				pausedCalls.Go(func() {
+					_, _, _ = client.Forward(ctx, leaderID, &wire.RangeRequest{Group: file.GetInode(), Body: &wire.RangeRequest_Reserve{Reserve: reserve}})
+				})
+			}
+		}
+		time.Sleep(100 * time.Millisecond)
+		startTime := time.Now()
+		var liveCalls sync.WaitGroup
+		liveCalls.Go(func() { assert.NoError(t, file.SetLock(t.Context(), exclusiveFlock(1), false)) })
+		liveCalls.Go(func() {
+			reservation, err := cluster.kv.Reserve(t.Context(), file.GetInode(), schema.LockTableKey(), time.Second)
+			assert.NoError(t, err)
+			reservation.Release()
+		})
+		liveCalls.Wait()
+		require.InDelta(t, 1, time.Since(startTime).Seconds(), 0.3, "virtual time")
+	})
+}
+
 func TestReservationDelaysNoRevocationAndEndsWithItsCommit(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		stream := cluster.openClient().startStream("/file")

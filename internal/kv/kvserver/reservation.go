@@ -2,6 +2,7 @@ package kvserver
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -12,6 +13,10 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
+
+// errReservationExpired makes a waiting client repeat its request. A paused
+// client does not, so its queued requests do not each hold the key for their duration.
+var errReservationExpired = errors.New("an earlier reservation of the key has expired")
 
 // reservationTable orders the contenders for the keys that a client has reserved. It only
 // delays transactions, so it is not replicated. See kvclient.Reservation.
@@ -25,6 +30,8 @@ type reservationQueue struct {
 	// semaphore is first in, first out. A transaction holds it only for an instant.
 	semaphore *semaphore.Weighted
 	userCount int
+	// expiryCount counts the reservations that their holders have not released in time.
+	expiryCount int
 	// holderID and release are zero unless a reservation holds the semaphore.
 	holderID uint64
 	release  func()
@@ -77,6 +84,7 @@ func (r *rangeServer) changeReservation(ctx context.Context, group uint64, reque
 		t.queues[key] = queue
 	}
 	queue.userCount++
+	expiryCount := queue.expiryCount
 	t.mutex.Unlock()
 
 	leave, err := t.enterQueue(ctx, key, queue)
@@ -88,8 +96,18 @@ func (r *rangeServer) changeReservation(ctx context.Context, group uint64, reque
 		return replication.ErrNotLeader
 	}
 	t.mutex.Lock()
+	if queue.expiryCount != expiryCount {
+		t.mutex.Unlock()
+		leave()
+		return errReservationExpired
+	}
 	defer t.mutex.Unlock()
-	timer := time.AfterFunc(time.Duration(request.DurationNanoseconds), leave)
+	timer := time.AfterFunc(time.Duration(request.DurationNanoseconds), func() {
+		t.mutex.Lock()
+		queue.expiryCount++
+		t.mutex.Unlock()
+		leave()
+	})
 	queue.holderID, queue.release = request.ReservationId, func() {
 		timer.Stop()
 		leave()
