@@ -8,6 +8,8 @@ Found by an independent test of the core.
 
 **Fix.** The timeout of a piece restarts whenever an earlier transfer ends (`kvclient/progress.go`). Later ones do not count, so a piece for an unavailable range still fails on a busy client. A mount's call on an open file has no timeout of its own while the mount completes transfers.
 
+**Regression.** An independent test of this fix found that page reads of a file without a majority then failed one after another, 25 s apart, while the mount read other files. They queued for the file's subscription without a timeout. That of `Subscription.Confirm` now includes the wait (`TestConcurrentConfirmationsTimeOutTogether`).
+
 **Cost.** On a saturated link, an outage is reported later by the time that the earlier transfers take.
 
 **Tests.** `TestTransfersOnSaturatedLinkOutlastTheTimeout`, `TestRequestOutlastsItsTimeoutWhileTransfersComplete`.

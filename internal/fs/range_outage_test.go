@@ -165,3 +165,17 @@ func TestBlockedCacheExpiresInsteadOfDelayingWriters(t *testing.T) {
 		assert.EqualValues(t, 3, cache.version.Length)
 	})
 }
+
+func TestConcurrentConfirmationsTimeOutTogether(t *testing.T) {
+	runWithNodes(t, 5, func(t *testing.T, cluster *testCluster) {
+		reader, cache := cluster.openClient(), &testCache{}
+		inode := reader.openFile("file").GetInode()
+		cache.set = reader.AddCache(inode, cache)
+		defer cache.set.RemoveCache(cache)
+		cluster.CrashMajorityOf(inode)
+		time.Sleep(2 * wire.SubscriptionDuration)
+		startTime := time.Now()
+		runConcurrently(8, func(int) { assert.Error(t, getError(cache.set.Confirm(t.Context(), fs.ContentVersion{}, true))) })
+		require.LessOrEqual(t, time.Since(startTime), cluster.kv.GetTimeout(), "virtual time")
+	})
+}

@@ -87,6 +87,12 @@ func (c *Client) Subscribe(group uint64, key []byte, subscriber Subscriber) *Sub
 // observed is a version that the caller is about to cache, or zero. Until a call has set needsEveryChange,
 // or the length has been seen to fall, that holds only for the changes that raise the length.
 func (s *Subscription) Confirm(ctx context.Context, observed wire.HeaderVersion, needsEveryChange bool) (wire.HeaderVersion, error) {
+	if latest, isConfirmed := s.tryConfirm(observed, needsEveryChange); isConfirmed {
+		return latest, nil
+	}
+	// The timeout includes the wait for requestSlot, which each earlier caller can hold for a whole timeout.
+	ctx, cancel := context.WithTimeout(ctx, s.client.timeout)
+	defer cancel()
 	for retry := (retryState{}); ; {
 		if latest, isConfirmed := s.tryConfirm(observed, needsEveryChange); isConfirmed {
 			return latest, nil
