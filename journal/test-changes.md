@@ -5,8 +5,6 @@ as strict, and someone who did not write it must check that. This entry records 
 commit up to 10aea3a that removed or changed a line of a test. Changes made before a test's first commit
 leave no trace, except where the journal reports them.
 
-The first four and the last two were then restored as the table says, and the scan of the staged rows was added.
-
 ## Justified, but looser than necessary
 
 | Change | What it let through | Now |
@@ -182,6 +180,8 @@ A model that wrote none of the changes read every changed or removed line of the
 | `make race` omits five tests | A race in their first minute, which used to fail the step. The step is otherwise stricter, since any failed test now fails it. | A run of one minute whose exit status is ignored (not tried) |
 | The simulation sets every replaced node to serving when it ends a fault | A mode that is wrongly inherited during a drain or a restart. Only a decommission needs this. | The same call, only after a decommission (not tried) |
 
+The first four and the last two were then restored as the table says, and the scan of the staged rows was added.
+
 ## Justified
 
 | Change | Verdict |
@@ -197,3 +197,15 @@ A model that wrote none of the changes read every changed or removed line of the
 | Half of the simulation's runs use relays | The same checks. Only the other half shows a blocked link to the protocols above. |
 
 At 053a9eb, pjdfstest (85a8aea) passed 8,798 of 8,798 on one mount of a local cluster.
+
+## From 7cb3ec1 to 4e5f536
+
+A model that wrote none of the changes read them. None is weaker.
+
+| Change | Verdict |
+|---|---|
+| The simulation lets `mtime` fall by over 2 s once two clocks have been stepped at the same time | **As strict, because it never applies.** One injector runs `stepClock`, and undoes each step before the next, so `hadSeveralWrongClocks` stays false. It therefore does not explain or excuse the seed that led to it. If it did apply, it would be weaker than necessary: it would accept any such fall for the rest of the run, also after steps in opposite directions or on two of nine nodes. |
+| `resumeSuccessor` sets a replaced node to serving only after a decommission | Stricter than at 7cb3ec1. After a drain or a restart, `resumeNode` is again that of e840ad4. |
+| `FuzzExtremeRequests`, `TestCallsSucceedDespiteLinkFault`, `TestNodeTableSeparatesAppenders`, `TestTailingReaderKeepsTheExactSize` and `TestRestartDiscardsStagedSnapshot` | Stricter. Each has the check that this review asked for. |
+| `make race` runs the five omitted tests for a minute | Stricter. A race fails the step, because the detector's reports go to files that are read whatever the exit status. |
+| `TestScriptsShowOpenBugs` | New, and replaces no test. |
