@@ -13,7 +13,7 @@ Letting timestamps stand still until the time catches up was rejected: delegated
 
 **Cost.** A client whose first node has no replica needs two more round trips for its first change. The offset is a new field of the range's state, stored only when it is not 0.
 
-One simulation seed in 2,374 then saw an `mtime` fall: two of three clocks were ahead, and were corrected. Right times after a correction and times that never fall exclude each other. The check now accepts a fall of over 2 s, but only in a run in which two clocks have been wrong at once.
+One simulation seed in 2,374 then saw an `mtime` fall. A node's clock stepped by 28 hours while the last heartbeat of a peer still showed an error of 100 s, so the median of three different clocks was wrong. The agreed time now moves only if most clocks are within 10 s of the median (`TestOnlyAMajorityOfClocksMovesTheAgreedTime`). A first guess, that the check was wrong, was refuted by a review, and the check is unchanged. Two successive steps of the same size on two nodes can still move the time.
 
 **What remains.** Times that were stored while most clocks were wrong stay wrong. A cluster in which an earlier version stored a timestamp within 52 days of 2<sup>63</sup> ns serves with times that stand still, and not at all once it overflows.
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
 )
 
@@ -56,10 +55,6 @@ type faultState struct {
 	stalledDisk *diskStall
 	// fullUsages holds, by node index, what each full disk reports.
 	fullUsages map[int]*vfs.DiskUsage
-	// wrongClockIndexes has a node index for each current step of a wall clock that the other nodes would ignore.
-	wrongClockIndexes []int
-	// hadSeveralWrongClocks is set once two nodes have had such a step at the same time. They can move the agreed time.
-	hadSeveralWrongClocks bool
 	// lastDeliveryTime is when every late or duplicated message has been sent.
 	lastDeliveryTime time.Time
 	// victimIndex is the only node that loses its disk or its payloads, because a range survives the loss of one replica.
@@ -233,14 +228,6 @@ func (s *simulation) stepClock() {
 	offset := time.Duration(drawElement(1, -1)*drawElement(1, 5, 100, 100_000)) * time.Second
 	s.recordEvent("fault: step the wall clock of node%d by %v", index, offset)
 	s.cluster.GetClock(index).StepWall(offset)
-	if offset.Abs() > support.MaxClockOffset {
-		s.faults.hadSeveralWrongClocks = s.faults.hadSeveralWrongClocks || slices.ContainsFunc(s.faults.wrongClockIndexes, func(other int) bool { return other != index })
-		s.faults.wrongClockIndexes = append(s.faults.wrongClockIndexes, index)
-		defer func() {
-			position := slices.Index(s.faults.wrongClockIndexes, index)
-			s.faults.wrongClockIndexes = slices.Delete(s.faults.wrongClockIndexes, position, position+1)
-		}()
-	}
 	s.waitForOutage()
 	s.cluster.GetClock(index).StepWall(-offset)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
 )
 
 const streamMode = 0o777
@@ -45,7 +44,7 @@ func (w *streamWorkload) runStreamStep(c *client, target *stream, step fileStep)
 			shared.credentials, clearsSetuid = streamUser, target.isSetuidSet
 		}
 		shared.checkAttributes = func(attributes *fs.Attributes) {
-			if err := target.observeAttributes(before, attributes, w.faults.hadSeveralWrongClocks); err != nil {
+			if err := target.observeAttributes(before, attributes); err != nil {
 				w.reportViolation("attributes", "%s: stat of %s: %v", c.Name, target.name, err)
 			}
 		}
@@ -67,12 +66,9 @@ func (w *streamWorkload) runStreamStep(c *client, target *stream, step fileStep)
 }
 
 // observeAttributes checks the result of a stat. before is h at the start of that call.
-// mayCorrectTime allows mtime to return from a time that several wrong clocks had agreed on.
-func (h *attributeHistory) observeAttributes(before attributeHistory, attributes *fs.Attributes, mayCorrectTime bool) error {
+func (h *attributeHistory) observeAttributes(before attributeHistory, attributes *fs.Attributes) error {
 	modifyTime := attributes.ModifyTime.UnixNano()
-	if mayCorrectTime && before.latestModifyTime.Sub(attributes.ModifyTime) > support.MaxClockOffset {
-		h.latestModifyTime = attributes.ModifyTime
-	} else if attributes.ModifyTime.Before(before.latestModifyTime) {
+	if attributes.ModifyTime.Before(before.latestModifyTime) {
 		return fmt.Errorf("mtime %d follows mtime %d", modifyTime, before.latestModifyTime.UnixNano())
 	}
 	if before.isSetuidCleared && attributes.Mode&syscall.S_ISUID != 0 {

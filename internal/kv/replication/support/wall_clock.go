@@ -8,6 +8,9 @@ import (
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 )
 
+// maxMajoritySpread is the distance from the median within which a clock supports it. Drift stays below it.
+const maxMajoritySpread = int64(5 * MaxClockOffset)
+
 // WallClock is the wall clock on which a node agrees with its peers, so that no single wrong clock is used.
 // It is safe for concurrent use.
 //
@@ -36,15 +39,29 @@ func (c *WallClock) GetOrigin(wallTime int64) int64 {
 }
 
 // SetOrigins takes the origins of the live peers, and adds that of the node.
-// In a tie, the agreed time continues as it was, or else is the earlier one.
+// Unless most clocks are near the median, the agreed time continues as it was. At the start it is the earlier middle one.
 func (c *WallClock) SetOrigins(peerOrigins []int64) {
 	origins := append(slices.Clip(peerOrigins), c.GetOrigin(c.source.ReadWall()))
 	slices.Sort(origins)
 	next := &agreement{origin: origins[(len(origins)-1)/2], maxOrigin: origins[len(origins)/2]}
 	if previous := c.agreement.Load(); previous != nil {
-		next.origin = min(max(previous.origin, next.origin), next.maxOrigin)
+		minOrigin, maxOrigin := next.origin, next.maxOrigin
+		if 2*countNearOrigins(origins, next.origin) <= len(origins) {
+			minOrigin, maxOrigin = origins[0], origins[len(origins)-1]
+		}
+		next.origin = min(max(previous.origin, minOrigin), maxOrigin)
+		next.maxOrigin = max(next.maxOrigin, next.origin)
 	}
 	c.agreement.Store(next)
+}
+
+func countNearOrigins(origins []int64, median int64) (count int) {
+	for _, origin := range origins {
+		if origin >= median-maxMajoritySpread && origin <= median+maxMajoritySpread {
+			count++
+		}
+	}
+	return count
 }
 
 // IsKnown reports whether SetOrigins has been called.
