@@ -8,6 +8,6 @@
 
 **Cost.** The kernel reads the source of such a copy once more, in 64 KiB steps.
 
-**What remains.** A file's very first page fault and store can fall between the reply and the discard. If the source shrinks during such a copy, its count can be too low.
+**What remains.** A pending signal would make the kernel restart the committed call without end, which an independent test found. Such a caller gets the ordinary reply, with its risk. A later signal shortens the count. A file's very first page fault and store can fall between the reply and the discard. If the source shrinks during such a copy, its count can be too low.
 
 **Tests.** `TestCopyRangeKeepsStoresToItsFirstAndLastPage`, `TestCopyRangeIntoMappedFileIsAtomic`.

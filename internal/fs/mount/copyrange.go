@@ -11,7 +11,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
-func (s *server) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+func (s *server) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	source, destination := s.files.find(input.FhIn), s.files.find(input.FhOut)
 	if source == nil || destination == nil {
 		return 0, fuse.EBADF
@@ -38,11 +38,21 @@ func (s *server) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (
 	if length > 0 {
 		err = cache.completeChange(ctx, input.Pid, offset+length)
 	}
-	if err == nil && length > 0 && isInspectable && cache.mayDiscardStores(offset, length) {
+	if err == nil && length > 0 && isInspectable && cache.mayDiscardStores(offset, length) && !isInterrupted(interrupt) {
 		s.splitCalls.put(input.Pid, &splitCall{call: call, handleID: input.FhOut, nextOffset: offset, endOffset: offset + length})
 		return 0, fuse.ENOTSUP
 	}
 	return uint32(length), s.getStatus(&input.InHeader, err)
+}
+
+// isInterrupted reports whether the caller has a signal. The kernel would then send no WRITE request, and restart the committed call.
+func isInterrupted(interrupt <-chan struct{}) bool {
+	select {
+	case <-interrupt:
+		return true
+	default:
+		return false
+	}
 }
 
 // mayDiscardStores reports whether a page that can be dirty has bytes both within and outside a copy of length bytes to offset.

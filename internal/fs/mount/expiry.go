@@ -52,12 +52,6 @@ func (c *kernelCache) isExpiring() bool {
 	return c.runningExpiryCount > 0
 }
 
-func (c *kernelCache) isDroppingPages() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.droppingCount > 0
-}
-
 // Expire implements fs.Cache.
 func (c nodeCache) Expire() {
 	s := c.server
@@ -147,7 +141,7 @@ func (c nodeCache) dropPagesAroundReads(offset int64) {
 				return false
 			}
 			c.mutex.Lock()
-			if c.cancelTruncation != nil && c.droppingCount > 0 && c.mayBeDirty && time.Since(startTime) > blockedExpiryDelay {
+			if c.droppingCount > 0 && c.mayBeDirty && time.Since(startTime) > blockedExpiryDelay && c.isTruncationCutOffLocked() {
 				c.cancelTruncation()
 			}
 			c.mutex.Unlock()

@@ -109,3 +109,30 @@ func TestRefreshOfManyFilesMakesBoundedCalls(t *testing.T) {
 	waitUntil(t, "the refreshes begin", func() bool { return callCount.Load() >= mount.MaxCacheTaskCount })
 	require.Never(t, func() bool { return callCount.Load() > mount.MaxCacheTaskCount }, time.Second, time.Millisecond)
 }
+
+// A truncation holds back the writeback of the second dirty page until the held one is answered.
+func TestHeldWritebackDoesNotWaitForTheExpiry(t *testing.T) {
+	requireWritableMappings(t)
+	length := 4 * os.Getpagesize()
+	file := startRemoteFile(t)
+	file.write(t, make([]byte, length), 0)
+	descriptor, mapping := mapForWriting(t, file.path, length)
+	copyInKernel(t, mapping[:1], []byte("a"))
+	copyInKernel(t, mapping[length-1:], []byte("b"))
+
+	file.cluster.Network.Isolate(file.mountClient.Name)
+	defer file.cluster.Heal()
+	require.NoError(t, unix.SyncFileRange(descriptor, 0, 1, unix.SYNC_FILE_RANGE_WRITE))
+	truncation := newEvent()
+	go func() {
+		defer truncation.signal()
+		_ = unix.Ftruncate(descriptor, int64(length)) // The expiry can fail it.
+	}()
+	file.write(t, []byte("c"), 1) // This returns once the mount's subscription has expired.
+	file.cluster.Heal()
+	if truncation.wait(t, "return of the truncation"); t.Failed() {
+		require.NoError(t, file.mount.Unmount())
+	}
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	requireContent(t, file.path, slices.Concat([]byte("ac"), make([]byte, length-3), []byte("b")))
+}

@@ -39,10 +39,7 @@ func (c nodeCache) waitForCommit(state *inodeState, commit *backgroundTask, data
 	if release := c.holdWriteback(offset, int64(len(data))); release != nil {
 		defer release()
 		<-commit.done
-		// The expiry may still be detaching commits.
-		for c.isDroppingPages() {
-			time.Sleep(outagePollInterval)
-		}
+		// This must not wait for the expiry: a truncation or an fsync holds back its other writebacks until this one is answered.
 		state.waitForCommits()
 		return false
 	}

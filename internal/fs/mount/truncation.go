@@ -30,7 +30,7 @@ type truncationState struct {
 	// resizeSequence rises by 1 at the request and at the reply, so it is odd in between. An expiry adds 2.
 	resizeSequence uint64
 	// truncationCommitTime is zero until the commit.
-	truncationCommitTime time.Time
+	truncationStartTime, truncationCommitTime time.Time
 }
 
 func (c *kernelCache) getTruncationState() truncationState {
@@ -55,7 +55,15 @@ func (c *kernelCache) mayLower(resizeSequence uint64) bool {
 func (c *kernelCache) beginTruncation(cancel context.CancelFunc) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.resizeSequence, c.cancelTruncation = c.resizeSequence+1, cancel
+	c.resizeSequence, c.cancelTruncation, c.truncationStartTime = c.resizeSequence+1, cancel, time.Now()
+}
+
+// isTruncationCutOffLocked reports whether a truncation is in service, and has waited for longer than it would with a reachable cluster.
+func (c *kernelCache) isTruncationCutOffLocked() bool {
+	if c.truncationCommitTime.IsZero() {
+		return c.cancelTruncation != nil && time.Since(c.truncationStartTime) > outageReplyTimeout
+	}
+	return time.Since(c.truncationCommitTime) > 2*truncationCycleDelay
 }
 
 func (c *kernelCache) recordTruncationCommit() {
@@ -193,10 +201,12 @@ func (c nodeCache) truncateFile(ctx context.Context, update *attributeUpdate, ch
 func (c nodeCache) prepareUpdateReply(update *attributeUpdate, attributes *fs.Attributes, expiryCount int, isTruncation bool) *fs.Attributes {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.expiryCount != expiryCount || c.needsInflationLocked() {
+	// An expiry that is still dropping pages may be waiting for this reply, and waits for its application before it inflates the size.
+	precedesInflation := isTruncation && c.droppingCount > 0 && c.droppingCount == c.runningExpiryCount && c.set != nil && !c.set.HasExpired()
+	if c.expiryCount != expiryCount || c.needsInflationLocked() && !precedesInflation {
 		return nil
 	}
-	if c.isInflated && c.version.IsAfter(c.admittedVersion) {
+	if (c.isInflated || precedesInflation) && c.version.IsAfter(c.admittedVersion) {
 		c.admittedVersion = c.version // Its writer may not have waited for this node.
 	}
 	// The size of a later version belongs here only if its refresh can no longer wait for this reply.
