@@ -110,7 +110,7 @@ func TestRefreshOfManyFilesMakesBoundedCalls(t *testing.T) {
 	require.Never(t, func() bool { return callCount.Load() > mount.MaxCacheTaskCount }, time.Second, time.Millisecond)
 }
 
-// A truncation holds back the writeback of the second dirty page until the held one is answered.
+// The msync of a clean page holds back the writeback of the second dirty page until the held one is answered.
 func TestHeldWritebackDoesNotWaitForTheExpiry(t *testing.T) {
 	requireWritableMappings(t)
 	length := 4 * os.Getpagesize()
@@ -123,14 +123,14 @@ func TestHeldWritebackDoesNotWaitForTheExpiry(t *testing.T) {
 	file.cluster.Network.Isolate(file.mountClient.Name)
 	defer file.cluster.Heal()
 	require.NoError(t, unix.SyncFileRange(descriptor, 0, 1, unix.SYNC_FILE_RANGE_WRITE))
-	truncation := newEvent()
+	syncReturn := newEvent()
 	go func() {
-		defer truncation.signal()
-		_ = unix.Ftruncate(descriptor, int64(length)) // The expiry can fail it.
+		defer syncReturn.signal()
+		assert.NoError(t, unix.Msync(mapping[length/4:length/2], unix.MS_SYNC))
 	}()
 	file.write(t, []byte("c"), 1) // This returns once the mount's subscription has expired.
 	file.cluster.Heal()
-	if truncation.wait(t, "return of the truncation"); t.Failed() {
+	if syncReturn.wait(t, "return of msync"); t.Failed() {
 		require.NoError(t, file.mount.Unmount())
 	}
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))

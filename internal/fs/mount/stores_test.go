@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,24 +41,25 @@ func TestWritebackKeepsRemoteAppends(t *testing.T) {
 func TestReadIntoMappingSurvivesTheDropOfItsPages(t *testing.T) {
 	requireWritableMappings(t)
 	runOnMounts(t, func(mounts mountPair) {
-		for index, length := range []int{150_000, 150_000, 2*mebibyte + 100} {
+		for index, length := range []int{150_000, 150_000, 150_000, 150_000, 2*mebibyte + 100} {
 			sourceMount := mounts[index%2]
 			path, data := fmt.Sprintf("%s/output%d", mounts[0], index), generateBytes(length)
 			writeFile(t, sourceMount+"/input", data)
 			writeFile(t, path, make([]byte, length))
 			descriptor, mapping := mapForWriting(t, path, length)
-			var isDone atomic.Bool
-			// Each drop costs a commit, so those during the long read wait until it has 64 pages again.
+			// A drop costs a commit for each page, so the read of several requests gets few, each once it has pages again.
+			remainingDropCount := 3
 			stop := repeatInBackground(t, func() {
-				for length > mebibyte && countResidentPages(t, mapping[:2*mebibyte]) < 64 && !isDone.Load() {
-					runtime.Gosched()
+				if length > mebibyte && (remainingDropCount == 0 || countResidentPages(t, mapping[:2*mebibyte]) < 128) {
+					time.Sleep(50 * time.Microsecond)
+					return
 				}
+				remainingDropCount--
 				other, err := unix.Mmap(descriptor, 0, 1, unix.PROT_READ, unix.MAP_SHARED)
 				assert.NoError(t, err)
 				assert.NoError(t, unix.Munmap(other))
 			})
 			count, err := unix.Read(openFile(t, sourceMount+"/input", unix.O_RDONLY), mapping)
-			isDone.Store(true)
 			stop()
 			require.NoError(t, err)
 			require.Equal(t, length, count)
