@@ -198,14 +198,15 @@ The first four and the last two were then restored as the table says, and the sc
 
 At 053a9eb, pjdfstest (85a8aea) passed 8,798 of 8,798 on one mount of a local cluster.
 
-## From 7cb3ec1 to 4e5f536
+## From 7cb3ec1 to e1f8871
 
 A model that wrote none of the changes read them. None is weaker.
 
 | Change | Verdict |
 |---|---|
-| The simulation lets `mtime` fall by over 2 s once two clocks have been stepped at the same time | **As strict, because it never applies.** One injector runs `stepClock`, and undoes each step before the next, so `hadSeveralWrongClocks` stays false. It therefore does not explain or excuse the seed that led to it. If it did apply, it would be weaker than necessary: it would accept any such fall for the rest of the run, also after steps in opposite directions or on two of nine nodes. |
+| The simulation lets `mtime` fall by over 2 s once two clocks have been stepped at the same time | **Not justified, and reverted in 5f24ad4.** It never applied, because one injector runs `stepClock` and undoes each step before the next. The seed that led to it had found [a bug of the product](n2-wrong-clock-stays.md). The check is again that of e840ad4. |
 | `resumeSuccessor` sets a replaced node to serving only after a decommission | Stricter than at 7cb3ec1. After a drain or a restart, `resumeNode` is again that of e840ad4. |
 | `FuzzExtremeRequests`, `TestCallsSucceedDespiteLinkFault`, `TestNodeTableSeparatesAppenders`, `TestTailingReaderKeepsTheExactSize` and `TestRestartDiscardsStagedSnapshot` | Stricter. Each has the check that this review asked for. |
 | `make race` runs the five omitted tests for a minute | Stricter. A race fails the step, because the detector's reports go to files that are read whatever the exit status. |
+| `TestReadIntoMappingSurvivesTheDropOfItsPages` drops pages up to three times during its 2 MiB read | Stricter than at 7cb3ec1. It does not assert that a drop happened. |
 | `TestScriptsShowOpenBugs` | New, and replaces no test. |
