@@ -20,3 +20,5 @@ Inline writes now also count those in flight at their leader, and payloads those
 **Cost.** A delegation needs 144 MiB of available space, and all those of one client 960 MiB; further streams take the ordinary path. The first version had no limit per client, so `TestManyStreamsFitInTheMemoryOfOneMount` needed 36 GiB and failed. `df` is lower by the withheld space while they last. If another program takes half of the reserve of a majority, a file that was being written is unavailable until there is space. Nodes that share a disk each withhold only their own part.
 
 **Tests.** `TestStreamsOfSmallWritesStopAtTheReserve`, `internal/fs/delegation_space_test.go`, `TestOldRecordsOnFullDiskTakeNoFurtherSpace`, `TestStartOnFullDiskFreesTheUnusedPartsOfTheLog`, `TestCompactionLeavesTheLastSpaceToTheLog`, `TestWritesInProgressCountAgainstTheFreeSpace`.
+
+A simulation seed later hung: while an engine closed, a refused compaction was repeated without any pause (`TestRefusedCompactionDoesNotSpinDuringClose`).

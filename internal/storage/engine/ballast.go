@@ -167,6 +167,7 @@ func (e *Engine) admitCompactionOutput() error {
 		select {
 		case <-time.After(compactionBackoff - time.Since(*refusalTime)):
 		case <-e.closing:
+			time.Sleep(spaceRetryInterval) // Pebble repeats a failed compaction without a delay, until it is closed too.
 		}
 	}
 	if freeBytes := e.GetFreeBytes(); freeBytes < e.ballast.length/2 {

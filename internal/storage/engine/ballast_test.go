@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -60,5 +61,24 @@ func TestCompactionLeavesTheLastSpaceToTheLog(t *testing.T) {
 		disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 20})
 		time.Sleep(5 * compactionBackoff)
 		require.Less(t, engine.Metrics().Levels[0].TablesCount, tableCount)
+	})
+}
+
+func TestRefusedCompactionDoesNotSpinDuringClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 100 << 10})
+		engine := openEngine(t, newTestConfig(disk))
+		for range 4 {
+			require.NoError(t, engine.Set(EncodeKey(TableLatest, 1, nil), []byte("value"), Sync))
+			require.NoError(t, engine.Flush())
+		}
+		// Virtual time passes only while the compaction is blocked.
+		engine.workers.Go(func() {
+			<-engine.closing
+			time.Sleep(time.Second)
+			assert.Less(t, engine.Metrics().Compact.FailedCount, int64(20))
+		})
+		require.NoError(t, engine.Close())
 	})
 }
