@@ -8,7 +8,7 @@ Found by an independent test of disks and recovery.
 
 **Fix.** After 1.2 s without progress, the client also fetches the bytes from the other replicas, takes the first answer, and avoids the late node for 5 s. A request for the keys alone no longer waits for response memory, which the stalled reads hold. The node keeps its leadership, because neither a commit nor a write quorum needs its drive.
 
-**Regression.** An independent test of this fix got `EIO` from a read of 4 MiB at 2.5 Mbit/s, because the further copies shared the link with the first. The client now asks for none while a large response has been arriving for over 250 ms, and for 1.2 s afterwards (`rpc/slow_response.go`, `TestReadOnSaturatedLinkIsNotHedged`). On a link that stays saturated, a stalled drive can therefore still fail a read.
+**Open.** An independent test of this fix got `EIO` from a read of 4 MiB at 2.5 Mbit/s. It fails in about two of five runs, also before this fix and with the further copies suppressed. The suspected cause is the move from a follower to the leader, which abandons bytes that are already in transit.
 
 **Cost.** A read that is slow for another reason can fetch its bytes up to three times.
 

@@ -162,26 +162,3 @@ func TestTransfersToUnavailableRangeDelayNoOthers(t *testing.T) {
 		})
 	})
 }
-
-func TestReadOnSaturatedLinkIsNotHedged(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, testcluster.Config{})
-		expected := f.writeRandom(0, mebibyte)
-		store, client := f.startClient()
-		f.cluster.Network.LimitBandwidth(client.Name, 256<<10)
-		var hedgeCount atomic.Int64
-		f.cluster.Network.SetMessageFaults(memnet.MessageFaults{DelayProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
-			if source == client.Name && method == payloadclient.MethodFetch {
-				hedgeCount.Add(1)
-			}
-			return false
-		}})
-		startTime := time.Now()
-		actual, err := f.readSpan(store.NewReader(f.inode), 0, len(expected))
-		require.NoError(t, err)
-		requireSameBytes(t, expected, actual)
-		require.Greater(t, time.Since(startTime), 2*time.Second, "virtual time")
-		require.Zero(t, hedgeCount.Load())
-	})
-}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
-	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -50,10 +49,6 @@ func (c *Client) readReplicatedBytes(ctx context.Context, group uint64, prefix [
 	lateContext, stopTimer := c.withTransferTimeout(ctx, lateReadDelay)
 	defer stopTimer()
 	stopHedge := context.AfterFunc(lateContext, func() {
-		// Further copies would only share a saturated link with the first.
-		for ctx.Err() == nil && c.rpc.IsLinkSaturated() {
-			clock.Sleep(ctx, maxRetryDelay)
-		}
 		lateNodeID := askedNodeID.Load()
 		data, err := c.assembleBytes(ctx, newRequest(), nil, lateNodeID)
 		if hedgeResult <- data; err == nil {

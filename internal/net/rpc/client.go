@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
-	"github.com/nereidfs/nereid/internal/base/clock"
 )
 
 // ClientConfig configures a Client.
@@ -36,9 +35,6 @@ type Client struct {
 
 	// revocation is set once a server has answered with ErrRevoked. Every later call fails with it.
 	revocation atomic.Pointer[error]
-
-	// slowReceiveTime is nil until a response has arrived slowly. See IsLinkSaturated.
-	slowReceiveTime atomic.Pointer[clock.Instant]
 
 	lastCallID atomic.Uint64
 	goroutines sync.WaitGroup

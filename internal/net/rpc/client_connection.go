@@ -129,7 +129,7 @@ func (c *clientConnection) receiveFrame(reader *frameReader) error {
 	if err != nil {
 		return err
 	}
-	body, err := c.peer.client.readResponseBody(reader, header)
+	body, err := reader.readBody(header)
 	if err != nil {
 		return err
 	}
