@@ -30,7 +30,7 @@ type Config struct {
 	// UsesLeases caches names and attributes under read leases, as a mount does. No
 	// result is stale either way. Without it, every path reads the root directory at
 	// one node, which limits the calls of all clients together. It is off by default
-	// because a write waits up to 0.9 s for the lease of a process that has exited:
+	// because a write waits up to 0.63 s for the lease of a process that has exited:
 	// set it in a long-lived process. See journal/metadata-scale.md.
 	UsesLeases bool
 	// Logger may be nil.

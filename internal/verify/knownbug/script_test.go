@@ -24,6 +24,7 @@ var bugIDs = map[string]string{
 	"stopped_mount_stale_mapping":         "K15",
 	"k27_leader_change_restarts_wait":     "K27",
 	"outage_timeouts_add_up":              "K28",
+	"distant_write_file_starves":          "K29",
 	"sendfile_fails_in_short_outage":      "N36",
 	"decommission_fills_node_and_hangs":   "N57",
 	"used_space_falls_with_node":          "N61",
@@ -34,6 +35,9 @@ var bugIDs = map[string]string{
 	"serialized_writes":                   "T23",
 	"truncate_fails_in_short_outage":      "T24",
 	"fdopen_append_eintr":                 "T25",
+	"scattered_dirty_pages_stall":         "T27",
+	"slow_link_blocks_open":               "T28",
+	"slow_link_read":                      "T29",
 }
 
 func TestScriptsShowOpenBugs(t *testing.T) {
