@@ -2,6 +2,7 @@ package engine
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,7 +38,11 @@ func TestDamagedManifestNeverLosesKeysSilently(t *testing.T) {
 			if !hasMirror {
 				require.NoError(t, damaged.Remove(description.ManifestFilename+mirrorSuffix))
 			}
-			engine, err := Open(newTestConfig(damaged))
+			// A truncated manifest can list a deleted table, which a compaction may read before Open fails.
+			var hasReportedCorruption atomic.Bool
+			config := newTestConfig(damaged)
+			config.OnCorruption = func(error) { hasReportedCorruption.Store(true) }
+			engine, err := Open(config)
 			if err != nil && !hasMirror {
 				require.ErrorIs(t, err, ErrCorrupt, "edit %d", index)
 				continue
@@ -47,6 +52,7 @@ func TestDamagedManifestNeverLosesKeysSilently(t *testing.T) {
 				require.Equal(t, []byte{key}, readValue(t, engine, []byte{key}), "edit %d", index)
 			}
 			require.NoError(t, engine.Close())
+			require.False(t, hasReportedCorruption.Load(), "edit %d", index)
 		}
 	}
 }

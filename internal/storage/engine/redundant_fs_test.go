@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +16,7 @@ func TestParityAndMirrorSurviveACrashWithoutADirectorySyncByPebble(t *testing.T)
 	for name, suffix := range map[string]string{"/999998.sst": paritySuffix, "/MANIFEST-999999": mirrorSuffix} {
 		file, err := redundantFS{FS: f.disk}.Create(testDirectory+name, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
-		_, err = file.Write(content)
+		_, err = file.Write(bytes.Clone(content)) // A vfs.File may modify what it writes.
 		require.NoError(t, err)
 		require.NoError(t, file.Sync())
 		require.NoError(t, file.Close())

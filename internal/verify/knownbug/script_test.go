@@ -25,6 +25,7 @@ var bugIDs = map[string]string{
 	"k27_leader_change_restarts_wait":     "K27",
 	"outage_timeouts_add_up":              "K28",
 	"distant_write_file_starves":          "K29",
+	"interrupted_copy_discards_stores":    "N21",
 	"sendfile_fails_in_short_outage":      "N36",
 	"decommission_fills_node_and_hangs":   "N57",
 	"used_space_falls_with_node":          "N61",
