@@ -21,3 +21,5 @@ The first drops those messages, and the second sends SIGUSR1. Their assertions a
 The first passed 400 runs beside other load.
 
 The strict race step then found that `TestParityAndMirrorSurviveACrashWithoutADirectorySyncByPebble` failed 6 runs in 100: instrumented, Pebble's in-memory disk inverts the buffer of a write, which the test wrote twice. It now writes copies. `TestDamagedManifestNeverLosesKeysSilently` no longer panics if a compaction reads a deleted table before `Open` refuses the manifest; an engine that opens must still report no corruption.
+
+`TestUnavailableSessionGroupAffectsOnlyItsSessions` failed 4 runs in 384. Its set-up listed the ranges from gossip just after a split, missed the left half, and so took that range's majority too. It now asks the leaders.

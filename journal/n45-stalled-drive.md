@@ -10,6 +10,8 @@ Found by an independent test of disks and recovery.
 
 **Open.** An independent test of this fix got `EIO` from a read of 4 MiB at 2.5 Mbit/s. It fails in about two of five runs, also before this fix and with the further copies suppressed. The suspected cause is the move from a follower to the leader, which abandons bytes that are already in transit.
 
+In about 4% of the runs of its test, a read takes 2.2 or 2.4 s instead of under 2 s. The cause is not established; 2.2 s would fit the delay of the second request plus that of `payloadclient.Restore`. The bound of 2 s is an expected failure, and so is the timeout of the read in about 1% of the runs of `TestTransfersOnSaturatedLinkOutlastTheTimeout` (T29).
+
 **Cost.** A read that is slow for another reason can fetch its bytes up to three times.
 
 **Test.** `TestReadAvoidsLeaderWithStalledDataDrive`.

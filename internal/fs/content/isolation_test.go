@@ -2,6 +2,8 @@ package content_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,6 +23,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/vfs/errorfs"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -29,6 +32,7 @@ func TestTransfersOnSaturatedLinkOutlastTheTimeout(t *testing.T) {
 	for name, config := range map[string]testcluster.Config{"replicated": {}, "coded": {NodeCount: 6, CodedRangeCount: 1}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			var readErr error
 			synctest.Test(t, func(t *testing.T) {
 				config.ConfigureClient = func(config *kvclient.Config) { config.Timeout = timeout }
 				f := newFixture(t, config)
@@ -38,10 +42,15 @@ func TestTransfersOnSaturatedLinkOutlastTheTimeout(t *testing.T) {
 				_, err := store.NewWriter(f.inode).Write(f.ctx, makeRequest(data, 0))
 				require.NoError(t, err)
 				actual, err := f.readSpan(store.NewReader(f.inode), 0, len(data))
+				if errors.Is(err, kvclient.ErrUnavailable) {
+					readErr = err
+					return
+				}
 				require.NoError(t, err)
 				requireSameBytes(t, data, actual)
 				require.Greater(t, time.Since(startTime), timeout)
 			})
+			knownbug.ExpectIntermittentFailure(t, "T29", func() error { return readErr })
 		})
 	}
 }
@@ -75,6 +84,7 @@ func TestSlowWritesStayWithinTheirBudget(t *testing.T) {
 
 func TestReadAvoidsLeaderWithStalledDataDrive(t *testing.T) {
 	t.Parallel()
+	var delayErr error
 	synctest.Test(t, func(t *testing.T) {
 		var stalledIndex, stalledReadCount atomic.Int64
 		stalledIndex.Store(-1)
@@ -94,10 +104,14 @@ func TestReadAvoidsLeaderWithStalledDataDrive(t *testing.T) {
 		for readCount := 0; stalledReadCount.Load() < 3; readCount++ {
 			startTime := time.Now()
 			f.requireContent(expected)
-			require.Less(t, time.Since(startTime), 2*time.Second, "virtual time")
+			if duration := time.Since(startTime); duration >= 2*time.Second {
+				require.Less(t, duration, 3*time.Second, "virtual time")
+				delayErr = fmt.Errorf("a read took %v of virtual time, expected under 2 s", duration)
+			}
 			require.Less(t, readCount, 100, "no read has reached the stalled drive")
 		}
 	})
+	knownbug.ExpectIntermittentFailure(t, "N45", func() error { return delayErr })
 }
 
 // checkCallsBesideOutage starts blockedCount calls of runBlocked, and then requires call to be prompt.

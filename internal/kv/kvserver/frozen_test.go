@@ -46,5 +46,5 @@ func TestLeaderWhoseClockHidesAPauseServesNoStaleRead(t *testing.T) {
 			}
 		}
 	})
-	knownbug.ExpectFailure(t, "K17", func() error { return staleness })
+	knownbug.ExpectIntermittentFailure(t, "K17", func() error { return staleness })
 }

@@ -39,6 +39,7 @@ var bugIDs = map[string]string{
 	"scattered_dirty_pages_stall":         "T27",
 	"slow_link_blocks_open":               "T28",
 	"slow_link_read":                      "T29",
+	"crossed_truncation_starves":          "T30",
 }
 
 func TestScriptsShowOpenBugs(t *testing.T) {

@@ -17,17 +17,29 @@ func (c *Cluster) CrashMajorityOf(group uint64) (crashedIndexes []int) {
 		indexes = append(indexes, index)
 	}
 	survivorCount := len(indexes) - len(c.ListReplicaNodes(group))/2 - 1
-	for _, route := range c.GetNode(0).GetDirectory().ListRoutes() {
-		voterCount := len(c.ListReplicaNodes(route.Range.FirstGroup))
-		if route.Range.ContainsGroup(group) {
+	for _, descriptor := range c.listDescriptors() {
+		voterCount := len(c.ListReplicaNodes(descriptor.FirstGroup))
+		if descriptor.ContainsGroup(group) {
 			c.moveVoters(group, indexes[len(indexes)-voterCount:])
 		} else {
-			require.Greater(c.t, 2*survivorCount, voterCount, "too few nodes remain for the range of group %#x", route.Range.FirstGroup)
-			c.moveVoters(route.Range.FirstGroup, indexes[:voterCount])
+			require.Greater(c.t, 2*survivorCount, voterCount, "too few nodes remain for the range of group %#x", descriptor.FirstGroup)
+			c.moveVoters(descriptor.FirstGroup, indexes[:voterCount])
 		}
 	}
 	c.CrashNode(indexes[survivorCount:]...)
 	return indexes[survivorCount:]
+}
+
+// listDescriptors returns the ranges as their leaders have them. The routes of gossip can predate a split.
+func (c *Cluster) listDescriptors() (descriptors []*wire.RangeDescriptor) {
+	for group := uint64(0); len(descriptors) == 0 || group != 0; {
+		c.WaitForLeader(group)
+		if leader, _ := c.FindLeader(group); leader != nil {
+			descriptor := leader.GetDescriptor()
+			descriptors, group = append(descriptors, descriptor), descriptor.LastGroup+1
+		}
+	}
+	return descriptors
 }
 
 func (c *Cluster) moveVoters(group uint64, targetIndexes []int) {

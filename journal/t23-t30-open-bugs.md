@@ -1,4 +1,4 @@
-# T16 and T23 to T29: open bugs that independent tests of the fixes found
+# T16 and T23 to T30: open bugs that independent tests of the fixes found
 
 T23 to T25 and T27 are new since e840ad4, and T26 and T28 are worse. The fixes that cause them stay, because the former bugs lost confirmed bytes or hung for good. `make known-bugs` has a script for each but T26.
 
@@ -12,3 +12,4 @@ T23 to T25 and T27 are new since e840ad4, and T26 and T28 are worse. The fixes t
 | T27 | With stores to every second page of 32 MiB on two mounts, `msync`, `fsync` and `close` give `EIO` after 25 s. | From stacks: an invalidation commits one page at a time, and up to 3,000 publications time out behind the other mount's. | Not attempted, and not bisected. |
 | T28 | At 16 Mbit/s, `open` blocks for over 33 s beside page reads and a remote writer. At e840ad4 it took 17 to 33 s. | Unknown | Not expiring the cache on a slow link did not help. |
 | T29 | At 2.5 Mbit/s, a read of 4 MiB gives `EIO` in two runs of five, as at e840ad4. | Probably the switch to the leader abandons bytes in transit. | [One attempt](n45-stalled-drive.md) was reverted. |
+| T30 | With dirty mappings and `ftruncate` loops on two mounts, one call blocks for 25 to 32 s. At e840ad4 that load gave `SIGBUS` and hung. | Unknown | Not attempted |
