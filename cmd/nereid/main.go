@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/nereidfs/nereid/internal/fs/mount"
 )
 
 const (
@@ -29,6 +31,7 @@ type exitError struct {
 }
 
 func main() {
+	mount.RunGuardIfRequested()
 	root := newRootCommand()
 	if filepath.Base(os.Args[0]) == mountHelperName {
 		root = newMountHelperCommand()

@@ -67,6 +67,9 @@ func runMount(ctx context.Context, options mountOptions, mountPoint string) erro
 	if err := leaveStartingSession(); err != nil {
 		return errors.Join(err, mounted.Unmount())
 	}
+	if err := mounted.StartGuard(); err != nil {
+		daemon.logger.Warn("cannot guard the FUSE connection: if this process is killed, its callers can hang until 'umount -f'", "error", err)
+	}
 	daemon.exportMetrics(mounted.WriteMetrics)
 	daemon.reportReady("mount_point", mountPoint)
 

@@ -30,6 +30,8 @@ type connection struct {
 	mountPoint string
 	// device is st_dev of the mount's files.
 	device uint64
+	// coveredDevice is st_dev of the stale mount beneath this one, or 0.
+	coveredDevice uint64
 	// descriptor is valid until serve returns.
 	descriptor      int
 	metrics         requestMetrics
@@ -73,8 +75,20 @@ func (c *connection) serve(handler fuse.RawFileSystem, logger *slog.Logger, canc
 		Logger:               slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	})
 	(&transport{descriptor: c.descriptor, protocol: protocol, metrics: &c.metrics, logger: logger, cancelRequests: cancelRequests}).serve()
+	if err := c.detachCoveredMount(); err != nil {
+		logger.Warn("cannot remove a stale mount", "error", err)
+	}
 	stopUsers()
 	_ = unix.Close(c.descriptor)
+}
+
+// isConnected reports whether the kernel has yet to end the connection.
+func (c *connection) isConnected() bool {
+	for {
+		if count, err := unix.Poll([]unix.PollFd{{Fd: int32(c.descriptor)}}, 0); !errors.Is(err, unix.EINTR) {
+			return count == 0
+		}
+	}
 }
 
 // unmount detaches the connection, unless its mount point no longer leads to it.

@@ -2,45 +2,128 @@ package mount_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
-func TestKilledMountEndsWriteFromItsOwnMapping(t *testing.T) {
+func init() { mount.RunGuardIfRequested() }
+
+// startMountProcess runs the test again in a subprocess, in which it mounts a new cluster, calls prepare, and returns nil at the end of the test.
+func startMountProcess(t *testing.T, prepare func(*testcluster.Cluster, *mount.Mount)) (server *exec.Cmd, mountPoint string) {
 	if mountPoint := os.Getenv(servedPathVariable); mountPoint != "" {
-		startMount(t, openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})), mountPoint)
+		cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
+		prepare(cluster, startMount(t, openFileSystem(t, cluster), mountPoint))
 		fmt.Println("mounted")
 		_, _ = io.ReadAll(os.Stdin)
-		return
+		return nil, ""
 	}
 	requireFUSE(t)
-	const length = 256 * mebibyte
-	mountPoint := t.TempDir()
-	server := newTestCommand(t, servedPathVariable, mountPoint)
+	mountPoint = t.TempDir()
+	server = newTestCommand(t, servedPathVariable, mountPoint)
 	_, err := server.StdinPipe()
 	require.NoError(t, err)
 	output, err := server.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, server.Start())
-	defer func() {
+	t.Cleanup(func() {
 		_ = server.Process.Kill()
 		assert.NoError(t, unix.Unmount(mountPoint, unix.MNT_FORCE|unix.MNT_DETACH))
 		_ = server.Wait()
-	}()
+	})
 	line, _ := bufio.NewReader(output).ReadString('\n')
 	require.Equal(t, "mounted\n", line)
+	return server, mountPoint
+}
 
+// listThreadFiles returns the content of the file name in the /proc directory of each thread of processID.
+func listThreadFiles(processID int, name string) (contents []string) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/%s", processID, name))
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
+		contents = append(contents, string(content))
+	}
+	return contents
+}
+
+// killDuringInvalidation kills a mount process, and passes check the channel for the result of a call that was in progress.
+func killDuringInvalidation(t *testing.T, hasGuard bool, check func(processID int, results chan error)) {
+	server, mountPoint := startMountProcess(t, func(cluster *testcluster.Cluster, started *mount.Mount) {
+		if hasGuard {
+			require.NoError(t, started.StartGuard())
+		}
+		// The invalidation waits for the lock of a page whose bytes never arrive.
+		invalidate := sync.OnceFunc(func() { go started.InvalidateOpenFiles() })
+		cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
+			isFetch := strings.HasPrefix(source, "client") && method.ID == kvclient.MethodExecuteBulk.ID
+			if isFetch {
+				invalidate()
+			}
+			return isFetch
+		}})
+	})
+	if server == nil {
+		return
+	}
+	writeFile(t, mountPoint+"/file", generateBytes(mebibyte))
+	source, target := openFile(t, mountPoint+"/file", unix.O_RDONLY), openFile(t, t.TempDir()+"/copy", unix.O_WRONLY|unix.O_CREAT)
+	defer func() { _ = unix.Unmount(mountPoint, unix.MNT_FORCE) }() // It ends the calls of a failed test. The mount is busy, and stays.
+	results := make(chan error, 1)
+	go func() { results <- getError(unix.Sendfile(target, source, nil, mebibyte)) }()
+	waitUntil(t, "the invalidation waits for the page", func() bool {
+		return slices.ContainsFunc(listThreadFiles(server.Process.Pid, "wchan"), func(function string) bool { return strings.Contains(function, "folio") })
+	})
+	require.NoError(t, server.Process.Kill())
+	check(server.Process.Pid, results)
+}
+
+func TestMountThatIsKilledInAnInvalidationExits(t *testing.T) {
+	killDuringInvalidation(t, true, func(processID int, results chan error) {
+		waitUntil(t, "sendfile has returned", func() bool { return len(results) > 0 })
+		require.Error(t, <-results)
+		waitUntil(t, "the mount has exited", func() bool { return len(listThreadFiles(processID, "stat")) == 1 })
+	})
+}
+
+func TestMountWithoutGuardExits(t *testing.T) {
+	killDuringInvalidation(t, false, func(_ int, results chan error) {
+		knownbug.ExpectIntermittentFailure(t, "T26", func() error {
+			select {
+			case <-results:
+				return nil
+			case <-time.After(time.Second):
+				return errors.New("sendfile has not returned")
+			}
+		})
+	})
+}
+
+func TestKilledMountEndsWriteFromItsOwnMapping(t *testing.T) {
+	server, mountPoint := startMountProcess(t, func(*testcluster.Cluster, *mount.Mount) {})
+	if server == nil {
+		return
+	}
+	defer func() { _ = unix.Unmount(mountPoint, unix.MNT_FORCE) }()
+	const length = 256 * mebibyte
 	source, target := openFile(t, mountPoint+"/source", unix.O_RDWR|unix.O_CREAT), openFile(t, mountPoint+"/target", unix.O_WRONLY|unix.O_CREAT)
 	require.NoError(t, unix.Ftruncate(source, length))
 	mapping := mapFile(t, source, length, unix.PROT_READ, unix.MAP_PRIVATE)
@@ -51,10 +134,8 @@ func TestKilledMountEndsWriteFromItsOwnMapping(t *testing.T) {
 		results <- err
 	}()
 	waitUntil(t, "the mount reads the buffer", func() bool {
-		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", server.Process.Pid))
-		return len(slices.DeleteFunc(paths, func(path string) bool {
-			content, _ := os.ReadFile(path)
-			return !strings.HasPrefix(string(content), fmt.Sprint(unix.SYS_PROCESS_VM_READV, " "))
+		return len(slices.DeleteFunc(listThreadFiles(server.Process.Pid, "syscall"), func(content string) bool {
+			return !strings.HasPrefix(content, fmt.Sprint(unix.SYS_PROCESS_VM_READV, " "))
 		})) >= 4
 	})
 	require.NoError(t, server.Process.Kill())

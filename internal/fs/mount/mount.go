@@ -112,7 +112,8 @@ func (m *Mount) Unmount() error {
 	}
 	m.server.cancel()
 	m.Wait()
-	return nil
+	// MNT_FORCE ends the connection before it detaches the mount, so serve may have found that still attached.
+	return m.server.connection.detachCoveredMount()
 }
 
 // GetUninspectedRequestCount returns the number of read and write requests that

@@ -3,6 +3,7 @@ package mount_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -40,15 +42,48 @@ func TestStartRejectsBadMountPoint(t *testing.T) {
 	}
 }
 
-func TestStartReplacesStaleMount(t *testing.T) {
-	requireFUSE(t)
-	fileSystem := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3}))
-	mountPoint := t.TempDir()
+func addStaleMount(t *testing.T, mountPoint string) {
 	device := openDescriptor(t, "/dev/fuse", unix.O_RDWR)
 	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", device)
 	require.NoError(t, unix.Mount("nereid", mountPoint, "fuse.nereid", 0, options))
 	require.NoError(t, unix.Close(device))
 	require.ErrorIs(t, unix.Stat(mountPoint, new(unix.Stat_t)), unix.ENOTCONN)
+}
+
+// countExposures returns how often mountPoint has led to localDevice during replace.
+func countExposures(t *testing.T, mountPoint string, localDevice uint64, replace func()) (count int) {
+	stop := repeatInBackground(t, func() {
+		var status unix.Statx_t
+		if unix.Statx(unix.AT_FDCWD, mountPoint, unix.AT_STATX_DONT_SYNC, 0, &status) == nil && unix.Mkdev(status.Dev_major, status.Dev_minor) == localDevice {
+			count++
+		}
+	})
+	replace()
+	stop()
+	return count
+}
+
+func TestReplacementOfStaleMountsNeverExposesTheLocalDirectory(t *testing.T) {
+	requireFUSE(t)
+	fileSystem, mountPoint := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})), t.TempDir()
+	localDevice := getStatus(t, mountPoint).Dev
+	for staleCount := 1; staleCount <= 2; staleCount++ {
+		for range staleCount {
+			addStaleMount(t, mountPoint)
+		}
+		var started *mount.Mount
+		require.Zero(t, countExposures(t, mountPoint, localDevice, func() { started = startMount(t, fileSystem, mountPoint) }))
+		require.NoError(t, unix.Unmount(mountPoint, 0))
+		started.Wait()
+		require.Equal(t, localDevice, getStatus(t, mountPoint).Dev)
+	}
+}
+
+func TestStartReplacesStaleMount(t *testing.T) {
+	requireFUSE(t)
+	fileSystem := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3}))
+	mountPoint := t.TempDir()
+	addStaleMount(t, mountPoint)
 
 	started := startMount(t, fileSystem, mountPoint)
 	writeFile(t, filepath.Join(mountPoint, "file"), []byte("data"))
@@ -58,18 +93,44 @@ func TestStartReplacesStaleMount(t *testing.T) {
 	require.Empty(t, entries)
 }
 
+// dropCapability takes a CAP_* capability from the calling thread.
+func dropCapability(t *testing.T, capability int) {
+	runtime.LockOSThread() // The thread ends with the goroutine.
+	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
+	var sets [2]unix.CapUserData
+	require.NoError(t, unix.Capget(&header, &sets[0]))
+	sets[0].Effective &^= 1 << capability
+	require.NoError(t, unix.Capset(&header, &sets[0]))
+}
+
+func TestUnprivilegedReplacementNeverExposesTheLocalDirectory(t *testing.T) {
+	requireFUSE(t)
+	if _, err := exec.LookPath("fusermount3"); err != nil {
+		t.Skip("needs fusermount3")
+	}
+	fileSystem, mountPoint := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})), t.TempDir()
+	localDevice := getStatus(t, mountPoint).Dev
+	addStaleMount(t, mountPoint)
+	exposureCount := countExposures(t, mountPoint, localDevice, func() {
+		runConcurrently(1, func(int) {
+			dropCapability(t, unix.CAP_SYS_ADMIN)
+			startMount(t, fileSystem, mountPoint)
+		})
+	})
+	knownbug.ExpectIntermittentFailure(t, "T18", func() error {
+		if exposureCount > 0 {
+			return fmt.Errorf("%d calls reached the local directory", exposureCount)
+		}
+		return nil
+	})
+}
+
 func TestStartNeedsInspectionUnlessSplitCallsAreAllowed(t *testing.T) {
 	requireFUSE(t)
 	fileSystem := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3}))
 	config := mount.Config{FileSystem: fileSystem, MountPoint: t.TempDir()}
 	runConcurrently(1, func(int) {
-		runtime.LockOSThread() // The thread ends with the goroutine.
-		header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
-		var sets [2]unix.CapUserData
-		require.NoError(t, unix.Capget(&header, &sets[0]))
-		sets[0].Effective &^= 1 << unix.CAP_SYS_PTRACE
-		require.NoError(t, unix.Capset(&header, &sets[0]))
-
+		dropCapability(t, unix.CAP_SYS_PTRACE)
 		_, err := mount.Start(t.Context(), config)
 		require.ErrorContains(t, err, "CAP_SYS_PTRACE")
 		require.ErrorContains(t, err, "--allow-split-calls")

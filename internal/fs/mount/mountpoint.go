@@ -59,10 +59,7 @@ func checkMountPoint(path string) (mountPoint string, hasStaleMount bool, err er
 	if err != nil {
 		return "", false, fmt.Errorf("resolve mount point %q: %w", path, err)
 	}
-	// An automounter's trigger is meant to be covered.
-	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
-		return mount.Mountpoint != mountPoint || mount.FSType == "autofs", false
-	})
+	mounts, err := listMounts(mountPoint)
 	if err != nil {
 		return "", false, fmt.Errorf("list mounts: %w", err)
 	}
@@ -77,6 +74,13 @@ func checkMountPoint(path string) (mountPoint string, hasStaleMount bool, err er
 		return "", false, fmt.Errorf("mount point %q is busy: another process serves a Nereid mount on it", path)
 	}
 	return mountPoint, true, nil
+}
+
+// listMounts returns the mounts on mountPoint, except an automounter's trigger, which is meant to be covered.
+func listMounts(mountPoint string) ([]*mountinfo.Info, error) {
+	return mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
+		return mount.Mountpoint != mountPoint || mount.FSType == "autofs", false
+	})
 }
 
 // isStale reports whether the process that served the mount on mountPoint has ended.

@@ -37,7 +37,7 @@ func detachStaleMount(mountPoint string) error {
 	return nil
 }
 
-// replaceStaleMount puts the new mount beneath the stale one before it detaches that. Otherwise
+// replaceStaleMount attaches the new mount before it detaches the stale one. Otherwise
 // a call in between would succeed in the local directory, whose files the new mount then hides.
 func replaceStaleMount(mountPoint string, flags Flags) (*connection, error) {
 	directory, err := os.MkdirTemp("", "nereid-replacement")
@@ -55,7 +55,7 @@ func replaceStaleMount(mountPoint string, flags Flags) (*connection, error) {
 		defer unix.Close(clone)
 	}
 	if err = errors.Join(err, unix.Unmount(directory, unix.MNT_DETACH)); err == nil {
-		err = swapMounts(clone, mountPoint)
+		c.coveredDevice, err = swapMounts(clone, mountPoint)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("replace the stale mount on %q: %w", mountPoint, err), unix.Close(c.descriptor))
@@ -64,14 +64,45 @@ func replaceStaleMount(mountPoint string, flags Flags) (*connection, error) {
 	return c, nil
 }
 
-// swapMounts attaches the detached mount clone in place of the stale one on mountPoint.
-func swapMounts(clone int, mountPoint string) error {
+// swapMounts attaches the detached mount clone in place of the stale one on mountPoint. An
+// older kernel can only attach it on top. coveredDevice is then st_dev of the stale mount.
+func swapMounts(clone int, mountPoint string) (coveredDevice uint64, _ error) {
 	moveClone := func(flags int) error {
 		return unix.MoveMount(clone, "", unix.AT_FDCWD, mountPoint, unix.MOVE_MOUNT_F_EMPTY_PATH|flags)
 	}
-	isBeneath := moveClone(moveMountBeneath) == nil
-	if err := detachStaleMount(mountPoint); err != nil || isBeneath {
+	if err := detachCoveringMounts(mountPoint); err != nil {
+		return 0, err
+	}
+	if moveClone(moveMountBeneath) == nil {
+		return 0, detachStaleMount(mountPoint)
+	}
+	coveredDevice, err := getDevice(unix.AT_FDCWD, mountPoint)
+	if err != nil {
+		return 0, err
+	}
+	return coveredDevice, moveClone(0)
+}
+
+// detachCoveringMounts leaves one stale mount on mountPoint, if the dead process had itself covered one.
+func detachCoveringMounts(mountPoint string) error {
+	for {
+		mounts, err := listMounts(mountPoint)
+		if err != nil || len(mounts) < 2 || mounts[len(mounts)-2].FSType != "fuse."+filesystemSubtype || !isStale(mountPoint) {
+			return err
+		}
+		if err := detachStaleMount(mountPoint); err != nil {
+			return err
+		}
+	}
+}
+
+// detachCoveredMount removes the stale mount that the unmount of c has uncovered.
+func (c *connection) detachCoveredMount() error {
+	if c.coveredDevice == 0 {
+		return nil
+	}
+	if device, err := getDevice(unix.AT_FDCWD, c.mountPoint); err != nil || device != c.coveredDevice || !isStale(c.mountPoint) {
 		return err
 	}
-	return moveClone(0) // An older kernel exposes the local directory between these two system calls.
+	return detachStaleMount(c.mountPoint)
 }
