@@ -8,6 +8,9 @@ for program in bcftools bwa chromium fio git make python3 rsync samtools snakema
 done
 # Spin compiles its verifiers, and the acceptance tests compile programs on a mount.
 command -v gcc >/dev/null || packages="$packages gcc libc6-dev"
+# The soak cuts links in a network namespace.
+command -v ip >/dev/null || packages="$packages iproute2"
+[ -x /usr/sbin/nft ] || packages="$packages nftables"
 # test-kernel.sh boots a guest.
 command -v qemu-system-x86_64 >/dev/null || packages="$packages qemu-system-x86"
 [ -x /sbin/depmod ] || packages="$packages kmod"

@@ -12,7 +12,10 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
+
+	"github.com/BurntSushi/toml"
 )
 
 const commandTimeout = 5 * time.Minute
@@ -38,6 +41,8 @@ func CollectOutput(command *exec.Cmd) ([]byte, error) {
 // Cluster is a directory for `nereid cluster start`.
 type Cluster struct {
 	BinaryPath, Directory string
+	// GroupID, unless it is 0, is the group of each command, and so of the members that it starts.
+	GroupID uint32
 }
 
 // GetPath returns a path in the cluster's directory.
@@ -54,6 +59,9 @@ func (c Cluster) GetMountPath(mountIndex int, name string) string {
 func (c Cluster) NewCommand(ctx context.Context, input io.Reader, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, c.BinaryPath, arguments...)
 	command.Env, command.Stdin = append(os.Environ(), "NEREID_CONFIG="+c.GetPath("client.toml")), input
+	if c.GroupID != 0 {
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(os.Getuid()), Gid: c.GroupID}}
+	}
 	return command
 }
 
@@ -77,6 +85,15 @@ func (c Cluster) Start(nodeCount, mountCount int, flags ...string) error {
 
 // Stop ends every process of the cluster.
 func (c Cluster) Stop() error { return c.RunControl("stop") }
+
+// ListNodeAddresses returns the address of each node, by index.
+func (c Cluster) ListNodeAddresses() ([]string, error) {
+	var state struct {
+		NodeAddresses []string `toml:"node_addresses"`
+	}
+	_, err := toml.DecodeFile(c.GetPath("cluster.toml"), &state)
+	return state.NodeAddresses, err
+}
 
 // GetProcessID returns the process of a member, such as node-0.
 func (c Cluster) GetProcessID(memberName string) (int, error) {

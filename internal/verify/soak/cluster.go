@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -15,6 +16,15 @@ const (
 	maxNodeCount     = 8
 	mountCount       = 4
 )
+
+// The kinds of members, as the verbs of `nereid cluster` end.
+const (
+	kindNode  = "node"
+	kindMount = "mount"
+)
+
+// firstGroupID is arbitrary. No such group needs to exist.
+const firstGroupID = 50000
 
 // startFlags make ranges split at a small size, and move after a fault of a few seconds.
 var startFlags = []string{
@@ -31,11 +41,18 @@ type cluster struct {
 	// rootDescriptors holds the root of each mount. Paths start there and not at
 	// the mount point, which is an ordinary empty directory while a mount restarts.
 	rootDescriptors []int
+	// hasFirewall gives each member a group ID of its own, by which cutLinks finds its packets.
+	hasFirewall bool
 }
 
 func (c *cluster) startAndOpenMounts() error {
 	if err := c.Start(initialNodeCount, mountCount, startFlags...); err != nil {
 		return err
+	}
+	if c.hasFirewall {
+		if err := errors.Join(c.assignGroupIDs(kindNode, initialNodeCount), c.assignGroupIDs(kindMount, mountCount)); err != nil {
+			return err
+		}
 	}
 	for index := range mountCount {
 		descriptor, err := c.openRoot(index)
@@ -77,7 +94,26 @@ func (c *cluster) getPath(mountIndex int, path string) string {
 
 // controlMembers runs `nereid cluster VERB DIR INDEX` for all indexes at once.
 func (c *cluster) controlMembers(verb string, indexes ...int) error {
+	_, kind, _ := strings.Cut(verb, "-")
 	errs := make([]error, len(indexes))
-	runConcurrently(len(indexes), func(position int) { errs[position] = c.RunControl(verb, strconv.Itoa(indexes[position])) })
+	runConcurrently(len(indexes), func(position int) {
+		errs[position] = c.getDriver(kind, indexes[position]).RunControl(verb, strconv.Itoa(indexes[position]))
+	})
 	return errors.Join(errs...)
+}
+
+// getDriver returns the driver for the commands that may start a member.
+func (c *cluster) getDriver(kind string, index int) clusterdriver.Cluster {
+	driver := c.Cluster
+	if c.hasFirewall {
+		driver.GroupID = getGroupID(kind, index)
+	}
+	return driver
+}
+
+func getGroupID(kind string, index int) uint32 {
+	if kind == kindMount {
+		index += maxNodeCount
+	}
+	return firstGroupID + uint32(index)
 }

@@ -23,6 +23,8 @@
 // isolates one node, several, all, or a mount; wipes a disk; or adds a node. The
 // nodes split ranges at 8 MiB and replace a missing node after 5 s, so ranges keep
 // splitting and moving. A fault lasts until `nereid status` is healthy again.
+// With -soak.cut-links (make soak CUT_LINKS=1), it also drops the packets between two
+// nodes, or between a mount and a node, in one direction or in both.
 //
 // The cluster has six to eight nodes, so it codes. A run fails unless it has
 // included each of requiredEvents, such as fallback, recoding and reconstruction.
@@ -65,8 +67,9 @@
 // Availability and Resources findings depend on the speed of the machine, and
 // fail only a run with -soak.strict, such as `make soak`.
 //
-//	A fault of one node, or of another mount,  timeline.checkAvailability, on every call
-//	fails no call and stalls none beyond 2 s
+//	A fault of one node, one link or another   timeline.checkAvailability, on every call
+//	mount fails no call, and stalls none
+//	beyond 2 s
 //	Without a majority a call fails in 30 s    checkProbe, in runs of 3 minutes or more
 //	A dead mount's locks end within 15 s       lockWaitLimit
 //	Memory is flat                             checkMemory, in runs of 10 minutes or more
@@ -82,5 +85,5 @@
 //
 // SIGKILL keeps the page cache, so a missing sync goes unnoticed; that needs a
 // power loss. Nor does the check cover corrupt, full or outdated disks, clock
-// faults, one-way partitions, mappings, permissions or extended attributes.
+// faults, mappings, permissions or extended attributes.
 package soak

@@ -94,6 +94,9 @@ func (n *nemesis) listFaults() []func() error {
 	if n.config.Duration >= minOutageRunDuration && n.random.IntN(2) == 0 {
 		faults = append(faults, func() error { return n.causeOutage(nodeDisruptions[n.random.IntN(len(nodeDisruptions))]) })
 	}
+	if n.config.CutsLinks {
+		faults = append(faults, n.listLinkFaults()...)
+	}
 	return faults
 }
 
@@ -143,6 +146,9 @@ func (n *nemesis) drawWait(limit time.Duration) func() {
 	return func() { sleep(n.load, duration) }
 }
 
+// drawLongWait returns a wait that can outlast a session and the request timeout.
+func (n *nemesis) drawLongWait() func() { return n.drawWait(min(35*time.Second, n.config.Duration/3)) }
+
 // disruptNodes sometimes outlasts the repair delay, so that replicas move.
 func (n *nemesis) disruptNodes(d disruption, count int) error {
 	indexes := n.drawMembers(d, count, n.nodeCount)
@@ -158,7 +164,7 @@ func (n *nemesis) disruptNodes(d disruption, count int) error {
 // disruptMount sometimes outlasts the session of the mount, and its request timeout.
 func (n *nemesis) disruptMount(d disruption) error {
 	indexes := n.drawMembers(d, 1, mountCount)
-	wait := n.drawWait(min(35*time.Second, n.config.Duration/3))
+	wait := n.drawLongWait()
 	fault := faultInterval{name: d.name + " a mount", mountIndex: indexes[0], killsMount: d.name == "kill"}
 	return n.applyFault(fault, indexes, func() error { return d.disrupt(indexes, wait) })
 }
@@ -190,7 +196,9 @@ func (n *nemesis) addNode() error {
 		return nil
 	}
 	n.nodeCount++
-	return n.applyFault(faultInterval{name: "add a node", mountIndex: noMount}, nil, func() error { return n.cluster.RunControl("add-node") })
+	return n.applyFault(faultInterval{name: "add a node", mountIndex: noMount}, nil, func() error {
+		return n.cluster.getDriver(kindNode, n.nodeCount-1).RunControl("add-node")
+	})
 }
 
 func (n *nemesis) checkUnderLoad() error {

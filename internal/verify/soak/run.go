@@ -29,6 +29,9 @@ type Config struct {
 	Duration time.Duration
 	// Seed fixes the faults and the choices of the clients, but not their timing.
 	Seed uint64
+	// CutsLinks adds cuts of single links, which gives Seed another sequence of faults.
+	// The process must then be in a new network namespace, and needs the programs ip and nft.
+	CutsLinks bool
 	// ChecksSpace waits for reclamation at the end, which takes a minute or two.
 	ChecksSpace bool
 	Logger      *slog.Logger
@@ -71,6 +74,12 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	r.lifetime, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
+	if config.CutsLinks {
+		if err := createFirewall(); err != nil {
+			return r.report, err
+		}
+		r.cluster.hasFirewall = true
+	}
 	if err := r.cluster.startAndOpenMounts(); err != nil {
 		return r.report, errors.Join(err, r.cluster.Stop())
 	}
@@ -102,6 +111,13 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 }
 
 func (r *run) runPhases() error {
+	n := &nemesis{run: r, random: rand.New(rand.NewPCG(r.config.Seed, 0)), nodeCount: initialNodeCount, voters: map[string][]string{}}
+	if r.cluster.hasFirewall { // Every member has just been restarted.
+		if err := n.waitUntilHealthy(); err != nil {
+			return err
+		}
+		sleep(r.lifetime, reconnectTime)
+	}
 	initialBytes := r.cluster.measureDiskBytes()
 	r.startTime = time.Now()
 	var endLoad, endRetention context.CancelFunc
@@ -110,7 +126,6 @@ func (r *run) runPhases() error {
 	r.retention, endRetention = context.WithCancel(r.lifetime)
 	defer endRetention()
 
-	n := &nemesis{run: r, random: rand.New(rand.NewPCG(r.config.Seed, 0)), nodeCount: initialNodeCount, voters: map[string][]string{}}
 	var active, unfinished sync.WaitGroup
 	for _, schedule := range workloads {
 		active.Go(func() { r.startRounds("", schedule, &active, &unfinished) })

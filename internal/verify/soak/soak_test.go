@@ -16,10 +16,11 @@ import (
 )
 
 var (
-	durationFlag = flag.Duration("soak.duration", 45*time.Second, "time under load")
-	seedFlag     = flag.Uint64("soak.seed", 1, "seed of the faults and the workloads")
-	binaryFlag   = flag.String("soak.binary", "", "`path` of the nereid binary (default: build it)")
-	isStrictFlag = flag.Bool("soak.strict", false, "also fail on availability and resource findings, which need an idle machine")
+	durationFlag  = flag.Duration("soak.duration", 45*time.Second, "time under load")
+	seedFlag      = flag.Uint64("soak.seed", 1, "seed of the faults and the workloads")
+	binaryFlag    = flag.String("soak.binary", "", "`path` of the nereid binary (default: build it)")
+	cutsLinksFlag = flag.Bool("soak.cut-links", false, "also cut single links, which needs a new network namespace")
+	isStrictFlag  = flag.Bool("soak.strict", false, "also fail on availability and resource findings, which need an idle machine")
 )
 
 func TestSoak(t *testing.T) {
@@ -44,6 +45,7 @@ func TestSoak(t *testing.T) {
 		Directory:   directory,
 		Duration:    *durationFlag,
 		Seed:        *seedFlag,
+		CutsLinks:   *cutsLinksFlag,
 		ChecksSpace: *isStrictFlag,
 		Logger:      slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
@@ -59,6 +61,9 @@ func TestSoak(t *testing.T) {
 		if *durationFlag >= event.minDuration {
 			assert.Positive(t, report.GetCount(event.name), event.name)
 		}
+	}
+	if *cutsLinksFlag && *durationFlag >= faultCycleDuration {
+		assert.Positive(t, report.GetCount(droppedPacketEvent), droppedPacketEvent)
 	}
 	for _, schedule := range workloads {
 		assert.Positive(t, report.GetCount("rounds: "+schedule.name), "verified rounds of %s", schedule.name)

@@ -18,7 +18,7 @@ const (
 	never = math.MaxInt64
 )
 
-// ErrUndecided means that the search for a linearization timed out.
+// ErrUndecided means that the search for a linearization timed out. The error that wraps it lists the history.
 var ErrUndecided = errors.New("the search for a linearization timed out")
 
 // checkLinearizable returns nil if some order of operations is legal for step,
@@ -38,7 +38,7 @@ func checkLinearizable[State comparable, Operation fmt.Stringer](initial State, 
 	case porcupine.Ok:
 		return nil
 	case porcupine.Unknown:
-		return ErrUndecided
+		return fmt.Errorf("%w\ninitial state: %v\ncalls, by return time:\n%s", ErrUndecided, initial, formatOperations(sortByReturn(operations)))
 	}
 
 	_, information := porcupine.CheckOperationsVerbose(model.ToModel(), operations, searchTimeout)
@@ -59,12 +59,20 @@ func checkLinearizable[State comparable, Operation fmt.Stringer](initial State, 
 			remaining = append(remaining, operation)
 		}
 	}
-	slices.SortFunc(remaining, func(a, b porcupine.Operation) int { return cmp.Compare(a.Return, b.Return) })
-	text.WriteString("remaining calls, by return time:\n")
-	for _, operation := range remaining {
+	remaining = sortByReturn(remaining)
+	return fmt.Errorf("not linearizable at %v\n%sremaining calls, by return time:\n%s", remaining[0].Input, &text, formatOperations(remaining))
+}
+
+func sortByReturn(operations []porcupine.Operation) []porcupine.Operation {
+	return slices.SortedFunc(slices.Values(operations), func(a, b porcupine.Operation) int { return cmp.Compare(a.Return, b.Return) })
+}
+
+func formatOperations(operations []porcupine.Operation) string {
+	var text strings.Builder
+	for _, operation := range operations {
 		fmt.Fprintf(&text, "  %v\n", operation.Input)
 	}
-	return fmt.Errorf("not linearizable at %v\n%s", remaining[0].Input, &text)
+	return text.String()
 }
 
 // allowIf returns state as the only successor if isLegal, and otherwise none.
