@@ -132,21 +132,30 @@ func (s *CacheSet) IsBlocked() bool {
 	})
 }
 
-// IsRegistered implements kvclient.Subscriber.
-func (s *CacheSet) IsRegistered() bool {
-	return clock.Now().Sub(*s.fileSystem.session.heartbeatTime.Load()) < maxHeartbeatAge && s.hasStoredKey()
+// GetRegistrationKey implements kvclient.Subscriber.
+func (s *CacheSet) GetRegistrationKey() []byte {
+	if clock.Now().Sub(*s.fileSystem.session.heartbeatTime.Load()) >= maxHeartbeatAge {
+		return nil
+	}
+	return s.findStoredKey()
 }
 
-func (s *CacheSet) hasStoredKey() bool {
-	stored := s.registration.Load()
-	return stored != nil && stored.sessionID == s.fileSystem.session.id.Load()
+// ForgetRegistration implements kvclient.Subscriber.
+func (s *CacheSet) ForgetRegistration() { s.registration.Store(nil) }
+
+// findStoredKey returns the key that the current session has stored, or nil.
+func (s *CacheSet) findStoredKey() []byte {
+	if stored := s.registration.Load(); stored != nil && stored.sessionID == s.fileSystem.session.id.Load() {
+		return schema.SubscriberKey(stored.sessionID)
+	}
+	return nil
 }
 
 // Register implements kvclient.Subscriber. The key depends on the session's pin, and is deleted with it at the latest.
 func (s *CacheSet) Register(ctx context.Context, clientID uint64) error {
 	f, inode := s.fileSystem, s.open.inode
 	return s.open.runExclusively(ctx, func(ctx context.Context) error {
-		if len(*s.caches.Load()) == 0 || s.hasStoredKey() {
+		if len(*s.caches.Load()) == 0 || s.findStoredKey() != nil {
 			return nil
 		}
 		sessionID, err := f.pinInode(ctx, s.open)

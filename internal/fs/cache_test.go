@@ -232,3 +232,65 @@ func TestWriteChangesKeepsConcurrentWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestPlannedChangesOfTheLeaderDoNotRestartTheWait(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		for _, delay := range []time.Duration{100 * time.Millisecond, 500 * time.Millisecond} {
+			file, reader := cluster.openClient().openFile(delay.String()), cluster.openClient()
+			cache, inode := reader.addCache(delay.String(), true), file.GetInode()
+			transfer := func() { cluster.TransferLeadership(inode, (cluster.WaitForLeader(inode)+1)%cluster.CountNodes()) }
+			time.Sleep(5 * time.Second)
+			cluster.Network.Isolate(reader.process.Name)
+			var writer sync.WaitGroup
+			writer.Go(func() { assert.Less(t, appendAndCheck(t, file, cache), 1750*time.Millisecond) })
+			for _, changeLeader := range []func(){transfer, func() { cluster.SplitRange(inode) }, transfer} {
+				time.Sleep(delay)
+				changeLeader()
+			}
+			writer.Wait()
+			transfer()
+			assert.Less(t, appendAndCheck(t, file, cache), refreshDuration)
+		}
+	})
+}
+
+func TestFailoverAddsNoWaitForAnExpiredSubscriber(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file, reader := cluster.openClient().openFile("file"), cluster.openClient()
+		cache := reader.addCache("file", true)
+		time.Sleep(5 * time.Second)
+		cluster.Network.Isolate(reader.process.Name)
+		time.Sleep(2500 * time.Millisecond)
+		cluster.IsolateNode(cluster.WaitForLeader(file.GetInode()))
+		assert.Less(t, appendAndCheck(t, file, cache), 1700*time.Millisecond)
+
+		// The subscriber must have registered again, or the next leader would not wait for it.
+		cluster.Heal()
+		time.Sleep(5 * time.Second)
+		require.False(t, cache.set.HasExpired())
+		cluster.Network.Isolate(reader.process.Name)
+		cluster.CrashNode(cluster.WaitForLeader(file.GetInode()))
+		appendAndCheck(t, file, cache)
+	})
+}
+
+func TestCachesAreCurrentOrDisabledAcrossHandovers(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		random, file, reader := rand.New(rand.NewPCG(2, 2)), cluster.openClient().openFile("file"), cluster.openClient()
+		cache, inode := reader.addCache("file", true), file.GetInode()
+		transferAfterDelays := func() {
+			for range random.IntN(3) {
+				time.Sleep(time.Duration(random.IntN(1200)) * time.Millisecond)
+				cluster.TransferLeadership(inode, random.IntN(cluster.CountNodes()))
+			}
+		}
+		for range 30 {
+			transferAfterDelays()
+			cluster.Network.Isolate(reader.process.Name)
+			transferAfterDelays()
+			assert.Less(t, appendAndCheck(t, file, cache), 1750*time.Millisecond)
+			cluster.Heal()
+			cluster.WaitUntil("the subscription is renewed", func() bool { return !cache.set.HasExpired() })
+		}
+	})
+}

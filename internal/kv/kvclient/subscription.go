@@ -26,8 +26,10 @@ type Subscriber interface {
 	IsBlocked() bool
 	// Register stores clientID in a key under wire.SubscriberPrefix, in the group of the subscription.
 	Register(ctx context.Context, clientID uint64) error
-	// IsRegistered reports whether that key will exist for wire.SubscriptionDuration. It must not block.
-	IsRegistered() bool
+	// GetRegistrationKey returns that key if only the leader can delete it within wire.SubscriptionDuration, and otherwise nil. It must not block.
+	GetRegistrationKey() []byte
+	// ForgetRegistration is called when the key has been deleted. It must not block.
+	ForgetRegistration()
 }
 
 // Subscription makes the other clients that change one header wait for a Subscriber. It passes
@@ -145,7 +147,7 @@ func (s *Subscription) Close() {
 	}
 	s.client.subscriptions.remove(s)
 	// Any other subscription is left to expire, like a read lease.
-	if s.wasAwaited || s.subscriber.IsRegistered() {
+	if s.wasAwaited || s.isRegistered() {
 		s.client.cancelSubscription(s.key, s.client.sequence.Add(1))
 	}
 }

@@ -142,7 +142,7 @@ func (s *Subscription) buildRequest() *wire.Subscribe {
 		AcknowledgedTimestamp: s.acknowledged.Timestamp,
 		AcknowledgedLength:    s.acknowledged.Length,
 		IsGrowthOnly:          !s.needsEveryChange,
-		IsRegistered:          s.subscriber.IsRegistered(),
+		RegistrationKey:       s.subscriber.GetRegistrationKey(),
 	}
 	s.mayBeGrowthOnly = s.mayBeGrowthOnly || request.IsGrowthOnly
 	return request
@@ -167,11 +167,16 @@ func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadRes
 	if s.observeVersion(result.Value.GetHeaderVersion()); s.latest.IsAfter(s.acknowledged) {
 		s.startRefresh()
 	}
-	if !s.subscriber.IsRegistered() && !s.isRegistering && (!isGranted || sendTime.Sub(s.startTime) >= registrationDelay) {
+	if result.LacksRegistration {
+		s.subscriber.ForgetRegistration()
+	}
+	if !s.isRegistered() && !s.isRegistering && (!isGranted || sendTime.Sub(s.startTime) >= registrationDelay) {
 		s.isRegistering = true
 		s.client.startBackground(s.registerAndRenew)
 	}
 }
+
+func (s *Subscription) isRegistered() bool { return s.subscriber.GetRegistrationKey() != nil }
 
 func (s *Subscription) register(ctx context.Context) error {
 	return s.subscriber.Register(ctx, s.client.senderID)
@@ -182,7 +187,7 @@ func (s *Subscription) registerAndRenew() {
 	err := s.register(s.client.lifetime)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isRegistering = false; err == nil && s.subscriber.IsRegistered() {
+	if s.isRegistering = false; err == nil && s.isRegistered() {
 		s.scheduleRenewal(0)
 	}
 }

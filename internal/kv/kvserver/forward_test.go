@@ -18,7 +18,8 @@ func (idleSubscriber) Refresh(context.Context, wire.HeaderVersion) error { retur
 func (idleSubscriber) Expire()                                           {}
 func (idleSubscriber) Register(context.Context, uint64) error            { return nil }
 func (idleSubscriber) IsBlocked() bool                                   { return false }
-func (idleSubscriber) IsRegistered() bool                                { return false }
+func (idleSubscriber) GetRegistrationKey() []byte                        { return nil }
+func (idleSubscriber) ForgetRegistration()                               {}
 
 func TestClientCutOffFromLeaderSubscribesThroughFollower(t *testing.T) {
 	runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {

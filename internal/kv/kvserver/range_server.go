@@ -2,12 +2,14 @@ package kvserver
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/kv/readlease"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -21,13 +23,15 @@ type rangeServer struct {
 
 	waiters      waiterSet
 	appends      *appendBatcher
-	tenure       tenureTracker
+	registry     *readlease.Registry
 	availability availabilityTracker
 	reservations reservationTable
 	load         loadMeter
 	maintenance  maintenanceState
 	// continuations has one proposer for each continuation, so that other commands alternate with its steps.
 	continuations singleflight.Group
+	// isRemovingRegistrations keeps the removals from overlapping.
+	isRemovingRegistrations atomic.Bool
 }
 
 func getRangeServer(replica *replication.Replica) *rangeServer {

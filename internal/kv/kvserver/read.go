@@ -140,6 +140,9 @@ func (b *resultBuilder) buildResult(reader *mvcc.Reader, read *wire.Read, span m
 		}
 		return result
 	}
+	if key := read.GetSubscribe().GetRegistrationKey(); len(key) > 0 && reader.Get(read.Group, key) == nil {
+		result.LeaseNanoseconds, result.LacksRegistration = 0, true
+	}
 	result.Value = reader.Get(read.Group, read.Key)
 	b.byteCount += result.Value.SizeVT()
 	if read.GetExtentScan() != nil && leaseDuration > 0 && b.byteCount < truncationBytes {

@@ -36,13 +36,14 @@ func TestReaderThatNeverAcknowledgesFailsNoWrite(t *testing.T) {
 	runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {
 		client := cluster.NewClient()
 		requireCommit(t, client, newAddition(0, 1))
+		requireCommit(t, client, kvclient.Put(getGroup(0), wire.SubscriberPrefix(), &wire.Value{}))
 		ctx, cancel := context.WithCancel(t.Context())
 		stopped := make(chan struct{})
 		go func() {
 			defer close(stopped)
 			// Each request has a new client ID.
 			for clientID := uint64(1); clock.Sleep(ctx, 100*time.Millisecond); clientID++ {
-				read := &wire.Read{Group: getGroup(0), Key: testKey, Selection: &wire.Read_Subscribe{Subscribe: &wire.Subscribe{IsRegistered: true}}}
+				read := &wire.Read{Group: getGroup(0), Key: testKey, Selection: &wire.Read_Subscribe{Subscribe: &wire.Subscribe{RegistrationKey: wire.SubscriberPrefix()}}}
 				_, _ = callLeader(ctx, cluster, newReadRequest(&wire.ReadRequest{Reads: []*wire.Read{read}, LeaseClientId: clientID, IsFromReader: true}))
 			}
 		}()

@@ -108,7 +108,7 @@ func Open(config Config) (*Store, error) {
 	config.Replication.IsFull = func() bool { return s.payloads.GetUsage().AvailableBytes == 0 }
 	config.Replication.WallClock = s.clock.wall
 	config.Replication.NewStateMachine = func(replica *replication.Replica) replication.StateMachine {
-		r := &rangeServer{store: s, replica: replica, appends: newAppendBatcher()}
+		r := &rangeServer{store: s, replica: replica, appends: newAppendBatcher(), registry: readlease.NewRegistry(s.clock.source, replica.GetLeaderTerm)}
 		r.Machine = machine.New(s.engine, r)
 		return r
 	}

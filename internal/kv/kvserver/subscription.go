@@ -3,7 +3,6 @@ package kvserver
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
@@ -19,26 +18,12 @@ const (
 	readerAcknowledgementTimeout = 5 * time.Second
 )
 
-// tenureTracker remembers when this replica was first seen to lead in its term.
-type tenureTracker struct {
-	mutex     sync.Mutex
-	tenure    readlease.Tenure
-	startTime time.Duration
-}
-
-// observeTenure returns the current tenure, and a time by which all earlier ones had ended.
-// The tenure is zero if the replica does not lead.
-func (r *rangeServer) observeTenure() (tenure readlease.Tenure, startTime time.Duration) {
-	t := &r.tenure
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if route := r.replica.GetRoute(); r.replica.IsLeader() {
-		tenure = readlease.Tenure{RangeID: route.Range.RangeId, Term: route.Term}
+// observeTenure returns the current tenure, which is zero if the replica does not lead, and the grants of the earlier ones.
+func (r *rangeServer) observeTenure() (tenure readlease.Tenure, inherited readlease.Inheritance) {
+	if inherited = r.registry.GetInheritance(); inherited.Term != 0 {
+		tenure = readlease.Tenure{RangeID: r.replica.GetDescriptor().RangeId, Term: inherited.Term}
 	}
-	if tenure != t.tenure {
-		t.tenure, t.startTime = tenure, r.store.clock.source.ReadMonotonic()
-	}
-	return tenure, t.startTime
+	return tenure, inherited
 }
 
 // addSubscriber returns the duration of the subscription, or 0. It must precede the snapshot.
@@ -48,11 +33,14 @@ func (r *rangeServer) addSubscriber(read *wire.ReadRequest, key readlease.Key, r
 	if !isLeasable(key.Group) || tenure == (readlease.Tenure{}) {
 		return 0
 	}
-	if request.IsRegistered {
-		leaseDuration = wire.SubscriptionDuration
-	}
-	if read.IsFromReader && r.store.leases.IsOverdue(key, request) {
+	registration := readlease.Registration{ClientID: read.LeaseClientId, Group: key.Group, Key: string(request.RegistrationKey)}
+	switch {
+	case request.IsCanceled:
+		r.registry.ForgetRegistration(read.LeaseClientId, key.Group)
+	case read.IsFromReader && r.store.leases.IsOverdue(key, request):
 		leaseDuration = 0
+	case registration.Key != "" && r.registry.RecordGrant(registration):
+		leaseDuration = wire.SubscriptionDuration
 	}
 	r.store.leases.Subscribe(read.LeaseClientId, key, request, tenure, leaseDuration)
 	return leaseDuration
@@ -60,19 +48,21 @@ func (r *rangeServer) addSubscriber(read *wire.ReadRequest, key readlease.Key, r
 
 // inheritSubscribers enters the subscribers of change that only an earlier leader may know. It fails if another replica leads.
 func (r *rangeServer) inheritSubscribers(ctx context.Context, change *wire.Change) error {
-	tenure, startTime := r.observeTenure()
+	tenure, inherited := r.observeTenure()
 	if tenure == (readlease.Tenure{}) || !r.replica.GetDescriptor().ContainsGroup(change.Group) {
 		return replication.ErrNotLeader
 	}
-	expiry := startTime + wire.SubscriptionDuration
-	if expiry <= r.store.clock.source.ReadMonotonic() {
+	if inherited.LatestExpiry <= r.store.clock.source.ReadMonotonic() {
 		return nil
 	}
 	key := readlease.Key{Group: change.Group, Key: string(change.Key)}
 	span := mvcc.NewSpan(change.Group, wire.SubscriberPrefix(), wire.GetPrefixEnd(wire.SubscriberPrefix()))
 	_, err := r.readSnapshot(ctx, snapshotRequest{spans: []mvcc.Span{span}}, func(reader *mvcc.Reader) {
 		for row := range reader.Scan(span) {
-			r.store.leases.InheritSubscriber(uint64(row.Value.GetField(wire.SubscriberFieldClientID)), key, tenure, expiry)
+			clientID := uint64(row.Value.GetField(wire.SubscriberFieldClientID))
+			expiry := inherited.GetExpiry(clientID)
+			r.store.leases.InheritSubscriber(clientID, key, tenure, expiry)
+			r.registry.TrackRegistration(readlease.Registration{ClientID: clientID, Group: row.Group, Key: string(row.Key)}, expiry)
 		}
 	})
 	return err

@@ -78,8 +78,8 @@ func (s *Store) runSweeps(ctx context.Context) {
 			dataSplitBytes:      s.getDataSplitBytes(),
 		}
 		for _, replica := range s.host.ListReplicas() {
+			getRangeServer(replica).removeExpiredRegistrations()
 			if replica.IsLeader() {
-				getRangeServer(replica).observeTenure()
 				getRangeServer(replica).startSweep(limits, slots)
 			}
 		}

@@ -168,6 +168,9 @@ func validateReads(request *wire.ReadRequest) error {
 		if offset := read.GetExtentScan().GetOffset(); offset < 0 {
 			return fmt.Errorf("read %d: offset %d is negative", index, offset)
 		}
+		if key := read.GetSubscribe().GetRegistrationKey(); len(key) > maxLeasedKeyLength || len(key) > 0 && !bytes.HasPrefix(key, wire.SubscriberPrefix()) {
+			return fmt.Errorf("read %d: registration_key must begin with %q and have at most %d bytes", index, wire.SubscriberPrefix(), maxLeasedKeyLength)
+		}
 		if read.GetKeyHashScan() != nil && len(read.Key) != wire.HashedPrefixLength {
 			return fmt.Errorf("read %d: the prefix of a key hash scan has %d bytes, expected %d", index, len(read.Key), wire.HashedPrefixLength)
 		}

@@ -16,7 +16,8 @@
 // kernel's pages. It reverses the order: the write applies first, and its sender
 // then waits until each subscriber has acknowledged the change or has expired. A
 // subscription too is entered before its read takes a snapshot, so every write
-// either precedes the snapshot or finds the subscriber. See subscription.go.
+// either precedes the snapshot or finds the subscriber. See subscription.go, and
+// registration.go for the subscriptions that outlast their leader.
 //
 // Lock order: shard.mutex, then Table.holderMutex.
 package readlease

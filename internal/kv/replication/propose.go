@@ -24,6 +24,8 @@ type proposal struct {
 	entry *raftpb.Entry
 	// descriptor is the descriptor that the entry proposes, or nil.
 	descriptor *wire.RangeDescriptor
+	// requiredTerm is 0, or the only term in which the entry may be appended.
+	requiredTerm uint64
 	// isUrgent makes the followers learn of the commit at once, as they do for a descriptor.
 	isUrgent    bool
 	budgetBytes int64
@@ -32,6 +34,13 @@ type proposal struct {
 	result any
 	err    error
 	done   chan struct{}
+}
+
+type requiredTermKey struct{}
+
+// WithRequiredTerm makes Propose fail with ErrNotLeader in any other term.
+func WithRequiredTerm(ctx context.Context, term uint64) context.Context {
+	return context.WithValue(ctx, requiredTermKey{}, term)
 }
 
 // Propose replicates command, and returns what Apply returned for it on this
@@ -48,7 +57,8 @@ func (r *Replica) Propose(ctx context.Context, command []byte, isUrgent bool) (a
 	if err != nil {
 		return nil, err
 	}
-	return r.propose(&proposal{ctx: ctx, entry: entry, isUrgent: isUrgent})
+	requiredTerm, _ := ctx.Value(requiredTermKey{}).(uint64)
+	return r.propose(&proposal{ctx: ctx, entry: entry, requiredTerm: requiredTerm, isUrgent: isUrgent})
 }
 
 func (r *Replica) propose(p *proposal) (any, error) {
@@ -99,6 +109,8 @@ func (r *Replica) admitRequests(proposals []*proposal, read *readBatch) {
 	l := r.leader
 	for _, p := range proposals {
 		switch {
+		case p.requiredTerm != 0 && p.requiredTerm != l.term:
+			r.completeProposal(p, nil, ErrNotLeader)
 		case p.descriptor == nil:
 			l.waiting = append(l.waiting, p)
 		case !r.lease.getLeadership().acceptsChange() || p.descriptor.Generation != r.GetDescriptor().Generation+1:

@@ -92,6 +92,7 @@ func (r *Replica) receiveRaftMessage(message *wire.RaftMessage) error {
 		if isCurrent && r.raftStatus.RaftState == raft.StateFollower {
 			r.releasePromise()
 			r.election.postponeCampaign()
+			r.acceptHandover(message.Term+1, message.Handover)
 		}
 	}
 	r.step(convertFromWire(message))

@@ -91,6 +91,14 @@ func (r *Replica) IsLeader() bool {
 	return r.lease.getLeadership().isLeader() && r.host.ctx.Err() == nil
 }
 
+// GetLeaderTerm returns the term in which the replica believes that it leads, or 0.
+func (r *Replica) GetLeaderTerm() uint64 {
+	if current := r.lease.getLeadership(); current.isLeader() && r.host.ctx.Err() == nil {
+		return current.route.Term
+	}
+	return 0
+}
+
 // WatchLeadership returns a channel that is closed at the next change of the role,
 // the lease or the descriptor. Even an idle leader steps down once it loses its quorum.
 func (r *Replica) WatchLeadership() <-chan struct{} {

@@ -65,6 +65,7 @@ func (r *Replica) applySplit(index uint64, left, right *wire.RangeDescriptor) er
 		if err := rightReplica.initialize(right, initialIndex, state, r.leader != nil); err != nil {
 			return err
 		}
+		rightReplica.acceptHandover(initialTerm+1, r.buildHandover(false))
 	}
 	return r.loadState(left, index, state)
 }

@@ -177,6 +177,9 @@ func (r *Replica) convertToWire(message *raftpb.Message) *wire.RaftMessage {
 	if r.leader != nil {
 		converted.TruncatedIndex = r.log.GetTruncatedIndex()
 		converted.IsLeaderIdle = message.GetType() == raftpb.MsgHeartbeat && r.leader.isIdle()
+		if message.GetType() == raftpb.MsgTimeoutNow && message.GetTerm() == r.leader.term {
+			converted.Handover = r.buildHandover(true)
+		}
 	} else if promise := r.follower.promise; promise.leaderID == converted.ToReplicaId && promise.term == converted.Term {
 		converted.SupportEpoch = promise.epoch
 	}

@@ -334,8 +334,10 @@ type RaftMessage struct {
 	// lacks_rows is true if the sender needs a snapshot, however far its log reaches.
 	LacksRows bool `protobuf:"varint,25,opt,name=lacks_rows,json=lacksRows,proto3" json:"lacks_rows,omitempty"`
 	// applied_index and applied_term identify a committed entry, in a vote request or in a learner's rejection of one.
-	AppliedIndex  uint64 `protobuf:"varint,26,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	AppliedTerm   uint64 `protobuf:"varint,27,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,26,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedTerm  uint64 `protobuf:"varint,27,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	// handover accompanies a MsgTimeoutNow.
+	Handover      *LeaderHandover `protobuf:"bytes,28,opt,name=handover,proto3" json:"handover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +533,67 @@ func (x *RaftMessage) GetAppliedTerm() uint64 {
 	return 0
 }
 
+func (x *RaftMessage) GetHandover() *LeaderHandover {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
+// LeaderHandover bounds the rest of the registered subscriptions that a leader and its predecessors have granted.
+type LeaderHandover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// remaining_nanoseconds is by client ID. Every client has at least min_remaining_nanoseconds.
+	RemainingNanoseconds    map[uint64]int64 `protobuf:"bytes,1,rep,name=remaining_nanoseconds,json=remainingNanoseconds,proto3" json:"remaining_nanoseconds,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	MinRemainingNanoseconds int64            `protobuf:"varint,2,opt,name=min_remaining_nanoseconds,json=minRemainingNanoseconds,proto3" json:"min_remaining_nanoseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *LeaderHandover) Reset() {
+	*x = LeaderHandover{}
+	mi := &file_internal_net_wire_replication_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderHandover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderHandover) ProtoMessage() {}
+
+func (x *LeaderHandover) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_replication_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderHandover.ProtoReflect.Descriptor instead.
+func (*LeaderHandover) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LeaderHandover) GetRemainingNanoseconds() map[uint64]int64 {
+	if x != nil {
+		return x.RemainingNanoseconds
+	}
+	return nil
+}
+
+func (x *LeaderHandover) GetMinRemainingNanoseconds() int64 {
+	if x != nil {
+		return x.MinRemainingNanoseconds
+	}
+	return 0
+}
+
 // RaftEntry is a log entry without its index, in a message or on disk.
 type RaftEntry struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -545,7 +608,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[3]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +620,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[3]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +633,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{3}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -614,7 +677,7 @@ type RaftEntryHeader struct {
 
 func (x *RaftEntryHeader) Reset() {
 	*x = RaftEntryHeader{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[4]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +689,7 @@ func (x *RaftEntryHeader) String() string {
 func (*RaftEntryHeader) ProtoMessage() {}
 
 func (x *RaftEntryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[4]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +702,7 @@ func (x *RaftEntryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntryHeader.ProtoReflect.Descriptor instead.
 func (*RaftEntryHeader) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{4}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftEntryHeader) GetRange() *RangeDescriptor {
@@ -670,7 +733,7 @@ type RaftSnapshotOffer struct {
 
 func (x *RaftSnapshotOffer) Reset() {
 	*x = RaftSnapshotOffer{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +745,7 @@ func (x *RaftSnapshotOffer) String() string {
 func (*RaftSnapshotOffer) ProtoMessage() {}
 
 func (x *RaftSnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +758,7 @@ func (x *RaftSnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotOffer.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftSnapshotOffer) GetMessage() *RaftMessage {
@@ -730,7 +793,7 @@ type RaftSnapshotPageRequest struct {
 
 func (x *RaftSnapshotPageRequest) Reset() {
 	*x = RaftSnapshotPageRequest{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +805,7 @@ func (x *RaftSnapshotPageRequest) String() string {
 func (*RaftSnapshotPageRequest) ProtoMessage() {}
 
 func (x *RaftSnapshotPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +818,7 @@ func (x *RaftSnapshotPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotPageRequest.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaftSnapshotPageRequest) GetSnapshotId() uint64 {
@@ -785,7 +848,7 @@ type RaftSnapshotPage struct {
 
 func (x *RaftSnapshotPage) Reset() {
 	*x = RaftSnapshotPage{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +860,7 @@ func (x *RaftSnapshotPage) String() string {
 func (*RaftSnapshotPage) ProtoMessage() {}
 
 func (x *RaftSnapshotPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +873,7 @@ func (x *RaftSnapshotPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotPage.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotPage) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftSnapshotPage) GetKeys() [][]byte {
@@ -850,7 +913,7 @@ type RaftHardState struct {
 
 func (x *RaftHardState) Reset() {
 	*x = RaftHardState{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +925,7 @@ func (x *RaftHardState) String() string {
 func (*RaftHardState) ProtoMessage() {}
 
 func (x *RaftHardState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +938,7 @@ func (x *RaftHardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftHardState.ProtoReflect.Descriptor instead.
 func (*RaftHardState) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftHardState) GetReplicaId() uint64 {
@@ -926,7 +989,7 @@ type RaftTombstone struct {
 
 func (x *RaftTombstone) Reset() {
 	*x = RaftTombstone{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1001,7 @@ func (x *RaftTombstone) String() string {
 func (*RaftTombstone) ProtoMessage() {}
 
 func (x *RaftTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1014,7 @@ func (x *RaftTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftTombstone.ProtoReflect.Descriptor instead.
 func (*RaftTombstone) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftTombstone) GetNextReplicaId() uint64 {
@@ -979,7 +1042,7 @@ type RaftAppliedState struct {
 
 func (x *RaftAppliedState) Reset() {
 	*x = RaftAppliedState{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1054,7 @@ func (x *RaftAppliedState) String() string {
 func (*RaftAppliedState) ProtoMessage() {}
 
 func (x *RaftAppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1067,7 @@ func (x *RaftAppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftAppliedState.ProtoReflect.Descriptor instead.
 func (*RaftAppliedState) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftAppliedState) GetIndex() uint64 {
@@ -1032,7 +1095,7 @@ type RaftTruncatedState struct {
 
 func (x *RaftTruncatedState) Reset() {
 	*x = RaftTruncatedState{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1107,7 @@ func (x *RaftTruncatedState) String() string {
 func (*RaftTruncatedState) ProtoMessage() {}
 
 func (x *RaftTruncatedState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1120,7 @@ func (x *RaftTruncatedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftTruncatedState.ProtoReflect.Descriptor instead.
 func (*RaftTruncatedState) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaftTruncatedState) GetIndex() uint64 {
@@ -1100,7 +1163,7 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\x10timestamp_offset\x18F \x01(\x03R\x0ftimestampOffset\x12+\n" +
 	"\x11avoids_leadership\x18\f \x01(\bR\x10avoidsLeadership\x12)\n" +
 	"\x10declines_support\x18\r \x01(\bR\x0fdeclinesSupport\x12!\n" +
-	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\"\xfc\x06\n" +
+	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\"\xb5\a\n" +
 	"\vRaftMessage\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.nereid.wire.RaftMessage.KindR\x04kind\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x06R\arangeId\x12 \n" +
@@ -1129,13 +1192,20 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"lacks_rows\x18\x19 \x01(\bR\tlacksRows\x12#\n" +
 	"\rapplied_index\x18\x1a \x01(\x04R\fappliedIndex\x12!\n" +
-	"\fapplied_term\x18\x1b \x01(\x04R\vappliedTerm\"L\n" +
+	"\fapplied_term\x18\x1b \x01(\x04R\vappliedTerm\x127\n" +
+	"\bhandover\x18\x1c \x01(\v2\x1b.nereid.wire.LeaderHandoverR\bhandover\"L\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\x0f\n" +
 	"\vRESIGNATION\x10\x01\x12\t\n" +
 	"\x05PROBE\x10\x02\x12\v\n" +
 	"\aREMOVAL\x10\x03\x12\x11\n" +
-	"\rSPACE_REFUSAL\x10\x04\"\x86\x01\n" +
+	"\rSPACE_REFUSAL\x10\x04\"\x81\x02\n" +
+	"\x0eLeaderHandover\x12j\n" +
+	"\x15remaining_nanoseconds\x18\x01 \x03(\v25.nereid.wire.LeaderHandover.RemainingNanosecondsEntryR\x14remainingNanoseconds\x12:\n" +
+	"\x19min_remaining_nanoseconds\x18\x02 \x01(\x03R\x17minRemainingNanoseconds\x1aG\n" +
+	"\x19RemainingNanosecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x86\x01\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x120\n" +
 	"\x14is_membership_change\x18\x02 \x01(\bR\x12isMembershipChange\x12\x12\n" +
@@ -1189,38 +1259,42 @@ func file_internal_net_wire_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_net_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_net_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_net_wire_replication_proto_goTypes = []any{
 	(RaftMessage_Kind)(0),           // 0: nereid.wire.RaftMessage.Kind
 	(*WriteCounter)(nil),            // 1: nereid.wire.WriteCounter
 	(*NodeHeartbeat)(nil),           // 2: nereid.wire.NodeHeartbeat
 	(*RaftMessage)(nil),             // 3: nereid.wire.RaftMessage
-	(*RaftEntry)(nil),               // 4: nereid.wire.RaftEntry
-	(*RaftEntryHeader)(nil),         // 5: nereid.wire.RaftEntryHeader
-	(*RaftSnapshotOffer)(nil),       // 6: nereid.wire.RaftSnapshotOffer
-	(*RaftSnapshotPageRequest)(nil), // 7: nereid.wire.RaftSnapshotPageRequest
-	(*RaftSnapshotPage)(nil),        // 8: nereid.wire.RaftSnapshotPage
-	(*RaftHardState)(nil),           // 9: nereid.wire.RaftHardState
-	(*RaftTombstone)(nil),           // 10: nereid.wire.RaftTombstone
-	(*RaftAppliedState)(nil),        // 11: nereid.wire.RaftAppliedState
-	(*RaftTruncatedState)(nil),      // 12: nereid.wire.RaftTruncatedState
-	(*RangeDescriptor)(nil),         // 13: nereid.wire.RangeDescriptor
+	(*LeaderHandover)(nil),          // 4: nereid.wire.LeaderHandover
+	(*RaftEntry)(nil),               // 5: nereid.wire.RaftEntry
+	(*RaftEntryHeader)(nil),         // 6: nereid.wire.RaftEntryHeader
+	(*RaftSnapshotOffer)(nil),       // 7: nereid.wire.RaftSnapshotOffer
+	(*RaftSnapshotPageRequest)(nil), // 8: nereid.wire.RaftSnapshotPageRequest
+	(*RaftSnapshotPage)(nil),        // 9: nereid.wire.RaftSnapshotPage
+	(*RaftHardState)(nil),           // 10: nereid.wire.RaftHardState
+	(*RaftTombstone)(nil),           // 11: nereid.wire.RaftTombstone
+	(*RaftAppliedState)(nil),        // 12: nereid.wire.RaftAppliedState
+	(*RaftTruncatedState)(nil),      // 13: nereid.wire.RaftTruncatedState
+	nil,                             // 14: nereid.wire.LeaderHandover.RemainingNanosecondsEntry
+	(*RangeDescriptor)(nil),         // 15: nereid.wire.RangeDescriptor
 }
 var file_internal_net_wire_replication_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.NodeHeartbeat.sender_counter:type_name -> nereid.wire.WriteCounter
 	1,  // 1: nereid.wire.NodeHeartbeat.receiver_counter:type_name -> nereid.wire.WriteCounter
 	0,  // 2: nereid.wire.RaftMessage.kind:type_name -> nereid.wire.RaftMessage.Kind
 	1,  // 3: nereid.wire.RaftMessage.sender_counter:type_name -> nereid.wire.WriteCounter
-	4,  // 4: nereid.wire.RaftMessage.entries:type_name -> nereid.wire.RaftEntry
-	13, // 5: nereid.wire.RaftMessage.range:type_name -> nereid.wire.RangeDescriptor
-	13, // 6: nereid.wire.RaftEntryHeader.range:type_name -> nereid.wire.RangeDescriptor
-	13, // 7: nereid.wire.RaftEntryHeader.right_range:type_name -> nereid.wire.RangeDescriptor
-	3,  // 8: nereid.wire.RaftSnapshotOffer.message:type_name -> nereid.wire.RaftMessage
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	5,  // 4: nereid.wire.RaftMessage.entries:type_name -> nereid.wire.RaftEntry
+	15, // 5: nereid.wire.RaftMessage.range:type_name -> nereid.wire.RangeDescriptor
+	4,  // 6: nereid.wire.RaftMessage.handover:type_name -> nereid.wire.LeaderHandover
+	14, // 7: nereid.wire.LeaderHandover.remaining_nanoseconds:type_name -> nereid.wire.LeaderHandover.RemainingNanosecondsEntry
+	15, // 8: nereid.wire.RaftEntryHeader.range:type_name -> nereid.wire.RangeDescriptor
+	15, // 9: nereid.wire.RaftEntryHeader.right_range:type_name -> nereid.wire.RangeDescriptor
+	3,  // 10: nereid.wire.RaftSnapshotOffer.message:type_name -> nereid.wire.RaftMessage
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_replication_proto_init() }
@@ -1235,7 +1309,7 @@ func file_internal_net_wire_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_replication_proto_rawDesc), len(file_internal_net_wire_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1039,12 +1039,12 @@ type Subscribe struct {
 	AcknowledgedLength    int64 `protobuf:"varint,3,opt,name=acknowledged_length,json=acknowledgedLength,proto3" json:"acknowledged_length,omitempty"`
 	// is_growth_only omits the changes that leave the length at most acknowledged_length.
 	IsGrowthOnly bool `protobuf:"varint,4,opt,name=is_growth_only,json=isGrowthOnly,proto3" json:"is_growth_only,omitempty"`
-	// is_registered asks for SubscriptionDuration, which can outlast the
-	// leader. The client has stored its ID in a key under SubscriberPrefix.
-	IsRegistered  bool `protobuf:"varint,5,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"`
-	IsCanceled    bool `protobuf:"varint,6,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCanceled   bool `protobuf:"varint,6,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
+	// registration_key asks for SubscriptionDuration, which can outlast the leader.
+	// It is the key under SubscriberPrefix in which the client has stored its ID.
+	RegistrationKey []byte `protobuf:"bytes,7,opt,name=registration_key,json=registrationKey,proto3" json:"registration_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -1105,18 +1105,18 @@ func (x *Subscribe) GetIsGrowthOnly() bool {
 	return false
 }
 
-func (x *Subscribe) GetIsRegistered() bool {
-	if x != nil {
-		return x.IsRegistered
-	}
-	return false
-}
-
 func (x *Subscribe) GetIsCanceled() bool {
 	if x != nil {
 		return x.IsCanceled
 	}
 	return false
+}
+
+func (x *Subscribe) GetRegistrationKey() []byte {
+	if x != nil {
+		return x.RegistrationKey
+	}
+	return nil
 }
 
 // Change is a version of a header that a committed transaction has written and returned.
@@ -1464,6 +1464,8 @@ type ReadResult struct {
 	// window may replace extents in the result of a leased ExtentScan, whose span it includes.
 	Window    *ExtentWindow `protobuf:"bytes,8,opt,name=window,proto3" json:"window,omitempty"`
 	KeyHashes []uint32      `protobuf:"fixed32,9,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
+	// lacks_registration reports that Subscribe.registration_key does not exist.
+	LacksRegistration bool `protobuf:"varint,10,opt,name=lacks_registration,json=lacksRegistration,proto3" json:"lacks_registration,omitempty"`
 	// delegation_id is set if the result lacks the records of that delegation after checkpoint_sequence.
 	DelegationId       *RequestID `protobuf:"bytes,40,opt,name=delegation_id,json=delegationId,proto3" json:"delegation_id,omitempty"`
 	CheckpointSequence uint64     `protobuf:"varint,41,opt,name=checkpoint_sequence,json=checkpointSequence,proto3" json:"checkpoint_sequence,omitempty"`
@@ -1562,6 +1564,13 @@ func (x *ReadResult) GetKeyHashes() []uint32 {
 		return x.KeyHashes
 	}
 	return nil
+}
+
+func (x *ReadResult) GetLacksRegistration() bool {
+	if x != nil {
+		return x.LacksRegistration
+	}
+	return false
 }
 
 func (x *ReadResult) GetDelegationId() *RequestID {
@@ -2409,15 +2418,15 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"extentScan\x12>\n" +
 	"\rkey_hash_scan\x18\x05 \x01(\v2\x18.nereid.wire.KeyHashScanH\x00R\vkeyHashScan\x126\n" +
 	"\tsubscribe\x18\x1e \x01(\v2\x16.nereid.wire.SubscribeH\x00R\tsubscribeB\v\n" +
-	"\tselection\"\xfb\x01\n" +
+	"\tselection\"\x87\x02\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
 	"\x16acknowledged_timestamp\x18\x02 \x01(\x03R\x15acknowledgedTimestamp\x12/\n" +
 	"\x13acknowledged_length\x18\x03 \x01(\x03R\x12acknowledgedLength\x12$\n" +
-	"\x0eis_growth_only\x18\x04 \x01(\bR\fisGrowthOnly\x12#\n" +
-	"\ris_registered\x18\x05 \x01(\bR\fisRegistered\x12\x1f\n" +
+	"\x0eis_growth_only\x18\x04 \x01(\bR\fisGrowthOnly\x12\x1f\n" +
 	"\vis_canceled\x18\x06 \x01(\bR\n" +
-	"isCanceled\"f\n" +
+	"isCanceled\x12)\n" +
+	"\x10registration_key\x18\a \x01(\fR\x0fregistrationKeyJ\x04\b\x05\x10\x06\"f\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +
@@ -2443,7 +2452,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x03Row\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12(\n" +
-	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\xd8\x03\n" +
+	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\x87\x04\n" +
 	"\n" +
 	"ReadResult\x12(\n" +
 	"\x05value\x18\x01 \x01(\v2\x12.nereid.wire.ValueR\x05value\x12$\n" +
@@ -2456,7 +2465,9 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x11lease_nanoseconds\x18\a \x01(\x03R\x10leaseNanoseconds\x121\n" +
 	"\x06window\x18\b \x01(\v2\x19.nereid.wire.ExtentWindowR\x06window\x12\x1d\n" +
 	"\n" +
-	"key_hashes\x18\t \x03(\aR\tkeyHashes\x12;\n" +
+	"key_hashes\x18\t \x03(\aR\tkeyHashes\x12-\n" +
+	"\x12lacks_registration\x18\n" +
+	" \x01(\bR\x11lacksRegistration\x12;\n" +
 	"\rdelegation_id\x18( \x01(\v2\x16.nereid.wire.RequestIDR\fdelegationId\x12/\n" +
 	"\x13checkpoint_sequence\x18) \x01(\x04R\x12checkpointSequence\"t\n" +
 	"\fExtentWindow\x12\x16\n" +

@@ -387,8 +387,12 @@ func (m *Subscribe) CloneVT() *Subscribe {
 	r.AcknowledgedTimestamp = m.AcknowledgedTimestamp
 	r.AcknowledgedLength = m.AcknowledgedLength
 	r.IsGrowthOnly = m.IsGrowthOnly
-	r.IsRegistered = m.IsRegistered
 	r.IsCanceled = m.IsCanceled
+	if rhs := m.RegistrationKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RegistrationKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -520,6 +524,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.LastGroup = m.LastGroup
 	r.LeaseNanoseconds = m.LeaseNanoseconds
 	r.Window = m.Window.CloneVT()
+	r.LacksRegistration = m.LacksRegistration
 	r.DelegationId = m.DelegationId.CloneVT()
 	r.CheckpointSequence = m.CheckpointSequence
 	if rhs := m.Rows; rhs != nil {
@@ -1731,6 +1736,13 @@ func (m *Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RegistrationKey) > 0 {
+		i -= len(m.RegistrationKey)
+		copy(dAtA[i:], m.RegistrationKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RegistrationKey)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.IsCanceled {
 		i--
 		if m.IsCanceled {
@@ -1740,16 +1752,6 @@ func (m *Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x30
-	}
-	if m.IsRegistered {
-		i--
-		if m.IsRegistered {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.IsGrowthOnly {
 		i--
@@ -2107,6 +2109,16 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.LacksRegistration {
+		i--
+		if m.LacksRegistration {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.KeyHashes) > 0 {
 		for iNdEx := len(m.KeyHashes) - 1; iNdEx >= 0; iNdEx-- {
@@ -3301,11 +3313,12 @@ func (m *Subscribe) SizeVT() (n int) {
 	if m.IsGrowthOnly {
 		n += 2
 	}
-	if m.IsRegistered {
-		n += 2
-	}
 	if m.IsCanceled {
 		n += 2
+	}
+	l = len(m.RegistrationKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3456,6 +3469,9 @@ func (m *ReadResult) SizeVT() (n int) {
 	}
 	if len(m.KeyHashes) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.KeyHashes)*4)) + len(m.KeyHashes)*4
+	}
+	if m.LacksRegistration {
+		n += 2
 	}
 	if m.DelegationId != nil {
 		l = m.DelegationId.SizeVT()
@@ -5736,26 +5752,6 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsGrowthOnly = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRegistered", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRegistered = bool(v != 0)
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsCanceled", wireType)
@@ -5776,6 +5772,40 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCanceled = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegistrationKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RegistrationKey = append(m.RegistrationKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.RegistrationKey == nil {
+				m.RegistrationKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6712,6 +6742,26 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyHashes", wireType)
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksRegistration", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksRegistration = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DelegationId", wireType)

@@ -3,7 +3,7 @@ package wire
 import "time"
 
 // SubscriptionDuration is that of a registered subscription, and so the longest wait
-// of a writer for a dead subscriber under one leader. One failure may stall a call for at most 2 s.
+// of a writer for a dead subscriber unless the leader fails too. One failure may stall a call for at most 2 s.
 const SubscriptionDuration = 1700 * time.Millisecond
 
 // SubscriberFieldClientID is the field of a key under SubscriberPrefix.
