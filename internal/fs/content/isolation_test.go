@@ -122,7 +122,10 @@ func checkCallsBesideOutage(t *testing.T, blockedCount int, runBlocked func(ctx 
 	defer blocked.Wait()
 	defer cancel()
 	for range blockedCount {
-		blocked.Go(func() { assert.Error(t, runBlocked(ctx)) })
+		blocked.Go(func() {
+			assert.Error(t, runBlocked(ctx))
+			assert.Error(t, ctx.Err(), "runBlocked has returned before the end of call")
+		})
 	}
 	time.Sleep(100 * time.Millisecond)
 	startTime := time.Now()

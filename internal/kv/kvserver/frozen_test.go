@@ -3,6 +3,7 @@ package kvserver_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,23 +18,17 @@ import (
 func TestLeaderWhoseClockHidesAPauseServesNoStaleRead(t *testing.T) {
 	var staleness error
 	runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {
-		client := cluster.NewClient()
-		requireCommit(t, client, newAddition(0, 1))
+		client := cluster.StartClient()
+		requireCommit(t, client.KV, newAddition(0, 1))
 		time.Sleep(time.Second)
 		frozenIndex := cluster.WaitForLeader(getGroup(0))
 		cluster.GetClock(frozenIndex).SetRate(0)
 		defer cluster.GetClock(frozenIndex).SetRate(1)
-		cluster.IsolateNode(frozenIndex)
-		requireCommit(t, client, newAddition(0, 1))
+		// Only cluster.Admin reaches the node, as a client that precedes its peers after the pause.
+		others := append(slices.Delete(cluster.ListAddresses(), frozenIndex, frozenIndex+1), client.Name)
+		cluster.Network.Partition([]string{cluster.GetNodeName(frozenIndex)}, others)
+		requireCommit(t, client.KV, newAddition(0, 1))
 
-		// After the pause, a client reaches the node before its peers do.
-		cluster.Heal()
-		for index := range cluster.CountNodes() {
-			if index != frozenIndex {
-				cluster.BlockLink(index, frozenIndex)
-				cluster.BlockLink(frozenIndex, index)
-			}
-		}
 		time.Sleep(2 * time.Second)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -46,5 +41,5 @@ func TestLeaderWhoseClockHidesAPauseServesNoStaleRead(t *testing.T) {
 			}
 		}
 	})
-	knownbug.ExpectIntermittentFailure(t, "K17", func() error { return staleness })
+	knownbug.ExpectFailure(t, "K17", func() error { return staleness })
 }
