@@ -37,6 +37,7 @@ type openInode struct {
 	cacheMutex sync.Mutex
 	cacheSet   *CacheSet
 	merges     mergeQueue
+	batches    batchQueue
 
 	// The other fields are guarded by openTable.mutex.
 	handleCount int
@@ -90,6 +91,7 @@ func (t *openTable) addHandle(inode uint64) *openInode {
 	open := t.inodes[inode]
 	if open == nil {
 		open = &openInode{inode: inode, stream: t.newStream(inode), callTimeout: t.callTimeout, semaphore: semaphore.NewWeighted(1), merges: mergeQueue{commitSlot: make(chan struct{}, 1)}}
+		open.batches.commitSlots = make(chan struct{}, batchSlotCount)
 		t.inodes[inode] = open
 	}
 	if open.handleCount == 0 {

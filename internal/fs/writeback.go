@@ -116,23 +116,15 @@ func (c *changedBytes) clipRuns(size int64) {
 	}
 }
 
-// writeBatch writes and removes the first runs, on condition that they are within the file.
-func (file *File) writeBatch(ctx context.Context, credentials Credentials, changes *changedBytes) error {
-	var operations []*wire.Operation
-	var byteCount int64
-	for _, run := range changes.runs[1:min(len(changes.runs), maxBatchRunCount)] {
-		if byteCount += run.end - run.start; byteCount > maxBatchBytes {
-			break
-		}
-		operations = append(operations, file.buildInlineWrite(bytes.Clone(changes.data[run.start:run.end]), changes.offset+run.start))
-	}
-	first, last, rest := changes.runs[0], changes.runs[len(operations)], changes.runs[len(operations)+1:]
-	operations = append(operations, kvclient.Check(file.GetInode(), schema.StatKey(), kvclient.FieldAtLeast(wire.ExtentFieldLength, changes.offset+last.end)))
-	err := file.writeConditionally(ctx, credentials, changes.data[first.start:first.end], changes.offset+first.start, operations...)
-	if err == nil {
-		changes.runs = rest
-	}
-	return err
+// commitScope is equal for the writebacks that can share a commit.
+type commitScope struct {
+	fenceSessionID      uint64
+	observer            WritebackObserver
+	clearsPrivilegeBits bool
+}
+
+func (file *File) getCommitScope(credentials Credentials) commitScope {
+	return commitScope{file.getLockSession(), file.writebackObserver, credentials.clearsPrivilegeBits()}
 }
 
 // buildInlineWrite keeps data, which must not change afterwards.

@@ -22,19 +22,14 @@ const maxMergedLength = 16 << 20
 // queuedMerge is a call of writeMerged.
 type queuedMerge struct {
 	*changedBytes
-	file                *File
-	clearsPrivilegeBits bool
+	file  *File
+	scope commitScope
 	// mergeQueue.commitSlot guards isDone and err.
 	isDone bool
 	err    error
 }
 
 func (m *queuedMerge) getEndOffset() int64 { return m.offset + int64(len(m.data)) }
-
-func (m *queuedMerge) canShareCommit(other *queuedMerge) bool {
-	return m.file.getLockSession() == other.file.getLockSession() && m.file.writebackObserver == other.file.writebackObserver &&
-		m.clearsPrivilegeBits == other.clearsPrivilegeBits
-}
 
 // mergeQueue holds the merges of one inode.
 type mergeQueue struct {
@@ -65,7 +60,7 @@ func (q *mergeQueue) takeBatch(first *queuedMerge) *mergeBatch {
 	batch := &mergeBatch{offset: first.offset, endOffset: first.getEndOffset()}
 	takeMerge := func(matches func(*queuedMerge) bool) *queuedMerge {
 		for index, merge := range q.waiting {
-			if merge.canShareCommit(first) && matches(merge) && !batch.overlapsMerge(merge) {
+			if merge.scope == first.scope && matches(merge) && !batch.overlapsMerge(merge) {
 				batch.merges, q.waiting = append(batch.merges, merge), slices.Delete(q.waiting, index, index+1)
 				return merge
 			}
@@ -96,7 +91,7 @@ func (b *mergeBatch) overlapsMerge(merge *queuedMerge) bool {
 // writeMerged writes all runs and the current bytes between them, on condition that those have not changed since it read them.
 func (file *File) writeMerged(ctx context.Context, credentials Credentials, changes *changedBytes) error {
 	queue := &file.open.merges
-	merge := &queuedMerge{changedBytes: changes, file: file, clearsPrivilegeBits: credentials.clearsPrivilegeBits()}
+	merge := &queuedMerge{changedBytes: changes, file: file, scope: file.getCommitScope(credentials)}
 	queue.addMerge(merge)
 	// ctx cannot end this wait, because another call's batch may be using changes.
 	queue.commitSlot <- struct{}{}

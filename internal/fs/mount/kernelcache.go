@@ -47,6 +47,7 @@ type kernelCache struct {
 	copies         pageCopies
 	appends        appendState
 	lockedRequests lockedRequests
+	publications   publicationQueue
 
 	// mutex guards the other fields.
 	mutex                                 sync.Mutex

@@ -30,6 +30,8 @@ type pageState struct {
 	mayBeDirty bool
 	// isSharedMemory reports that such a mapping has been seen since then.
 	isSharedMemory bool
+	// dirtiableBlocks holds the offsets of the blocks in which a drop expects dirty pages. See paralleldrop.go.
+	dirtiableBlocks map[int64]struct{}
 	// shortReadEnd is the lowest end of the file in a page that is cached or being read, or noLimit.
 	shortReadEnd int64
 	// shortReadThreadIDs holds the threads that have requested those pages.
@@ -78,7 +80,9 @@ func (c *kernelCache) beginPageRead(interval pageInterval) {
 	if c.readCounts == nil {
 		c.readCounts = map[pageInterval]int{}
 	}
-	c.readCounts[interval]++
+	if c.readCounts[interval]++; c.mayBeDirty {
+		c.recordDirtiableLocked(interval)
+	}
 }
 
 // endPageRead precedes the reply, which has length bytes of pages. Unless the read has failed, it only reports
@@ -187,7 +191,7 @@ func (c nodeCache) dropPagesLocked(offset int64) {
 	if mayBeDirty && offset == 0 {
 		c.startWriteback()
 	}
-	c.server.connection.invalidatePages(c.node.id, offset)
+	c.invalidateConcurrently(offset)
 	for c.loweringCount.Load() > 0 && c.server.ctx.Err() == nil {
 		time.Sleep(kernelPollInterval)
 	}

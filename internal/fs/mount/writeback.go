@@ -76,40 +76,6 @@ func (c nodeCache) discardUncommittedStores() {
 	})
 }
 
-// startPublication starts a task that ends once every other cache of the file shows the deferred changes of state.
-func (c nodeCache) startPublication(state *inodeState) *backgroundTask {
-	return c.server.startTask(state, 0, func(ctx context.Context) error {
-		if err := c.refreshOtherNodes(ctx); err != nil {
-			return err
-		}
-		return c.server.fileSystem.WaitForCaches(ctx, &state.deferredChange)
-	})
-}
-
-// publishUnlessBlocking publishes the deferred changes for a request that a refresh of this node may wait for.
-// Another node may be doing the same, and each would wait for the other's refresh. So it returns early
-// once isBlocking, which gets the duration of the wait, returns true. fsync, close and an unlock then wait instead.
-func (c nodeCache) publishUnlessBlocking(ctx context.Context, state *inodeState, isBlocking func(time.Duration) bool) error {
-	task, startTime := c.startPublication(state), time.Now()
-	for !isBlocking(time.Since(startTime)) || !state.detachPublication(task) {
-		select {
-		case <-task.done:
-			return task.err
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(blockedRefreshDelay):
-		}
-	}
-	return nil
-}
-
-// publishTruncation is publishUnlessBlocking for a truncation, which must wait in full unless that is a deadlock.
-func (c nodeCache) publishTruncation(ctx context.Context, state *inodeState) error {
-	return c.publishUnlessBlocking(ctx, state, func(waitDuration time.Duration) bool {
-		return waitDuration > truncationCycleDelay && c.refreshLock.isHeldLongerThan(kernelTimeout)
-	})
-}
-
 func (c *kernelCache) mayHaveDirtyPages() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -130,7 +96,7 @@ func (c nodeCache) flushPages() {
 		return nil
 	})
 	if !isOpened {
-		c.server.connection.invalidatePages(c.node.id, 0)
+		c.invalidateConcurrently(0)
 	}
 }
 
@@ -140,7 +106,7 @@ func (s *server) flushOtherNodes(handle *fileHandle) {
 	for _, other := range handle.inode.listDirtyNodes() {
 		if other != handle.node {
 			s.getCache(other).startWriteback()
-			s.connection.invalidatePages(other.id, 0)
+			s.getCache(other).invalidateConcurrently(0)
 		}
 	}
 	handle.inode.waitForCommits()

@@ -35,7 +35,6 @@ var bugIDs = map[string]string{
 	"serialized_writes":                   "T23",
 	"truncate_fails_in_short_outage":      "T24",
 	"fdopen_append_eintr":                 "T25",
-	"scattered_dirty_pages_stall":         "T27",
 	"slow_link_blocks_open":               "T28",
 	"slow_link_read":                      "T29",
 	"crossed_truncation_starves":          "T30",
