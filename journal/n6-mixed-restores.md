@@ -12,6 +12,8 @@ Two more things hid the result from `status`. A node reported no backlog until i
 
 Retiring such a store was rejected: if every node is restored that way, none would remain. Verifying every copied directory would delay a harmless move by a read of the whole disk.
 
-**Cost.** Up to four small syncs per 0.5 s while chunks are written or freed. A node with such a mixture reads all its file bytes before it starts. A restore of single segment files is still found only by a read or the scrub.
+**Cost.** Up to four small syncs per 0.5 s while chunks are written or freed. A node with such a mixture reads all its file bytes before it starts.
 
-**Tests.** `version_test.go` in `internal/storage/payload`, and `TestNodeWithRestoredSegmentsCountsAsLackingTheLaterParts` in `internal/kv/payloadserver`.
+**Single segments.** The version did not reveal the restore or the deletion of one segment, so a node still claimed bytes that it lacked. Each extent record now names its payload and orders it by the log. A start reads the newest payload of each segment whose `ctime` is later than the last write of the version file, and verifies the whole segment if that is wrong. The `ctime` alone would make a `chown` read the whole disk, and the newest payload alone would cost each start one read per segment. The cost is 24 bytes per payload and one `stat` per segment at a start. Only a read or the scrub finds a segment that is overwritten under a running node, or one whose payloads all predate disk format 3.
+
+**Tests.** `version_test.go` and `restored_segment_test.go` in `internal/storage/payload`, and `TestNodeWithRestoredSegmentsCountsAsLackingTheLaterParts` in `internal/kv/payloadserver`.

@@ -36,6 +36,7 @@
 //
 // The index and the segments can be restored separately. Each has a version, and if
 // these differ, Open reads every payload and records the wrong ones as missing (version.go).
+// It does the same for a single segment that lacks its newest payload (restored_segment.go).
 //
 // # Lock order
 //

@@ -20,7 +20,7 @@ const (
 	kindHolder recordKind = 'h'
 	// kindCandidate: sequence number -> ID of a payload that may have no holder.
 	kindCandidate recordKind = 'c'
-	// kindExtent: segment ID, offset -> length of an allocated extent.
+	// kindExtent: segment ID, offset -> length of an allocated extent and, from disk format 3, the rest of an extentRecord.
 	kindExtent recordKind = 'e'
 	// kindSegment: segment ID -> counter of the bytes in its extent records.
 	kindSegment recordKind = 's'
@@ -116,15 +116,17 @@ func readLocation(reader engine.Reader, id wire.PayloadID) (*wire.PayloadLocatio
 }
 
 // putLocation writes the location, extent and segment records of a payload.
-func putLocation(batch *engine.Batch, location *wire.PayloadLocation) error {
+func (s *Store) putLocation(batch *engine.Batch, location *wire.PayloadLocation) error {
 	value, err := location.MarshalVT()
 	if err != nil {
 		return err
 	}
-	length := getExtent(location).length
+	id, length := location.Reference.GetID(), getExtent(location).length
+	extentValue := binary.BigEndian.AppendUint32(make([]byte, 0, extentRecordLength), uint32(length))
+	extentValue = append(binary.BigEndian.AppendUint64(extentValue, uint64(s.engine.GetLogEnd())), id[:]...)
 	return errors.Join(
-		batch.Set(encodeLocationKey(location.Reference.GetID()), value),
-		batch.Set(encodeNumericKey(kindExtent, location.SegmentId, uint64(location.Offset)), binary.BigEndian.AppendUint32(nil, uint32(length))),
+		batch.Set(encodeLocationKey(id), value),
+		batch.Set(encodeNumericKey(kindExtent, location.SegmentId, uint64(location.Offset)), extentValue),
 		engine.AddToCounter(batch, encodeNumericKey(kindSegment, location.SegmentId), length))
 }
 
@@ -136,17 +138,40 @@ func deleteLocation(batch *engine.Batch, location *wire.PayloadLocation) error {
 		engine.AddToCounter(batch, encodeNumericKey(kindSegment, location.SegmentId), -getExtent(location).length))
 }
 
-// readExtents returns the recorded extents of a segment.
-func readExtents(reader engine.Reader, segmentID uint64) (extents []extent, err error) {
+const (
+	format2ExtentRecordLength = 4
+	extentRecordLength        = format2ExtentRecordLength + 8 + idLength
+)
+
+// extentRecord is a record of kindExtent. One of disk format 2 has only the extent.
+type extentRecord struct {
+	extent
+	// logEnd is the end of the engine's log after the payload was written. It orders the writes, also across restarts.
+	logEnd uint64
+	id     wire.PayloadID
+}
+
+// scanExtents calls visit for the extent records of a segment.
+func scanExtents(reader engine.Reader, segmentID uint64, visit func(extentRecord)) error {
 	var decodeErr error
-	err = scanRecords(reader, engine.GetPrefixSpan(encodeNumericKey(kindExtent, segmentID)), func(key, value []byte) bool {
-		if decodeErr = checkRecordLength(key, value, 4); decodeErr != nil {
+	err := scanRecords(reader, engine.GetPrefixSpan(encodeNumericKey(kindExtent, segmentID)), func(key, value []byte) bool {
+		var record extentRecord
+		if len(value) == extentRecordLength {
+			record.logEnd, record.id = binary.BigEndian.Uint64(value[format2ExtentRecordLength:]), wire.PayloadID(value[extentRecordLength-idLength:])
+		} else if decodeErr = checkRecordLength(key, value, format2ExtentRecordLength); decodeErr != nil {
 			return false
 		}
-		extents = append(extents, extent{offset: int64(decodeLastNumber(key)), length: int64(binary.BigEndian.Uint32(value))})
+		record.extent = extent{offset: int64(decodeLastNumber(key)), length: int64(binary.BigEndian.Uint32(value))}
+		visit(record)
 		return true
 	})
-	return extents, errors.Join(err, decodeErr)
+	return errors.Join(err, decodeErr)
+}
+
+// readExtents returns the recorded extents of a segment.
+func readExtents(reader engine.Reader, segmentID uint64) (extents []extent, err error) {
+	err = scanExtents(reader, segmentID, func(record extentRecord) { extents = append(extents, record.extent) })
+	return extents, err
 }
 
 // readSegmentCounters returns the recorded bytes of each segment.
@@ -172,14 +197,14 @@ func readLastSequenceNumber(reader engine.Reader) (sequenceNumber uint64, err er
 	return sequenceNumber, iterator.Close()
 }
 
-// readReferences returns up to limit references from the location records within bounds.
-func readReferences(reader engine.Reader, bounds engine.Span, limit int) (references []*wire.PayloadReference, err error) {
+// readLocations returns up to limit location records within bounds.
+func readLocations(reader engine.Reader, bounds engine.Span, limit int) (locations []*wire.PayloadLocation, err error) {
 	var decodeErr error
 	err = scanRecords(reader, bounds, func(_, value []byte) bool {
-		var location wire.PayloadLocation
-		decodeErr = decodeLocation(value, &location)
-		references = append(references, location.Reference)
-		return decodeErr == nil && len(references) < limit
+		location := &wire.PayloadLocation{}
+		decodeErr = decodeLocation(value, location)
+		locations = append(locations, location)
+		return decodeErr == nil && len(locations) < limit
 	})
-	return references, errors.Join(err, decodeErr)
+	return locations, errors.Join(err, decodeErr)
 }

@@ -26,7 +26,7 @@ func (s *Store) resolvePendingWrites() (err error) {
 		batch := s.engine.NewBatch()
 		buildErr := batch.Delete(key)
 		if isComplete {
-			buildErr = errors.Join(buildErr, putLocation(batch, location), s.putCandidate(batch, location.Reference.GetID()))
+			buildErr = errors.Join(buildErr, s.putLocation(batch, location), s.putCandidate(batch, location.Reference.GetID()))
 		}
 		s.commitBatch(batch, buildErr)
 		return true

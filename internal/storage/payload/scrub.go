@@ -56,9 +56,9 @@ func (s *Store) scrubPayloads(ctx context.Context) (result scrubResult, err erro
 	rand.Read(firstID[:])
 	all, firstKey := engine.GetPrefixSpan(encodeNumericKey(kindLocation)), encodeLocationKey(firstID)
 	for _, bounds := range []engine.Span{{Start: firstKey, End: all.End}, {Start: all.Start, End: firstKey}} {
-		err := s.visitReferences(bounds, func(references []*wire.PayloadReference) error {
-			for _, reference := range references {
-				if err := s.scrubPayload(ctx, reference, &result); err != nil {
+		err := s.visitLocations(bounds, func(locations []*wire.PayloadLocation) error {
+			for _, location := range locations {
+				if err := s.scrubPayload(ctx, location.Reference, &result); err != nil {
 					return err
 				}
 			}
@@ -71,17 +71,17 @@ func (s *Store) scrubPayloads(ctx context.Context) (result scrubResult, err erro
 	return result, nil
 }
 
-// visitReferences passes the location records within bounds to visit, in batches, and holds no iterator meanwhile.
-func (s *Store) visitReferences(bounds engine.Span, visit func([]*wire.PayloadReference) error) error {
+// visitLocations passes the location records within bounds to visit, in batches, and holds no iterator meanwhile.
+func (s *Store) visitLocations(bounds engine.Span, visit func([]*wire.PayloadLocation) error) error {
 	for {
-		references, err := readReferences(s.engine, bounds, scrubBatchSize)
+		locations, err := readLocations(s.engine, bounds, scrubBatchSize)
 		if err == nil {
-			err = visit(references)
+			err = visit(locations)
 		}
-		if err != nil || len(references) < scrubBatchSize {
+		if err != nil || len(locations) < scrubBatchSize {
 			return err
 		}
-		bounds.Start = append(encodeLocationKey(references[len(references)-1].GetID()), 0)
+		bounds.Start = append(encodeLocationKey(locations[len(locations)-1].Reference.GetID()), 0)
 	}
 }
 

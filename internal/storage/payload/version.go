@@ -67,11 +67,11 @@ func (s *Store) checkVersion() error {
 		actual, isValid = binary.BigEndian.Uint64(content), true
 	}
 	if isValid && (actual == expected || actual == expected+1) {
-		err = s.verifyCandidates()
+		err = errors.Join(s.verifyRestoredSegments(), s.verifyCandidates())
 	} else {
 		s.config.Logger.Warn("the file bytes and the engine are from different times, as after a restore of only one: verifying every chunk before the node starts",
 			"directory", s.config.Directory, "version", actual, "expected_version", expected, "bytes", s.allocator.getUsedBytes())
-		err = s.verifyAllPayloads()
+		err = s.verifySegments(func(uint64) bool { return true })
 	}
 	// The version must not become valid before what the verification has found is durable.
 	if err == nil && s.corruptCount.Load() > 0 {
@@ -174,10 +174,6 @@ func (s *Store) verifyCandidates() error {
 		first = candidates[len(candidates)-1].sequenceNumber + 1
 	}
 	return nil
-}
-
-func (s *Store) verifyAllPayloads() error {
-	return s.visitReferences(engine.GetPrefixSpan(encodeNumericKey(kindLocation)), s.verifyPayloads)
 }
 
 // verifyPayloads reads each payload, which records a corrupt one as missing.

@@ -118,7 +118,7 @@ func (s *Store) writePayload(ctx context.Context, reference *wire.PayloadReferen
 		s.allocator.freeExtent(segmentID, allocated)
 		return nil, err
 	}
-	s.commitBatch(batch, errors.Join(batch.Delete(pendingKey), putLocation(batch, location), s.putCandidate(batch, reference.GetID())))
+	s.commitBatch(batch, errors.Join(batch.Delete(pendingKey), s.putLocation(batch, location), s.putCandidate(batch, reference.GetID())))
 	s.allocator.confirmExtent(segmentID, allocated)
 	return location, nil
 }
