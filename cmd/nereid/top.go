@@ -118,12 +118,12 @@ func formatActivity(activity *monitor.Activity, rowLimit int) string {
 
 	fmt.Fprint(table, "\nOPERATION\tREQUESTS/S\tERRORS/S\tP50\tP99\n")
 	for _, operation := range activity.Operations {
-		printRequestRates(table, operation.Name, operation.RequestRates)
+		printRequestRates(table, operation.Name, operation.RequestRates, activity.OmitsErrors)
 		fmt.Fprintln(table)
 	}
 	fmt.Fprint(table, "\nNODE\tREQUESTS/S\tERRORS/S\tP50\tP99\tREAD/S\tWRITE/S\n")
 	for _, member := range activity.Nodes[:min(len(activity.Nodes), rowLimit)] {
-		printRequestRates(table, member.Address, member.RequestRates)
+		printRequestRates(table, member.Address, member.RequestRates, false)
 		fmt.Fprintf(table, "\t%s\t%s\n", formatBytes(member.ReadBytesPerSecond), formatBytes(member.WrittenBytesPerSecond))
 	}
 	fmt.Fprint(table, "\nRANGE\tREQUESTS/S\tSPACE\tLEADER\n")
@@ -139,9 +139,15 @@ func formatActivity(activity *monitor.Activity, rowLimit int) string {
 	return text.String()
 }
 
-func printRequestRates(table io.Writer, name string, rates monitor.RequestRates) {
+func printRequestRates(table io.Writer, name string, rates monitor.RequestRates, omitsErrors bool) {
+	errorRate := formatRate(rates.ErrorsPerSecond)
+	if omitsErrors && rates.ErrorsPerSecond == 0 {
+		errorRate = "unknown"
+	} else if omitsErrors {
+		errorRate = ">=" + errorRate
+	}
 	fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s", name,
-		formatRate(rates.RequestsPerSecond), formatRate(rates.ErrorsPerSecond), formatSeconds(rates.P50Seconds), formatSeconds(rates.P99Seconds))
+		formatRate(rates.RequestsPerSecond), errorRate, formatSeconds(rates.P50Seconds), formatSeconds(rates.P99Seconds))
 }
 
 func formatRate(rate float64) string {

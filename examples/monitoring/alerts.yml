@@ -68,6 +68,13 @@ groups:
         annotations:
           summary: "Node {{ $labels.instance }} has {{ $value | humanizePercentage }} of its space available."
           action: Delete files, free space on its disk, or add a node.
+      - alert: NereidDriveStalled
+        expr: nereid_drive_stalled == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The data drive of node {{ $labels.instance }} does not answer."
+          action: Check the drive, and stop no other node.
       - alert: NereidDiskSlow
         expr: >
           nereid_disk_slow == 1

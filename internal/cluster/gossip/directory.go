@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -30,9 +31,10 @@ type Config struct {
 	// LossTimeout is how long a node is Unreachable before it is Lost.
 	LossTimeout time.Duration
 	GetUsage    func() payload.Usage
-	// Code is the cluster's erasure code. Unless it is nil, CountCodedBytes returns the bytes of this node's fragments.
-	Code            *wire.ErasureCode
-	CountCodedBytes func() uint64
+	// Code is the cluster's erasure code, or nil.
+	Code *wire.ErasureCode
+	// ReplicaSizes, if not nil, yields the descriptor and the bytes of each replica on this node.
+	ReplicaSizes iter.Seq2[*wire.RangeDescriptor, int64]
 	// SavePeers receives the result of ListPeers after it changes. It should store it durably.
 	SavePeers func([]*wire.NodeRecord) error
 	Client    *rpc.Client
@@ -56,6 +58,8 @@ type Directory struct {
 	// saveMutex orders the calls of SavePeers.
 	saveMutex sync.Mutex
 	lastSpace atomic.Pointer[cachedSpace]
+	// soleHolderIDs is the last result of findSoleHolders.
+	soleHolderIDs atomic.Pointer[map[uint64]bool]
 
 	mutex   sync.RWMutex
 	members map[uint64]memberEntry

@@ -41,10 +41,11 @@ func (r redundancy) computeExpansions(nodes []*wire.NodeRecord, weights []float6
 func countFileBytes(nodes []*wire.NodeRecord, code *wire.ErasureCode) (codedBytes, replicatedBytes float64) {
 	for _, record := range nodes {
 		fragmentBytes := min(record.CodedBytes, record.UsedBytes) // A new replica has its keys before its bytes.
-		codedBytes, replicatedBytes = codedBytes+float64(fragmentBytes), replicatedBytes+float64(record.UsedBytes-fragmentBytes)
+		codedBytes += float64(fragmentBytes + record.LostCodedBytes)
+		replicatedBytes += float64(record.UsedBytes - fragmentBytes + record.LostReplicatedBytes)
 	}
-	coded, nodeCount := getRedundancy(code), float64(len(nodes))
-	return codedBytes * coded.requiredCount / min(coded.nodeCount, nodeCount), replicatedBytes / min(ReplicaCount, nodeCount)
+	coded := getRedundancy(code)
+	return codedBytes * coded.requiredCount / coded.nodeCount, replicatedBytes / ReplicaCount
 }
 
 // diskID is equal for the nodes that share their space.
@@ -71,11 +72,12 @@ func ListCapacities(nodes []*wire.NodeRecord) []float64 {
 	return capacities
 }
 
-// ComputeFileSpace converts the space of nodes to bytes of files. New bytes count as coded if nodes can hold code, which may be nil.
+// ComputeFileSpace converts the used space of holders and the other space of nodes to bytes of files.
+// New bytes count as coded if nodes can hold code, which may be nil.
 //
 // A chunk's key decides its nodes, so a write cannot avoid a full one. The available
 // bytes are therefore those after which the first disk is full, and not a sum.
-func ComputeFileSpace(nodes []*wire.NodeRecord, code *wire.ErasureCode) *wire.FileSpace {
+func ComputeFileSpace(holders, nodes []*wire.NodeRecord, code *wire.ErasureCode) *wire.FileSpace {
 	if len(nodes) == 0 {
 		return &wire.FileSpace{}
 	}
@@ -92,7 +94,7 @@ func ComputeFileSpace(nodes []*wire.NodeRecord, code *wire.ErasureCode) *wire.Fi
 			availableBytes = min(availableBytes, float64(nodes[index].AvailableBytes)/expansion)
 		}
 	}
-	codedBytes, replicatedBytes := countFileBytes(nodes, code)
+	codedBytes, replicatedBytes := countFileBytes(holders, code)
 	space := &wire.FileSpace{UsedBytes: uint64(math.Round(codedBytes + replicatedBytes)), AvailableBytes: uint64(math.Round(availableBytes))}
 	space.CapacityBytes = max(uint64(math.Round(capacityBytes)), space.UsedBytes+space.AvailableBytes)
 	return space

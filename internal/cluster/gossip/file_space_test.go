@@ -39,7 +39,7 @@ func TestFileSpaceFollowsCapacitiesAndFailureDomains(t *testing.T) {
 		"code on equal nodes":      {[][]uint64{{900, 900}, {900, 900}, {900, 900}}, code, 3600},
 		"code with one small node": {[][]uint64{{900, 900}, {900, 900}, {900, 100}}, code, 400},
 	} {
-		space := ComputeFileSpace(buildEmptyNodes(testCase.hosts...), testCase.code)
+		space := ComputeFileSpace(nil, buildEmptyNodes(testCase.hosts...), testCase.code)
 		assert.Equal(t, []uint64{testCase.expectedBytes, testCase.expectedBytes}, []uint64{space.CapacityBytes, space.AvailableBytes}, name)
 	}
 }
@@ -50,13 +50,13 @@ func TestFileSpaceEndsWithTheFirstFullDisk(t *testing.T) {
 		node.UsedBytes, node.AvailableBytes = 150, 600
 	}
 	nodes[0].AvailableBytes = 30
-	space := ComputeFileSpace(nodes, nil)
+	space := ComputeFileSpace(nodes, nodes, nil)
 	assert.Equal(t, []uint64{1200, 200, 40}, []uint64{space.CapacityBytes, space.UsedBytes, space.AvailableBytes})
 
 	for _, node := range nodes {
 		node.Device, node.AvailableBytes = 1, 270
 	}
-	space = ComputeFileSpace(nodes, nil)
+	space = ComputeFileSpace(nodes, nodes, nil)
 	assert.Equal(t, []uint64{300, 200, 90}, []uint64{space.CapacityBytes, space.UsedBytes, space.AvailableBytes}, "on one filesystem")
 }
 
@@ -67,7 +67,7 @@ func TestUsedSpaceAndShortageCountFragmentsAndCopies(t *testing.T) {
 	for _, node := range nodes {
 		node.UsedBytes, node.CodedBytes, node.AvailableBytes = 630, 600, 370
 	}
-	assert.EqualValues(t, 2800+70, ComputeFileSpace(nodes, testCode).UsedBytes)
+	assert.EqualValues(t, 2800+70, ComputeFileSpace(nodes, nodes, testCode).UsedBytes)
 	assert.Zero(t, computeShortage(nodes, nodes[:6], testCode))
 	assert.EqualValues(t, 3*2870-5000, computeShortage(nodes, nodes[:5], testCode), "five nodes store three copies")
 

@@ -37,8 +37,8 @@ var methodGetUsage = rpc.Method{ID: 49, Name: "get usage", Class: rpc.ClassReque
 
 // cachedSpace is valid for as long as the directory has the same records, which are immutable.
 type cachedSpace struct {
-	nodes, returningNodes []*wire.NodeRecord
-	space                 *wire.SpaceResponse
+	nodes, returningNodes, holders []*wire.NodeRecord
+	space                          *wire.SpaceResponse
 }
 
 // listStorageNodes returns the live nodes and the unreachable ones, without those that are decommissioned.
@@ -57,26 +57,21 @@ func (d *Directory) listStorageNodes() (nodes, returningNodes []*wire.NodeRecord
 
 // ComputeShortage returns the disk space that the cluster would lack without the node nodeID.
 func (d *Directory) ComputeShortage(nodeID uint64) uint64 {
-	var holders []*wire.NodeRecord
-	for _, member := range d.ListMembers() {
-		if !member.HasLeft() { // The bytes of a node that has left may have been rebuilt on the others.
-			holders = append(holders, member.Record)
-		}
-	}
 	nodes, returningNodes := d.listStorageNodes()
 	remainingNodes := slices.DeleteFunc(append(nodes, returningNodes...), func(record *wire.NodeRecord) bool { return record.NodeId == nodeID })
-	return computeShortage(holders, remainingNodes, d.config.Code)
+	return computeShortage(d.listHolders(), remainingNodes, d.config.Code)
 }
 
 // GetSpace returns the space of the live nodes that are not decommissioned, which the caller must not modify.
 // It counts the capacity and the available bytes of a shared filesystem once.
 func (d *Directory) GetSpace() *wire.SpaceResponse {
 	nodes, returningNodes := d.listStorageNodes()
-	if last := d.lastSpace.Load(); last != nil && slices.Equal(last.nodes, nodes) && slices.Equal(last.returningNodes, returningNodes) {
+	holders := d.listHolders()
+	if last := d.lastSpace.Load(); last != nil && slices.Equal(last.nodes, nodes) && slices.Equal(last.returningNodes, returningNodes) && slices.Equal(last.holders, holders) {
 		return last.space
 	}
 	// A node that restarts keeps its part of the files, and must store its part of what is written meanwhile.
-	space := &wire.SpaceResponse{Files: ComputeFileSpace(slices.Concat(returningNodes, nodes), d.config.Code)}
+	space := &wire.SpaceResponse{Files: ComputeFileSpace(holders, slices.Concat(returningNodes, nodes), d.config.Code)}
 	for _, indexes := range groupIndexes(nodes, getDiskID) {
 		space.CapacityBytes += nodes[indexes[0]].CapacityBytes
 		space.AvailableBytes += nodes[indexes[0]].AvailableBytes
@@ -84,7 +79,7 @@ func (d *Directory) GetSpace() *wire.SpaceResponse {
 			space.UsedBytes += nodes[index].UsedBytes
 		}
 	}
-	d.lastSpace.Store(&cachedSpace{nodes, returningNodes, space})
+	d.lastSpace.Store(&cachedSpace{nodes, returningNodes, holders, space})
 	return space
 }
 
@@ -117,15 +112,13 @@ func (d *Directory) handleGetUsage(context.Context, *wire.SpaceRequest, *buffer.
 
 func (d *Directory) runUsageReports(ctx context.Context) {
 	for clock.Sleep(ctx, usageInterval) {
-		var codedBytes uint64
-		if d.config.Code != nil {
-			codedBytes = d.config.CountCodedBytes()
-		}
-		d.publishUsage(d.config.GetUsage(), codedBytes)
+		d.soleHolderIDs.Store(new(d.findSoleHolders()))
+		usage := d.config.GetUsage()
+		d.publishUsage(usage, d.measureReplicas(usage.UsedBytes))
 	}
 }
 
-func (d *Directory) publishUsage(usage payload.Usage, codedBytes uint64) {
+func (d *Directory) publishUsage(usage payload.Usage, replicas replicaBytes) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	self := d.members[d.nodeID].record
@@ -133,14 +126,15 @@ func (d *Directory) publishUsage(usage payload.Usage, codedBytes uint64) {
 		return getDistance(self.AvailableBytes, usage.AvailableBytes) > usage.AvailableBytes/divisor ||
 			getDistance(self.EngineAvailableBytes, usage.EngineAvailableBytes) > usage.EngineAvailableBytes/divisor
 	}
-	usedChange := max(getDistance(self.UsedBytes, usage.UsedBytes), getDistance(self.CodedBytes, codedBytes))
+	usedChange := max(getDistance(self.UsedBytes, usage.UsedBytes), getDistance(self.CodedBytes, replicas.codedBytes),
+		getDistance(self.LostCodedBytes, replicas.lostCodedBytes), getDistance(self.LostReplicatedBytes, replicas.lostReplicatedBytes))
 	hasChanged := usedChange >= usageThresholdBytes || hasAvailableChange(availableThresholdDivisor)
 	isDue := time.Since(d.members[d.nodeID].changeTime) > usageInterval*time.Duration(len(d.members)/nodesPerUsageInterval)
 	if hasChanged && isDue || hasAvailableChange(urgentThresholdDivisor) || self.IsExhausted != usage.IsExhausted {
 		self = self.CloneVT()
 		self.Version++
 		setUsage(self, usage)
-		self.CodedBytes = codedBytes
+		self.CodedBytes, self.LostCodedBytes, self.LostReplicatedBytes = replicas.codedBytes, replicas.lostCodedBytes, replicas.lostReplicatedBytes
 		d.storeRecordLocked(self, 0)
 	}
 }

@@ -20,6 +20,9 @@ type Activity struct {
 	// NodeCount counts the live nodes that answered, and SilentNodeCount those that did not.
 	NodeCount       int `json:"node_count"`
 	SilentNodeCount int `json:"silent_node_count"`
+	// OmitsErrors says that requests can fail without reaching a node that has answered.
+	// The error rates of the cluster and of its operations are then lower bounds, and 0 means unknown.
+	OmitsErrors bool `json:"omits_errors"`
 	Rates
 	Operations []OperationActivity `json:"operations"`
 	// The lists hold the busiest entries first.
@@ -84,13 +87,14 @@ func (c ClientActivity) getLoad() float64 {
 
 // MeasureActivity observes the cluster for interval. It lists every node that answers, and at most rowLimit ranges and clients.
 func MeasureActivity(ctx context.Context, client *rpc.Client, addresses []string, interval time.Duration, rowLimit int) (*Activity, error) {
-	nodes, liveAddresses, err := node.ListLiveNodes(ctx, client, addresses)
+	live, err := node.ListLiveNodes(ctx, client, addresses)
 	if err != nil {
 		return nil, err
 	}
-	activity := SumActivity(nodes, node.MeasureActivity(ctx, client, liveAddresses, interval), rowLimit)
+	activity := SumActivity(live.Records, node.MeasureActivity(ctx, client, live.Addresses, interval), rowLimit)
+	activity.OmitsErrors = live.HasRangeWithoutMajority || activity.SilentNodeCount > 0
 	if activity.NodeCount == 0 {
-		return nil, fmt.Errorf("none of %d live nodes reported its activity", len(nodes))
+		return nil, fmt.Errorf("none of %d live nodes reported its activity", len(live.Records))
 	}
 	return activity, nil
 }

@@ -96,6 +96,17 @@ var nodeChecks = []nodeCheck{
 		},
 	},
 	{
+		"writes_refused", SeverityError, "reporting large writes that fail for lack of space",
+		"They exceed the available space, and get ENOSPC. Delete files, or add a node.",
+		// node_full says the same of a full node.
+		func(m node.MemberStatus) bool { return m.HasRefusedWrite && !isFull(m.CapacityBytes, m.AvailableBytes) },
+	},
+	{
+		"drive_stalled", SeverityError, "with a stalled data drive",
+		"Its copies of file bytes can be neither read nor written. Check the drive, and stop no other node.",
+		func(m node.MemberStatus) bool { return m.IsDriveStalled },
+	},
+	{
 		"disk_slow", SeverityError, "with a slow disk",
 		"Its syncs are far slower than those of its peers, so it leads no range. Check the disk, or run 'nereid node decommission ADDRESS'.",
 		func(m node.MemberStatus) bool { return m.IsDiskSlow },

@@ -105,12 +105,11 @@ func (m *member) listDegradedChunks() map[uint64]*wire.PayloadBacklog {
 	return backlogs
 }
 
-// countCodedBytes returns the size of the node's replicas in the coded space.
-func (m *member) countCodedBytes() (codedBytes uint64) {
+// visitReplicaSizes is gossip.Config.ReplicaSizes.
+func (m *member) visitReplicaSizes(visit func(*wire.RangeDescriptor, int64) bool) {
 	for _, local := range m.store.ListRanges() {
-		if local.Replica.GetDescriptor().Code != nil {
-			codedBytes += uint64(max(local.SizeBytes, 0))
+		if !visit(local.Replica.GetDescriptor(), max(local.SizeBytes, 0)) {
+			return
 		}
 	}
-	return codedBytes
 }

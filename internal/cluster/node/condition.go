@@ -36,6 +36,8 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 		SyncLatencyNanoseconds: int64(health.SyncLatency),
 		IsClockSkewed:          health.IsClockSkewed,
 		IsDiskSlow:             health.IsDiskSlow,
+		IsDriveStalled:         i.payloads.IsDriveStalled(),
+		HasRefusedWrite:        m.hasRefusedWrite(),
 		ChecksumFailureCount:   statistics.CorruptCount,
 		PayloadRepairCount:     statistics.RepairCount,
 		SessionCount:           m.maintenanceMetrics.GetSessionCount(),

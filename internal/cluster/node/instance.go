@@ -39,7 +39,7 @@ func buildEngineConfig(config Config) engine.Config {
 	}
 }
 
-func openPayloads(config Config, storeEngine *engine.Engine, storeDirectory string) (*payload.Store, error) {
+func openPayloads(config Config, storeEngine *engine.Engine, storeDirectory string, onRefusal func()) (*payload.Store, error) {
 	separateDirectory, err := findSeparateEngine(config, storeDirectory)
 	if err != nil {
 		return nil, err
@@ -51,6 +51,7 @@ func openPayloads(config Config, storeEngine *engine.Engine, storeDirectory stri
 		Directory:               config.FS.PathJoin(storeDirectory, payloadDirectoryName),
 		CapacityBytes:           config.CapacityBytes,
 		SegmentBytes:            config.SegmentBytes,
+		OnRefusal:               onRefusal,
 		Logger:                  config.Logger,
 	})
 }
@@ -111,7 +112,7 @@ func (i *instance) open() (err error) {
 		return err
 	}
 	i.tasks.Go(func() { i.copyDetector.runMarkers(i.lifetime) })
-	i.payloads, err = openPayloads(config, i.engine, storeDirectory)
+	i.payloads, err = openPayloads(config, i.engine, storeDirectory, i.recordRefusedWrite)
 	if err != nil {
 		return err
 	}

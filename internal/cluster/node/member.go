@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -33,6 +34,8 @@ type member struct {
 	revoker   *delegation.Revoker
 	store     *kvserver.Store
 
+	// refusalTime is when a write last failed for lack of space, or nil.
+	refusalTime        atomic.Pointer[time.Time]
 	chunkCounts        chunkCounts
 	placementMetrics   *placement.Metrics
 	maintenanceMetrics maintenance.Metrics
@@ -113,16 +116,16 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 	}
 	m := &member{nodeID: i.self.NodeId, manifest: membership.Manifest}
 	m.directory = gossip.New(gossip.Config{
-		ClusterID:       m.manifest.ClusterId,
-		Self:            i.self,
-		Peers:           slices.Concat(membership.Peers, m.manifest.Nodes),
-		FormerNodeIDs:   formerNodeIDs,
-		IsFirstStart:    i.isFirstStart,
-		SeedAddresses:   config.JoinAddresses,
-		LossTimeout:     config.RepairDelay,
-		GetUsage:        i.payloads.GetUsage,
-		Code:            getCoding(m.manifest).Code,
-		CountCodedBytes: m.countCodedBytes,
+		ClusterID:     m.manifest.ClusterId,
+		Self:          i.self,
+		Peers:         slices.Concat(membership.Peers, m.manifest.Nodes),
+		FormerNodeIDs: formerNodeIDs,
+		IsFirstStart:  i.isFirstStart,
+		SeedAddresses: config.JoinAddresses,
+		LossTimeout:   config.RepairDelay,
+		GetUsage:      i.payloads.GetUsage,
+		Code:          getCoding(m.manifest).Code,
+		ReplicaSizes:  m.visitReplicaSizes,
 		SavePeers: func(peers []*wire.NodeRecord) error {
 			return i.writeMembershipFile(&wire.ClusterMembership{Manifest: m.manifest, Peers: peers})
 		},

@@ -29,6 +29,7 @@ func (n *Node) WriteMetrics(w metrics.Writer) {
 	i.server.WriteMetrics(w)
 	i.engine.WriteMetrics(w)
 	m.store.GetPayloadServer().WriteMetrics(w)
+	w.WriteCondition("drive_stalled", "Whether a request to the drive of the file bytes has waited for 10 s.", i.payloads.IsDriveStalled())
 	m.store.WriteMetrics(w)
 	m.store.GetHost().WriteMetrics(w)
 	m.placementMetrics.WriteMetrics(w)
@@ -91,9 +92,10 @@ func (m *member) writeReplicaMetrics(w metrics.Writer) {
 
 // rangeCondition is the state of a range, as far as the liveness of its nodes determines it.
 type rangeCondition struct {
-	isAvailable, isUnderReplicated, hasLearner bool
-	liveVoterCount                             int
-	firstLiveVoterID                           uint64
+	isAvailable, hasMajority      bool
+	isUnderReplicated, hasLearner bool
+	liveVoterCount                int
+	firstLiveVoterID              uint64
 }
 
 func assessRange(route *wire.Route, isLive map[uint64]bool) (condition rangeCondition) {
@@ -109,7 +111,8 @@ func assessRange(route *wire.Route, isLive map[uint64]bool) (condition rangeCond
 			condition.firstLiveVoterID = cmp.Or(condition.firstLiveVoterID, replica.NodeId)
 		}
 	}
-	condition.isAvailable = isLive[route.LeaderNodeId] && condition.liveVoterCount > voterCount/2
+	condition.hasMajority = condition.liveVoterCount > voterCount/2
+	condition.isAvailable = isLive[route.LeaderNodeId] && condition.hasMajority
 	condition.isUnderReplicated = condition.liveVoterCount < max(voterCount, gossip.ReplicaCount, route.Range.Code.GetFragmentCount())
 	return condition
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -29,6 +31,7 @@ func (i *instance) registerHandlers() {
 	rpc.Handle(i.server, methodGetClusterStatus, i.handleGetClusterStatus)
 	rpc.Handle(i.server, methodGetCondition, i.handleGetCondition)
 	rpc.Handle(i.server, methodMeasureActivity, i.handleMeasureActivity)
+	rpc.Handle(i.server, kvclient.MethodReportRefusal, i.handleReportRefusal)
 }
 
 func (i *instance) handleDescribeNode(context.Context, *wire.DescribeNodeRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
@@ -49,8 +52,11 @@ func (i *instance) handleGetClusterStatus(_ context.Context, request *wire.Clust
 		return nil, nil, errNotMember
 	}
 	response := &wire.ClusterStatusResponse{ClusterId: m.manifest.ClusterId, Space: m.directory.GetSpace()}
+	routes, isLive := m.directory.ListRoutes(), m.getLiveness()
+	response.HasRangeWithoutMajority = countGaps(routes) > 0 ||
+		slices.ContainsFunc(routes, func(route *wire.Route) bool { return !assessRange(route, isLive).hasMajority })
 	if !request.OmitsRoutes {
-		response.Routes = m.directory.ListRoutes()
+		response.Routes = routes
 	}
 	for _, member := range m.directory.ListMembers() {
 		response.Members = append(response.Members, &wire.ClusterStatusResponse_Member{Record: member.Record, Liveness: uint32(member.Liveness)})

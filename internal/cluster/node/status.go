@@ -87,7 +87,9 @@ type MemberStatus struct {
 	PayloadRepairCount   uint64  `json:"payload_repair_count"`
 	// IncompleteReplicaCount counts the replicas that wait for rows which the disk has lost.
 	IncompleteReplicaCount uint32 `json:"incomplete_replica_count"`
-	// IsWaitingForPeers and RelayedPeerCount are those of wire.ConditionResponse.
+	// These four are those of wire.ConditionResponse.
+	IsDriveStalled    bool   `json:"is_drive_stalled"`
+	HasRefusedWrite   bool   `json:"has_refused_write"`
 	IsWaitingForPeers bool   `json:"is_waiting_for_peers"`
 	RelayedPeerCount  uint32 `json:"relayed_peer_count"`
 	// IsDisconnected says that the leader of one of its ranges gets no heartbeats from the node, although it is live.
@@ -124,11 +126,20 @@ type RangeStatus struct {
 	Chunks              ChunkStatus `json:"chunks,omitzero"`
 }
 
-// ListLiveNodes returns the live nodes and their addresses, in the view of one node in addresses. It transfers no route.
-func ListLiveNodes(ctx context.Context, client *rpc.Client, addresses []string) ([]*wire.NodeRecord, []string, error) {
+// LiveNodes is the result of ListLiveNodes.
+type LiveNodes struct {
+	Records []*wire.NodeRecord
+	// Addresses has the order of Records.
+	Addresses []string
+	// HasRangeWithoutMajority says that they include at most half of the voters of some range.
+	HasRangeWithoutMajority bool
+}
+
+// ListLiveNodes returns the view of one node in addresses. It transfers no route.
+func ListLiveNodes(ctx context.Context, client *rpc.Client, addresses []string) (LiveNodes, error) {
 	response, err := fetchBestView(ctx, client, addresses, &wire.ClusterStatusRequest{OmitsRoutes: true})
-	liveNodes, liveAddresses := listLiveNodes(response)
-	return liveNodes, liveAddresses, err
+	records, liveAddresses := listLiveNodes(response)
+	return LiveNodes{records, liveAddresses, response.GetHasRangeWithoutMajority()}, err
 }
 
 func fetchBestView(ctx context.Context, client *rpc.Client, addresses []string, request *wire.ClusterStatusRequest) (*wire.ClusterStatusResponse, error) {
@@ -256,6 +267,8 @@ func buildMemberStatus(member gossip.Member, condition *wire.ConditionResponse) 
 		SyncLatencySeconds:     time.Duration(condition.GetSyncLatencyNanoseconds()).Seconds(),
 		IsClockSkewed:          condition.GetIsClockSkewed(),
 		IsDiskSlow:             condition.GetIsDiskSlow(),
+		IsDriveStalled:         condition.GetIsDriveStalled(),
+		HasRefusedWrite:        condition.GetHasRefusedWrite(),
 		ChecksumFailureCount:   condition.GetChecksumFailureCount(),
 		PayloadRepairCount:     condition.GetPayloadRepairCount(),
 		IsWaitingForPeers:      condition.GetIsWaitingForPeers(),

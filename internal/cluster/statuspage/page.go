@@ -29,7 +29,9 @@ type sample struct {
 	Time time.Time `json:"time"`
 	// Rates is nil if no node answered.
 	*monitor.Rates
-	// IsUnavailable marks an outage, during which requests can fail without reaching a node that counts them.
+	// ErrorsPerSecond hides that of Rates, and is nil if it is unknown.
+	ErrorsPerSecond *float64 `json:"errors_per_second,omitempty"`
+	// IsUnavailable marks an outage.
 	IsUnavailable bool `json:"is_unavailable"`
 }
 
@@ -118,6 +120,9 @@ func (p *Page) updateActivity(ctx context.Context) (hasSucceeded bool) {
 	added := sample{Time: time.Now(), IsUnavailable: err != nil || p.state.Status != nil && p.state.Status.Health == monitor.Unavailable}
 	if err == nil {
 		added.Rates = new(activity.Rates)
+		if activity.ErrorsPerSecond > 0 || !activity.OmitsErrors {
+			added.ErrorsPerSecond = new(activity.ErrorsPerSecond)
+		}
 	}
 	p.state.History = append(p.state.History, added)
 	p.state.History = p.state.History[max(0, len(p.state.History)-maxSampleCount):]

@@ -32,6 +32,15 @@ func (c *spaceCheck) checkLength(ctx context.Context, client *kvclient.Client, l
 	if length <= PieceSize || length < minCheckedLength && (refusalTime == nil || time.Since(*refusalTime) > refusalLifetime) {
 		return nil
 	}
+	err := waitForSpace(ctx, client, length)
+	if err != nil {
+		client.ReportRefusal(ctx)
+	}
+	return err
+}
+
+// waitForSpace returns kvclient.ErrNoSpace if length exceeds the cluster's space throughout spaceReportTimeout.
+func waitForSpace(ctx context.Context, client *kvclient.Client, length int64) error {
 	ctx, cancel := context.WithTimeout(ctx, spaceReportTimeout)
 	defer cancel()
 	// Without a figure, the nodes decide.

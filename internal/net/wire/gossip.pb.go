@@ -102,9 +102,12 @@ type NodeRecord struct {
 	EngineCapacityBytes  uint64 `protobuf:"varint,12,opt,name=engine_capacity_bytes,json=engineCapacityBytes,proto3" json:"engine_capacity_bytes,omitempty"`
 	EngineAvailableBytes uint64 `protobuf:"varint,13,opt,name=engine_available_bytes,json=engineAvailableBytes,proto3" json:"engine_available_bytes,omitempty"`
 	// is_exhausted reports that the engine's device has under half of its reserve.
-	IsExhausted   bool `protobuf:"varint,14,opt,name=is_exhausted,json=isExhausted,proto3" json:"is_exhausted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsExhausted bool `protobuf:"varint,14,opt,name=is_exhausted,json=isExhausted,proto3" json:"is_exhausted,omitempty"`
+	// These are the node's share of the copies and the fragments that lost nodes held in its ranges, and that are not rebuilt.
+	LostReplicatedBytes uint64 `protobuf:"varint,15,opt,name=lost_replicated_bytes,json=lostReplicatedBytes,proto3" json:"lost_replicated_bytes,omitempty"`
+	LostCodedBytes      uint64 `protobuf:"varint,16,opt,name=lost_coded_bytes,json=lostCodedBytes,proto3" json:"lost_coded_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -240,6 +243,20 @@ func (x *NodeRecord) GetIsExhausted() bool {
 		return x.IsExhausted
 	}
 	return false
+}
+
+func (x *NodeRecord) GetLostReplicatedBytes() uint64 {
+	if x != nil {
+		return x.LostReplicatedBytes
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetLostCodedBytes() uint64 {
+	if x != nil {
+		return x.LostCodedBytes
+	}
+	return 0
 }
 
 // NodeMode is what an administrator has decided for a node. Modes are ordered by (version, value).
@@ -547,7 +564,7 @@ var File_internal_net_wire_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xa4\x04\n" +
+	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\x82\x05\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
@@ -568,7 +585,9 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"isReplaced\x122\n" +
 	"\x15engine_capacity_bytes\x18\f \x01(\x04R\x13engineCapacityBytes\x124\n" +
 	"\x16engine_available_bytes\x18\r \x01(\x04R\x14engineAvailableBytes\x12!\n" +
-	"\fis_exhausted\x18\x0e \x01(\bR\visExhausted\"\x8e\x01\n" +
+	"\fis_exhausted\x18\x0e \x01(\bR\visExhausted\x122\n" +
+	"\x15lost_replicated_bytes\x18\x0f \x01(\x04R\x13lostReplicatedBytes\x12(\n" +
+	"\x10lost_coded_bytes\x18\x10 \x01(\x04R\x0elostCodedBytes\"\x8e\x01\n" +
 	"\bNodeMode\x121\n" +
 	"\x05value\x18\x01 \x01(\x0e2\x1b.nereid.wire.NodeMode.ValueR\x05value\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"5\n" +

@@ -40,6 +40,8 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.EngineCapacityBytes = m.EngineCapacityBytes
 	r.EngineAvailableBytes = m.EngineAvailableBytes
 	r.IsExhausted = m.IsExhausted
+	r.LostReplicatedBytes = m.LostReplicatedBytes
+	r.LostCodedBytes = m.LostCodedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -198,6 +200,18 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.LostCodedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostCodedBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.LostReplicatedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostReplicatedBytes))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.IsExhausted {
 		i--
@@ -620,6 +634,12 @@ func (m *NodeRecord) SizeVT() (n int) {
 	}
 	if m.IsExhausted {
 		n += 2
+	}
+	if m.LostReplicatedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostReplicatedBytes))
+	}
+	if m.LostCodedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostCodedBytes))
 	}
 	if m.IsReplaced {
 		n += 3
@@ -1061,6 +1081,44 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExhausted = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostReplicatedBytes", wireType)
+			}
+			m.LostReplicatedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostReplicatedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostCodedBytes", wireType)
+			}
+			m.LostCodedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostCodedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsReplaced", wireType)

@@ -346,6 +346,8 @@ type NodeAssessment struct {
 	ServingNodeCount uint32 `protobuf:"varint,10,opt,name=serving_node_count,json=servingNodeCount,proto3" json:"serving_node_count,omitempty"`
 	// shortage_bytes is the disk space that the other nodes lack to store all files.
 	ShortageBytes uint64 `protobuf:"varint,11,opt,name=shortage_bytes,json=shortageBytes,proto3" json:"shortage_bytes,omitempty"`
+	// fullest_node is the other serving node with the fewest available bytes.
+	FullestNode *NodeRecord `protobuf:"bytes,25,opt,name=fullest_node,json=fullestNode,proto3" json:"fullest_node,omitempty"`
 	// is_absence_unconfirmed says that replica_count is 0 only by routes that may be old:
 	// the node does not answer, and neither does the leader of some range.
 	IsAbsenceUnconfirmed bool `protobuf:"varint,20,opt,name=is_absence_unconfirmed,json=isAbsenceUnconfirmed,proto3" json:"is_absence_unconfirmed,omitempty"`
@@ -486,6 +488,13 @@ func (x *NodeAssessment) GetShortageBytes() uint64 {
 		return x.ShortageBytes
 	}
 	return 0
+}
+
+func (x *NodeAssessment) GetFullestNode() *NodeRecord {
+	if x != nil {
+		return x.FullestNode
+	}
+	return nil
 }
 
 func (x *NodeAssessment) GetIsAbsenceUnconfirmed() bool {
@@ -699,7 +708,7 @@ const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
 	"hasBacklog\x1a\\\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.nereid.wire.PeerReport.ReplicaR\x05value:\x028\x01J\x04\b\x06\x10\a\"\xd7\x05\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.nereid.wire.PeerReport.ReplicaR\x05value:\x028\x01J\x04\b\x06\x10\a\"\x93\x06\n" +
 	"\x0eNodeAssessment\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.nereid.wire.NodeRecordR\x04node\x12\x19\n" +
 	"\bstart_id\x18\x02 \x01(\x06R\astartId\x12#\n" +
@@ -716,7 +725,8 @@ const file_internal_net_wire_lifecycle_proto_rawDesc = "" +
 	"\x10absent_addresses\x18\t \x03(\tR\x0fabsentAddresses\x12,\n" +
 	"\x12serving_node_count\x18\n" +
 	" \x01(\rR\x10servingNodeCount\x12%\n" +
-	"\x0eshortage_bytes\x18\v \x01(\x04R\rshortageBytes\x124\n" +
+	"\x0eshortage_bytes\x18\v \x01(\x04R\rshortageBytes\x12:\n" +
+	"\ffullest_node\x18\x19 \x01(\v2\x17.nereid.wire.NodeRecordR\vfullestNode\x124\n" +
 	"\x16is_absence_unconfirmed\x18\x14 \x01(\bR\x14isAbsenceUnconfirmed\"/\n" +
 	"\x12RestartNodeRequest\x12\x19\n" +
 	"\bstart_id\x18\x01 \x01(\x06R\astartIdB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
@@ -758,14 +768,15 @@ var file_internal_net_wire_lifecycle_proto_depIdxs = []int32{
 	9,  // 5: nereid.wire.PeerReport.replicas:type_name -> nereid.wire.PeerReport.ReplicasEntry
 	11, // 6: nereid.wire.NodeAssessment.node:type_name -> nereid.wire.NodeRecord
 	11, // 7: nereid.wire.NodeAssessment.successor:type_name -> nereid.wire.NodeRecord
-	12, // 8: nereid.wire.PeerReport.LedRange.range:type_name -> nereid.wire.RangeDescriptor
-	12, // 9: nereid.wire.PeerReport.Replica.range:type_name -> nereid.wire.RangeDescriptor
-	8,  // 10: nereid.wire.PeerReport.ReplicasEntry.value:type_name -> nereid.wire.PeerReport.Replica
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 8: nereid.wire.NodeAssessment.fullest_node:type_name -> nereid.wire.NodeRecord
+	12, // 9: nereid.wire.PeerReport.LedRange.range:type_name -> nereid.wire.RangeDescriptor
+	12, // 10: nereid.wire.PeerReport.Replica.range:type_name -> nereid.wire.RangeDescriptor
+	8,  // 11: nereid.wire.PeerReport.ReplicasEntry.value:type_name -> nereid.wire.PeerReport.Replica
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_lifecycle_proto_init() }

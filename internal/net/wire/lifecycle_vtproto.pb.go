@@ -198,6 +198,7 @@ func (m *NodeAssessment) CloneVT() *NodeAssessment {
 	r.UnsettledRangeCount = m.UnsettledRangeCount
 	r.ServingNodeCount = m.ServingNodeCount
 	r.ShortageBytes = m.ShortageBytes
+	r.FullestNode = m.FullestNode.CloneVT()
 	r.IsAbsenceUnconfirmed = m.IsAbsenceUnconfirmed
 	if rhs := m.AbsentAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -653,6 +654,18 @@ func (m *NodeAssessment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FullestNode != nil {
+		size, err := m.FullestNode.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.Successor != nil {
 		size, err := m.Successor.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1015,6 +1028,10 @@ func (m *NodeAssessment) SizeVT() (n int) {
 	}
 	if m.Successor != nil {
 		l = m.Successor.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FullestNode != nil {
+		l = m.FullestNode.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2287,6 +2304,42 @@ func (m *NodeAssessment) UnmarshalVT(dAtA []byte) error {
 				m.Successor = &NodeRecord{}
 			}
 			if err := m.Successor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FullestNode", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FullestNode == nil {
+				m.FullestNode = &NodeRecord{}
+			}
+			if err := m.FullestNode.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -97,8 +97,12 @@ type ConditionResponse struct {
 	DisconnectedNodeIds []uint64 `protobuf:"fixed64,42,rep,packed,name=disconnected_node_ids,json=disconnectedNodeIds,proto3" json:"disconnected_node_ids,omitempty"`
 	// relayed_peer_count counts the peers that the node reaches only through another node.
 	RelayedPeerCount uint32 `protobuf:"varint,43,opt,name=relayed_peer_count,json=relayedPeerCount,proto3" json:"relayed_peer_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// is_drive_stalled says that the drive of the file bytes has left a request unanswered for seconds.
+	IsDriveStalled bool `protobuf:"varint,44,opt,name=is_drive_stalled,json=isDriveStalled,proto3" json:"is_drive_stalled,omitempty"`
+	// has_refused_write says that a write has just failed for lack of space.
+	HasRefusedWrite bool `protobuf:"varint,45,opt,name=has_refused_write,json=hasRefusedWrite,proto3" json:"has_refused_write,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ConditionResponse) Reset() {
@@ -248,6 +252,20 @@ func (x *ConditionResponse) GetRelayedPeerCount() uint32 {
 		return x.RelayedPeerCount
 	}
 	return 0
+}
+
+func (x *ConditionResponse) GetIsDriveStalled() bool {
+	if x != nil {
+		return x.IsDriveStalled
+	}
+	return false
+}
+
+func (x *ConditionResponse) GetHasRefusedWrite() bool {
+	if x != nil {
+		return x.HasRefusedWrite
+	}
+	return false
 }
 
 // ActivityRequest makes a node measure its work for a duration, and then answer.
@@ -594,7 +612,7 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\x1a\x1finternal/net/wire/payload.proto\"D\n" +
 	"\x10ConditionRequest\x120\n" +
-	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\x82\b\n" +
+	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xd8\b\n" +
 	"\x11ConditionResponse\x12#\n" +
 	"\rsees_majority\x18\x01 \x01(\bR\fseesMajority\x128\n" +
 	"\x18clock_offset_nanoseconds\x18\x02 \x01(\x03R\x16clockOffsetNanoseconds\x128\n" +
@@ -614,7 +632,9 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\anode_id\x18( \x01(\x06R\x06nodeId\x12/\n" +
 	"\x14is_waiting_for_peers\x18) \x01(\bR\x11isWaitingForPeers\x122\n" +
 	"\x15disconnected_node_ids\x18* \x03(\x06R\x13disconnectedNodeIds\x12,\n" +
-	"\x12relayed_peer_count\x18+ \x01(\rR\x10relayedPeerCount\x1aA\n" +
+	"\x12relayed_peer_count\x18+ \x01(\rR\x10relayedPeerCount\x12(\n" +
+	"\x10is_drive_stalled\x18, \x01(\bR\x0eisDriveStalled\x12*\n" +
+	"\x11has_refused_write\x18- \x01(\bR\x0fhasRefusedWrite\x1aA\n" +
 	"\x13RangeSizeBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aX\n" +

@@ -56,6 +56,8 @@ func (m *ConditionResponse) CloneVT() *ConditionResponse {
 	r.NodeId = m.NodeId
 	r.IsWaitingForPeers = m.IsWaitingForPeers
 	r.RelayedPeerCount = m.RelayedPeerCount
+	r.IsDriveStalled = m.IsDriveStalled
+	r.HasRefusedWrite = m.HasRefusedWrite
 	if rhs := m.RangeSizeBytes; rhs != nil {
 		tmpContainer := make(map[uint64]int64, len(rhs))
 		for k, v := range rhs {
@@ -279,6 +281,30 @@ func (m *ConditionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasRefusedWrite {
+		i--
+		if m.HasRefusedWrite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.IsDriveStalled {
+		i--
+		if m.IsDriveStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.RelayedPeerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayedPeerCount))
@@ -826,6 +852,12 @@ func (m *ConditionResponse) SizeVT() (n int) {
 	}
 	if m.RelayedPeerCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayedPeerCount))
+	}
+	if m.IsDriveStalled {
+		n += 3
+	}
+	if m.HasRefusedWrite {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1576,6 +1608,46 @@ func (m *ConditionResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDriveStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDriveStalled = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRefusedWrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRefusedWrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

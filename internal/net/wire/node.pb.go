@@ -397,13 +397,15 @@ func (x *ClusterStatusRequest) GetOmitsRoutes() bool {
 
 // ClusterStatusResponse is the content of one node's directory.
 type ClusterStatusResponse struct {
-	state         protoimpl.MessageState          `protogen:"open.v1"`
-	ClusterId     uint64                          `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Members       []*ClusterStatusResponse_Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	Routes        []*Route                        `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
-	Space         *SpaceResponse                  `protobuf:"bytes,4,opt,name=space,proto3" json:"space,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState          `protogen:"open.v1"`
+	ClusterId uint64                          `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Members   []*ClusterStatusResponse_Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	Routes    []*Route                        `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	Space     *SpaceResponse                  `protobuf:"bytes,4,opt,name=space,proto3" json:"space,omitempty"`
+	// has_range_without_majority does not depend on omits_routes.
+	HasRangeWithoutMajority bool `protobuf:"varint,5,opt,name=has_range_without_majority,json=hasRangeWithoutMajority,proto3" json:"has_range_without_majority,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ClusterStatusResponse) Reset() {
@@ -462,6 +464,13 @@ func (x *ClusterStatusResponse) GetSpace() *SpaceResponse {
 		return x.Space
 	}
 	return nil
+}
+
+func (x *ClusterStatusResponse) GetHasRangeWithoutMajority() bool {
+	if x != nil {
+		return x.HasRangeWithoutMajority
+	}
+	return false
 }
 
 type ClusterStatusResponse_Member struct {
@@ -547,13 +556,14 @@ const file_internal_net_wire_node_proto_rawDesc = "" +
 	"membership\x18\x01 \x01(\v2\x1e.nereid.wire.ClusterMembershipR\n" +
 	"membership\"9\n" +
 	"\x14ClusterStatusRequest\x12!\n" +
-	"\fomits_routes\x18\x01 \x01(\bR\vomitsRoutes\"\xb0\x02\n" +
+	"\fomits_routes\x18\x01 \x01(\bR\vomitsRoutes\"\xed\x02\n" +
 	"\x15ClusterStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12C\n" +
 	"\amembers\x18\x02 \x03(\v2).nereid.wire.ClusterStatusResponse.MemberR\amembers\x12*\n" +
 	"\x06routes\x18\x03 \x03(\v2\x12.nereid.wire.RouteR\x06routes\x120\n" +
-	"\x05space\x18\x04 \x01(\v2\x1a.nereid.wire.SpaceResponseR\x05space\x1aU\n" +
+	"\x05space\x18\x04 \x01(\v2\x1a.nereid.wire.SpaceResponseR\x05space\x12;\n" +
+	"\x1ahas_range_without_majority\x18\x05 \x01(\bR\x17hasRangeWithoutMajority\x1aU\n" +
 	"\x06Member\x12/\n" +
 	"\x06record\x18\x01 \x01(\v2\x17.nereid.wire.NodeRecordR\x06record\x12\x1a\n" +
 	"\bliveness\x18\x02 \x01(\rR\blivenessB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"

@@ -189,6 +189,7 @@ func (m *ClusterStatusResponse) CloneVT() *ClusterStatusResponse {
 	r := new(ClusterStatusResponse)
 	r.ClusterId = m.ClusterId
 	r.Space = m.Space.CloneVT()
+	r.HasRangeWithoutMajority = m.HasRangeWithoutMajority
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*ClusterStatusResponse_Member, len(rhs))
 		for k, v := range rhs {
@@ -653,6 +654,16 @@ func (m *ClusterStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasRangeWithoutMajority {
+		i--
+		if m.HasRangeWithoutMajority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Space != nil {
 		size, err := m.Space.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -864,6 +875,9 @@ func (m *ClusterStatusResponse) SizeVT() (n int) {
 	if m.Space != nil {
 		l = m.Space.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasRangeWithoutMajority {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1868,6 +1882,26 @@ func (m *ClusterStatusResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRangeWithoutMajority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRangeWithoutMajority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,6 +24,7 @@ const (
 // fileCache names, opens and removes segment files.
 type fileCache struct {
 	syncDurations metrics.Histogram
+	operations    operationTracker
 
 	engine     *engine.Engine
 	fileSystem vfs.FS
@@ -52,6 +53,7 @@ func (c *fileCache) listSegmentIDs() ([]uint64, error) {
 // useFile calls operation with the file of a segment, which it creates if it is
 // absent. The caller prevents the segment's removal meanwhile.
 func (c *fileCache) useFile(segmentID uint64, operation func(*segmentFile) error) error {
+	defer c.operations.endOperation(c.operations.beginOperation())
 	file := c.retainFile(segmentID, nil)
 	if file == nil {
 		opened, err := c.openFile(segmentID)

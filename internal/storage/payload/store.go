@@ -55,7 +55,9 @@ type Config struct {
 	// segment of its own. Zero selects DefaultSegmentBytes. An in-memory disk
 	// copies a whole file on each sync, so it needs a small value.
 	SegmentBytes int64
-	Logger       *slog.Logger
+	// OnRefusal, if not nil, is called each time that Stage returns ErrNoSpace.
+	OnRefusal func()
+	Logger    *slog.Logger
 }
 
 // Store holds the payloads of one node. Its methods may be called concurrently.

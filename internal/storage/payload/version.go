@@ -131,6 +131,7 @@ func (s *Store) probeDrive() {
 
 // writeVersionFile reports false if the disk is full. Any other error stops the node.
 func (s *Store) writeVersionFile(version uint64) bool {
+	defer s.files.operations.endOperation(s.files.operations.beginOperation())
 	block := buffer.Allocate(buffer.Alignment)
 	defer block.Release()
 	clear(block.Bytes())

@@ -30,7 +30,11 @@ func (s *Store) StageAndNotify(ctx context.Context, reference *wire.PayloadRefer
 	if err := verifyPayload(reference, data); err != nil {
 		return err
 	}
-	return s.storePayload(ctx, pinned, reference, data, admitNew, onRecorded)
+	err = s.storePayload(ctx, pinned, reference, data, admitNew, onRecorded)
+	if errors.Is(err, ErrNoSpace) && s.config.OnRefusal != nil {
+		s.config.OnRefusal()
+	}
+	return err
 }
 
 // Backfill stores or repairs a payload that has a holder. It borrows data, and may use a quarter of the reserve.

@@ -27,7 +27,6 @@ var bugIDs = map[string]string{
 	"interrupted_copy_discards_stores":    "N21",
 	"sendfile_fails_in_short_outage":      "N36",
 	"decommission_fills_node_and_hangs":   "N57",
-	"used_space_falls_with_node":          "N61",
 	"sidecar_vectored_append_torn":        "T5",
 	"sidecar_supplementary_group_ignored": "T7",
 	"retired_first_drive_revokes_server":  "T16",

@@ -18,6 +18,7 @@ const severityTones = { critical: "red", error: "amber", warning: "gray" };
 const problemBadges = {
   node_silent: ["amber", "no answer"],
   node_full: ["red", "full"],
+  drive_stalled: ["red", "stalled drive"],
   disk_slow: ["amber", "slow disk"],
   clock_skewed: ["amber", "skewed clock"],
   node_nearly_full: ["amber", "nearly full"],
