@@ -19,6 +19,8 @@ type Config struct {
 	KV *kvclient.Client
 	// SkipsData omits reading the bytes of files, which takes most of the time.
 	SkipsData bool
+	// recordsSources fills checker.sources.
+	recordsSources bool
 }
 
 type checker struct {
@@ -36,8 +38,8 @@ type checker struct {
 	surplusEntries []*wire.Row
 	// incompleteGroups lack a key, or have a wrong entry count. inodeMutex guards it.
 	incompleteGroups []groupSummary
-	// reclaimedInodes have lost their access key to maintenance, which frees their chunks. inodeMutex guards it.
-	reclaimedInodes map[uint64]bool
+	// sources has the files with chunks. inodeMutex guards it.
+	sources map[uint64]*sourceSet
 	// cycleMembers holds one directory of each cycle.
 	cycleMembers []*inodeRecord
 	// unreadableInodes holds the files whose bytes are reported.
@@ -60,7 +62,7 @@ func runCheck(ctx context.Context, config Config, finish func(context.Context, *
 		return nil, fmt.Errorf("take a snapshot: %w", err)
 	}
 	defer snapshot.ReleaseAndWait()
-	c := &checker{config: config, snapshot: snapshot, reclaimedInodes: map[uint64]bool{}, content: content.New(content.Config{KV: config.KV})}
+	c := &checker{config: config, snapshot: snapshot, sources: map[uint64]*sourceSet{}, content: content.New(content.Config{KV: config.KV})}
 	defer c.content.Close()
 	c.report.Timestamp = snapshot.Timestamp
 

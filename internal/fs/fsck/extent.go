@@ -17,6 +17,7 @@ import (
 // checkExtents compares the header with the extents, and queues their bytes on intervals.
 func (c *checker) checkExtents(ctx context.Context, group groupSummary, intervals *errgroup.Group) error {
 	var extentCount, coveredBytes, inlineBytes, inlineCount, endOffset int64
+	var sources sourceSet
 	if group.extentCount > 0 {
 		scan := &wire.ExtentScan{EndOffset: content.MaxFileSize, ExtentLimit: scanPageSize, OmitsData: true}
 		for page, err := range content.ScanExtents(ctx, c.snapshot.Read, group.inode, scan) {
@@ -32,6 +33,9 @@ func (c *checker) checkExtents(ctx context.Context, group groupSummary, interval
 					inlineBytes, inlineCount = inlineBytes+extent.Length, inlineCount+1
 					continue
 				}
+				if c.config.recordsSources {
+					sources.addExtent(extent)
+				}
 				for offset := extent.Offset; offset < endOffset && !c.config.SkipsData && ctx.Err() == nil; offset += schema.ChunkSize {
 					length := min(schema.ChunkSize, endOffset-offset)
 					intervals.Go(func() error { return c.checkBytes(ctx, group.inode, offset, length) })
@@ -43,7 +47,9 @@ func (c *checker) checkExtents(ctx context.Context, group groupSummary, interval
 	if extentCount != group.extentCount {
 		c.reportProblem(KindWrongHeader, group.inode, "has %d extents, but only %d are valid and within the size %d",
 			group.extentCount, extentCount, group.stat.GetField(wire.ExtentFieldLength))
+		sources.isIncomplete = true
 	}
+	c.addSources(group.inode, sources)
 	for _, field := range []struct {
 		name     string
 		index    uint32

@@ -45,13 +45,11 @@ type groupSummary struct {
 	entryCount, extentCount int64
 	// endOffset is that of the last extent.
 	endOffset int64
-	hasRows   bool
 }
 
 func isEntry(row *wire.Row) bool { return bytes.HasPrefix(row.Key, schema.EntryPrefix()) }
 
 func (g *groupSummary) addRow(row *wire.Row) {
-	g.hasRows = true
 	switch {
 	case bytes.Equal(row.Key, schema.AccessKey()):
 		g.access = row.Value
@@ -143,15 +141,11 @@ func (c *checker) checkGroup(group groupSummary) (record inodeRecord, isComplete
 		// Records of unfinished maintenance may outlive an inode.
 		if group.inode == schema.RootInode || group.entryCount+group.extentCount > 0 {
 			c.reportIncompleteGroup(KindIncompleteInode, group, "has %d entries and %d extents, but no access key and no stat key", group.entryCount, group.extentCount)
-		} else if group.hasRows {
-			c.addReclaimedInode(group.inode)
 		}
 		return record, false
 	case group.access == nil:
 		if isBeingReclaimed := linkCount < 0 && group.hasOrphanRecord; !isBeingReclaimed {
 			c.reportIncompleteGroup(KindIncompleteInode, group, "has no access key")
-		} else {
-			c.addReclaimedInode(group.inode)
 		}
 		return record, false
 	case group.stat == nil:
@@ -184,10 +178,4 @@ func (c *checker) reportIncompleteGroup(kind Kind, group groupSummary, format st
 	c.inodeMutex.Lock()
 	defer c.inodeMutex.Unlock()
 	c.incompleteGroups = append(c.incompleteGroups, group)
-}
-
-func (c *checker) addReclaimedInode(inode uint64) {
-	c.inodeMutex.Lock()
-	defer c.inodeMutex.Unlock()
-	c.reclaimedInodes[inode] = true
 }

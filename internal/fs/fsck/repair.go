@@ -36,12 +36,12 @@ type repairer struct {
 func Repair(ctx context.Context, client *kvclient.Client, onRepair func(description string)) error {
 	for range maxRepairPassCount {
 		r := &repairer{onRepair: onRepair}
-		_, err := runCheck(ctx, Config{KV: client, SkipsData: true}, func(ctx context.Context, c *checker) error {
+		_, err := runCheck(ctx, Config{KV: client, SkipsData: true, recordsSources: true}, func(ctx context.Context, c *checker) error {
 			r.checker = c
 			if err := r.repairTree(ctx); err != nil || r.repairCount > 0 {
 				return err
 			}
-			return r.freeChunksOfLostInodes(ctx)
+			return r.freeUnreferencedChunks(ctx)
 		})
 		if err != nil || r.repairCount == 0 {
 			return err

@@ -3,7 +3,6 @@ package fsck
 import (
 	"context"
 	"fmt"
-	"math"
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -52,41 +51,4 @@ func (r *repairer) breakCycle(ctx context.Context, directory *inodeRecord) error
 		}
 		return r.removeEntry(ctx, row)
 	})
-}
-
-// freeChunksOfLostInodes needs a snapshot without an incomplete inode. Only an inode's own extents name
-// its chunks, and it exists before the first of them, so nothing can ever read or free these.
-func (r *repairer) freeChunksOfLostInodes(ctx context.Context) error {
-	var deletions []*wire.Operation
-	var freedCount int
-	commitDeletions := func() error {
-		err := r.config.KV.CommitByGroup(ctx, deletions)
-		freedCount, deletions = freedCount+len(deletions), nil
-		return err
-	}
-	visitRow := func(row *wire.Row) error {
-		// Maintenance settles the marked ones.
-		inode, _, isIntent := schema.ParseIntentKey(row.Key)
-		if !isIntent || row.Value.Payload == nil || row.Value.IsMarked || r.findInode(inode) != nil || r.reclaimedInodes[inode] {
-			return nil
-		}
-		// The deletion cannot be undone, so it does not rest on the order of timestamps across a recovery alone.
-		if access, err := r.config.KV.Get(ctx, inode, schema.AccessKey()); err != nil || access != nil {
-			return err
-		}
-		if deletions = append(deletions, kvclient.Delete(row.Group, row.Key).WithGuards(kvclient.IsUnchanged(row.Value))); len(deletions) < kvclient.MaxBatchLength {
-			return nil
-		}
-		return commitDeletions()
-	}
-	for _, bounds := range [][2]uint64{{wire.FirstCodedGroup, wire.FirstMetadataGroup - 1}, {wire.FirstDataGroup, math.MaxUint64}} {
-		if err := kvclient.VisitGroups(ctx, r.snapshot.Read, bounds[0], bounds[1], scanPageSize, visitRow); err != nil {
-			return err
-		}
-	}
-	err := commitDeletions()
-	if err == nil && freedCount > 0 {
-		r.onRepair(fmt.Sprintf("freed %d chunks of lost files", freedCount))
-	}
-	return err
 }

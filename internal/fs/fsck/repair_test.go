@@ -1,6 +1,7 @@
 package fsck_test
 
 import (
+	"bytes"
 	"syscall"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/fsck"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -96,6 +98,57 @@ func TestRepairFreesOnlyTheChunksOfALostInode(t *testing.T) {
 		require.Empty(t, report.Problems)
 		require.Equal(t, chunkCount, report.Chunks.Count)
 		require.EqualValues(t, largeFileSize, report.VerifiedBytes)
+	})
+}
+
+func TestRepairFreesTheChunksOfALostInodeWithARemainingRow(t *testing.T) {
+	runWithFixture(t, testcluster.Config{RunsMaintenance: true}, func(t *testing.T, f *fixture) {
+		f.waitForConfirmedChunks()
+		report := f.repairDamage(kvclient.Delete(f.large, schema.AccessKey()), kvclient.Delete(f.large, schema.StatKey()),
+			kvclient.Delete(f.large, f.findExtentKey(f.large)), kvclient.Put(f.large, schema.XattrKey("user.name"), &wire.Value{}))
+		require.Zero(t, report.Chunks.Count)
+	})
+}
+
+func (f *fixture) writeToLargeFile(offset, length int64) {
+	store := content.New(content.Config{KV: f.kv})
+	defer store.Close()
+	_, err := store.NewWriter(f.large).Write(f.t.Context(), content.WriteRequest{Data: bytes.NewReader(make([]byte, length)), Offset: offset, Length: length})
+	require.NoError(f.t, err)
+}
+
+func TestRepairFreesOnlyTheChunksOfALostWrite(t *testing.T) {
+	runWithFixture(t, testcluster.Config{RunsMaintenance: true}, func(t *testing.T, f *fixture) {
+		chunkCount, header := f.waitForConfirmedChunks(), f.findRow(f.large, schema.StatKey()).Value
+		f.writeToLargeFile(largeFileSize, largeFileSize)
+		require.Equal(t, 2*chunkCount, f.waitForConfirmedChunks())
+
+		lostExtentKey := f.findRow(f.large, append(f.findExtentKey(f.large), 0)).Key
+		report := f.repairDamage(kvclient.Delete(f.large, lostExtentKey), kvclient.Put(f.large, schema.StatKey(), &wire.Value{Fields: header.Fields}))
+		require.Empty(t, report.Problems)
+		require.Equal(t, chunkCount, report.Chunks.Count)
+		require.EqualValues(t, largeFileSize, report.VerifiedBytes)
+	})
+}
+
+func TestRepairKeepsPartlyOverwrittenChunksAndThoseOfALongRead(t *testing.T) {
+	runWithFixture(t, testcluster.Config{RunsMaintenance: true}, func(t *testing.T, f *fixture) {
+		requireNoRepair := func() {
+			f.waitForConfirmedChunks()
+			require.NoError(t, fsck.Repair(t.Context(), f.kv, func(description string) { t.Error(description) }))
+		}
+		f.writeToLargeFile(largeFileSize/2-100_000, 200_000)
+		requireNoRepair()
+
+		store := content.New(content.Config{KV: f.kv})
+		defer store.Close()
+		view, err := store.NewReader(f.large).OpenView(t.Context(), 0, largeFileSize)
+		require.NoError(t, err)
+		defer view.Close()
+		f.writeToLargeFile(0, largeFileSize)
+		requireNoRepair()
+		_, err = view.ReadAt(t.Context(), make([]byte, largeFileSize), 0)
+		require.NoError(t, err)
 	})
 }
 

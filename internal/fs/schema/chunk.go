@@ -68,6 +68,9 @@ func ParseIntentKey(key []byte) (inode uint64, endOffset int64, isValid bool) {
 	return binary.BigEndian.Uint64(key), int64(ParseTrailingID(key)), true
 }
 
+// ParseIntentSourceID returns the source ID in a key that ParseIntentKey accepts.
+func ParseIntentSourceID(key []byte) uint64 { return ParseTrailingID(key[:intentKeyLength-8]) }
+
 // CommitRecordKey returns the key, in the inode's group, of the wire.CommitRecord of id.
 func CommitRecordKey(id *wire.RequestID) []byte {
 	key := binary.BigEndian.AppendUint64(CommitRecordPrefix(), id.GetSenderId())

@@ -1,0 +1,126 @@
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// sourceInterval is an interval of source offsets.
+type sourceInterval struct {
+	sourceID          uint64
+	offset, endOffset int64
+}
+
+func compareIntervals(a, b sourceInterval) int {
+	return cmp.Or(cmp.Compare(a.sourceID, b.sourceID), cmp.Compare(a.endOffset, b.endOffset))
+}
+
+// sourceSet holds the source bytes that one file references.
+type sourceSet struct {
+	// intervals are disjoint, because a source byte has only one offset in its file.
+	intervals []sourceInterval
+	// isIncomplete says that the file may need any other byte too.
+	isIncomplete bool
+}
+
+func (s *sourceSet) addExtent(extent *wire.Extent) {
+	s.intervals = append(s.intervals, sourceInterval{extent.SourceId, extent.SourceOffset, extent.GetSourceEndOffset()})
+}
+
+// overlapsInterval requires sorted intervals. s may be nil.
+func (s *sourceSet) overlapsInterval(other sourceInterval) bool {
+	if s == nil {
+		return false
+	}
+	index, _ := slices.BinarySearchFunc(s.intervals, sourceInterval{sourceID: other.sourceID, endOffset: other.offset + 1}, compareIntervals)
+	return s.isIncomplete || index < len(s.intervals) && s.intervals[index].sourceID == other.sourceID && s.intervals[index].offset < other.endOffset
+}
+
+func (c *checker) addSources(inode uint64, sources sourceSet) {
+	if len(sources.intervals) > 0 || sources.isIncomplete {
+		slices.SortFunc(sources.intervals, compareIntervals)
+		c.inodeMutex.Lock()
+		defer c.inodeMutex.Unlock()
+		c.sources[inode] = new(sources)
+	}
+}
+
+// freeUnreferencedChunks deletes the committed chunks that nothing can ever read or free: a recovery has lost their inode,
+// their commit or their deletion. It needs a snapshot without an incomplete inode.
+//
+// A chunk without a mark was committed before the snapshot, and a byte that has left its extent map never returns.
+func (r *repairer) freeUnreferencedChunks(ctx context.Context) error {
+	var deletions []*wire.Operation
+	var freedCount int
+	commitDeletions := func() error {
+		err := r.config.KV.CommitByGroup(ctx, deletions)
+		freedCount, deletions = freedCount+len(deletions), nil
+		return err
+	}
+	currentSources := map[uint64]*sourceSet{}
+	visitRow := func(row *wire.Row) (err error) {
+		inode, endOffset, isIntent := schema.ParseIntentKey(row.Key)
+		if !isIntent || row.Value.Payload == nil || row.Value.IsMarked { // Maintenance settles the marked ones.
+			return nil
+		}
+		chunk := sourceInterval{schema.ParseIntentSourceID(row.Key), endOffset - int64(row.Value.Payload.Length), endOffset}
+		if r.sources[inode].overlapsInterval(chunk) {
+			return nil
+		}
+		// The deletion cannot be undone, so it does not rest on the order of timestamps across a recovery alone.
+		if currentSources[inode] == nil {
+			if currentSources[inode], err = readCurrentSources(ctx, r.config.KV, inode); err != nil {
+				return err
+			}
+		}
+		if currentSources[inode].overlapsInterval(chunk) {
+			return nil
+		}
+		if deletions = append(deletions, kvclient.Delete(row.Group, row.Key).WithGuards(kvclient.IsUnchanged(row.Value))); len(deletions) < kvclient.MaxBatchLength {
+			return nil
+		}
+		return commitDeletions()
+	}
+	for _, bounds := range [][2]uint64{{wire.FirstCodedGroup, wire.FirstMetadataGroup - 1}, {wire.FirstDataGroup, math.MaxUint64}} {
+		if err := kvclient.VisitGroups(ctx, r.snapshot.Read, bounds[0], bounds[1], scanPageSize, visitRow); err != nil {
+			return err
+		}
+	}
+	err := commitDeletions()
+	if err == nil && freedCount > 0 {
+		r.onRepair(fmt.Sprintf("freed %d chunks of lost files and lost writes", freedCount))
+	}
+	return err
+}
+
+// readCurrentSources follows the order in which a byte passes from an extent to a released extent and a garbage record.
+// While the file has either of those, a read may still need its former bytes, and maintenance will free them.
+func readCurrentSources(ctx context.Context, client *kvclient.Client, inode uint64) (*sourceSet, error) {
+	sources := &sourceSet{}
+	scan := &wire.ExtentScan{EndOffset: content.MaxFileSize, ExtentLimit: scanPageSize, OmitsData: true, AcceptsCheckpoint: true}
+	for page, err := range content.ScanExtents(ctx, client.Read, inode, scan) {
+		if err != nil {
+			return nil, err
+		}
+		for _, extent := range page.Extents {
+			sources.addExtent(extent)
+		}
+	}
+	slices.SortFunc(sources.intervals, compareIntervals)
+	for _, prefix := range [][]byte{wire.ReleasedExtentPrefix(schema.StatKey()), schema.GarbageRecordPrefix()} {
+		results, err := client.Read(ctx, kvclient.ScanKeys(inode, prefix, wire.GetPrefixEnd(prefix), 1))
+		if err != nil {
+			return nil, err
+		}
+		sources.isIncomplete = sources.isIncomplete || len(results[0].Rows) > 0
+	}
+	return sources, nil
+}

@@ -1,0 +1,13 @@
+# T20: chunks of no file stayed after a recovery
+
+Found by an independent test of the operator's procedures.
+
+**Symptom.** After `node recover` and `fsck --repair`, `status` kept reporting an unreadable chunk that no file named.
+
+**Causes.** The repair freed a chunk only if the group of its inode had no row at all. It kept those of a lost inode with any remaining row, and those of a file whose surviving replica lacked their commit. Both causes were found by reading and are forced in the tests. The tester's script did not show the bug again before the fix, so it is not established which of them the tester met.
+
+**Fix.** The repair frees each committed chunk that no extent overlaps, first in the snapshot and then in the current state. It skips a file with released extents or garbage records, which a long read may need and maintenance frees.
+
+**Cost.** `--repair` keeps 24 more bytes of memory for each extent of a large file, and a map entry for each such file.
+
+**Tests.** `TestRepairFreesTheChunksOfALostInodeWithARemainingRow` and `TestRepairFreesOnlyTheChunksOfALostWrite`. `TestRepairKeepsPartlyOverwrittenChunksAndThoseOfALongRead` guards the opposite mistake.
