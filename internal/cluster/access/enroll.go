@@ -17,7 +17,7 @@ import (
 // EnrollmentRequest describes a machine that obtains a credential.
 type EnrollmentRequest struct {
 	Name string
-	// Address is where a node will be reached. It is empty for the other roles.
+	// Address is where a node will be reached. It is empty for a credential with which no node runs.
 	Address string
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
@@ -29,17 +30,23 @@ func (s *Service) Run(ctx context.Context) {
 	addresses := append(s.SamplePeers(startPeerCount), seeds[:min(startPeerCount, len(seeds))]...)
 	slices.Sort(addresses)
 	s.exchangeWithNodes(ctx, slices.Compact(addresses))
+	s.lifetime = ctx
 	close(s.synchronized)
 	s.server.RecheckClients()
 
+	// The rounds overlap, or each silent peer would delay a revocation by exchangeTimeout.
+	var rounds sync.WaitGroup
+	defer rounds.Wait()
 	for roundIndex := 0; clock.Sleep(ctx, exchangeInterval); roundIndex++ {
 		s.registry.removeObsoleteRecords()
 		s.recordSelf()
-		// A seed is needed only if the registry is lost, or all addresses in it have changed.
-		peers := s.SamplePeers(1)
-		if !slices.ContainsFunc(s.exchangeWithNodes(ctx, peers), isConfirmed) && len(seeds) > 0 {
-			s.exchangeWithNodes(ctx, []string{seeds[roundIndex%len(seeds)]})
-		}
+		rounds.Go(func() {
+			// A seed is needed only if the registry is lost, or all addresses in it have changed.
+			peers := s.SamplePeers(1)
+			if !slices.ContainsFunc(s.exchangeWithNodes(ctx, peers), isConfirmed) && len(seeds) > 0 {
+				s.exchangeWithNodes(ctx, []string{seeds[roundIndex%len(seeds)]})
+			}
+		})
 	}
 }
 
@@ -72,7 +79,7 @@ func (s *Service) exchangeWithNode(ctx context.Context, address string, changes 
 	if _, err := s.client.Call(ctx, address, methodExchange, request, &response, nil); err != nil {
 		return 0, err
 	}
-	if err := s.applyRecords(response.Records...); err != nil {
+	if err := errors.Join(s.applyRecords(response.Records...), s.completeRegistry()); err != nil {
 		s.config.Logger.Warn("keeping tokens and revocations only in memory", "error", err)
 	}
 	if snapshot := s.registry.getSnapshot(); !bytes.Equal(snapshot.digest, response.Digest) {
@@ -92,6 +99,15 @@ func (s *Service) handleExchange(_ context.Context, request *wire.ExchangeAccess
 	response := &wire.ExchangeAccessResponse{Digest: snapshot.digest, CredentialId: uint64(s.config.Credential.GetIdentity().ID)}
 	if !bytes.Equal(snapshot.digest, request.Digest) {
 		response.Records = snapshot.records
+		return response, nil, nil
 	}
-	return response, nil, nil
+	return response, nil, s.completeRegistry()
+}
+
+// completeRegistry follows the merge of all records of a peer.
+func (s *Service) completeRegistry() error {
+	if s.registry.isComplete.Swap(true) {
+		return nil
+	}
+	return s.registry.save()
 }

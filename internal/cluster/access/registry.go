@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,6 +31,9 @@ var errRegistryCorrupt = errors.New("the checksum is incorrect")
 type registry struct {
 	path        string
 	fingerprint certificate.Fingerprint
+
+	// isComplete is set once the registry has the records of its file or of a peer. Until then it may lack any revocation.
+	isComplete atomic.Bool
 
 	// saveMutex precedes mutex, and guards savedDigest.
 	saveMutex   sync.Mutex
@@ -78,6 +82,7 @@ func (r *registry) load() error {
 		return fmt.Errorf("decode %s: %w", r.path, err)
 	}
 	r.merge(saved.Records...)
+	r.isComplete.Store(true)
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -16,6 +17,9 @@ import (
 
 // DefaultCertificateLifetime leaves two months to repair a renewal that fails.
 const DefaultCertificateLifetime = 90 * 24 * time.Hour
+
+// registryTimeout bounds how long a connection waits at a node that has no registry yet.
+const registryTimeout = 30 * time.Second
 
 // ErrServerRevoked differs from rpc.ErrRevoked, which refers to the caller's own credential.
 var ErrServerRevoked = errors.New("the credential of the server is revoked")
@@ -52,6 +56,8 @@ type Service struct {
 	registry *registry
 	// synchronized is closed after the first exchanges with the peers.
 	synchronized chan struct{}
+	// lifetime is the context of Run. It is set before synchronized is closed.
+	lifetime context.Context
 
 	// These fields are set by Attach.
 	server  *rpc.Server
@@ -88,13 +94,25 @@ func (s *Service) Attach(server *rpc.Server, client *rpc.Client, address string)
 // waits until this node has asked its peers for the revocations that it has missed.
 func (s *Service) AdmitPeer(peer certificate.Peer) error {
 	if peer.Role != certificate.RoleNode {
-		<-s.synchronized
+		if err := s.waitForRevocations(); err != nil {
+			return err
+		}
 	}
 	if peer.Role == "" {
 		return nil
 	}
 	s.registry.merge(buildCredentialRecord(peer.Identity))
 	return s.checkRevocation(peer.Identity)
+}
+
+func (s *Service) waitForRevocations() error {
+	<-s.synchronized
+	for deadline := time.Now().Add(registryTimeout); !s.registry.isComplete.Load(); {
+		if time.Now().After(deadline) || !clock.Sleep(s.lifetime, retryInterval) {
+			return errors.New("this node admits no client until another node has given it the revocations: start the other nodes")
+		}
+	}
+	return nil
 }
 
 // AdmitNode refuses a server whose credential is revoked.
@@ -131,7 +149,10 @@ func (s *Service) applyRecords(records ...*wire.AccessRecord) error {
 		default: // AdmitPeer would block, and Run rechecks.
 		}
 	}
-	err := s.registry.save()
+	var err error
+	if s.registry.isComplete.Load() { // The next start would take any file for complete.
+		err = s.registry.save()
+	}
 	if revocation := s.checkRevocation(s.config.Credential.GetIdentity()); revocation != nil {
 		s.config.OnRevoked(revocation)
 	}

@@ -60,7 +60,9 @@ func (s *Service) handleJoin(_ context.Context, request *wire.JoinRequest, _ *bu
 	if err == nil && identity.Role == certificate.RoleNode {
 		record.Address = request.Address
 		response.AuthorityKey, err = x509.MarshalPKCS8PrivateKey(s.config.Credential.GetAuthority().Key)
-		err = errors.Join(err, config.ValidateAddresses(request.Address))
+		if request.Address != "" {
+			err = errors.Join(err, config.ValidateAddresses(request.Address))
+		}
 	}
 	if err != nil {
 		return nil, nil, err

@@ -1,0 +1,117 @@
+package access
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/certificate/certificatetest"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
+)
+
+// startService starts one with an empty data directory, and with node0 as its seed.
+func startService(t *testing.T, network *memnet.Network, authority certificate.Authority, address string) *Service {
+	logger := slog.New(slog.DiscardHandler)
+	credential, err := authority.IssueCredential(setLifetime(certificate.Identity{ID: generateID(), Name: address, Role: certificate.RoleNode}, time.Hour))
+	require.NoError(t, err)
+	service, err := OpenService(ServiceConfig{Credential: credential, DataDirectory: t.TempDir(), SeedAddresses: []string{"node0"}, Logger: logger})
+	require.NoError(t, err)
+	endpoint := network.NewEndpoint(address)
+	server, err := rpc.NewServer(rpc.ServerConfig{Network: endpoint, Address: address, Logger: logger})
+	require.NoError(t, err)
+	client := rpc.NewClient(rpc.ClientConfig{Network: endpoint, Logger: logger})
+	service.Attach(server, client, address)
+	server.Start()
+	var task sync.WaitGroup
+	task.Go(func() { service.Run(t.Context()) })
+	t.Cleanup(func() {
+		task.Wait()
+		client.Close()
+		server.Close()
+	})
+	<-service.synchronized
+	return service
+}
+
+func startServices(t *testing.T, network *memnet.Network) (services []*Service) {
+	authority := certificatetest.GenerateAuthority(t)
+	for index := range 3 {
+		services = append(services, startService(t, network, authority, fmt.Sprint("node", index)))
+	}
+	return services
+}
+
+func generateWorker() certificate.Peer {
+	return certificate.Peer{Identity: setLifetime(certificate.Identity{ID: generateID(), Name: "worker", Role: certificate.RoleWorker}, time.Hour)}
+}
+
+func TestNodeWithoutARegistryAdmitsNoClientUntilAnExchange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, authority, revoked := memnet.New(1), certificatetest.GenerateAuthority(t), generateWorker()
+		network.Isolate("node0")
+		emptied, peer := startService(t, network, authority, "node0"), startService(t, network, authority, "node1")
+		record := buildCredentialRecord(revoked.Identity)
+		record.RevocationTime = time.Now().Unix()
+		require.NoError(t, peer.applyRecords(record))
+		require.Error(t, emptied.AdmitPeer(revoked))
+
+		network.Heal()
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, emptied.AdmitPeer(revoked), rpc.ErrRevoked)
+		require.NoError(t, emptied.AdmitPeer(generateWorker()))
+	})
+}
+
+func TestUnansweredExchangesDoNotDelayTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := memnet.New(1)
+		startServices(t, network)
+		time.Sleep(time.Minute)
+		var exchangeCount atomic.Int64
+		network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
+			if source == "node0" && method == methodExchange {
+				exchangeCount.Add(1)
+			}
+			return true
+		}})
+		time.Sleep(20*exchangeInterval + exchangeInterval/2)
+		require.GreaterOrEqual(t, exchangeCount.Load(), int64(20))
+	})
+}
+
+func TestIsolatedNodeRefusesARevokedCredential(t *testing.T) {
+	var admissionErr error
+	synctest.Test(t, func(t *testing.T) {
+		network := memnet.New(1)
+		services := startServices(t, network)
+		worker := generateWorker()
+		require.NoError(t, services[0].AdmitPeer(worker))
+		network.Isolate("node2")
+		_, _, err := services[0].handleRevoke(context.Background(), &wire.RevokeRequest{Id: uint64(worker.ID)}, nil)
+		require.NoError(t, err)
+		require.ErrorIs(t, services[1].AdmitPeer(worker), rpc.ErrRevoked)
+		time.Sleep(time.Minute)
+		admissionErr = services[2].AdmitPeer(worker)
+		network.Heal()
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, services[2].AdmitPeer(worker), rpc.ErrRevoked)
+	})
+	knownbug.ExpectFailure(t, "K39", func() error {
+		if admissionErr == nil {
+			return errors.New("an isolated node admits a credential a minute after its revocation")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,13 @@
+# K39: the limits of a revocation
+
+Found by the developers' own review.
+
+**Fixed.** The manual says that a node compares its revocations with a peer's every second. Each round waited for the previous one, so a silent peer and a silent seed stopped the comparisons for up to 10 s. The rounds now overlap, at the cost of up to ten calls in progress. `TestUnansweredExchangesDoNotDelayTheNext` shows it. [T32](t32-replaced-disk-admits-revoked.md) broke another statement.
+
+**Open.** The manual states these three as part of its trust model.
+
+| Limit | Why it stays |
+|---|---|
+| A cut-off node accepts what was revoked meanwhile | It cannot tell that from being the only survivor, which must authenticate the administrator. `TestIsolatedNodeRefusesARevokedCredential` is an expected failure. |
+| A certificate renews for a year after its expiry | A worker that was off would be [stranded](access.md). `TestExpiredCertificateDoesNotRenew` is an expected failure. |
+| The CA key cannot be replaced | Every node issues certificates alone. `TestRevokedNodeCannotIssueACredential` is an expected failure. |
