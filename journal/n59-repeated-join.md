@@ -19,3 +19,5 @@ Cost: a repeated `join` fails while no node answers.
 ## Test
 
 `TestRepeatedJoinReplacesTheConfiguredRevokedCredential` and `TestRepeatedJoinKeepsTheDataDirectory`.
+
+That fix took an empty flag for an omitted one, so `--advertise-address ""` could not clear the setting. It now can, like `--engine-directory` and `--failure-domain` (`TestRepeatedJoinClearsOnlyTheSettingsWithAnEmptyFlag`).

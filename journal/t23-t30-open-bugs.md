@@ -1,10 +1,9 @@
-# T16 and T23 to T30: open bugs that independent tests of the fixes found
+# T23 to T30: open bugs that independent tests of the fixes found
 
 T23 to T25 and T27 are new since e840ad4, and T26 and T28 are worse. The fixes that cause them stay, because the former bugs lost confirmed bytes or hung for good. `make known-bugs` has a script for each but T26.
 
 | ID | Symptom | Cause | State |
 |---|---|---|---|
-| T16 | Revoking the credential of a server's first drive stops its commands and mounts. | `JoinDrives` points `client.toml` at that credential. | Not attempted. The machine needs a credential of its own. |
 | T23 | 32 threads that overwrite one file make 550 calls/s instead of 2,950, and their timeouts add up in an outage. | N30's fix: the kernel's parallel direct writes can deadlock with `mmap`. | No safe alternative was found. |
 | T24 | `ftruncate` of a file with a dirty page gives `EIO` about 1.5 s into a cut-off. | N35's fix: the pages must go before the lease ends, and the truncation holds their writeback. | Open |
 | T25 | An append gets `EINTR` after a cut-off. It shows in some runs only. | K12's fix inflates the cached size, and an append that was not blocked in the kernel uses it. | Narrowed |

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,7 +34,7 @@ func newJoinCommand() *cobra.Command {
 		Long: `Generate a private key, obtain a certificate for it with a token, and write this
 machine's credential and configuration. The token decides the role. A node also
 needs --listen-address. Repeating the command keeps a credential that is still valid,
-and every setting whose flag is omitted.`,
+and every setting whose flag is omitted. An empty value clears an optional setting.`,
 		Args: func(_ *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 { // cobra.NoArgs would print the argument
 				return fmt.Errorf("expected no arguments, got %d: pass the token on standard input, because every user can see a command line", len(arguments))
@@ -45,6 +46,11 @@ and every setting whose flag is omitted.`,
 	command.RunE = bindRun(func(ctx context.Context, _ []string) error {
 		if !flags.Changed("data-directory") {
 			options.machine.DataDirectory = ""
+		}
+		for _, name := range []string{"advertise-address", "engine-directory", "failure-domain"} {
+			if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "" {
+				options.machine.ClearedKeys = append(options.machine.ClearedKeys, strings.ReplaceAll(name, "-", "_"))
+			}
 		}
 		return runJoin(ctx, options)
 	})

@@ -103,9 +103,12 @@ func runNodeOperation(ctx context.Context, operator *lifecycle.Operator, options
 
 // selectNodes returns the nodes with the given names, or without names all that are not decommissioned.
 func selectNodes(operator *lifecycle.Operator, names []string) (nodes []*wire.NodeRecord, err error) {
-	for _, node := range operator.ListNodes() {
-		if len(names) == 0 && node.Mode.GetValue() != wire.NodeMode_DECOMMISSIONED {
-			nodes = append(nodes, node)
+	// An interrupted command leaves a node drained, and no other can stop before that one serves again.
+	for _, mode := range []wire.NodeMode_Value{wire.NodeMode_DRAINED, wire.NodeMode_SERVING} {
+		for _, node := range operator.ListNodes() {
+			if len(names) == 0 && node.Mode.GetValue() == mode {
+				nodes = append(nodes, node)
+			}
 		}
 	}
 	for _, name := range names {

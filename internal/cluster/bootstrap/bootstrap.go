@@ -4,6 +4,7 @@
 //	client.toml     for mounts and commands
 //	node.toml       for the node; only on a machine with the node role
 //	drives/PATH/    the same three files for the node of each drive, on a machine with several
+//	server.pem      the credential of the mounts and commands on such a machine
 //
 // The credential is written last, so an interrupted call can be repeated.
 package bootstrap
@@ -41,6 +42,8 @@ type Machine struct {
 	ListenAddress    string
 	AdvertiseAddress string
 	FailureDomain    string
+	// ClearedKeys names the optional keys of node.toml that Join removes instead.
+	ClearedKeys []string
 
 	// credentialPath is empty unless a configuration file names the credential.
 	credentialPath string
@@ -89,14 +92,19 @@ func Join(ctx context.Context, machine Machine, token access.Token, addresses []
 	if err := machine.createConfigDirectory(); err != nil {
 		return certificate.Identity{}, err
 	}
-	credential, err := machine.findUsableCredential(ctx, token, addresses)
-	if err == nil && credential == nil {
-		credential, addresses, err = access.Join(ctx, rpc.TCPNetwork{}, addresses, token, enrollment)
-	}
+	credential, addresses, err := machine.obtainCredential(ctx, token, addresses, enrollment)
 	if err != nil {
 		return certificate.Identity{}, err
 	}
 	return credential.GetIdentity(), machine.writeFiles(credential, addresses)
+}
+
+// obtainCredential returns the existing credential if it is usable, or else a new one, and the addresses of some nodes.
+func (m Machine) obtainCredential(ctx context.Context, token access.Token, addresses []string, enrollment access.EnrollmentRequest) (*certificate.Credential, []string, error) {
+	if credential, err := m.findUsableCredential(ctx, token, addresses); err != nil || credential != nil {
+		return credential, addresses, err
+	}
+	return access.Join(ctx, rpc.TCPNetwork{}, addresses, token, enrollment)
 }
 
 func (m Machine) buildEnrollmentRequest(role certificate.Role) (access.EnrollmentRequest, error) {

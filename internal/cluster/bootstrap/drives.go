@@ -18,6 +18,8 @@ import (
 // drivesDirectoryName holds a configuration directory for each drive, under the drive's own path.
 const drivesDirectoryName = "drives"
 
+const serverCredentialFileName = "server.pem"
+
 // ListDrives returns one node for each of driveDirectories, on consecutive ports. They share the machine's failure domain.
 func (m Machine) ListDrives(driveDirectories []string) (nodes []Machine, err error) {
 	if err := config.ValidateNodeAddresses(m.ListenAddress, m.AdvertiseAddress); err != nil {
@@ -97,7 +99,8 @@ func (m Machine) describeDrive(directory string, index int) (Machine, error) {
 	return m, config.ValidateNodeAddresses(m.ListenAddress, m.AdvertiseAddress)
 }
 
-// JoinDrives calls Join for each of nodes, which are from m.ListDrives. The machine's commands then use the credential of the first.
+// JoinDrives calls Join for each of nodes, which are from m.ListDrives. The machine's mounts and
+// commands get a credential of their own, because that of a drive is revoked when the drive is retired.
 func (m Machine) JoinDrives(ctx context.Context, nodes []Machine, token access.Token, addresses []string) error {
 	for _, drive := range nodes {
 		if _, err := Join(ctx, drive, token, addresses); err != nil {
@@ -105,9 +108,19 @@ func (m Machine) JoinDrives(ctx context.Context, nodes []Machine, token access.T
 		}
 	}
 	first, err := config.Load(filepath.Join(nodes[0].ConfigDirectory, config.ClientFileName))
-	credentialPath, pathErr := filepath.Rel(m.ConfigDirectory, nodes[0].GetCredentialPath())
-	if err := cmp.Or(err, pathErr); err != nil {
+	if err != nil {
 		return err
 	}
-	return m.updateFile(config.ClientFileName, map[string]any{"addresses": first.Addresses, "credential": credentialPath})
+	m.credentialPath = filepath.Join(m.ConfigDirectory, serverCredentialFileName)
+	if addresses == nil {
+		addresses = token.GetAddresses()
+	}
+	credential, _, err := m.obtainCredential(ctx, token, addresses, access.EnrollmentRequest{Name: m.Name})
+	if err == nil {
+		err = credential.Save(m.credentialPath)
+	}
+	if err != nil {
+		return fmt.Errorf("the credential of this machine's commands: %w", err)
+	}
+	return m.updateFile(config.ClientFileName, map[string]any{"addresses": first.Addresses, "credential": serverCredentialFileName})
 }

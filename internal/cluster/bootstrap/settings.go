@@ -10,11 +10,14 @@ import (
 	"github.com/nereidfs/nereid/internal/net/certificate"
 )
 
-// readSettings returns the keys of a TOML file in the configuration directory, and none if it is absent.
+// readSettings returns the keys of a TOML file in the configuration directory, without m.ClearedKeys, and none if it is absent.
 func (m Machine) readSettings(name string) (map[string]any, error) {
 	settings := map[string]any{}
 	if err := config.ReadTOML(filepath.Join(m.ConfigDirectory, name), &settings); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
+	}
+	for _, key := range m.ClearedKeys {
+		delete(settings, key)
 	}
 	return settings, nil
 }

@@ -157,7 +157,7 @@ func (s *replicaInventory) checkSilentNodes(lostNodes []*wire.NodeRecord, replic
 		if s.inventories[node.NodeId] != nil || slices.Contains(lostNodes, node) || gossip.IsDeclaredLost(node) {
 			continue
 		}
-		if node.Mode.GetValue() != wire.NodeMode_DECOMMISSIONED ||
+		if (gossip.Member{Record: node}).IsRetained() ||
 			slices.ContainsFunc(s.routes, func(route *wire.RangeDescriptor) bool { return route.FindReplica(node.NodeId) != nil }) ||
 			slices.ContainsFunc(replicas, func(replica *wire.ReplicaPosition) bool { return replica.Range.FindReplica(node.NodeId) != nil }) {
 			addresses = append(addresses, node.Address)

@@ -135,3 +135,18 @@ func TestMoveDoesNotMakeADrainedNodeAVoter(t *testing.T) {
 		assert.ErrorContains(t, f.drain(target), "waiting for the copies of 1 range")
 	})
 }
+
+func TestRecoveryIgnoresTheFormerIDOfAReplacedDisk(t *testing.T) {
+	runWithConfig(t, testcluster.Config{RunsPlacement: true}, func(t *testing.T, f *fixture) {
+		f.putKey(f.NewClient(), testGroup, "kept")
+		f.StopNode(0)
+		f.WipeDisk(0)
+		f.RestartNode(0)
+		time.Sleep(detectionDelay)
+		f.waitUntilReplicated()
+		time.Sleep(detectionDelay)
+		f.CrashNode(1, 2)
+		require.NotEmpty(t, f.recoverInSteps(1, 2))
+		f.assertKey(f.NewClient(), testGroup, "kept")
+	})
+}

@@ -29,8 +29,6 @@ var bugIDs = map[string]string{
 	"decommission_fills_node_and_hangs":   "N57",
 	"sidecar_vectored_append_torn":        "T5",
 	"sidecar_supplementary_group_ignored": "T7",
-	"retired_first_drive_revokes_server":  "T16",
-	"recovery_leaves_unreadable_chunks":   "T20",
 	"serialized_writes":                   "T23",
 	"truncate_fails_in_short_outage":      "T24",
 	"fdopen_append_eintr":                 "T25",
