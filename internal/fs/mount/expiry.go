@@ -17,7 +17,7 @@ import (
 const (
 	// outagePollInterval is how soon an expiry passes a request that blocks it.
 	outagePollInterval = 2 * time.Millisecond
-	// blockedExpiryDelay is the duration after which an expiry fails a truncation that holds back a dirty page.
+	// blockedExpiryDelay is the duration after which an expiry presumes that the kernel holds back a dirty page.
 	blockedExpiryDelay = 20 * time.Millisecond
 	// outageReplyTimeout bounds the wait for a reply whose application the mount cannot observe.
 	outageReplyTimeout = 400 * time.Millisecond
@@ -36,6 +36,8 @@ type expiryState struct {
 	droppingCount int
 	// heldWriteback may be nil.
 	heldWriteback *heldWriteback
+	// lockedPages holds the offsets of the pages whose own invalidation has not returned. See lockedpages.go.
+	lockedPages map[int64]struct{}
 	// cancelTruncation is nil, or ends the truncation in service.
 	cancelTruncation context.CancelFunc
 }
@@ -49,7 +51,7 @@ func (c *kernelCache) getExpiryCount() int {
 func (c *kernelCache) isExpiring() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.runningExpiryCount > 0
+	return c.runningExpiryCount > 0 || len(c.lockedPages) > 0
 }
 
 // Expire implements fs.Cache.
@@ -108,23 +110,24 @@ func (c *kernelCache) endExpiry() {
 func (c nodeCache) dropExpiredPages(shortReadThreadIDs []uint32) {
 	s := c.server
 	if s.expirySlots.Acquire(s.ctx, 1) == nil {
-		c.dropPagesAroundReads(0)
+		c.dropPagesAroundReads(0, true)
 		s.expirySlots.Release(1)
 	}
+	c.waitForLastPage()
 	c.mutex.Lock()
 	c.droppingCount--
 	c.mutex.Unlock()
 	for held := c.getHeldWriteback(); held != nil && held.endsFile; held = c.getHeldWriteback() {
 		<-held.answered
-		c.dropPagesAroundReads(0)
+		c.dropPagesAroundReads(0, true)
 	}
 	c.waitForSplices(shortReadThreadIDs)
 }
 
 // dropPagesAroundReads drops the pages from offset but those that are being read or held, at which an invalidation would
-// stop. It abandons an invalidation only for a read that has begun since, and so for a blocked thread.
-func (c nodeCache) dropPagesAroundReads(offset int64) {
-	startTime := time.Now()
+// stop. It abandons an invalidation only for a read that has begun since, and so for a blocked thread, or with mayLock, for lockPages.
+func (c nodeCache) dropPagesAroundReads(offset int64, mayLock bool) {
+	startTime, isStalled := time.Now(), c.watchWritebacks()
 	// waitUnless reports whether step has returned before isBlocked was true.
 	waitUnless := func(step func(), isBlocked func() bool) bool {
 		done := make(chan struct{})
@@ -140,11 +143,6 @@ func (c nodeCache) dropPagesAroundReads(offset int64) {
 			if isBlocked() {
 				return false
 			}
-			c.mutex.Lock()
-			if c.droppingCount > 0 && c.mayBeDirty && time.Since(startTime) > blockedExpiryDelay && c.isTruncationCutOffLocked() {
-				c.cancelTruncation()
-			}
-			c.mutex.Unlock()
 		}
 	}
 	hasStartedWriteback := false
@@ -162,8 +160,18 @@ func (c nodeCache) dropPagesAroundReads(offset int64) {
 			}
 			return hasRead
 		}
+		lockIfStalled := func() bool {
+			if !mayLock || !isStalled() {
+				return false
+			}
+			isLocked := c.lockPages(interval)
+			if !isLocked {
+				c.cancelCutOffTruncation()
+			}
+			return isLocked
+		}
 		if !splitAtReads() {
-			waitUnless(func() { c.server.connection.invalidateInterval(c.node.id, interval) }, splitAtReads)
+			waitUnless(func() { c.server.connection.invalidateInterval(c.node.id, interval) }, func() bool { return splitAtReads() || lockIfStalled() })
 		}
 	}
 }

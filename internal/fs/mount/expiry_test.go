@@ -136,3 +136,37 @@ func TestHeldWritebackDoesNotWaitForTheExpiry(t *testing.T) {
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 	requireContent(t, file.path, slices.Concat([]byte("ac"), make([]byte, length-3), []byte("b")))
 }
+
+// The kernel holds back the dirty pages until the truncation ends. A new mapping of one must wait too.
+func TestTruncationWithDirtyPagesOutlastsAnExpiry(t *testing.T) {
+	requireWritableMappings(t)
+	for name, length := range map[string]int{"whole last page": 5 * os.Getpagesize(), "partial last page": 5*os.Getpagesize() - 100} {
+		t.Run(name, func(t *testing.T) {
+			file, changedOffset := startRemoteFile(t), 2*os.Getpagesize()+1
+			file.write(t, make([]byte, length), 0)
+			descriptor, mapping := mapForWriting(t, file.path, length)
+			expected := storeToAlternatePages(t, mapping)
+
+			var calls sync.WaitGroup
+			defer calls.Wait()
+			defer file.cluster.Heal()
+			isolation := newEvent()
+			file.runAfterNextCommit(t, func() {
+				file.cluster.Network.Isolate(file.mountClient.Name)
+				isolation.signal()
+			})
+			calls.Go(func() { assert.NoError(t, unix.Ftruncate(descriptor, int64(2*length))) })
+			isolation.wait(t, "commit of the truncation")
+			expected[changedOffset]++
+			file.write(t, expected[changedOffset:][:1], int64(changedOffset))
+			waitUntil(t, "each page is dropped or locked", func() bool {
+				return t.Failed() || countResidentPages(t, mapping) <= file.mount.CountLockedPages()
+			})
+			time.AfterFunc(100*time.Millisecond, file.cluster.Heal)
+			requireMapped(t, expected[changedOffset:][:1], mapping[changedOffset:][:1])
+			calls.Wait()
+			require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+			requireContent(t, file.path, append(expected, make([]byte, length)...))
+		})
+	}
+}

@@ -68,3 +68,17 @@ func (m *Mount) CountFailedOwnCalls() uint64 {
 
 // DisableHandlesOf is Mount.DisableHandles for the handler that StartIntercepted passes on.
 func DisableHandlesOf(handler fuse.RawFileSystem) { handler.(*server).lacksHandles.Store(true) }
+
+// CountLockedPages returns the number of pages at which an expiry has left an invalidation.
+func (m *Mount) CountLockedPages() (count int) {
+	for _, handle := range m.server.files.list() {
+		count = max(count, handle.node.cache.countLockedPages(0))
+	}
+	return count
+}
+
+// LimitLockedPages lowers maxLockedPageCount during a test that is not parallel.
+func LimitLockedPages(t *testing.T, pageCount int64) {
+	require.NoError(t, lockedPageSlots.Acquire(t.Context(), maxLockedPageCount-pageCount))
+	t.Cleanup(func() { lockedPageSlots.Release(maxLockedPageCount - pageCount) })
+}

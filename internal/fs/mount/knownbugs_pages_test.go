@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
@@ -72,4 +74,18 @@ func TestSimultaneousTruncationsWithDirtyPagesAreVisibleAtOnce(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Each page that an expiry keeps locked takes a thread.
+func TestTruncationWithManyDirtyPagesOutlastsAnExpiry(t *testing.T) {
+	requireWritableMappings(t)
+	mount.LimitLockedPages(t, 1)
+	file, length := startRemoteFile(t), 4*os.Getpagesize()
+	file.write(t, make([]byte, length), 0)
+	descriptor, mapping := mapForWriting(t, file.path, length)
+	storeToAlternatePages(t, mapping)
+	file.isolateAfterNextCommit(t)
+	defer time.AfterFunc(10*time.Second, file.cluster.Heal).Stop()
+	defer file.cluster.Heal()
+	knownbug.ExpectIntermittentFailure(t, "T24", func() error { return unix.Ftruncate(descriptor, int64(2*length)) })
 }

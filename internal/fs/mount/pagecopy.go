@@ -151,6 +151,18 @@ func (p *pageCopies) discardBefore(generation uint64) {
 	}
 }
 
+// listOffsets returns those of the pages in interval.
+func (p *pageCopies) listOffsets(interval pageInterval) (offsets []int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for offset := range p.pages {
+		if interval.offset <= offset && offset < interval.endOffset {
+			offsets = append(offsets, offset)
+		}
+	}
+	return offsets
+}
+
 func (p *pageCopies) countPages() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

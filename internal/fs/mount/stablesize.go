@@ -33,7 +33,7 @@ func (c nodeCache) beginRaise(size int64) {
 	c.raisingSize, c.unstableOffset = size, noLimit
 	c.mutex.Unlock()
 	if offset != noLimit {
-		c.dropPagesAroundReads(offset - offset%int64(os.Getpagesize()))
+		c.dropPagesAroundReads(offset-offset%int64(os.Getpagesize()), false)
 	}
 }
 

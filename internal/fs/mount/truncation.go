@@ -66,6 +66,15 @@ func (c *kernelCache) isTruncationCutOffLocked() bool {
 	return time.Since(c.truncationCommitTime) > 2*truncationCycleDelay
 }
 
+// cancelCutOffTruncation makes the kernel send the writebacks that such a truncation holds back.
+func (c *kernelCache) cancelCutOffTruncation() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isTruncationCutOffLocked() {
+		c.cancelTruncation()
+	}
+}
+
 func (c *kernelCache) recordTruncationCommit() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
