@@ -38,6 +38,8 @@ type connection struct {
 	backgroundSlots backgroundSlots
 	// heldPageSlots bounds the pages of all held writebacks, each of which takes a thread.
 	heldPageSlots *semaphore.Weighted
+	// disabledCapabilities must be set before serve.
+	disabledCapabilities uint64
 }
 
 // openConnection mounts a connection, on which calls block until it is served.
@@ -71,7 +73,7 @@ func (c *connection) serve(handler fuse.RawFileSystem, logger *slog.Logger, canc
 		// the inode lock. ATOMIC_O_TRUNC stays off, because with it an open lowers
 		// the cached size without that lock; see size.go.
 		ExtraCapabilities:    fuse.CAP_ASYNC_DIO | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
-		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH | c.disabledCapabilities,
 		Logger:               slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	})
 	(&transport{descriptor: c.descriptor, protocol: protocol, metrics: &c.metrics, logger: logger, cancelRequests: cancelRequests}).serve()

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -81,4 +82,11 @@ func (m *Mount) CountLockedPages() (count int) {
 func LimitLockedPages(t *testing.T, pageCount int64) {
 	require.NoError(t, lockedPageSlots.Acquire(t.Context(), maxLockedPageCount-pageCount))
 	t.Cleanup(func() { lockedPageSlots.Release(maxLockedPageCount - pageCount) })
+}
+
+// HasBlockedRefresh reports whether the handler that StartIntercepted passes on has one.
+func HasBlockedRefresh(handler fuse.RawFileSystem) bool {
+	return slices.ContainsFunc(handler.(*server).files.list(), func(handle *fileHandle) bool {
+		return handle.node.cache.refreshLock.isHeldLongerThan(blockedRefreshDelay)
+	})
 }

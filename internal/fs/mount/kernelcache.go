@@ -63,6 +63,7 @@ type kernelCache struct {
 	pageState
 	ownVersionState
 	bufferedReadState
+	currentCacheState
 }
 
 // timedMutex is a mutex that knows how long it has been held.
@@ -131,6 +132,7 @@ func (c nodeCache) subscribe() *fs.CacheSet {
 	defer c.mutex.Unlock()
 	if c.set == nil && c.readerCount > 0 {
 		c.set = c.server.fileSystem.AddCache(c.node.inode, c)
+		c.subscriptionNumber++
 	}
 	return c.set
 }
@@ -185,12 +187,21 @@ func (c nodeCache) correctCache(raisedSize int64) fs.ContentVersion {
 }
 
 func (c nodeCache) refreshCache(ctx context.Context, observed fs.ContentVersion) error {
+	c.mutex.Lock()
+	subscriptionNumber := c.subscriptionNumber
+	c.mutex.Unlock()
 	if err := c.confirmVersion(ctx, observed); err != nil {
 		return err
+	}
+	if _, isAdmitted := c.admitUnchangedSize(); isAdmitted {
+		return nil
 	}
 	c.refreshLock.lock()
 	defer c.refreshLock.unlock()
 	c.correctCache(0)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.refreshedNumber = max(c.refreshedNumber, subscriptionNumber)
 	return nil
 }
 

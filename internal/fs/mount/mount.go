@@ -84,6 +84,10 @@ func startMount(ctx context.Context, config Config, runSelfTest func(*slog.Logge
 // startServing passes the requests of the connection of server to handler.
 func startServing(server *server, handler fuse.RawFileSystem) *Mount {
 	connection := server.connection
+	if server.kernel.mapsDirectFiles {
+		// Each reply with a new modification time would drop the pages, and wait for their reads. Only buffered reads need its GETATTR.
+		connection.disabledCapabilities = fuse.CAP_AUTO_INVAL_DATA
+	}
 	mount := &Mount{server: server, done: make(chan struct{})}
 	go func() {
 		defer close(mount.done)

@@ -34,10 +34,13 @@ func (c *kernelCache) recordDirtiableLocked(read pageInterval) {
 	}
 }
 
-// takeDirtiableIntervals returns sorted intervals that hold the pages from offset that can be dirty.
+// takeDirtiableIntervals returns sorted intervals that hold the pages from offset that can be dirty or are being read.
 func (c *kernelCache) takeDirtiableIntervals(offset int64) (intervals []pageInterval) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for read := range c.readCounts {
+		c.recordDirtiableLocked(read)
+	}
 	blocks := slices.DeleteFunc(slices.Collect(maps.Keys(c.dirtiableBlocks)), func(block int64) bool { return block+dropBlockLength <= offset })
 	maps.DeleteFunc(c.dirtiableBlocks, func(block int64, _ struct{}) bool { return block >= offset })
 	slices.Sort(blocks)

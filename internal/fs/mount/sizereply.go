@@ -88,6 +88,9 @@ func (c nodeCache) prepareStatReply(ctx context.Context, attributes *fs.Attribut
 	if err := c.confirmVersion(ctx, attributes.GetContentVersion()); err != nil {
 		return err
 	}
+	if size, isAdmitted := c.admitUnchangedSize(); isAdmitted && size == attributes.Size {
+		return nil
+	}
 	c.refreshLock.lock()
 	defer c.refreshLock.unlock()
 	version := c.correctCache(0)
@@ -107,6 +110,9 @@ func (c nodeCache) prepareLookupReply(ctx context.Context, attributes *fs.Attrib
 	}
 	if err := c.confirmVersion(ctx, attributes.GetContentVersion()); err != nil {
 		return nil, err
+	}
+	if size, isAdmitted := c.admitUnchangedSize(); isAdmitted {
+		return replaceSize(attributes, size), nil
 	}
 	c.refreshLock.lock()
 	defer c.refreshLock.unlock()

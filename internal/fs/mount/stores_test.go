@@ -292,3 +292,21 @@ func TestOwnWritebackDropsNoPage(t *testing.T) {
 		t.Error("the pages were dropped after every writeback")
 	})
 }
+
+func TestStatAfterOwnWritebackDropsNoPage(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		path, length := mounts[0]+"/file", 4*os.Getpagesize()
+		writeFile(t, path, make([]byte, length))
+		_, mapping := mapForWriting(t, path, length)
+		// An overloaded machine can let the subscription expire, which drops the pages too.
+		for value := range byte(20) {
+			copy(mapping, bytes.Repeat([]byte{value + 1}, length))
+			require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+			if getStatus(t, path); countResidentPages(t, mapping) == length/os.Getpagesize() {
+				return
+			}
+		}
+		t.Error("the pages were dropped by every stat")
+	})
+}

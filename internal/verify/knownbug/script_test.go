@@ -31,7 +31,6 @@ var bugIDs = map[string]string{
 	"sidecar_supplementary_group_ignored": "T7",
 	"serialized_writes":                   "T23",
 	"fdopen_append_eintr":                 "T25",
-	"slow_link_blocks_open":               "T28",
 	"slow_link_read":                      "T29",
 	"crossed_truncation_starves":          "T30",
 }
