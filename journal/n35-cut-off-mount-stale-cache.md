@@ -13,7 +13,7 @@
 
 1. During an expiry, a writeback is answered at once, and its commit continues in the mount. Every later use of the file waits for it, and a failure is [reported](n20-close-after-lost-stores.md). An independent test showed that `munmap` then returned before the commit. It waits only for writebacks, so one is held until all commits have ended, with its pages locked and unmapped by blocked invalidations (`heldwriteback.go`). At first it also waited for the expiry, which deadlocked with `fuse_set_nowrite` in a truncation or an `fsync`; an independent test found that too.
 2. The mount invalidates the intervals between the blocked page reads, one after another, and those reads start again. Readahead is synchronous, so every locked page has a request that the mount sees. The inflation takes no lock. The pages that a truncation holds back are [locked](t24-truncation-in-outage.md).
-3. The inflation waits for the inode lock, or for the request of its next holder, instead of a timer. With an appender, the mount keeps that lock until the size is exact again, because the kernel takes the offset of an append from the size (`inflatedappend.go`). An append that gets past fails with `EINTR` and no effect.
+3. The inflation waits for the inode lock, or for the request of its next holder, instead of a timer. With an appender, the mount keeps that lock until the size is exact again, because the kernel takes the offset of an append from the size (`inflatedappend.go`). An append that gets past is [served](t25-append-gives-eintr.md).
 4. A truncation waits at least 2 s, and without a limit of its own unless a refresh of its node is blocked.
 
 **Cost.** A sequential read of a mapping no longer overlaps with the kernel's readahead.

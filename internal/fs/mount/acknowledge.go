@@ -7,5 +7,5 @@ func (c nodeCache) acknowledgeChange(threadID uint32, endOffset int64) {
 	c.refreshLock.lock()
 	defer c.refreshLock.unlock()
 	c.appends.recordGrowth(endOffset)
-	c.admitSize(endOffset, func() { c.recordRaiseLocked(threadID, endOffset) })
+	c.admitWriteEnd(threadID, endOffset)
 }

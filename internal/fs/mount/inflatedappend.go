@@ -7,10 +7,15 @@ package mount
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
 // maxSuspensionCount bounds the nodes with suspended appends, each of which takes a thread.
@@ -19,7 +24,7 @@ const maxSuspensionCount = 2048
 // suspensionTimeout bounds the wait for the inode lock, because the inflation must precede the end of the writers' wait.
 const suspensionTimeout = 20 * time.Millisecond
 
-// suspendAppends blocks the node's appends in the kernel until the size is exact, or that has timed out. It is part of Expire.
+// suspendAppends blocks the node's appends in the kernel until the size is exact, or that has timed out.
 func (c nodeCache) suspendAppends() {
 	s := c.server
 	if c.node.appenderCount.Load() == 0 && !c.hasAppended.Load() || !s.suspensionSlots.TryAcquire(1) {
@@ -27,6 +32,7 @@ func (c nodeCache) suspendAppends() {
 	}
 	isLocked := c.startWithInodeLock(func() {
 		defer s.suspensionSlots.Release(1)
+		c.recordExclusiveRequest()
 		defer c.lockedRequests.beginRequest().endRequest()
 		ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
 		defer cancel()
@@ -65,26 +71,70 @@ func (c nodeCache) deflateSize(ctx context.Context) error {
 	}
 }
 
-// checkInflatedOffset fails the first request of an O_APPEND write that suspendAppends has not blocked, and whose
-// offset is therefore the inflated size. The error is EINTR once a retry would get the exact size.
-func (c nodeCache) checkInflatedOffset(ctx context.Context, threadID uint32, offset int64) error {
-	if c.hasAppended.Store(true); offset < fs.MaxFileSize {
+// prepareInflatedAppend precedes the first request of a write. If suspendAppends has not blocked an append, its offset is
+// the inflated size. It appends all the same, and the mount corrects the size and the position that the kernel derives from that.
+func (w *directWrite) prepareInflatedAppend() error {
+	c := w.cache
+	if w.request.IsAppend {
+		c.hasAppended.Store(true)
+	}
+	if w.request.Offset < fs.MaxFileSize {
 		return nil
 	}
 	if failureTime := c.suspensionFailureTime.Load(); failureTime != nil && time.Since(*failureTime) < kernelTimeout {
 		return fmt.Errorf("the subscription to inode %#x was not renewed: %w", c.node.inode, syscall.EIO)
 	}
-	c.recordLockedRequest(threadID)
-	if err := c.deflateSize(ctx); err != nil {
+	c.startPositionRepair(w.request)
+	return nil
+}
+
+// startPositionRepair returns once a seek to the end of the file is queued behind the call of request, on its own
+// open file description. The seek holds or waits for the lock of the position, so the caller's later uses follow it.
+func (c nodeCache) startPositionRepair(request caller.Request) {
+	s := c.server
+	position, err := s.inspector.FindWritePosition(request)
+	if err != nil {
+		return
+	}
+	var seekerID atomic.Uint32
+	var hasEnded atomic.Bool
+	seekToEnd := func() error {
+		descriptor, err := position.DuplicateDescriptor()
+		if err != nil {
+			return err
+		}
+		defer unix.Close(descriptor)
+		threadID := uint32(unix.Gettid())
+		s.ownThreads.Store(threadID, &ownCall{maySeek: func() (isInflated bool) {
+			// The kernel counts a call just before it sets the position.
+			for endedCount := 0; endedCount < 2 && clock.Sleep(s.ctx, kernelPollInterval); {
+				offset, hasEnded := s.inspector.ReadWritePosition(position, threadID, descriptor)
+				if isInflated = offset > fs.MaxFileSize; hasEnded {
+					endedCount++
+				}
+			}
+			return isInflated
+		}})
+		defer s.ownThreads.Delete(threadID)
+		seekerID.Store(threadID)
+		_, err = unix.Seek(descriptor, 0, unix.SEEK_END)
 		return err
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	switch {
-	case c.version.Length >= fs.MaxFileSize:
-		return nil
-	case c.isInflated:
-		return fmt.Errorf("cannot lower the cached size of inode %#x: %w", c.node.inode, syscall.ESTALE)
+	s.cacheTasks.StartTask(func() {
+		defer hasEnded.Store(true)
+		_ = s.connection.runIsolated(seekToEnd) // After a failure, the next append at an exact size sets the position.
+	})
+	pollKernel(s.ctx, func() bool { return hasEnded.Load() || seekerID.Load() != 0 && s.inspector.IsSeeking(seekerID.Load()) })
+}
+
+// admitWriteEnd precedes the reply after which the kernel raises its cached size to endOffset. The caller holds refreshLock.
+func (c nodeCache) admitWriteEnd(threadID uint32, endOffset int64) {
+	isInflating := endOffset > fs.MaxFileSize
+	c.admitSize(endOffset, func() {
+		c.recordRaiseLocked(threadID, endOffset)
+		c.isInflated = c.isInflated || isInflating
+	})
+	if isInflating {
+		c.suspendAppends()
 	}
-	return errInterrupted
 }

@@ -46,16 +46,33 @@ func TestIsolatedAppenderKeepsNoOutdatedSizeAndGetsExactPosition(t *testing.T) {
 			assert.GreaterOrEqual(t, cached.Size, uint64(len("oldnew")), "sendfile ends at the cached size without a request")
 			result := startBlockedWrite(t, descriptor, "local")
 			file.cluster.Heal()
-			err := <-result
-			if lacksHandles {
-				require.ErrorIs(t, err, unix.EINTR)
-				_, err = unix.Write(descriptor, []byte("local"))
-			}
-			require.NoError(t, err)
+			require.NoError(t, <-result)
 			position, err := unix.Seek(descriptor, 0, unix.SEEK_CUR)
 			require.NoError(t, err)
 			require.EqualValues(t, len("oldnewlocal"), position)
 			require.Equal(t, "oldnewlocal", string(readAt(t, descriptor, 100, 0)))
 		})
+	}
+}
+
+// fcntl sets O_APPEND without a request, so the expiry does not block the append. Neither does it after a timeout.
+func TestAppendAtInflatedSizeSucceeds(t *testing.T) {
+	for _, length := range []int{5, 2*mebibyte + 5} {
+		file, data := startRemoteFile(t), strings.Repeat("x", length)
+		file.write(t, []byte("old"), 0)
+		descriptor := openFile(t, file.path, unix.O_RDWR)
+		_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_APPEND)
+		require.NoError(t, err)
+
+		file.cluster.Network.Isolate(file.mountClient.Name)
+		waitUntil(t, "the size is inflated", func() bool { return getCachedSize(t, descriptor) > int64(len("old")) })
+		result := startBlockedWrite(t, descriptor, data)
+		file.cluster.Heal()
+		require.NoError(t, <-result)
+		waitUntil(t, "the position and the cached size are exact", func() bool {
+			position, err := unix.Seek(descriptor, 0, unix.SEEK_CUR)
+			return err == nil && position == int64(len("old")+length) && getCachedSize(t, descriptor) == position
+		})
+		requireContent(t, file.path, []byte("old"+data))
 	}
 }

@@ -252,6 +252,6 @@ func (c nodeCache) completeChange(ctx context.Context, threadID uint32, endOffse
 	defer c.refreshLock.unlock()
 	c.appends.recordGrowth(endOffset)
 	c.correctCache(endOffset)
-	c.admitSize(endOffset, func() { c.recordRaiseLocked(threadID, endOffset) })
+	c.admitWriteEnd(threadID, endOffset)
 	return nil
 }

@@ -23,6 +23,8 @@ type ownCall struct {
 	resizeSequence uint64
 	// holdInodeLock, if set, runs while waitForInodeLock holds that lock.
 	holdInodeLock func()
+	// maySeek, if set, decides whether the GETATTR of an lseek is served like that of a program.
+	maySeek func() bool
 	// placeholder is set in the call of insertPlaceholder.
 	placeholder *placeholder
 }

@@ -12,6 +12,7 @@ package mount
 import (
 	"context"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -42,8 +43,14 @@ func (s *server) readAttributes(ctx context.Context, threadID uint32, target *no
 		return s.readDirectoryAttributes(ctx, threadID, target)
 	case !target.isRegular:
 		return s.fileSystem.GetAttributes(ctx, target.inode)
+	case call != nil && call.maySeek != nil:
+		if !call.maySeek() {
+			return nil, syscall.ENXIO
+		}
 	case call != nil:
 		return cache.answerOwnCall(ctx, call)
+	case s.lacksHandles.Load() && !cache.isOpen() || cache.lastCallerID.Load() == 0:
+		cache.lastCallerID.Store(threadID) // This can be the permission check of the first open.
 	}
 	// Of the calls on a file with direct I/O, only lseek names its handle.
 	isSeek := getattrFlags&fuse.FUSE_GETATTR_FH != 0

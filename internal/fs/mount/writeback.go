@@ -113,17 +113,14 @@ func (s *server) flushOtherNodes(handle *fileHandle) {
 }
 
 // prepareCaches precedes the first request of a direct write.
-func (w *directWrite) prepareCaches(ctx context.Context) error {
+func (w *directWrite) prepareCaches(context.Context) error {
 	if slices.ContainsFunc(w.handle.inode.listDirtyNodes(), func(other *node) bool { return other != w.handle.node }) {
 		_, _ = w.runUnlessStalled(func(context.Context) error {
 			w.server.flushOtherNodes(w.handle)
 			return nil
 		})
 	}
-	if !w.request.IsAppend {
-		return nil
-	}
-	return w.cache.checkInflatedOffset(ctx, w.request.ThreadID, w.request.Offset)
+	return w.prepareInflatedAppend()
 }
 
 // syncStores serves fsync, close and an unlock, once the node of handle has written back its dirty pages.

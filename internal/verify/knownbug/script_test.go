@@ -30,7 +30,6 @@ var bugIDs = map[string]string{
 	"sidecar_vectored_append_torn":        "T5",
 	"sidecar_supplementary_group_ignored": "T7",
 	"serialized_writes":                   "T23",
-	"fdopen_append_eintr":                 "T25",
 	"slow_link_read":                      "T29",
 	"crossed_truncation_starves":          "T30",
 }

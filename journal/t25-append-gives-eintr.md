@@ -1,0 +1,13 @@
+# T25: an append gave `EINTR` after an outage
+
+**Found by** an independent test of the fixes, with `fdopen`, and by the soak, after a pause of a mount and after an outage of 36 s.
+
+**Cause.** The kernel takes an append's offset from the cached size, which a cut-off mount inflates. The mount blocks appends by holding the inode lock, but releases that after 25 s, can lose the race for it, and cannot foresee `fcntl`. An append that got past failed with `EINTR`, because the kernel would derive the file position from its offset.
+
+**Fix** (`inflatedappend.go`). Such an append is served. Before its commit, the mount duplicates the caller's descriptor with `pidfd_getfd`, and queues an `lseek(SEEK_END)` behind the call. That corrects the size, and the position unless the program has set it since. An unprivileged mount now also blocks the appends of a descriptor that has only been opened.
+
+Holding the lock for the whole outage was rejected: `close` takes it too, and would wait 25 s for each file.
+
+**What remains.** A process with one thread takes no lock of the position, so the `lseek` has it first. With a shared descriptor table or description, the caller's next call can precede the `lseek`, and see a position of 2^62 plus the length. For an uninspectable caller, that position stays until the next append.
+
+**Tests.** `TestAppendAtInflatedSizeSucceeds`. `TestIsolatedAppenderKeepsNoOutdatedSizeAndGetsExactPosition` required `EINTR` from an unprivileged mount, and now requires success.
