@@ -24,7 +24,18 @@ export work_directory scripts_directory="$PWD/scripts" TEST_TIMEOUT_SECONDS="${T
 # It would also clear the shadow memory of each large allocation with mmap, which interrupts the other threads.
 export GORACE="atexit_sleep_ms=0 clear_shadow_mmap_threshold=$((1 << 30)) log_path=$work_directory/report"
 
-go test -race -vet=off -c -o "$work_directory/" "$@"
+# Pebble's in-memory disk extends a file by one byte at a time. Instrumented, that takes half of the CPU time
+# of a test that writes much, and delays its heartbeats. The copy has a fixed path, for the build cache.
+pebble=github.com/cockroachdb/pebble/v2
+go mod download $pebble
+mkdir -p bin
+rm -rf bin/_pebble
+cp -r --no-preserve=mode "$(go list -m -f '{{.Dir}}' $pebble)" bin/_pebble
+sed -i 's/append(f.n.mu.data, 0)/append(f.n.mu.data, make([]byte, int(ofs)+len(p)-len(f.n.mu.data))...)/' bin/_pebble/vfs/mem_fs.go
+cp go.mod go.sum "$work_directory"
+go mod edit -replace "$pebble=$PWD/bin/_pebble" "$work_directory/go.mod"
+
+go test -modfile "$work_directory/go.mod" -race -vet=off -c -o "$work_directory/" "$@"
 go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}' "$@" | while read -r directory; do
 	(cd "$directory" && "$work_directory/${directory##*/}.test" -test.list '^(Test|Fuzz|Example)') >"$work_directory/names"
 	sed "s|^|${directory#"$PWD"/} |" "$work_directory/names"
