@@ -80,26 +80,40 @@ func formatRead(size int, tags []uint64) string {
 	return string(text)
 }
 
+// getFirstStep returns the zero value unless recorded is a call on a file.
+func getFirstStep(recorded call) fileStep {
+	if input, isFileOperation := recorded.operation.(fileOperation); isFileOperation {
+		return input.steps[0]
+	}
+	return fileStep{}
+}
+
+// listReadTags parses the result of formatRead. It returns nil for any other call.
+func (c call) listReadTags() (tags []uint64) {
+	if getFirstStep(c).action != actionRead {
+		return nil
+	}
+	for _, field := range strings.Fields(c.result)[2:] {
+		tag, _ := strconv.ParseUint(field, 10, 64) // formatRead writes only numbers.
+		tags = append(tags, tag)
+	}
+	return tags
+}
+
 // resolveAppends removes the unknown outcomes from the history of a file that only
 // grows, if it ends with a read of everything: that read shows where each append landed.
 func resolveAppends(calls []call) []call {
-	getFirstStep := func(recorded call) fileStep {
-		if input, isFileOperation := recorded.operation.(fileOperation); isFileOperation {
-			return input.steps[0]
-		}
-		return fileStep{}
-	}
 	lastCall := calls[len(calls)-1]
 	if getFirstStep(lastCall) != (fileStep{action: actionRead, length: maxReadLength}) || slices.ContainsFunc(calls[:len(calls)-1], func(recorded call) bool {
 		return !recorded.isReadOnly() && getFirstStep(recorded).action != actionAppend || !recorded.isUnknown && recorded.endTime > lastCall.startTime
 	}) {
 		return calls
 	}
-	finalTags := strings.Fields(lastCall.result)[2:]
+	finalTags := lastCall.listReadTags()
 	var resolved []call
 	for _, recorded := range calls {
 		if recorded.isUnknown {
-			offset := slices.Index(finalTags, strconv.FormatUint(getFirstStep(recorded).firstTag, 10))
+			offset := slices.Index(finalTags, getFirstStep(recorded).firstTag)
 			if offset < 0 {
 				continue
 			}

@@ -68,7 +68,7 @@ func newAppendWorkload(s *simulation, creator *client) workload {
 
 // newChunkWorkload stages most of its writes, and has enough files that many are resolved before their overwrite.
 func newChunkWorkload(s *simulation, creator *client) workload {
-	w := &fileWorkload{simulation: s, spanLength: 4, readLength: 6, actions: []fileAction{actionWrite, actionWrite, actionStat, actionRead}}
+	w := &fileWorkload{simulation: s, spanLength: 12, readLength: 14, actions: []fileAction{actionWrite, actionWrite, actionStat, actionRead}}
 	for index := range 5 {
 		w.addFile(creator, fmt.Sprintf("chunks%d", index), 66<<10)
 	}

@@ -8,12 +8,7 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/anishathalye/porcupine"
 )
-
-// maxStepCount bounds the transitions and comparisons in the search for a linearization of one object. Unlike a timeout, it replays.
-const maxStepCount = 20_000_000
 
 // state is the value of a file or of the namespace. It is immutable, and empty at first.
 type state []uint64
@@ -96,63 +91,25 @@ func (s *simulation) recordCall(c *client, object string, input operation, execu
 	return err
 }
 
-// checkLinearizability returns the number of objects whose search exceeded maxStepCount.
-func (h *history) checkLinearizability(reportViolation func(property, format string, arguments ...any)) (undecidedCount int) {
+// checkLinearizability returns the steps of its longest search. An undecided history is a violation, because it may hide one.
+func (h *history) checkLinearizability(reportViolation func(property, format string, arguments ...any)) (longestStepCount int) {
 	for _, object := range slices.Sorted(maps.Keys(h.callsByObject)) {
-		switch result, blocked := checkCalls(h.callsByObject[object]); result {
-		case porcupine.Illegal:
-			reportViolation("linearizability", "%s: no order explains call %d-%d of %s: %v -> %s",
-				object, blocked.startTime, blocked.endTime, blocked.client, blocked.operation, blocked.result)
-		case porcupine.Unknown:
-			undecidedCount++
+		result, blocked, stepCount := checkCalls(h.callsByObject[object])
+		if longestStepCount = max(longestStepCount, stepCount); result != verdictLinearizable {
+			reportViolation("linearizability", "the history of %s is %s: no order was found for call %d-%d of %s: %v -> %s",
+				object, result, blocked.startTime, blocked.endTime, blocked.client, blocked.operation, blocked.result)
 		}
 	}
-	return undecidedCount
+	return longestStepCount
 }
 
-// checkCalls also returns the call that ends first among those that the model never accepted.
-func checkCalls(calls []call) (porcupine.CheckResult, call) {
+// checkCalls is findLinearization for calls as they were recorded.
+func checkCalls(calls []call) (result verdict, blocked call, stepCount int) {
 	calls = slices.Clone(calls)
 	for index := range calls {
 		calls[index].endTime = findDeadline(calls[index], calls[index+1:])
 	}
-	calls = resolveAppends(calls)
-	operations := make([]porcupine.Operation, len(calls))
-	for index, recorded := range calls {
-		operations[index] = porcupine.Operation{Input: index, Call: recorded.startTime, Return: recorded.endTime}
-	}
-	stepCount, wasAccepted := 0, make([]bool, len(calls))
-	model := porcupine.NondeterministicModel{
-		Init: func() []any { return []any{state(nil)} },
-		Equal: func(left, right any) bool {
-			stepCount++
-			return slices.Equal(left.(state), right.(state))
-		},
-		Step: func(before, input, _ any) []any {
-			if stepCount++; stepCount > maxStepCount {
-				return nil
-			}
-			index := input.(int)
-			after, result := calls[index].apply(before.(state))
-			if !calls[index].isUnknown && result != calls[index].result {
-				return nil
-			}
-			if wasAccepted[index] = true; calls[index].isUnknown {
-				return []any{before, after}
-			}
-			return []any{after}
-		},
-	}
-	switch {
-	case porcupine.CheckOperations(model.ToModel(), operations):
-		return porcupine.Ok, call{}
-	case stepCount > maxStepCount:
-		return porcupine.Unknown, call{}
-	}
-	if index := slices.Index(wasAccepted, false); index >= 0 {
-		return porcupine.Illegal, calls[index]
-	}
-	return porcupine.Illegal, calls[len(calls)-1]
+	return findLinearization(resolveAppends(calls))
 }
 
 // findDeadline returns the time by which recorded has taken effect, if it ever does.

@@ -4,7 +4,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/anishathalye/porcupine"
 	"github.com/stretchr/testify/require"
 )
 
@@ -15,11 +14,11 @@ func newCall(client string, input operation, result string) call {
 	return call{operation: input, client: client, result: result, isUnknown: result == unknownResult}
 }
 
-func checkSequence(calls ...call) porcupine.CheckResult {
+func checkSequence(calls ...call) verdict {
 	for index := range calls {
 		calls[index].startTime, calls[index].endTime = int64(2*index), int64(2*index+1)
 	}
-	result, _ := checkCalls(calls)
+	result, _, _ := checkCalls(calls)
 	return result
 }
 
@@ -32,19 +31,19 @@ func TestFileHistories(t *testing.T) {
 	append1, append2 := newFileOperation(actionAppend, 1, 1), newFileOperation(actionAppend, 1, 2)
 	read := newFileOperation(actionRead, maxReadLength, 0)
 	for name, test := range map[string]struct {
-		expected porcupine.CheckResult
+		expected verdict
 		calls    []call
 	}{
-		"stale read":            {porcupine.Illegal, []call{newCall("a", write1, ""), newCall("a", write3, ""), newCall("b", read, "size 2: 1 2")}},
-		"torn write":            {porcupine.Illegal, []call{newCall("a", write1, ""), newCall("a", write3, unknownResult), newCall("b", read, "size 2: 3 2")}},
-		"unknown write is lost": {porcupine.Ok, []call{newCall("a", write1, unknownResult), newCall("a", read, "size 0:")}},
-		"unknown write lands late": {porcupine.Ok, []call{
+		"stale read":            {verdictIllegal, []call{newCall("a", write1, ""), newCall("a", write3, ""), newCall("b", read, "size 2: 1 2")}},
+		"torn write":            {verdictIllegal, []call{newCall("a", write1, ""), newCall("a", write3, unknownResult), newCall("b", read, "size 2: 3 2")}},
+		"unknown write is lost": {verdictLinearizable, []call{newCall("a", write1, unknownResult), newCall("a", read, "size 0:")}},
+		"unknown write lands late": {verdictLinearizable, []call{
 			newCall("a", write1, unknownResult), newCall("b", write3, ""), newCall("b", read, "size 2: 3 4"), newCall("b", read, "size 2: 1 2")}},
-		"unknown write lands after its client's next call": {porcupine.Illegal, []call{
+		"unknown write lands after its client's next call": {verdictIllegal, []call{
 			newCall("a", write1, unknownResult), newCall("a", write3, ""), newCall("b", read, "size 2: 3 4"), newCall("b", read, "size 2: 1 2")}},
-		"unknown append lands":       {porcupine.Ok, []call{newCall("a", append1, unknownResult), newCall("b", append2, "0"), newCall("b", read, "size 2: 2 1")}},
-		"unknown append lands twice": {porcupine.Illegal, []call{newCall("a", append1, unknownResult), newCall("b", read, "size 2: 1 1")}},
-		"unknown append disappears": {porcupine.Illegal, []call{
+		"unknown append lands":       {verdictLinearizable, []call{newCall("a", append1, unknownResult), newCall("b", append2, "0"), newCall("b", read, "size 2: 2 1")}},
+		"unknown append lands twice": {verdictIllegal, []call{newCall("a", append1, unknownResult), newCall("b", read, "size 2: 1 1")}},
+		"unknown append disappears": {verdictIllegal, []call{
 			newCall("a", append1, unknownResult), newCall("b", read, "size 1: 1"), newCall("b", read, "size 0:")}},
 	} {
 		require.Equal(t, test.expected, checkSequence(test.calls...), name)
@@ -59,10 +58,10 @@ func TestNamespaceHistories(t *testing.T) {
 		return newCall("b", namespaceOperation{action: actionLookup, target: name}, result)
 	}
 	absent := syscall.ENOENT.Error()
-	require.Equal(t, porcupine.Ok, checkSequence(create, newCall("a", rename, unknownResult), lookUp(source, "6"), lookUp(target, "6")))
-	require.Equal(t, porcupine.Illegal, checkSequence(create, newCall("a", rename, unknownResult), lookUp(source, absent), lookUp(target, absent)))
-	require.Equal(t, porcupine.Illegal, checkSequence(create, newCall("a", rename, absent), lookUp(target, "6")))
-	require.Equal(t, porcupine.Illegal, checkSequence(newCall("a", create.operation, syscall.EEXIST.Error())))
+	require.Equal(t, verdictLinearizable, checkSequence(create, newCall("a", rename, unknownResult), lookUp(source, "6"), lookUp(target, "6")))
+	require.Equal(t, verdictIllegal, checkSequence(create, newCall("a", rename, unknownResult), lookUp(source, absent), lookUp(target, absent)))
+	require.Equal(t, verdictIllegal, checkSequence(create, newCall("a", rename, absent), lookUp(target, "6")))
+	require.Equal(t, verdictIllegal, checkSequence(newCall("a", create.operation, syscall.EEXIST.Error())))
 }
 
 func TestDecodeUnitsFindsOneWrongByte(t *testing.T) {

@@ -26,6 +26,9 @@ import (
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
+// maxAllocationCount corresponds to about one minute of CPU time. A typical seed needs a thirtieth of it.
+const maxAllocationCount = 60_000_000
+
 // Scheduler controls the patched Go runtime.
 type Scheduler interface {
 	SetSeed(seed uint64)
@@ -80,12 +83,23 @@ func Run(t *testing.T, seed uint64, scheduler Scheduler, logOutput io.Writer) {
 		lastRandom = rand.Uint64()
 	})
 	s.t = t
+	s.checkAllocations()
 	debug.SetGCPercent(200)
-	undecidedCount := s.history.checkLinearizability(s.reportViolation)
+	stepCount := s.history.checkLinearizability(s.reportViolation)
 	// lastRandom depends on the number of scheduling decisions, so it reveals a divergence that no call saw.
-	fmt.Printf("summary: digest=%x-%x calls=%d unknown=%d faults=%d %s %s undecided=%d\n",
+	fmt.Printf("summary: digest=%x-%x calls=%d unknown=%d faults=%d %s %s steps=%d\n",
 		s.history.digest.Sum(nil)[:8], lastRandom, s.history.callCount, s.history.unknownCount, s.faults.count,
-		s.formatDelegationCounts(), s.formatCodingCounts(), undecidedCount)
+		s.formatDelegationCounts(), s.formatCodingCounts(), stepCount)
+}
+
+// checkAllocations finds a busy retry loop that advances virtual time. Unlike a timeout, it does not depend on the load of the machine.
+func (s *simulation) checkAllocations() {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:objects"}}
+	metrics.Read(samples)
+	count := samples[0].Value.Uint64()
+	if fmt.Printf("allocations: %d\n", count); count > maxAllocationCount {
+		s.reportViolation("bounded work", "the run has allocated %d objects, and the limit is %d", count, maxAllocationCount)
+	}
 }
 
 // reportProgress tells package runner that virtual time advances.
@@ -119,13 +133,18 @@ type corruptionDetector struct {
 func (d corruptionDetector) Write(line []byte) (int, error) {
 	isExpected := func(index int) bool {
 		// A caller may log the error with which that node has answered.
-		isOfNode := bytes.Contains(line, fmt.Appendf(nil, " process=node%d ", index)) || bytes.Contains(line, fmt.Appendf(nil, "node%d: ", index))
+		isOfNode := isLoggedByNode(line, index) || bytes.Contains(line, fmt.Appendf(nil, "node%d: ", index))
 		return isOfNode && !bytes.Contains(line, []byte("as a new node"))
 	}
 	if bytes.Contains(line, []byte(engine.ErrCorrupt.Error())) && !slices.ContainsFunc(d.simulation.faults.damagedIndexes, isExpected) {
 		d.simulation.reportViolation("recovery", "%s", bytes.TrimSpace(line))
 	}
+	d.simulation.observeCorruptPart(line)
 	return d.output.Write(line)
+}
+
+func isLoggedByNode(line []byte, index int) bool {
+	return bytes.Contains(line, fmt.Appendf(nil, " process=node%d ", index))
 }
 
 // startCollector collects garbage while every other goroutine is blocked, where it cannot change their order.

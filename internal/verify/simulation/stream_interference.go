@@ -7,9 +7,6 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 )
 
-// maxSideCallCount limits the calls that overlap on one stream, in which the search for a linearization is exponential.
-const maxSideCallCount = 4
-
 // interference is a call of c that ends the delegation of a stream: by a return if c is its writer, and otherwise by a revocation.
 type interference func(w *streamWorkload, c *client, target *stream)
 
@@ -34,7 +31,7 @@ func (w *streamWorkload) drawSideCalls(target *stream) {
 
 func (w *streamWorkload) startSideCall(target *stream, execute interference) {
 	c := drawElement(w.clients...)
-	if c.fileSystem == nil || target.isUnlinked || target.sideCallCount >= maxSideCallCount {
+	if c.fileSystem == nil || target.isUnlinked {
 		return
 	}
 	target.sideCallCount++

@@ -150,8 +150,7 @@ func (w *streamWorkload) writeSeries(target *stream, maxWriteCount int) {
 
 func (w *streamWorkload) drawWrite(target *stream) fileStep {
 	step := w.drawStep(drawElement(target.writeActions...))
-	// A sequential write would race with the appends for the same units, and each such race doubles the possible states.
-	if step.action == actionAppend || !slices.Contains(target.writeActions, actionAppend) && !drawBool(target.overwriteProbability) {
+	if step.action == actionAppend || !drawBool(target.overwriteProbability) {
 		step.offset = target.endOffset
 		target.endOffset += step.length
 	}

@@ -35,7 +35,7 @@ func (w *progressWriter) Write(data []byte) (int, error) {
 }
 
 var (
-	summaryPattern = regexp.MustCompile(`(?m)^summary: (.* undecided=([0-9]+))$`)
+	summaryPattern = regexp.MustCompile(`(?m)^summary: (.*)$`)
 	failurePattern = regexp.MustCompile(`(?m)(violation of .*|^panic: .*|^fatal error: .*|^SIGQUIT.*|Error: .*\n.*)$`)
 )
 
@@ -44,8 +44,6 @@ type Result struct {
 	Seed uint64
 	// Summary holds the digest of the run and its counters. It is empty if the process crashed.
 	Summary string
-	// IsUndecided reports a history for which the search found neither a linearization nor a proof that none exists.
-	IsUndecided bool
 	// Failure is the first cause of failure in Output, or empty if the seed passed.
 	Failure string
 	Output  string
@@ -69,7 +67,7 @@ func (b Binary) RunSeed(ctx context.Context, seed uint64, arguments ...string) R
 		result.CPUTime = state.UserTime() + state.SystemTime()
 	}
 	if match := summaryPattern.FindStringSubmatch(result.Output); match != nil {
-		result.Summary, result.IsUndecided = match[1], match[2] != "0"
+		result.Summary = match[1]
 	}
 	if err != nil {
 		if result.Failure = failurePattern.FindString(result.Output); result.Failure == "" {

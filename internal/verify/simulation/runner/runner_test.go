@@ -2,6 +2,7 @@ package runner
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"testing"
@@ -15,17 +16,12 @@ func TestSeedsPassAndReplay(t *testing.T) {
 	binary, err := Build(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	summaries, coverage := map[uint64]string{}, Coverage{}
-	var undecidedSeeds []uint64
 	binary.RunSeeds(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result Result) bool {
 		summaries[result.Seed] = result.Summary
 		coverage.AddResult(result)
-		if result.IsUndecided {
-			undecidedSeeds = append(undecidedSeeds, result.Seed)
-		}
 		return assert.Empty(t, result.Failure, "replay it with: make replay SEED=%d\n%s", result.Seed, result.Output)
 	})
 	require.Len(t, summaries, seedCount)
-	require.NoError(t, CheckUndecidedSeeds(undecidedSeeds, seedCount))
 	require.NoError(t, coverage.CheckEvents(seedCount))
 
 	// Printing the log changes the timing and the addresses of the process, and must change nothing else.
@@ -36,35 +32,40 @@ func TestSeedsPassAndReplay(t *testing.T) {
 	}
 }
 
-func TestUndecidedSeedsFailARunPastTheLimit(t *testing.T) {
-	require.NoError(t, CheckUndecidedSeeds([]uint64{7}, 40))
-	require.ErrorContains(t, CheckUndecidedSeeds([]uint64{7, 9}, 40), "2 of 40 seeds had an undecided history, and the limit is 1: [7 9]")
-	require.NoError(t, CheckUndecidedSeeds(make([]uint64, 11), 5000))
-	require.Error(t, CheckUndecidedSeeds(make([]uint64, 12), 5000))
-}
-
 func TestRunWithoutRevocationsFails(t *testing.T) {
 	coverage := Coverage{}
-	coverage.AddResult(Result{Summary: "digest=12-34 grants=2 records=9 checkpoints=1 returns=2 revocations=0 coded=1 fallback=1 recoded=1 reconstructions=1 moves=1 undecided=0"})
+	coverage.AddResult(Result{Summary: "digest=12-34 grants=2 records=9 checkpoints=1 returns=2 revocations=0 coded=1 fallback=1 recoded=1 reconstructions=1 moves=1"})
 	require.NoError(t, coverage.CheckEvents(1))
 	require.EqualError(t, coverage.CheckEvents(40), "40 seeds had no revocations")
-	coverage.AddResult(Result{Summary: "digest=56-78 revocations=1 undecided=0"})
+	coverage.AddResult(Result{Summary: "digest=56-78 revocations=1"})
 	require.NoError(t, coverage.CheckEvents(40))
 }
 
-func TestEveryPlantedBugApplies(t *testing.T) {
+func TestEveryPlantedBugAppliesAndCompiles(t *testing.T) {
 	directories, err := readDirectories(t.Context())
 	require.NoError(t, err)
 	paths, err := filepath.Glob("../testdata/bugs/*.patch")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
-	// Every build with a planted bug has these patches too.
-	commonPaths, err := filepath.Glob("patches/*.patch")
-	require.NoError(t, err)
-	for _, path := range append(paths, commonPaths...) {
-		patch, err := os.ReadFile(path)
-		require.NoError(t, err)
-		assert.NoError(t, applyPatch(string(patch), directories, map[string]string{}), path)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			patch, err := os.ReadFile(path)
+			require.NoError(t, err)
+			combined, contents := map[string]string{}, map[string]string{}
+			require.NoError(t, applyPatch(pageSizePatch, directories, combined))
+			require.NoError(t, applyPatch(string(patch), directories, combined))
+
+			// Without the common patches, the dependencies of the changed packages are in the build cache.
+			require.NoError(t, applyPatch(string(patch), directories, contents))
+			overlayPath, err := writeOverlay(t.TempDir(), contents)
+			require.NoError(t, err)
+			arguments := []string{"build", "-overlay", overlayPath}
+			for changedPath := range contents {
+				arguments = append(arguments, filepath.Dir(changedPath))
+			}
+			output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+		})
 	}
 }
 

@@ -66,7 +66,6 @@ func runCommand() error {
 
 func runSeeds(ctx context.Context, binary runner.Binary) error {
 	var runCount, failureCount int
-	var undecidedSeeds []uint64
 	var cpuTime time.Duration
 	coverage := runner.Coverage{}
 	startTime := time.Now()
@@ -74,9 +73,6 @@ func runSeeds(ctx context.Context, binary runner.Binary) error {
 		runCount++
 		coverage.AddResult(result)
 		cpuTime += result.CPUTime
-		if result.IsUndecided {
-			undecidedSeeds = append(undecidedSeeds, result.Seed)
-		}
 		if *isVerbose {
 			fmt.Printf("seed %d took %.2f s: %s\n", result.Seed, result.CPUTime.Seconds(), result.Summary)
 		}
@@ -86,8 +82,8 @@ func runSeeds(ctx context.Context, binary runner.Binary) error {
 		}
 		return failureCount < *maxFailureCount && (*timeLimit == 0 || time.Since(startTime) < *timeLimit)
 	})
-	fmt.Printf("ran %d seeds from %d in %.0f s, with %.2f s of CPU time each; %d had an undecided history\n",
-		runCount, *firstSeed, time.Since(startTime).Seconds(), cpuTime.Seconds()/float64(max(runCount, 1)), len(undecidedSeeds))
+	fmt.Printf("ran %d seeds from %d in %.0f s, with %.2f s of CPU time each\n",
+		runCount, *firstSeed, time.Since(startTime).Seconds(), cpuTime.Seconds()/float64(max(runCount, 1)))
 	fmt.Println("totals:", coverage)
 	switch {
 	case *expectsFailure && failureCount == 0:
@@ -95,7 +91,7 @@ func runSeeds(ctx context.Context, binary runner.Binary) error {
 	case !*expectsFailure && failureCount > 0:
 		return fmt.Errorf("%d seeds failed; replay one with: make replay SEED=number", failureCount)
 	case !*expectsFailure:
-		return errors.Join(runner.CheckUndecidedSeeds(undecidedSeeds, runCount), coverage.CheckEvents(runCount), ctx.Err())
+		return errors.Join(coverage.CheckEvents(runCount), ctx.Err())
 	}
 	return ctx.Err()
 }
