@@ -6,6 +6,6 @@
 
 **Fix.** The mount no longer sets that flag.
 
-**Cost.** Synchronous overwrites of one file through one name and mount take turns, and in an outage their timeouts add up. An independent test on a loaded machine measured about 550 instead of 2,950 calls/s for 32 processes. The flag cannot be kept for some descriptors, because any later reader can map the file. Asynchronous writes, appenders and other mounts still run in parallel.
+**Cost.** Synchronous overwrites of one file through one name and mount take turns. An independent test on a loaded machine measured about 550 instead of 2,950 calls/s for 32 processes. The flag cannot be kept for some descriptors, because any later reader can map the file. Asynchronous writes, appenders and other mounts still run in parallel.
 
 **Tests.** `TestMapDuringLargeWriteReturns`, `TestConcurrentCallsLoseNoBytes`.

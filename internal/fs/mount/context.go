@@ -18,7 +18,7 @@ type requestContext struct {
 	trace     slowlog.Trace
 	server    *server
 	byteCount int64
-	// header is valid until close. It is nil for a request that no signal ends.
+	// header is valid until close. It is nil for a step that does not depend on its caller.
 	header *fuse.InHeader
 
 	once sync.Once
@@ -26,6 +26,8 @@ type requestContext struct {
 	timed            context.Context
 	cancel           context.CancelFunc
 	stopSignalChecks func()
+	stopCallTimeout  func()
+	startTime        time.Time
 }
 
 // withRequestTimeout bounds a request that moves byteCount bytes. Such requests share the link,
@@ -40,7 +42,12 @@ func (s *server) withRequestTimeout(ctx context.Context, byteCount int64) (conte
 func (c *requestContext) getTimed() context.Context {
 	c.once.Do(func() {
 		c.timed, c.cancel = c.server.withRequestTimeout(&c.trace, c.byteCount)
-		if c.header != nil && isAbandonable(c.header.Opcode) {
+		if c.header == nil {
+			return
+		}
+		c.startTime = time.Now()
+		c.timed, c.stopCallTimeout = c.server.withCallTimeout(c.timed, c.header)
+		if isAbandonable(c.header.Opcode) {
 			c.timed, c.stopSignalChecks = cancelOnFatalSignal(c.timed, c.header.Pid)
 		}
 	})
@@ -60,6 +67,10 @@ func (c *requestContext) close() bool {
 	}
 	if c.stopSignalChecks != nil {
 		c.stopSignalChecks()
+	}
+	if c.stopCallTimeout != nil {
+		c.stopCallTimeout()
+		c.stopCallTimeout = nil
 	}
 	return c.cancel != nil
 }

@@ -30,6 +30,7 @@ func (s *server) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyFileRa
 		return 0, fuse.ENOTSUP
 	}
 	ctx := s.beginRequest(length)
+	ctx.header = &input.InHeader
 	defer s.endRequest(ctx, &input.InHeader)
 	defer cache.lockedRequests.beginRequest().endRequest()
 	s.flushOtherNodes(source)
@@ -42,7 +43,7 @@ func (s *server) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyFileRa
 		s.splitCalls.put(input.Pid, &splitCall{call: call, handleID: input.FhOut, nextOffset: offset, endOffset: offset + length})
 		return 0, fuse.ENOTSUP
 	}
-	return uint32(length), s.getStatus(&input.InHeader, err)
+	return uint32(length), s.getRequestStatus(ctx, err)
 }
 
 // isInterrupted reports whether the caller has a signal. The kernel would then send no WRITE request, and restart the committed call.

@@ -64,6 +64,7 @@ type server struct {
 	splitCalls  splitCallTable
 	lastLookups lastLookups
 	pathWalks   pathWalks
+	queuedCalls *queuedCalls
 	// formerParents maps the ID of each thread whose last request was on a moved directory to the *node of its former parent.
 	formerParents sync.Map
 	// ownThreads maps the ID of each thread in callOwnMount to its *ownCall.
@@ -87,6 +88,7 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, kernel kernelB
 		slowLog:       slowlog.New(logger),
 		kernel:        kernel,
 		nodes:         newNodeTable(fs.RootInode),
+		queuedCalls:   newQueuedCalls(),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ctx = fs.WithLifetime(s.ctx)
@@ -94,6 +96,7 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, kernel kernelB
 	s.copyBudget = newCopyBudget()
 	s.refreshSlots, s.expirySlots, s.suspensionSlots = semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxSuspensionCount)
 	s.background.Go(s.sweepSplitCalls)
+	s.background.Go(func() { s.queuedCalls.runScans(s.ctx, fileSystem.GetStoreTimeout()) })
 	return s
 }
 

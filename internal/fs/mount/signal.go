@@ -52,5 +52,6 @@ func (s *server) getRequestStatus(ctx *requestContext, err error) fuse.Status {
 	if err != nil && ctx.close() && errors.Is(context.Cause(ctx), errInterrupted) {
 		err = errInterrupted
 	}
+	s.recordResult(ctx, err)
 	return s.getStatus(ctx.header, err)
 }

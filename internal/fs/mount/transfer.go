@@ -260,6 +260,7 @@ func (w *directWrite) prepareReply() error {
 // commitCall commits call, or stages it in the transaction.
 func (w *directWrite) commitCall(call *caller.Call) error {
 	ctx := w.server.beginRequest(call.Length)
+	ctx.header = &w.input.InHeader
 	defer w.server.endRequest(ctx, &w.input.InHeader)
 	switch {
 	case w.transaction != nil && call.IsAppend:

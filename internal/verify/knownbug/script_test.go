@@ -22,14 +22,12 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts in testdata, whic
 var bugIDs = map[string]string{
 	"k1_append_flags_unreadable":          "K1",
 	"stopped_mount_stale_mapping":         "K15",
-	"outage_timeouts_add_up":              "K28",
 	"distant_write_file_starves":          "K29",
 	"interrupted_copy_discards_stores":    "N21",
 	"sendfile_fails_in_short_outage":      "N36",
 	"decommission_fills_node_and_hangs":   "N57",
 	"sidecar_vectored_append_torn":        "T5",
 	"sidecar_supplementary_group_ignored": "T7",
-	"serialized_writes":                   "T23",
 	"slow_link_read":                      "T29",
 	"crossed_truncation_starves":          "T30",
 }
