@@ -54,6 +54,8 @@ type server struct {
 	// cacheTasks counts the corrections of the kernel's cache that are not part of a request.
 	cacheTasks *concurrent.Group
 	copyBudget *copyBudget
+	// stalledReadBudget has maxStalledReplyBytes.
+	stalledReadBudget *semaphore.Weighted
 	// These bound the threads that refreshes, expiries and suspended appends take, whatever the number of open files.
 	refreshSlots, expirySlots, suspensionSlots *semaphore.Weighted
 
@@ -94,6 +96,7 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, kernel kernelB
 	s.ctx = fs.WithLifetime(s.ctx)
 	s.cacheTasks, _ = concurrent.NewGroup()
 	s.copyBudget = newCopyBudget()
+	s.stalledReadBudget = semaphore.NewWeighted(maxStalledReplyBytes)
 	s.refreshSlots, s.expirySlots, s.suspensionSlots = semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxSuspensionCount)
 	s.background.Go(s.sweepSplitCalls)
 	s.background.Go(func() { s.queuedCalls.runScans(s.ctx, fileSystem.GetStoreTimeout()) })

@@ -36,9 +36,10 @@ func (c *splitCall) close() {
 // splitCallTable holds each thread's split call between two of its requests.
 // Whoever removes a call from the table owns it.
 type splitCallTable struct {
-	mutex sync.Mutex
-	calls map[uint32]*splitCall
-	fills bufferFills
+	mutex  sync.Mutex
+	calls  map[uint32]*splitCall
+	fills  bufferFills
+	writes writeClaims
 }
 
 // put stores the call of a thread, and closes an abandoned call that it replaces.
@@ -113,6 +114,7 @@ func (s *server) sweepSplitCalls() {
 		case <-ticker.C:
 		}
 		s.splitCalls.fills.sweepFills(s.inspector)
+		s.splitCalls.writes.sweepClaims(s.inspector)
 		for threadID, split := range s.splitCalls.list() {
 			if isInProgress, err := s.inspector.IsInProgress(&split.call); isInProgress || err != nil {
 				continue

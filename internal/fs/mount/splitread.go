@@ -53,9 +53,11 @@ func (f *bufferFills) beginFill(threadID uint32, call caller.Call) *bufferFill {
 	}
 }
 
-func (f *bufferFill) hasEnded() bool {
+func (f *bufferFill) hasEnded() bool { return isClosed(f.ended) }
+
+func isClosed(channel <-chan struct{}) bool {
 	select {
-	case <-f.ended:
+	case <-channel:
 		return true
 	default:
 		return false

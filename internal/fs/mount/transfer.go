@@ -51,7 +51,13 @@ func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *f
 		} else if err != nil {
 			return 0, err
 		}
-		if err != nil || request.Length < caller.MinFragmentLength {
+		hasCall := err == nil && request.Length >= caller.MinFragmentLength
+		release, err := s.admitRead(ctx, input, handle.file, call.Length)
+		if err != nil {
+			return 0, err
+		}
+		defer release()
+		if !hasCall {
 			return s.readWithoutCall(ctx, input, handle, request, destination)
 		}
 		if call.Length == int64(request.Length) {
@@ -183,9 +189,12 @@ func (w *directWrite) recordDecision() {
 func (w *directWrite) serve(ctx context.Context) error {
 	s, request, length := w.server, w.request, int64(w.request.Length)
 	if split := s.resumeSplitCall(w.input.Fh, request); split != nil {
-		w.recordSynchronousCall()
-		w.isAcknowledgement = true
+		w.recordAcknowledgement()
 		s.suspendSplitCall(split, request, request.Length)
+		return nil
+	}
+	if w.isCommittedBy(s.splitCalls.writes.findClaim(request.ThreadID)) {
+		w.recordAcknowledgement()
 		return nil
 	}
 	if split := w.handle.async.splitAppend.Load(); split == nil || split.threadID != request.ThreadID {
@@ -201,7 +210,16 @@ func (w *directWrite) serve(ctx context.Context) error {
 	if err == nil && call.IsAppend && !w.mayBeAppend() {
 		call, err = caller.NewSingleCall(request), fmt.Errorf("%w: no append begins at offset %d", caller.ErrNotInspectable, request.Offset)
 	}
-	if call.UsesRequestData() {
+	var claim *writeClaim
+	if err == nil {
+		if claim, err = w.claimCall(call); err != nil {
+			call = caller.NewSingleCall(request)
+		} else if claim == nil {
+			w.recordAcknowledgement()
+			return nil
+		}
+	}
+	if call.UsesRequestData() || !request.DropsData {
 		s.heldWriteBytes.Add(length)
 		defer s.heldWriteBytes.Add(-length)
 	} else {
@@ -213,14 +231,20 @@ func (w *directWrite) serve(ctx context.Context) error {
 		return err
 	}
 	w.recordSynchronousCall()
-	if err := w.commitCall(&call); err != nil {
-		return err
+	if err = w.commitCall(&call); err == nil {
+		err = w.completeChange()
 	}
-	if err := w.completeChange(); err != nil {
+	if claim.endClaim(err == nil); err != nil {
 		return err
 	}
 	s.suspendSplitCall(&splitCall{call: call, handleID: w.input.Fh, endOffset: request.Offset + call.Length}, request, request.Length)
 	return nil
+}
+
+// recordAcknowledgement marks a request of a synchronous call that another request has committed.
+func (w *directWrite) recordAcknowledgement() {
+	w.recordSynchronousCall()
+	w.isAcknowledgement = true
 }
 
 func (w *directWrite) recordSynchronousCall() {

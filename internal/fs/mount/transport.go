@@ -172,7 +172,11 @@ func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool 
 	t.leaveReaders(header.Pid)
 	t.handlerCount.Add(1)
 	startTime := time.Now()
-	admittedBytes := t.readGate.acquireBytes(getGatedLength(request))
+	gatedLength := getGatedLength(request)
+	admittedBytes := t.readGate.acquireBytes(gatedLength)
+	if admittedBytes < gatedLength {
+		(*fuse.ReadIn)(unsafe.Pointer(&request[0])).ReadFlags |= readFlagStalled
+	}
 	length, _ := t.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
 	t.metrics.recordRequest(startTime, header.Opcode, reply[:length])
 	isOverlapped := t.handlerCount.Add(-1) > 0

@@ -127,7 +127,8 @@ func (i *Inspector) inspectCall(request Request, call Call) (Call, error) {
 		length = max(min(length, sizeLimit-request.Offset), call.Length)
 	}
 	call.Length, call.IsAppend, call.segments = length, isAppend, arguments.segments
-	if request.DropsData {
+	// An asynchronous request that is taken for the first of the call can differ from it after comparedLength.
+	if request.DropsData || request.Length > comparedLength && length > int64(request.Length) {
 		call.firstData = nil
 	}
 	call.completedCallCount, err = i.readCompletedCallCount(&call)

@@ -1,5 +1,7 @@
 package caller
 
+import "strings"
+
 // FindProcessID returns the process of threadID, or 0 if that is unknown.
 func FindProcessID(threadID uint32) uint32 {
 	content, err := readFile(threadFile{threadID, "status"})
@@ -14,4 +16,12 @@ func FindProcessID(threadID uint32) uint32 {
 func (i *Inspector) IsInPageFault(threadID uint32) bool {
 	call, err := i.readSystemCall(threadID)
 	return err == nil && call.number == -1 && !call.isRingWorker
+}
+
+// ReadStartTime returns a value that differs for a later thread with threadID, or "" if the thread has exited.
+func ReadStartTime(threadID uint32) string {
+	const startTimeFieldNumber = 22
+	content, _ := readFile(threadFile{threadID, "stat"})
+	startTime, _, _ := strings.Cut(cutStatFields(content, startTimeFieldNumber), " ")
+	return startTime
 }

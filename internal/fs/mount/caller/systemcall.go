@@ -100,13 +100,18 @@ func readTickCount(threadID uint32) (int64, error) {
 	return parseTickCount(content)
 }
 
-func parseTickCount(content []byte) (int64, error) {
+// cutStatFields returns the fields of proc_pid_stat(5) from fieldNumber, which is at least 3.
+func cutStatFields(content []byte, fieldNumber int) string {
 	// The command name, field 2, is in parentheses and can contain any byte.
-	const firstFieldNumber, userTimeFieldNumber = 3, 14
+	const firstFieldNumber = 3
 	fields := bytes.Fields(content[bytes.LastIndexByte(content, ')')+1:])
+	return string(bytes.Join(fields[min(fieldNumber-firstFieldNumber, len(fields)):], []byte(" ")))
+}
+
+func parseTickCount(content []byte) (int64, error) {
+	const userTimeFieldNumber = 14
 	var userTickCount, systemTickCount int64
-	timeFields := bytes.Join(fields[min(userTimeFieldNumber-firstFieldNumber, len(fields)):], []byte(" "))
-	if _, err := fmt.Sscan(string(timeFields), &userTickCount, &systemTickCount); err != nil {
+	if _, err := fmt.Sscan(cutStatFields(content, userTimeFieldNumber), &userTickCount, &systemTickCount); err != nil {
 		return 0, fmt.Errorf("parse CPU time in %q: %w", content, err)
 	}
 	return userTickCount + systemTickCount, nil

@@ -1,0 +1,52 @@
+package mount
+
+// A read that has passed a stalled readGate may need the unavailable range that has stalled it, or only healthy ones.
+// It waits for its ranges with reads of single bytes, and only then takes memory, from a second budget.
+
+import (
+	"context"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+const (
+	// readFlagStalled is set by the transport in the ReadFlags of such a request. The kernel does not use this bit.
+	readFlagStalled = 1 << 31
+	// maxStalledReplyBytes admits, with maxReplyBytes, an asynchronous read in every background slot.
+	maxStalledReplyBytes = maxBackgroundRequestCount*maxRequestLength - maxReplyBytes
+)
+
+// admitRead must precede the use of the reply buffer of input, whose call reads callLength bytes.
+func (s *server) admitRead(ctx context.Context, input *fuse.ReadIn, file *fs.File, callLength int64) (release func(), _ error) {
+	if input.ReadFlags&readFlagStalled == 0 {
+		return func() {}, nil
+	}
+	lastOffset := int64(input.Offset) + callLength - 1
+	for offset := int64(input.Offset); ; offset += min(maxRequestLength, lastOffset-offset) {
+		size, err := probeByte(ctx, file, offset)
+		if err != nil {
+			return nil, err
+		}
+		if lastOffset = min(lastOffset, size-1); offset >= lastOffset {
+			break
+		}
+	}
+	length := int64(input.Size)
+	if err := s.stalledReadBudget.Acquire(ctx, length); err != nil {
+		return nil, err
+	}
+	return func() { s.stalledReadBudget.Release(length) }, nil
+}
+
+// probeByte returns the size of file once its byte at offset is available.
+func probeByte(ctx context.Context, file *fs.File, offset int64) (size int64, _ error) {
+	view, err := file.OpenViewWithoutReadahead(ctx, offset, 1)
+	if err != nil {
+		return 0, err
+	}
+	defer view.Close()
+	_, err = view.ReadAt(ctx, make([]byte, 1), offset)
+	return view.GetSize(), err
+}
