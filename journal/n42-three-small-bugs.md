@@ -8,4 +8,4 @@
 | A non-member's write kept set-group-ID without group execute permission | The rule was that of Linux before 6.2 | A truncation clears it in its transaction. A write or `fallocate` clears it first, as a local filesystem does. | `TestChangeByNonMemberClearsSetGroupIDBit` |
 | SIGTERM took 49 s in an outage if a lock call was pending | Lock changes ignored the end of the mount together with interruptions | They end with the mount | `TestUnmountEndsLockCallsInOutage` |
 
-**What remains.** The bit stays if another mount has set it since this one last saw the mode, for an uninspectable caller, and after `copy_file_range` or a write of the Go client.
+The fix of the set-group-ID bit was incomplete, and [has been replaced](n42-set-group-id-bit.md).

@@ -94,7 +94,7 @@ func (a *attempt) checkReplaceable(credentials Credentials, entry locatedEntry, 
 		if err != nil {
 			return err
 		}
-		if err := credentials.checkStickyOwner(access); err != nil {
+		if err := credentials.checkStickyOwner(entry.directory, access); err != nil {
 			return fmt.Errorf("directory %#x is sticky: %w", entry.directory.inode, err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -162,12 +163,24 @@ func (file *File) write(ctx context.Context, credentials Credentials, request co
 	if err := file.checkWritable(); err != nil {
 		return 0, err
 	}
-	fenceIndex := len(request.Operations)
-	if request.Length > 0 {
-		request.Operations = append(request.Operations, file.buildWriteOperations(credentials.clearsPrivilegeBits())...)
-	} else if err := file.checkFence(ctx); err != nil {
-		return 0, err
+	if request.Length <= 0 {
+		if err := file.checkFence(ctx); err != nil {
+			return 0, err
+		}
+		return file.commitWrite(ctx, request, nil)
 	}
+	var size int64
+	err := file.changeBytes(ctx, credentials, len(request.Operations), func(operations []*wire.Operation) (err error) {
+		size, err = file.commitWrite(ctx, request, operations)
+		return err
+	})
+	return size, err
+}
+
+// commitWrite commits request with operations, which begin with the result of buildWriteOperations.
+func (file *File) commitWrite(ctx context.Context, request content.WriteRequest, operations []*wire.Operation) (int64, error) {
+	fenceIndex := len(request.Operations)
+	request.Operations = slices.Concat(request.Operations, operations)
 	// A record has no conditions, so a write with operations of its own takes the ordinary path.
 	if request.Length > 0 && fenceIndex == 0 {
 		size, err := file.open.stream.Write(ctx, file.writer, request, file.getLockSession())
@@ -228,16 +241,18 @@ func (file *File) Allocate(ctx context.Context, credentials Credentials, mode ui
 	if !keepsSize {
 		changes = append(changes, kvclient.RaiseField(wire.ExtentFieldLength, offset+length))
 	}
-	operations := []*wire.Operation{buildStatUpdate(inode, changes...).WithConditions(kvclient.FieldAtLeast(schema.StatFieldLinkCount, 0)).WithReturnedValue()}
-	operations = append(operations, file.buildWriteOperations(credentials.clearsPrivilegeBits())...)
-	if action != 0 {
-		operations = append(operations, content.BuildPunch(inode, offset, offset+length)...)
-	}
-	_, err := file.fileSystem.kv.Commit(ctx, &wire.Transaction{AnchorGroup: inode, Operations: operations})
-	if conditionError, ok := errors.AsType[*kvclient.ConditionError](err); ok && bytes.Equal(operations[conditionError.OperationIndex].Key, schema.StatKey()) {
-		return newStaleError(inode)
-	}
-	return convertFenceError(err, 1)
+	return file.changeBytes(ctx, credentials, 1, func(writeOperations []*wire.Operation) error {
+		operations := []*wire.Operation{buildStatUpdate(inode, changes...).WithConditions(kvclient.FieldAtLeast(schema.StatFieldLinkCount, 0)).WithReturnedValue()}
+		operations = append(operations, writeOperations...)
+		if action != 0 {
+			operations = append(operations, content.BuildPunch(inode, offset, offset+length)...)
+		}
+		_, err := file.fileSystem.kv.Commit(ctx, &wire.Transaction{AnchorGroup: inode, Operations: operations})
+		if conditionError, ok := errors.AsType[*kvclient.ConditionError](err); ok && bytes.Equal(operations[conditionError.OperationIndex].Key, schema.StatKey()) {
+			return newStaleError(inode)
+		}
+		return convertFenceError(err, 1)
+	})
 }
 
 // Seek returns the next offset of data (SEEK_DATA) or of a hole (SEEK_HOLE), or ENXIO.

@@ -33,6 +33,8 @@ type FileSystem struct {
 	openTable   *openTable
 	prefetcher  *prefetcher
 
+	recordLockOwners recordLockOwners
+
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup
 	closeOnce      sync.Once

@@ -44,6 +44,8 @@ type Lock struct {
 	// IsMappingPending reports that the owner has no such mapping yet, but can make one unseen. It then
 	// only cannot share a lock with the users of another copy, as programs do before they map their shared memory.
 	IsMappingPending bool
+	// DetectsDeadlock reports a record lock whose owner is a process. A cycle of waits for such locks fails one with EDEADLK.
+	DetectsDeadlock bool
 }
 
 // lockHolder records that owner has set a lock or written through file, and may still hold a lock.
@@ -107,8 +109,7 @@ func (file *File) FindConflictingLock(ctx context.Context, lock Lock) (*Lock, er
 }
 
 // SetLock acquires, converts or releases a lock. On a conflict it returns EAGAIN,
-// or with waits, blocks until the lock is granted or ctx ends (EINTR). Deadlocks
-// are not detected.
+// or with waits, blocks until the lock is granted or ctx ends (EINTR). See also Lock.DetectsDeadlock.
 //
 // If the session expires while the file has a lock, every later write and lock
 // call through the file fails with ErrSessionExpired, and so does every record lock call of its owner.

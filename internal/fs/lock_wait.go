@@ -2,6 +2,7 @@ package fs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"syscall"
@@ -82,6 +83,15 @@ func (w *lockWaiters) bypassQueues(owner uint64) {
 // waitForLock sets a lock that had a conflict in the table of tableTimestamp.
 func (file *File) waitForLock(ctx context.Context, lock Lock, tableTimestamp int64) error {
 	f, waiters := file.fileSystem, &file.open.lockWaiters
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if lock.DetectsDeadlock {
+		go func() {
+			if file.waitForDeadlock(ctx, lock) {
+				cancel(errDeadlock)
+			}
+		}()
+	}
 	queueContext, bypassQueue := context.WithCancel(ctx)
 	defer bypassQueue()
 	waiter := waiters.addWaiter(lock, bypassQueue)
@@ -97,7 +107,9 @@ func (file *File) waitForLock(ctx context.Context, lock Lock, tableTimestamp int
 			ticket.waitForPredecessors(queueContext)
 		}
 		err := f.kv.Watch(ctx, file.GetInode(), schema.LockTableKey(), tableTimestamp)
-		if err != nil {
+		if cause := context.Cause(ctx); errors.Is(cause, errDeadlock) {
+			return cause
+		} else if err != nil {
 			return fmt.Errorf("wait for a lock on inode %#x ended: %w", file.GetInode(), syscall.EINTR)
 		}
 		if tableTimestamp, err = file.attemptLock(ctx, lock); GetErrno(err) != syscall.EAGAIN {

@@ -1,6 +1,7 @@
 package fs
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -20,6 +21,21 @@ type Credentials struct {
 	// HasCapability reports whether the caller has a CAP_* capability in scope. It too is called
 	// only when it decides a check. If it is nil, user 0 has every capability and other users have none.
 	HasCapability func(capability int, scope CapabilityScope) bool
+	// ConfirmCheck may be nil. It precedes each check of a change whose result can depend on the two functions above, and can fail the call.
+	ConfirmCheck func(CheckedState) error
+}
+
+// CheckedState is what a permission check uses of an inode. Of Mode, that is only ModeMask.
+type CheckedState struct {
+	Inode                           uint64
+	Mode, ModeMask, UserID, GroupID uint32
+}
+
+func (c Credentials) confirmCheck(access accessRecord, modeMask uint32) error {
+	if c.ConfirmCheck == nil {
+		return nil
+	}
+	return c.ConfirmCheck(CheckedState{access.inode, access.mode, modeMask, access.userID, access.groupID})
 }
 
 // CapabilityScope holds the IDs that a caller's user namespace must map for a capability
@@ -104,7 +120,24 @@ func (c Credentials) isPermittedByMode(access accessRecord, mask uint32) bool {
 	return allowsOthers
 }
 
+// isPermittedInAnyGroups is isPermittedByMode whatever the supplementary groups.
+func (c Credentials) isPermittedInAnyGroups(access accessRecord, mask uint32) bool {
+	requiredBits := mask<<3 | mask
+	if c.UserID == access.userID {
+		requiredBits = mask << 6
+	} else if c.GroupID == access.groupID {
+		requiredBits = mask << 3
+	}
+	return access.mode&requiredBits == requiredBits
+}
+
 func (c Credentials) checkPermission(access accessRecord, mask uint32) error {
+	if c.isPermittedInAnyGroups(access, mask) {
+		return nil
+	}
+	if err := c.confirmCheck(access, mask<<6|mask<<3|mask); err != nil {
+		return err
+	}
 	if c.hasPermission(access, mask) {
 		return nil
 	}
@@ -125,9 +158,12 @@ func (c Credentials) isRestrictedIn(directory accessRecord) bool {
 }
 
 // checkStickyOwner is checkOwner for a removal from a sticky directory, where CAP_FOWNER must cover the group too.
-func (c Credentials) checkStickyOwner(access accessRecord) error {
-	if c.UserID == access.userID || c.isCapable(unix.CAP_FOWNER, access.getScope()) {
+func (c Credentials) checkStickyOwner(directory, access accessRecord) error {
+	if c.UserID == access.userID {
 		return nil
+	}
+	if err := cmp.Or(c.confirmCheck(directory, syscall.S_ISVTX), c.confirmCheck(access, 0)); err != nil || c.isCapable(unix.CAP_FOWNER, access.getScope()) {
+		return err
 	}
 	return c.newOwnerError(access)
 }

@@ -74,6 +74,9 @@ func (t *SessionTable) RemoveEndedSession(ctx context.Context, sessionID uint64)
 	if err := cmp.Or(err, ranges.Wait()); err != nil {
 		return err
 	}
+	if err := t.transactor.deleteLockWaits(ctx, sessionID); err != nil {
+		return err
+	}
 	_, err = client.CommitIdempotent(ctx, kvclient.Delete(group, schema.EndedSessionKey(sessionID)))
 	return err
 }

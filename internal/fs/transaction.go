@@ -100,7 +100,16 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return err
 	}
 	// A new file keeps the set-user-ID and set-group-ID bits that its creator chose.
-	result, err := t.content.Commit(ctx, t.file.buildWriteOperations(t.clearsPrivilegeBits && t.destination == nil)...)
+	clearsPrivilegeBits := t.clearsPrivilegeBits && t.destination == nil
+	operations := t.file.buildWriteOperations(clearsPrivilegeBits)
+	if clearsPrivilegeBits {
+		removal, err := t.file.buildSetGroupIDRemoval(ctx, t.credentials)
+		if err != nil {
+			return err
+		}
+		operations = append(operations, removal...)
+	}
+	result, err := t.content.Commit(ctx, operations...)
 	if err == nil && result == nil {
 		err = t.file.checkFence(ctx)
 	}

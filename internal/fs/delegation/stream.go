@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs/content"
@@ -61,7 +62,7 @@ func (m *Manager) NewStream(inode uint64) *Stream {
 }
 
 // Write has the effect of writer.Write, and returns the resulting size. The operations of request may
-// only clear the privilege bits and capabilities and, if lockSessionID is not 0, test the pin of that session.
+// only test or clear the privilege bits, set-group-ID and capabilities and, if lockSessionID is not 0, test the pin of that session.
 func (s *Stream) Write(ctx context.Context, writer *content.Writer, request content.WriteRequest, lockSessionID uint64) (int64, error) {
 	isSmall := request.Length <= maxRecordLength
 	held, err := s.waitForHolder(ctx)
@@ -150,7 +151,8 @@ func (s *Stream) beginOrdinaryWrite(isSmall bool, weight int) (log *wire.LogDesc
 
 func buildGrant(log *wire.LogDescriptor, lockSessionID uint64) *wire.Delegation {
 	requirements := []*wire.Operation{
-		kvclient.Check(log.AnchorGroup, schema.AccessKey(), kvclient.FieldEquals(schema.AccessFieldPrivilegeBits, 0)),
+		kvclient.Check(log.AnchorGroup, schema.AccessKey(),
+			kvclient.FieldEquals(schema.AccessFieldPrivilegeBits, 0), kvclient.FieldAtMost(schema.AccessFieldPermissions, syscall.S_ISGID-1)),
 		kvclient.Check(log.AnchorGroup, schema.CapabilityKey(), kvclient.IsAbsent()),
 	}
 	if lockSessionID != 0 {

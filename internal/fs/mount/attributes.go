@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -106,6 +107,9 @@ func (s *server) changeAttributes(ctx context.Context, input *fuse.SetAttrIn, ta
 	if input.Valid == 0 && errors.Is(err, unix.EPERM) {
 		// An empty request also precedes fallocate and copy_file_range, which need no ownership and clear the bits themselves.
 		return s.fileSystem.GetAttributes(ctx, target.inode)
+	}
+	if target.permissions.confirmOwner() && errors.Is(err, unix.EPERM) && !(&requestCaller{Caller: input.Caller}).isInspectable() {
+		return nil, fmt.Errorf("the kernel may have checked a former owner of inode %#x: %w", target.inode, unix.ESTALE)
 	}
 	return attributes, err
 }

@@ -6,6 +6,10 @@ package mount
 // fs therefore repeats the checks of each change in its transaction.
 
 import (
+	"fmt"
+	"slices"
+	"syscall"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -73,7 +77,12 @@ func getWriteCredentials(input *fuse.WriteIn) fs.Credentials {
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID == 0 {
 		return superuserCredentials
 	}
-	return fs.Credentials{UserID: input.Uid, GroupID: input.Gid, HasCapability: func(int, fs.CapabilityScope) bool { return false }}
+	credentials := getCredentials(&input.InHeader)
+	hasCapability := credentials.HasCapability
+	credentials.HasCapability = func(capability int, scope fs.CapabilityScope) bool {
+		return scope.UserID != nil && hasCapability(capability, scope)
+	}
+	return credentials
 }
 
 // getOpenCredentials returns the credentials for an open of target. As on a local filesystem,
@@ -90,12 +99,65 @@ func getOpenCredentials(header *fuse.InHeader, target *node) fs.Credentials {
 func getOwnerCredentials(input *fuse.SetAttrIn, target *node) fs.Credentials {
 	requester := &requestCaller{Caller: input.Caller}
 	credentials := requester.getCredentials()
+	credentials.ConfirmCheck = func(state fs.CheckedState) error { return requester.confirmCheck(state, []*node{target}, nil) }
 	credentials.HasCapability = func(capability int, scope fs.CapabilityScope) bool {
 		if capability == unix.CAP_FSETID && scope.UserID == nil {
 			return input.Valid&fuse.FATTR_KILL_SUIDGID == 0
 		}
-		requester.trustsKernel = input.Valid != 0 && scope.UserID != nil && target.permissions.isOwnerCached(*scope.UserID)
+		requester.trustsKernel = input.Valid != 0 && scope.UserID != nil && target.permissions.isCheckConclusive(input, capability, *scope.UserID)
 		return requester.hasCapability(capability, scope)
 	}
 	return credentials
+}
+
+// isCheckConclusive reports whether the kernel's check of input shows that its caller has, or does not need, capability over a file of ownerID.
+func (p *permissionState) isCheckConclusive(input *fuse.SetAttrIn, capability int, ownerID uint32) bool {
+	newOwnerID, setsOwner := input.GetUID()
+	if input.Caller.Uid == ownerID && (!setsOwner || newOwnerID == ownerID) {
+		return true // A check against another owner is stricter.
+	}
+	last := p.last.Load()
+	// The kernel requests the attributes before it checks the mode, but not before it checks the owner.
+	return last != nil && last.userID == ownerID && (capability == unix.CAP_DAC_OVERRIDE || p.lastOwnerChange.Load() == nil)
+}
+
+// confirmCheck fails a change of an uninspectable caller unless state is what the mount has last reported for one of checkedNodes,
+// or what it has reported for one of lockedDirectories ever since the previous holder of that lock. On ESTALE the kernel repeats a call that has a path.
+func (c *requestCaller) confirmCheck(state fs.CheckedState, checkedNodes, lockedDirectories []*node) error {
+	if c.Uid == 0 || c.isInspectable() {
+		return nil
+	}
+	for _, checked := range slices.Concat(lockedDirectories, checkedNodes) {
+		if checked == nil || checked.inode != state.Inode || checked.permissions.last.Load() == nil {
+			continue
+		}
+		difference := checked.permissions.last.Load().findDifference(permissions{state.Mode, state.UserID, state.GroupID})
+		if slices.Contains(lockedDirectories, checked) {
+			difference |= checked.permissions.uncheckedBits.Load()
+		}
+		if difference&(state.ModeMask|userIDDifference|groupIDDifference) == 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("the permissions of inode %#x may have changed since the kernel's check: %w", state.Inode, syscall.ESTALE)
+}
+
+// getChangeCredentials is getCredentials with confirmCheck.
+func getChangeCredentials(header *fuse.InHeader, checkedNodes, lockedDirectories []*node) fs.Credentials {
+	requester := &requestCaller{Caller: header.Caller, trustsKernel: true}
+	credentials := requester.getCredentials()
+	credentials.ConfirmCheck = func(state fs.CheckedState) error {
+		return requester.confirmCheck(state, checkedNodes, lockedDirectories)
+	}
+	return credentials
+}
+
+// beginEntryChange returns the credentials for a request that holds the locks of directories, and
+// removes or moves entries, which may be nil. endChange must precede the reply.
+func beginEntryChange(header *fuse.InHeader, entries []*node, directories ...*node) (_ fs.Credentials, endChange func()) {
+	return getChangeCredentials(header, entries, directories), func() {
+		for _, directory := range directories {
+			directory.permissions.uncheckedBits.Store(0)
+		}
+	}
 }

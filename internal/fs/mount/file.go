@@ -54,7 +54,9 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 // Create can find the name taken since the kernel's lookup. See openCreatedElsewhere.
 func (s *server) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, parent *node) error {
-		file, attributes, err := s.fileSystem.CreateOrOpen(ctx, getCredentials(&input.InHeader), parent.inode, name, int(input.Flags), input.Mode,
+		credentials, endChange := beginEntryChange(&input.InHeader, nil, parent)
+		defer endChange()
+		file, attributes, err := s.fileSystem.CreateOrOpen(ctx, credentials, parent.inode, name, int(input.Flags), input.Mode,
 			func(inode uint64) (*fs.File, *fs.Attributes, error) {
 				return s.openCreatedElsewhere(ctx, input, parent, inode)
 			})
@@ -68,7 +70,7 @@ func (s *server) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, ou
 
 func (s *server) Tmpfile(_ <-chan struct{}, input *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, parent *node) error {
-		file, attributes, err := s.fileSystem.CreateUnnamed(ctx, getCredentials(&input.InHeader), parent.inode, int(input.Flags), input.Mode)
+		file, attributes, err := s.fileSystem.CreateUnnamed(ctx, getChangeCredentials(&input.InHeader, []*node{parent}, nil), parent.inode, int(input.Flags), input.Mode)
 		if err == nil {
 			err = s.addCreatedFile(ctx, out, nodeName{}, file, attributes, input.Flags)
 			// The kernel decrements the link count of the reply.

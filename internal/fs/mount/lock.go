@@ -45,7 +45,9 @@ func (s *server) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status
 		case <-ctx.Done():
 		}
 	}()
-	err := s.setLock(ctx, input.Pid, handle, decodeLock(input), true)
+	lock := decodeLock(input)
+	lock.DetectsDeadlock = !lock.IsFlock && s.inspector.IsWaitingForProcessLock(input.Pid)
+	err := s.setLock(ctx, input.Pid, handle, lock, true)
 	if errors.Is(err, unix.EINTR) && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}

@@ -75,7 +75,9 @@ func (s *server) createEntry(header *fuse.InHeader, name string, out *fuse.Entry
 	create func(ctx context.Context, credentials fs.Credentials, parentInode uint64) (*fs.Attributes, error),
 ) fuse.Status {
 	return s.serveNode(header, func(ctx context.Context, parent *node) error {
-		attributes, err := create(ctx, getCredentials(header), parent.inode)
+		credentials, endChange := beginEntryChange(header, nil, parent)
+		defer endChange()
+		attributes, err := create(ctx, credentials, parent.inode)
 		if err != nil {
 			return err
 		}
@@ -94,6 +96,10 @@ func (s *server) Mkdir(_ <-chan struct{}, input *fuse.MkdirIn, name string, out 
 func (s *server) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
 	return s.createEntry(&input.InHeader, name, out,
 		func(ctx context.Context, credentials fs.Credentials, parentInode uint64) (*fs.Attributes, error) {
+			if input.Mode&unix.S_IFMT == unix.S_IFSOCK {
+				// The kernel does not repeat bind, so a change that it has seen earlier must not fail that.
+				credentials = getChangeCredentials(&input.InHeader, []*node{s.nodes.findNode(input.NodeId)}, nil)
+			}
 			return s.fileSystem.MakeNode(ctx, credentials, parentInode, name, input.Mode, input.Rdev)
 		})
 }
@@ -107,7 +113,9 @@ func (s *server) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, name 
 
 func (s *server) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, parent *node) error {
-		source, credentials := s.nodes.findNode(input.Oldnodeid), getCredentials(&input.InHeader)
+		credentials, endChange := beginEntryChange(&input.InHeader, nil, parent)
+		defer endChange()
+		source := s.nodes.findNode(input.Oldnodeid)
 		if source == nil {
 			return syscall.ESTALE
 		}
@@ -134,7 +142,9 @@ func (s *server) removeEntry(header *fuse.InHeader, name string,
 	remove func(ctx context.Context, credentials fs.Credentials, parentInode uint64, name string) error,
 ) fuse.Status {
 	return s.serveNode(header, func(ctx context.Context, parent *node) error {
-		if err := remove(ctx, getCredentials(header), parent.inode, name); err != nil {
+		credentials, endChange := beginEntryChange(header, []*node{s.nodes.findBinding(nodeName{parent.id, name})}, parent)
+		defer endChange()
+		if err := remove(ctx, credentials, parent.inode, name); err != nil {
 			return err
 		}
 		s.nodes.unbind(nodeName{parent.id, name})
@@ -161,8 +171,10 @@ func (s *server) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newNam
 		if newParent == nil {
 			return syscall.ESTALE
 		}
-		credentials := getCredentials(&input.InHeader)
-		if moved := s.nodes.findBinding(nodeName{oldParent.id, oldName}); moved != nil {
+		moved := s.nodes.findBinding(nodeName{oldParent.id, oldName})
+		credentials, endChange := beginEntryChange(&input.InHeader, []*node{moved, s.nodes.findBinding(nodeName{newParent.id, newName})}, oldParent, newParent)
+		defer endChange()
+		if moved != nil {
 			endMove := moved.beginMove(nodeName{oldParent.id, oldName}, input.Flags&unix.RENAME_EXCHANGE != 0)
 			defer func() { endMove(err == nil) }()
 		}

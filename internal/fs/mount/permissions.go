@@ -20,19 +20,43 @@ import (
 
 type permissions struct{ mode, userID, groupID uint32 }
 
+// The bits of findDifference beyond those of a mode.
+const (
+	userIDDifference  = 1 << 30
+	groupIDDifference = 1 << 31
+)
+
+// findDifference returns the bits of the mode that differ in other, and a further bit for each ID that does.
+func (p permissions) findDifference(other permissions) uint32 {
+	difference := p.mode ^ other.mode
+	if p.userID != other.userID {
+		difference |= userIDDifference
+	}
+	if p.groupID != other.groupID {
+		difference |= groupIDDifference
+	}
+	return difference
+}
+
 // reportedPermissions are the permissions in one or more consecutive replies.
 type reportedPermissions struct {
 	permissions
 	// isCached reports that the kernel has applied them, and will discard older replies.
 	isCached atomic.Bool
+	// isPresumed reports that the mount has set isCached without seeing the kernel's cache.
+	isPresumed atomic.Bool
 }
 
 // permissionState is what a node knows of the mode and the owner that the kernel caches for it.
 type permissionState struct {
 	// last is nil before the first reply.
 	last atomic.Pointer[reportedPermissions]
-	// These stay true once a change has come from anything but a chmod or chown of this node.
-	hasChangedRemotely, hasOwnerChangedRemotely atomic.Bool
+	// hasChangedRemotely stays true once a change has come from anything but a chmod or chown of this node.
+	hasChangedRemotely atomic.Bool
+	// uncheckedBits holds the differences of those changes since the last request that changed an entry of this directory.
+	uncheckedBits atomic.Uint32
+	// lastOwnerChange is nil unless the kernel may have checked the next SETATTR against the owner before that change.
+	lastOwnerChange atomic.Pointer[reportedPermissions]
 }
 
 // recordReply must be called before a reply with attributes is sent. isLocalChange
@@ -47,15 +71,19 @@ func (p *permissionState) recordReply(attributes *fs.Attributes, isLocalChange b
 		reported.isCached.Store(true)
 	} else {
 		p.hasChangedRemotely.Store(true)
-		p.hasOwnerChangedRemotely.CompareAndSwap(false, last.userID != current.userID)
+		p.uncheckedBits.Or(last.findDifference(current))
+		if last.userID != current.userID {
+			p.lastOwnerChange.Store(reported)
+		}
 	}
 	p.last.Store(reported)
 }
 
-// isOwnerCached reports whether a SETATTR request in progress was certainly checked against the owner userID.
-func (p *permissionState) isOwnerCached(userID uint32) bool {
-	last := p.last.Load()
-	return last != nil && last.userID == userID && !p.hasOwnerChangedRemotely.Load()
+// confirmOwner precedes the reply to a SETATTR, whose caller holds the inode lock that the check
+// of the next one needs. It reports whether that check has become certain to use the last owner.
+func (p *permissionState) confirmOwner() bool {
+	change, last := p.lastOwnerChange.Load(), p.last.Load()
+	return change != nil && last.userID == change.userID && last.isCached.Load() && !last.isPresumed.Load() && p.lastOwnerChange.CompareAndSwap(change, nil)
 }
 
 // syncPermissions returns once the kernel caches the permissions that were last recorded for target, or later ones.
@@ -65,7 +93,7 @@ func (s *server) syncPermissions(ctx context.Context, header *fuse.InHeader, tar
 		return nil
 	}
 	var timeoutError error
-	s.getCache(target).callOwnMount(&ownCall{readsAttributes: true}, unix.O_PATH, func(descriptor int) error {
+	isVerified := s.getCache(target).callOwnMount(&ownCall{readsAttributes: true}, unix.O_PATH, func(descriptor int) error {
 		for ; timeoutError == nil && !reported.isCached.Load(); timeoutError = ctx.Err() {
 			// Whether or not its reply is applied, the first call outdates every older reply.
 			current, currentError := getPermissions(descriptor, unix.AT_STATX_FORCE_SYNC)
@@ -76,6 +104,7 @@ func (s *server) syncPermissions(ctx context.Context, header *fuse.InHeader, tar
 		}
 		return nil
 	})
+	reported.isPresumed.CompareAndSwap(false, !isVerified)
 	reported.isCached.CompareAndSwap(false, timeoutError == nil)
 	return timeoutError
 }
@@ -102,12 +131,4 @@ func (s *server) openCreatedElsewhere(ctx context.Context, input *fuse.CreateIn,
 		err = fs.ErrLookupRequired
 	}
 	return file, attributes, err
-}
-
-// clearSetGroupIDBit precedes a change of the bytes through handle. See fs.File.ClearPrivilegeBits.
-func clearSetGroupIDBit(ctx context.Context, header *fuse.InHeader, handle *fileHandle) error {
-	if handle.node.permissions.last.Load().mode&(unix.S_ISGID|unix.S_IXGRP) != unix.S_ISGID {
-		return nil
-	}
-	return handle.file.ClearPrivilegeBits(ctx, getCredentials(header))
 }

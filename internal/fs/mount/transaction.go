@@ -66,9 +66,6 @@ func (s *server) truncateInTransaction(ctx context.Context, transaction *fs.Tran
 // allocateSpace stages an extension in a transaction. After EOPNOTSUPP, posix_fallocate of the C library
 // would write a zero to each block in which it reads one, and its reads do not see the staged bytes.
 func allocateSpace(ctx context.Context, input *fuse.FallocateIn, handle *fileHandle) error {
-	if err := clearSetGroupIDBit(ctx, &input.InHeader, handle); err != nil {
-		return err
-	}
 	switch transaction := handle.transaction.Load(); {
 	case transaction == nil:
 		return handle.fenceByProcess(input.Pid).Allocate(ctx, getCredentials(&input.InHeader), input.Mode, int64(input.Offset), int64(input.Length))

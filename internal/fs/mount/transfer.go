@@ -201,9 +201,6 @@ func (w *directWrite) serve(ctx context.Context) error {
 		if err := w.prepareCaches(ctx); err != nil {
 			return err
 		}
-		if err := clearSetGroupIDBit(ctx, &w.input.InHeader, w.handle); err != nil {
-			return err
-		}
 	}
 	request.DropsData = length >= minDroppedLength && s.heldWriteBytes.Load()+length > maxHeldWriteBytes
 	call, err := s.inspector.FindCall(request)

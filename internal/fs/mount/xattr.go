@@ -18,6 +18,14 @@ func getXattrCredentials(header *fuse.InHeader, name string) fs.Credentials {
 	return superuserCredentials
 }
 
+// getXattrChangeCredentials is getXattrCredentials for a change of target.
+func getXattrChangeCredentials(header *fuse.InHeader, name string, target *node) fs.Credentials {
+	if strings.HasPrefix(name, "user.") {
+		return getChangeCredentials(header, []*node{target}, nil)
+	}
+	return superuserCredentials
+}
+
 func (s *server) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
 	return s.serveBytes(header, destination, func(ctx context.Context, target *node) ([]byte, error) {
 		if name == capabilityName && len(destination) == 0 {
@@ -54,12 +62,12 @@ func (s *server) serveBytes(header *fuse.InHeader, destination []byte, read func
 
 func (s *server) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		return s.fileSystem.SetXattr(ctx, getXattrCredentials(&input.InHeader, name), target.inode, name, value, input.Flags)
+		return s.fileSystem.SetXattr(ctx, getXattrChangeCredentials(&input.InHeader, name, target), target.inode, name, value, input.Flags)
 	})
 }
 
 func (s *server) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return s.serveNode(header, func(ctx context.Context, target *node) error {
-		return s.fileSystem.RemoveXattr(ctx, getXattrCredentials(header, name), target.inode, name)
+		return s.fileSystem.RemoveXattr(ctx, getXattrChangeCredentials(header, name, target), target.inode, name)
 	})
 }

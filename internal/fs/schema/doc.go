@@ -11,6 +11,7 @@
 //	EpochGroup       e *                  the current and the safe reclamation epoch
 //	session shard    h session            heartbeat; exists while the session is live
 //	                 i session inode      index of the session's pins
+//	                 w session owner ...  a call that waits for a record lock while its owner holds one
 //	                 x session *          an ended session whose pins remain
 //	inode            a                    access: type, permissions, owner, parent, device, symlink target
 //	                 c ... *              commit records of chunk writes

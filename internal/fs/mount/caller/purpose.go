@@ -45,3 +45,9 @@ func (i *Inspector) IsOpeningReadOnly(threadID uint32) bool {
 func (c systemCall) opensReadOnly() bool {
 	return c.number == unix.SYS_OPENAT && c.arguments[2]&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC|unix.O_PATH) == unix.O_RDONLY
 }
+
+// IsWaitingForProcessLock reports whether a thread is certain to wait for a POSIX lock. The request for an OFD lock is the same.
+func (i *Inspector) IsWaitingForProcessLock(threadID uint32) bool {
+	call, err := i.readSystemCall(threadID)
+	return err == nil && call.number == unix.SYS_FCNTL && uint32(call.arguments[1]) == unix.F_SETLKW
+}

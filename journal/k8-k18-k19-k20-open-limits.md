@@ -1,4 +1,4 @@
-# K8, K9, K18 to K20, K35, K38: what stays open, and why
+# K8, K9, K18 to K20: what stays open, and why
 
 **Found by** reviews of the kernel's source and of the mount. The sources below are those of Linux 6.12.124. Each has a test that is expected to fail, in `knownbugs_calls_test.go` or `outcome_test.go`.
 
@@ -9,5 +9,3 @@
 | K18 | Two mounts both lock a directory | No fix is possible. `fuse_dir_operations` has neither `flock` nor `lock`, so `fs/locks.c` grants the lock without a request. |
 | K19 | Only each request is atomic for AIO, io_uring, splices and uninspectable callers | No fix is possible in general: no request is marked as the last, and the arguments can be gone. An uninspectable `writev` ends a request after 256 segments, which the request does not show, so a short vectored append can be interleaved (T5). Ending a long asynchronous append with a short count instead of an error was tried, and `fuse_get_res_by_io` turns that into `EIO`. |
 | K20 | False errors without effect under remote changes | No fix is possible. `setattr_prepare`, `may_delete` and `do_renameat2` fail on cached state before any request. |
-| K35 | Deadlocks of POSIX locks are not detected | Possible, and not attempted. Each waiter would have to store whom it waits for, across the ranges of all files. |
-| K38 | An uninspectable caller's change commits after a remote `chmod` | Partly possible, and not attempted. The transaction could expect the mode that the mount last reported, but all such callers have thread ID 0, so the mount cannot tell which reply a caller was checked against. |

@@ -1,0 +1,63 @@
+package mount_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
+)
+
+// startLockCycle makes an owner on each mount wait for the other's lock, until the test ends. It returns the results of those waits.
+func startLockCycle(t *testing.T, mounts mountPair, setCommand, waitCommand int) chan error {
+	var descriptors [2]int
+	lockByte := func(index int, command int, lockType int16, offset int64) error {
+		return unix.FcntlFlock(uintptr(descriptors[index]), command, &unix.Flock_t{Type: lockType, Start: offset, Len: 1})
+	}
+	// One process is a different lock owner on each mount.
+	for index, mountPoint := range mounts {
+		descriptors[index] = openFile(t, mountPoint+"/file", unix.O_RDWR|unix.O_CREAT)
+		require.NoError(t, lockByte(index, setCommand, unix.F_WRLCK, int64(index)))
+	}
+	results := make(chan error, len(descriptors))
+	var waiters sync.WaitGroup
+	for index := range descriptors {
+		waiters.Go(func() { results <- lockByte(index, waitCommand, unix.F_WRLCK, int64(1-index)) })
+	}
+	t.Cleanup(func() {
+		for index := range descriptors {
+			assert.NoError(t, lockByte(index, setCommand, unix.F_UNLCK, int64(index)))
+		}
+		waiters.Wait()
+	})
+	return results
+}
+
+func TestDeadlockOfRecordLocksIsDetected(t *testing.T) {
+	mounts := startMountPair(t)
+	// As on a local filesystem, another thread may release an OFD lock.
+	require.NoError(t, unix.Mkdir(mounts[0]+"/descriptions", 0o755))
+	descriptionResults := startLockCycle(t, mountPair{mounts[0] + "/descriptions", mounts[1] + "/descriptions"}, unix.F_OFD_SETLK, unix.F_OFD_SETLKW)
+	results := startLockCycle(t, mounts, unix.F_SETLK, unix.F_SETLKW)
+	waitUntil(t, "a wait has ended", func() bool { return len(results) > 0 })
+	require.ErrorIs(t, <-results, unix.EDEADLK)
+	require.Never(t, func() bool { return len(results)+len(descriptionResults) > 0 }, time.Second, 100*time.Millisecond)
+}
+
+func TestDeadlockOfUninspectableCallersIsDetected(t *testing.T) {
+	mounts, _ := startSidecarPair(t)
+	results := startLockCycle(t, mounts, unix.F_SETLK, unix.F_SETLKW)
+	knownbug.ExpectFailure(t, "K35", func() error {
+		select {
+		case <-results:
+			return nil
+		case <-time.After(2 * time.Second):
+			return errors.New("neither wait has ended")
+		}
+	})
+}
