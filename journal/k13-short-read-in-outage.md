@@ -17,6 +17,6 @@ A buffer with `PROT_WRITE` alone cannot be read back, as an independent test sho
 
 **Cost.** Two more copies of a read above 1 MiB. A failed read can have changed its buffer.
 
-**What remains.** If the mount process dies between two requests, a read or a write returns a short count, and a write has been committed whole. No process is left to answer, and the kernel computes that count. Committing in the last request would report bytes that were never stored. The next call gives `ENOTCONN`.
+**What remains.** If the mount process dies between two requests, a read or a write returns a short count, and a write has been committed whole. No process is left to answer, and the kernel computes that count. Committing in the last request would report bytes that were never stored. The next call gives `ENOTCONN`. No fix is possible: after any failure, `fuse_direct_io` ends with `return res > 0 ? res : err`. `TestWriteIsWholeOrFailsIfItsMountEnds` is the expected failure.
 
 **Tests.** `TestReadThatHasBegunToReturnNeedsNoCluster`, `TestSplitReadChangesOnlyItsOwnBytesOfTheBuffer`.

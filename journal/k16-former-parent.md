@@ -8,6 +8,8 @@
 
 **Cost.** `getcwd` then shows the placeholder in the old path.
 
-**What remains.** An uninspectable caller on a mount that cannot open its nodes by handle. Failing every request on the moved directory would break each job whose directory is moved.
+A mount that cannot open its nodes by handle reaches the former parent by its path instead.
+
+**What remains.** On such a mount, the former parent has been renamed too. No path then leads to its entry, and a request with thread ID 0 names no `/proc/PID/cwd` (`TestUninspectableCallerNeverReachesMovedFormerParent`). Failing every request on the moved directory would break each job whose directory is moved.
 
 **Tests.** `TestLastComponentIsNeverTheFormerParent`, `TestUninspectableCallerNeverReachesFormerParent`, `TestIndirectPathsNeverReachFormerParent`.

@@ -10,7 +10,7 @@ That alone failed the `ftruncate(fd, 0)` of a log that was empty at its open. Bu
 
 An independent test lost appends to a rollback whose size a raise had just replaced. Every recent size now counts, and after a failed write every size that the kernel can have cached (`TestRollbackToReplacedSizeTruncatesNothing`).
 
-**What remains.** A rollback after an unmapped buffer passes if it comes between those two requests of another thread of that user on the same name. Within a transaction, it is staged.
+A rollback between those two requests of another thread still passed, until [a second fix](k3-rollback-after-probe.md).
 
 **Cost.** `ftruncate` of an uninspectable caller to an outdated cached size can give `ESTALE` beside other writes, or directly after `fallocate` or a failed write. A retry after `fstat` succeeds. A raise of the cached size of an `O_APPEND` writer costs a call of the mount on itself.
 

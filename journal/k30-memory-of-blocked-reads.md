@@ -8,4 +8,4 @@
 
 **Cost.** Two more round trips for a read of up to 1 MiB while the gate is open. If 80 MiB of reads block after their probes have succeeded, further large reads wait for them.
 
-**Test.** `TestMemoryOfBlockedReadsIsBounded`.
+**Tests.** `TestBlockedReadTakesNoMemoryBeyondItsBudget`, `TestLargeReadsInProgressAreBounded`. A first test with 240 blocked readers showed 238 MiB of replies without the fix and passed with it, but its retries took too long under the race detector.

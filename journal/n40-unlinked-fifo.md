@@ -4,7 +4,13 @@
 
 **Cause.** The kernel opens these without a request, so nothing pins the inode, and `fstat` gave `ESTALE` once it was reclaimed.
 
-**Fix.** A GETATTR of a reclaimed inode without a handle repeats the last attributes with no links, as for a directory. A change of its attributes, and a reopening through `/proc`, still give `ESTALE`.
+**Fix.** A GETATTR of a reclaimed inode without a handle repeats the last attributes with no links, as for a directory.
+
+That left `ESTALE` for a change or a reopening. So a mount now keeps a FIFO's inode, as for an open file, until the kernel forgets its node (`TestOpenFIFOKeepsItsInode`).
+
+**Cost.** A pin for each cached FIFO. One that another mount unlinks stays, without bytes, until this kernel drops the name.
+
+**What remains.** `O_PATH` of any other file (`TestPathDescriptorKeepsItsInode`). `do_dentry_open` returns before it calls the filesystem, so an open node equals a cached one. Pinning those would keep the space of every deleted file that any mount has looked up.
 
 **A related bug**: a mount that is paused after a CREATE can lose the file before the kernel's permission check. `ESTALE` made the kernel repeat the open, so that one `O_CREAT|O_EXCL` created its file twice. That check now gives `EIO`.
 

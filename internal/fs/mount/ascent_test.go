@@ -36,12 +36,27 @@ func openMovedDirectory(t *testing.T, mounts mountPair, parentName string) (form
 	return formerParent, moved
 }
 
-func TestUninspectableCallerNeverReachesFormerParent(t *testing.T) {
+// startHiddenUserPair is startMountPair with a threadIDFilter on the first mount.
+func startHiddenUserPair(t *testing.T, lacksHandles bool) mountPair {
 	requireFUSE(t)
 	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
-	addFilter := func(handler fuse.RawFileSystem) fuse.RawFileSystem { return threadIDFilter{handler} }
+	addFilter := func(handler fuse.RawFileSystem) fuse.RawFileSystem {
+		if lacksHandles {
+			mount.DisableHandlesOf(handler)
+		}
+		return threadIDFilter{handler}
+	}
 	mounts := mountPair{mount.StartIntercepted(t, openFileSystem(t, cluster), addFilter), createMountPoint(t)}
 	startMount(t, openFileSystem(t, cluster), mounts[1])
+	return mounts
+}
+
+func TestUninspectableCallerNeverReachesFormerParent(t *testing.T) {
+	t.Run("privileged", func(t *testing.T) { checkFormerParentIsUnreachable(t, startHiddenUserPair(t, false)) })
+	t.Run("unprivileged", func(t *testing.T) { checkFormerParentIsUnreachable(t, startHiddenUserPair(t, true)) })
+}
+
+func checkFormerParentIsUnreachable(t *testing.T, mounts mountPair) {
 	formerParent, moved := openMovedDirectory(t, mounts, "parent")
 	runConcurrently(4, func(int) {
 		runAsUser(t, hiddenUserID, []int{hiddenUserID}, func() {

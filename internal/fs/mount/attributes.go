@@ -70,7 +70,7 @@ func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOu
 
 func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		arrival := target.cache.recordUpdateArrival(input.Uid)
+		arrival := target.cache.recordUpdateArrival(input.Caller.Uid)
 		change := func(ctx context.Context) (*fs.Attributes, error) {
 			return s.changeAttributes(ctx, input, target, arrival)
 		}

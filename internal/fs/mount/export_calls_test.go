@@ -1,5 +1,22 @@
 package mount
 
+import (
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/require"
+)
+
+// ReadFlagStalled marks a READ that has passed a stalled gate.
+const ReadFlagStalled = readFlagStalled
+
+// HoldStalledReadBudget takes the memory for such reads from the handler that StartIntercepted passes on.
+func HoldStalledReadBudget(t *testing.T, handler fuse.RawFileSystem) (release func()) {
+	budget := handler.(*server).stalledReadBudget
+	require.NoError(t, budget.Acquire(t.Context(), maxStalledReplyBytes))
+	return func() { budget.Release(maxStalledReplyBytes) }
+}
+
 // InvalidateOpenFiles drops the pages of each open file, whatever they wait for.
 func (m *Mount) InvalidateOpenFiles() {
 	for _, handle := range m.server.files.list() {

@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
 // minKernelVersion is the oldest Linux that the mount is tested on. Earlier ones lack O_TMPFILE in FUSE.
@@ -23,6 +25,21 @@ var isAlwaysAsynchronous = sync.OnceValue(func() bool {
 // isAsynchronous reports whether the kernel sends all requests of an AIO or io_uring call at once, on a file with fileFlags.
 func isAsynchronous(fileFlags uint32) bool {
 	return fileFlags&unix.O_DIRECT != 0 || isAlwaysAsynchronous()
+}
+
+// firstUnlockedExecVersion is the first Linux whose execve is known to wait for AIO requests without exec_update_lock.
+var firstUnlockedExecVersion = []int{7, 3}
+
+var isExecLocked = sync.OnceValue(func() bool {
+	version, _ := parseKernelRelease(getKernelRelease()) // checkKernel has accepted it.
+	return slices.Compare(version, firstUnlockedExecVersion) < 0
+})
+
+// prepareInspection must precede the inspection of a direct READ or WRITE request on a file with fileFlags.
+func prepareInspection(fileFlags uint32) {
+	if isExecLocked() && isAsynchronous(fileFlags) {
+		caller.RecordExecHazard()
+	}
 }
 
 func getKernelRelease() string {

@@ -2,9 +2,13 @@ package mount_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -37,20 +41,6 @@ func TestTransactionCannotCommitAfterWriteThatKernelRefuses(t *testing.T) {
 	})
 }
 
-func TestBindMountSurvivesRemoteRename(t *testing.T) {
-	localPath, remotePath := startMountPair(t).getPaths("directory")
-	require.NoError(t, os.Mkdir(localPath, 0o755))
-	source := t.TempDir()
-	writeFile(t, source+"/marker", nil)
-	require.NoError(t, unix.Mount(source, localPath, "", unix.MS_BIND, ""))
-	defer func() {
-		_, _ = unix.Unmount(localPath, unix.MNT_DETACH), unix.Unmount(localPath+"-new", unix.MNT_DETACH)
-	}()
-	require.NoError(t, unix.Rename(remotePath, remotePath+"-new"))
-	require.ErrorIs(t, unix.Access(localPath, unix.F_OK), unix.ENOENT)
-	knownbug.ExpectFailure(t, "K9", func() error { return unix.Access(localPath+"-new/marker", unix.F_OK) })
-}
-
 func TestLockOnDirectoryExcludesOtherMounts(t *testing.T) {
 	mounts := startMountPair(t)
 	require.NoError(t, unix.Flock(openFile(t, mounts[0], unix.O_DIRECTORY), unix.LOCK_EX))
@@ -69,6 +59,77 @@ func TestNewOwnerChangesModeThroughOldDescriptor(t *testing.T) {
 	require.NoError(t, os.Chown(remotePath, testUserID, 0))
 	knownbug.ExpectFailure(t, "K20", func() (err error) {
 		runAsUser(t, testUserID, nil, func() { err = unix.Fchmod(descriptor, 0o600) })
+		return err
+	})
+}
+
+func TestBindMountOnFileSurvivesRemoteRename(t *testing.T) {
+	localPath, remotePath := startMountPair(t).getPaths("file")
+	source := t.TempDir() + "/source"
+	writeFile(t, localPath, nil)
+	writeFile(t, source, nil)
+	require.NoError(t, unix.Mount(source, localPath, "", unix.MS_BIND, ""))
+	require.NoError(t, unix.Rename(remotePath, remotePath+"-new"))
+	knownbug.ExpectFailure(t, "K9", func() error {
+		if getStatus(t, localPath+"-new").Dev != getStatus(t, source).Dev {
+			return errors.New("the new name leads to the file beneath the mount")
+		}
+		return nil
+	})
+}
+
+func TestLateRevalidationKeepsRenamedDirectoryAttached(t *testing.T) {
+	requireFUSE(t)
+	scheduler := &moveScheduler{beforeRename: func() {}}
+	mountPoint := mount.StartIntercepted(t, openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})), func(handler fuse.RawFileSystem) fuse.RawFileSystem {
+		scheduler.RawFileSystem = handler
+		return scheduler
+	})
+	require.NoError(t, os.Mkdir(mountPoint+"/old", 0o755))
+	directory := openFile(t, mountPoint+"/old", unix.O_DIRECTORY)
+	scheduler.beforeLookup.Store(new(func() { assert.NoError(t, unix.Rename(mountPoint+"/old", mountPoint+"/new")) }))
+	require.ErrorIs(t, unix.Access(mountPoint+"/old", unix.F_OK), unix.ENOENT)
+	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", directory))
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "N41", func() error {
+		if path != mountPoint+"/new" {
+			return fmt.Errorf("the directory has the path %q", path)
+		}
+		return nil
+	})
+}
+
+func TestWriteIsWholeOrFailsIfItsMountEnds(t *testing.T) {
+	file, data := startOutcomeFile(t), generateBytes(3*mebibyte)
+	descriptor := openFile(t, file.path, unix.O_WRONLY)
+	defer func() { assert.NoError(t, mount.Detach(filepath.Dir(file.path))) }()
+	file.setHook(func(input *fuse.WriteIn) fuse.Status {
+		if input.Offset > 0 {
+			// This aborts the connection, as the death of the process does.
+			assert.ErrorIs(t, unix.Unmount(filepath.Dir(file.path), unix.MNT_FORCE), unix.EBUSY)
+		}
+		return fuse.OK
+	})
+	length, err := unix.Write(descriptor, data)
+	file.requireContent(t, data)
+	knownbug.ExpectFailure(t, "K13", func() error {
+		if err == nil && length < len(data) {
+			return fmt.Errorf("a write that has stored %d bytes returned %d", len(data), length)
+		}
+		return nil
+	})
+}
+
+func TestUninspectableCallerNeverReachesMovedFormerParent(t *testing.T) {
+	mounts := startHiddenUserPair(t, true)
+	_, moved := openMovedDirectory(t, mounts, "parent")
+	require.NoError(t, unix.Rename(mounts[1]+"/parent", mounts[1]+"/renamed"))
+	knownbug.ExpectFailure(t, "K16", func() (err error) {
+		runAsUser(t, hiddenUserID, nil, func() {
+			if unix.Fstatat(moved, "../sibling", new(unix.Stat_t), 0) == nil {
+				err = errors.New("the call has reached the former parent")
+			}
+		})
 		return err
 	})
 }

@@ -111,7 +111,8 @@ func (m *Mount) Unmount() error {
 		return nil
 	default:
 	}
-	if err := m.server.connection.unmount(); err != nil {
+	// After an external unmount, the connection may have ended before done is closed.
+	if err := m.server.connection.unmount(); err != nil && m.server.ctx.Err() == nil && m.server.connection.isConnected() {
 		return err
 	}
 	m.server.cancel()

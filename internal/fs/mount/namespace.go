@@ -29,6 +29,9 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 			fillEntry(out, bound, bound.directoryAttributes.Load())
 			return nil
 		}
+		if err == nil || fs.GetErrno(err) == syscall.ENOENT {
+			err = cmp.Or(s.keepSubmounts(ctx, header, nodeName{parent.id, name}, bound, attributes), err)
+		}
 		if err != nil {
 			s.pathWalks.recordLookup(header.Pid, parent, nil, nil)
 			return err
@@ -49,6 +52,7 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 			}
 		}
 		found := s.nodes.lookUp(nodeName{parent.id, name}, attributes.Inode, attributes.IsRegular(), appenderThreadID)
+		s.retainFIFO(found, attributes)
 		s.pathWalks.recordLookup(header.Pid, parent, found, attributes)
 		if attributes, err = s.getCache(found).prepareLookupReply(ctx, attributes); err == nil {
 			fillEntry(out, found, attributes)
@@ -81,7 +85,9 @@ func (s *server) createEntry(header *fuse.InHeader, name string, out *fuse.Entry
 		if err != nil {
 			return err
 		}
-		fillEntry(out, s.nodes.create(nodeName{parent.id, name}, attributes.Inode, attributes.IsRegular()), attributes)
+		created := s.nodes.create(nodeName{parent.id, name}, attributes.Inode, attributes.IsRegular())
+		s.retainFIFO(created, attributes)
+		fillEntry(out, created, attributes)
 		return nil
 	})
 }

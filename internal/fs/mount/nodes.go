@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +31,8 @@ type node struct {
 	lookupCount uint64
 	// appenderThreadID is the thread that is opening the node with O_APPEND, or 0.
 	appenderThreadID uint32
+	// releaseInode is nil unless the node keeps its inode from reclamation.
+	releaseInode func()
 
 	// appenderCount is the number of open handles with O_APPEND.
 	appenderCount atomic.Int32
@@ -231,8 +235,42 @@ func (t *nodeTable) forget(id, lookupCount uint64) {
 	if forgotten.lookupCount > 0 {
 		return
 	}
+	forgotten.releaseInodeLocked()
 	delete(t.nodes, id)
 	if t.bindings[forgotten.name] == forgotten {
 		delete(t.bindings, forgotten.name)
 	}
+}
+
+// listAncestryLocked returns the node with id and its known ancestors, the nearest first.
+func (t *nodeTable) listAncestryLocked(id uint64) (ancestry []*node) {
+	for n := t.nodes[id]; n != nil && !slices.Contains(ancestry, n); n = t.nodes[n.name.parentID] {
+		ancestry = append(ancestry, n)
+	}
+	return ancestry
+}
+
+// getPath returns the path from the root by which n was last bound.
+func (t *nodeTable) getPath(n *node) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	names := []string{"."}
+	for _, ancestor := range slices.Backward(t.listAncestryLocked(n.id)) {
+		names = append(names, ancestor.name.name)
+	}
+	return strings.Join(names, "/")
+}
+
+// rebind moves the directory n to name, unless the kernel has forgotten it or has name below it.
+func (t *nodeTable) rebind(n *node, name nodeName, recordFormerName func(nodeName)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.nodes[n.id] != n || slices.Contains(t.listAncestryLocked(name.parentID), n) {
+		return
+	}
+	if t.bindings[n.name] == n {
+		delete(t.bindings, n.name)
+	}
+	recordFormerName(n.name)
+	t.bindLocked(name, n)
 }

@@ -18,7 +18,33 @@ func (c nodeCache) openNode(flags int) (int, error) {
 		}
 		c.server.lacksHandles.Store(true)
 	}
+	if c.node.directoryAttributes.Load() != nil {
+		return c.openByPath(flags)
+	}
 	return c.openThroughCaller(flags)
+}
+
+// resolvePath returns an O_PATH descriptor of path, which begins at the root of the mount. It must be called within runIsolated.
+func (c *connection) resolvePath(path string) (int, error) {
+	return unix.Openat2(unix.AT_FDCWD, filepath.Join(c.mountPoint, path), &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
+}
+
+// openByPath needs no capability, but only works while the node has the path by which it was last bound.
+func (c nodeCache) openByPath(flags int) (int, error) {
+	path := c.server.nodes.getPath(c.node)
+	descriptor, err := c.server.connection.resolvePath(path)
+	if err != nil {
+		return 0, fmt.Errorf("open node %d by path %q: %w", c.node.id, path, err)
+	}
+	defer unix.Close(descriptor)
+	if !c.isNodeDescriptor(descriptor) {
+		return 0, fmt.Errorf("path %q no longer leads to node %d", path, c.node.id)
+	}
+	return reopenDescriptor(descriptor, flags)
+}
+
+func reopenDescriptor(descriptor, flags int) (int, error) {
+	return unix.Open(fmt.Sprintf("/proc/thread-self/fd/%d", descriptor), flags|unix.O_CLOEXEC, 0)
 }
 
 // openThroughCaller needs no capability, but only works while the node's last caller has a descriptor of it.
@@ -32,7 +58,7 @@ func (c nodeCache) openThroughCaller(flags int) (int, error) {
 		}
 		if c.isNodeDescriptor(descriptor) {
 			defer unix.Close(descriptor)
-			return unix.Open(fmt.Sprintf("/proc/thread-self/fd/%d", descriptor), flags|unix.O_CLOEXEC, 0)
+			return reopenDescriptor(descriptor, flags)
 		}
 		_ = unix.Close(descriptor)
 	}

@@ -101,6 +101,13 @@ func (f *outcomeFile) Read(cancel <-chan struct{}, input *fuse.ReadIn, destinati
 	return f.RawFileSystem.Read(cancel, input, destination)
 }
 
+func (f *outcomeFile) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
+	if f.hidesCallers.Load() {
+		header.Pid = 0
+	}
+	return f.RawFileSystem.GetXAttr(cancel, header, name, destination)
+}
+
 func (f *outcomeFile) setHook(hook func(*fuse.WriteIn) fuse.Status) { f.beforeWrite.Store(&hook) }
 
 // serveInOrder makes each request of the call at offset wait for the end of the one before it, which between follows.

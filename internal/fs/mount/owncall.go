@@ -57,10 +57,7 @@ func (c nodeCache) answerOwnCall(ctx context.Context, call *ownCall) (*fs.Attrib
 // function cannot notify the kernel, because its thread lacks the FUSE descriptor.
 func (c nodeCache) callOwnMount(call *ownCall, flags int, function func(descriptor int) error) bool {
 	s := c.server
-	err := s.connection.runIsolated(func() error {
-		threadID := uint32(unix.Gettid())
-		s.ownThreads.Store(threadID, call)
-		defer s.ownThreads.Delete(threadID)
+	err := s.runAsOwnCall(call, func() error {
 		descriptor, err := c.openNode(flags)
 		if err != nil {
 			return err
@@ -73,6 +70,16 @@ func (c nodeCache) callOwnMount(call *ownCall, flags int, function func(descript
 		s.countAndLog(&s.failedOwnCallCount, "cannot correct the kernel's cache of a file", err)
 	}
 	return err == nil
+}
+
+// runAsOwnCall is runIsolated for a function whose requests belong to call.
+func (s *server) runAsOwnCall(call *ownCall, function func() error) error {
+	return s.connection.runIsolated(func() error {
+		threadID := uint32(unix.Gettid())
+		s.ownThreads.Store(threadID, call)
+		defer s.ownThreads.Delete(threadID)
+		return function()
+	})
 }
 
 func statDescriptor(descriptor int) error {

@@ -25,9 +25,6 @@ func (p *placeholder) getName() string { return fmt.Sprint(".nereid-moved-", p.i
 
 // insertPlaceholder returns once ".." of moved has stopped leading to formerParent, unless the mount cannot call itself.
 func (s *server) insertPlaceholder(formerParent, moved *node) {
-	if s.lacksHandles.Load() {
-		return
-	}
 	name, inserted := s.nodes.unbindNode(moved), &placeholder{s.nodes.allocateID(), formerParent, moved}
 	ended := make(chan struct{})
 	s.cacheTasks.StartTask(func() {

@@ -18,11 +18,14 @@ import (
 // blockingReadHandler ends one read for each value that it receives from completions.
 type blockingReadHandler struct {
 	fuse.RawFileSystem
-	activeCount atomic.Int64
-	completions chan struct{}
+	activeCount, stalledCount atomic.Int64
+	completions               chan struct{}
 }
 
-func (h *blockingReadHandler) Read(_ <-chan struct{}, _ *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
+func (h *blockingReadHandler) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
+	if input.ReadFlags&readFlagStalled != 0 {
+		h.stalledCount.Add(1)
+	}
 	h.activeCount.Add(1)
 	defer h.activeCount.Add(-1)
 	<-h.completions
@@ -69,5 +72,6 @@ func TestLargeReadsInProgressAreBounded(t *testing.T) {
 		time.Sleep(2 * gateStallTimeout)
 		startRead(maxRequestLength, fuse.READ_LOCKOWNER)
 		assert.EqualValues(t, 2*admittedCount+3, handler.activeCount.Load(), "stalled reads block no others")
+		assert.EqualValues(t, admittedCount+1, handler.stalledCount.Load(), "each read beyond the budget is marked")
 	})
 }

@@ -17,7 +17,7 @@ func (s *server) readNodeAttributes(ctx context.Context, threadID uint32, target
 	case !errors.Is(err, syscall.ESTALE) || last == nil || last.IsDirectory():
 		return attributes, err
 	case !target.cache.isOpen():
-		// The kernel opens a FIFO, a device and any file with O_PATH without a request, so nothing pins them.
+		// The kernel opens a file with O_PATH without a request, so nothing pins it.
 		removed := *last
 		if target.isRegular {
 			removed = *target.cache.getRepeatedAttributes()
@@ -29,4 +29,32 @@ func (s *server) readNodeAttributes(ctx context.Context, threadID uint32, target
 		return nil, fmt.Errorf("inode %#x was deleted before the open that created it returned: %w", target.inode, syscall.EIO)
 	}
 	return nil, err
+}
+
+// retainFIFO keeps the inode of a FIFO until the kernel forgets its node, because the kernel opens and closes it without a request.
+func (s *server) retainFIFO(target *node, attributes *fs.Attributes) {
+	if attributes.Mode&syscall.S_IFMT != syscall.S_IFIFO {
+		return
+	}
+	s.nodes.mutex.Lock()
+	defer s.nodes.mutex.Unlock()
+	if target.releaseInode == nil {
+		target.releaseInode = s.fileSystem.RetainInode(target.inode)
+	}
+}
+
+func (n *node) releaseInodeLocked() {
+	if n.releaseInode != nil {
+		n.releaseInode()
+		n.releaseInode = nil
+	}
+}
+
+// releaseInodes follows the end of the connection, at which the kernel forgets no node.
+func (t *nodeTable) releaseInodes() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, n := range t.nodes {
+		n.releaseInodeLocked()
+	}
 }

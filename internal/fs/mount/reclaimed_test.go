@@ -2,6 +2,8 @@ package mount_test
 
 import (
 	"errors"
+	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -74,4 +77,38 @@ func TestOpenDoesNotCreateAgainIfItsFileIsReclaimed(t *testing.T) {
 		require.ErrorIs(t, err, unix.EIO)
 	}
 	require.EqualValues(t, 1, createCount.Load())
+}
+
+// reopenAfterUnlink opens a new inode of mode with flags, and opens it again once a file that was unlinked later has been reclaimed.
+func reopenAfterUnlink(t *testing.T, mode uint32, flags int) error {
+	requireFUSE(t)
+	cluster, mountPoint := testcluster.Start(t, testcluster.Config{NodeCount: 3, RunsMaintenance: true}), createMountPoint(t)
+	remote := openFileSystem(t, cluster)
+	startMount(t, openFileSystem(t, cluster), mountPoint)
+	require.NoError(t, unix.Mknod(mountPoint+"/open", mode|0o600, 0))
+	inode, descriptor := getStatus(t, mountPoint+"/open").Ino, openDescriptor(t, mountPoint+"/open", flags)
+	closeDescriptor := sync.OnceFunc(func() { assert.NoError(t, unix.Close(descriptor)) })
+	defer closeDescriptor()
+	unused, err := remote.MakeNode(t.Context(), fs.Credentials{}, fs.RootInode, "unused", unix.S_IFREG, 0)
+	require.NoError(t, err)
+	for _, name := range []string{"open", "unused"} {
+		require.NoError(t, remote.Unlink(t.Context(), fs.Credentials{}, fs.RootInode, name))
+	}
+	require.ErrorIs(t, unix.Access(mountPoint+"/open", unix.F_OK), unix.ENOENT)
+	waitUntilReclaimed := func(inode uint64) {
+		cluster.WaitUntil("the inode is reclaimed", func() bool { return errors.Is(getError(remote.GetAttributes(t.Context(), inode)), unix.ESTALE) })
+	}
+	waitUntilReclaimed(unused.Inode)
+	err = openAndCall(unix.O_RDWR, func(reopened int) error { return unix.Fchmod(reopened, 0o640) })(fmt.Sprint("/proc/self/fd/", descriptor))
+	closeDescriptor()
+	waitUntilReclaimed(inode)
+	return err
+}
+
+func TestOpenFIFOKeepsItsInode(t *testing.T) {
+	require.NoError(t, reopenAfterUnlink(t, unix.S_IFIFO, unix.O_RDWR))
+}
+
+func TestPathDescriptorKeepsItsInode(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "N40", func() error { return reopenAfterUnlink(t, unix.S_IFREG, unix.O_PATH) })
 }

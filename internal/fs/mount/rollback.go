@@ -30,6 +30,24 @@ type capabilityProbe struct {
 	time                time.Time
 }
 
+// updateRollbackSize raises the cached size before the probe of threadID ends, if its truncation would be of unknown
+// origin. No later rollback then names the former size, so a truncation to that is a call of the program.
+func (c nodeCache) updateRollbackSize(ctx context.Context, threadID uint32) {
+	if !c.node.isRegular || !c.mayHideAppend(noLimit) {
+		return
+	}
+	if source, err := c.server.inspector.FindTruncationSource(threadID, -1); err != nil || source == caller.TruncatedByCaller {
+		return
+	}
+	attributes, err := c.server.fileSystem.GetAttributes(ctx, c.node.inode)
+	if err != nil || c.confirmVersion(ctx, attributes.GetContentVersion()) != nil {
+		return // The truncation then counts as a rollback.
+	}
+	c.refreshLock.lock()
+	defer c.refreshLock.unlock()
+	c.raiseSize(c.correctCache(0).Length)
+}
+
 func (c *kernelCache) recordCapabilityProbe(userID uint32) {
 	c.appends.mutex.Lock()
 	defer c.appends.mutex.Unlock()
@@ -41,6 +59,8 @@ type updateArrival struct {
 	offsets appendOffsets
 	// followsProbe reports that no other change has come between a capabilityProbe of the same user and the request.
 	followsProbe bool
+	// laterSizes holds the cached sizes since that probe.
+	laterSizes []int64
 }
 
 func (c *kernelCache) recordUpdateArrival(userID uint32) updateArrival {
@@ -49,6 +69,12 @@ func (c *kernelCache) recordUpdateArrival(userID uint32) updateArrival {
 	defer c.appends.mutex.Unlock()
 	probe := c.appends.lastProbe
 	arrival.followsProbe = probe.userID == userID && probe.lockedRequestNumber == c.lockedRequests.lastNumber.Load() && time.Since(probe.time) < probeTimeout
+	arrival.laterSizes = []int64{arrival.offsets.latest}
+	for _, replaced := range arrival.offsets.replaced {
+		if replaced.time.After(probe.time) {
+			arrival.laterSizes = append(arrival.laterSizes, replaced.size)
+		}
+	}
 	return arrival
 }
 
@@ -60,10 +86,15 @@ func (s *server) checkTruncation(threadID uint32, handle *fileHandle, size int64
 	handle.async.failedThreadID.Store(0)
 	cache.appends.endExtension()
 	source, err := s.inspector.FindTruncationSource(threadID, size)
-	if err != nil || source == caller.TruncatedByCaller || source == caller.TruncatedByEither && arrival.followsProbe && !followsFailure {
+	if err != nil || source == caller.TruncatedByCaller {
 		return false, err
 	}
 	cachedSize, isExact := cache.readCachedSize(offsets.latest)
+	// A mount that cannot open the node raises without the inode lock, after which every former size is ambiguous.
+	mayBeCached := size == cachedSize || slices.Contains(arrival.laterSizes, size) || isExact && slices.Contains(offsets.listAmbiguousSizes(), size)
+	if source == caller.TruncatedByEither && arrival.followsProbe && !followsFailure && !mayBeCached {
+		return false, nil
+	}
 	if size == cachedSize || source == caller.TruncatedByKernel {
 		cache.appends.revertGrowth(offsets.latest, size)
 	}

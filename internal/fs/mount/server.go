@@ -67,6 +67,7 @@ type server struct {
 	lastLookups lastLookups
 	pathWalks   pathWalks
 	queuedCalls *queuedCalls
+	submounts   *submountTable
 	// formerParents maps the ID of each thread whose last request was on a moved directory to the *node of its former parent.
 	formerParents sync.Map
 	// ownThreads maps the ID of each thread in callOwnMount to its *ownCall.
@@ -91,6 +92,7 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, kernel kernelB
 		kernel:        kernel,
 		nodes:         newNodeTable(fs.RootInode),
 		queuedCalls:   newQueuedCalls(),
+		submounts:     openSubmountTable(),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ctx = fs.WithLifetime(s.ctx)
@@ -120,6 +122,8 @@ func (s *server) close() {
 	for _, directory := range s.directories.list() {
 		directory.Close()
 	}
+	s.nodes.releaseInodes()
+	s.submounts.close()
 	s.inspector.Close()
 }
 

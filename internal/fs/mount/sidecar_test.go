@@ -56,6 +56,11 @@ func (f *sidecarFilter) SetXAttr(cancel <-chan struct{}, input *fuse.SetXAttrIn,
 	return f.hideCaller(&input.InHeader).SetXAttr(cancel, input, name, value)
 }
 
+func (f *sidecarFilter) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
+	header.Pid = 0
+	return f.RawFileSystem.GetXAttr(cancel, header, name, destination)
+}
+
 func (f *sidecarFilter) Write(cancel <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	return f.hideCaller(&input.InHeader).Write(cancel, input, data)
 }
@@ -177,4 +182,50 @@ func TestXattrOfUninspectableCallerRespectsReportedChmod(t *testing.T) {
 		})
 		return err
 	})
+}
+
+func TestUninspectableUserTruncatesToOutdatedCachedSize(t *testing.T) {
+	file := startOutcomeFile(t)
+	descriptor := openFile(t, file.path, unix.O_WRONLY)
+	file.hidesCallers.Store(true)
+	file.appendRemotely(t, "remote")
+	runAsUser(t, testUserID, nil, func() { assert.NoError(t, unix.Ftruncate(descriptor, 0)) })
+	file.requireContent(t, nil)
+}
+
+// The kernel reads the length of security.capability before ftruncate, and the mount has no other sign of that call.
+func TestRollbackAfterCapabilityProbeTruncatesNothing(t *testing.T) {
+	file := startOutcomeFile(t)
+	descriptor := openFile(t, file.path, unix.O_WRONLY|unix.O_APPEND|unix.O_DIRECT)
+	file.hidesCallers.Store(true)
+	writeAt(t, descriptor, []byte("header"), 0)
+	file.appendRemotely(t, "remote")
+	require.ErrorIs(t, getError(unix.Fgetxattr(descriptor, "security.capability", nil)), unix.ENODATA)
+	require.Equal(t, -int(unix.EFAULT), runAIO(t, asyncRequest{descriptor: descriptor, data: allocateWithInaccessiblePage(t, 4096, 0), isWrite: true}))
+	file.requireContent(t, []byte("headerremote"))
+}
+
+// runOvertakenRollback lets another thread's probe come between a rollback and its request.
+func runOvertakenRollback(t *testing.T, lacksHandles bool) error {
+	mounts, filter := startSidecarPair(t)
+	if lacksHandles {
+		mount.DisableHandlesOf(filter.RawFileSystem)
+	}
+	localPath, remotePath := mounts.getPaths("file")
+	descriptor := openFile(t, localPath, unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND|unix.O_DIRECT)
+	writeFile(t, remotePath, []byte("remote"))
+	filter.beforeChange.Store(new(func() { _, _ = unix.Fgetxattr(descriptor, "security.capability", nil) }))
+	require.Equal(t, -int(unix.EFAULT), runAIO(t, asyncRequest{descriptor: descriptor, data: allocateWithInaccessiblePage(t, 4096, 0), isWrite: true}))
+	if getStatus(t, remotePath).Size == 0 {
+		return errors.New("the rollback has emptied the file")
+	}
+	return nil
+}
+
+func TestRollbackThatProbeOvertakesTruncatesNothing(t *testing.T) {
+	require.NoError(t, runOvertakenRollback(t, false))
+}
+
+func TestRollbackOnUnprivilegedMountTruncatesNothing(t *testing.T) {
+	knownbug.ExpectFailure(t, "K3", func() error { return runOvertakenRollback(t, true) })
 }

@@ -25,6 +25,7 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 	status := s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) (err error) {
 		// Only a direct read names a lock owner. Any other fills the page cache.
 		if input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
+			prepareInspection(input.Flags)
 			if length, err = s.readDirectly(ctx, input, handle, destination); err == nil {
 				err = s.deliverRead(input, handle, destination[:length])
 			}
@@ -98,6 +99,7 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 		if input.Flags&unix.O_APPEND != 0 {
 			handle.node.cache.recordExclusiveRequest()
 		}
+		prepareInspection(input.Flags)
 		handle.file.InheritFence(input.LockOwner)
 		write := s.beginDirectWrite(input, handle, data)
 		defer write.end()

@@ -28,10 +28,12 @@ func getXattrChangeCredentials(header *fuse.InHeader, name string, target *node)
 
 func (s *server) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
 	return s.serveBytes(header, destination, func(ctx context.Context, target *node) ([]byte, error) {
-		if name == capabilityName && len(destination) == 0 {
-			defer target.cache.recordCapabilityProbe(header.Uid)
+		value, err := s.fileSystem.GetXattr(ctx, getXattrCredentials(header, name), target.inode, name)
+		if name == capabilityName && len(destination) == 0 && fs.GetErrno(err) != syscall.EIO {
+			s.getCache(target).updateRollbackSize(ctx, header.Pid)
+			target.cache.recordCapabilityProbe(header.Uid)
 		}
-		return s.fileSystem.GetXattr(ctx, getXattrCredentials(header, name), target.inode, name)
+		return value, err
 	})
 }
 

@@ -200,8 +200,11 @@ func verifyFile(request Request, descriptor int32) error {
 	// The device identifies the filesystem also through a bind mount, where the
 	// mount ID differs. AT_STATX_DONT_SYNC sends no request to the filesystem.
 	path := threadFile{request.ThreadID, "fd/" + strconv.Itoa(int(descriptor))}.getPath()
-	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status); err != nil {
+	status, err := inspectUnlessExecuting(request.ThreadID, func() (status unix.Statx_t, err error) {
+		err = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
+		return status, err
+	})
+	if err != nil {
 		return classifyError(path, err)
 	}
 	if status.Ino != request.Inode || unix.Mkdev(status.Dev_major, status.Dev_minor) != request.Device {

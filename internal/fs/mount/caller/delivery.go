@@ -92,7 +92,7 @@ func queryMappings(threadID uint32, segments []unix.RemoteIovec) (bool, error) {
 // hasMappedSegment reports whether one of segments may be in the shared mapping of a FUSE file.
 func hasMappedSegment(threadID uint32, segments []unix.RemoteIovec) (bool, error) {
 	if CanQueryMappings() {
-		return queryMappings(threadID, segments)
+		return inspectUnlessExecuting(threadID, func() (bool, error) { return queryMappings(threadID, segments) })
 	}
 	mappings, err := listMappings(threadID)
 	return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool {

@@ -114,7 +114,7 @@ func (c *Call) hasSameData(other *Call, request Request) bool {
 	piece := request
 	for position, length := range splitIntoRequests(c.segments, c.Length) {
 		piece.Data = make([]byte, length)
-		if _, err := c.ReadAt(piece.Data, position); err != nil || verifyData(piece, other.segments, position, len(piece.Data)) != nil {
+		if readSegments(c.threadID, sliceSegments(c.segments, position, len(piece.Data)), piece.Data) != nil || verifyData(piece, other.segments, position, len(piece.Data)) != nil {
 			return false
 		}
 	}

@@ -19,5 +19,5 @@ func listMappings(threadID uint32) ([]*procfs.ProcMap, error) {
 	if err != nil {
 		return nil, err
 	}
-	return process.ProcMaps()
+	return inspectUnlessExecuting(threadID, process.ProcMaps)
 }

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -89,11 +88,7 @@ func listAIOSubmissions(threadID uint32, call systemCall) (submissions []submiss
 }
 
 func listRingSubmissions(threadID uint32) (submissions []submission, hasRing bool, _ error) {
-	process, err := procfs.NewProc(int(threadID))
-	if err != nil {
-		return nil, false, classifyError("process", err)
-	}
-	mappings, err := process.ProcMaps()
+	mappings, err := listMappings(threadID)
 	if err != nil {
 		return nil, false, classifyError("mappings", err)
 	}

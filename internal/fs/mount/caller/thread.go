@@ -65,6 +65,10 @@ func (i *Inspector) Close() {
 // readCachedFile reads file into buffer through a cached descriptor, which costs
 // a fraction of an open in /proc.
 func (i *Inspector) readCachedFile(file threadFile, buffer []byte) ([]byte, error) {
+	return inspectUnlessExecuting(file.threadID, func() ([]byte, error) { return i.readThroughCache(file, buffer) })
+}
+
+func (i *Inspector) readThroughCache(file threadFile, buffer []byte) ([]byte, error) {
 	if descriptor, isCached := i.takeDescriptor(file); isCached {
 		// A descriptor stays bound to the thread that it was opened for, so it
 		// fails if that thread has exited and its ID has been reused.
@@ -109,7 +113,7 @@ func (i *Inspector) readAndCache(file threadFile, descriptor int, buffer []byte)
 }
 
 func readFile(file threadFile) ([]byte, error) {
-	content, err := os.ReadFile(file.getPath())
+	content, err := inspectUnlessExecuting(file.threadID, func() ([]byte, error) { return os.ReadFile(file.getPath()) })
 	if err != nil {
 		return nil, classifyError(file.getPath(), err)
 	}
@@ -123,7 +127,7 @@ func classifyError(subject string, err error) error {
 	if errors.Is(err, os.ErrPermission) {
 		return fmt.Errorf("%w: %s: %v", errDenied, subject, err) //nolint:errorlint // The errno must not reach the caller.
 	}
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) {
+	if errors.Is(err, ErrNotInspectable) || errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) {
 		return fmt.Errorf("%w: %s: %v", ErrNotInspectable, subject, err) //nolint:errorlint // The errno must not reach the caller.
 	}
 	return fmt.Errorf("inspect %s: %v", subject, err) //nolint:errorlint // The errno must not reach the caller.

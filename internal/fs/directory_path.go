@@ -1,0 +1,38 @@
+package fs
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"syscall"
+
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// FindDirectoryPath returns the path of a directory from the root. It lists each ancestor, and a concurrent rename can fail it or outdate the result.
+func (f *FileSystem) FindDirectoryPath(ctx context.Context, inode uint64) (directoryPath string, _ error) {
+	for inode != RootInode {
+		access, _, err := f.readWithAccess(ctx, inode)
+		if err != nil {
+			return "", err
+		} else if access.parent == 0 {
+			return "", newRemovedError(inode)
+		}
+		var name string
+		if err := f.kv.VisitPrefix(ctx, access.parent, schema.EntryPrefix(), func(rows []*wire.Row) error {
+			for _, row := range rows {
+				if entry := decodeEntry(schema.ParseName(row.Key), row.Value); entry.Inode == inode {
+					name = entry.Name
+				}
+			}
+			return nil
+		}); err != nil {
+			return "", err
+		} else if name == "" {
+			return "", fmt.Errorf("directory %#x has left directory %#x: %w", inode, access.parent, syscall.ESTALE)
+		}
+		directoryPath, inode = path.Join(name, directoryPath), access.parent
+	}
+	return directoryPath, nil
+}

@@ -1,0 +1,140 @@
+package mount
+
+// When a lookup shows that a name has gone, the kernel detaches every mount on it or below it (d_invalidate). If another
+// client has only renamed that directory, the mount first moves the kernel's entry, which takes those mounts along.
+// A LOOKUP reply that gives the new name the existing node does that (d_splice_alias). See journal/k9-bind-mounts.md.
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
+// submountTable follows the mounts below the mount point, in the mount namespace of this process.
+type submountTable struct {
+	mutex sync.Mutex
+	// descriptor reports each change of that namespace once. It is -1 if /proc is unavailable.
+	descriptor int
+	// directories holds, by inode, each directory on the path to one of them.
+	directories map[uint64]*node
+	// formerNames maps the nodeName from which one of those has been rebound to its *node. The kernel may have yet to move it.
+	formerNames sync.Map
+	// movingNodes is the set of those for which lookUpCurrentPath has a call in progress.
+	movingNodes sync.Map
+}
+
+func openSubmountTable() *submountTable {
+	descriptor, _ := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	return &submountTable{descriptor: descriptor}
+}
+
+func (t *submountTable) close() { _ = unix.Close(t.descriptor) }
+
+// listSubmounts returns the mounts on and below path, which begins at the root of the mount.
+func (s *server) listSubmounts(path string) []*mountinfo.Info {
+	mounts, _ := mountinfo.GetMounts(mountinfo.PrefixFilter(filepath.Join(s.connection.mountPoint, path))) // The kernel then detaches them.
+	return mounts
+}
+
+// findDepartedDirectory returns the directory that the kernel still has under name, if that has a mount on it or below it.
+func (s *server) findDepartedDirectory(name nodeName, bound *node) *node {
+	departed := bound
+	if former, isFormer := s.submounts.formerNames.Load(name); isFormer {
+		departed = former.(*node)
+	}
+	parent := s.nodes.findNode(name.parentID)
+	if departed == nil || parent == nil || departed.directoryAttributes.Load() == nil {
+		return nil
+	}
+	if departed.move.Load() != nil || s.findSubmountDirectory(departed.inode) != departed || len(s.listSubmounts(s.nodes.getPath(parent)+"/"+name.name)) == 0 {
+		s.submounts.formerNames.Delete(name)
+		return nil
+	}
+	return departed
+}
+
+// findSubmountDirectory returns the node of inode if there is a mount on it or below it, and otherwise nil.
+func (s *server) findSubmountDirectory(inode uint64) *node {
+	t := s.submounts
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(t.descriptor), Events: unix.POLLPRI}}, 0); count > 0 {
+		t.directories = map[uint64]*node{}
+		for _, mount := range s.listSubmounts("") {
+			path := strings.TrimPrefix(mount.Mountpoint, s.connection.mountPoint+"/")
+			parentID := uint64(fuse.FUSE_ROOT_ID)
+			for name := range strings.SplitSeq(path, "/") {
+				bound := s.nodes.findBinding(nodeName{parentID, name})
+				if former, isFormer := t.formerNames.Load(nodeName{parentID, name}); isFormer && bound == nil {
+					bound = former.(*node)
+				}
+				if bound == nil || bound.directoryAttributes.Load() == nil {
+					break
+				}
+				t.directories[bound.inode], parentID = bound, bound.id
+			}
+		}
+	}
+	return t.directories[inode]
+}
+
+// keepSubmounts precedes the reply to a LOOKUP of name, which had the node bound, and has found attributes or, if those are nil, no entry.
+func (s *server) keepSubmounts(ctx context.Context, header *fuse.InHeader, name nodeName, bound *node, attributes *fs.Attributes) error {
+	if bound != nil && attributes != nil && bound.inode == attributes.Inode {
+		return nil
+	}
+	if departed := s.findDepartedDirectory(name, bound); departed != nil && (attributes == nil || attributes.Inode != departed.inode) &&
+		!s.isOwnThread(header) && s.lookUpCurrentPath(ctx, departed) {
+		// Any other reply would detach the entry that the kernel is revalidating, or resolve the old name.
+		return errInterrupted
+	}
+	if attributes != nil && attributes.IsDirectory() {
+		if moved := s.findSubmountDirectory(attributes.Inode); moved != nil && moved.move.Load() == nil {
+			s.nodes.rebind(moved, name, func(formerName nodeName) { s.submounts.formerNames.Store(formerName, moved) })
+		}
+	}
+	return nil
+}
+
+// lookUpCurrentPath reports false if the kernel's entry of directory will not move.
+func (s *server) lookUpCurrentPath(ctx context.Context, directory *node) bool {
+	// A caller that repeats its call must not keep the lock that the move needs.
+	if _, isMoving := s.submounts.movingNodes.LoadOrStore(directory, nil); isMoving {
+		return true
+	}
+	path, err := s.fileSystem.FindDirectoryPath(ctx, directory.inode)
+	if err != nil {
+		s.submounts.movingNodes.Delete(directory)
+		return false
+	}
+	result := make(chan error, 1)
+	s.cacheTasks.StartTask(func() {
+		defer s.submounts.movingNodes.Delete(directory)
+		result <- s.runAsOwnCall(&ownCall{}, func() (err error) {
+			// The kernel only tries the locks of a rename, and gives ESTALE if one is held.
+			pollKernel(s.ctx, func() bool {
+				var descriptor int
+				if descriptor, err = s.connection.resolvePath(path); err == nil {
+					_ = unix.Close(descriptor)
+				}
+				return !errors.Is(err, unix.ESTALE)
+			})
+			return err
+		})
+	})
+	select {
+	case err := <-result:
+		return err == nil
+	case <-time.After(kernelTimeout / 2): // The caller may hold the lock of a parent.
+		return true
+	}
+}

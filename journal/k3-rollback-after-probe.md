@@ -1,0 +1,13 @@
+# K3: a rollback was taken for another thread's `ftruncate`
+
+**Found by** a review of [the first fix](k3-rollback-truncates-appends.md).
+
+**Cause.** After any read of the length of `security.capability`, the next truncation of unknown origin counted as a call of the program. The mount also compared the wrong user ID, that of the new owner, which is 0. So root's read vouched for every user's rollback, and another user's `ftruncate` to an outdated cached size always gave `ESTALE`.
+
+**Fix.** Before it answers that read, the mount raises the cached size to the file's, under the inode lock. Only a truncation to a size that has not been cached since is then a call of the program. Any other succeeds only if the file has that size.
+
+**What remains.** A mount that cannot open its nodes by handle cannot take the lock, so a rollback that the kernel has queued before the raise still passes. Its requests equal those of `ftruncate`, and refusing them would fail every such call on a shared log.
+
+**Cost.** The kernel also makes that read under the inode lock. If an uninspectable caller's file is open for writing and has grown elsewhere, its `fchown` and `fallocate` take 253 ms. Its `ftruncate` to the cached size gives `ESTALE` if the file has shrunk elsewhere, or grows during the call.
+
+**Tests.** `TestRollbackAfterCapabilityProbeTruncatesNothing`, `TestRollbackThatProbeOvertakesTruncatesNothing`, `TestUninspectableUserTruncatesToOutdatedCachedSize`. `TestRollbackOnUnprivilegedMountTruncatesNothing` is the expected failure.

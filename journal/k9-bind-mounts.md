@@ -1,0 +1,19 @@
+# K9: a remote rename detached bind mounts
+
+**Found by** a review of the kernel's source. Writes to the new path then went to the directory beneath.
+
+**Cause.** The new name got a new node, and the failed revalidation of the old one made `d_invalidate` detach every mount on or below it.
+
+**Fix** (`submounts.go`). The mount follows its `mountinfo`. A directory with a mount on or below it keeps its node under a new name, so `d_splice_alias` moves its entry. If the old name is looked up first, the mount finds the new path in the store and looks that up itself.
+
+**A failed attempt.** That first lookup was answered with `ESTALE`, so that the kernel would repeat the call. It detaches the entry, on Linux 7.3 too. `fuse_dentry_revalidate` spares it only for `EINTR`, `ENOMEM` and success, which would resolve a name that has gone.
+
+**What remains.**
+
+- A mount on a file that is itself renamed. `d_splice_alias` moves only directories, so no fix is possible.
+- A revalidation of the old name that arrives after the move, as in [N41](n41-getcwd-after-local-rename.md).
+- Mounts in other namespaces only. No request shows them. Moving every directory would give `EINTR` after each remote rename.
+
+**Cost.** That `EINTR`, which has no effect, and a listing of each ancestor. The first lookup of any directory makes one `poll` call.
+
+**Tests.** `TestBindMountSurvivesRemoteRename`. `TestBindMountOnFileSurvivesRemoteRename` is the expected failure.
