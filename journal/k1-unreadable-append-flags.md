@@ -12,7 +12,7 @@ The requests of such a call can arrive in any order, so a later one leaves a hol
 
 **What remains.**
 
-- `RWF_NOAPPEND` of an uninspectable caller on an `O_APPEND` descriptor can append. `fuse_write_flags` sends the flags of the file, so at the cached size the request equals that of every append. Refusing it would refuse every shared log of such callers. It destroys nothing.
+- `RWF_NOAPPEND` of an uninspectable caller on an `O_APPEND` descriptor can append. No fix is possible: `kiocb_set_rw_flags` changes only `ki_flags`, and `fuse_write_flags` sends the flags of the file, so at the cached size the request equals that of every append. Refusing it would refuse every shared log of such callers. It destroys nothing.
 - An `RWF_APPEND` with unreadable arguments that is queued while the mount lowers the cached size lands at the former size, behind a hole. It overwrites nothing.
 - A reused ring entry explains a request by coincidence if it has the same file, length and bytes, and a possible offset.
 

@@ -54,7 +54,8 @@ func TestDeadlockOfUninspectableCallersIsDetected(t *testing.T) {
 	results := startLockCycle(t, mounts, unix.F_SETLK, unix.F_SETLKW)
 	knownbug.ExpectFailure(t, "K35", func() error {
 		select {
-		case <-results:
+		case err := <-results:
+			require.ErrorIs(t, err, unix.EDEADLK)
 			return nil
 		case <-time.After(2 * time.Second):
 			return errors.New("neither wait has ended")

@@ -108,7 +108,8 @@ func TestMountWithoutGuardExits(t *testing.T) {
 	killDuringInvalidation(t, false, func(_ int, results chan error) {
 		knownbug.ExpectIntermittentFailure(t, "T26", func() error {
 			select {
-			case <-results:
+			case err := <-results:
+				require.Error(t, err)
 				return nil
 			case <-time.After(time.Second):
 				return errors.New("sendfile has not returned")

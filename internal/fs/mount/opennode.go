@@ -10,7 +10,7 @@ import (
 )
 
 // openNode opens the node's kernel inode with flags. It must be called within runIsolated.
-func (c nodeCache) openNode(flags int) (int, error) {
+func (c nodeCache) openNode(call *ownCall, flags int) (int, error) {
 	if !c.server.lacksHandles.Load() {
 		descriptor, err := c.server.connection.openNode(c.node.id, flags)
 		if !errors.Is(err, unix.EPERM) {
@@ -18,7 +18,8 @@ func (c nodeCache) openNode(flags int) (int, error) {
 		}
 		c.server.lacksHandles.Store(true)
 	}
-	if c.node.directoryAttributes.Load() != nil {
+	// A path walk can wait for the lock of a directory, so it suits only a call whose request does not wait for its end.
+	if call.placeholder != nil {
 		return c.openByPath(flags)
 	}
 	return c.openThroughCaller(flags)

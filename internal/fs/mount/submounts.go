@@ -93,7 +93,7 @@ func (s *server) keepSubmounts(ctx context.Context, header *fuse.InHeader, name 
 		return nil
 	}
 	if departed := s.findDepartedDirectory(name, bound); departed != nil && (attributes == nil || attributes.Inode != departed.inode) &&
-		!s.isOwnThread(header) && s.lookUpCurrentPath(ctx, departed) {
+		!s.isOwnThread(header) && s.lookUpCurrentPath(ctx, departed, name) {
 		// Any other reply would detach the entry that the kernel is revalidating, or resolve the old name.
 		return errInterrupted
 	}
@@ -105,8 +105,8 @@ func (s *server) keepSubmounts(ctx context.Context, header *fuse.InHeader, name 
 	return nil
 }
 
-// lookUpCurrentPath reports false if the kernel's entry of directory will not move.
-func (s *server) lookUpCurrentPath(ctx context.Context, directory *node) bool {
+// lookUpCurrentPath reports false if the kernel's entry of directory will not move from formerName.
+func (s *server) lookUpCurrentPath(ctx context.Context, directory *node, formerName nodeName) bool {
 	// A caller that repeats its call must not keep the lock that the move needs.
 	if _, isMoving := s.submounts.movingNodes.LoadOrStore(directory, nil); isMoving {
 		return true
@@ -133,7 +133,7 @@ func (s *server) lookUpCurrentPath(ctx context.Context, directory *node) bool {
 	})
 	select {
 	case err := <-result:
-		return err == nil
+		return err == nil && s.findDepartedDirectory(formerName, directory) == nil
 	case <-time.After(kernelTimeout / 2): // The caller may hold the lock of a parent.
 		return true
 	}
