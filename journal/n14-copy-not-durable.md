@@ -14,6 +14,8 @@ The file was synced and renamed, and the directory was not synced. `credential.p
 
 Both sync the directory. `cp` syncs the whole filesystem if it may write the directory but not open it.
 
+A later independent test found that the first fix synced the wrong directory for `LINK/../NAME`, whose path it cleaned. The temporary file was there too, so a link to another filesystem gave `EXDEV`. The kernel now resolves both.
+
 Cost: one more sync for each copy.
 
 ## Test

@@ -27,7 +27,7 @@ func createLocalFile(path string, permissions fs.FileMode) (pendingFile, error) 
 		path = target
 	}
 	// The temporary name does not contain that of path, which may already have the maximum length.
-	file, err := os.OpenFile(filepath.Join(filepath.Dir(path), ".nereid-cp-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
+	file, err := os.OpenFile(config.GetSiblingPath(path, ".nereid-cp-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
 	if err != nil {
 		return nil, fmt.Errorf("create %s: %w", path, err)
 	}

@@ -63,9 +63,16 @@ func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
 	return SyncParent(path)
 }
 
+// GetSiblingPath replaces the last component of path with name. It does not clean the
+// directory as filepath.Dir does, because ".." after a symbolic link leads to the target's parent.
+func GetSiblingPath(path, name string) string {
+	directory, _ := filepath.Split(path)
+	return directory + name
+}
+
 // SyncParent makes the entry of path in its directory durable.
 func SyncParent(path string) error {
-	directory, err := os.Open(filepath.Dir(path))
+	directory, err := os.Open(GetSiblingPath(path, "."))
 	if err != nil {
 		return err
 	}

@@ -24,12 +24,20 @@ func mountImage(t *testing.T, imagePath string) string {
 
 func TestLocalCopySurvivesPowerLoss(t *testing.T) {
 	t.Parallel()
-	c, imagePath := startCluster(t, 3, 0), filepath.Join(t.TempDir(), "image")
+	c := startCluster(t, 3, 0)
 	requireSuccess(t, c.newClientCommand(strings.NewReader("content"), "write", "/file"))
-	requireSuccess(t, exec.Command("/sbin/mkfs.ext4", "-q", imagePath, "16M"))
-	c.runClient("cp", "nereid:/file", mountImage(t, imagePath))
-	writeFile(t, imagePath+".crashed", readFile(t, imagePath))
-	assertContent(t, []byte("content"), filepath.Join(mountImage(t, imagePath+".crashed"), "file"))
+	for _, usesLink := range []bool{false, true} {
+		imagePath, linkPath := filepath.Join(t.TempDir(), "image"), filepath.Join(t.TempDir(), "link")
+		requireSuccess(t, exec.Command("/sbin/mkfs.ext4", "-q", imagePath, "16M"))
+		destination := mountImage(t, imagePath)
+		if usesLink {
+			require.NoError(t, os.Symlink(filepath.Join(destination, "lost+found"), linkPath))
+			destination = linkPath + "/../file"
+		}
+		c.runClient("cp", "nereid:/file", destination)
+		writeFile(t, imagePath+".crashed", readFile(t, imagePath))
+		assertContent(t, []byte("content"), filepath.Join(mountImage(t, imagePath+".crashed"), "file"))
+	}
 }
 
 func TestCopyKeepsSpecialFilesAndDanglingLinksInCluster(t *testing.T) {
