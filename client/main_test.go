@@ -14,6 +14,7 @@ import (
 
 	"github.com/nereidfs/nereid/client"
 	"github.com/nereidfs/nereid/internal/base/config"
+	"github.com/nereidfs/nereid/internal/cluster/access"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -56,6 +57,8 @@ func issueCredential(authority certificate.Authority, role certificate.Role) *ce
 }
 
 func startNode(authority certificate.Authority, dataDirectory string) *node.Node {
+	exitOnError(os.MkdirAll(dataDirectory, 0o700))
+	exitOnError(access.CreateRegistry(dataDirectory, authority))
 	runningNode, err := node.Start(node.Config{DataDirectory: dataDirectory, ListenAddress: "127.0.0.1:0", Credential: issueCredential(authority, certificate.RoleNode)})
 	exitOnError(err)
 	return runningNode

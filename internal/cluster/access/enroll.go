@@ -37,9 +37,14 @@ func CreateAuthority(dataDirectory string, first EnrollmentRequest, tokenLifetim
 	if err != nil {
 		return nil, Token{}, err
 	}
+	return credential, Token{token}, CreateRegistry(dataDirectory, authority, record)
+}
+
+// CreateRegistry writes the first registry of a cluster. A node without one admits no client until a peer has answered.
+func CreateRegistry(dataDirectory string, authority certificate.Authority, records ...*wire.AccessRecord) error {
 	registry := newRegistry(dataDirectory, authority)
-	registry.merge(record)
-	return credential, Token{token}, registry.save()
+	registry.merge(records...)
+	return registry.save()
 }
 
 // Join presents token to one of addresses. It returns a new credential and the addresses of some nodes.

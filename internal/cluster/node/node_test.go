@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/cluster/access"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/certificate"
@@ -80,6 +81,7 @@ func TestClusterOnSocketsRefusesAPortOrDirectoryInUse(t *testing.T) {
 	var addresses []string
 	for range 3 {
 		config.DataDirectory, config.Credential = t.TempDir(), certificatetest.IssueCredential(t, authority, certificate.RoleNode)
+		require.NoError(t, access.CreateRegistry(config.DataDirectory, authority))
 		started, err := node.Start(config)
 		require.NoError(t, err)
 		t.Cleanup(func() { assert.NoError(t, started.Close()) })
