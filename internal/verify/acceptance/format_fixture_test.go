@@ -122,15 +122,17 @@ func TestWriteFormatFixture(t *testing.T) {
 	_ = orphan.Close() // The mount is gone.
 	// Only the credentials of nodes are kept, because the others cannot be renewed at any age.
 	arguments := []string{"--create", "--gzip", "--sparse", "--exclude=BALLAST", "--file", getFixturePath(".tar.gz"), "--directory", c.directory, "cluster.toml", "node"}
+	patterns := []string{"*/store/engine/*.sst"} // Only the nodes with metadata flush a table.
 	for number := range codingNodeCount {
 		index := strconv.Itoa(number)
+		patterns = append(patterns, index+"/store/engine/*.wal", index+"/store/payload/*.segment")
 		expireCredential(t, c.getPath("config", "node-"+index, "credential.pem"))
 		arguments = append(arguments, "config/node-"+index)
 	}
-	for _, pattern := range []string{"engine/*.sst", "engine/*.wal", "payload/*.segment"} {
-		paths, err := filepath.Glob(c.getPath("node", "*", "store", pattern))
+	for _, pattern := range patterns {
+		paths, err := filepath.Glob(c.getPath("node", pattern))
 		require.NoError(t, err)
-		require.NotEmpty(t, paths, "no node has %s", pattern)
+		require.NotEmpty(t, paths, "no file matches %s", pattern)
 	}
 	require.NoError(t, os.MkdirAll(fixtureDirectory, 0o755))
 	requireSuccess(t, exec.Command("tar", arguments...))
