@@ -8,6 +8,8 @@ Found by an independent test of the operator's procedures.
 
 **Fix.** The repair frees each committed chunk that no extent overlaps, first in the snapshot and then in the current state. It skips a file with released extents or garbage records, which a long read may need and maintenance frees.
 
+**Regression.** Simulation seed 47 at d031734 showed that the repair of a healthy cluster reported lost chunks. Maintenance had freed them after the snapshot, so the repair had deleted nothing. It now reads each candidate again (`TestRepairReportsNoChunkThatMaintenanceFreesMeanwhile`).
+
 **Cost.** `--repair` keeps 24 more bytes of memory for each extent of a large file, and a map entry for each such file.
 
 **Tests.** `TestRepairFreesTheChunksOfALostInodeWithARemainingRow` and `TestRepairFreesOnlyTheChunksOfALostWrite`. `TestRepairKeepsPartlyOverwrittenChunksAndThoseOfALongRead` guards the opposite mistake.

@@ -84,6 +84,10 @@ func (r *repairer) freeUnreferencedChunks(ctx context.Context) error {
 		if currentSources[inode].overlapsInterval(chunk) {
 			return nil
 		}
+		// Maintenance may have freed or marked the chunk since the snapshot.
+		if current, err := r.config.KV.Get(ctx, row.Group, row.Key); err != nil || current.GetTimestamp() != row.Value.Timestamp || current.IsMarked {
+			return err
+		}
 		if deletions = append(deletions, kvclient.Delete(row.Group, row.Key).WithGuards(kvclient.IsUnchanged(row.Value))); len(deletions) < kvclient.MaxBatchLength {
 			return nil
 		}

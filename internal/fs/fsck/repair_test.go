@@ -2,10 +2,12 @@ package fsck_test
 
 import (
 	"bytes"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -149,6 +151,24 @@ func TestRepairKeepsPartlyOverwrittenChunksAndThoseOfALongRead(t *testing.T) {
 		requireNoRepair()
 		_, err = view.ReadAt(t.Context(), make([]byte, largeFileSize), 0)
 		require.NoError(t, err)
+	})
+}
+
+func TestRepairReportsNoChunkThatMaintenanceFreesMeanwhile(t *testing.T) {
+	runWithFixture(t, testcluster.Config{RunsMaintenance: true}, func(t *testing.T, f *fixture) {
+		chunkCount := f.waitForConfirmedChunks()
+		f.writeToLargeFile(0, largeFileSize)
+		// The repairs overlap, so that one of them has a snapshot from just before the deletion.
+		f.cluster.Network.SetLatency(50*time.Millisecond, 0)
+		var repairs sync.WaitGroup
+		for range 100 {
+			repairs.Go(func() {
+				assert.NoError(t, fsck.Repair(t.Context(), f.kv, func(description string) { t.Error(description) }))
+			})
+			time.Sleep(250 * time.Millisecond)
+		}
+		repairs.Wait()
+		require.Equal(t, chunkCount, f.waitForConfirmedChunks())
 	})
 }
 
