@@ -13,7 +13,9 @@ Letting timestamps stand still until the time catches up was rejected: delegated
 
 **Cost.** A client whose first node has no replica needs two more round trips for its first change. The offset is a new field of the range's state, stored only when it is not 0.
 
-One simulation seed in 2,374 then saw an `mtime` fall. A node's clock stepped by 28 hours while the last heartbeat of a peer still showed an error of 100 s, so the median of three different clocks was wrong. The agreed time now moves only if most clocks are within 10 s of the median (`TestOnlyAMajorityOfClocksMovesTheAgreedTime`). A first guess, that the check was wrong, was refuted by a review, and the check is unchanged. Two successive steps of the same size on two nodes can still move the time.
+One simulation seed in 2,374 then saw an `mtime` fall. A node's clock stepped by 28 hours while the last heartbeat of a peer still showed an error of 100 s, so the median of three different clocks was wrong. The agreed time now moves only if most clocks are within 10 s of the median (`TestOnlyAMajorityOfClocksMovesTheAgreedTime`). A first guess, that the check was wrong, was refuted by a review, and the check is unchanged.
+
+Two successive steps of the same size on two nodes still moved it, because the second node's own clock and its last reading of the first formed a majority. A node now keeps, for each clock, the interval in which it certainly had its present origin; the echo in a heartbeat bounds when the peer read it. The time moves only if the intervals of most clocks share an instant (`support/observation.go`). A real correction of most clocks therefore takes about two heartbeats longer. In `TestSuccessiveEqualClockStepsMoveNoTimestamp`, the time moved by 9 hours before.
 
 **What remains.** Times that were stored while most clocks were wrong stay wrong. A cluster in which an earlier version stored a timestamp within 52 days of 2<sup>63</sup> ns serves with times that stand still, and not at all once it overflows.
 

@@ -186,3 +186,22 @@ func TestStoredTimestampsDecideBetweenTwoClocks(t *testing.T) {
 		}
 	})
 }
+
+func TestSuccessiveEqualClockStepsMoveNoTimestamp(t *testing.T) {
+	for _, step := range []time.Duration{9 * time.Hour, -9 * time.Hour} {
+		runCluster(t, testcluster.Config{}, 2, func(t *testing.T, cluster *testcluster.Cluster) {
+			client := cluster.NewClient()
+			cluster.Network.SetLatency(60*time.Millisecond, 0)
+			for round := range 2 * cluster.CountNodes() {
+				index := round % cluster.CountNodes()
+				cluster.GetClock(index).StepWall(step)
+				for range 100 {
+					time.Sleep(10 * time.Millisecond)
+					require.WithinDuration(t, time.Now(), time.Unix(0, cluster.GetStore(index).GetHost().ReadWallTime()), time.Second)
+				}
+				cluster.GetClock(index).StepWall(-step)
+			}
+			requireCorrectTimestamp(t, client, 2)
+		})
+	}
+}

@@ -43,9 +43,7 @@ type peer struct {
 	nextHeartbeatTime time.Duration
 	clockOffset       time.Duration
 	syncLatency       time.Duration
-	// wallOrigin is that of the peer's clock, as support.WallClock defines it.
-	wallOrigin    int64
-	hasWallOrigin bool
+	wallClock         support.Observation
 }
 
 // getPeer returns the peer nodeID, which it creates if necessary.
@@ -246,8 +244,10 @@ func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 	if isRecent {
 		p.clockOffset = time.Duration(heartbeat.WallTime - h.config.Clock.ReadWall())
 	}
-	if isRecent || !p.hasWallOrigin {
-		p.wallOrigin, p.hasWallOrigin = h.config.WallClock.GetOrigin(heartbeat.WallTime), true
+	if isRecent || !p.wallClock.IsKnown {
+		// The peer has read its clock after it received the heartbeat that it echoes.
+		minReadTime := p.link.GetState().Grant.Expiry - support.GrantDuration
+		p.wallClock.RecordOrigin(h.config.WallClock.GetOrigin(heartbeat.WallTime), minReadTime, now)
 	}
 	p.syncLatency = time.Duration(heartbeat.SyncLatency)
 	hasAvoidanceChanged := p.avoidsLeadership.Swap(heartbeat.AvoidsLeadership) != heartbeat.AvoidsLeadership

@@ -3,16 +3,18 @@ package replication
 import (
 	"cmp"
 	"slices"
+
+	"github.com/nereidfs/nereid/internal/kv/replication/support"
 )
 
 // updateWallClock compares the node's clock with those of its live peers. Without
 // one, it trusts the node's own only if a range has no other member.
 func (h *Host) updateWallClock() {
-	var origins []int64
+	var origins []support.Observation
 	for _, p := range h.listPeers() {
 		p.mutex.Lock()
-		if p.hasWallOrigin && p.link.GetState().IsLive() {
-			origins = append(origins, p.wallOrigin)
+		if p.wallClock.IsKnown && p.link.GetState().IsLive() {
+			origins = append(origins, p.wallClock)
 		}
 		p.mutex.Unlock()
 	}

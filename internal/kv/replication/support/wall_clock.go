@@ -2,6 +2,7 @@ package support
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -21,11 +22,17 @@ type WallClock struct {
 	// agreement is nil until the first SetOrigins.
 	agreement       atomic.Pointer[agreement]
 	timestampOffset atomic.Int64
+
+	// mutex guards own, and orders the updates of agreement.
+	mutex sync.Mutex
+	own   Observation
 }
 
 // agreement holds the median origin. For an even count, origin is between the two middle ones, and maxOrigin is the later.
 type agreement struct {
 	origin, maxOrigin int64
+	// hasHadMajority is false until most clocks have been near the median.
+	hasHadMajority bool
 }
 
 // NewWallClock returns a clock whose time is still unknown.
@@ -38,19 +45,32 @@ func (c *WallClock) GetOrigin(wallTime int64) int64 {
 	return wallTime - int64(c.source.ReadMonotonic())
 }
 
-// SetOrigins takes the origins of the live peers, and adds that of the node.
+// SetOrigins takes the clocks of the live peers, and adds that of the node.
 // Unless most clocks are near the median, the agreed time continues as it was. At the start it is the earlier middle one.
-func (c *WallClock) SetOrigins(peerOrigins []int64) {
-	origins := append(slices.Clip(peerOrigins), c.GetOrigin(c.source.ReadWall()))
+func (c *WallClock) SetOrigins(peers []Observation) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	minReadTime := c.source.ReadMonotonic()
+	c.own.RecordOrigin(c.GetOrigin(c.source.ReadWall()), minReadTime, c.source.ReadMonotonic())
+	observations := append(slices.Clip(peers), c.own)
+	origins := make([]int64, len(observations))
+	for index, observation := range observations {
+		origins[index] = observation.Origin
+	}
 	slices.Sort(origins)
 	next := &agreement{origin: origins[(len(origins)-1)/2], maxOrigin: origins[len(origins)/2]}
+	next.hasHadMajority = 2*countNearOrigins(origins, next.origin) > len(origins)
 	if previous := c.agreement.Load(); previous != nil {
 		minOrigin, maxOrigin := next.origin, next.maxOrigin
-		if 2*countNearOrigins(origins, next.origin) <= len(origins) {
+		if !next.hasHadMajority {
 			minOrigin, maxOrigin = origins[0], origins[len(origins)-1]
 		}
 		next.origin = min(max(previous.origin, minOrigin), maxOrigin)
 		next.maxOrigin = max(next.maxOrigin, next.origin)
+		if previous.hasHadMajority && !isMoveConfirmed(observations, previous.origin, next.origin) {
+			return
+		}
+		next.hasHadMajority = next.hasHadMajority || previous.hasHadMajority
 	}
 	c.agreement.Store(next)
 }

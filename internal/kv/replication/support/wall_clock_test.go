@@ -18,7 +18,7 @@ func TestOnlyAMajorityOfClocksMovesTheAgreedTime(t *testing.T) {
 	wallClock := NewWallClock(source)
 	readOffset := func(ownOffset, firstPeerOffset, secondPeerOffset time.Duration) time.Duration {
 		source.wallTime = trueTime + ownOffset
-		wallClock.SetOrigins([]int64{int64(trueTime + firstPeerOffset), int64(trueTime + secondPeerOffset)})
+		wallClock.SetOrigins([]Observation{{Origin: int64(trueTime + firstPeerOffset)}, {Origin: int64(trueTime + secondPeerOffset)}})
 		wallTime, _ := wallClock.ReadTime()
 		return time.Duration(wallTime) - trueTime
 	}
