@@ -18,6 +18,8 @@ Found by an independent test of the operator's procedures.
 | The session's key | Absent after an expiry too. |
 | A node's write counter | Says nothing about what a majority kept, and the next leader may be a node that the client never called. |
 
-**Cost.** About 35 bytes in each request and response, 10 in each command, up to 130 in a range's state, and one more key lookup in a create. None was measured in time. A client notices the restore at its next call to a range whose later state it has seen, or else at its next heartbeat, within 2 s. One that stays away for 8 further proposers of every such range does not.
+**Cost.** About 35 bytes in each request and response, 10 in each command, up to 130 in a range's state, and one more key lookup in a create. None was measured in time. A client notices the restore at its next call to a range whose later state it has seen, or else at its next heartbeat, within 2 s.
 
-**Tests.** `TestCreateSkipsInodeNumbersInUse`, `TestClientThatHasSeenALostStateFailsUntilItIsReplaced` and `TestIdleClientOutlastsManyRestartsAndSplits` in `internal/fs`.
+**Earlier proposers.** At first a range forgot them, and accepted any command that was older than its 8. After 20 restarts, the client of the test wrote to the restored cluster without an error. Refusing such commands would fail every idle client instead. A proposer that leaves the state now becomes a row of about 30 bytes in the range's first group, which a split copies and nothing deletes. The answer is therefore exact.
+
+**Tests.** `TestCreateSkipsInodeNumbersInUse`, `TestClientThatHasSeenALostStateFailsUntilItIsReplaced`, `TestIdleClientOutlastsASplitAfterManyRestarts` and `TestIdleClientOutlastsManyRestartsAndSplits` in `internal/fs`.

@@ -53,6 +53,12 @@ func TestCreateSkipsInodeNumbersInUse(t *testing.T) {
 }
 
 func TestClientThatHasSeenALostStateFailsUntilItIsReplaced(t *testing.T) {
+	for _, restartCount := range []int{0, 20} {
+		t.Run(fmt.Sprint(restartCount, " restarts"), func(t *testing.T) { checkClientAfterRestore(t, restartCount) })
+	}
+}
+
+func checkClientAfterRestore(t *testing.T, restartCount int) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		client := c.openClient()
 		client.writeFile("/earlier", []byte("earlier"))
@@ -69,6 +75,11 @@ func TestClientThatHasSeenALostStateFailsUntilItIsReplaced(t *testing.T) {
 			replacement.writeFile(fmt.Sprintf("/new-%d", index), []byte("new"))
 		}
 		time.Sleep(time.Minute)
+		for range restartCount {
+			c.runWhileStopped(func(int) {})
+			replacement.writeFile("/new-0", []byte("new"))
+			time.Sleep(3 * time.Second)
+		}
 		c.Heal()
 
 		for _, err := range []error{
@@ -93,6 +104,19 @@ func TestIdleClientOutlastsManyRestartsAndSplits(t *testing.T) {
 			c.runWhileStopped(func(int) {})
 			active.writeFile("/file", []byte("new"))
 		}
+		assert.Equal(t, "new", string(idle.readFile("/file")))
+	})
+}
+
+func TestIdleClientOutlastsASplitAfterManyRestarts(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		idle, active := c.openClient(), c.openClient()
+		inode := idle.writeFile("/file", []byte("old"))
+		for range 12 {
+			c.runWhileStopped(func(int) {})
+			active.writeFile("/file", []byte("new"))
+		}
+		c.SplitRange(inode)
 		assert.Equal(t, "new", string(idle.readFile("/file")))
 	})
 }

@@ -23,19 +23,23 @@ func (r *rangeServer) checkObservedCommand(ctx context.Context, request *wire.Ra
 		return nil // An administrator has accepted the loss.
 	case observed.RecoveryNumber > descriptor.GetRecoveryNumber():
 		return fmt.Errorf("%w: a recovery has replaced range %016x", errNoReplica, descriptor.RangeId)
-	case !r.LacksCommand(observed.Proposer):
+	case r.HasRecentCommand(observed.Proposer):
+		return nil
+	}
+	findCommand := func(descriptor *wire.RangeDescriptor) error {
+		if !descriptor.ContainsGroup(request.Group) {
+			return errNoReplica
+		}
+		if hasCommand, err := r.HasCommand(observed.Proposer); hasCommand || err != nil {
+			return err
+		}
+		return fmt.Errorf("%w: command %d of range %016x", errStateLost, observed.Proposer.GetSequence(), descriptor.RangeId)
+	}
+	if r.replica.View(findCommand) == nil {
 		return nil
 	}
 	// Only the current leader is certain to have applied every command that a client has seen.
-	return r.replica.Read(ctx, func(descriptor *wire.RangeDescriptor) error {
-		switch {
-		case !descriptor.ContainsGroup(request.Group):
-			return errNoReplica
-		case r.LacksCommand(observed.Proposer):
-			return fmt.Errorf("%w: command %d of range %016x", errStateLost, observed.Proposer.GetSequence(), descriptor.RangeId)
-		}
-		return nil
-	})
+	return r.replica.Read(ctx, findCommand)
 }
 
 // describeLastCommand returns nil on a follower, which may apply a command before its leader does.

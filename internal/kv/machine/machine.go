@@ -107,11 +107,13 @@ func (m *Machine) Apply(batch *engine.Batch, descriptor *wire.RangeDescriptor, e
 		return &Result{Err: ErrOutOfBounds}, nil
 	}
 	m.state.Timestamp = max(m.state.Timestamp+1, command.Timestamp)
-	m.history.countCommand(m.state, command.ProposerId)
 	m.state.TimestampOffset = max(m.state.TimestampOffset, command.TimestampOffset)
 	evaluation := &evaluation{Machine: m, batch: batch, group: command.Group}
 	evaluation.writer = mvcc.NewWriter(batch, &m.cache, m.references, evaluation, m.state.Timestamp)
 	evaluation.writer.CostLimit, evaluation.writer.TimestampOffset = int64(command.CostLimit), m.state.TimestampOffset
+	for _, evicted := range m.history.countCommand(m.state, command.ProposerId) {
+		evaluation.writer.SetEngineRow(encodeProposerKey(descriptor.FirstGroup, evicted.Id), evicted)
+	}
 	result := evaluation.evaluateCommand(command)
 	return result, errors.Join(evaluation.err, evaluation.writer.Err())
 }

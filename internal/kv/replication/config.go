@@ -66,6 +66,8 @@ type StateMachine interface {
 	EncodeState() []byte
 	// EncodeSplitState returns the state with which both halves of a split begin.
 	EncodeSplitState() []byte
+	// PrepareSplit may add rows of right, the right half of a split, to batch.
+	PrepareSplit(batch *engine.Batch, right *wire.RangeDescriptor) error
 }
 
 // RowObserver is told when rows enter or leave the node other than by a command,

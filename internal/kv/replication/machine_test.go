@@ -39,7 +39,9 @@ func (m *registerMachine) Load(_ *wire.RangeDescriptor, state []byte) error {
 	return nil
 }
 
-func (m *registerMachine) EncodeState() []byte      { return binary.BigEndian.AppendUint32(nil, m.checksum) }
+func (m *registerMachine) EncodeState() []byte                                     { return binary.BigEndian.AppendUint32(nil, m.checksum) }
+func (m *registerMachine) PrepareSplit(*engine.Batch, *wire.RangeDescriptor) error { return nil }
+
 func (m *registerMachine) EncodeSplitState() []byte { return m.EncodeState() }
 
 func (m *registerMachine) Apply(batch *engine.Batch, descriptor *wire.RangeDescriptor, command []byte) (any, error) {

@@ -48,6 +48,11 @@ func (r *Replica) applySplit(index uint64, left, right *wire.RangeDescriptor) er
 			// This node was removed from the right half before it applied the split.
 			return r.host.deleteRows(batch, right)
 		}
+		if !r.LacksRows() {
+			if err := r.stateMachine.PrepareSplit(batch, right); err != nil {
+				return err
+			}
+		}
 		return errors.Join(
 			writeRangeState(batch, right, initialIndex, state),
 			writeLacksRows(batch, right.RangeId, r.LacksRows()),

@@ -37,6 +37,8 @@ const (
 	TableRecord Table = 't'
 	// TableMark is the work index.
 	TableMark Table = 'm'
+	// TableProposer holds, in the first group of a range, each wire.Proposer that has left the range's state.
+	TableProposer Table = 'o'
 	// TableReference holds a wire.PayloadReference for each row that has a
 	// payload. Its engine key is the holder of that payload in the payload store.
 	TableReference Table = 'p'
@@ -50,7 +52,7 @@ func isReplicatedKey(key []byte) bool {
 }
 
 // GroupTables lists the tables that a Raft snapshot carries.
-var GroupTables = []Table{TableHistory, TableLock, TableMark, TableReference, TableRecord, TableLatest}
+var GroupTables = []Table{TableHistory, TableLock, TableMark, TableProposer, TableReference, TableRecord, TableLatest}
 
 // GroupPrefixLength is the length of the table byte and the group.
 const GroupPrefixLength = 9
