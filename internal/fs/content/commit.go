@@ -106,7 +106,7 @@ func (s *Store) waitForCompaction(ctx context.Context, inode uint64, deadline ti
 }
 
 // commitStaged commits a change after its intents are durable. Its mutations
-// must insert every interval that stage staged.
+// must insert each intent that stage staged entirely or not at all.
 func (s *Store) commitStaged(ctx context.Context, stage *staging, write change) (*Result, error) {
 	if err := stage.waitForPieces(ctx); err != nil {
 		return nil, err

@@ -27,7 +27,8 @@
 // more, and stages it again as replicated pieces if a member of its range is down
 // or late (stage_coded.go). The commit has one extent for each run of bytes in one
 // space. A coded key that was abandoned is in no extent, so resolve leaves it
-// marked, and settle deletes it once the commit record has gone.
+// marked, and settle deletes it once the commit record has gone. A Transaction
+// can likewise abandon intents that it has overwritten.
 //
 // # Invariants
 //
@@ -35,8 +36,8 @@
 //     and is inserted at one file offset, from which it never moves.
 //  2. A request commits only after all of its intents are acknowledged. The
 //     client echoes their timestamps, so its commit timestamp is above them all.
-//  3. A commit inserts or releases every byte that its request staged, and
-//     writes a commit record in the same log entry.
+//  3. A commit inserts or releases every byte of each intent that its request
+//     has not abandoned, and writes a commit record in the same log entry.
 //  4. A source byte that has left the map never returns to it.
 //
 // # Maintenance

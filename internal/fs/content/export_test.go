@@ -11,3 +11,6 @@ const (
 
 // BuildMutations returns the changes of the extent map for the staged writes and the truncations.
 func (t *Transaction) BuildMutations() []*wire.Operation { return t.buildChange(nil).mutations }
+
+// SetMaxIntervalCount replaces maxTransactionIntervalCount.
+func (t *Transaction) SetMaxIntervalCount(count int) { t.maxIntervalCount = count }

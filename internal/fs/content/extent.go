@@ -56,14 +56,15 @@ func FindOverlapping(extents []*wire.Extent, offset, endOffset int64) []*wire.Ex
 // offsets. They are sorted, and neither overlap nor touch.
 type intervalSet []*wire.Extent
 
-// insertExtent joins extent to its neighbors, and returns the change in the number of extents.
+// insertExtent joins extent to those that it touches or overlaps, and returns the change in the number of extents.
 func (s *intervalSet) insertExtent(extent *wire.Extent) int {
 	extents := *s
 	firstIndex := sort.Search(len(extents), func(index int) bool { return extents[index].GetEndOffset() >= extent.Offset })
 	endIndex := firstIndex
 	for ; endIndex < len(extents) && extents[endIndex].Offset <= extent.GetEndOffset(); endIndex++ {
+		endOffset := max(extent.GetEndOffset(), extents[endIndex].GetEndOffset())
 		extent.Offset = min(extent.Offset, extents[endIndex].Offset)
-		extent.Length += extents[endIndex].Length
+		extent.Length = endOffset - extent.Offset
 	}
 	extent.SourceOffset = extent.Offset
 	*s = slices.Replace(extents, firstIndex, endIndex, extent)

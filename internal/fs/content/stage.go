@@ -37,7 +37,7 @@ type staging struct {
 	// pieceContext ends with ctx, or discardTimeout later if the cause is ErrNoSpace.
 	pieceContext context.Context
 	cancelPieces context.CancelFunc
-	// sourceExtents holds the source intervals that were sent.
+	// sourceExtents holds the first source intervals that were sent.
 	sourceExtents []*wire.Extent
 	// slots counts the pieces in flight.
 	slots *semaphore.Weighted
@@ -94,7 +94,9 @@ func (s *staging) recordExtent(extent *wire.Extent) {
 			return
 		}
 	}
-	s.sourceExtents = append(s.sourceExtents, extent.CloneVT())
+	if len(s.sourceExtents) < maxTransactionIntervalCount {
+		s.sourceExtents = append(s.sourceExtents, extent.CloneVT())
+	}
 }
 
 func (s *staging) sendHeartbeats() {

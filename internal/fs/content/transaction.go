@@ -33,8 +33,8 @@ type Transaction struct {
 	// stage is nil until the first bytes are staged.
 	stage *staging
 	// layers are applied in order at the commit.
-	layers        []*layer
-	intervalCount int
+	layers                          []*layer
+	intervalCount, maxIntervalCount int
 	// minSize is the highest size given to Extend since the last truncation, or 0.
 	minSize int64
 	// pending holds the latest bytes, which begin at pendingOffset and cross no piece boundary.
@@ -61,7 +61,7 @@ type layer struct {
 
 // Begin returns a Transaction on inode. The caller must call Commit or Abort.
 func (s *Store) Begin(inode uint64) *Transaction {
-	return &Transaction{store: s, inode: inode, semaphore: make(chan struct{}, 1)}
+	return &Transaction{store: s, inode: inode, semaphore: make(chan struct{}, 1), maxIntervalCount: maxTransactionIntervalCount}
 }
 
 // runStep runs step exclusively, and makes its error permanent.
@@ -302,8 +302,29 @@ func (t *Transaction) chooseLayer(offset, endOffset int64) *layer {
 }
 
 func (t *Transaction) addIntervalCount(increase int) error {
-	if t.intervalCount += increase; t.intervalCount > maxTransactionIntervalCount {
-		return fmt.Errorf("transaction has more than %d discontiguous intervals: %w", maxTransactionIntervalCount, ErrTooLarge)
+	if t.intervalCount += increase; t.intervalCount > t.maxIntervalCount {
+		t.dropOverwrittenIntervals()
+	}
+	if t.intervalCount > t.maxIntervalCount {
+		return fmt.Errorf("transaction has more than %d discontiguous intervals: %w", t.maxIntervalCount, ErrTooLarge)
 	}
 	return nil
+}
+
+// dropOverwrittenIntervals abandons each interval that later writes cover. It consists of whole intents,
+// which stay marked. The later writes keep chooseLayer from staging its offsets under the same source again.
+func (t *Transaction) dropOverwrittenIntervals() {
+	var covered intervalSet
+	for _, layer := range slices.Backward(t.layers) {
+		previousCount := len(layer.extents)
+		layer.extents = slices.DeleteFunc(layer.extents, func(extent *wire.Extent) bool {
+			overlapping := FindOverlapping(covered, extent.Offset, extent.GetEndOffset())
+			return len(overlapping) == 1 && overlapping[0].Offset <= extent.Offset && extent.GetEndOffset() <= overlapping[0].GetEndOffset()
+		})
+		t.intervalCount -= previousCount - len(layer.extents)
+		for _, extent := range layer.extents {
+			covered.insertExtent(&wire.Extent{Offset: extent.Offset, Length: extent.Length})
+		}
+	}
+	t.layers = slices.DeleteFunc(t.layers, func(layer *layer) bool { return layer.sourceID != 0 && len(layer.extents) == 0 })
 }
