@@ -10,8 +10,10 @@ K29 was found in the design notes, and N48 by an independent test of the store.
 
 **Regression.** An independent test of this fix paused a client that had 256 reservations queued. Each was granted for 1 s, so another mount's rename gave `EIO`. An expiry now refuses all queued reservations of the key, and only live clients repeat theirs (`TestQueuedReservationsOfPausedClientsExpireTogether`).
 
-**Limit.** A transaction that is anchored in another range does not wait, because it holds locks that the reserving one may need. `Client.WriteFile` and `BeginReplace` reserve nothing, so those of a distant client can still starve.
+**Limit.** A transaction that is anchored in another range does not wait, because it holds locks that the reserving one may need.
+
+**Replacements.** `Client.WriteFile` and `BeginReplace` still starved, because their link was anchored at the new inode, and only a key of the anchor can be reserved. It is now anchored at the directory. On real processes, with a round trip of 10 ms and three rivals, a call takes 0.3 s.
 
 **Cost.** A contested key changes at the pace of its slowest contender, and one that dies stops it for the rest of its reservation.
 
-**Tests.** `TestDistantClientLocksBesideBusyClient`, `TestDistantClientRenamesOntoContestedName`, `TestReservationOfCrashedClientExpires`.
+**Tests.** `TestDistantClientLocksBesideBusyClient`, `TestDistantClientRenamesOntoContestedName`, `TestDistantClientReplacesContestedName`, `TestReservationOfCrashedClientExpires`.

@@ -164,3 +164,19 @@ func TestListingsOfOneDirectoryShareHoldsAndKeepTheirSnapshots(t *testing.T) {
 		require.Zero(t, cluster.CountHolds(inode))
 	})
 }
+
+func TestDistantClientReplacesContestedName(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		clients := cluster.openClients(4)
+		var steps []func()
+		for _, client := range clients {
+			steps = append(steps, func() {
+				transaction, err := client.BeginWrite(t.Context(), superuser, "/latest", 0o644, true)
+				if assert.NoError(t, err) {
+					assert.NoError(t, transaction.Commit(t.Context()))
+				}
+			})
+		}
+		checkDistantClient(t, cluster, clients[0], steps[0], steps[1:]...)
+	})
+}

@@ -16,11 +16,15 @@ func (f *FileSystem) Link(ctx context.Context, credentials Credentials, inode, p
 	return f.linkInode(ctx, credentials, inode, parent, name, false)
 }
 
-// linkInode implements Link. If replaces is set, a file that has the name loses it.
+// linkInode implements Link. If replaces is set, a file that has the name loses it, and there are no attributes.
 func (f *FileSystem) linkInode(ctx context.Context, credentials Credentials, inode, parent uint64, name string, replaces bool) (*Attributes, error) {
 	var access accessRecord
-	// The inode is the anchor, because only the anchor returns values.
-	outcome, err := f.runTransaction(ctx, inode, func(a *attempt) error {
+	// Only the anchor returns values. A replacement contends for the name, and only a key of the anchor can be reserved.
+	anchorGroup, addLink := parent, buildStatUpdate(inode, kvclient.AddToField(schema.StatFieldLinkCount, 1)).WithSpaceCheck()
+	if !replaces {
+		anchorGroup, addLink = inode, addLink.WithReturnedValue()
+	}
+	outcome, err := f.runTransaction(ctx, anchorGroup, func(a *attempt) error {
 		entry, err := a.getEntry(credentials, parent, name)
 		if err != nil {
 			return err
@@ -37,7 +41,7 @@ func (f *FileSystem) linkInode(ctx context.Context, credentials Credentials, ino
 		if err := a.checkLinkable(access, f.openTable.isLinkable(inode)); err != nil {
 			return err
 		}
-		a.addMutations(buildStatUpdate(inode, kvclient.AddToField(schema.StatFieldLinkCount, 1)).WithReturnedValue().WithSpaceCheck())
+		a.addMutations(addLink)
 		a.setEntry(entry, Entry{Inode: inode, Type: access.getType()})
 		return a.dropLink(entry)
 	})
@@ -45,6 +49,9 @@ func (f *FileSystem) linkInode(ctx context.Context, credentials Credentials, ino
 		return nil, err
 	}
 	f.openTable.setLinkable(inode, false)
+	if replaces {
+		return nil, nil
+	}
 	return makeAttributes(access, outcome.Values[0]), nil
 }
 

@@ -22,7 +22,6 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts in testdata, whic
 var bugIDs = map[string]string{
 	"k1_append_flags_unreadable":        "K1",
 	"stopped_mount_stale_mapping":       "K15",
-	"distant_write_file_starves":        "K29",
 	"interrupted_copy_discards_stores":  "N21",
 	"sendfile_fails_in_short_outage":    "N36",
 	"decommission_fills_node_and_hangs": "N57",
