@@ -45,6 +45,7 @@ func runLogTest(t *testing.T, config testcluster.Config, test func(*testing.T, *
 func waitForCatchUp(cluster *testcluster.Cluster) {
 	for index := range cluster.CountNodes() {
 		if store := cluster.GetStore(index); store != nil {
+			<-store.GetHost().DiskConfirmed()
 			<-store.GetHost().LogsCaughtUp()
 		}
 	}
