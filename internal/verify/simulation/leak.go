@@ -68,7 +68,7 @@ func findLeakedRow(db *engine.Engine) (err error) {
 
 func isPermanentRow(engineKey []byte) bool {
 	switch engine.Table(engineKey[0]) {
-	case engine.TableEngine, engine.TableNode, engine.TableReplica, engine.TableLog:
+	case engine.TableEngine, engine.TableNode, engine.TableReplica, engine.TableLog, engine.TableProposer:
 		return true
 	case engine.TableDelegationLog:
 		return len(engineKey) == 1 // The state of the node, and not of a log.
