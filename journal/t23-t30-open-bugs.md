@@ -4,5 +4,4 @@ T23 to T25 and T27 are new since e840ad4, and T26 and T28 are worse. The fixes t
 
 | ID | Symptom | Cause | State |
 |---|---|---|---|
-| T29 | At 2.5 Mbit/s, a read of 4 MiB gives `EIO` in two runs of five, as at e840ad4. | Probably the switch to the leader abandons bytes in transit. | [One attempt](n45-stalled-drive.md) was reverted. |
 | T30 | With dirty mappings and `ftruncate` loops on two mounts, one call blocks for 25 to 32 s. At e840ad4 that load gave `SIGBUS` and hung. | Unknown | Not attempted |

@@ -2,8 +2,6 @@ package content_test
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,7 +21,6 @@ import (
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/vfs/errorfs"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -32,7 +29,6 @@ func TestTransfersOnSaturatedLinkOutlastTheTimeout(t *testing.T) {
 	for name, config := range map[string]testcluster.Config{"replicated": {}, "coded": {NodeCount: 6, CodedRangeCount: 1}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var readErr error
 			synctest.Test(t, func(t *testing.T) {
 				config.ConfigureClient = func(config *kvclient.Config) { config.Timeout = timeout }
 				f := newFixture(t, config)
@@ -42,15 +38,45 @@ func TestTransfersOnSaturatedLinkOutlastTheTimeout(t *testing.T) {
 				_, err := store.NewWriter(f.inode).Write(f.ctx, makeRequest(data, 0))
 				require.NoError(t, err)
 				actual, err := f.readSpan(store.NewReader(f.inode), 0, len(data))
-				if errors.Is(err, kvclient.ErrUnavailable) {
-					readErr = err
-					return
-				}
 				require.NoError(t, err)
 				requireSameBytes(t, data, actual)
 				require.Greater(t, time.Since(startTime), timeout)
 			})
-			knownbug.ExpectIntermittentFailure(t, "T29", func() error { return readErr })
+		})
+	}
+}
+
+func TestReadOnSlowLinkOutlastsTheTimeoutWithoutDuplicates(t *testing.T) {
+	for name, config := range map[string]testcluster.Config{"replicated": {}, "coded": {NodeCount: 6, CodedRangeCount: 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, config)
+				expected, client := f.writeRandom(0, 4*mebibyte), f.cluster.StartClient()
+				store := content.New(content.Config{KV: client.KV, CacheBytes: content.NoCache})
+				defer store.Close()
+				var requestCount atomic.Int64
+				f.cluster.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(source, _ string, method rpc.Method) bool {
+					if source == client.Name && method.Class == rpc.ClassBulk {
+						requestCount.Add(1)
+					}
+					return false
+				}})
+				_, extents := f.readExtentMap()
+				readFile := func(bytesPerSecond int) {
+					f.cluster.Network.LimitBandwidth(client.Name, bytesPerSecond)
+					actual := make([]byte, len(expected))
+					require.NoError(t, store.ReadExtents(f.ctx, f.inode, extents, actual, 0))
+					requireSameBytes(t, expected, actual)
+				}
+				// The first read asks other nodes too, and learns that they are no faster. Their responses then drain.
+				readFile(512 << 10)
+				time.Sleep(15 * time.Second)
+				requestCount.Store(0)
+				readFile(512 << 10)
+				assert.EqualValues(t, 4, requestCount.Load())
+				readFile(36 << 10)
+			})
 		})
 	}
 }
@@ -84,7 +110,6 @@ func TestSlowWritesStayWithinTheirBudget(t *testing.T) {
 
 func TestReadAvoidsLeaderWithStalledDataDrive(t *testing.T) {
 	t.Parallel()
-	var delayErr error
 	synctest.Test(t, func(t *testing.T) {
 		var stalledIndex, stalledReadCount atomic.Int64
 		stalledIndex.Store(-1)
@@ -104,14 +129,10 @@ func TestReadAvoidsLeaderWithStalledDataDrive(t *testing.T) {
 		for readCount := 0; stalledReadCount.Load() < 3; readCount++ {
 			startTime := time.Now()
 			f.requireContent(expected)
-			if duration := time.Since(startTime); duration >= 2*time.Second {
-				require.Less(t, duration, 3*time.Second, "virtual time")
-				delayErr = fmt.Errorf("a read took %v of virtual time, expected under 2 s", duration)
-			}
+			require.Less(t, time.Since(startTime), 2*time.Second, "virtual time")
 			require.Less(t, readCount, 100, "no read has reached the stalled drive")
 		}
 	})
-	knownbug.ExpectIntermittentFailure(t, "N45", func() error { return delayErr })
 }
 
 // checkCallsBesideOutage starts blockedCount calls of runBlocked, and then requires call to be prompt.

@@ -106,6 +106,8 @@ type Client struct {
 	slowUntil sync.Map
 	coding    codingState
 	progress  transferProgress
+	// nodeProgress maps a node ID to its *transferProgress.
+	nodeProgress sync.Map
 }
 
 // New returns a client. It connects on first use.

@@ -78,9 +78,9 @@ func (c *Client) readFromOwner(ctx context.Context, request *wire.RangeRequest, 
 	}
 	attemptContext, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(earlyDecodeDelay, func() {
-		if debt.Load() < earlyDecodeBurst*earlyDecodePeriod {
+		if debt.Load() < earlyDecodeBurst*earlyDecodePeriod && !c.rpc.HasSlowLink() {
 			debt.Add(earlyDecodePeriod)
-		} else if clock.Sleep(attemptContext, maxFragmentWait-earlyDecodeDelay) {
+		} else if clock.Sleep(attemptContext, maxFragmentWait-earlyDecodeDelay) && c.waitForOwnLink(attemptContext, nodeID) {
 			c.markLate(nodeID)
 		}
 		cancel()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -22,7 +23,7 @@ func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, d
 // ReadBytes returns [offset, offset+length) of the byte stream under prefix,
 // from any replica, or from the fragments in the coded space. The caller releases the buffer.
 func (c *Client) ReadBytes(ctx context.Context, group uint64, prefix []byte, offset int64, length int) (*buffer.Buffer, error) {
-	ctx, cancel := c.withTransferTimeout(ctx, c.timeout)
+	ctx, cancel := c.withReadTimeout(ctx)
 	defer cancel()
 	read, startTime := c.readReplicatedBytes, time.Now()
 	if wire.GetSpace(group) == wire.SpaceCoded {
@@ -46,9 +47,14 @@ func (c *Client) readReplicatedBytes(ctx context.Context, group uint64, prefix [
 	defer cancel()
 	var askedNodeID atomic.Uint64
 	hedgeResult := make(chan *buffer.Buffer, 1)
-	lateContext, stopTimer := c.withTransferTimeout(ctx, lateReadDelay)
+	startTime := time.Now()
+	// A node that is answering earlier reads is only busy.
+	lateContext, stopTimer := clock.WithSlidingTimeout(ctx, lateReadDelay, func() time.Time {
+		return c.getNodeProgress(askedNodeID.Load()).getLastEarlierEndTime(startTime).Add(lateReadDelay)
+	})
 	defer stopTimer()
 	stopHedge := context.AfterFunc(lateContext, func() {
+		c.waitForOwnLink(ctx, askedNodeID.Load())
 		lateNodeID := askedNodeID.Load()
 		data, err := c.assembleBytes(ctx, newRequest(), nil, lateNodeID)
 		if hedgeResult <- data; err == nil {
@@ -56,9 +62,7 @@ func (c *Client) readReplicatedBytes(ctx context.Context, group uint64, prefix [
 			cancel()
 		}
 	})
-	data, err := c.readFromReplica(ctx, rangeCall{
-		request: newRequest(), acceptsFollower: true, beforeAttempt: func(_ *wire.Route, nodeID uint64) { askedNodeID.Store(nodeID) },
-	})
+	data, err := c.readFromReplica(ctx, newRequest(), &askedNodeID)
 	if stopHedge() {
 		return data, err
 	}
@@ -70,11 +74,17 @@ func (c *Client) readReplicatedBytes(ctx context.Context, group uint64, prefix [
 	return data, err
 }
 
-func (c *Client) readFromReplica(ctx context.Context, call rangeCall) (*buffer.Buffer, error) {
-	length := int(call.request.GetReadBytes().Length)
-	response, data, err := c.executeCall(ctx, call)
+// readFromReplica stores the node of each attempt in askedNodeID.
+func (c *Client) readFromReplica(ctx context.Context, request *wire.RangeRequest, askedNodeID *atomic.Uint64) (*buffer.Buffer, error) {
+	length, startTime := int(request.GetReadBytes().Length), time.Now()
+	response, data, err := c.executeCall(ctx, rangeCall{
+		request: request, acceptsFollower: true, beforeAttempt: func(_ *wire.Route, nodeID uint64) { askedNodeID.Store(nodeID) },
+	})
 	if parts := response.GetPayloadSlices(); parts != nil {
-		return c.assembleBytes(ctx, call.request, parts, 0)
+		return c.assembleBytes(ctx, request, parts, 0)
+	}
+	if err == nil {
+		c.getNodeProgress(askedNodeID.Load()).recordTransfer(startTime, lateReadDelay)
 	}
 	if err == nil && len(data.Bytes()) != length {
 		defer data.Release()

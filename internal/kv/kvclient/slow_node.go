@@ -19,6 +19,21 @@ func (c *Client) isSlow(nodeID uint64) bool {
 	return wasSlow && time.Now().Before(slowUntil.(time.Time))
 }
 
+func (c *Client) isDelayedByOwnLink(nodeID uint64) bool {
+	address, _ := c.getAddress(nodeID)
+	return c.rpc.IsDelayedByOwnLink(address)
+}
+
+// waitForOwnLink returns true once the client's link does not explain a late response of nodeID, and false if ctx ends.
+func (c *Client) waitForOwnLink(ctx context.Context, nodeID uint64) bool {
+	for c.isDelayedByOwnLink(nodeID) {
+		if !clock.Sleep(ctx, routeCheckInterval) {
+			return false
+		}
+	}
+	return ctx.Err() == nil
+}
+
 // cancelIfSlowFollower returns a context that ends once followerTimeout has
 // passed and another node than nodeID leads the range of group.
 //
@@ -29,7 +44,7 @@ func (c *Client) cancelIfSlowFollower(ctx context.Context, nodeID, group uint64)
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(followerTimeout, func() {
 		for {
-			if route := c.routes.Find(group); route != nil && route.LeaderNodeId != 0 && route.LeaderNodeId != nodeID {
+			if route := c.routes.Find(group); route != nil && route.LeaderNodeId != 0 && route.LeaderNodeId != nodeID && !c.isDelayedByOwnLink(nodeID) {
 				c.markSlow(nodeID)
 				cancel()
 			}

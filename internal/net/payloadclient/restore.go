@@ -128,7 +128,7 @@ func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.Paylo
 		return blocks.indexMask&^mask == 0 || bits.OnesCount(mask) >= reference.GetRequiredCount()
 	}
 	sources = slices.Clone(sources)
-	var failures, unreachableAddresses []string
+	var failures, runningAddresses, unreachableAddresses []string
 	for !suffices(fetchedMask) {
 		next := slices.IndexFunc(sources, func(source Source) bool { return (blocks.indexMask&^(fetchedMask|expectedMask))>>source.Index&1 != 0 })
 		if next < 0 {
@@ -137,6 +137,7 @@ func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.Paylo
 		if next >= 0 && !suffices(fetchedMask|expectedMask) {
 			source := sources[next]
 			sources, expectedMask, runningCount = slices.Delete(sources, next, next+1), expectedMask|1<<source.Index, runningCount+1
+			runningAddresses = append(runningAddresses, source.Address)
 			go func() { results <- fetchBlocks(ctx, client, reference, source, blocks) }()
 			continue
 		}
@@ -146,6 +147,7 @@ func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.Paylo
 		select {
 		case result := <-results:
 			runningCount, expectedMask = runningCount-1, expectedMask&^(1<<result.index)
+			runningAddresses = slices.DeleteFunc(runningAddresses, func(address string) bool { return address == result.address })
 			if result.err != nil {
 				failures = append(failures, result.err.Error())
 				if errors.Is(result.err, rpc.ErrNotSent) || errors.Is(result.err, rpc.ErrUnreachable) {
@@ -156,7 +158,9 @@ func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.Paylo
 				fetched[result.index], fetchedMask = result.data, fetchedMask|1<<result.index
 			}
 		case <-time.After(lateFetchDelay):
-			expectedMask = 0
+			if slices.ContainsFunc(runningAddresses, func(address string) bool { return !client.IsDelayedByOwnLink(address) }) {
+				expectedMask = 0
+			}
 		}
 	}
 	return nil

@@ -36,6 +36,7 @@ type Client struct {
 	// revocation is set once a server has answered with ErrRevoked. Every later call fails with it.
 	revocation atomic.Pointer[error]
 
+	progress   Progress
 	lastCallID atomic.Uint64
 	goroutines sync.WaitGroup
 
@@ -114,7 +115,7 @@ func (c *Client) exchangeFrames(ctx context.Context, address string, method Meth
 	}
 	results := make(chan callResult, 1)
 	connection := peer.useSlotLocked(peer.selectSlotLocked(method.Class, request.attachment != nil))
-	connection.calls[request.callID] = outstandingCall{results: results, isLongPoll: method.IsLongPoll}
+	connection.calls[request.callID] = outstandingCall{results: results, isLongPoll: method.IsLongPoll, progress: findProgress(ctx, method)}
 	connection.writer.enqueue(request)
 	peer.mutex.Unlock()
 	connection.writer.flush()

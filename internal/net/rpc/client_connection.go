@@ -24,6 +24,8 @@ type outstandingCall struct {
 	// results has a capacity of one.
 	results    chan<- callResult
 	isLongPoll bool
+	// progress may be nil.
+	progress *Progress
 }
 
 // clientConnection is one attempt to connect, and then one connection. It is never reopened.
@@ -34,6 +36,7 @@ type clientConnection struct {
 	cancel context.CancelFunc
 	socket socket
 	writer *frameWriter
+	responseProgress
 
 	// These fields are guarded by peer.mutex.
 
@@ -129,7 +132,11 @@ func (c *clientConnection) receiveFrame(reader *frameReader) error {
 	if err != nil {
 		return err
 	}
+	if header.attachmentBytes > 0 {
+		c.arrivingCallID.Store(header.callID)
+	}
 	body, err := reader.readBody(header)
+	c.arrivingCallID.Store(0)
 	if err != nil {
 		return err
 	}

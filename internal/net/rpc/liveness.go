@@ -154,6 +154,7 @@ func (c *clientConnection) checkLivenessLocked(now time.Time) (isBusy, hasReceiv
 	}
 	receiveCount := c.socket.receiveCount.Load()
 	hasReceived, c.lastReceiveCount = receiveCount != c.lastReceiveCount, receiveCount
+	c.checkProgressLocked(now, hasReceived)
 	isBusy = c.hasUnansweredFrame || !c.isEstablished || c.hasOrdinaryCallLocked()
 	if !isBusy && len(c.calls) > 0 && now.Sub(c.lastBusyTime) >= longPollPingInterval {
 		// Bytes that arrived since the previous tick may be that old, so only a new ping proves liveness.

@@ -23,8 +23,9 @@ const (
 
 // peer is a Client's state for one address.
 type peer struct {
-	client  *Client
-	address string
+	client   *Client
+	address  string
+	progress Progress
 
 	// mutex guards the fields below, and those of the connections that say so.
 	mutex sync.Mutex

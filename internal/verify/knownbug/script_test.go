@@ -26,7 +26,6 @@ var bugIDs = map[string]string{
 	"sendfile_fails_in_short_outage":    "N36",
 	"decommission_fills_node_and_hangs": "N57",
 	"sidecar_vectored_append_torn":      "T5",
-	"slow_link_read":                    "T29",
 	"crossed_truncation_starves":        "T30",
 }
 

@@ -1,0 +1,107 @@
+package rpc
+
+// A response is slow if its attachment arrives over more than one tick of the monitor. That tells
+// a call that waits for its share of a link from one that waits for its handler, whose response then comes at once.
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// slowLinkMemory is how long a slow response counts as evidence of a slow link.
+	slowLinkMemory = 30 * time.Second
+	// maxObservedCallCount keeps the responses to other calls from prolonging a retry loop forever.
+	maxObservedCallCount = 16
+)
+
+// Progress records when the calls of one context last received, or waited behind, bytes of a slow response.
+// It is safe for concurrent use.
+type Progress struct {
+	callCount atomic.Int64
+	lastTime  atomic.Pointer[time.Time]
+}
+
+type progressKey struct{}
+
+// WithProgress observes the first bulk calls of the returned context.
+func WithProgress(ctx context.Context) (context.Context, *Progress) {
+	progress := &Progress{}
+	return context.WithValue(ctx, progressKey{}, progress), progress
+}
+
+// GetLastTime returns the zero time if there has been no progress.
+func (p *Progress) GetLastTime() time.Time {
+	if lastTime := p.lastTime.Load(); lastTime != nil {
+		return *lastTime
+	}
+	return time.Time{}
+}
+
+// findProgress returns what observes a call that begins now, or nil.
+func findProgress(ctx context.Context, method Method) *Progress {
+	if method.Class != ClassBulk {
+		return nil
+	}
+	if progress, exists := ctx.Value(progressKey{}).(*Progress); exists && progress.callCount.Add(1) <= maxObservedCallCount {
+		return progress
+	}
+	return nil
+}
+
+// GetLastProgressTime returns when the client last received bytes of a slow response.
+func (c *Client) GetLastProgressTime() time.Time {
+	return c.progress.GetLastTime()
+}
+
+// responseProgress is the part of a clientConnection that finds slow responses.
+type responseProgress struct {
+	// arrivingCallID is that of the response whose attachment is being read, or 0.
+	arrivingCallID atomic.Uint64
+	// checkedCallID is its value at the last tick. peer.mutex guards it.
+	checkedCallID uint64
+}
+
+func (c *clientConnection) checkProgressLocked(now time.Time, hasReceived bool) {
+	previousCallID := c.checkedCallID
+	if c.checkedCallID = c.arrivingCallID.Load(); !hasReceived || c.checkedCallID == 0 || c.checkedCallID != previousCallID {
+		return
+	}
+	lastTime := new(now)
+	c.peer.progress.lastTime.Store(lastTime)
+	c.peer.client.progress.lastTime.Store(lastTime)
+	for _, call := range c.calls {
+		if call.progress != nil {
+			call.progress.lastTime.Store(lastTime)
+		}
+	}
+}
+
+// HasSlowLink reports whether the responses of several peers have been slow, so that the client's own link is the probable cause.
+func (c *Client) HasSlowLink() bool {
+	slowPeerCount := 0
+	for _, value := range c.peers.Range {
+		if time.Since(value.(*peer).progress.GetLastTime()) < slowLinkMemory {
+			slowPeerCount++
+		}
+	}
+	return slowPeerCount > 1
+}
+
+// IsDelayedByOwnLink reports whether a response from address is arriving over a slow link. Asking another peer would only add to its load.
+func (c *Client) IsDelayedByOwnLink(address string) bool {
+	value, exists := c.peers.Load(address)
+	return exists && value.(*peer).isResponseArriving() && c.HasSlowLink()
+}
+
+func (p *peer) isResponseArriving() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, connection := range p.slots {
+		if connection != nil && connection.arrivingCallID.Load() != 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,16 @@
+# T29: a read on a slow link gives EIO
+
+**Found by** an independent test of N45's fix. At 2.5 Mbit/s, a read of 4 MiB failed in two runs of five.
+
+**Cause.** Progress meant a completed transfer. On a slow link every node looked late, so the client abandoned responses in transit and asked up to three times. Those bytes shared the link, and no piece completed within 25 s.
+
+**Fix** (`net/rpc/progress.go`). The monitor of a connection notices a response that arrives over several ticks.
+
+- Its bytes restart the timeout of the reads on that connection. Only the first 16 requests of a read count, so one for an unavailable range still fails.
+- Slow responses from two nodes mean that the client's own link is slow. It then asks no other node while a response of the first is arriving. One slow node is avoided as before.
+
+**Result.** On real processes at 2.5 Mbit/s, three reads took 15 s, and the link carried 4.5 MiB. One read before took 23 s, with 6.8 MiB. At 600 kbit/s, one took 98 s and succeeded.
+
+**Cost.** A client that has two slow nodes waits for them while they send.
+
+**Tests.** `TestReadOnSlowLinkOutlastsTheTimeoutWithoutDuplicates`, `TestTransfersOnSaturatedLinkOutlastTheTimeout`.
