@@ -141,3 +141,21 @@ func TestGroupsOfOneCommandShareItsLimit(t *testing.T) {
 	require.Equal(t, maxRemovalCount, r.countRows(engine.TableMark))
 	require.NotNil(t, r.FindReadConflict(mvcc.NewSpan(group+1, nil, nil), math.MaxInt64))
 }
+
+func TestContinuationOfClearMarksLocksItsSpan(t *testing.T) {
+	r := newTestRange(t)
+	for index := range byte(extentCount) {
+		r.commitOperations(nil, kvclient.Put(group, []byte{'a', index}, &wire.Value{}).WithMark())
+	}
+	lastKey := []byte{'a', extentCount - 1}
+	deletion := kvclient.Delete(group, lastKey).WithGuards(kvclient.IsMarked())
+	result := r.commitWithLimit(nil, kvclient.ClearMarks(group, []byte("a"), []byte("b"), math.MaxInt64))
+	require.NotEmpty(t, result.Continuations)
+	for len(result.Continuations) > 0 {
+		require.NotNil(t, r.commitOperations(nil, deletion).Conflict)
+		require.Nil(t, r.commitOperations(nil, kvclient.Delete(group, []byte("b"))).Conflict)
+		result = r.resolveWithLimit(result.Continuations[0].AttemptId, 0)
+	}
+	require.Nil(t, r.commitOperations(nil, deletion).Conflict)
+	require.NotNil(t, mvcc.NewReader(r.engine, 0).Get(group, lastKey))
+}

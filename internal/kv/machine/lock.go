@@ -57,13 +57,21 @@ func (m *Machine) findWriteConflict(operations []*wire.Operation) *Lock {
 	for _, operation := range operations {
 		for _, lock := range m.locks[operation.Group] {
 			for _, prepared := range lock.Prepare.Operations {
-				if bytes.Equal(prepared.Key, operation.Key) && !m.canCoexist(lock, prepared, operation) {
+				if (coversKey(prepared, operation.Key) || coversKey(operation, prepared.Key)) && !m.canCoexist(lock, prepared, operation) {
 					return lock
 				}
 			}
 		}
 	}
 	return nil
+}
+
+// coversKey reports whether the lock of operation includes key of its group.
+func coversKey(operation *wire.Operation, key []byte) bool {
+	if clearMarks := operation.GetClearMarks(); clearMarks != nil {
+		return mvcc.NewSpan(operation.Group, operation.Key, clearMarks.EndKey).ContainsKey(operation.Group, key)
+	}
+	return bytes.Equal(operation.Key, key)
 }
 
 func (m *Machine) canCoexist(lock *Lock, prepared, operation *wire.Operation) bool {
