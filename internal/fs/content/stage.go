@@ -45,6 +45,7 @@ type staging struct {
 	overdraftSlot *semaphore.Weighted
 	pieces        sync.WaitGroup
 	coded         codedIntervals
+	groups        stagedGroups
 }
 
 // beginStaging starts the heartbeats of a new request. The caller must call end.
@@ -157,6 +158,7 @@ func (s *staging) commitPiece(piece *wire.Extent, payload *buffer.Buffer) {
 		s.failIntent(piece, err)
 		return
 	}
+	s.recordAcknowledgement(piece)
 	s.store.counters.replicatedBytes.Add(piece.Length)
 }
 
@@ -199,5 +201,8 @@ func (s *staging) waitForPieces(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })()
 	defer slowlog.BeginStep().End(ctx, "wait for the staged pieces")
 	s.pieces.Wait()
-	return context.Cause(s.ctx)
+	if err := context.Cause(s.ctx); err != nil {
+		return err
+	}
+	return s.checkRecoveries(ctx)
 }

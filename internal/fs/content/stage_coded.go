@@ -63,6 +63,7 @@ func (s *staging) commitCodedChunk(chunk *wire.Extent, payload *buffer.Buffer) {
 	err := s.store.kv.CommitCodedPayload(s.pieceContext, s.buildIntent(chunk), payload)
 	if err == nil {
 		s.coded.addChunk(chunk)
+		s.recordAcknowledgement(chunk)
 		s.store.counters.codedBytes.Add(chunk.Length)
 		return
 	}

@@ -129,6 +129,14 @@ func (c *Client) findRoute(ctx context.Context, group uint64) (*wire.Route, erro
 	}
 }
 
+// FindRecoveryNumber returns that of the known route of group.
+func (c *Client) FindRecoveryNumber(ctx context.Context, group uint64) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	route, err := c.findRoute(ctx, group)
+	return route.GetRange().GetRecoveryNumber(), err
+}
+
 func (c *Client) getAddress(nodeID uint64) (string, bool) {
 	address, isKnown := c.addresses.Load(nodeID)
 	if !isKnown {

@@ -75,7 +75,7 @@ func (r *rangeServer) readStoredKeys(ctx context.Context, request *wire.ReadRequ
 		}
 		if builder.reserveMemory() {
 			for _, result := range results {
-				result.Timestamp = timestamp
+				result.Timestamp, result.RecoveryNumber = timestamp, r.replica.GetDescriptor().GetRecoveryNumber()
 			}
 			return results, nil
 		}

@@ -1466,6 +1466,8 @@ type ReadResult struct {
 	KeyHashes []uint32      `protobuf:"fixed32,9,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
 	// lacks_registration reports that Subscribe.registration_key does not exist.
 	LacksRegistration bool `protobuf:"varint,10,opt,name=lacks_registration,json=lacksRegistration,proto3" json:"lacks_registration,omitempty"`
+	// recovery_number is that of the range, for a ReadRequest.
+	RecoveryNumber uint64 `protobuf:"varint,11,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	// delegation_id is set if the result lacks the records of that delegation after checkpoint_sequence.
 	DelegationId       *RequestID `protobuf:"bytes,40,opt,name=delegation_id,json=delegationId,proto3" json:"delegation_id,omitempty"`
 	CheckpointSequence uint64     `protobuf:"varint,41,opt,name=checkpoint_sequence,json=checkpointSequence,proto3" json:"checkpoint_sequence,omitempty"`
@@ -1571,6 +1573,13 @@ func (x *ReadResult) GetLacksRegistration() bool {
 		return x.LacksRegistration
 	}
 	return false
+}
+
+func (x *ReadResult) GetRecoveryNumber() uint64 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
 }
 
 func (x *ReadResult) GetDelegationId() *RequestID {
@@ -2452,7 +2461,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x03Row\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12(\n" +
-	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\x87\x04\n" +
+	"\x05value\x18\x03 \x01(\v2\x12.nereid.wire.ValueR\x05value\"\xb0\x04\n" +
 	"\n" +
 	"ReadResult\x12(\n" +
 	"\x05value\x18\x01 \x01(\v2\x12.nereid.wire.ValueR\x05value\x12$\n" +
@@ -2467,7 +2476,8 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"key_hashes\x18\t \x03(\aR\tkeyHashes\x12-\n" +
 	"\x12lacks_registration\x18\n" +
-	" \x01(\bR\x11lacksRegistration\x12;\n" +
+	" \x01(\bR\x11lacksRegistration\x12'\n" +
+	"\x0frecovery_number\x18\v \x01(\x04R\x0erecoveryNumber\x12;\n" +
 	"\rdelegation_id\x18( \x01(\v2\x16.nereid.wire.RequestIDR\fdelegationId\x12/\n" +
 	"\x13checkpoint_sequence\x18) \x01(\x04R\x12checkpointSequence\"t\n" +
 	"\fExtentWindow\x12\x16\n" +

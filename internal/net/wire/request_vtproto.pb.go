@@ -525,6 +525,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.LeaseNanoseconds = m.LeaseNanoseconds
 	r.Window = m.Window.CloneVT()
 	r.LacksRegistration = m.LacksRegistration
+	r.RecoveryNumber = m.RecoveryNumber
 	r.DelegationId = m.DelegationId.CloneVT()
 	r.CheckpointSequence = m.CheckpointSequence
 	if rhs := m.Rows; rhs != nil {
@@ -2110,6 +2111,11 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.RecoveryNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryNumber))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.LacksRegistration {
 		i--
 		if m.LacksRegistration {
@@ -3472,6 +3478,9 @@ func (m *ReadResult) SizeVT() (n int) {
 	}
 	if m.LacksRegistration {
 		n += 2
+	}
+	if m.RecoveryNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryNumber))
 	}
 	if m.DelegationId != nil {
 		l = m.DelegationId.SizeVT()
@@ -6762,6 +6771,25 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksRegistration = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryNumber", wireType)
+			}
+			m.RecoveryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DelegationId", wireType)
