@@ -11,9 +11,10 @@
 | Holds | Could take all 4,096 of a range | 1,024 for one reader, and 3,072 for all |
 | A survey with `offering_node_id` | Changed where a node looks for bytes | Needs the node role |
 | Leases on long keys | Memory | No lease above 512 bytes |
+| Sessions, pins and leases of long reads | Disk space, also of the reserve | 524,288 keys of one credential in one range. The leader counts its writes, and scans the range after each 65,536 (`kvserver/reader_quota.go`). |
 
 **Cost.** A read-only mount that needs over 5 s to correct its kernel's cache loses its subscription, as if it were cut off.
 
-**Still possible.** A reader can load the cluster, and can store pins and sessions of its own without a quota.
+**Still possible.** A reader can load the cluster. A new leader admits 65,536 further keys of it before its first scan.
 
-**Tests.** `TestReaderThatNeverAcknowledgesFailsNoWrite`, `TestUncommittedChangeIsNotPublished`, `TestReadersLeaveHoldsToOthers`, `TestNodesEnforceRolesOnRawRequests`.
+**Tests.** `TestReaderThatNeverAcknowledgesFailsNoWrite`, `TestUncommittedChangeIsNotPublished`, `TestSessionsAndPinsOfAReaderAreLimited`, `TestReadersLeaveHoldsToOthers`, `TestNodesEnforceRolesOnRawRequests`.

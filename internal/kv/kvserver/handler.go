@@ -85,6 +85,9 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 	if err := r.checkObservedCommand(ctx, request); err != nil {
 		return nil, err
 	}
+	if err := r.admitReaderKeys(request); err != nil {
+		return nil, err
+	}
 	defer func() { response.LastCommand = r.describeLastCommand() }()
 	r.load.recordRequest(group)
 	var err error

@@ -2,6 +2,7 @@ package kvserver
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,8 @@ type rangeServer struct {
 	maintenance  maintenanceState
 	// continuations has one proposer for each continuation, so that other commands alternate with its steps.
 	continuations singleflight.Group
+	// readerQuotas maps a read-only credential to its *readerQuota.
+	readerQuotas sync.Map
 	// isRemovingRegistrations keeps the removals from overlapping.
 	isRemovingRegistrations atomic.Bool
 }

@@ -18,6 +18,9 @@ func labelReaderRequest(ctx context.Context, request *wire.RangeRequest) {
 	if read := request.GetRead(); read != nil {
 		read.IsFromReader = true
 	}
+	if request.GetTransaction() != nil {
+		request.ReaderId = max(uint64(caller.ID), 1)
+	}
 	if hold := request.GetHold(); hold != nil {
 		hold.ReaderId = max(uint64(caller.ID), 1)
 	}

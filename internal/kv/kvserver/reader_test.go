@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
@@ -76,4 +77,33 @@ func TestReadsOfOneRequestAreLimitedButNotThoseOfOneCall(t *testing.T) {
 			require.Equal(t, index%3 == 0, result.Value.GetField(0) == 7)
 		}
 	})
+}
+
+func TestSessionsAndPinsOfAReaderAreLimited(t *testing.T) {
+	const maxKeyCount, readerID, otherReaderID = 32, 1 << 50, 2 << 50
+	newIndexKey := func(id uint64) []byte { return schema.PinIndexKey(id, 1) }
+	for _, newKey := range []func(uint64) []byte{schema.HeartbeatKey, schema.EndedSessionKey, newIndexKey, schema.PinKey, schema.SubscriberKey, schema.ViewLeaseKey} {
+		runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {
+			client, group := cluster.NewClient(), getGroup(0)
+			requireCommit(t, client, newAddition(0, 1))
+			cluster.GetStore(cluster.WaitForLeader(group)).SetMaxReaderKeyCount(maxKeyCount)
+			putKey := func(readerID, index uint64) *wire.RangeError {
+				time.Sleep(time.Second)
+				transaction := &wire.Transaction{AnchorGroup: group, Operations: []*wire.Operation{kvclient.Put(group, newKey(readerID+index), &wire.Value{})}}
+				response, err := callLeader(t.Context(), cluster, &wire.RangeRequest{Group: group, ReaderId: readerID, Body: &wire.RangeRequest_Transaction{Transaction: transaction}})
+				require.NoError(t, err)
+				return response.Error
+			}
+			var keyCount uint64
+			for ; putKey(readerID, keyCount) == nil; keyCount++ {
+				require.Less(t, keyCount, uint64(maxKeyCount))
+			}
+			// A scan can include the write that has started it, which then counts twice.
+			require.GreaterOrEqual(t, keyCount, uint64(maxKeyCount-1))
+			require.Nil(t, putKey(readerID, 0), "the heartbeat of an existing session")
+			require.Nil(t, putKey(otherReaderID, 0))
+			requireCommit(t, client, kvclient.Delete(group, newKey(readerID)))
+			cluster.WaitUntil("the deletion has freed the quota", func() bool { return putKey(readerID, keyCount) == nil })
+		})
+	}
 }

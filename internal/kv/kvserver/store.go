@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
@@ -69,7 +70,8 @@ type Store struct {
 	revocations     *revocationSet
 	space           spaceAccount
 
-	requestMetrics RequestMetrics
+	requestMetrics    RequestMetrics
+	maxReaderKeyCount atomic.Int64
 
 	// lifetime ends with Close, and tasks counts the work that uses the engine.
 	lifetime context.Context
@@ -95,6 +97,7 @@ func Open(config Config) (*Store, error) {
 		revocations:     newRevocationSet(config.RevokeDelegation),
 		attempts:        attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},
 	}
+	s.maxReaderKeyCount.Store(maxReaderKeyCount)
 	s.payloadServer = payloadserver.New(payloadserver.Config{
 		NodeID:         s.nodeID,
 		Engine:         s.engine,

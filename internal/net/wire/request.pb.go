@@ -165,8 +165,10 @@ type RangeRequest struct {
 	LeasedReads []*Read `protobuf:"bytes,20,rep,name=leased_reads,json=leasedReads,proto3" json:"leased_reads,omitempty"`
 	// observed_command is the last one that the sender has seen of a range that contained group.
 	ObservedCommand *AppliedCommand `protobuf:"bytes,60,opt,name=observed_command,json=observedCommand,proto3" json:"observed_command,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// reader_id is the read-only credential that has sent a transaction. The first node sets it.
+	ReaderId      uint64 `protobuf:"fixed64,61,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeRequest) Reset() {
@@ -347,6 +349,13 @@ func (x *RangeRequest) GetObservedCommand() *AppliedCommand {
 		return x.ObservedCommand
 	}
 	return nil
+}
+
+func (x *RangeRequest) GetReaderId() uint64 {
+	if x != nil {
+		return x.ReaderId
+	}
+	return 0
 }
 
 type isRangeRequest_Body interface {
@@ -2349,7 +2358,7 @@ var File_internal_net_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/request.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/transaction.proto\"\xad\a\n" +
+	"\x1finternal/net/wire/request.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/transaction.proto\"\xca\a\n" +
 	"\fRangeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
 	"\x12observed_timestamp\x18\x02 \x01(\x03R\x11observedTimestamp\x12<\n" +
@@ -2369,7 +2378,8 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\alog_key\x182 \x01(\v2\x1a.nereid.wire.LogKeyRequestH\x00R\x06logKey\x12.\n" +
 	"\x13unreachable_node_id\x18\r \x01(\x06R\x11unreachableNodeId\x124\n" +
 	"\fleased_reads\x18\x14 \x03(\v2\x11.nereid.wire.ReadR\vleasedReads\x12F\n" +
-	"\x10observed_command\x18< \x01(\v2\x1b.nereid.wire.AppliedCommandR\x0fobservedCommandB\x06\n" +
+	"\x10observed_command\x18< \x01(\v2\x1b.nereid.wire.AppliedCommandR\x0fobservedCommand\x12\x1b\n" +
+	"\treader_id\x18= \x01(\x06R\breaderIdB\x06\n" +
 	"\x04body\"|\n" +
 	"\x0eReserveRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +

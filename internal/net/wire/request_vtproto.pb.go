@@ -29,6 +29,7 @@ func (m *RangeRequest) CloneVT() *RangeRequest {
 	r.ObservedTimestamp = m.ObservedTimestamp
 	r.UnreachableNodeId = m.UnreachableNodeId
 	r.ObservedCommand = m.ObservedCommand.CloneVT()
+	r.ReaderId = m.ReaderId
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isRangeRequest_Body }).CloneVT()
 	}
@@ -856,6 +857,14 @@ func (m *RangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.ReaderId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReaderId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe9
 	}
 	if m.ObservedCommand != nil {
 		size, err := m.ObservedCommand.MarshalToSizedBufferVT(dAtA[:i])
@@ -2915,6 +2924,9 @@ func (m *RangeRequest) SizeVT() (n int) {
 		l = m.ObservedCommand.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReaderId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4373,6 +4385,16 @@ func (m *RangeRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReaderId", wireType)
+			}
+			m.ReaderId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReaderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
