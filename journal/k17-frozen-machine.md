@@ -8,6 +8,13 @@
 
 **Cost.** A call whose ID was already 40 s old, and which also meets a failover, gives EIO.
 
-**Still open.** After such a pause, a client or a leader can serve stale reads for the rest of its lease, up to 0.63 s. Its state is identical to that of a machine that never paused, so only a round trip for every read could exclude that.
+**Still open.** After such a pause, a client or a leader can serve stale reads for the rest of its lease, up to 0.63 s.
+
+**No fix keeps a cache.** Take two runs in which a machine has a valid lease. In the second it is frozen, its lease expires elsewhere, another client's write returns, and it resumes before any message arrives. Its memory and all its clocks are the same in both, so it answers a read alike, and one answer is stale. There are two ways out:
+
+- The writer waits until the frozen machine answers. A dead machine never does, so one failure would block writes for good.
+- Every read asks a majority. That removes all leases, so each path component would cost a round trip to a leader and one to its followers. It also cannot cover mappings, programs and `sendfile`, because the kernel uses a cached page without a request ([page-cache.md](page-cache.md#what-the-kernel-does-not-allow)).
+
+The second would fix the other calls, and was not built.
 
 **Tests.** `TestExpiredRequestIsRepeatedOnlyIfNoAttemptCanHaveCommitted`. `TestLeaderWhoseClockHidesAPauseServesNoStaleRead` is an expected failure.
