@@ -46,7 +46,8 @@ func (h *history) countCommand(state *wire.RangeState, proposerID uint64) (evict
 	}
 	others := slices.DeleteFunc(slices.Clone(h.proposers), func(proposer *wire.Proposer) bool { return proposer.Id == proposerID })
 	evicted = others[:max(len(others)+1-maxProposerCount, 0)]
-	h.proposers = append(others[len(evicted):], &wire.Proposer{Id: proposerID, Sequence: last.GetSequence() + 1})
+	h.proposers = others[len(evicted):]
+	h.proposers = append(h.proposers, &wire.Proposer{Id: proposerID, Sequence: last.GetSequence() + 1})
 	state.Proposers = h.proposers
 	return evicted
 }
