@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/kv/replication/support"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
@@ -65,7 +66,19 @@ func countExposures(t *testing.T, mountPoint string, localDevice uint64, replace
 
 func TestReplacementOfStaleMountsNeverExposesTheLocalDirectory(t *testing.T) {
 	requireFUSE(t)
-	fileSystem, mountPoint := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})), t.TempDir()
+	fileSystem, parent := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})), t.TempDir()
+	checkReplacements(t, fileSystem, t.TempDir())
+
+	// Below a shared directory that is bound to itself, mountinfo lists each mount twice.
+	require.NoError(t, unix.Mount("test", parent, "tmpfs", 0, ""))
+	defer func() { assert.NoError(t, unix.Unmount(parent, unix.MNT_DETACH)) }()
+	require.NoError(t, unix.Mount("", parent, "", unix.MS_SHARED, ""))
+	require.NoError(t, os.MkdirAll(parent+"/data/mount", 0o755))
+	require.NoError(t, unix.Mount(parent+"/data", parent+"/data", "", unix.MS_BIND, ""))
+	checkReplacements(t, fileSystem, parent+"/data/mount")
+}
+
+func checkReplacements(t *testing.T, fileSystem *fs.FileSystem, mountPoint string) {
 	localDevice := getStatus(t, mountPoint).Dev
 	for staleCount := 1; staleCount <= 2; staleCount++ {
 		for range staleCount {

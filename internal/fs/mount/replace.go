@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -86,14 +88,27 @@ func swapMounts(clone int, mountPoint string) (coveredDevice uint64, _ error) {
 // detachCoveringMounts leaves one stale mount on mountPoint, if the dead process had itself covered one.
 func detachCoveringMounts(mountPoint string) error {
 	for {
-		mounts, err := listMounts(mountPoint)
-		if err != nil || len(mounts) < 2 || mounts[len(mounts)-2].FSType != "fuse."+filesystemSubtype || !isStale(mountPoint) {
+		if isCovering, err := coversOtherMount(mountPoint); !isCovering || !isStale(mountPoint) {
 			return err
 		}
 		if err := detachStaleMount(mountPoint); err != nil {
 			return err
 		}
 	}
+}
+
+// coversOtherMount reports whether the mount that mountPoint leads to is mounted on another Nereid mount
+// with that path. Their number does not tell, because propagation can give one mount several copies there.
+func coversOtherMount(mountPoint string) (bool, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, mountPoint, unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &status); err != nil {
+		return false, fmt.Errorf("statx %q: %w", mountPoint, err)
+	}
+	mounts, err := listMounts(mountPoint)
+	index := slices.IndexFunc(mounts, func(mount *mountinfo.Info) bool { return uint64(mount.ID) == status.Mnt_id })
+	return index >= 0 && slices.ContainsFunc(mounts, func(mount *mountinfo.Info) bool {
+		return mount.ID == mounts[index].Parent && mount.FSType == "fuse."+filesystemSubtype && mount.Minor != mounts[index].Minor
+	}), err
 }
 
 // detachCoveredMount removes the stale mount that the unmount of c has uncovered.
