@@ -10,6 +10,6 @@
 
 A mount that cannot open its nodes by handle reaches the former parent by its path instead.
 
-**What remains.** On such a mount, the former parent has been renamed too. No path then leads to its entry, and a request with thread ID 0 names no `/proc/PID/cwd` (`TestUninspectableCallerNeverReachesMovedFormerParent`). Failing every request on the moved directory would break each job whose directory is moved.
+**What remains.** On such a mount, the former parent has been renamed too, and its old name reused. No path then leads to its entry, and a request with thread ID 0 names no `/proc/PID/cwd` (`TestUninspectableCallerNeverReachesMovedFormerParent`). Failing every request on the moved directory would break each job whose directory is moved.
 
 **Tests.** `TestLastComponentIsNeverTheFormerParent`, `TestUninspectableCallerNeverReachesFormerParent`, `TestIndirectPathsNeverReachFormerParent`.

@@ -25,6 +25,9 @@ const (
 )
 
 func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if s.isOwnPathWalk(&input.InHeader) {
+		return s.answerPathWalk(s.nodes.findNode(input.NodeId), &out.Attr)
+	}
 	if inserted := s.findPlaceholder(&input.InHeader); inserted != nil && inserted.id == input.NodeId {
 		inserted.fillAttributes(&out.Attr)
 		return fuse.OK
@@ -176,6 +179,10 @@ func fillAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
 	if attributes.IsDirectory() {
 		target.directoryAttributes.Store(attributes)
 	}
+	encodeAttributes(out, target, attributes)
+}
+
+func encodeAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
 	*out = fuse.Attr{
 		Ino:     attributes.Inode,
 		Size:    uint64(attributes.Size),

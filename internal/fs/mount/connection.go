@@ -148,14 +148,11 @@ func (c *connection) disablePolling() {
 // openNode opens the kernel inode of nodeID, with or without a name. It needs
 // CAP_DAC_READ_SEARCH, and must be called within runIsolated.
 func (c *connection) openNode(nodeID uint64, flags int) (int, error) {
-	root, err := unix.Open(c.mountPoint, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	root, err := c.openRoot(unix.O_RDONLY)
 	if err != nil {
-		return 0, fmt.Errorf("open mount point %q: %w", c.mountPoint, err)
+		return 0, err
 	}
 	defer unix.Close(root)
-	if device, err := getDevice(root, ""); err != nil || device != c.device {
-		return 0, fmt.Errorf("mount point %q no longer holds this mount", c.mountPoint)
-	}
 	descriptor, err := unix.OpenByHandleAt(root, unix.NewFileHandle(nodeHandleType, encodeNodeHandle(nodeID)), flags|unix.O_CLOEXEC)
 	if err != nil {
 		return 0, fmt.Errorf("open node %d by handle: %w", nodeID, err)

@@ -23,3 +23,8 @@ func (m *Mount) InvalidateOpenFiles() {
 		m.server.connection.invalidatePages(handle.node.id, 0)
 	}
 }
+
+// InvalidateAttributesOf makes the kernel discard the attributes in the outstanding replies of handler on nodeID.
+func InvalidateAttributesOf(handler fuse.RawFileSystem, nodeID uint64) {
+	handler.(*server).connection.invalidateAttributes(nodeID)
+}

@@ -72,16 +72,8 @@ func openAbortFile(device uint64) (*os.File, error) {
 	if openError == nil {
 		return file, nil
 	}
-	// A container rarely has fusectl mounted. This mount of it is in no namespace.
-	configuration, err := unix.Fsopen("fusectl", unix.FSOPEN_CLOEXEC)
-	if err != nil {
-		return nil, openError
-	}
-	defer unix.Close(configuration)
-	if unix.FsconfigCreate(configuration) != nil {
-		return nil, openError
-	}
-	root, err := unix.Fsmount(configuration, unix.FSMOUNT_CLOEXEC, 0)
+	// A container rarely has fusectl mounted.
+	root, err := mountDetached("fusectl", nil)
 	if err != nil {
 		return nil, openError
 	}

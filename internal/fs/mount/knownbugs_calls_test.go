@@ -124,6 +124,7 @@ func TestUninspectableCallerNeverReachesMovedFormerParent(t *testing.T) {
 	mounts := startHiddenUserPair(t, true)
 	_, moved := openMovedDirectory(t, mounts, "parent")
 	require.NoError(t, unix.Rename(mounts[1]+"/parent", mounts[1]+"/renamed"))
+	require.NoError(t, unix.Mkdir(mounts[0]+"/parent", 0o755))
 	knownbug.ExpectFailure(t, "K16", func() (err error) {
 		runAsUser(t, hiddenUserID, nil, func() {
 			if unix.Fstatat(moved, "../sibling", new(unix.Stat_t), 0) == nil {

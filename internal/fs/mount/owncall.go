@@ -27,11 +27,13 @@ type ownCall struct {
 	maySeek func() bool
 	// placeholder is set in the call of insertPlaceholder.
 	placeholder *placeholder
+	// mayWalkPath permits openByPath, and isPathWalk marks the call that this makes.
+	mayWalkPath, isPathWalk bool
 }
 
 // newSizingCall returns a call in which a stat sets the cached size to size.
 func newSizingCall(size int64, resizeSequence uint64) *ownCall {
-	call := &ownCall{size: size, resizeSequence: resizeSequence}
+	call := &ownCall{size: size, resizeSequence: resizeSequence, mayWalkPath: true}
 	call.setsSize.Store(true)
 	return call
 }
@@ -95,6 +97,7 @@ type ownFile struct {
 
 // openOwnFile returns nil if the mount cannot call itself. Otherwise the caller must close the file.
 func (c nodeCache) openOwnFile(call *ownCall) *ownFile {
+	call.mayWalkPath = true
 	file := &ownFile{functions: make(chan func(int) error), isReady: make(chan bool)}
 	go func() {
 		defer close(file.isReady)

@@ -29,7 +29,7 @@ func (s *server) insertPlaceholder(formerParent, moved *node) {
 	ended := make(chan struct{})
 	s.cacheTasks.StartTask(func() {
 		defer close(ended)
-		s.getCache(formerParent).callOwnMount(&ownCall{placeholder: inserted}, unix.O_PATH, func(descriptor int) (err error) {
+		s.getCache(formerParent).callOwnMount(&ownCall{placeholder: inserted, mayWalkPath: true}, unix.O_PATH, func(descriptor int) (err error) {
 			// The kernel only tries the locks of a rename, and gives ESTALE if one is held.
 			pollKernel(s.ctx, func() bool {
 				err = unix.Statx(descriptor, inserted.getName()+"/"+name, unix.AT_STATX_DONT_SYNC, 0, new(unix.Statx_t))
