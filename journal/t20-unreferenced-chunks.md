@@ -10,6 +10,8 @@ Found by an independent test of the operator's procedures.
 
 **Regression.** Simulation seed 47 at d031734 showed that the repair of a healthy cluster reported lost chunks. Maintenance had freed them after the snapshot, so the repair had deleted nothing. It now reads each candidate again (`TestRepairReportsNoChunkThatMaintenanceFreesMeanwhile`).
 
+**Second regression.** An independent test of this fix found that it deleted the chunks of transactions that committed during its scan. A snapshot shows a chunk as unmarked although it was committed later, and the file's current extents were read once and kept. They are now read after the rows that they decide, for each batch. `TestRepairKeepsChunksThatCommitDuringItsScan` lost bytes in two of three runs before.
+
 **Cost.** `--repair` keeps 24 more bytes of memory for each extent of a large file, and a map entry for each such file.
 
 **Tests.** `TestRepairFreesTheChunksOfALostInodeWithARemainingRow` and `TestRepairFreesOnlyTheChunksOfALostWrite`. `TestRepairKeepsPartlyOverwrittenChunksAndThoseOfALongRead` guards the opposite mistake.

@@ -55,54 +55,71 @@ func (c *checker) addSources(inode uint64, sources sourceSet) {
 
 // freeUnreferencedChunks deletes the committed chunks that nothing can ever read or free: a recovery has lost their inode,
 // their commit or their deletion. It needs a snapshot without an incomplete inode.
-//
-// A chunk without a mark was committed before the snapshot, and a byte that has left its extent map never returns.
 func (r *repairer) freeUnreferencedChunks(ctx context.Context) error {
-	var deletions []*wire.Operation
+	var candidates []*wire.Row
 	var freedCount int
-	commitDeletions := func() error {
-		err := r.config.KV.CommitByGroup(ctx, deletions)
-		freedCount, deletions = freedCount+len(deletions), nil
-		return err
-	}
-	currentSources := map[uint64]*sourceSet{}
-	visitRow := func(row *wire.Row) (err error) {
-		inode, endOffset, isIntent := schema.ParseIntentKey(row.Key)
-		if !isIntent || row.Value.Payload == nil || row.Value.IsMarked { // Maintenance settles the marked ones.
-			return nil
-		}
-		chunk := sourceInterval{schema.ParseIntentSourceID(row.Key), endOffset - int64(row.Value.Payload.Length), endOffset}
-		if r.sources[inode].overlapsInterval(chunk) {
-			return nil
-		}
-		// The deletion cannot be undone, so it does not rest on the order of timestamps across a recovery alone.
-		if currentSources[inode] == nil {
-			if currentSources[inode], err = readCurrentSources(ctx, r.config.KV, inode); err != nil {
-				return err
-			}
-		}
-		if currentSources[inode].overlapsInterval(chunk) {
-			return nil
-		}
-		// Maintenance may have freed or marked the chunk since the snapshot.
-		if current, err := r.config.KV.Get(ctx, row.Group, row.Key); err != nil || current.GetTimestamp() != row.Value.Timestamp || current.IsMarked {
+	freeCandidates := func() error {
+		deletions, err := buildChunkDeletions(ctx, r.config.KV, candidates)
+		if err != nil {
 			return err
 		}
-		if deletions = append(deletions, kvclient.Delete(row.Group, row.Key).WithGuards(kvclient.IsUnchanged(row.Value))); len(deletions) < kvclient.MaxBatchLength {
+		freedCount, candidates = freedCount+len(deletions), nil
+		return r.config.KV.CommitByGroup(ctx, deletions)
+	}
+	visitRow := func(row *wire.Row) error {
+		inode, _, isIntent := schema.ParseIntentKey(row.Key)
+		// Maintenance settles the marked ones.
+		if !isIntent || row.Value.Payload == nil || row.Value.IsMarked || r.sources[inode].overlapsInterval(getChunkInterval(row)) {
 			return nil
 		}
-		return commitDeletions()
+		if candidates = append(candidates, row); len(candidates) < kvclient.MaxBatchLength {
+			return nil
+		}
+		return freeCandidates()
 	}
 	for _, bounds := range [][2]uint64{{wire.FirstCodedGroup, wire.FirstMetadataGroup - 1}, {wire.FirstDataGroup, math.MaxUint64}} {
 		if err := kvclient.VisitGroups(ctx, r.snapshot.Read, bounds[0], bounds[1], scanPageSize, visitRow); err != nil {
 			return err
 		}
 	}
-	err := commitDeletions()
+	err := freeCandidates()
 	if err == nil && freedCount > 0 {
 		r.onRepair(fmt.Sprintf("freed %d chunks of lost files and lost writes", freedCount))
 	}
 	return err
+}
+
+func getChunkInterval(row *wire.Row) sourceInterval {
+	_, endOffset, _ := schema.ParseIntentKey(row.Key)
+	return sourceInterval{schema.ParseIntentSourceID(row.Key), endOffset - int64(row.Value.Payload.Length), endOffset}
+}
+
+// buildChunkDeletions returns the deletions of those unmarked chunks that their files do not reference now.
+//
+// The removal of a mark makes no version, so a snapshot also shows chunks as unmarked that were committed after it.
+// Only sources that are read after a row include its commit. A byte that has left its extent map never returns.
+func buildChunkDeletions(ctx context.Context, client *kvclient.Client, rows []*wire.Row) (deletions []*wire.Operation, err error) {
+	currentSources := map[uint64]*sourceSet{}
+	for _, row := range rows {
+		inode, _, _ := schema.ParseIntentKey(row.Key)
+		if currentSources[inode] == nil {
+			if currentSources[inode], err = readCurrentSources(ctx, client, inode); err != nil {
+				return nil, err
+			}
+		}
+		if currentSources[inode].overlapsInterval(getChunkInterval(row)) {
+			continue
+		}
+		current, err := client.Get(ctx, row.Group, row.Key)
+		if err != nil {
+			return nil, err
+		}
+		// Maintenance may have freed or marked the chunk since the snapshot.
+		if current.GetTimestamp() == row.Value.Timestamp && !current.IsMarked {
+			deletions = append(deletions, kvclient.Delete(row.Group, row.Key).WithGuards(kvclient.IsUnchanged(row.Value)))
+		}
+	}
+	return deletions, nil
 }
 
 // readCurrentSources follows the order in which a byte passes from an extent to a released extent and a garbage record.
