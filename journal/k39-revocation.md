@@ -2,7 +2,7 @@
 
 Found by the developers' own review.
 
-**Fixed.** The manual says that a node compares its revocations with a peer's every second. Each round waited for the previous one, so a silent peer and a silent seed stopped the comparisons for up to 10 s. The rounds now overlap, at the cost of up to ten calls in progress. `TestUnansweredExchangesDoNotDelayTheNext` shows it. [T32](t32-replaced-disk-admits-revoked.md) broke another statement.
+**Fixed.** The manual says that a node compares its revocations with a peer's every second. Each round waited for the previous one, so a peer and a seed that were connected and did not answer stopped the comparisons for up to 10 s. The rounds now overlap, at the cost of up to ten calls in progress. `TestUnansweredExchangesDoNotDelayTheNext` shows it. [T32](t32-replaced-disk-admits-revoked.md) broke another statement.
 
 **Open.** The manual states these three as part of its trust model.
 

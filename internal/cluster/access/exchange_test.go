@@ -80,7 +80,7 @@ func TestUnansweredExchangesDoNotDelayTheNext(t *testing.T) {
 		startServices(t, network)
 		time.Sleep(time.Minute)
 		var exchangeCount atomic.Int64
-		network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
+		network.SetMessageFaults(memnet.MessageFaults{DelayProbability: 1, MinDelay: time.Minute, MaxDelay: time.Hour, Matches: func(source, _ string, method rpc.Method) bool {
 			if source == "node0" && method == methodExchange {
 				exchangeCount.Add(1)
 			}
