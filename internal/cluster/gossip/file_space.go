@@ -100,17 +100,23 @@ func ComputeFileSpace(holders, nodes []*wire.NodeRecord, code *wire.ErasureCode)
 	return space
 }
 
-// computeShortage returns the bytes by which the files on holders exceed the disks of nodes, in the best placement.
-func computeShortage(holders, nodes []*wire.NodeRecord, code *wire.ErasureCode) uint64 {
-	if len(nodes) == 0 {
-		return 0
-	}
+// ListUsableBytes returns the used and the available bytes of each of nodes. Those that share a disk get equal parts of the latter.
+func ListUsableBytes(nodes []*wire.NodeRecord) []float64 {
 	usableBytes := make([]float64, len(nodes))
 	for _, indexes := range groupIndexes(nodes, getDiskID) {
 		for _, index := range indexes {
 			usableBytes[index] = max(1, float64(nodes[index].UsedBytes)+float64(nodes[index].AvailableBytes)/float64(len(indexes)))
 		}
 	}
+	return usableBytes
+}
+
+// computeShortage returns the bytes by which the files on holders exceed the disks of nodes, in the best placement.
+func computeShortage(holders, nodes []*wire.NodeRecord, code *wire.ErasureCode) uint64 {
+	if len(nodes) == 0 {
+		return 0
+	}
+	usableBytes := ListUsableBytes(nodes)
 	codedBytes, replicatedBytes := countFileBytes(holders, code)
 	codedExpansions := chooseRedundancy(nodes, code).computeExpansions(nodes, usableBytes)
 	var shortageBytes float64

@@ -45,6 +45,10 @@ func (s *service) handleAssessNode(ctx context.Context, request *wire.NodeReques
 		if member.Liveness == gossip.Live && record.Address == subject.Record.Address && record.NodeId != request.NodeId && assessment.StartId == 0 {
 			assessment.Successor = record
 		}
+		isTarget := member.Liveness == gossip.Live && member.GetMode() == wire.NodeMode_SERVING && record.NodeId != request.NodeId
+		if isTarget && (assessment.FullestNode == nil || record.AvailableBytes < assessment.FullestNode.AvailableBytes) {
+			assessment.FullestNode = record
+		}
 		if absentIDs[record.NodeId] {
 			assessment.AbsentAddresses = append(assessment.AbsentAddresses, record.Address)
 		}

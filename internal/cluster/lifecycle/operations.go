@@ -135,11 +135,12 @@ func (o *Operator) Decommission(ctx context.Context, node *wire.NodeRecord) erro
 		}
 	}
 	var successor *wire.NodeRecord
+	var stall stallDetector
 	err = o.waitForNode(ctx, node, func(assessment *wire.NodeAssessment) (string, error) {
 		if successor = assessment.Successor; assessment.ReplicaCount == 0 {
 			return o.getConfirmationProgress(assessment), nil
 		}
-		return fmt.Sprintf("moving replicas: %d of %d remain", assessment.ReplicaCount, max(assessment.ReplicaCount, initial.ReplicaCount)), nil
+		return fmt.Sprintf("moving replicas: %d of %d remain", assessment.ReplicaCount, max(assessment.ReplicaCount, initial.ReplicaCount)), stall.checkProgress(assessment)
 	})
 	switch {
 	case err != nil || successor == nil:

@@ -65,7 +65,7 @@ func (m *model) considerPeerRanges(s space, best *moveChoice) {
 			isSearched[peer] = true
 			for _, r := range peer.ranges[s] {
 				for _, source := range r.voters {
-					if canMove(r, source, best.target) && m.keepsCopysets(r, source, best.target) {
+					if m.canMove(r, source, best.target) && m.keepsCopysets(r, source, best.target) {
 						best.considerMove(r, source)
 					}
 				}
@@ -91,7 +91,7 @@ type moveChoice struct {
 // the mean size. Nodes of equal weight then also have equal counts, and so
 // receive equal shares of the new writes.
 func (c *moveChoice) considerMove(r *rangeModel, source *nodeModel) {
-	if !canMove(r, source, c.target) {
+	if !c.model.canMove(r, source, c.target) {
 		return
 	}
 	meanWeight := float64(c.model.meanWeight[r.space])
@@ -122,8 +122,12 @@ func isWorthMoving(s space, weight int64, source, target *nodeModel) bool {
 
 // canMove never selects the leader's replica. Two thirds of a node's replicas
 // are followers, and moving one of those interrupts no request.
-func canMove(r *rangeModel, source, target *nodeModel) bool {
+func (m *model) canMove(r *rangeModel, source, target *nodeModel) bool {
 	return isWorthMoving(r.space, r.weight, source, target) &&
-		r.isBalanceable() && r.canSendCopy() && source != r.leader && target.canHold(r) &&
-		r.countDomainVoters(target, source) <= r.countDomainVoters(source, source)
+		r.isBalanceable() && r.canSendCopy() && source != r.leader && canReplace(r, source, target) && !m.overfillsTarget(r, source, target)
+}
+
+// canReplace reports whether target can hold r, and leaves it in at least as many failure domains as source.
+func canReplace(r *rangeModel, source, target *nodeModel) bool {
+	return target.canHold(r) && r.countDomainVoters(target, source) <= r.countDomainVoters(source, source)
 }

@@ -22,8 +22,9 @@
 //  3. replaces voters on decommissioned nodes,
 //  4. gives the ranges of the coded space their code, or seals them,
 //  5. spreads the voters of each range evenly over the failure domains,
-//  6. balances the replicas, and
-//  7. balances the leaders.
+//  6. balances the replicas,
+//  7. moves file bytes off nodes that have far less free space than the others, and
+//  8. balances the leaders.
 //
 // A drained or decommissioned node receives no replica and no leadership.
 //

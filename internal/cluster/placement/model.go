@@ -52,6 +52,10 @@ type nodeModel struct {
 	liveness       gossip.Liveness
 	mode           wire.NodeMode_Value
 	availableBytes int64
+	// usableBytes is the used and the available space. replicaBytes is the size of the ranges with a voter here.
+	usableBytes, replicaBytes int64
+	// sharesDisk is true if another node uses the same filesystem.
+	sharesDisk bool
 	// ranges holds the ranges that had a voter here, or were given one. It may hold ranges that have since left.
 	ranges      [spaceCount][]*rangeModel
 	weight      [spaceCount]int64
@@ -133,10 +137,12 @@ type model struct {
 	// baseWeight is the weight of an empty range.
 	baseWeight [spaceCount]int64
 	meanWeight [spaceCount]int64
-	copysets   map[uint64]bool
-	coding     Coding
-	codingGoal codingGoal
-	actions    []Assignment
+	// minFreeShare is the value of nodeModel.getFreeShare below which a node is overfilled.
+	minFreeShare float64
+	copysets     map[uint64]bool
+	coding       Coding
+	codingGoal   codingGoal
+	actions      []Assignment
 }
 
 func buildModel(view View) *model {
@@ -177,6 +183,7 @@ func buildModel(view View) *model {
 		m.assignFairWeights(s, servingRecords)
 		m.assignTolerances(s, view.ToleratesNoise)
 	}
+	m.assignUsableBytes(servingRecords)
 	m.codingGoal = m.chooseCodingGoal(view.Members)
 	return m
 }
@@ -215,6 +222,7 @@ func (r *rangeModel) addVoter(node *nodeModel) {
 		r.voters = append(r.voters, node)
 		node.ranges[r.space] = append(node.ranges[r.space], r)
 		node.weight[r.space] += r.weight
+		node.replicaBytes += r.sizeBytes
 		node.voterCount[r.space]++
 	}
 }
@@ -223,6 +231,7 @@ func (r *rangeModel) removeVoter(node *nodeModel) {
 	if index := slices.Index(r.voters, node); index >= 0 {
 		r.voters = slices.Delete(r.voters, index, index+1)
 		node.weight[r.space] -= r.weight
+		node.replicaBytes -= r.sizeBytes
 		node.voterCount[r.space]--
 	}
 }

@@ -45,6 +45,7 @@ func Plan(view View) []Assignment {
 	for s := range spaceCount {
 		m.planReplicaBalance(s)
 	}
+	m.planSpaceBalance(view.RefusesLeadership)
 	m.planLeaderBalance(view.RefusesLeadership)
 	return m.actions
 }
