@@ -11,3 +11,5 @@ Found by an independent test of the operator's procedures.
 **Cost.** Up to 3 s at the first start at a new address. The copy of a node that is down just then is like a moved node with an old disk, and still joins as new.
 
 **Test.** `TestCopyAtAnotherAddressStartsOnlyWithoutItsOriginal` in `internal/cluster/node`.
+
+**Open.** A node that was restored on another machine must join as new, and nothing tells it from the copy of a node that is down. Stopping that copy is the loss of one node. `TestCopyAtAnotherAddressDoesNotJoinWhileItsOriginalIsDown` is an expected failure.

@@ -26,6 +26,12 @@ type Config struct {
 	FormerNodeIDs []uint64
 	// IsFirstStart says that the ID of Self is new.
 	IsFirstStart bool
+	// IsReturning says that this node joined after the cluster had formed, and before this start.
+	IsReturning bool
+	// WasCopied says that this node may have been restored from a backup.
+	WasCopied bool
+	// OnExcluded is called if the cluster was restored to a time before this node joined.
+	OnExcluded func(error)
 	// SeedAddresses are probed unless a known node answers there.
 	SeedAddresses []string
 	// LossTimeout is how long a node is Unreachable before it is Lost.
@@ -65,8 +71,10 @@ type Directory struct {
 	members map[uint64]memberEntry
 	// answeringCounts counts, by address, the members for which isAnswering holds.
 	answeringCounts map[string]int
-	routes          *routing.Table
-	log             *changeLog
+	// refusingAddresses holds the nodes whose last answer was that they do not know this one.
+	refusingAddresses map[string]bool
+	routes            *routing.Table
+	log               *changeLog
 	// partners holds the links that have a goroutine.
 	partners []*link
 }
@@ -74,16 +82,17 @@ type Directory struct {
 // New returns a directory and registers its handlers. It learns nothing by itself until Run.
 func New(config Config) *Directory {
 	d := &Directory{
-		config:          config,
-		nodeID:          config.Self.NodeId,
-		sessionID:       rand.Uint64() | 1,
-		topologySignal:  make(chan struct{}, 1),
-		addressSignal:   make(chan struct{}, 1),
-		lossSignal:      make(chan struct{}, 1),
-		members:         map[uint64]memberEntry{},
-		answeringCounts: map[string]int{},
-		routes:          routing.NewTable(),
-		log:             newChangeLog(),
+		config:            config,
+		nodeID:            config.Self.NodeId,
+		sessionID:         rand.Uint64() | 1,
+		topologySignal:    make(chan struct{}, 1),
+		addressSignal:     make(chan struct{}, 1),
+		lossSignal:        make(chan struct{}, 1),
+		members:           map[uint64]memberEntry{},
+		answeringCounts:   map[string]int{},
+		refusingAddresses: map[string]bool{},
+		routes:            routing.NewTable(),
+		log:               newChangeLog(),
 	}
 	// The wall clock usually exceeds the versions of earlier starts. If it does
 	// not, the node sees its old record and supersedes it like a suspicion.

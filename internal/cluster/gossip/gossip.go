@@ -53,7 +53,7 @@ func (d *Directory) runLink(ctx context.Context, partner *link) {
 	defer func() { <-partner.ownership }()
 	for clock.Sleep(ctx, time.Until(partner.nextExchangeTime)) {
 		member, _ := d.FindMember(partner.nodeID)
-		hasMore, err := d.exchangeChanges(ctx, partner, member.Record.Address)
+		hasMore, err := d.exchangeChanges(ctx, partner, member.Record)
 		switch {
 		case ctx.Err() != nil:
 		case err != nil:
@@ -93,9 +93,9 @@ func (d *Directory) waitForChange(ctx context.Context, partner *link) {
 }
 
 // exchangeChanges pushes one page and pulls one page. It reports whether either side has another.
-func (d *Directory) exchangeChanges(ctx context.Context, partner *link, address string) (hasMore bool, err error) {
+func (d *Directory) exchangeChanges(ctx context.Context, partner *link, target *wire.NodeRecord) (hasMore bool, err error) {
 	page, endSequence, hasMore := d.readPage(partner.pushedSequence, partner.pullCursor.SessionId)
-	response, err := d.callGossip(ctx, address, &wire.GossipRequest{ReceiverNodeId: partner.nodeID, Changes: page, PullCursor: partner.pullCursor})
+	response, err := d.callGossip(ctx, target, &wire.GossipRequest{ReceiverNodeId: partner.nodeID, Changes: page, PullCursor: partner.pullCursor})
 	if err != nil {
 		return false, err
 	}
@@ -111,19 +111,25 @@ func (d *Directory) exchangeChanges(ctx context.Context, partner *link, address 
 func (d *Directory) probeNode(ctx context.Context, target *wire.NodeRecord) {
 	self, _ := d.FindMember(d.nodeID)
 	changes := &wire.GossipChanges{Nodes: []*wire.NodeRecord{self.Record, target}}
-	if _, err := d.callGossip(ctx, target.Address, &wire.GossipRequest{Changes: changes}); err != nil {
+	if _, err := d.callGossip(ctx, target, &wire.GossipRequest{Changes: changes}); err != nil {
 		d.config.Logger.Debug("probe failed", "address", target.Address, "error", err)
 	}
 }
 
 // callGossip completes and sends request, and merges the response.
-func (d *Directory) callGossip(ctx context.Context, address string, request *wire.GossipRequest) (*wire.GossipResponse, error) {
+func (d *Directory) callGossip(ctx context.Context, target *wire.NodeRecord, request *wire.GossipRequest) (*wire.GossipResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	request.ClusterId, request.SenderSessionId = d.config.ClusterID, d.sessionID
-	response := &wire.GossipResponse{}
+	if d.mayBeRestored(target) {
+		request.ReturningNodeId = d.nodeID
+	}
+	address, response := target.Address, &wire.GossipResponse{}
 	if _, err := d.config.Client.Call(ctx, address, methodGossip, request, response, nil); err != nil {
 		return nil, err
+	}
+	if d.recordAnswer(address, response.IsSenderUnknown); response.IsSenderUnknown {
+		return nil, fmt.Errorf("the node at %s was restored, and does not know this one", address)
 	}
 	if response.Cursor == nil {
 		return nil, fmt.Errorf("gossip response from %s has no cursor", address)
@@ -132,12 +138,18 @@ func (d *Directory) callGossip(ctx context.Context, address string, request *wir
 	return response, nil
 }
 
-func (d *Directory) handleGossip(_ context.Context, request *wire.GossipRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+func (d *Directory) handleGossip(ctx context.Context, request *wire.GossipRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	if request.ClusterId != d.config.ClusterID {
 		return nil, nil, fmt.Errorf("this node belongs to cluster %016x, not to cluster %016x", d.config.ClusterID, request.ClusterId)
 	}
 	if request.ReceiverNodeId != 0 && request.ReceiverNodeId != d.nodeID {
 		return nil, nil, fmt.Errorf("this is node %016x, not node %016x", d.nodeID, request.ReceiverNodeId)
+	}
+	if _, isKnown := d.FindMember(request.ReturningNodeId); request.ReturningNodeId != 0 && !isKnown && d.config.WasCopied {
+		return &wire.GossipResponse{IsSenderUnknown: true}, nil, nil
+	}
+	if err := d.verifyProber(ctx, request); err != nil {
+		return nil, nil, err
 	}
 	d.mergeChanges(request.Changes, request.SenderSessionId)
 

@@ -91,12 +91,12 @@ func (d *Directory) HasLiveMajority(descriptor *wire.RangeDescriptor) bool {
 	})
 }
 
-// ResolveAddress returns the last known address of the node nodeID.
+// ResolveAddress returns the last known address of the node nodeID, and whether that node may be contacted.
 func (d *Directory) ResolveAddress(nodeID uint64) (string, bool) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	entry, isKnown := d.members[nodeID]
-	return entry.record.GetAddress(), isKnown
+	return entry.record.GetAddress(), isKnown && !d.mayBeRestored(entry.record)
 }
 
 func (d *Directory) getLivenessLocked(entry memberEntry) Liveness {

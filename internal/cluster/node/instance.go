@@ -70,6 +70,8 @@ type instance struct {
 	access *access.Service
 	// isFirstStart reports that this instance has generated the node ID.
 	isFirstStart bool
+	// wasMember reports that the node ID belonged to a cluster before this instance.
+	wasMember bool
 
 	// lifetime ends with the first call of fail, which gives its cause, or with close.
 	lifetime context.Context
@@ -110,6 +112,12 @@ func (i *instance) open() (err error) {
 	}
 	if err := i.copyDetector.examineStore(i.identity.NodeId, recoveredEnd); err != nil {
 		return err
+	}
+	if i.wasMember = i.identity.IsBootstrapped; i.copyDetector.isCopy() && !i.identity.WasCopied {
+		i.identity.WasCopied = true
+		if err := saveIdentity(i.engine, i.identity); err != nil {
+			return err
+		}
 	}
 	i.tasks.Go(func() { i.copyDetector.runMarkers(i.lifetime) })
 	i.payloads, err = openPayloads(config, i.engine, storeDirectory, i.recordRefusedWrite)

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
-	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -62,18 +60,14 @@ func TestCopyAtAnotherAddressStartsOnlyWithoutItsOriginal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Config{})
 		disk, nodeID := cluster.CopyDisk(0), cluster.GetNode(0).GetID()
-		config := node.Config{
-			DataDirectory: disk.Directory, FS: disk.FS, ListenAddress: "copy", Network: cluster.Network.NewEndpoint("copy"),
-			CacheBytes: engine.MinCacheBytes, Logger: slog.New(slog.DiscardHandler),
-		}
-		copied, err := node.Start(config)
+		copied, err := startUnmanagedNode(cluster, disk, "copy")
 		if err == nil {
 			require.NoError(t, copied.Close())
 		}
 		require.ErrorContains(t, err, "is a copy of node "+node.ID(nodeID).String()+", which runs at node0")
 
 		cluster.StopNode(0)
-		copied, err = node.Start(config)
+		copied, err = startUnmanagedNode(cluster, disk, "copy")
 		require.NoError(t, err)
 		require.NoError(t, copied.Close())
 	})

@@ -429,9 +429,11 @@ type GossipRequest struct {
 	Changes         *GossipChanges `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
 	// pull_cursor is the end of the receiver's changes that the sender has. If it is
 	// absent, the request is a probe, and the response has only the receiver's own record.
-	PullCursor    *GossipCursor `protobuf:"bytes,5,opt,name=pull_cursor,json=pullCursor,proto3" json:"pull_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PullCursor *GossipCursor `protobuf:"bytes,5,opt,name=pull_cursor,json=pullCursor,proto3" json:"pull_cursor,omitempty"`
+	// returning_node_id is the sender, if that was a member before its start and has not heard of the receiver since.
+	ReturningNodeId uint64 `protobuf:"fixed64,6,opt,name=returning_node_id,json=returningNodeId,proto3" json:"returning_node_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GossipRequest) Reset() {
@@ -499,14 +501,23 @@ func (x *GossipRequest) GetPullCursor() *GossipCursor {
 	return nil
 }
 
+func (x *GossipRequest) GetReturningNodeId() uint64 {
+	if x != nil {
+		return x.ReturningNodeId
+	}
+	return 0
+}
+
 type GossipResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes *GossipChanges         `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"`
 	// cursor is the end of changes in the receiver's log.
-	Cursor        *GossipCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	HasMore       bool          `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor  *GossipCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	HasMore bool          `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// is_sender_unknown replaces the other fields if the receiver was restored, and does not know returning_node_id.
+	IsSenderUnknown bool `protobuf:"varint,4,opt,name=is_sender_unknown,json=isSenderUnknown,proto3" json:"is_sender_unknown,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GossipResponse) Reset() {
@@ -560,6 +571,13 @@ func (x *GossipResponse) GetHasMore() bool {
 	return false
 }
 
+func (x *GossipResponse) GetIsSenderUnknown() bool {
+	if x != nil {
+		return x.IsSenderUnknown
+	}
+	return false
+}
+
 var File_internal_net_wire_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_gossip_proto_rawDesc = "" +
@@ -601,7 +619,7 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"j\n" +
 	"\rGossipChanges\x12-\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\x12*\n" +
-	"\x06routes\x18\x02 \x03(\v2\x12.nereid.wire.RouteR\x06routes\"\xf6\x01\n" +
+	"\x06routes\x18\x02 \x03(\v2\x12.nereid.wire.RouteR\x06routes\"\xa2\x02\n" +
 	"\rGossipRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12(\n" +
@@ -609,11 +627,13 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\x11sender_session_id\x18\x03 \x01(\x06R\x0fsenderSessionId\x124\n" +
 	"\achanges\x18\x04 \x01(\v2\x1a.nereid.wire.GossipChangesR\achanges\x12:\n" +
 	"\vpull_cursor\x18\x05 \x01(\v2\x19.nereid.wire.GossipCursorR\n" +
-	"pullCursor\"\x94\x01\n" +
+	"pullCursor\x12*\n" +
+	"\x11returning_node_id\x18\x06 \x01(\x06R\x0freturningNodeId\"\xc0\x01\n" +
 	"\x0eGossipResponse\x124\n" +
 	"\achanges\x18\x01 \x01(\v2\x1a.nereid.wire.GossipChangesR\achanges\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.nereid.wire.GossipCursorR\x06cursor\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMoreB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12*\n" +
+	"\x11is_sender_unknown\x18\x04 \x01(\bR\x0fisSenderUnknownB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_gossip_proto_rawDescOnce sync.Once

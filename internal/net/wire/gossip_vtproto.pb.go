@@ -129,6 +129,7 @@ func (m *GossipRequest) CloneVT() *GossipRequest {
 	r.SenderSessionId = m.SenderSessionId
 	r.Changes = m.Changes.CloneVT()
 	r.PullCursor = m.PullCursor.CloneVT()
+	r.ReturningNodeId = m.ReturningNodeId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -148,6 +149,7 @@ func (m *GossipResponse) CloneVT() *GossipResponse {
 	r.Changes = m.Changes.CloneVT()
 	r.Cursor = m.Cursor.CloneVT()
 	r.HasMore = m.HasMore
+	r.IsSenderUnknown = m.IsSenderUnknown
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -480,6 +482,12 @@ func (m *GossipRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReturningNodeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReturningNodeId))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.PullCursor != nil {
 		size, err := m.PullCursor.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -550,6 +558,16 @@ func (m *GossipResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSenderUnknown {
+		i--
+		if m.IsSenderUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.HasMore {
 		i--
@@ -725,6 +743,9 @@ func (m *GossipRequest) SizeVT() (n int) {
 		l = m.PullCursor.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReturningNodeId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -744,6 +765,9 @@ func (m *GossipResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasMore {
+		n += 2
+	}
+	if m.IsSenderUnknown {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1580,6 +1604,16 @@ func (m *GossipRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturningNodeId", wireType)
+			}
+			m.ReturningNodeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReturningNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1723,6 +1757,26 @@ func (m *GossipResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMore = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSenderUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSenderUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
