@@ -11,3 +11,5 @@ Found by independent tests of disks and of write delegations.
 **Cost.** In the second case the range continues from the outdated replica, and loses the later writes, although the others have part of them. Only the keys of chunks are merged from different replicas.
 
 **Tests.** `lost_rows_test.go` in `internal/cluster/lifecycle`, and `TestRecoveryThatLosesACheckpointEndsItsDelegation` in `internal/fs`.
+
+**Open.** The loss in the second case breaks no promise, because the range has no majority of intact replicas. A merge cannot tell a row that the later replicas have deleted from one that they have lost. `TestRecoveryKeepsTheLaterRowsOfIncompleteReplicas` is an expected failure.

@@ -3,19 +3,23 @@ package lifecycle_test
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/fsck"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -64,20 +68,61 @@ func TestRecoveryOfRangesWhoseReplicasAllLackRows(t *testing.T) {
 	})
 }
 
+// recoverFromOutdatedReplica stops node 2, writes the group after testGroup, and lets the other nodes lose the rows up to testGroup.
+func (f *fixture) recoverFromOutdatedReplica() {
+	client := f.NewClient()
+	f.putKey(client, testGroup, "old")
+	time.Sleep(time.Second)
+	lastIndex := f.GetStore(2).GetHost().FindReplica(testGroup).GetPosition().LastIndex
+	f.StopNode(2)
+	f.WaitUntil("the logs are truncated beyond node 2", func() bool {
+		f.putKey(client, testGroup+1, strings.Repeat("new", 20_000))
+		return f.GetStore(0).GetHost().FindReplica(testGroup).GetPosition().TruncatedIndex > lastIndex+10
+	})
+	f.loseRows(testGroup, 0, 1)
+	f.restartAndRequireUsableFilesystem(true)
+}
+
 func TestRecoveryOfRangeWhoseOnlyCompleteReplicaCannotCatchUp(t *testing.T) {
 	runWithConfig(t, testcluster.Config{RunsPlacement: true}, func(_ *testing.T, f *fixture) {
-		client := f.NewClient()
-		f.putKey(client, testGroup, "old")
-		time.Sleep(time.Second)
-		lastIndex := f.GetStore(2).GetHost().FindReplica(testGroup).GetPosition().LastIndex
-		f.StopNode(2)
-		f.WaitUntil("the logs are truncated beyond node 2", func() bool {
-			f.putKey(client, testGroup+1, strings.Repeat("new", 20_000))
-			return f.GetStore(0).GetHost().FindReplica(testGroup).GetPosition().TruncatedIndex > lastIndex+10
-		})
-		f.loseRows(testGroup, 0, 1)
-		f.restartAndRequireUsableFilesystem(true)
+		f.recoverFromOutdatedReplica()
 		f.assertKey(f.NewClient(), testGroup, "old")
+	})
+}
+
+func TestRecoveryKeepsTheLaterRowsOfIncompleteReplicas(t *testing.T) {
+	t.Parallel()
+	var value *wire.Value
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Config{RunsPlacement: true})}
+		f.Network.SetLatency(5*time.Millisecond, 5*time.Millisecond)
+		f.recoverFromOutdatedReplica()
+		var err error
+		value, err = f.NewClient().Get(t.Context(), testGroup+1, []byte("key"))
+		require.NoError(t, err)
+	})
+	knownbug.ExpectFailure(t, "N53", func() error {
+		if value == nil {
+			return errors.New("a row that two replicas had is lost")
+		}
+		return nil
+	})
+}
+
+func TestRecoveredRangeIsEmptyOnceItsChunksAreDeleted(t *testing.T) {
+	runWithConfig(t, testcluster.Config{}, func(t *testing.T, f *fixture) {
+		const chunkLength = 5000
+		key, data := wire.AppendOffset([]byte("chunk"), chunkLength), buffer.Allocate(chunkLength)
+		defer data.Release()
+		require.NoError(t, f.NewClient().CommitPayload(t.Context(), kvclient.Put(wire.FirstDataGroup, key, &wire.Value{}).WithGuards(kvclient.IsAbsent()).WithMark(), data))
+		time.Sleep(time.Second)
+		f.CrashNode(1, 2)
+		f.recoverInSteps(1, 2)
+		_, err := f.NewClient().CommitIdempotent(t.Context(), kvclient.Delete(wire.FirstDataGroup, key))
+		require.NoError(t, err)
+		f.WaitUntil("the data ranges have no size", func() bool {
+			return !slices.ContainsFunc(f.GetStatus().Ranges, func(r node.RangeStatus) bool { return r.Space == "data" && r.SizeBytes != 0 })
+		})
 	})
 }
 

@@ -126,10 +126,8 @@ func (r *Replica) replaceWithRanges(ranges []recoveredRange) error {
 			return err
 		}
 	}
-	discarded, state := listUncoveredBounds(r.GetDescriptor(), ranges), r.stateMachine.EncodeState()
-	if len(ranges) > 1 || len(discarded) > 0 {
-		state = r.stateMachine.EncodeSplitState()
-	}
+	// Like a split, this has changed the rows without the state machine, and so may a lost table.
+	discarded, state := listUncoveredBounds(r.GetDescriptor(), ranges), r.stateMachine.EncodeSplitState()
 	err := r.replaceWithTombstone(engine.Sync, func(batch *engine.Batch) (err error) {
 		for _, bounds := range discarded {
 			err = errors.Join(err, r.host.deleteRows(batch, bounds))
