@@ -14,10 +14,12 @@ The command checked once, before it set the mode, and counted serving nodes by g
 
 It checks again after it has set the mode, by each node's own report, and restores the mode if that fails. At least one of two concurrent commands is refused.
 
-The second case is open. The check of space assumes a perfect placement, and nothing moves replicas off a full node. A margin of 10% would not refuse the reported case, whose files need 82% of the remaining disks.
+In the second case, the check of space assumed a perfect placement, while the weights tolerated more imbalance than the disks had free space. A margin of 10% would not refuse the reported case, whose files need 82% of the remaining disks. Placement now moves file bytes off a node whose free share is a quarter below that of the cluster (`balance_space.go`). The reported case then ended in three runs of three, with 25 to 30 MiB available on every node. Metadata is [not moved](k22-early-enospc.md) for space.
+
+No check can guarantee the space, because a replica is indivisible and files grow. The command therefore fails with the cause after 90 s without progress while a node is short of space. The decommission continues once there is space.
 
 Cost: a decommission takes one more assessment, about 0.3 s.
 
 ## Test
 
-`TestConcurrentDecommissionsLeaveThreeServingNodes`.
+`TestConcurrentDecommissionsLeaveThreeServingNodes`, `TestDecommissionMovesReplicasOffANodeThatFills` and `TestDecommissionWithoutSpaceForAReplicaEndsWithTheCause`.

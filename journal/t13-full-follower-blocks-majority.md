@@ -10,6 +10,6 @@ Found by an independent test of the core.
 
 The same investigation showed that a snapshot was admitted page by page, although its installation cannot be refused and needs the space again. Moves of small files drove two of seven disks to the last byte that way. A page now needs the size of all snapshots in progress, and after a refusal they go one at a time. The first version asked for three times that size and kept them concurrent; an independent test then showed that a replaced disk of 500 MiB was never refilled.
 
-**What remains.** A node that has missed more small writes than its disk can hold cannot vote in those ranges until it has space.
+**What remains.** A node that has missed more small writes than its disk can hold cannot vote in those ranges until it has space. No fix is possible at that point: to acknowledge a deletion it must store the log before it, or the commit would rest on one disk. Refusing writes that an absent node could not hold would let one dead node stop a live majority. `TestFollowerWithoutSpaceForItsBacklogCompletesAMajority` is an expected failure.
 
 **Tests.** `TestFullFollowerCatchesUpWhenTheMajorityNeedsIt`, `TestSnapshotNeedsTheSpaceForItsInstallation`, `TestSnapshotsThatFitOnlyAloneAllComplete`, `TestBackfillLeavesSpaceForLogEntries`.

@@ -4,9 +4,9 @@ Found by an independent test of the operator's procedures.
 
 **Symptom.** After `node recover` and `fsck --repair`, `status` kept reporting an unreadable chunk that no file named.
 
-**Causes.** The repair freed a chunk only if the group of its inode had no row at all. It kept those of a lost inode with any remaining row, and those of a file whose surviving replica lacked their commit. Both causes were found by reading and are forced in the tests. The tester's script did not show the bug again before the fix, so it is not established which of them the tester met.
+**Causes.** The repair freed a chunk only if the group of its inode had no row at all. It kept those of a lost inode with any remaining row, and those that an existing file never got: its surviving replica lacked their commit, or the recovery had unmarked the chunks of an unfinished write. Both causes were found by reading and are forced in the tests. The tester's script did not show the bug again before the fix, so it is not established which of them the tester met.
 
-**Fix.** The repair frees each committed chunk that no extent overlaps, first in the snapshot and then in the current state. It skips a file with released extents or garbage records, which a long read may need and maintenance frees.
+**Fix.** The repair frees each committed chunk that no extent overlaps, first in the snapshot and then in the current state. It skips a file with released extents or garbage records, which a long read may need and maintenance frees. A write that was staged before a recovery cannot commit after it (T39).
 
 **Regression.** Simulation seed 47 at d031734 showed that the repair of a healthy cluster reported lost chunks. Maintenance had freed them after the snapshot, so the repair had deleted nothing. It now reads each candidate again (`TestRepairReportsNoChunkThatMaintenanceFreesMeanwhile`).
 

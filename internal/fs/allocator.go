@@ -18,17 +18,18 @@ const inodeBlockLength = 1 << 14
 // inodeAllocator hands out inode numbers from blocks that it reserves. No number is used twice.
 type inodeAllocator struct {
 	kv *kvclient.Client
-	// semaphore guards the counters. The unused ones are (usedCounter, lastCounter].
+	// semaphore guards the other fields. The unused counters are (usedCounter, lastCounter].
 	semaphore   *semaphore.Weighted
 	usedCounter uint64
 	lastCounter uint64
+	locality    localityChooser
 }
 
 func newInodeAllocator(client *kvclient.Client) *inodeAllocator {
 	return &inodeAllocator{kv: client, semaphore: semaphore.NewWeighted(1)}
 }
 
-// allocateInode returns a number for a child of parent. A file shares its
+// allocateInode returns a number for a child of parent. A file usually shares its
 // parent's range, so that both change in one log entry. Directories spread over the cluster.
 func (a *inodeAllocator) allocateInode(ctx context.Context, parent uint64, mode uint32) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, getCallTimeout(a.kv))
@@ -43,11 +44,10 @@ func (a *inodeAllocator) allocateInode(ctx context.Context, parent uint64, mode 
 		}
 	}
 	a.usedCounter++
-	localityPrefix := schema.GetLocalityPrefix(parent)
 	if mode&syscall.S_IFMT == syscall.S_IFDIR {
-		localityPrefix = uint16(rand.Uint32())
+		return schema.MakeInode(uint16(rand.Uint32()), a.usedCounter), nil
 	}
-	return schema.MakeInode(localityPrefix, a.usedCounter), nil
+	return schema.MakeInode(a.locality.choosePrefix(ctx, a.kv, parent, a.usedCounter), a.usedCounter), nil
 }
 
 func (a *inodeAllocator) reserveBlock(ctx context.Context) error {

@@ -111,6 +111,27 @@ func ListUsableBytes(nodes []*wire.NodeRecord) []float64 {
 	return usableBytes
 }
 
+// OverfillRatio is the part of the cluster's free share below which a node is overfilled.
+const OverfillRatio = 0.75
+
+// computeOverfillLevels returns the value of wire.SpaceResponse.OverfillLevels.
+func computeOverfillLevels(nodes []*wire.NodeRecord) map[uint64]uint32 {
+	getShare := func(record *wire.NodeRecord) float64 {
+		return float64(max(record.AvailableBytes, 1)) / float64(max(record.CapacityBytes, 1))
+	}
+	var meanShare float64
+	for _, record := range nodes {
+		meanShare += getShare(record) / float64(len(nodes))
+	}
+	levels := map[uint64]uint32{}
+	for _, record := range nodes {
+		if level := math.Log(getShare(record)/meanShare) / math.Log(OverfillRatio); level >= 1 {
+			levels[record.NodeId] = uint32(level)
+		}
+	}
+	return levels
+}
+
 // computeShortage returns the bytes by which the files on holders exceed the disks of nodes, in the best placement.
 func computeShortage(holders, nodes []*wire.NodeRecord, code *wire.ErasureCode) uint64 {
 	if len(nodes) == 0 {

@@ -71,7 +71,7 @@ func (d *Directory) GetSpace() *wire.SpaceResponse {
 		return last.space
 	}
 	// A node that restarts keeps its part of the files, and must store its part of what is written meanwhile.
-	space := &wire.SpaceResponse{Files: ComputeFileSpace(holders, slices.Concat(returningNodes, nodes), d.config.Code)}
+	space := &wire.SpaceResponse{Files: ComputeFileSpace(holders, slices.Concat(returningNodes, nodes), d.config.Code), OverfillLevels: computeOverfillLevels(nodes)}
 	for _, indexes := range groupIndexes(nodes, getDiskID) {
 		space.CapacityBytes += nodes[indexes[0]].CapacityBytes
 		space.AvailableBytes += nodes[indexes[0]].AvailableBytes

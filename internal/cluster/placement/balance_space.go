@@ -12,8 +12,6 @@ import (
 // This step therefore evens out the free space. It derives that from the sizes of the ranges,
 // because a disk shows the effect of a move only after a delay, and would cause further moves until then.
 const (
-	// A node is overfilled if its free share is below overfillRatio times that of the cluster.
-	overfillRatio = 0.75
 	// minSpaceMoveBytes is the smallest replica that is worth moving for its space.
 	minSpaceMoveBytes = 1 << 20
 	// maxTargetsPerDomain exceeds the voters of any range.
@@ -34,7 +32,7 @@ func (m *model) assignUsableBytes(records []*wire.NodeRecord) {
 		node.usableBytes, node.sharesDisk = int64(usableBytes), capacities[index] < float64(records[index].CapacityBytes)
 		total.usableBytes, total.replicaBytes = total.usableBytes+node.usableBytes, total.replicaBytes+node.replicaBytes
 	}
-	m.minFreeShare = overfillRatio * total.getFreeShare(0)
+	m.minFreeShare = gossip.OverfillRatio * total.getFreeShare(0)
 }
 
 // isOverfilled is false on a shared disk, where the usable space of a node follows from what it stores.

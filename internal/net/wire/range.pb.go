@@ -601,6 +601,9 @@ type SpaceResponse struct {
 	UsedBytes      uint64                 `protobuf:"varint,2,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	AvailableBytes uint64                 `protobuf:"varint,3,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	Files          *FileSpace             `protobuf:"bytes,5,opt,name=files,proto3" json:"files,omitempty"`
+	// overfill_levels has, by node ID, how many times gossip.OverfillRatio applies between the available share of
+	// the cluster's space and that of the node's. It omits the level 0.
+	OverfillLevels map[uint64]uint32 `protobuf:"bytes,6,rep,name=overfill_levels,json=overfillLevels,proto3" json:"overfill_levels,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -659,6 +662,13 @@ func (x *SpaceResponse) GetAvailableBytes() uint64 {
 func (x *SpaceResponse) GetFiles() *FileSpace {
 	if x != nil {
 		return x.Files
+	}
+	return nil
+}
+
+func (x *SpaceResponse) GetOverfillLevels() map[uint64]uint32 {
+	if x != nil {
+		return x.OverfillLevels
 	}
 	return nil
 }
@@ -865,13 +875,17 @@ const file_internal_net_wire_range_proto_rawDesc = "" +
 	"\x0eLocateResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.nereid.wire.RouteR\x06routes\x126\n" +
 	"\taddresses\x18\x02 \x03(\v2\x18.nereid.wire.NodeAddressR\taddresses\"\x0e\n" +
-	"\fSpaceRequest\"\xac\x01\n" +
+	"\fSpaceRequest\"\xc8\x02\n" +
 	"\rSpaceResponse\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x02 \x01(\x04R\tusedBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\x12,\n" +
-	"\x05files\x18\x05 \x01(\v2\x16.nereid.wire.FileSpaceR\x05files\"z\n" +
+	"\x05files\x18\x05 \x01(\v2\x16.nereid.wire.FileSpaceR\x05files\x12W\n" +
+	"\x0foverfill_levels\x18\x06 \x03(\v2..nereid.wire.SpaceResponse.OverfillLevelsEntryR\x0eoverfillLevels\x1aA\n" +
+	"\x13OverfillLevelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"z\n" +
 	"\tFileSpace\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
@@ -899,7 +913,7 @@ func file_internal_net_wire_range_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_range_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_net_wire_range_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_net_wire_range_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_net_wire_range_proto_goTypes = []any{
 	(ReplicaDescriptor_Role)(0), // 0: nereid.wire.ReplicaDescriptor.Role
 	(*RangeDescriptor)(nil),     // 1: nereid.wire.RangeDescriptor
@@ -913,6 +927,7 @@ var file_internal_net_wire_range_proto_goTypes = []any{
 	(*SpaceResponse)(nil),       // 9: nereid.wire.SpaceResponse
 	(*FileSpace)(nil),           // 10: nereid.wire.FileSpace
 	(*PayloadReference)(nil),    // 11: nereid.wire.PayloadReference
+	nil,                         // 12: nereid.wire.SpaceResponse.OverfillLevelsEntry
 }
 var file_internal_net_wire_range_proto_depIdxs = []int32{
 	3,  // 0: nereid.wire.RangeDescriptor.replicas:type_name -> nereid.wire.ReplicaDescriptor
@@ -923,12 +938,13 @@ var file_internal_net_wire_range_proto_depIdxs = []int32{
 	4,  // 5: nereid.wire.LocateResponse.routes:type_name -> nereid.wire.Route
 	5,  // 6: nereid.wire.LocateResponse.addresses:type_name -> nereid.wire.NodeAddress
 	10, // 7: nereid.wire.SpaceResponse.files:type_name -> nereid.wire.FileSpace
-	2,  // 8: nereid.wire.PayloadReference.code:type_name -> nereid.wire.ErasureCode
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 8: nereid.wire.SpaceResponse.overfill_levels:type_name -> nereid.wire.SpaceResponse.OverfillLevelsEntry
+	2,  // 9: nereid.wire.PayloadReference.code:type_name -> nereid.wire.ErasureCode
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_range_proto_init() }
@@ -942,7 +958,7 @@ func file_internal_net_wire_range_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_range_proto_rawDesc), len(file_internal_net_wire_range_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,63 @@
+package fs_test
+
+import (
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/storage/vfs"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+// scaledDisk is a disk of which the test counts the used bytes.
+type scaledDisk struct {
+	vfs.FS
+	usedBytes *atomic.Uint64
+}
+
+const scaledDiskBytes = 1 << 30
+
+func (d scaledDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: scaledDiskBytes, AvailBytes: scaledDiskBytes - d.usedBytes.Load()}, nil
+}
+
+// Each file counts as fileBytes on the nodes of its inode.
+func TestSmallFilesOfOneDirectoryFillAllDisks(t *testing.T) {
+	const nodeCount, fileBytes, usableBytes = 7, 2 << 20, scaledDiskBytes / 8 * 7
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var usedBytes [nodeCount]atomic.Uint64
+		cluster := testcluster.Start(t, testcluster.Config{NodeCount: nodeCount, MetadataRangeCount: 28, ConfigureNode: func(index int, config *node.Config) {
+			config.FS = scaledDisk{config.FS, &usedBytes[index]}
+		}})
+		fileSystem, err := fs.Open(t.Context(), fs.Config{KV: cluster.NewClient()})
+		require.NoError(t, err)
+		defer fileSystem.Close()
+		for fileCount := 0; ; fileCount++ {
+			file, _, err := fileSystem.Create(t.Context(), fs.Credentials{}, fs.RootInode, strconv.Itoa(fileCount), syscall.O_WRONLY, 0o644)
+			if err != nil {
+				require.ErrorIs(t, err, kvclient.ErrNoSpace)
+				t.Log("SHARE", float64(3*fileCount*fileBytes)/(nodeCount*usableBytes))
+				require.GreaterOrEqual(t, float64(3*fileCount*fileBytes)/(nodeCount*usableBytes), 0.85, "the used part of the space")
+				return
+			}
+			require.NoError(t, file.Close(t.Context()))
+			if fileCount*fileBytes < usableBytes/4 {
+				require.Zero(t, schema.GetLocalityPrefix(file.GetInode()), "a file stays with its directory while that has space")
+			}
+			for _, index := range cluster.ListReplicaNodes(file.GetInode()) {
+				usedBytes[index].Add(fileBytes)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+	})
+}
