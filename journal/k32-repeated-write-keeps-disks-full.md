@@ -9,3 +9,5 @@ Found by the developers' own fault tests.
 **Cost.** One request before such a write, and 2 s before its `ENOSPC`. A transaction has no known length, and still stages until a disk is full.
 
 **Test.** `TestRepeatedWriteThatCannotFitLeavesTheSpaceToOthers`.
+
+**Open: mass deletions.** One [overran a reserve of 4 MiB](faults.md) before the fixes of [N4](n4-checkpoints-exhaust-reserve.md). It did not recur with 25,769 files on full disks of 40 MiB, which kept 3.5 MiB free, or with 76,800 on 32 MiB. A loaded machine limited those runs to 400 and 800 deletions per second, and nothing paces deletions by the free space, so it stays listed. `mass_deletion_overruns_reserve.py` is the second run.

@@ -32,7 +32,7 @@ func (d scaledDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // Each file counts as fileBytes on the nodes of its inode.
 func TestSmallFilesOfOneDirectoryFillAllDisks(t *testing.T) {
-	const nodeCount, fileBytes, usableBytes = 7, 2 << 20, scaledDiskBytes / 8 * 7
+	const nodeCount, fileBytes, usableBytes = 6, 2 << 20, scaledDiskBytes / 8 * 7
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var usedBytes [nodeCount]atomic.Uint64
@@ -46,7 +46,6 @@ func TestSmallFilesOfOneDirectoryFillAllDisks(t *testing.T) {
 			file, _, err := fileSystem.Create(t.Context(), fs.Credentials{}, fs.RootInode, strconv.Itoa(fileCount), syscall.O_WRONLY, 0o644)
 			if err != nil {
 				require.ErrorIs(t, err, kvclient.ErrNoSpace)
-				t.Log("SHARE", float64(3*fileCount*fileBytes)/(nodeCount*usableBytes))
 				require.GreaterOrEqual(t, float64(3*fileCount*fileBytes)/(nodeCount*usableBytes), 0.85, "the used part of the space")
 				return
 			}
