@@ -23,7 +23,8 @@ const (
 // Their bytes are in their inodes, and moving those takes several times their space. It is not safe for concurrent use.
 type localityChooser struct {
 	// levels is the last wire.SpaceResponse.OverfillLevels.
-	levels    map[uint64]uint32
+	levels map[uint64]uint32
+	// checkTime is that of the last request for them, or else of the first call.
 	checkTime time.Time
 	// fileCount counts the calls since checkTime.
 	fileCount int
@@ -32,7 +33,9 @@ type localityChooser struct {
 // choosePrefix returns the locality prefix of parent, unless its range has an overfilled node and another range has more space.
 func (l *localityChooser) choosePrefix(ctx context.Context, client *kvclient.Client, parent, counter uint64) uint16 {
 	parentPrefix := schema.GetLocalityPrefix(parent)
-	l.fileCount++
+	if l.fileCount++; l.checkTime.IsZero() {
+		l.checkTime = time.Now()
+	}
 	isCheckDue := l.fileCount >= spaceCheckFileCount && time.Since(l.checkTime) >= spaceCheckInterval
 	if !isCheckDue && len(l.levels) == 0 {
 		return parentPrefix

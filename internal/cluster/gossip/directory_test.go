@@ -276,7 +276,7 @@ func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
 		n := startNetwork(t, 3)
 		foreign := &testNode{id: 1, clusterID: testClusterID + 1, address: "foreign"}
 		n.startNode(foreign, "node0")
-		_, err := foreign.callGossip(t.Context(), "node0", &wire.GossipRequest{})
+		_, err := foreign.callGossip(t.Context(), &wire.NodeRecord{Address: "node0"}, &wire.GossipRequest{})
 		require.ErrorContains(t, err, "belongs to cluster 0000000000000007")
 		time.Sleep(5 * time.Second)
 		assert.Len(t, n.nodes[0].ListMembers(), 3)

@@ -45,14 +45,15 @@ func TestDecommissionMovesReplicasOffANodeThatFills(t *testing.T) {
 	runWithConfig(t, config, func(t *testing.T, f *fixture) {
 		// Three nodes hold all replicated ranges, within the tolerance of the weights, and have no space for the copies of the files.
 		files := f.createChunkFiles(16)
+		replicaIndexes := f.ListReplicaNodes(wire.FirstDataGroup)
+		subjectIndex := slices.IndexFunc([]int{0, 1, 2, 3, 4, 5}, func(index int) bool { return !slices.Contains(replicaIndexes, index) })
+		require.NoError(t, f.drain(subjectIndex))
 		for index := range uint64(5) {
 			f.SplitRange(wire.FirstDataGroup + index + 1)
 		}
 		for index := range uint64(5) {
 			f.fillRange(wire.FirstDataGroup+index, 10)
 		}
-		replicaIndexes := f.ListReplicaNodes(wire.FirstDataGroup)
-		subjectIndex := slices.IndexFunc([]int{0, 1, 2, 3, 4, 5}, func(index int) bool { return !slices.Contains(replicaIndexes, index) })
 		require.NoError(t, f.decommissionWithin(subjectIndex, 3*time.Minute))
 		f.verifyChunkFiles(files)
 	})
