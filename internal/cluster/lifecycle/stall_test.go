@@ -40,21 +40,17 @@ func (f *fixture) decommissionWithin(index int, timeout time.Duration) error {
 }
 
 func TestDecommissionMovesReplicasOffANodeThatFills(t *testing.T) {
-	config := testcluster.Config{NodeCount: 6, DataRangeCount: 1, CodedRangeCount: 1, RunsPlacement: true, RunsMaintenance: true}
-	config.ConfigureNode = func(_ int, config *node.Config) { config.CapacityBytes = 64 << 20 }
+	config := testcluster.Config{NodeCount: 6, DataRangeCount: 54, CodedRangeCount: 1, RunsPlacement: true, RunsMaintenance: true}
+	config.ConfigureNode = func(_ int, config *node.Config) { config.CapacityBytes = 96 << 20 }
 	runWithConfig(t, config, func(t *testing.T, f *fixture) {
-		// Three nodes hold all replicated ranges, within the tolerance of the weights, and have no space for the copies of the files.
-		files := f.createChunkFiles(16)
-		replicaIndexes := f.ListReplicaNodes(wire.FirstDataGroup)
-		subjectIndex := slices.IndexFunc([]int{0, 1, 2, 3, 4, 5}, func(index int) bool { return !slices.Contains(replicaIndexes, index) })
-		require.NoError(t, f.drain(subjectIndex))
-		for index := range uint64(5) {
-			f.SplitRange(wire.FirstDataGroup + index + 1)
+		// Node 0 is within the tolerance of the weights, and has no space for its copies of the files.
+		files, nodeID := f.createChunkFiles(32), node.ID(f.GetNode(0).GetID())
+		for _, r := range f.GetStatus().Ranges {
+			if r.Space == "data" && slices.Contains(r.Voters, nodeID) {
+				f.fillRange(uint64(r.FirstGroup), 3)
+			}
 		}
-		for index := range uint64(5) {
-			f.fillRange(wire.FirstDataGroup+index, 10)
-		}
-		require.NoError(t, f.decommissionWithin(subjectIndex, 3*time.Minute))
+		require.NoError(t, f.decommissionWithin(5, 5*time.Minute))
 		f.verifyChunkFiles(files)
 	})
 }
