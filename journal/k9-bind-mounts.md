@@ -12,6 +12,7 @@
 
 - A mount on a file that is itself renamed. `d_splice_alias` moves only directories, so no fix is possible.
 - A revalidation of the old name that arrives after the move, as in [N41](n41-getcwd-after-local-rename.md).
+- Several changes before the first lookup: the new path passes a name that the kernel still has for a directory with mounts (`mv b c; mv a b`), or the old parent has been removed. The mount moves one directory at a time.
 - Mounts in other namespaces only. No request shows them. Moving every directory would give `EINTR` after each remote rename.
 
 **Cost.** That `EINTR`, which has no effect, and a listing of each ancestor. The first lookup of any directory makes one `poll` call.

@@ -16,6 +16,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs"
 )
 
@@ -28,7 +29,7 @@ type submountTable struct {
 	directories map[uint64]*node
 	// formerNames maps the nodeName from which one of those has been rebound to its *node. The kernel may have yet to move it.
 	formerNames sync.Map
-	// movingNodes is the set of those for which lookUpCurrentPath has a call in progress.
+	// movingNodes is the set of those for which startMove has a call in progress.
 	movingNodes sync.Map
 }
 
@@ -100,6 +101,9 @@ func (s *server) keepSubmounts(ctx context.Context, header *fuse.InHeader, name 
 	if attributes != nil && attributes.IsDirectory() {
 		if moved := s.findSubmountDirectory(attributes.Inode); moved != nil && moved.move.Load() == nil {
 			s.nodes.rebind(moved, name, func(formerName nodeName) { s.submounts.formerNames.Store(formerName, moved) })
+			if !s.isOwnThread(header) {
+				s.startMove(moved, s.nodes.getPath(moved)) // The caller may itself hold the locks of a rename.
+			}
 		}
 	}
 	return nil
@@ -108,33 +112,41 @@ func (s *server) keepSubmounts(ctx context.Context, header *fuse.InHeader, name 
 // lookUpCurrentPath reports false if the kernel's entry of directory will not move from formerName.
 func (s *server) lookUpCurrentPath(ctx context.Context, directory *node, formerName nodeName) bool {
 	// A caller that repeats its call must not keep the lock that the move needs.
-	if _, isMoving := s.submounts.movingNodes.LoadOrStore(directory, nil); isMoving {
+	if _, isMoving := s.submounts.movingNodes.Load(directory); isMoving {
 		return true
 	}
 	path, err := s.fileSystem.FindDirectoryPath(ctx, directory.inode)
 	if err != nil {
-		s.submounts.movingNodes.Delete(directory)
 		return false
 	}
-	result := make(chan error, 1)
-	s.cacheTasks.StartTask(func() {
-		defer s.submounts.movingNodes.Delete(directory)
-		result <- s.runAsOwnCall(&ownCall{}, func() (err error) {
-			// The kernel only tries the locks of a rename, and gives ESTALE if one is held.
-			pollKernel(s.ctx, func() bool {
-				var descriptor int
-				if descriptor, err = s.connection.resolvePath(path); err == nil {
-					_ = unix.Close(descriptor)
-				}
-				return !errors.Is(err, unix.ESTALE)
-			})
-			return err
-		})
-	})
 	select {
-	case err := <-result:
+	case err := <-s.startMove(directory, path):
 		return err == nil && s.findDepartedDirectory(formerName, directory) == nil
-	case <-time.After(kernelTimeout / 2): // The caller may hold the lock of a parent.
+	case <-time.After(inodeLockTimeout): // The caller may hold the lock of a parent.
 		return true
 	}
+}
+
+// startMove looks up path until the kernel has moved its entry of directory there, and returns the channel for the result.
+func (s *server) startMove(directory *node, path string) <-chan error {
+	result := make(chan error, 1)
+	s.submounts.movingNodes.Store(directory, nil)
+	s.cacheTasks.StartTask(func() {
+		defer s.submounts.movingNodes.Delete(directory)
+		ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
+		defer cancel()
+		result <- s.runAsOwnCall(&ownCall{}, func() error {
+			for {
+				descriptor, err := s.connection.resolvePath(path)
+				if err == nil {
+					return unix.Close(descriptor)
+				}
+				// The kernel only tries the locks of a rename, and gives ESTALE if one is held.
+				if !errors.Is(err, unix.ESTALE) || !clock.Sleep(ctx, kernelPollInterval) {
+					return err
+				}
+			}
+		})
+	})
+	return result
 }

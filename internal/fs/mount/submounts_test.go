@@ -41,3 +41,15 @@ func TestBindMountSurvivesRemoteRename(t *testing.T) {
 		}
 	}
 }
+
+func TestRenameOfRemotelyMovedDirectoryWithBindMountSucceeds(t *testing.T) {
+	mounts, source := startMountPair(t), t.TempDir()
+	writeFile(t, source+"/marker", nil)
+	for _, path := range []string{"/job/scratch", "/running", "/done"} {
+		require.NoError(t, os.MkdirAll(mounts[0]+path, 0o755))
+	}
+	require.NoError(t, unix.Mount(source, mounts[0]+"/job/scratch", "", unix.MS_BIND, ""))
+	require.NoError(t, unix.Rename(mounts[1]+"/job", mounts[1]+"/running/job"))
+	waitUntil(t, "the rename succeeds", func() bool { return unix.Rename(mounts[0]+"/running/job", mounts[0]+"/done/job") == nil })
+	require.NoError(t, unix.Access(mounts[0]+"/done/job/scratch/marker", unix.F_OK))
+}

@@ -2,7 +2,7 @@ package mount
 
 // An asynchronous write can arrive while its submitter is in a later write call that begins with the same bytes at the same
 // offset, and nothing tells it from the first request of that call. Whichever comes first commits the call. Every other request
-// within the call's span waits for that, and is only acknowledged: it is part of the call, or the call overwrites it.
+// that begins with the call's bytes at its offset waits for that, and is only acknowledged: it is part of the call, or the call overwrites it.
 
 import (
 	"cmp"
@@ -22,7 +22,9 @@ type writeClaim struct {
 	inode, requestID uint64
 	transaction      *fs.Transaction
 	time             time.Time
-	// call is nil if it consists of that request alone. The fields below are then unused.
+	// hasAppendFlag reports O_APPEND, which the call may have overridden.
+	hasAppendFlag bool
+	// call is nil if it consists of that request alone, or appends and so does not overwrite span. The fields below are then unused.
 	call *caller.Call
 	// threadStartTime tells the thread from a later one with its ID and its number of completed calls.
 	threadStartTime string
@@ -82,8 +84,9 @@ func (c *writeClaim) isInProgress(inspector *caller.Inspector) bool {
 
 // isCommittedBy waits for claim, which may be nil, if its call is in progress and covers the request. It reports whether that has committed.
 func (w *directWrite) isCommittedBy(claim *writeClaim) bool {
-	if claim == nil || claim.inode != w.request.Inode || claim.transaction != w.transaction ||
-		w.request.Offset < claim.offset || w.getSpan().endOffset > claim.endOffset || !claim.isInProgress(w.server.inspector) {
+	if claim == nil || claim.inode != w.request.Inode || claim.transaction != w.transaction || claim.hasAppendFlag != w.request.IsAppend ||
+		w.request.Offset < claim.offset || w.getSpan().endOffset > claim.endOffset || !claim.isInProgress(w.server.inspector) ||
+		!claim.call.HasDataAt(w.request, w.request.Offset-claim.offset) {
 		return false
 	}
 	<-claim.ended
@@ -96,9 +99,9 @@ func (w *directWrite) claimCall(call caller.Call) (*writeClaim, error) {
 	claims, threadID := &w.server.splitCalls.writes, w.request.ThreadID
 	claim := &writeClaim{
 		span: span{w.request.Offset, w.request.Offset + call.Length}, threadID: threadID, inode: w.request.Inode,
-		requestID: w.input.Unique, transaction: w.transaction, time: time.Now(),
+		requestID: w.input.Unique, transaction: w.transaction, time: time.Now(), hasAppendFlag: w.request.IsAppend,
 	}
-	if call.Length > int64(w.request.Length) {
+	if call.Length > int64(w.request.Length) && !call.IsAppend {
 		claim.call, claim.threadStartTime, claim.ended = new(call), caller.ReadStartTime(threadID), make(chan struct{})
 	}
 	for {

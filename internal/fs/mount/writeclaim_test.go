@@ -47,3 +47,30 @@ func TestWriteThatFollowsAsynchronousWriteOfSameBytesCommitsOnce(t *testing.T) {
 	require.Equal(t, []int{len(asynchronousData)}, collectResults())
 	file.requireContent(t, slices.Concat([]byte("remote"), data[len("remote"):]))
 }
+
+func TestOverwriteDuringAppendThroughOtherNodeIsStored(t *testing.T) {
+	file, data, appended := startOutcomeFile(t), generateBytes(4096), generateBytes(3*mebibyte)
+	openFile(t, file.path, unix.O_WRONLY|unix.O_APPEND)
+	// The node of the second appender keeps its cached size of 0.
+	appender, descriptor := openFile(t, file.path, unix.O_WRONLY|unix.O_APPEND), openFile(t, file.path, unix.O_WRONLY|unix.O_DIRECT)
+	require.NoError(t, unix.Ftruncate(descriptor, int64(len(data))))
+	committed, overwritten := newEvent(), newEvent()
+	file.setHook(func(input *fuse.WriteIn) fuse.Status {
+		if input.Flags&unix.O_APPEND == 0 {
+			committed.wait(t, "second request of the append")
+			file.afterWrite.Store(&overwritten.signal)
+		} else if input.Offset >= mebibyte/2 {
+			committed.signal()
+			overwritten.wait(t, "end of the overwrite")
+		}
+		return fuse.OK
+	})
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	contextID, destroyContext := createAIOContext(t)
+	defer destroyContext()
+	collectResults := submitAIO(t, contextID, asyncRequest{descriptor: descriptor, data: data, isWrite: true})
+	writeAt(t, appender, appended, 0)
+	require.Equal(t, []int{len(data)}, collectResults())
+	file.requireContent(t, slices.Concat(data, appended))
+}

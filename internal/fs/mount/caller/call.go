@@ -223,6 +223,11 @@ func verifyData(request Request, segments []unix.RemoteIovec, position int64, ma
 	return err
 }
 
+// HasDataAt reports whether request begins as the buffer of c, which is longer than its first request, does at position.
+func (c *Call) HasDataAt(request Request, position int64) bool {
+	return verifyData(request, c.segments, position, comparedLength) == nil
+}
+
 func newUnrelatedCallError(request Request, difference string) error {
 	return fmt.Errorf("%w: the system call of thread %d differs from the request in %s",
 		ErrNotInspectable, request.ThreadID, difference)
