@@ -50,6 +50,9 @@ type sizeRaise struct {
 	threadID  uint32
 	size      int64
 	replyTime time.Time
+	// requestNumber is lockedRequests.lastNumber at the last reply. Writes hold the inode lock exclusively, so the
+	// next such request follows the raise, or continues its call and records a raise of its own.
+	requestNumber uint64
 }
 
 // beginUpdate records a SETATTR request, whose arrival proves that the previous one has been applied.
@@ -110,12 +113,12 @@ func (c *kernelCache) recordRaiseLocked(threadID uint32, size int64) {
 	if earlierSize > 0 && c.raise.threadID != threadID {
 		threadID = 0
 	}
-	c.raise = sizeRaise{threadID: threadID, size: max(size, earlierSize), replyTime: time.Now()}
+	c.raise = sizeRaise{threadID: threadID, size: max(size, earlierSize), replyTime: time.Now(), requestNumber: c.lockedRequests.lastNumber.Load()}
 }
 
 // getRaisedSizeLocked returns the highest size that a reply may still set, or 0.
 func (c *kernelCache) getRaisedSizeLocked() int64 {
-	if c.raise.size == 0 || time.Since(c.raise.replyTime) > kernelTimeout {
+	if c.raise.size == 0 || c.raise.requestNumber != c.lockedRequests.lastNumber.Load() || time.Since(c.raise.replyTime) > kernelTimeout {
 		return 0
 	}
 	return c.raise.size
