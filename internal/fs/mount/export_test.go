@@ -90,3 +90,11 @@ func HasBlockedRefresh(handler fuse.RawFileSystem) bool {
 		return handle.node.cache.refreshLock.isHeldLongerThan(blockedRefreshDelay)
 	})
 }
+
+// HasPageRead reports whether that handler is serving one.
+func HasPageRead(handler fuse.RawFileSystem) bool {
+	return slices.ContainsFunc(handler.(*server).files.list(), func(handle *fileHandle) bool {
+		_, hasRead := handle.node.cache.excludeReads(pageInterval{0, noLimit})
+		return hasRead
+	})
+}

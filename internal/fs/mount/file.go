@@ -165,6 +165,8 @@ func (s *server) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 func (s *server) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
 	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
 		defer handle.node.cache.lockedRequests.beginRequest().endRequest()
+		handle.node.cache.allocationCount.Add(1)
+		defer handle.node.cache.allocationCount.Add(-1)
 		s.flushOtherNodes(handle)
 		if err := allocateSpace(ctx, input, handle); err != nil {
 			return err
@@ -173,7 +175,7 @@ func (s *server) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Stat
 		if input.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
 			endOffset = int64(input.Offset + input.Length)
 		}
-		return s.getCache(handle.node).completeChange(ctx, input.Pid, endOffset)
+		return s.getCache(handle.node).completeAllocation(ctx, handle, input.Pid, endOffset)
 	})
 }
 

@@ -40,6 +40,8 @@ type kernelCache struct {
 	lastCallerID atomic.Uint32
 	// loweringCount counts the running stats that lower the cached size. Until one ends, it can zero the rest of a page that is read later.
 	loweringCount atomic.Int32
+	// starvedReadCount is set by watchLowering. allocationCount counts the fallocate requests in service.
+	starvedReadCount, allocationCount atomic.Int32
 	// suspensionFailureTime is nil, or when suspendAppends last released the inode lock without a refresh.
 	suspensionFailureTime atomic.Pointer[time.Time]
 	// hasAppended reports a write with O_APPEND since handleCount was last 0. fcntl can set that flag without a request.
@@ -241,17 +243,27 @@ func (c nodeCache) refreshOtherNodes(ctx context.Context) error {
 // completeChange must precede the reply to a request of threadID that has changed
 // the file's bytes, and after which the kernel raises its cached size to endOffset.
 func (c nodeCache) completeChange(ctx context.Context, threadID uint32, endOffset int64) error {
+	err := c.confirmChange(ctx, threadID)
+	if err == nil {
+		c.admitChange(threadID, endOffset)
+	}
+	return err
+}
+
+// confirmChange is the part of completeChange that can fail.
+func (c nodeCache) confirmChange(ctx context.Context, threadID uint32) error {
 	c.recordLockedRequest(threadID)
 	if err := c.refreshOtherNodes(ctx); err != nil {
 		return err
 	}
-	if err := c.confirmVersion(ctx, fs.ContentVersion{}); err != nil {
-		return err
-	}
+	return c.confirmVersion(ctx, fs.ContentVersion{})
+}
+
+// admitChange is the part of completeChange that waits for the node's pages.
+func (c nodeCache) admitChange(threadID uint32, endOffset int64) {
 	c.refreshLock.lock()
 	defer c.refreshLock.unlock()
 	c.appends.recordGrowth(endOffset)
 	c.correctCache(endOffset)
 	c.admitWriteEnd(threadID, endOffset)
-	return nil
 }

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -108,12 +109,12 @@ func (s *server) readPages(ctx context.Context, threadID uint32, handle *fileHan
 	cache, interval := s.getCache(handle.node), pageInterval{offset, roundUpToPage(offset + int64(len(destination)))}
 	cache.beginPageRead(interval)
 	cache.lastCallerID.Store(threadID)
-	for stopWatching := cache.watchPageRead(); ; {
+	for stopWatching, loweringTime := cache.watchPageRead(), new(time.Time); ; {
 		expiryCount := cache.getExpiryCount()
 		handle.inode.waitForCommits()
 		cache.subscribe()
 		if err = cache.confirmVersion(ctx, fs.ContentVersion{}); err == nil {
-			length, err = cache.readWithinCachedSize(ctx, threadID, handle.file, destination, offset)
+			length, err = cache.readWithinCachedSize(ctx, threadID, handle.file, destination, offset, loweringTime)
 		}
 		if stopWatching(); cache.endPageRead(interval, expiryCount, destination, length, err != nil) {
 			break
@@ -126,12 +127,20 @@ func (s *server) readPages(ctx context.Context, threadID uint32, handle *fileHan
 }
 
 // readWithinCachedSize returns a short count only while the cached size is at most the end of the file.
-func (c nodeCache) readWithinCachedSize(ctx context.Context, threadID uint32, file *fs.File, destination []byte, offset int64) (int, error) {
-	for recordedSize := int64(noLimit); ; {
+// loweringTime is when an attempt of this request first had to lower that size.
+func (c nodeCache) readWithinCachedSize(ctx context.Context, threadID uint32, file *fs.File, destination []byte, offset int64, loweringTime *time.Time) (int, error) {
+	for recordedSize, isWatched := int64(noLimit), false; ; {
 		truncation := c.getTruncationState()
 		length, size, err := c.readWithSize(ctx, file, destination, offset)
 		if err != nil || c.recordPageRead(threadID, offset+int64(len(destination)), size) {
 			return length, err
+		}
+		if loweringTime.IsZero() {
+			*loweringTime = time.Now()
+		}
+		if !isWatched {
+			isWatched = true
+			defer c.watchLowering()()
 		}
 		switch {
 		case !c.mayLower(truncation.resizeSequence):
@@ -140,15 +149,19 @@ func (c nodeCache) readWithinCachedSize(ctx context.Context, threadID uint32, fi
 			// Lowering the size must not undo a refresh to a later version. Since
 			// recordedSize was recorded, every refresh beyond it has been waiting for this read.
 			err = c.lowerSize(ctx, size, truncation.resizeSequence)
-			if errors.Is(err, errSizeUnstable) && c.server.inspector.IsInPageFault(threadID) {
-				// A mapping shows zeros after the end of a file in any case. The call that prevents the lowering then drops the page.
-				return length, nil
-			}
 		default:
 			recordedSize = size
 			continue
 		}
-		if !errors.Is(err, errTruncated) {
+		if errors.Is(err, errTruncated) && c.isAwaitedByTruncation(*loweringTime) {
+			err = fmt.Errorf("%w of inode %#x after a truncation", errSizeUnstable, c.node.inode)
+		}
+		switch isUnstable := errors.Is(err, errSizeUnstable); {
+		case isUnstable && c.allocationCount.Load() > 0 && ctx.Err() == nil: // That waits for the cluster, and not for this read.
+		case isUnstable && c.server.inspector.IsInPageFault(threadID):
+			// A mapping shows zeros after the end of a file in any case. The call that prevents the lowering then drops the page.
+			return length, nil
+		case !errors.Is(err, errTruncated):
 			return length, err
 		}
 		recordedSize = noLimit

@@ -45,6 +45,8 @@ type sizeState struct {
 	exactReplyTime time.Time
 	// exactRequestNumber is lockedRequests.lastNumber at that time.
 	exactRequestNumber uint64
+	// truncationRequestNumber is that of the last reply to a truncation.
+	truncationRequestNumber uint64
 	unappliedReplies
 }
 

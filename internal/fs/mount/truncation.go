@@ -228,7 +228,9 @@ func (c nodeCache) prepareUpdateReply(update *attributeUpdate, attributes *fs.At
 	c.updateCount, c.storedSize = c.updateCount+1, min(c.storedSize, update.size)
 	c.setStableSizeLocked(update.size)
 	c.recordExactReplyLocked()
-	update.requestNumber = c.exactRequestNumber
+	if update.requestNumber = c.exactRequestNumber; isTruncation {
+		c.truncationRequestNumber = update.requestNumber
+	}
 	c.recordSizeLocked(update.size)
 	c.allowSizeLocked(update.size)
 	c.recordRaiseLocked(update.threadID, update.size)

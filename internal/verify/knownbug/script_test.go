@@ -23,10 +23,8 @@ var bugIDs = map[string]string{
 	"k1_append_flags_unreadable":       "K1",
 	"stopped_mount_stale_mapping":      "K15",
 	"interrupted_copy_discards_stores": "N21",
-	"sendfile_fails_in_short_outage":   "N36",
 	"mass_deletion_overruns_reserve":   "K32",
 	"sidecar_vectored_append_torn":     "T5",
-	"crossed_truncation_starves":       "T30",
 }
 
 func TestScriptsShowOpenBugs(t *testing.T) {

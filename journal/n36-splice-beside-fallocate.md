@@ -1,0 +1,13 @@
+# N36: a splice beside `fallocate` gave `EIO` after a short outage
+
+**Found by** an independent test of [the first fix](n31-truncation-deadlock.md).
+
+**Cause.** A read of the last page must lower the inflated size, which the kernel refuses during an extending `fallocate`. That call waited for the read, to drop its page. The read failed after 1 s.
+
+**Fix** (`starvedread.go`). A read that has not lowered the size in 20 ms queues for the inode lock. An `fallocate` that finds such a read makes it start again, drops the other pages and returns.
+
+**Cost.** An `fallocate` starts a goroutine. Such a read can delay the file's writes by up to 1 s.
+
+**What remains.** The kernel itself waits for the page after a truncation's reply. If another mount has shrunk the file since, the read of a splice fails, and the kernel repeats it only once.
+
+**Test.** `TestSpliceBesideAllocationsOutlastsAnExpiry`.
