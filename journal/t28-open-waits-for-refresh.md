@@ -10,4 +10,6 @@
 
 **Result.** The script made 177 opens in 33 s, of which the longest took 2.0 s. After a change of the size, a request still waits for the refresh.
 
-**Tests.** `TestOpenDoesNotWaitForBlockedRefresh`, `TestStatAfterOwnWritebackDropsNoPage`.
+A tester then found that an `open` and a `sendfile` returned old bytes after 2 of 15 pauses of the mount: a renewal had preceded the expiry. The subscription now counts its lapses, and each requires a whole refresh.
+
+**Tests.** `TestRenewalAfterLapseDoesNotCoverOldPages`, `TestOpenDoesNotWaitForBlockedRefresh`, `TestStatAfterOwnWritebackDropsNoPage`.

@@ -3,10 +3,49 @@ package mount
 // A refresh waits for the page reads and writebacks in progress, which can take seconds. The writer of its change
 // waits too, so a lookup, a stat or an open need not: the subscription keeps the invariants of kernelcache.go for them.
 
+import (
+	"context"
+
+	"github.com/nereidfs/nereid/internal/fs"
+)
+
 // currentCacheState is the part of kernelCache that shows whether it does.
 type currentCacheState struct {
-	// subscriptionNumber counts the node's subscriptions. refreshedNumber is that of the last in which a refresh has begun and ended.
-	subscriptionNumber, refreshedNumber int
+	// subscriptionNumber counts the node's subscriptions.
+	subscriptionNumber int
+	// refreshedPeriod is that in which the last refresh has begun.
+	refreshedPeriod subscriptionPeriod
+}
+
+// subscriptionPeriod identifies a time throughout which the writers have waited for the node.
+type subscriptionPeriod struct{ subscriptionNumber, lapseCount int }
+
+func (c *kernelCache) getPeriodLocked() subscriptionPeriod {
+	if c.set == nil {
+		return subscriptionPeriod{}
+	}
+	return subscriptionPeriod{c.subscriptionNumber, c.set.CountLapses()}
+}
+
+// confirmPeriod is confirmVersion, and returns a period at whose start no version was later than c.version.
+func (c nodeCache) confirmPeriod(ctx context.Context, observed fs.ContentVersion) (subscriptionPeriod, error) {
+	if err := c.confirmVersion(ctx, observed); err != nil {
+		return subscriptionPeriod{}, err
+	}
+	c.mutex.Lock()
+	period := c.getPeriodLocked()
+	c.mutex.Unlock()
+	return period, c.confirmVersion(ctx, observed)
+}
+
+// refreshInPeriod follows confirmPeriod.
+func (c nodeCache) refreshInPeriod(period subscriptionPeriod) {
+	c.refreshLock.lock()
+	defer c.refreshLock.unlock()
+	c.correctCache(0)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.refreshedPeriod = period
 }
 
 // admitUnchangedSize reports whether a reply can do without correctCache, which might have to wait. It then returns the size for that reply.
@@ -30,7 +69,7 @@ func (c nodeCache) admitUnchangedSize() (size int64, isAdmitted bool) {
 
 // isCoveredLocked reports whether the node has pages, and the writer of each change that they lack is waiting.
 func (c *kernelCache) isCoveredLocked() bool {
-	return c.set != nil && !c.set.HasExpired() && c.refreshedNumber == c.subscriptionNumber && c.hasPages && c.pageTimestamp > 0
+	return c.set != nil && !c.set.HasExpired() && c.refreshedPeriod == c.getPeriodLocked() && c.hasPages && c.pageTimestamp > 0
 }
 
 // hasSettledSizeLocked reports whether a program that is told size can use all bytes below it through a mapping.

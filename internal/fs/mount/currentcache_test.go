@@ -40,13 +40,30 @@ func TestOpenDoesNotWaitForBlockedRefresh(t *testing.T) {
 	writeFile(t, path, []byte("old"))
 	writer, _, err := openFileSystem(t, cluster).OpenPath(t.Context(), fs.Credentials{}, "/file", unix.O_RDWR, 0)
 	require.NoError(t, err)
-	mapping := mapFile(t, openFile(t, path, unix.O_RDONLY), len("old"), unix.PROT_READ, unix.MAP_PRIVATE)
+	descriptor := openFile(t, path, unix.O_RDONLY)
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	defer openReturn.signal()
-	reader.Go(func() { copyInKernel(t, make([]byte, 1), mapping[:1]) })
+	reader.Go(func() { assert.NoError(t, unix.Fadvise(descriptor, 0, 1, unix.FADV_WILLNEED)) })
 	pageRead.wait(t, "page read")
 	require.NoError(t, writer.WriteChanges(new(fs.PendingChange).Defer(t.Context()), fs.Credentials{}, []byte("new"), []byte("old"), 0))
 	waitUntil(t, "the refresh is blocked", func() bool { return mount.HasBlockedRefresh(hooks.RawFileSystem) })
 	assert.NoError(t, unix.Close(openDescriptor(t, path, unix.O_RDONLY)))
+}
+
+// After a pause of the process, the renewal can precede the timer that calls Expire.
+func TestRenewalAfterLapseDoesNotCoverOldPages(t *testing.T) {
+	file := startRemoteFile(t)
+	fileSystem := file.mount.GetFileSystem()
+	opened, _, err := fileSystem.OpenPath(t.Context(), fs.Credentials{}, "/file", unix.O_RDONLY, 0)
+	require.NoError(t, err)
+	set := fileSystem.AddCache(opened.GetInode(), &callbackCache{func(fs.ContentVersion) {}})
+	_, err = set.Confirm(t.Context(), fs.ContentVersion{}, true)
+	require.NoError(t, err)
+	isCovered := mount.WatchCoverage(set)
+	file.cluster.Network.Isolate(file.mountClient.Name)
+	waitUntil(t, "the subscription expires", set.HasExpired)
+	file.cluster.Heal()
+	waitUntil(t, "the subscription is renewed", func() bool { return !set.HasExpired() })
+	require.False(t, isCovered())
 }

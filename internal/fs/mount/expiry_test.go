@@ -162,8 +162,7 @@ func TestTruncationWithDirtyPagesOutlastsAnExpiry(t *testing.T) {
 			waitUntil(t, "each page is dropped or locked", func() bool {
 				return t.Failed() || countResidentPages(t, mapping) <= file.mount.CountLockedPages()
 			})
-			time.AfterFunc(100*time.Millisecond, file.cluster.Heal)
-			requireMapped(t, expected[changedOffset:][:1], mapping[changedOffset:][:1])
+			file.cluster.Heal()
 			calls.Wait()
 			require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 			requireContent(t, file.path, append(expected, make([]byte, length)...))

@@ -98,3 +98,13 @@ func HasPageRead(handler fuse.RawFileSystem) bool {
 		return hasRead
 	})
 }
+
+// GetFileSystem returns Config.FileSystem.
+func (m *Mount) GetFileSystem() *fs.FileSystem { return m.server.fileSystem }
+
+// WatchCoverage returns isCoveredLocked of a node with pages that has just been refreshed in set, and gets no Expire.
+func WatchCoverage(set *fs.CacheSet) func() bool {
+	cache := &kernelCache{set: set, pageState: pageState{hasPages: true, pageTimestamp: 1}}
+	cache.refreshedPeriod = cache.getPeriodLocked()
+	return cache.isCoveredLocked
+}

@@ -189,21 +189,13 @@ func (c nodeCache) correctCache(raisedSize int64) fs.ContentVersion {
 }
 
 func (c nodeCache) refreshCache(ctx context.Context, observed fs.ContentVersion) error {
-	c.mutex.Lock()
-	subscriptionNumber := c.subscriptionNumber
-	c.mutex.Unlock()
-	if err := c.confirmVersion(ctx, observed); err != nil {
+	period, err := c.confirmPeriod(ctx, observed)
+	if err != nil {
 		return err
 	}
-	if _, isAdmitted := c.admitUnchangedSize(); isAdmitted {
-		return nil
+	if _, isAdmitted := c.admitUnchangedSize(); !isAdmitted {
+		c.refreshInPeriod(period)
 	}
-	c.refreshLock.lock()
-	defer c.refreshLock.unlock()
-	c.correctCache(0)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.refreshedNumber = max(c.refreshedNumber, subscriptionNumber)
 	return nil
 }
 
@@ -213,7 +205,8 @@ func (c nodeCache) Refresh(ctx context.Context, version fs.ContentVersion) error
 		return nil
 	}
 	defer c.server.cacheTasks.EndTask()
-	if err := c.confirmVersion(ctx, version); err != nil {
+	period, err := c.confirmPeriod(ctx, version)
+	if err != nil {
 		return err
 	}
 	// After an outage, every open file is refreshed at once, and a correction can take a thread.
@@ -221,9 +214,7 @@ func (c nodeCache) Refresh(ctx context.Context, version fs.ContentVersion) error
 		return err
 	}
 	defer c.server.refreshSlots.Release(1)
-	c.refreshLock.lock()
-	defer c.refreshLock.unlock()
-	c.correctCache(0)
+	c.refreshInPeriod(period)
 	return nil
 }
 

@@ -54,6 +54,8 @@ type Subscription struct {
 	// expiry is the time until which writers wait.
 	expiry                    clock.Instant
 	renewalTimer, expiryTimer *time.Timer
+	// lapseCount counts the grants that have arrived after the previous expiry.
+	lapseCount int
 	// isLeased reports the first stage.
 	isLeased bool
 	// needsEveryChange is false while the cache needs only a length that is not too low.
@@ -135,6 +137,13 @@ func (s *Subscription) HasExpired() bool {
 	return !s.isClosed && !clock.Now().Before(s.expiry)
 }
 
+// CountLapses counts the past periods in which writers may not have waited. Expire is not called for each.
+func (s *Subscription) CountLapses() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lapseCount
+}
+
 // Close ends the subscription. It does not wait for a call of the Subscriber that is in progress.
 func (s *Subscription) Close() {
 	s.mutex.Lock()
@@ -164,6 +173,9 @@ func (s *Subscription) observeVersion(version wire.HeaderVersion) {
 // setExpiry needs the mutex.
 func (s *Subscription) setExpiry(expiry clock.Instant) {
 	remaining, interval := expiry.Sub(clock.Now()), s.chooseRenewalInterval()
+	if !clock.Now().Before(s.expiry) {
+		s.lapseCount++
+	}
 	s.expiry = expiry
 	resetTimer(&s.expiryTimer, remaining, s.expire)
 	// The registered subscriptions of a client are due at the same time, and so share their requests.
