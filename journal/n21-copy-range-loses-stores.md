@@ -4,10 +4,18 @@
 
 **Cause.** After a successful reply, `__fuse_copy_file_range` discards every page that the copy touches, dirty or not. Its comment admits the loss.
 
-**Fix** (`copyrange.go`). If the first or last page is partial and can be dirty, the mount commits the copy and then replies `EOPNOTSUPP`. The kernel discards nothing and copies with `WRITE` requests, which the mount only acknowledges. Replying before the commit was tried first, and an independent test showed that the copy was then not atomic. A caller that cannot be inspected still gets that.
+**Fix** (`copyrange.go`, `deferredcopy.go`). After `EOPNOTSUPP`, the kernel discards nothing and copies with `WRITE` requests. A copy of up to 15 pages with a partial page that can become dirty gets that reply, and commits in its one `WRITE` request, from one snapshot. A longer copy into a file that has pages, or that its caller has mapped for writing, returns a short count: its partial first page, or its whole pages.
 
-**Cost.** The kernel reads the source of such a copy once more, in 64 KiB steps.
+**Failed attempts**, each found by an independent test or its script.
 
-**What remains.** A pending signal would make the kernel restart the committed call without end, which an independent test found. Such a caller gets the ordinary reply, with its risk. A later signal shortens the count. A file's very first page fault and store can fall between the reply and the discard. If the source shrinks during such a copy, its count can be too low.
+| Attempt | Result |
+|---|---|
+| `EOPNOTSUPP` alone | The call was not atomic. |
+| Commit, then `EOPNOTSUPP`, and acknowledge the requests | A pending signal restarted the committed call without end, so such a caller got the ordinary reply and lost stores. After a truncation of the source, 100 of 100 copies returned 0. |
+| Commit all in the first `WRITE` request | No store was lost, but a signal or a truncation ended the call early: 77 of 81 and 66 of 100 counts were too low. |
 
-**Tests.** `TestCopyRangeKeepsStoresToItsFirstAndLastPage`, `TestCopyRangeIntoMappedFileIsAtomic`.
+**Cost.** Such a long copy takes up to three calls, each of which is atomic. A short one reads its source twice, and a signal can end it with `EINTR` and no effect, as on a local filesystem.
+
+**What remains.** A long copy into a file without pages keeps its full count, because nearly all such files are never mapped. If another process makes the file's first page fault during it, the second attempt applies, and a fault between the reply and the discard can lose its store. So can a call that signals have restarted 64 times, and a copy of whole pages whose source has just shrunk.
+
+**Tests.** `TestCopyRangeKeepsStoresToItsFirstAndLastPage`, `TestInterruptedCopyKeepsStores`, `TestCopyKeepsTheFirstStoreToAFile`, `TestCopyFromTruncatedSourceChangesOnlyTheBytesThatItCounts`, and the expected failure `TestLongCopyKeepsTheFirstStoreToAFile`. `TestCopyRangeIntoMappedFileIsAtomic` required one call, and now checks each of the three.

@@ -2,8 +2,8 @@ package mount
 
 // After the reply to a copy, the kernel discards every page that the copy touches, with the stores
 // to the rest of its first and last page (__fuse_copy_file_range). After EOPNOTSUPP it discards none,
-// and copies with WRITE requests. So a copy that could lose a store commits as usual, but then
-// replies EOPNOTSUPP, and those requests are acknowledged like the later ones of a large write.
+// and copies with WRITE requests. So a copy that could lose a store is shortened to whole pages,
+// or to one WRITE request, in which it then commits. See deferredcopy.go.
 
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -21,27 +21,29 @@ func (s *server) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyFileRa
 		return 0, fuse.ENOTSUP
 	}
 	cache, offset, length := s.getCache(destination.node), int64(input.OffOut), int64(min(input.Len, uint64(caller.MaxCallLength)))
-	var call caller.Call
-	var isInspectable bool
-	if cache.isWritablyOpen() {
-		call, isInspectable = s.inspector.FindCopy(input.Pid)
-	}
-	if !isInspectable && cache.mayDiscardStores(offset, length) {
-		return 0, fuse.ENOTSUP
-	}
+	s.flushOtherNodes(source)
 	ctx := s.beginRequest(length)
 	ctx.header = &input.InHeader
 	defer s.endRequest(ctx, &input.InHeader)
+	length, isDeferred, err := cache.planCopy(ctx, input, source.node, length)
+	if err != nil {
+		return 0, s.getRequestStatus(ctx, err)
+	} else if isDeferred {
+		return 0, fuse.ENOTSUP
+	}
+	hadPages := cache.mayHaveDirtyPages()
 	defer cache.lockedRequests.beginRequest().endRequest()
-	s.flushOtherNodes(source)
 	s.flushOtherNodes(destination)
-	length, err := destination.fenceByProcess(input.Pid).CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), offset, length)
+	length, err = destination.fenceByProcess(input.Pid).CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), offset, length)
 	if length > 0 {
 		err = cache.completeChange(ctx, input.Pid, offset+length)
 	}
-	if err == nil && length > 0 && isInspectable && cache.mayDiscardStores(offset, length) && !isInterrupted(interrupt) {
-		s.splitCalls.put(input.Pid, &splitCall{call: call, handleID: input.FhOut, nextOffset: offset, endOffset: offset + length})
-		return 0, fuse.ENOTSUP
+	if err == nil && length > 0 && !hadPages && cache.mayHaveDirtyPages() && hasPartialPage(offset, length) && !isInterrupted(interrupt) {
+		// The file's first page was read during the commit.
+		if call, isInspectable := s.inspector.FindCopy(input.Pid); isInspectable {
+			s.splitCalls.put(input.Pid, &splitCall{call: call, handleID: input.FhOut, nextOffset: offset, endOffset: offset + length})
+			return 0, fuse.ENOTSUP
+		}
 	}
 	return uint32(length), s.getRequestStatus(ctx, err)
 }
@@ -56,7 +58,7 @@ func isInterrupted(interrupt <-chan struct{}) bool {
 	}
 }
 
-// mayDiscardStores reports whether a page that can be dirty has bytes both within and outside a copy of length bytes to offset.
-func (c *kernelCache) mayDiscardStores(offset, length int64) bool {
-	return c.mayHaveDirtyPages() && (roundUpToPage(offset) != offset || roundUpToPage(offset+length) != offset+length)
+// hasPartialPage reports whether a page has bytes both within and outside a copy of length bytes to offset.
+func hasPartialPage(offset, length int64) bool {
+	return roundUpToPage(offset) != offset || roundUpToPage(offset+length) != offset+length
 }

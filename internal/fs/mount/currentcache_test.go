@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -17,10 +18,12 @@ import (
 // readInterceptor runs its hooks around each READ request.
 type readInterceptor struct {
 	fuse.RawFileSystem
-	afterRead func()
+	afterRead     func()
+	hasDirectRead atomic.Bool
 }
 
 func (i *readInterceptor) Read(cancel <-chan struct{}, input *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
+	i.hasDirectRead.Store(input.ReadFlags&fuse.READ_LOCKOWNER != 0)
 	defer i.afterRead()
 	return i.RawFileSystem.Read(cancel, input, destination)
 }
@@ -44,8 +47,11 @@ func TestOpenDoesNotWaitForBlockedRefresh(t *testing.T) {
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	defer openReturn.signal()
-	reader.Go(func() { assert.NoError(t, unix.Fadvise(descriptor, 0, 1, unix.FADV_WILLNEED)) })
-	pageRead.wait(t, "page read")
+	sink := openFile(t, "/dev/null", unix.O_WRONLY)
+	reader.Go(func() { assert.NoError(t, getError(unix.Sendfile(sink, descriptor, new(int64), 1))) })
+	if pageRead.wait(t, "page read"); hooks.hasDirectRead.Load() {
+		t.Skip("this kernel splices without the page cache")
+	}
 	require.NoError(t, writer.WriteChanges(new(fs.PendingChange).Defer(t.Context()), fs.Credentials{}, []byte("new"), []byte("old"), 0))
 	waitUntil(t, "the refresh is blocked", func() bool { return mount.HasBlockedRefresh(hooks.RawFileSystem) })
 	assert.NoError(t, unix.Close(openDescriptor(t, path, unix.O_RDONLY)))

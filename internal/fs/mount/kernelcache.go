@@ -50,6 +50,8 @@ type kernelCache struct {
 	appends        appendState
 	lockedRequests lockedRequests
 	publications   publicationQueue
+	// deferredCopies maps a thread ID to its deferredCopy.
+	deferredCopies sync.Map
 
 	// mutex guards the other fields.
 	mutex                                 sync.Mutex
@@ -124,6 +126,7 @@ func (c nodeCache) countHandle(flags uint32, delta int) {
 	if c.handleCount == 0 {
 		c.mayBeDirty, c.isSharedMemory = false, false
 		c.hasAppended.Store(false)
+		c.deferredCopies.Clear()
 		c.server.copyBudget.discardCopies(c.node, math.MaxUint64)
 	}
 }

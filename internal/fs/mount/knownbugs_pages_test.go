@@ -89,3 +89,21 @@ func TestTruncationWithManyDirtyPagesOutlastsAnExpiry(t *testing.T) {
 	defer file.cluster.Heal()
 	knownbug.ExpectIntermittentFailure(t, "T24", func() error { return unix.Ftruncate(descriptor, int64(2*length)) })
 }
+
+// Nothing shows the mount that the file is about to be mapped.
+func TestLongCopyKeepsTheFirstStoreToAFile(t *testing.T) {
+	c, data := prepareCopy(t), generateBytes(100_000)
+	writeFile(t, c.path+".source", data)
+	require.NoError(t, unix.Mprotect(c.mapping, unix.PROT_READ))
+	c.afterCopy.Store(new(func() {
+		assert.NoError(t, unix.Mprotect(c.mapping, unix.PROT_READ|unix.PROT_WRITE))
+		copyInKernel(t, c.mapping[:1], []byte("!"))
+	}))
+	require.NoError(t, getError(unix.CopyFileRange(c.source, new(int64), c.destination, new(int64(1)), len(data), 0)))
+	knownbug.ExpectIntermittentFailure(t, "N21", func() error {
+		if string(readAt(t, c.destination, 1, 0)) != "!" {
+			return errors.New("the copy has discarded a store")
+		}
+		return nil
+	})
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -55,7 +56,9 @@ func TestExpiriesDoNotProlongTruncationThatWaitsForPageRead(t *testing.T) {
 	hooks.isActive.Store(true)
 
 	var calls sync.WaitGroup
-	var hasReturned atomic.Bool
+	var hasReturned, hasSpliced atomic.Bool
+	var spliceError error
+	sink := openFile(t, "/dev/null", unix.O_WRONLY)
 	defer calls.Wait()
 	calls.Go(func() {
 		defer hasReturned.Store(true)
@@ -64,12 +67,18 @@ func TestExpiriesDoNotProlongTruncationThatWaitsForPageRead(t *testing.T) {
 	reply.wait(t, "reply to the truncation")
 	_, err := remote.SetAttributes(new(fs.PendingChange).Defer(t.Context()), fs.Credentials{}, inode, fs.AttributeChanges{Size: new(int64(100))})
 	require.NoError(t, err)
-	calls.Go(func() { assert.NoError(t, unix.Fadvise(descriptor, 0, 1, unix.FADV_WILLNEED)) })
-	waitUntil(t, "the page read has begun", func() bool { return mount.HasPageRead(hooks.RawFileSystem) })
+	calls.Go(func() {
+		defer hasSpliced.Store(true)
+		_, spliceError = unix.Sendfile(sink, descriptor, new(int64), 1)
+	})
+	// Some kernels splice without the page cache.
+	waitUntil(t, "the page read has begun", func() bool { return hasSpliced.Load() || mount.HasPageRead(hooks.RawFileSystem) })
 	pageRead.signal()
 	for expiryCount := 0; !hasReturned.Load(); expiryCount++ {
 		require.Less(t, expiryCount, maxExpiryCount, "the truncation has not returned")
 		local.ListCaches(inode)[0].Expire()
 		time.Sleep(100 * time.Millisecond)
 	}
+	calls.Wait()
+	t.Run("N36", func(t *testing.T) { knownbug.ExpectIntermittentFailure(t, "N36", func() error { return spliceError }) })
 }

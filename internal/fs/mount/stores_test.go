@@ -223,14 +223,20 @@ func TestCopyRangeIntoMappedFileIsAtomic(t *testing.T) {
 		path, remotePath := mounts.getPaths("file")
 		writeFile(t, path, make([]byte, length+2))
 		descriptor, mapping := mapForWriting(t, path, length+2)
-		reader := openFile(t, remotePath, unix.O_RDONLY)
-		defer repeatInBackground(t, func() { assert.True(t, isUniform(readAt(t, reader, length, 1))) })()
+		reader, pageLength := openFile(t, remotePath, unix.O_RDONLY), os.Getpagesize()
+		defer repeatInBackground(t, func() { assert.True(t, isUniform(readAt(t, reader, pageLength-1, 1))) })()
+		defer repeatInBackground(t, func() { assert.True(t, isUniform(readAt(t, reader, 2*mebibyte-pageLength, int64(pageLength)))) })()
 		for value := range byte(4) {
 			writeFile(t, path+".source", bytes.Repeat([]byte{value}, length))
 			mapping[0]++
-			count, err := unix.CopyFileRange(openFile(t, path+".source", unix.O_RDONLY), nil, descriptor, new(int64(1)), length, 0)
-			require.NoError(t, err)
-			require.Equal(t, length, count)
+			source, offset := openFile(t, path+".source", unix.O_RDONLY), int64(1)
+			// The partial pages take calls of their own. Each call changes exactly the bytes that it counts.
+			for _, endOffset := range []int{pageLength, 2 * mebibyte, length + 1} {
+				_, err := unix.CopyFileRange(source, nil, descriptor, &offset, length, 0)
+				require.NoError(t, err)
+				require.EqualValues(t, endOffset, offset)
+				require.True(t, value == 0 || bytes.Count(readAt(t, reader, length, 1), []byte{value}) == endOffset-1)
+			}
 			require.Equal(t, []byte{value + 1, value, value, 0}, []byte{mapping[0], mapping[1], mapping[length], mapping[length+1]})
 		}
 	})

@@ -95,6 +95,7 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return uint32(len(data)), s.writePages(input, data)
 	}
+	var length int
 	status := s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
 		if input.Flags&unix.O_APPEND != 0 {
 			handle.node.cache.recordExclusiveRequest()
@@ -105,8 +106,11 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 		defer write.end()
 		s.connection.backgroundSlots.addWrites(1)
 		defer s.connection.backgroundSlots.addWrites(-1)
-		err := write.serve(ctx)
-		if err == nil {
+		isCopy, err := write.serveDeferredCopy()
+		if !isCopy {
+			err = write.serve(ctx)
+		}
+		if length = write.request.Length; err == nil {
 			err = write.prepareReply()
 		}
 		if err != nil {
@@ -114,7 +118,7 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 		}
 		return err
 	})
-	return uint32(len(data)), status
+	return uint32(length), status
 }
 
 // directWrite is a WRITE request that is not the writeback of a page.

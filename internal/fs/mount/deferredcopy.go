@@ -1,0 +1,131 @@
+package mount
+
+// With a pending signal, the kernel sends no WRITE request after EOPNOTSUPP, and restarts the call or returns
+// EINTR. So a copy that is expected to need that reply commits only in its WRITE request. See copyrange.go.
+
+import (
+	"context"
+	"os"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+)
+
+const (
+	// pipePageCount is the capacity of the pipe through which the kernel copies.
+	pipePageCount = 16
+	// maxCopyAttemptCount bounds the restarts of a call whose signals leave no time for a WRITE request.
+	maxCopyAttemptCount = 64
+)
+
+// deferredCopy is a thread's last COPY_FILE_RANGE request that was answered without a commit.
+type deferredCopy struct {
+	input fuse.CopyFileRangeIn
+	call  caller.Call
+	// attemptCount counts the consecutive requests with these arguments. It is 0 once the copy has committed.
+	attemptCount int
+}
+
+func (c *kernelCache) takeDeferredCopy(threadID uint32) deferredCopy {
+	value, _ := c.deferredCopies.LoadAndDelete(threadID)
+	deferred, _ := value.(deferredCopy)
+	return deferred
+}
+
+// expectsStores reports whether the ordinary reply to a copy is worth avoiding. The first page fault can come at any time.
+func (c nodeCache) expectsStores(threadID uint32, offset, length int64) bool {
+	if !c.isWritablyOpen() || !hasPartialPage(offset, length) {
+		return false
+	}
+	if c.mayHaveDirtyPages() {
+		return true
+	}
+	if !c.server.kernel.mapsDirectFiles || roundUpToPage(offset) == offset && offset+length >= c.appends.getOffsets().latest {
+		return false
+	}
+	if fitsInPipe(length) {
+		return true // It needs no short count.
+	}
+	isMapped, _ := caller.HasWritableSharedMapping(threadID, c.server.connection.device, c.node.inode)
+	return isMapped
+}
+
+func fitsInPipe(length int64) bool { return length <= int64((pipePageCount-1)*os.Getpagesize()) }
+
+// shortenCopy returns the part of a copy that either has only whole pages, or takes one WRITE request.
+// The kernel can end the call after any of those, so a longer part could be committed beyond the count that it returns.
+func shortenCopy(offset, length int64) int64 {
+	if fitsInPipe(length) {
+		return length
+	}
+	if headLength := roundUpToPage(offset) - offset; headLength > 0 {
+		return headLength
+	}
+	return length - length%int64(os.Getpagesize())
+}
+
+// planCopy returns how many of length bytes to copy for input, and whether that is left to a WRITE request.
+func (c nodeCache) planCopy(ctx context.Context, input *fuse.CopyFileRangeIn, source *node, length int64) (_ int64, isDeferred bool, _ error) {
+	s, previous := c.server, c.takeDeferredCopy(input.Pid)
+	offset := int64(input.OffOut)
+	if !c.expectsStores(input.Pid, offset, length) {
+		return length, false, nil
+	}
+	if !fitsInPipe(length) {
+		// The kernel has limited length by a cached size, which can be too high.
+		attributes, err := s.fileSystem.GetAttributes(ctx, source.inode)
+		if err != nil {
+			return 0, false, err
+		}
+		length = min(length, max(1, attributes.Size-int64(input.OffIn)))
+	}
+	if length = shortenCopy(offset, length); !hasPartialPage(offset, length) {
+		return length, false, nil
+	}
+	call, isInspectable := s.inspector.FindCopy(input.Pid)
+	if !isInspectable {
+		return length, c.mayHaveDirtyPages(), nil
+	}
+	deferred := deferredCopy{input: *input, call: call, attemptCount: 1}
+	deferred.input.InHeader, deferred.input.Len = fuse.InHeader{}, uint64(length)
+	if previous.input == deferred.input && previous.attemptCount > 0 {
+		if deferred.attemptCount += previous.attemptCount; deferred.attemptCount > maxCopyAttemptCount {
+			return length, false, nil
+		}
+		// The next attempt then finds no page to write back first.
+		s.connection.invalidateInterval(c.node.id, pageInterval{offset, offset + length})
+	}
+	c.deferredCopies.Store(input.Pid, deferred)
+	return length, true, nil
+}
+
+// serveDeferredCopy reports false unless w is a request of a deferred copy. The first commits it, and any other ends the call.
+func (w *directWrite) serveDeferredCopy() (isCopy bool, _ error) {
+	s, threadID, offset := w.server, w.request.ThreadID, w.request.Offset
+	value, hasCopy := w.cache.deferredCopies.Load(threadID)
+	deferred, _ := value.(deferredCopy)
+	if !hasCopy || deferred.input.FhOut != w.input.Fh || int64(deferred.input.OffOut) != offset {
+		return false, nil
+	}
+	source := s.files.find(deferred.input.FhIn)
+	if isInProgress, _ := s.inspector.IsInProgress(&deferred.call); !isInProgress || source == nil {
+		return false, nil
+	}
+	if deferred.attemptCount == 0 {
+		w.request.Length, w.isCompleted = 0, true
+		return true, nil
+	}
+	w.recordSynchronousCall()
+	length := min(int64(deferred.input.Len), int64(w.request.Length))
+	ctx := s.beginRequest(length)
+	ctx.header = &w.input.InHeader
+	defer s.endRequest(ctx, ctx.header)
+	s.flushOtherNodes(w.handle)
+	length, err := w.handle.fenceByProcess(threadID).CopyRange(ctx, getWriteCredentials(w.input), source.file, int64(deferred.input.OffIn), offset, length)
+	deferred.attemptCount, deferred.input.OffOut = 0, uint64(offset+length)
+	w.cache.deferredCopies.Store(threadID, deferred)
+	// The source can have shrunk since the kernel read it.
+	w.request.Length, w.isCompleted = int(length), length == 0
+	return true, err
+}
