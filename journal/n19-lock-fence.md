@@ -9,3 +9,5 @@
 **Cost.** Until the former holder closes the file, the stores of all processes of that mount to that file fail with `EIO`.
 
 **Tests.** `TestLostLockFencesEveryKindOfChange`, `TestLostLockOfReadOnlyFileFencesNoWriteback`.
+
+**Open.** That cost is the expected failure `TestLostLockFailsNoStoreOfAnotherProcess`. If the holder has mapped the file, no fix is possible: `fuse_page_mkwrite` sends no request, so its stores are identical to anyone's. A holder without a mapping could be exempted by reading its `maps`. That was not built: `munmap` removes the entry before it writes the pages back, so the holder's own stores could pass.

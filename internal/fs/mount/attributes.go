@@ -74,6 +74,9 @@ func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOu
 func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
 		arrival := target.cache.recordUpdateArrival(input.Caller.Uid)
+		if input.Valid&(fuse.FATTR_MTIME|fuse.FATTR_MTIME_NOW|fuse.FATTR_SIZE) == fuse.FATTR_MTIME {
+			s.flushNodes(s.inodes.findState(target.inode), nil) // A later writeback would replace the time.
+		}
 		change := func(ctx context.Context) (*fs.Attributes, error) {
 			return s.changeAttributes(ctx, input, target, arrival)
 		}

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// copyMemoryDivisor is the ratio of the machine's memory to that of a mount's page copies.
+// copyMemoryDivisor is the ratio of the memory that a mount may use to that of its page copies.
 const copyMemoryDivisor = 16
 
 // pageCopies holds each page of a node that may become dirty, as the kernel last read or
@@ -181,7 +181,7 @@ type copyBudget struct {
 func newCopyBudget() *copyBudget {
 	var system unix.Sysinfo_t
 	_ = unix.Sysinfo(&system) // It fails only for an invalid address.
-	memoryPageCount := int(system.Totalram * uint64(system.Unit) / uint64(os.Getpagesize()))
+	memoryPageCount := int(min(system.Totalram*uint64(system.Unit), readMemoryLimit(os.DirFS("/"))) / uint64(os.Getpagesize()))
 	return &copyBudget{maxPageCount: memoryPageCount / copyMemoryDivisor, pageCounts: map[*node]int{}}
 }
 

@@ -316,3 +316,23 @@ func TestStatAfterOwnWritebackDropsNoPage(t *testing.T) {
 		t.Error("the pages were dropped by every stat")
 	})
 }
+
+func TestEarlierStoreUndoesNoLaterCall(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		path := mounts[0] + "/file"
+		writeFile(t, path, []byte{0})
+		descriptor, mapping := mapForWriting(t, path, 1)
+		mapping[0] = 1
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1000, 0)))
+		require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+		assert.EqualValues(t, 1000, getStatus(t, path).Mtim.Sec)
+
+		mapping[0] = 2
+		require.NoError(t, unix.IoctlSetInt(descriptor, mount.IoctlBegin, 0))
+		require.NoError(t, unix.Ftruncate(descriptor, 0))
+		require.NoError(t, unix.Ftruncate(descriptor, 1))
+		require.NoError(t, unix.IoctlSetInt(descriptor, mount.IoctlCommit, 0))
+		requireContent(t, path, []byte{0})
+	})
+}

@@ -32,6 +32,7 @@ func (s *server) Ioctl(_ <-chan struct{}, input *fuse.IoctlIn, _ []byte, _ *fuse
 			return syscall.EINVAL
 		}
 		if input.Cmd == IoctlCommit {
+			s.flushNodes(handle.inode, nil) // The commit must overwrite earlier stores.
 			if err := transaction.Commit(ctx); err != nil {
 				return err
 			}

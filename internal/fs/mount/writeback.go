@@ -102,14 +102,17 @@ func (c nodeCache) flushPages() {
 
 // flushOtherNodes writes back the dirty pages of the other names of handle, which the kernel does only for its own node.
 // It takes no inode lock, but waits for a truncation of those nodes.
-func (s *server) flushOtherNodes(handle *fileHandle) {
-	for _, other := range handle.inode.listDirtyNodes() {
-		if other != handle.node {
+func (s *server) flushOtherNodes(handle *fileHandle) { s.flushNodes(handle.inode, handle.node) }
+
+// flushNodes is flushOtherNodes for all nodes of state but excluded, which may be nil.
+func (s *server) flushNodes(state *inodeState, excluded *node) {
+	for _, other := range state.listDirtyNodes() {
+		if other != excluded {
 			s.getCache(other).startWriteback()
 			s.getCache(other).invalidateConcurrently(0)
 		}
 	}
-	handle.inode.waitForCommits()
+	state.waitForCommits()
 }
 
 // prepareCaches precedes the first request of a direct write.

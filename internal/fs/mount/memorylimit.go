@@ -1,0 +1,32 @@
+package mount
+
+import (
+	"io/fs"
+	"math"
+	"path"
+	"strconv"
+	"strings"
+)
+
+// readMemoryLimit returns the lowest memory limit in bytes of the process's control groups, or math.MaxUint64. root is "/".
+func readMemoryLimit(root fs.FS) uint64 {
+	limit := uint64(math.MaxUint64)
+	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
+	for line := range strings.Lines(string(groups)) {
+		_, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
+		controllers, group, _ := strings.Cut(rest, ":")
+		hierarchy, name := "sys/fs/cgroup", "memory.max"
+		if controllers == "memory" {
+			hierarchy, name = "sys/fs/cgroup/memory", "memory.limit_in_bytes"
+		} else if controllers != "" {
+			continue
+		}
+		for previous := ""; group != previous; previous, group = group, path.Dir(group) {
+			content, _ := fs.ReadFile(root, path.Join(hierarchy, group, name))
+			if value, err := strconv.ParseUint(strings.TrimSpace(string(content)), 10, 64); err == nil {
+				limit = min(limit, value)
+			}
+		}
+	}
+	return limit
+}
