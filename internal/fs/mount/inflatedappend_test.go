@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -75,4 +76,15 @@ func TestAppendAtInflatedSizeSucceeds(t *testing.T) {
 		})
 		requireContent(t, file.path, []byte("old"+data))
 	}
+}
+
+func TestWriteBeyondTheMaximumSizeKeepsThePosition(t *testing.T) {
+	const offset = 1<<62 + 5
+	descriptor := openFile(t, startRemoteFile(t).path, unix.O_RDWR)
+	require.NoError(t, getError(unix.Seek(descriptor, offset, unix.SEEK_SET)))
+	require.ErrorIs(t, getError(unix.Write(descriptor, []byte("x"))), unix.EFBIG)
+	require.Never(t, func() bool {
+		position, err := unix.Seek(descriptor, 0, unix.SEEK_CUR)
+		return err == nil && position != offset
+	}, 300*time.Millisecond, 10*time.Millisecond)
 }

@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// errNoPosition means that a call has an explicit offset.
-var errNoPosition = errors.New("the call does not use the file position")
+// errNoPosition means that a call has an explicit offset, or is no append.
+var errNoPosition = errors.New("the call does not move the file position to the end")
 
 // WritePosition is the position that a blocked write call will set.
 type WritePosition struct {
@@ -16,7 +16,7 @@ type WritePosition struct {
 	call       Call
 }
 
-// FindWritePosition returns that of the synchronous call that has made request.
+// FindWritePosition returns that of the synchronous append that has made request.
 func (i *Inspector) FindWritePosition(request Request) (*WritePosition, error) {
 	blockedCall, err := i.readSystemCall(request.ThreadID)
 	if err != nil {
@@ -26,7 +26,7 @@ func (i *Inspector) FindWritePosition(request Request) (*WritePosition, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !arguments.isWrite || arguments.offset != currentPosition {
+	if !arguments.isWrite || !isAppendWith(request, arguments.flags) || arguments.offset != currentPosition {
 		return nil, errNoPosition
 	}
 	if err := verifyFile(request, arguments.descriptor); err != nil {
