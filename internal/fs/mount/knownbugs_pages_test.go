@@ -86,8 +86,11 @@ func TestTruncationWithManyDirtyPagesOutlastsAnExpiry(t *testing.T) {
 	storeToAlternatePages(t, mapping)
 	file.isolateAfterNextCommit(t)
 	defer time.AfterFunc(10*time.Second, file.cluster.Heal).Stop()
-	defer file.cluster.Heal()
-	knownbug.ExpectIntermittentFailure(t, "T24", func() error { return unix.Ftruncate(descriptor, int64(2*length)) })
+	err := unix.Ftruncate(descriptor, int64(2*length))
+	file.cluster.Heal()
+	// munmap would wait for the writebacks with the mmap_lock of the process that serves the mount.
+	require.NoError(t, unix.Fsync(descriptor))
+	knownbug.ExpectIntermittentFailure(t, "T24", func() error { return err })
 }
 
 // Nothing shows the mount that the file is about to be mapped.
