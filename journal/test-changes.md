@@ -210,3 +210,15 @@ A model that wrote none of the changes read them. None is weaker.
 | `make race` runs the five omitted tests for a minute | Stricter. A race fails the step, because the detector's reports go to files that are read whatever the exit status. |
 | `TestReadIntoMappingSurvivesTheDropOfItsPages` drops pages up to three times during its 2 MiB read | Stricter than at 7cb3ec1. It does not assert that a drop happened. |
 | `TestScriptsShowOpenBugs` | New, and replaces no test. |
+
+# Fifth review: 4c842ea and 39c4f11
+
+A model that wrote none of these changes checked them. The earlier weakenings are restored in [K43](k43-weakened-checks.md).
+
+| Change | Verdict |
+|---|---|
+| The marker of K17 became intermittent | **Weaker, and restored.** The test could then stop showing the bug unnoticed. It missed the bug in 2 of 200 runs, and its set-up healed every link just before it cut two again. With one partition throughout, 1,000 of 1,000 runs show the bug, and the marker is strict again. |
+| `TestDamagedManifestNeverLosesKeysSilently` records a report of corruption instead of failing at it | As strict, by reading. A report is accepted only if `Open` then fails with `ErrCorrupt`. |
+| `TestParityAndMirrorSurviveACrashWithoutADirectorySyncByPebble` writes a copy | As strict, by reading. The expected bytes can no longer change. |
+| `CrashMajorityOf` lists the ranges from their leaders | As strict, by reading. The same range loses its majority, and no other does. |
+| The tests that use `CrashMajorityOf` | The two of `internal/fs/content` accepted blocked calls that failed at once, and so held no budget. They now require that those calls outlast the prompt one, and pass 30 runs. The three of `internal/fs` are sound by reading. |
