@@ -32,6 +32,24 @@ func TestFlushUsesTheSpaceOfTheBallast(t *testing.T) {
 	require.NoError(t, engine.Close())
 }
 
+func TestUpgradeUsesTheSpaceOfTheBallast(t *testing.T) {
+	disk := vfs.NewMem()
+	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30})
+	require.NoError(t, openEngine(t, newTestConfig(disk)).Close())
+	require.NoError(t, writeFormatVersion(disk, testDirectory, FormatVersion-1))
+
+	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30})
+	require.NoError(t, openEngine(t, newTestConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if _, err := disk.Stat(disk.PathJoin(testDirectory, ballastFileName)); err == nil && operation.Kind == errorfs.OpCreate {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))).Close())
+	version, err := readFormatVersion(disk, testDirectory)
+	require.NoError(t, err)
+	require.EqualValues(t, FormatVersion, version)
+}
+
 func TestBallastShrinksOnASmallerDisk(t *testing.T) {
 	disk := vfs.NewMem()
 	config := newTestConfig(disk)

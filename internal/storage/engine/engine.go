@@ -140,7 +140,7 @@ func lockEngine(config Config) (*Engine, error) {
 	}
 	// An earlier binary must never open what this one has written.
 	if err == nil && version < FormatVersion {
-		err = writeFormatVersion(config.FS, config.Directory, FormatVersion)
+		err = writeFormatVersion(engine.ballast, config.Directory, FormatVersion)
 	}
 	if err = errors.Join(err, engine.RestoreBallast()); err != nil {
 		return nil, errors.Join(err, lock.Close())
