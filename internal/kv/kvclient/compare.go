@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -38,7 +39,7 @@ func (s *Snapshot) compareRanges(ctx context.Context, firstGroup, lastGroup uint
 	for group := firstGroup; ; {
 		body := &wire.RangeRequest_Checksum{Checksum: &wire.ChecksumRequest{Timestamp: s.Timestamp}}
 		request := &wire.RangeRequest{Group: group, Body: body}
-		expected, _, err := s.client.executeCall(ctx, rangeCall{request: request, acceptsFollower: true})
+		expected, err := s.fetchChecksum(ctx, request)
 		if err != nil {
 			return nil, err
 		}
@@ -54,6 +55,22 @@ func (s *Snapshot) compareRanges(ctx context.Context, firstGroup, lastGroup uint
 		}
 		group = expected.LastGroup + 1
 	}
+}
+
+// fetchChecksum limits the retries to the client's timeout. An attempt reads a whole range, and has no limit.
+func (s *Snapshot) fetchChecksum(ctx context.Context, request *wire.RangeRequest) (*wire.RangeResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(s.client.timeout, cancel)
+	defer timer.Stop()
+	getDeadline := sync.OnceValue(func() time.Time { return time.Now().Add(s.client.timeout) })
+	response, _, err := s.client.executeCall(ctx, rangeCall{
+		request:         request,
+		acceptsFollower: true,
+		beforeAttempt:   func(*wire.Route, uint64) { timer.Stop() },
+		afterFailure:    func(*wire.RangeError, error) { timer.Reset(time.Until(getDeadline())) },
+	})
+	return response, err
 }
 
 // replicaAttemptLimit gives a replica about two seconds to apply what its leader has.

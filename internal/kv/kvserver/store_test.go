@@ -376,6 +376,19 @@ func TestCompareReplicasFindsDivergentRow(t *testing.T) {
 	})
 }
 
+func TestCompareReplicasFailsInAnOutage(t *testing.T) {
+	runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {
+		snapshot, err := cluster.NewClient().Hold(t.Context(), 0, math.MaxUint64)
+		require.NoError(t, err)
+		cluster.CrashNode(0, 1, 2)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err = snapshot.CompareReplicas(ctx, 4)
+		require.ErrorIs(t, err, kvclient.ErrUnavailable)
+		require.NoError(t, ctx.Err(), "the client's timeout must end the comparison")
+	})
+}
+
 func TestMalformedRequestsAreRefusedWithTheCause(t *testing.T) {
 	runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {
 		client, group := cluster.NewClient(), getGroup(0)
