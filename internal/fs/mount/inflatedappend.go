@@ -47,7 +47,8 @@ func (c nodeCache) suspendAppends() {
 			s.suspensionSlots.Release(1)
 		}
 	}()
-	if c.lockedRequests.count.Load() == 0 {
+	// Without handles, the search for a descriptor takes too much of the time that is left for the inflation.
+	if c.lockedRequests.count.Load() == 0 && !s.lacksHandles.Load() {
 		select {
 		case <-hasResult:
 		case <-time.After(suspensionTimeout):

@@ -49,6 +49,12 @@ func TestIsolatedAppenderKeepsNoOutdatedSizeAndGetsExactPosition(t *testing.T) {
 			file.cluster.Heal()
 			require.NoError(t, <-result)
 			position, err := unix.Seek(descriptor, 0, unix.SEEK_CUR)
+			if lacksHandles {
+				waitUntil(t, "the position is not inflated", func() bool {
+					position, err = unix.Seek(descriptor, 0, unix.SEEK_CUR)
+					return position < 1<<62
+				})
+			}
 			require.NoError(t, err)
 			require.EqualValues(t, len("oldnewlocal"), position)
 			require.Equal(t, "oldnewlocal", string(readAt(t, descriptor, 100, 0)))
