@@ -74,6 +74,10 @@ func TestMountHelperKeepsItsProcessGroupUntilItHasMounted(t *testing.T) {
 		processes, err := procfs.AllProcs()
 		require.NoError(t, err)
 		for _, process := range processes {
+			// Reading the arguments of an unrelated process can wait for its mmap_lock.
+			if status, err := process.Stat(); err != nil || status.PPID != helper.Process.Pid {
+				continue
+			}
 			if arguments, _ := process.CmdLine(); strings.HasPrefix(strings.Join(arguments, " "), "nereid mount "+mountPoint) {
 				mountPID = process.PID
 			}
