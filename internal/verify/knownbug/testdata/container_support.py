@@ -21,7 +21,7 @@ def enter_pod(uses_user_namespace: bool) -> None:
     check_result(libc.unshare(CLONE_NEWNS), "unshare")
     check_result(libc.mount(None, b"/", None, MS_REC | MS_PRIVATE, None), "mount")
     # The private copies of inherited FUSE mounts would keep their connections open.
-    for fields in map(str.split, Path("/proc/self/mounts").read_text().splitlines()):
+    for fields in map(str.split, Path("/proc/self/mounts").read_text(errors="replace").splitlines()):
         if fields[2].startswith("fuse."):
             libc.umount2(fields[1].encode(), MNT_DETACH)
     if uses_user_namespace:
