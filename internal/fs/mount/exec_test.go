@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -29,10 +30,11 @@ func TestExecWithOutstandingWriteReturns(t *testing.T) {
 	file := startOutcomeFile(t)
 	file.appendRemotely(t, "old bytes")
 	file.setHook(func(input *fuse.WriteIn) fuse.Status {
-		waitUntil(t, "execve waits for the request", func() bool {
+		// A failed require would end this goroutine without a reply to the request.
+		assert.Eventually(t, func() bool {
 			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", input.Pid))
 			return regexp.MustCompile(`(?s)State:\tD.*VmLib:\s+0 kB`).Match(status)
-		})
+		}, conditionTimeout, time.Millisecond, "execve waits for the request")
 		return fuse.OK
 	})
 	command := exec.Command("python3", "-c", execProgram, file.path, fmt.Sprint(unix.SYS_IO_SETUP), fmt.Sprint(unix.SYS_IO_SUBMIT))

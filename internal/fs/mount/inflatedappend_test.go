@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"fmt"
 	"os"
 	"runtime"
 	"strconv"
@@ -11,6 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // startBlockedWrite returns once a write of data is blocked in the kernel.
@@ -48,16 +52,26 @@ func TestIsolatedAppenderKeepsNoOutdatedSizeAndGetsExactPosition(t *testing.T) {
 			result := startBlockedWrite(t, descriptor, "local")
 			file.cluster.Heal()
 			require.NoError(t, <-result)
-			position, err := unix.Seek(descriptor, 0, unix.SEEK_CUR)
-			if lacksHandles {
+			firstPosition, err := unix.Seek(descriptor, 0, unix.SEEK_CUR)
+			position := firstPosition
+			if firstPosition == fs.MaxFileSize+int64(len("local")) {
 				waitUntil(t, "the position is not inflated", func() bool {
 					position, err = unix.Seek(descriptor, 0, unix.SEEK_CUR)
-					return position < 1<<62
+					return position != firstPosition
 				})
 			}
 			require.NoError(t, err)
 			require.EqualValues(t, len("oldnewlocal"), position)
 			require.Equal(t, "oldnewlocal", string(readAt(t, descriptor, 100, 0)))
+			// The append can win the inode lock against suspendAppends, and the lseek can precede the mount's.
+			t.Run("T25", func(t *testing.T) {
+				knownbug.ExpectIntermittentFailure(t, "T25", func() error {
+					if firstPosition != position {
+						return fmt.Errorf("the position directly after the append was %d instead of %d", firstPosition, position)
+					}
+					return nil
+				})
+			})
 		})
 	}
 }

@@ -100,17 +100,19 @@ func TestLateRevalidationKeepsRenamedDirectoryAttached(t *testing.T) {
 }
 
 func TestWriteIsWholeOrFailsIfItsMountEnds(t *testing.T) {
-	file, data := startOutcomeFile(t), generateBytes(3*mebibyte)
+	file, data, abort := startOutcomeFile(t), generateBytes(3*mebibyte), newEvent()
 	descriptor := openFile(t, file.path, unix.O_WRONLY)
 	defer func() { assert.NoError(t, mount.Detach(filepath.Dir(file.path))) }()
 	file.setHook(func(input *fuse.WriteIn) fuse.Status {
 		if input.Offset > 0 {
 			// This aborts the connection, as the death of the process does.
 			assert.ErrorIs(t, unix.Unmount(filepath.Dir(file.path), unix.MNT_FORCE), unix.EBUSY)
+			abort.signal()
 		}
 		return fuse.OK
 	})
 	length, err := unix.Write(descriptor, data)
+	abort.wait(t, "return of the forced unmount")
 	file.requireContent(t, data)
 	knownbug.ExpectFailure(t, "K13", func() error {
 		if err == nil && length < len(data) {

@@ -44,12 +44,15 @@ func requireWritableMappings(t *testing.T) {
 // mapForWriting returns a new descriptor of path, and its shared mapping of length bytes.
 func mapForWriting(t *testing.T, path string, length int) (int, []byte) {
 	descriptor := openFile(t, path, unix.O_RDWR)
-	return descriptor, mapFile(t, descriptor, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	mapping := mapFile(t, descriptor, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	// munmap would wait for the writebacks with mmap_lock, which a mount in this process needs to allocate memory.
+	t.Cleanup(func() { _ = unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) })
+	return descriptor, mapping
 }
 
 // countResidentPages returns the number of pages of mapping that are in the page cache.
 func countResidentPages(t *testing.T, mapping []byte) int {
-	flags := make([]byte, len(mapping)/os.Getpagesize())
+	flags := make([]byte, (len(mapping)+os.Getpagesize()-1)/os.Getpagesize())
 	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&flags[0])))
 	require.Zero(t, errno)
 	return bytes.Count(flags, []byte{1})

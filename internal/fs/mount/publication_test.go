@@ -34,12 +34,16 @@ func TestDropWritesDirtyPagesBackConcurrently(t *testing.T) {
 	requireWritableMappings(t)
 	const dirtyPageCount = 16
 	var writeCount atomic.Int32
+	var hasStored atomic.Bool
 	allWrites, length := newEvent(), 2*dirtyPageCount*os.Getpagesize()
 	hooks := &interceptor{beforeWrite: func() {
 		if writeCount.Add(1) == dirtyPageCount {
 			allWrites.signal()
 		}
-		allWrites.wait(t, "concurrent writeback of every page")
+		// The kernel's flusher or an expiry can write a page back before the drop.
+		if hasStored.Load() {
+			allWrites.wait(t, "concurrent writeback of every page")
+		}
 	}}
 	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
 	path, remote := startInterceptor(t, openFileSystem(t, cluster), hooks)+"/file", openFileSystem(t, cluster)
@@ -48,8 +52,10 @@ func TestDropWritesDirtyPagesBackConcurrently(t *testing.T) {
 	descriptor, inode := openDescriptor(t, path, unix.O_RDWR), getStatus(t, path).Ino
 	mapping := mapFile(t, descriptor, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	require.NoError(t, unix.Close(descriptor))
-	expected := storeToAlternatePages(t, mapping)
+	defer func() { assert.NoError(t, unix.Msync(mapping, unix.MS_SYNC)) }() // See mapForWriting.
 	hooks.isActive.Store(true)
+	expected := storeToAlternatePages(t, mapping)
+	hasStored.Store(true)
 	truncateRemotely(t, remote, inode, int64(length+1))
 	requireContent(t, path, append(expected, 0))
 }

@@ -91,7 +91,7 @@ func TestCallsThatStartLateInAnOutageSucceed(t *testing.T) {
 		}
 	})
 	queuedResult := make(chan error, 1)
-	time.AfterFunc(timeout*9/10, func() { queuedResult <- getError(unix.Pwrite(descriptor, []byte("late"), 1)) })
+	defer time.AfterFunc(timeout*9/10, func() { queuedResult <- getError(unix.Pwrite(descriptor, []byte("late"), 1)) }).Stop()
 	require.ErrorIs(t, getError(unix.Pwrite(descriptor, []byte("early"), 0)), unix.EIO)
 	require.NoError(t, <-queuedResult)
 }

@@ -224,8 +224,11 @@ func TestCopyRangeIntoMappedFileIsAtomic(t *testing.T) {
 		writeFile(t, path, make([]byte, length+2))
 		descriptor, mapping := mapForWriting(t, path, length+2)
 		reader, pageLength := openFile(t, remotePath, unix.O_RDONLY), os.Getpagesize()
-		defer repeatInBackground(t, func() { assert.True(t, isUniform(readAt(t, reader, pageLength-1, 1))) })()
-		defer repeatInBackground(t, func() { assert.True(t, isUniform(readAt(t, reader, 2*mebibyte-pageLength, int64(pageLength)))) })()
+		defer repeatInBackground(t, func() {
+			content := readAt(t, reader, length+1, 0)
+			isSplitAt := func(offset int) bool { return isUniform(content[1:offset]) && isUniform(content[offset:]) }
+			assert.True(t, isSplitAt(pageLength) || isSplitAt(2*mebibyte), "a read has seen a part of a call")
+		})()
 		for value := range byte(4) {
 			writeFile(t, path+".source", bytes.Repeat([]byte{value}, length))
 			mapping[0]++
