@@ -8,4 +8,4 @@
 
 **Cost.** Each append waits one round trip for the mounts that tail the file. [page-cache.md](page-cache.md) measured about half the appends per second for six such readers with `sendfile`.
 
-**Test.** `TestTailingReaderKeepsTheExactSize`.
+**Test.** `TestTailingReaderKeepsTheExactSize`. `TestIsolatedMountReportsTheExactReadableLength` is the expected failure for a cut-off mount. `FIONREAD` returns an `int`, so it gives 0 there at position 0.

@@ -12,4 +12,4 @@ Clipping the reply to the cached size was rejected: the raise would then expose 
 
 **Cost.** Two notifications for each write that extends a file that is open with `O_RDWR`, and sometimes a second drop of the last page.
 
-**Tests.** `TestWritebackKeepsRemoteAppends`, `TestStoresToBytesThatWereJustReadAreCommitted`, `TestConcurrentCallsLoseNoBytes`.
+**Tests.** `TestWritebackKeepsRemoteAppends`, `TestStoresToBytesThatWereJustReadAreCommitted`, `TestConcurrentCallsLoseNoBytes`. The expected failure `TestStoresToBytesThatOnlyTheMappingHasShownAreCommitted` polls the mapping and stores zeros. It lost 71 and 77 of 101 in two runs.

@@ -20,4 +20,4 @@
 
 **What remains.** `filemap_get_pages` takes a page without its lock, so a splice can read the pages of the held writeback. If the file ends in one, the size is not inflated until then, because that would expose zeros. A writeback needs a background slot, so dirty pages stay, locked, while 128 asynchronous calls wait for the cluster, and while an `fsync` or a truncation waits for the held writeback.
 
-**Tests.** `TestHeldWritebackDoesNotWaitForTheExpiry`, `TestIsolatedMountDropsDirtyPagesAndKeepsTheirStores`, `TestIsolatedMountWithBlockedPageReadInflatesItsSize`, `TestIsolatedAppenderKeepsNoOutdatedSizeAndGetsExactPosition`.
+**Tests.** `TestHeldWritebackDoesNotWaitForTheExpiry`, `TestIsolatedMountDropsDirtyPagesAndKeepsTheirStores`, `TestIsolatedMountWithBlockedPageReadInflatesItsSize`, `TestIsolatedAppenderKeepsNoOutdatedSizeAndGetsExactPosition`. `TestSpliceOfDirtyPageOnIsolatedMountIsNotStale` is the expected failure.

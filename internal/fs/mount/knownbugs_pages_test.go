@@ -130,3 +130,71 @@ func TestSpliceOfGrowingFileNeverEndsInZeros(t *testing.T) {
 		return nil
 	})
 }
+
+// The last page shows appended bytes before the kernel's size includes them, and the kernel zeroes those in place.
+func TestStoresToBytesThatOnlyTheMappingHasShownAreCommitted(t *testing.T) {
+	expectIntermittentFailureOnMounts(t, "N15", func(t *testing.T, mounts mountPair) error {
+		const appendCount = 100
+		mapperPath, appenderPath := mounts.getPaths("file")
+		writeFile(t, appenderPath, []byte("x"))
+		appender := openFile(t, appenderPath, unix.O_RDWR|unix.O_APPEND)
+		_, mapping := mapForWriting(t, mapperPath, os.Getpagesize())
+		offset := 0
+		stop := repeatInBackground(t, func() {
+			if mapping[offset] == 'x' {
+				mapping[offset] = 0
+				offset++
+			}
+		})
+		defer stop()
+		for range appendCount {
+			writeAt(t, appender, []byte("x"), 0)
+		}
+		stop()
+		require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+		if lostCount := bytes.Count(readAt(t, appender, offset, 0), []byte("x")); lostCount > 0 {
+			return fmt.Errorf("%d of %d stores are lost", lostCount, offset)
+		}
+		return nil
+	})
+}
+
+// The kernel answers FIONREAD from its cached size, which an expiry inflates.
+func TestIsolatedMountReportsTheExactReadableLength(t *testing.T) {
+	file := startRemoteFile(t)
+	file.write(t, []byte("old"), 0)
+	descriptor := openFile(t, file.path, unix.O_RDONLY)
+	file.cluster.Network.Isolate(file.mountClient.Name)
+	defer file.cluster.Heal()
+	waitUntil(t, "the size is inflated", func() bool { return getCachedSize(t, descriptor) > int64(len("old")) })
+	length, err := unix.IoctlGetUint32(descriptor, unix.TIOCINQ) // This is FIONREAD.
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "K21", func() error {
+		if int(length) != len("old") {
+			return fmt.Errorf("FIONREAD gave %d instead of %d", length, len("old"))
+		}
+		return nil
+	})
+}
+
+// A splice takes the page of the held writeback without its lock.
+func TestSpliceOfDirtyPageOnIsolatedMountIsNotStale(t *testing.T) {
+	requireWritableMappings(t)
+	file, length := startRemoteFile(t), 2*os.Getpagesize()
+	file.write(t, make([]byte, length), 0)
+	descriptor, mapping := mapForWriting(t, file.path, length)
+	destination := openFile(t, t.TempDir()+"/copy", unix.O_RDWR|unix.O_CREAT)
+	copyInKernel(t, mapping[:1], []byte("a"))
+
+	file.cluster.Network.Isolate(file.mountClient.Name)
+	defer file.cluster.Heal()
+	file.write(t, []byte("b"), 1) // This returns once the mount's subscription has expired.
+	defer time.AfterFunc(time.Second, file.cluster.Heal).Stop()
+	require.NoError(t, getError(unix.Sendfile(destination, descriptor, new(int64(1)), 1)))
+	knownbug.ExpectIntermittentFailure(t, "N35", func() error {
+		if actual := readAt(t, destination, 1, 0); string(actual) != "b" {
+			return fmt.Errorf(`sendfile gave %q instead of "b"`, actual)
+		}
+		return nil
+	})
+}
