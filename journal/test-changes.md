@@ -222,3 +222,21 @@ A model that wrote none of these changes checked them. The earlier weakenings ar
 | `TestParityAndMirrorSurviveACrashWithoutADirectorySyncByPebble` writes a copy | As strict, by reading. The expected bytes can no longer change. |
 | `CrashMajorityOf` lists the ranges from their leaders | As strict, by reading. The same range loses its majority, and no other does. |
 | The tests that use `CrashMajorityOf` | The two of `internal/fs/content` accepted blocked calls that failed at once, and so held no budget. They now require that those calls outlast the prompt one, and pass 30 runs. The three of `internal/fs` are sound by reading. |
+
+# Sixth review: the commits after 39c4f11
+
+A model that wrote none of these changes read every changed or removed line of the `_test.go` files that existed at 39c4f11. The verdicts rest on reading; the product was not broken to confirm them.
+
+| Change | Verdict |
+|---|---|
+| `TestCopyRangeIntoMappedFileIsAtomic` takes three calls instead of one | **Weaker, and tightened.** The short counts are the cost of [N21](n21-copy-range-loses-stores.md). But no concurrent read covered the third call, or two intervals at once. One read now covers all bytes, and must show a state between two calls. A copy into an unmapped file must still take one call. |
+| `TestIsolatedAppenderKeepsNoOutdatedSizeAndGetsExactPosition` | Stricter about `EINTR`, and **weaker about the position**, which directly after the append is an expected failure of [T25](t25-append-gives-eintr.md). This review extended that to the privileged mount. Only 2^62 plus the length is tolerated, and it must become exact. |
+| K9: `TestBindMountSurvivesRemoteRename` | Now strict, in six cases instead of one. The first lookup of the old name may give `EINTR` before `ENOENT`, which is the cost of the fix. A mount on a file has an expected failure. |
+| K30: `TestReadsStayBoundedInAnOutage` was removed | Justified. It required a gate that stays closed, and the bound is now behind the gate. One test requires that each read beyond the budget is marked, and another that a marked read takes no memory without the second budget. None measures the total. |
+| K35: `TestDeadlockOfRecordLocksIsDetected` | Stricter: exactly one wait fails, and no OFD lock does. It may take 30 s; the former 1 s only ended an expected failure. |
+| K38: `TestChangeOfUninspectableCallerRespectsChmodAfterKernelCheck` | Stricter: seven calls instead of one, each with its errno and a control. The race that remains has an expected failure. |
+| K22: `TestSmallFilesOfOneDirectoryFillAllDisks` moved to `internal/fs` | The same 85% on a real cluster, but with **six nodes instead of seven**. Its author measured 82% in two of 20 runs on seven, which no test shows. |
+| The markers of T29 and N45 are gone, that of K17 is strict, and an undecided history fails its seed | Stricter |
+| `checkCallsBesideOutage`, `TestWriteFormatFixture`, `TestEveryPlantedBugAppliesAndCompiles`, and more cases in the tests of `..`, a restore and a local copy | Stricter |
+| Extracted helpers, new signatures, a registry for nodes with credentials, a stored registration for a subscriber, and a wait for `DiskConfirmed` | As strict. Only the setup changed. |
+| `TestScriptsShowOpenBugs` lost 17 scripts | They left with their fixes. This review did not run them. |
