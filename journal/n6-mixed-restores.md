@@ -14,6 +14,10 @@ Retiring such a store was rejected: if every node is restored that way, none wou
 
 **Cost.** Up to four small syncs per 0.5 s while chunks are written or freed. A node with such a mixture reads all its file bytes before it starts.
 
-**Single segments.** The version did not reveal the restore or the deletion of one segment, so a node still claimed bytes that it lacked. Each extent record now names its payload and orders it by the log. A start reads the newest payload of each segment whose `ctime` is later than the last write of the version file, and verifies the whole segment if that is wrong. The `ctime` alone would make a `chown` read the whole disk, and the newest payload alone would cost each start one read per segment. The cost is 24 bytes per payload and one `stat` per segment at a start. Only a read or the scrub finds a segment that is overwritten under a running node, or one whose payloads all predate disk format 3.
+**Single segments.** The version did not reveal the restore or the deletion of one segment, so a node still claimed bytes that it lacked. Each extent record now names its payload and orders it by the log. A start reads the newest payload of each segment whose `ctime` is later than the last write of the version file, and verifies the whole segment if that is wrong. The `ctime` alone would make a `chown` read the whole disk, and the newest payload alone would cost each start one read per segment. The cost is 24 bytes per payload and one `stat` per segment at a start.
+
+An independent test found two gaps in that: a truncated segment whose newest payload had reused space near its start, and a segment whose payloads all predate disk format 3. A changed segment is now also verified if it ends before its last extent, or has only such payloads. After a move or a `chown`, one start therefore reads all segments of the latter kind.
+
+**Limits.** Only a read or the scrub finds a segment that is overwritten under a running node, or restored before the first start in disk format 3. That start has no version file to compare with, so every upgrade would have to read the whole disk. Both have expected-failure tests.
 
 **Tests.** `version_test.go` and `restored_segment_test.go` in `internal/storage/payload`, and `TestNodeWithRestoredSegmentsCountsAsLackingTheLaterParts` in `internal/kv/payloadserver`.

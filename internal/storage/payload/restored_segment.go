@@ -19,6 +19,7 @@ import (
 //
 // Such a segment has changed since the previous process last wrote that file, but so has one that was moved or
 // has a new owner. Only an old copy lacks its newest payload, so one read tells them apart.
+// Disk format 2 does not record which is the newest, so a changed segment with only such payloads is verified.
 func (s *Store) verifyRestoredSegments() error {
 	var stopTime time.Time
 	if info, err := s.config.FS.Stat(s.config.FS.PathJoin(s.config.Directory, versionFileName)); err == nil {
@@ -30,9 +31,7 @@ func (s *Store) verifyRestoredSegments() error {
 	}
 	segmentIDs, isRestored := slices.Sorted(maps.Keys(s.allocator.segments)), map[uint64]bool{}
 	for index, checked := range concurrent.Map(segmentIDs, verificationConcurrency, func(segmentID uint64) (checked result) {
-		if info, err := s.config.FS.Stat(s.files.getPath(segmentID)); err != nil || hasChangedSince(info, stopTime) {
-			checked.isRestored, checked.err = s.lacksNewestPayload(segmentID)
-		}
+		checked.isRestored, checked.err = s.mayLackPayloads(segmentID, stopTime)
 		return checked
 	}) {
 		if checked.err != nil {
@@ -44,7 +43,7 @@ func (s *Store) verifyRestoredSegments() error {
 	if len(isRestored) == 0 {
 		return nil
 	}
-	s.config.Logger.Warn("segments lack their newest chunks, as after a restore: verifying them before the node starts",
+	s.config.Logger.Warn("segments have changed and may lack chunks, as after a restore: verifying them before the node starts",
 		"directory", s.config.Directory, "segment_count", len(isRestored))
 	return s.verifySegments(func(segmentID uint64) bool { return isRestored[segmentID] })
 }
@@ -55,14 +54,29 @@ func hasChangedSince(info vfs.FileInfo, startTime time.Time) bool {
 	return isOnDisk && !time.Unix(stat.Ctim.Unix()).Before(startTime)
 }
 
-func (s *Store) lacksNewestPayload(segmentID uint64) (bool, error) {
+// mayLackPayloads takes a zero stopTime for a store without a version file, in which every segment counts as changed.
+func (s *Store) mayLackPayloads(segmentID uint64, stopTime time.Time) (bool, error) {
+	var fileBytes, requiredBytes int64
+	if info, err := s.config.FS.Stat(s.files.getPath(segmentID)); err == nil {
+		if !hasChangedSince(info, stopTime) {
+			return false, nil
+		}
+		fileBytes = info.Size()
+	}
 	var newest extentRecord
 	if err := scanExtents(s.engine, segmentID, func(record extentRecord) {
+		requiredBytes = max(requiredBytes, record.offset+record.length)
 		if record.logEnd > newest.logEnd {
 			newest = record
 		}
-	}); err != nil || newest.logEnd == 0 {
+	}); err != nil || requiredBytes == 0 {
 		return false, err
+	}
+	if fileBytes < requiredBytes {
+		return true, nil
+	}
+	if newest.logEnd == 0 {
+		return !stopTime.IsZero(), nil
 	}
 	reference, err := s.FindReference(newest.id)
 	if reference == nil {

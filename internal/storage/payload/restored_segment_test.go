@@ -1,17 +1,22 @@
 package payload
 
 import (
+	"encoding/binary"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 func TestOpenFindsThePayloadsThatOneRestoredSegmentLacks(t *testing.T) {
-	for name, isDeleted := range map[string]bool{"restored": false, "deleted": true} {
+	for _, name := range []string{"restored", "deleted", "truncated"} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := newDiskFixture(t, testSegmentBytes)
@@ -27,17 +32,81 @@ func TestOpenFindsThePayloadsThatOneRestoredSegmentLacks(t *testing.T) {
 				require.Less(t, f.findLocation(newest).Offset, f.findLocation(kept).Offset)
 				advanceTime(fullScanInterval)
 				require.NoError(t, f.engine.Sync())
+				keptOffset := f.findLocation(kept).Offset
 				f.closeStore()
 
-				if isDeleted {
+				switch name {
+				case "truncated":
+					require.NoError(t, os.Truncate(path, keptOffset))
+				case "deleted":
 					require.NoError(t, os.Remove(path))
-				} else {
+				default:
 					require.NoError(t, errors.Join(os.WriteFile(path, backup, 0o600), os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0))))
 				}
 				f.openStore(f.config, 0)
-				f.requireStored(kept, !isDeleted)
-				f.requireStored(newest, false)
+				f.requireStored(kept, name == "restored")
+				f.requireStored(newest, name == "truncated")
 			})
 		})
 	}
+}
+
+// restoreFormat2Segment reports whether Open still counts as stored a payload of disk format 2 that its restored segment lacks.
+func restoreFormat2Segment(t *testing.T, isUpgraded bool) (isStored bool) {
+	synctest.Test(t, func(t *testing.T) {
+		f, earlier, later := newDiskFixture(t, testSegmentBytes), generatePayload(1, 100_000), generatePayload(2, 100_000)
+		f.holdPayload(earlier, "earlier")
+		segmentID := f.findLocation(earlier).SegmentId
+		backup, err := os.ReadFile(f.files.getPath(segmentID))
+		require.NoError(t, err)
+		f.holdPayload(later, "later")
+		advanceTime(fullScanInterval)
+		for _, stored := range []testPayload{earlier, later} {
+			allocated := getExtent(f.findLocation(stored))
+			key := encodeNumericKey(kindExtent, segmentID, uint64(allocated.offset))
+			require.NoError(t, f.engine.Set(key, binary.BigEndian.AppendUint32(nil, uint32(allocated.length)), engine.Sync))
+		}
+		if !isUpgraded {
+			require.NoError(t, f.engine.Set([]byte(versionKey), make([]byte, 8), engine.Sync))
+			require.NoError(t, os.Remove(filepath.Join(f.config.Directory, versionFileName)))
+		}
+		f.closeStore()
+
+		require.NoError(t, os.WriteFile(f.files.getPath(segmentID), backup, 0o600))
+		f.openStore(f.config, 0)
+		f.requireStored(earlier, true)
+		isStored, err = f.IsStored(later.PayloadReference)
+		require.NoError(t, err)
+	})
+	return isStored
+}
+
+func TestOpenFindsThePayloadsThatARestoredSegmentOfFormat2Lacks(t *testing.T) {
+	require.False(t, restoreFormat2Segment(t, true))
+}
+
+func TestUpgradeFindsThePayloadsThatARestoredSegmentLacks(t *testing.T) {
+	isStored := restoreFormat2Segment(t, false)
+	knownbug.ExpectFailure(t, "N6", func() error { return checkAbsence(isStored) })
+}
+
+func TestOpenStoreFindsThePayloadsThatAnOverwrittenSegmentLacks(t *testing.T) {
+	var isStored bool
+	synctest.Test(t, func(t *testing.T) {
+		f, lost := newDiskFixture(t, testSegmentBytes), generatePayload(1, 100_000)
+		f.holdPayload(lost, "lost")
+		require.NoError(t, os.WriteFile(f.files.getPath(f.findLocation(lost).SegmentId), make([]byte, testSegmentBytes), 0o600))
+		advanceTime(fullScanInterval)
+		var err error
+		isStored, err = f.IsStored(lost.PayloadReference)
+		require.NoError(t, err)
+	})
+	knownbug.ExpectFailure(t, "N6", func() error { return checkAbsence(isStored) })
+}
+
+func checkAbsence(isStored bool) error {
+	if isStored {
+		return errors.New("IsStored is true for a payload that its segment lacks")
+	}
+	return nil
 }
