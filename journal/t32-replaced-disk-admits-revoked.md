@@ -6,8 +6,12 @@ Found by an independent test of the operator's procedures.
 
 **Cause.** `init` writes no address of another node, so the empty registry had nobody to ask and counted as synchronized.
 
-**Fix.** A registry that was not loaded from its file is incomplete until one exchange has succeeded, in either direction. Until then it is not saved, and clients wait. An exchange between two such nodes counts too, or a cluster whose registries are all lost would never admit a client again.
+**Fix.** A registry that was not loaded from its file is incomplete until an exchange with a complete one has succeeded, in either direction. Until then it is not saved, and clients wait. So does every call of the node role but the exchange. It is also complete once every member has answered, or a cluster whose registries are all lost would never admit a client again.
 
-**Cost.** Such a node serves no client while it reaches no peer. It has no replica then.
+**Failed attempt.** The first fix counted an exchange between two incomplete registries, and exempted the node role. An independent test was admitted through two empty disks, and with the credential of a retired server.
 
-**Test.** `TestNodeWithoutARegistryAdmitsNoClientUntilAnExchange`.
+**Cost.** Such a node serves no client while it reaches no peer with a registry.
+
+**Limit.** A peer that has itself missed a revocation passes on a registry without it ([K39](../README.md#known-issues)).
+
+**Tests.** `TestNodeWithoutARegistryAdmitsNoClientUntilAnExchange`, `TestNodesWithoutARegistryWaitForEveryMember` and `TestCallOfTheNodeRoleWaitsForTheRevocations`.

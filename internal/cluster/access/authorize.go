@@ -11,8 +11,8 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// AuthorizeCall is rpc.ServerConfig.AuthorizeCall. It limits the store's requests by the
-// caller's role. It runs on the first node that a request reaches, and so before that
+// AuthorizeCall limits the store's requests by the caller's role.
+// It runs on the first node that a request reaches, and so before that
 // node forwards or coordinates it with its own credential.
 func AuthorizeCall(caller certificate.Identity, message rpc.Message) error {
 	switch request := message.(type) {

@@ -43,10 +43,28 @@ func (s *Service) Run(ctx context.Context) {
 		rounds.Go(func() {
 			// A seed is needed only if the registry is lost, or all addresses in it have changed.
 			peers := s.SamplePeers(1)
-			if !slices.ContainsFunc(s.exchangeWithNodes(ctx, peers), isConfirmed) && len(seeds) > 0 {
+			isAnswered := slices.ContainsFunc(s.exchangeWithNodes(ctx, peers), isConfirmed)
+			if (!isAnswered || !s.registry.isComplete.Load()) && len(seeds) > 0 {
 				s.exchangeWithNodes(ctx, []string{seeds[roundIndex%len(seeds)]})
 			}
+			if !s.registry.isComplete.Load() {
+				s.recoverRegistry(ctx)
+			}
 		})
+	}
+}
+
+// recoverRegistry asks every member. If all answer, no other copy remains to wait for, even if each has lost its registry.
+func (s *Service) recoverRegistry(ctx context.Context) {
+	addresses := slices.DeleteFunc(s.config.ListRetainedAddresses(), func(address string) bool { return address == s.address })
+	if unconfirmed := slices.DeleteFunc(s.exchangeWithNodes(ctx, addresses), isConfirmed); len(addresses) > 0 && len(unconfirmed) == 0 {
+		s.logSaveError(s.completeRegistry())
+	}
+}
+
+func (s *Service) logSaveError(err error) {
+	if err != nil {
+		s.config.Logger.Warn("keeping tokens and revocations only in memory", "error", err)
 	}
 }
 
@@ -75,15 +93,17 @@ func (s *Service) exchangeWithNode(ctx context.Context, address string, changes 
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	var response wire.ExchangeAccessResponse
-	request := &wire.ExchangeAccessRequest{Records: changes, Digest: s.registry.getSnapshot().digest}
+	isIncomplete := !s.registry.isComplete.Load() // This precedes the snapshots that it describes.
+	request := &wire.ExchangeAccessRequest{Records: changes, Digest: s.registry.getSnapshot().digest, IsIncomplete: isIncomplete}
 	if _, err := s.client.Call(ctx, address, methodExchange, request, &response, nil); err != nil {
 		return 0, err
 	}
-	if err := errors.Join(s.applyRecords(response.Records...), s.completeRegistry()); err != nil {
-		s.config.Logger.Warn("keeping tokens and revocations only in memory", "error", err)
+	s.logSaveError(s.applyRecords(response.Records...))
+	if !response.IsIncomplete {
+		s.logSaveError(s.completeRegistry())
 	}
 	if snapshot := s.registry.getSnapshot(); !bytes.Equal(snapshot.digest, response.Digest) {
-		request = &wire.ExchangeAccessRequest{Records: snapshot.records, Digest: snapshot.digest}
+		request = &wire.ExchangeAccessRequest{Records: snapshot.records, Digest: snapshot.digest, IsIncomplete: isIncomplete}
 		if _, err := s.client.Call(ctx, address, methodExchange, request, nil, nil); err != nil {
 			return 0, err
 		}
@@ -95,16 +115,18 @@ func (s *Service) handleExchange(_ context.Context, request *wire.ExchangeAccess
 	if err := s.applyRecords(request.Records...); err != nil && len(request.Records) > 0 {
 		return nil, nil, err
 	}
+	isIncomplete := !s.registry.isComplete.Load()
 	snapshot := s.registry.getSnapshot()
-	response := &wire.ExchangeAccessResponse{Digest: snapshot.digest, CredentialId: uint64(s.config.Credential.GetIdentity().ID)}
+	response := &wire.ExchangeAccessResponse{Digest: snapshot.digest, CredentialId: uint64(s.config.Credential.GetIdentity().ID), IsIncomplete: isIncomplete}
 	if !bytes.Equal(snapshot.digest, request.Digest) {
 		response.Records = snapshot.records
-		return response, nil, nil
+	} else if !request.IsIncomplete {
+		return response, nil, s.completeRegistry()
 	}
-	return response, nil, s.completeRegistry()
+	return response, nil, nil
 }
 
-// completeRegistry follows the merge of all records of a peer.
+// completeRegistry follows the merge of all records of a complete peer, or of every member.
 func (s *Service) completeRegistry() error {
 	if s.registry.isComplete.Swap(true) {
 		return nil

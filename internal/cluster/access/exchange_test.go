@@ -21,12 +21,19 @@ import (
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
-// startService starts one with an empty data directory, and with node0 as its seed.
-func startService(t *testing.T, network *memnet.Network, authority certificate.Authority, address string) *Service {
+// startService starts one with node0 as its seed, as a member of a cluster of node0 to node2.
+func startService(t *testing.T, network *memnet.Network, authority certificate.Authority, address string, hasRegistry bool) *Service {
+	directory := t.TempDir()
+	if hasRegistry {
+		require.NoError(t, CreateRegistry(directory, authority))
+	}
 	logger := slog.New(slog.DiscardHandler)
 	credential, err := authority.IssueCredential(setLifetime(certificate.Identity{ID: generateID(), Name: address, Role: certificate.RoleNode}, time.Hour))
 	require.NoError(t, err)
-	service, err := OpenService(ServiceConfig{Credential: credential, DataDirectory: t.TempDir(), SeedAddresses: []string{"node0"}, Logger: logger})
+	service, err := OpenService(ServiceConfig{
+		Credential: credential, DataDirectory: directory, SeedAddresses: []string{"node0"}, Logger: logger,
+		ListRetainedAddresses: func() []string { return []string{"node0", "node1", "node2"} },
+	})
 	require.NoError(t, err)
 	endpoint := network.NewEndpoint(address)
 	server, err := rpc.NewServer(rpc.ServerConfig{Network: endpoint, Address: address, Logger: logger})
@@ -48,7 +55,7 @@ func startService(t *testing.T, network *memnet.Network, authority certificate.A
 func startServices(t *testing.T, network *memnet.Network) (services []*Service) {
 	authority := certificatetest.GenerateAuthority(t)
 	for index := range 3 {
-		services = append(services, startService(t, network, authority, fmt.Sprint("node", index)))
+		services = append(services, startService(t, network, authority, fmt.Sprint("node", index), index == 0))
 	}
 	return services
 }
@@ -61,7 +68,7 @@ func TestNodeWithoutARegistryAdmitsNoClientUntilAnExchange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, authority, revoked := memnet.New(1), certificatetest.GenerateAuthority(t), generateWorker()
 		network.Isolate("node0")
-		emptied, peer := startService(t, network, authority, "node0"), startService(t, network, authority, "node1")
+		emptied, peer := startService(t, network, authority, "node0", false), startService(t, network, authority, "node1", true)
 		record := buildCredentialRecord(revoked.Identity)
 		record.RevocationTime = time.Now().Unix()
 		require.NoError(t, peer.applyRecords(record))
@@ -72,6 +79,42 @@ func TestNodeWithoutARegistryAdmitsNoClientUntilAnExchange(t *testing.T) {
 		require.ErrorIs(t, emptied.AdmitPeer(revoked), rpc.ErrRevoked)
 		require.NoError(t, emptied.AdmitPeer(generateWorker()))
 	})
+}
+
+func TestNodesWithoutARegistryWaitForEveryMember(t *testing.T) {
+	for name, hasRegistry := range map[string]bool{"one has a registry": true, "none has a registry": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network, authority := memnet.New(1), certificatetest.GenerateAuthority(t)
+				emptied := []*Service{startService(t, network, authority, "node0", false), startService(t, network, authority, "node1", false)}
+				for _, service := range emptied {
+					require.Error(t, service.AdmitPeer(generateWorker()))
+					require.NoFileExists(t, service.registry.path)
+				}
+				for _, service := range append(emptied, startService(t, network, authority, "node2", hasRegistry)) {
+					require.NoError(t, service.AdmitPeer(generateWorker()))
+				}
+			})
+		})
+	}
+}
+
+func TestCallOfTheNodeRoleWaitsForTheRevocations(t *testing.T) {
+	for _, request := range []rpc.Message{&wire.CreateTokenRequest{}, &wire.RangeRequest{}} {
+		synctest.Test(t, func(t *testing.T) {
+			network, authority, revoked := memnet.New(1), certificatetest.GenerateAuthority(t), generateWorker().Identity
+			revoked.Role = certificate.RoleNode
+			network.Isolate("node0")
+			emptied, peer := startService(t, network, authority, "node0", false), startService(t, network, authority, "node1", true)
+			record := buildCredentialRecord(revoked)
+			record.RevocationTime = time.Now().Unix()
+			require.NoError(t, peer.applyRecords(record))
+			time.AfterFunc(time.Second, network.Heal)
+			require.NoError(t, emptied.AdmitCall(peer.config.Credential.GetIdentity(), &wire.ExchangeAccessRequest{}))
+			require.ErrorIs(t, emptied.AdmitCall(revoked, request), rpc.ErrRevoked)
+			require.NoError(t, emptied.AdmitCall(peer.config.Credential.GetIdentity(), request))
+		})
+	}
 }
 
 func TestUnansweredExchangesDoNotDelayTheNext(t *testing.T) {

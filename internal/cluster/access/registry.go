@@ -32,7 +32,7 @@ type registry struct {
 	path        string
 	fingerprint certificate.Fingerprint
 
-	// isComplete is set once the registry has the records of its file or of a peer. Until then it may lack any revocation.
+	// isComplete is set once the registry has the records of its file or of a complete peer. Until then it may lack any revocation.
 	isComplete atomic.Bool
 
 	// saveMutex precedes mutex, and guards savedDigest.

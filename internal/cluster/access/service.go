@@ -48,6 +48,8 @@ type ServiceConfig struct {
 	OnRevoked func(error)
 	// ListLiveAddresses returns the value of wire.CheckAccessResponse.LiveAddresses.
 	ListLiveAddresses func() []string
+	// ListRetainedAddresses returns the members that are not decommissioned or replaced, or nil if the node is no member.
+	ListRetainedAddresses func() []string
 }
 
 // Service is the part of a node that admits clients, issues certificates and keeps the registry.
@@ -65,7 +67,7 @@ type Service struct {
 	address string
 }
 
-// OpenService loads the registry. The caller passes AdmitPeer to its server and
+// OpenService loads the registry. The caller passes AdmitPeer and AdmitCall to its server and
 // AdmitNode to its client, and then calls Attach and Run.
 func OpenService(config ServiceConfig) (*Service, error) {
 	s := &Service{config: config, registry: newRegistry(config.DataDirectory, config.Credential.GetAuthority()), synchronized: make(chan struct{})}
@@ -105,6 +107,45 @@ func (s *Service) AdmitPeer(peer certificate.Peer) error {
 	return s.checkRevocation(peer.Identity)
 }
 
+// AdmitCall is rpc.ServerConfig.AuthorizeCall. AdmitPeer cannot delay the node role, which delivers the
+// revocations, but a server's commands and mounts have that role too. Its other calls therefore wait here.
+func (s *Service) AdmitCall(caller certificate.Identity, message rpc.Message) error {
+	if caller.Role == certificate.RoleNode {
+		if err := s.admitNodeCall(caller, message); err != nil {
+			return err
+		}
+	}
+	return AuthorizeCall(caller, message)
+}
+
+func (s *Service) admitNodeCall(caller certificate.Identity, message rpc.Message) error {
+	// With a registry from its file, a node replicates at once: a silent peer delays the first exchanges by exchangeTimeout.
+	mustWait := !s.registry.isComplete.Load()
+	switch message.(type) {
+	case *wire.ExchangeAccessRequest:
+		return nil
+	case *wire.CreateTokenRequest, *wire.RevokeRequest:
+		mustWait = true
+	}
+	if mustWait {
+		if err := s.waitForRevocations(); err != nil {
+			return err
+		}
+	} else if s.isSynchronized() {
+		return nil // A revocation closes the connection.
+	}
+	return s.checkRevocation(caller)
+}
+
+func (s *Service) isSynchronized() bool {
+	select {
+	case <-s.synchronized:
+		return true
+	default:
+		return false
+	}
+}
+
 func (s *Service) waitForRevocations() error {
 	<-s.synchronized
 	for deadline := time.Now().Add(registryTimeout); !s.registry.isComplete.Load(); {
@@ -142,12 +183,9 @@ func (s *Service) recordSelf() {
 
 // applyRecords merges records and enforces their revocations. It then makes them durable.
 func (s *Service) applyRecords(records ...*wire.AccessRecord) error {
-	if s.registry.merge(records...) {
-		select {
-		case <-s.synchronized:
-			s.server.RecheckClients()
-		default: // AdmitPeer would block, and Run rechecks.
-		}
+	// Before the synchronization AdmitPeer would block, and Run rechecks.
+	if s.registry.merge(records...) && s.isSynchronized() {
+		s.server.RecheckClients()
 	}
 	var err error
 	if s.registry.isComplete.Load() { // The next start would take any file for complete.

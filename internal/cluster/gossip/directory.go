@@ -18,7 +18,7 @@ import (
 // Config holds the dependencies of a Directory.
 type Config struct {
 	ClusterID uint64
-	// Self gives the ID, address and failure domain of this node.
+	// Self gives the ID, address, failure domain and copy time of this node.
 	Self *wire.NodeRecord
 	// Peers holds the nodes that were known before this start.
 	Peers []*wire.NodeRecord
@@ -26,10 +26,10 @@ type Config struct {
 	FormerNodeIDs []uint64
 	// IsFirstStart says that the ID of Self is new.
 	IsFirstStart bool
-	// IsReturning says that this node joined after the cluster had formed, and before this start.
+	// IsReturning says that this node joined after the cluster had formed, so a backup may lack it.
 	IsReturning bool
-	// WasCopied says that this node may have been restored from a backup.
-	WasCopied bool
+	// IsCopyAccepted returns the value of wire.GossipResponse.IsCopyAccepted. It is required if Self has a copy time.
+	IsCopyAccepted func() bool
 	// OnExcluded is called if the cluster was restored to a time before this node joined.
 	OnExcluded func(error)
 	// SeedAddresses are probed unless a known node answers there.
@@ -66,15 +66,14 @@ type Directory struct {
 	lastSpace atomic.Pointer[cachedSpace]
 	// soleHolderIDs is the last result of findSoleHolders.
 	soleHolderIDs atomic.Pointer[map[uint64]bool]
+	isQuarantined atomic.Bool
 
 	mutex   sync.RWMutex
 	members map[uint64]memberEntry
 	// answeringCounts counts, by address, the members for which isAnswering holds.
 	answeringCounts map[string]int
-	// refusingAddresses holds the nodes whose last answer was that they do not know this one.
-	refusingAddresses map[string]bool
-	routes            *routing.Table
-	log               *changeLog
+	routes          *routing.Table
+	log             *changeLog
 	// partners holds the links that have a goroutine.
 	partners []*link
 }
@@ -82,17 +81,16 @@ type Directory struct {
 // New returns a directory and registers its handlers. It learns nothing by itself until Run.
 func New(config Config) *Directory {
 	d := &Directory{
-		config:            config,
-		nodeID:            config.Self.NodeId,
-		sessionID:         rand.Uint64() | 1,
-		topologySignal:    make(chan struct{}, 1),
-		addressSignal:     make(chan struct{}, 1),
-		lossSignal:        make(chan struct{}, 1),
-		members:           map[uint64]memberEntry{},
-		answeringCounts:   map[string]int{},
-		refusingAddresses: map[string]bool{},
-		routes:            routing.NewTable(),
-		log:               newChangeLog(),
+		config:          config,
+		nodeID:          config.Self.NodeId,
+		sessionID:       rand.Uint64() | 1,
+		topologySignal:  make(chan struct{}, 1),
+		addressSignal:   make(chan struct{}, 1),
+		lossSignal:      make(chan struct{}, 1),
+		members:         map[uint64]memberEntry{},
+		answeringCounts: map[string]int{},
+		routes:          routing.NewTable(),
+		log:             newChangeLog(),
 	}
 	// The wall clock usually exceeds the versions of earlier starts. If it does
 	// not, the node sees its old record and supersedes it like a suspicion.
@@ -114,6 +112,9 @@ func (d *Directory) Run(ctx context.Context) {
 	tasks.Go(func() { d.runUsageReports(ctx) })
 	tasks.Go(func() { d.runProbes(ctx) })
 	tasks.Go(func() { d.runPeerSaves(ctx) })
+	if d.config.IsReturning {
+		tasks.Go(func() { d.runRestoreChecks(ctx) })
+	}
 	d.runPartners(ctx)
 	tasks.Wait()
 }

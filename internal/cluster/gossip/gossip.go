@@ -99,6 +99,9 @@ func (d *Directory) exchangeChanges(ctx context.Context, partner *link, target *
 	if err != nil {
 		return false, err
 	}
+	if response.IsSenderUnknown {
+		return false, fmt.Errorf("the node at %s runs on a copied data directory, and does not know this one", target.Address)
+	}
 	if previousSessionID := partner.pullCursor.SessionId; previousSessionID != 0 && previousSessionID != response.Cursor.SessionId {
 		// The partner has restarted with an empty cache.
 		endSequence, hasMore = 0, true
@@ -107,13 +110,15 @@ func (d *Directory) exchangeChanges(ctx context.Context, partner *link, target *
 	return hasMore || response.HasMore, nil
 }
 
-// probeNode sends target its own record, which it refutes in the response.
-func (d *Directory) probeNode(ctx context.Context, target *wire.NodeRecord) {
+// probeNode sends target its own record, which it refutes in the response. The result is nil after an error.
+func (d *Directory) probeNode(ctx context.Context, target *wire.NodeRecord) *wire.GossipResponse {
 	self, _ := d.FindMember(d.nodeID)
 	changes := &wire.GossipChanges{Nodes: []*wire.NodeRecord{self.Record, target}}
-	if _, err := d.callGossip(ctx, target, &wire.GossipRequest{Changes: changes}); err != nil {
+	response, err := d.callGossip(ctx, target, &wire.GossipRequest{Changes: changes})
+	if err != nil {
 		d.config.Logger.Debug("probe failed", "address", target.Address, "error", err)
 	}
+	return response
 }
 
 // callGossip completes and sends request, and merges the response.
@@ -122,14 +127,14 @@ func (d *Directory) callGossip(ctx context.Context, target *wire.NodeRecord, req
 	defer cancel()
 	request.ClusterId, request.SenderSessionId = d.config.ClusterID, d.sessionID
 	if d.mayBeRestored(target) {
-		request.ReturningNodeId = d.nodeID
+		request.ReturningNodeId, request.ReceiverCopyTime = d.nodeID, target.CopyTime
 	}
 	address, response := target.Address, &wire.GossipResponse{}
 	if _, err := d.config.Client.Call(ctx, address, methodGossip, request, response, nil); err != nil {
 		return nil, err
 	}
-	if d.recordAnswer(address, response.IsSenderUnknown); response.IsSenderUnknown {
-		return nil, fmt.Errorf("the node at %s was restored, and does not know this one", address)
+	if response.IsSenderUnknown {
+		return response, nil
 	}
 	if response.Cursor == nil {
 		return nil, fmt.Errorf("gossip response from %s has no cursor", address)
@@ -145,8 +150,8 @@ func (d *Directory) handleGossip(ctx context.Context, request *wire.GossipReques
 	if request.ReceiverNodeId != 0 && request.ReceiverNodeId != d.nodeID {
 		return nil, nil, fmt.Errorf("this is node %016x, not node %016x", d.nodeID, request.ReceiverNodeId)
 	}
-	if _, isKnown := d.FindMember(request.ReturningNodeId); request.ReturningNodeId != 0 && !isKnown && d.config.WasCopied {
-		return &wire.GossipResponse{IsSenderUnknown: true}, nil, nil
+	if d.mayPredateSender(request) {
+		return &wire.GossipResponse{IsSenderUnknown: true, IsCopyAccepted: d.config.IsCopyAccepted()}, nil, nil
 	}
 	if err := d.verifyProber(ctx, request); err != nil {
 		return nil, nil, err

@@ -175,7 +175,8 @@ func (d *Directory) storeRecordLocked(record *wire.NodeRecord, sourceSessionID u
 	d.members[record.NodeId] = memberEntry{record: record, changeTime: time.Now()}
 	d.appendChangeLocked(change{node: record, sourceSessionID: sourceSessionID})
 
-	if previous == nil || previous.Address != record.Address || previous.FailureDomain != record.FailureDomain || previous.IsReplaced != record.IsReplaced {
+	if previous == nil || previous.Address != record.Address || previous.FailureDomain != record.FailureDomain ||
+		previous.IsReplaced != record.IsReplaced || previous.CopyTime != record.CopyTime {
 		signal(d.addressSignal)
 	}
 	if previous == nil || previous.IsSuspected != record.IsSuspected {
@@ -190,13 +191,16 @@ func (d *Directory) suspectNode(record *wire.NodeRecord) {
 	d.mergeRecordLocked(markSuspected(record), 0)
 }
 
-// ListPeers returns the ID, address, failure domain, mode and replacement of every known node. A
+// ListPeers returns the ID, address, failure domain, mode, replacement and copy time of every known node. A
 // directory that starts from them can reach the cluster.
 func (d *Directory) ListPeers() []*wire.NodeRecord {
 	var peers []*wire.NodeRecord
 	for _, member := range d.ListMembers() {
 		record := member.Record
-		peers = append(peers, &wire.NodeRecord{NodeId: record.NodeId, Address: record.Address, FailureDomain: record.FailureDomain, Mode: record.Mode, IsReplaced: record.IsReplaced})
+		peers = append(peers, &wire.NodeRecord{
+			NodeId: record.NodeId, Address: record.Address, FailureDomain: record.FailureDomain,
+			Mode: record.Mode, IsReplaced: record.IsReplaced, CopyTime: record.CopyTime,
+		})
 	}
 	return peers
 }

@@ -14,14 +14,14 @@ func (i *instance) openEndpoints() (err error) {
 	serverConfig := rpc.ServerConfig{Network: config.Network, Address: config.ListenAddress, Credential: config.Credential, Logger: config.Logger}
 	serverConfig.IsStalled = func() bool {
 		m := i.member.Load()
-		return m != nil && m.store.GetHost().IsStalled()
+		return m != nil && (m.store.GetHost().IsStalled() || m.directory.IsQuarantined())
 	}
 	if err := i.openClient(); err != nil {
 		return err
 	}
 	serverConfig.Relay = &rpc.RelayConfig{Client: i.client, IsDestination: func(address string) bool { return slices.Contains(i.listPeerAddresses(), address) }}
 	if i.access != nil {
-		serverConfig.AdmitPeer, serverConfig.AuthorizeCall = i.access.AdmitPeer, access.AuthorizeCall
+		serverConfig.AdmitPeer, serverConfig.AuthorizeCall = i.access.AdmitPeer, i.access.AdmitCall
 	}
 	i.server, err = rpc.NewServer(serverConfig)
 	return err
@@ -36,13 +36,14 @@ func (i *instance) openClient() (err error) {
 	}
 	if config.Credential != nil {
 		i.access, err = access.OpenService(access.ServiceConfig{
-			Credential:          config.Credential,
-			DataDirectory:       config.DataDirectory,
-			SeedAddresses:       config.JoinAddresses,
-			CertificateLifetime: config.CertificateLifetime,
-			Logger:              config.Logger,
-			OnRevoked:           i.fail,
-			ListLiveAddresses:   i.listLiveAddresses,
+			Credential:            config.Credential,
+			DataDirectory:         config.DataDirectory,
+			SeedAddresses:         config.JoinAddresses,
+			CertificateLifetime:   config.CertificateLifetime,
+			Logger:                config.Logger,
+			OnRevoked:             i.fail,
+			ListLiveAddresses:     i.listLiveAddresses,
+			ListRetainedAddresses: func() []string { return i.listMemberAddresses(gossip.Member.IsRetained) },
 		})
 		if err != nil {
 			return err
@@ -54,26 +55,21 @@ func (i *instance) openClient() (err error) {
 }
 
 // listPeerAddresses returns the addresses of the other members, whatever their liveness.
-func (i *instance) listPeerAddresses() (addresses []string) {
-	m := i.member.Load()
-	if m == nil {
-		return nil
-	}
-	for _, member := range m.directory.ListMembers() {
-		if member.Record.NodeId != m.nodeID {
-			addresses = append(addresses, member.Record.Address)
-		}
-	}
-	return addresses
+func (i *instance) listPeerAddresses() []string {
+	return i.listMemberAddresses(func(member gossip.Member) bool { return member.Record.NodeId != i.self.NodeId })
 }
 
-func (i *instance) listLiveAddresses() (addresses []string) {
+func (i *instance) listLiveAddresses() []string {
+	return i.listMemberAddresses(func(member gossip.Member) bool { return member.Liveness == gossip.Live })
+}
+
+func (i *instance) listMemberAddresses(isSelected func(gossip.Member) bool) (addresses []string) {
 	m := i.member.Load()
 	if m == nil {
 		return nil
 	}
 	for _, member := range m.directory.ListMembers() {
-		if member.Liveness == gossip.Live {
+		if isSelected(member) {
 			addresses = append(addresses, member.Record.Address)
 		}
 	}

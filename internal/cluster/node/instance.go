@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/cluster/access"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -59,7 +60,7 @@ func openPayloads(config Config, storeEngine *engine.Engine, storeDirectory stri
 // instance is a node with one node ID, from the opening of its store to the closing.
 type instance struct {
 	config Config
-	// self has the ID, the advertised address and the failure domain.
+	// self has the ID, the advertised address, the failure domain and the copy time.
 	self         *wire.NodeRecord
 	copyDetector *copyDetector
 	engine       *engine.Engine
@@ -70,8 +71,8 @@ type instance struct {
 	access *access.Service
 	// isFirstStart reports that this instance has generated the node ID.
 	isFirstStart bool
-	// wasMember reports that the node ID belonged to a cluster before this instance.
-	wasMember bool
+	// inheritsMembership reports that a new node ID has its peers from the disk, whose copy times may all be outdated.
+	inheritsMembership bool
 
 	// lifetime ends with the first call of fail, which gives its cause, or with close.
 	lifetime context.Context
@@ -113,8 +114,8 @@ func (i *instance) open() (err error) {
 	if err := i.copyDetector.examineStore(i.identity.NodeId, recoveredEnd); err != nil {
 		return err
 	}
-	if i.wasMember = i.identity.IsBootstrapped; i.copyDetector.isCopy() && !i.identity.WasCopied {
-		i.identity.WasCopied = true
+	if i.copyDetector.isCopy() {
+		i.identity.CopyTime = max(i.identity.CopyTime+1, uint64(time.Now().UnixMicro()))
 		if err := saveIdentity(i.engine, i.identity); err != nil {
 			return err
 		}
@@ -131,6 +132,7 @@ func (i *instance) open() (err error) {
 		NodeId:        i.identity.NodeId,
 		Address:       cmp.Or(config.AdvertiseAddress, i.server.Address()),
 		FailureDomain: config.FailureDomain,
+		CopyTime:      i.identity.CopyTime,
 	}
 	if i.self.Device, err = findSharedDevice(config); err != nil {
 		return err
@@ -144,6 +146,7 @@ func (i *instance) open() (err error) {
 		return err
 	}
 	if membership != nil {
+		i.inheritsMembership = !i.identity.IsBootstrapped
 		if err := i.installMembership(membership); err != nil {
 			return err
 		}

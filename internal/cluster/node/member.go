@@ -116,19 +116,19 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 	}
 	m := &member{nodeID: i.self.NodeId, manifest: membership.Manifest}
 	m.directory = gossip.New(gossip.Config{
-		ClusterID:     m.manifest.ClusterId,
-		Self:          i.self,
-		Peers:         slices.Concat(membership.Peers, m.manifest.Nodes),
-		FormerNodeIDs: formerNodeIDs,
-		IsFirstStart:  i.isFirstStart,
-		IsReturning:   i.wasMember && !slices.ContainsFunc(m.manifest.Nodes, func(record *wire.NodeRecord) bool { return record.NodeId == m.nodeID }),
-		WasCopied:     i.identity.WasCopied,
-		OnExcluded:    i.fail,
-		SeedAddresses: config.JoinAddresses,
-		LossTimeout:   config.RepairDelay,
-		GetUsage:      i.payloads.GetUsage,
-		Code:          getCoding(m.manifest).Code,
-		ReplicaSizes:  m.visitReplicaSizes,
+		ClusterID:      m.manifest.ClusterId,
+		Self:           i.self,
+		Peers:          slices.Concat(membership.Peers, m.manifest.Nodes),
+		FormerNodeIDs:  formerNodeIDs,
+		IsFirstStart:   i.isFirstStart,
+		IsReturning:    !i.inheritsMembership && !slices.ContainsFunc(m.manifest.Nodes, func(record *wire.NodeRecord) bool { return record.NodeId == m.nodeID }),
+		IsCopyAccepted: func() bool { return i.member.Load() != nil && m.store.GetHost().IsVoting() },
+		OnExcluded:     i.fail,
+		SeedAddresses:  config.JoinAddresses,
+		LossTimeout:    config.RepairDelay,
+		GetUsage:       i.payloads.GetUsage,
+		Code:           getCoding(m.manifest).Code,
+		ReplicaSizes:   m.visitReplicaSizes,
 		SavePeers: func(peers []*wire.NodeRecord) error {
 			return i.writeMembershipFile(&wire.ClusterMembership{Manifest: m.manifest, Peers: peers})
 		},

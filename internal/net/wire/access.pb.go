@@ -193,7 +193,9 @@ type ExchangeAccessRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*AccessRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// digest is that of the sender's registry. If the node's then differs, it returns all its records.
-	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// is_incomplete reports that the sender started without a registry, and may still lack any revocation.
+	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,11 +244,19 @@ func (x *ExchangeAccessRequest) GetDigest() []byte {
 	return nil
 }
 
+func (x *ExchangeAccessRequest) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 type ExchangeAccessResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*AccessRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	CredentialId  uint64                 `protobuf:"fixed64,3,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
+	IsIncomplete  bool                   `protobuf:"varint,4,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +310,13 @@ func (x *ExchangeAccessResponse) GetCredentialId() uint64 {
 		return x.CredentialId
 	}
 	return 0
+}
+
+func (x *ExchangeAccessResponse) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 // JoinToken is the content of a token.
@@ -812,14 +829,16 @@ const file_internal_net_wire_access_proto_rawDesc = "" +
 	"\x0faddress_version\x18\n" +
 	" \x01(\x04R\x0eaddressVersion\"D\n" +
 	"\rAccessRecords\x123\n" +
-	"\arecords\x18\x01 \x03(\v2\x19.nereid.wire.AccessRecordR\arecords\"d\n" +
+	"\arecords\x18\x01 \x03(\v2\x19.nereid.wire.AccessRecordR\arecords\"\x89\x01\n" +
 	"\x15ExchangeAccessRequest\x123\n" +
 	"\arecords\x18\x01 \x03(\v2\x19.nereid.wire.AccessRecordR\arecords\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x8a\x01\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12#\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"\xaf\x01\n" +
 	"\x16ExchangeAccessResponse\x123\n" +
 	"\arecords\x18\x01 \x03(\v2\x19.nereid.wire.AccessRecordR\arecords\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12#\n" +
-	"\rcredential_id\x18\x03 \x01(\x06R\fcredentialId\"\x9a\x01\n" +
+	"\rcredential_id\x18\x03 \x01(\x06R\fcredentialId\x12#\n" +
+	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\"\x9a\x01\n" +
 	"\tJoinToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x123\n" +

@@ -78,6 +78,7 @@ func (m *ExchangeAccessRequest) CloneVT() *ExchangeAccessRequest {
 		return (*ExchangeAccessRequest)(nil)
 	}
 	r := new(ExchangeAccessRequest)
+	r.IsIncomplete = m.IsIncomplete
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*AccessRecord, len(rhs))
 		for k, v := range rhs {
@@ -107,6 +108,7 @@ func (m *ExchangeAccessResponse) CloneVT() *ExchangeAccessResponse {
 	}
 	r := new(ExchangeAccessResponse)
 	r.CredentialId = m.CredentialId
+	r.IsIncomplete = m.IsIncomplete
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*AccessRecord, len(rhs))
 		for k, v := range rhs {
@@ -498,6 +500,16 @@ func (m *ExchangeAccessRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsIncomplete {
+		i--
+		if m.IsIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Digest) > 0 {
 		i -= len(m.Digest)
 		copy(dAtA[i:], m.Digest)
@@ -549,6 +561,16 @@ func (m *ExchangeAccessResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsIncomplete {
+		i--
+		if m.IsIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.CredentialId != 0 {
 		i -= 8
@@ -1096,6 +1118,9 @@ func (m *ExchangeAccessRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsIncomplete {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1118,6 +1143,9 @@ func (m *ExchangeAccessResponse) SizeVT() (n int) {
 	}
 	if m.CredentialId != 0 {
 		n += 9
+	}
+	if m.IsIncomplete {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1760,6 +1788,26 @@ func (m *ExchangeAccessRequest) UnmarshalVT(dAtA []byte) error {
 				m.Digest = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1889,6 +1937,26 @@ func (m *ExchangeAccessResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CredentialId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -106,8 +106,10 @@ type NodeRecord struct {
 	// These are the node's share of the copies and the fragments that lost nodes held in its ranges, and that are not rebuilt.
 	LostReplicatedBytes uint64 `protobuf:"varint,15,opt,name=lost_replicated_bytes,json=lostReplicatedBytes,proto3" json:"lost_replicated_bytes,omitempty"`
 	LostCodedBytes      uint64 `protobuf:"varint,16,opt,name=lost_coded_bytes,json=lostCodedBytes,proto3" json:"lost_coded_bytes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// copy_time identifies the node's last start on a copy of its data directory, in Unix microseconds. It is 0 without one.
+	CopyTime      uint64 `protobuf:"varint,21,opt,name=copy_time,json=copyTime,proto3" json:"copy_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -255,6 +257,13 @@ func (x *NodeRecord) GetLostReplicatedBytes() uint64 {
 func (x *NodeRecord) GetLostCodedBytes() uint64 {
 	if x != nil {
 		return x.LostCodedBytes
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetCopyTime() uint64 {
+	if x != nil {
+		return x.CopyTime
 	}
 	return 0
 }
@@ -430,10 +439,12 @@ type GossipRequest struct {
 	// pull_cursor is the end of the receiver's changes that the sender has. If it is
 	// absent, the request is a probe, and the response has only the receiver's own record.
 	PullCursor *GossipCursor `protobuf:"bytes,5,opt,name=pull_cursor,json=pullCursor,proto3" json:"pull_cursor,omitempty"`
-	// returning_node_id is the sender, if that was a member before its start and has not heard of the receiver since.
+	// returning_node_id is the sender, if that joined after the formation and has no current record of the receiver.
 	ReturningNodeId uint64 `protobuf:"fixed64,6,opt,name=returning_node_id,json=returningNodeId,proto3" json:"returning_node_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// receiver_copy_time accompanies returning_node_id. It is the copy_time in the sender's record of the receiver.
+	ReceiverCopyTime uint64 `protobuf:"varint,7,opt,name=receiver_copy_time,json=receiverCopyTime,proto3" json:"receiver_copy_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GossipRequest) Reset() {
@@ -508,16 +519,25 @@ func (x *GossipRequest) GetReturningNodeId() uint64 {
 	return 0
 }
 
+func (x *GossipRequest) GetReceiverCopyTime() uint64 {
+	if x != nil {
+		return x.ReceiverCopyTime
+	}
+	return 0
+}
+
 type GossipResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes *GossipChanges         `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"`
 	// cursor is the end of changes in the receiver's log.
 	Cursor  *GossipCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	HasMore bool          `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	// is_sender_unknown replaces the other fields if the receiver was restored, and does not know returning_node_id.
+	// is_sender_unknown replaces the other fields if the receiver does not know returning_node_id, and was copied after receiver_copy_time.
 	IsSenderUnknown bool `protobuf:"varint,4,opt,name=is_sender_unknown,json=isSenderUnknown,proto3" json:"is_sender_unknown,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// is_copy_accepted accompanies is_sender_unknown once the receiver's peers have confirmed its data directory.
+	IsCopyAccepted bool `protobuf:"varint,5,opt,name=is_copy_accepted,json=isCopyAccepted,proto3" json:"is_copy_accepted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GossipResponse) Reset() {
@@ -578,11 +598,18 @@ func (x *GossipResponse) GetIsSenderUnknown() bool {
 	return false
 }
 
+func (x *GossipResponse) GetIsCopyAccepted() bool {
+	if x != nil {
+		return x.IsCopyAccepted
+	}
+	return false
+}
+
 var File_internal_net_wire_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\x82\x05\n" +
+	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\x9f\x05\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
@@ -605,7 +632,8 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\x16engine_available_bytes\x18\r \x01(\x04R\x14engineAvailableBytes\x12!\n" +
 	"\fis_exhausted\x18\x0e \x01(\bR\visExhausted\x122\n" +
 	"\x15lost_replicated_bytes\x18\x0f \x01(\x04R\x13lostReplicatedBytes\x12(\n" +
-	"\x10lost_coded_bytes\x18\x10 \x01(\x04R\x0elostCodedBytes\"\x8e\x01\n" +
+	"\x10lost_coded_bytes\x18\x10 \x01(\x04R\x0elostCodedBytes\x12\x1b\n" +
+	"\tcopy_time\x18\x15 \x01(\x04R\bcopyTime\"\x8e\x01\n" +
 	"\bNodeMode\x121\n" +
 	"\x05value\x18\x01 \x01(\x0e2\x1b.nereid.wire.NodeMode.ValueR\x05value\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"5\n" +
@@ -619,7 +647,7 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"j\n" +
 	"\rGossipChanges\x12-\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\x12*\n" +
-	"\x06routes\x18\x02 \x03(\v2\x12.nereid.wire.RouteR\x06routes\"\xa2\x02\n" +
+	"\x06routes\x18\x02 \x03(\v2\x12.nereid.wire.RouteR\x06routes\"\xd0\x02\n" +
 	"\rGossipRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12(\n" +
@@ -628,12 +656,14 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\achanges\x18\x04 \x01(\v2\x1a.nereid.wire.GossipChangesR\achanges\x12:\n" +
 	"\vpull_cursor\x18\x05 \x01(\v2\x19.nereid.wire.GossipCursorR\n" +
 	"pullCursor\x12*\n" +
-	"\x11returning_node_id\x18\x06 \x01(\x06R\x0freturningNodeId\"\xc0\x01\n" +
+	"\x11returning_node_id\x18\x06 \x01(\x06R\x0freturningNodeId\x12,\n" +
+	"\x12receiver_copy_time\x18\a \x01(\x04R\x10receiverCopyTime\"\xea\x01\n" +
 	"\x0eGossipResponse\x124\n" +
 	"\achanges\x18\x01 \x01(\v2\x1a.nereid.wire.GossipChangesR\achanges\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.nereid.wire.GossipCursorR\x06cursor\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12*\n" +
-	"\x11is_sender_unknown\x18\x04 \x01(\bR\x0fisSenderUnknownB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\x11is_sender_unknown\x18\x04 \x01(\bR\x0fisSenderUnknown\x12(\n" +
+	"\x10is_copy_accepted\x18\x05 \x01(\bR\x0eisCopyAcceptedB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_gossip_proto_rawDescOnce sync.Once

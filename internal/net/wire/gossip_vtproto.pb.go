@@ -42,6 +42,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.IsExhausted = m.IsExhausted
 	r.LostReplicatedBytes = m.LostReplicatedBytes
 	r.LostCodedBytes = m.LostCodedBytes
+	r.CopyTime = m.CopyTime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -130,6 +131,7 @@ func (m *GossipRequest) CloneVT() *GossipRequest {
 	r.Changes = m.Changes.CloneVT()
 	r.PullCursor = m.PullCursor.CloneVT()
 	r.ReturningNodeId = m.ReturningNodeId
+	r.ReceiverCopyTime = m.ReceiverCopyTime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -150,6 +152,7 @@ func (m *GossipResponse) CloneVT() *GossipResponse {
 	r.Cursor = m.Cursor.CloneVT()
 	r.HasMore = m.HasMore
 	r.IsSenderUnknown = m.IsSenderUnknown
+	r.IsCopyAccepted = m.IsCopyAccepted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -190,6 +193,13 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CopyTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.IsReplaced {
 		i--
@@ -482,6 +492,11 @@ func (m *GossipRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReceiverCopyTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiverCopyTime))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ReturningNodeId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReturningNodeId))
@@ -558,6 +573,16 @@ func (m *GossipResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCopyAccepted {
+		i--
+		if m.IsCopyAccepted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsSenderUnknown {
 		i--
@@ -662,6 +687,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.IsReplaced {
 		n += 3
 	}
+	if m.CopyTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -746,6 +774,9 @@ func (m *GossipRequest) SizeVT() (n int) {
 	if m.ReturningNodeId != 0 {
 		n += 9
 	}
+	if m.ReceiverCopyTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceiverCopyTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -768,6 +799,9 @@ func (m *GossipResponse) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsSenderUnknown {
+		n += 2
+	}
+	if m.IsCopyAccepted {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1163,6 +1197,25 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReplaced = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyTime", wireType)
+			}
+			m.CopyTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyTime |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1614,6 +1667,25 @@ func (m *GossipRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReturningNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverCopyTime", wireType)
+			}
+			m.ReceiverCopyTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceiverCopyTime |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1777,6 +1849,26 @@ func (m *GossipResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSenderUnknown = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopyAccepted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopyAccepted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,8 +29,8 @@ type NodeIdentity struct {
 	Manifest *ClusterManifest `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// is_bootstrapped is set once the node has created its replicas of the manifest's ranges.
 	IsBootstrapped bool `protobuf:"varint,4,opt,name=is_bootstrapped,json=isBootstrapped,proto3" json:"is_bootstrapped,omitempty"`
-	// was_copied is set once the node has started on a copy of its data directory.
-	WasCopied     bool `protobuf:"varint,5,opt,name=was_copied,json=wasCopied,proto3" json:"was_copied,omitempty"`
+	// copy_time is that of NodeRecord.
+	CopyTime      uint64 `protobuf:"varint,5,opt,name=copy_time,json=copyTime,proto3" json:"copy_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,11 +86,11 @@ func (x *NodeIdentity) GetIsBootstrapped() bool {
 	return false
 }
 
-func (x *NodeIdentity) GetWasCopied() bool {
+func (x *NodeIdentity) GetCopyTime() uint64 {
 	if x != nil {
-		return x.WasCopied
+		return x.CopyTime
 	}
-	return false
+	return 0
 }
 
 // ClusterManifest is the initial state of a cluster. It never changes, and every member stores it.
@@ -539,13 +539,12 @@ var File_internal_net_wire_node_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/net/wire/node.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\"\xaf\x01\n" +
+	"\x1cinternal/net/wire/node.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\"\xad\x01\n" +
 	"\fNodeIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x128\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x1c.nereid.wire.ClusterManifestR\bmanifest\x12'\n" +
-	"\x0fis_bootstrapped\x18\x04 \x01(\bR\x0eisBootstrapped\x12\x1d\n" +
-	"\n" +
-	"was_copied\x18\x05 \x01(\bR\twasCopiedJ\x04\b\x03\x10\x04\"\xe4\x01\n" +
+	"\x0fis_bootstrapped\x18\x04 \x01(\bR\x0eisBootstrapped\x12\x1b\n" +
+	"\tcopy_time\x18\x05 \x01(\x04R\bcopyTimeJ\x04\b\x03\x10\x04\"\xe4\x01\n" +
 	"\x0fClusterManifest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +

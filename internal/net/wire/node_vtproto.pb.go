@@ -28,7 +28,7 @@ func (m *NodeIdentity) CloneVT() *NodeIdentity {
 	r.NodeId = m.NodeId
 	r.Manifest = m.Manifest.CloneVT()
 	r.IsBootstrapped = m.IsBootstrapped
-	r.WasCopied = m.WasCopied
+	r.CopyTime = m.CopyTime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -246,13 +246,8 @@ func (m *NodeIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WasCopied {
-		i--
-		if m.WasCopied {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.CopyTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyTime))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -734,8 +729,8 @@ func (m *NodeIdentity) SizeVT() (n int) {
 	if m.IsBootstrapped {
 		n += 2
 	}
-	if m.WasCopied {
-		n += 2
+	if m.CopyTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopyTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -994,9 +989,9 @@ func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
 			m.IsBootstrapped = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WasCopied", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyTime", wireType)
 			}
-			var v int
+			m.CopyTime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1006,12 +1001,11 @@ func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.CopyTime |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.WasCopied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
