@@ -17,6 +17,8 @@
 
 **What remains.** If the leader *fails* before it has deleted the registration, the failover and one whole wait add up. It deletes within 2.2 s of the mount's fault. After a handover in that time, the successor deletes only the registrations of files that are written before they expire.
 
+The strict soak with seed 34 still showed the restart twice at d57a91c, with writes of 2.7 and 3.0 s. No node had failed. Each range had just changed its leader while a wiped node was refilled, and the new leader assumed a whole duration. The cause is unknown: in virtual time, a move of the leader's replica keeps the handover. `TestFailoverDoesNotRestartTheWait` is the expected failure of the first case.
+
 **Cost.** One more key lookup for each renewal, and one commit for each file of a mount that returns after over 1.7 s. Neither was timed.
 
 **Tests.** In virtual time, `TestPlannedChangesOfTheLeaderDoNotRestartTheWait` took up to 3.25 s before and under 1.75 s now, and `TestFailoverAddsNoWaitForAnExpiredSubscriber` 2.4 s before. `TestCachesAreCurrentOrDisabledAcrossHandovers` and `readlease/registration_test.go` check safety.

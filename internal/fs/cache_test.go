@@ -3,6 +3,7 @@ package fs_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // refreshDuration is long against a commit, so a writer that does not wait returns before the refresh.
@@ -271,6 +273,25 @@ func TestFailoverAddsNoWaitForAnExpiredSubscriber(t *testing.T) {
 		cluster.Network.Isolate(reader.process.Name)
 		cluster.CrashNode(cluster.WaitForLeader(file.GetInode()))
 		appendAndCheck(t, file, cache)
+	})
+}
+
+func TestFailoverDoesNotRestartTheWait(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file, reader := cluster.openClient().openFile("file"), cluster.openClient()
+		cache := reader.addCache("file", true)
+		time.Sleep(5 * time.Second)
+		cluster.Network.Isolate(reader.process.Name)
+		leaderIndex := cluster.WaitForLeader(file.GetInode())
+		time.AfterFunc(500*time.Millisecond, func() { cluster.IsolateNode(leaderIndex) })
+		duration := appendAndCheck(t, file, cache)
+		cluster.Heal()
+		knownbug.ExpectFailure(t, "K27", func() error {
+			if duration > 2*time.Second {
+				return fmt.Errorf("the append took %v", duration)
+			}
+			return nil
+		})
 	})
 }
 
