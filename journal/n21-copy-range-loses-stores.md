@@ -14,8 +14,14 @@
 | Commit, then `EOPNOTSUPP`, and acknowledge the requests | A pending signal restarted the committed call without end, so such a caller got the ordinary reply and lost stores. After a truncation of the source, 100 of 100 copies returned 0. |
 | Commit all in the first `WRITE` request | No store was lost, but a signal or a truncation ended the call early: 77 of 81 and 66 of 100 counts were too low. |
 
-**Cost.** Such a long copy takes up to three calls, each of which is atomic. A short one reads its source twice, and a signal can end it with `EINTR` and no effect, as on a local filesystem.
+**Regressions** that an independent test of this fix found, each with a test in `deferredcopy_test.go`:
 
-**What remains.** A long copy into a file without pages keeps its full count, because nearly all such files are never mapped. If another process makes the file's first page fault during it, the second attempt applies, and a fault between the reply and the discard can lose its store. So can a call that signals have restarted 64 times, and a copy of whole pages whose source has just shrunk.
+- A copy of whole pages whose source had shrunk got the ordinary reply. The second attempt now applies to it.
+- After 64 restarts by signals, a copy got that reply too. It now fails with `EINVAL` and no effect if a page can be dirty. The kernel sends no `WRITE` request with a pending signal (`splice_from_pipe_next`), and the only other reply discards the page.
+- A later thread with the same ID, or an AIO write of the same thread, had its write served as the copy. The thread must now be blocked in `copy_file_range`, and the request must fit in that call.
+
+**Cost.** Small copies stall for up to 3.7 s while two mounts truncate their source, against 0.27 s before. A long copy into a mapped file takes up to three calls, each of which is atomic. A short one reads its source twice, and a signal can end it with `EINTR` and no effect, as on a local filesystem.
+
+**What remains.** A long copy into a file without pages keeps its full count, because nearly all such files are never mapped. If another process makes the file's first page fault during it, the second attempt applies, and a fault between the reply and the discard can lose its store. So can a copy of whole pages that gets a signal while its source shrinks. An AIO write that is in flight at the very offset of its own thread's copy, and no longer than it, can still be taken for that copy.
 
 **Tests.** `TestCopyRangeKeepsStoresToItsFirstAndLastPage`, `TestInterruptedCopyKeepsStores`, `TestCopyKeepsTheFirstStoreToAFile`, `TestCopyFromTruncatedSourceChangesOnlyTheBytesThatItCounts`, and the expected failure `TestLongCopyKeepsTheFirstStoreToAFile`. `TestCopyRangeIntoMappedFileIsAtomic` required one call, and now checks each of the three.

@@ -31,15 +31,14 @@ func (s *server) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyFileRa
 	} else if isDeferred {
 		return 0, fuse.ENOTSUP
 	}
-	hadPages := cache.mayHaveDirtyPages()
 	defer cache.lockedRequests.beginRequest().endRequest()
 	s.flushOtherNodes(destination)
 	length, err = destination.fenceByProcess(input.Pid).CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), offset, length)
 	if length > 0 {
 		err = cache.completeChange(ctx, input.Pid, offset+length)
 	}
-	if err == nil && length > 0 && !hadPages && cache.mayHaveDirtyPages() && hasPartialPage(offset, length) && !isInterrupted(interrupt) {
-		// The file's first page was read during the commit.
+	if err == nil && length > 0 && cache.mayHaveDirtyPages() && hasPartialPage(offset, length) && !isInterrupted(interrupt) {
+		// The file's first page was read during the commit, or the source has shrunk.
 		if call, isInspectable := s.inspector.FindCopy(input.Pid); isInspectable {
 			s.splitCalls.put(input.Pid, &splitCall{call: call, handleID: input.FhOut, nextOffset: offset, endOffset: offset + length})
 			return 0, fuse.ENOTSUP

@@ -5,7 +5,9 @@ package mount
 
 import (
 	"context"
+	"fmt"
 	"os"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -23,6 +25,8 @@ const (
 type deferredCopy struct {
 	input fuse.CopyFileRangeIn
 	call  caller.Call
+	// remainingLength bounds the WRITE requests that the kernel can still send for the call. input.Len can be less.
+	remainingLength uint64
 	// attemptCount counts the consecutive requests with these arguments. It is 0 once the copy has committed.
 	attemptCount int
 }
@@ -87,10 +91,14 @@ func (c nodeCache) planCopy(ctx context.Context, input *fuse.CopyFileRangeIn, so
 	if !isInspectable {
 		return length, c.mayHaveDirtyPages(), nil
 	}
-	deferred := deferredCopy{input: *input, call: call, attemptCount: 1}
+	deferred := deferredCopy{input: *input, call: call, remainingLength: input.Len, attemptCount: 1}
 	deferred.input.InHeader, deferred.input.Len = fuse.InHeader{}, uint64(length)
 	if previous.input == deferred.input && previous.attemptCount > 0 {
 		if deferred.attemptCount += previous.attemptCount; deferred.attemptCount > maxCopyAttemptCount {
+			if c.mayHaveDirtyPages() {
+				// After this error, programs copy with read and write.
+				return 0, false, fmt.Errorf("signals have restarted a copy into a mapped page of inode %#x %d times: %w", c.node.inode, maxCopyAttemptCount, syscall.EINVAL)
+			}
 			return length, false, nil
 		}
 		// The next attempt then finds no page to write back first.
@@ -105,11 +113,11 @@ func (w *directWrite) serveDeferredCopy() (isCopy bool, _ error) {
 	s, threadID, offset := w.server, w.request.ThreadID, w.request.Offset
 	value, hasCopy := w.cache.deferredCopies.Load(threadID)
 	deferred, _ := value.(deferredCopy)
-	if !hasCopy || deferred.input.FhOut != w.input.Fh || int64(deferred.input.OffOut) != offset {
+	if !hasCopy || deferred.input.FhOut != w.input.Fh || int64(deferred.input.OffOut) != offset || uint64(w.request.Length) > deferred.remainingLength {
 		return false, nil
 	}
 	source := s.files.find(deferred.input.FhIn)
-	if isInProgress, _ := s.inspector.IsInProgress(&deferred.call); !isInProgress || source == nil {
+	if source == nil || !s.inspector.IsCopyInProgress(&deferred.call) {
 		return false, nil
 	}
 	if deferred.attemptCount == 0 {
@@ -124,6 +132,7 @@ func (w *directWrite) serveDeferredCopy() (isCopy bool, _ error) {
 	s.flushOtherNodes(w.handle)
 	length, err := w.handle.fenceByProcess(threadID).CopyRange(ctx, getWriteCredentials(w.input), source.file, int64(deferred.input.OffIn), offset, length)
 	deferred.attemptCount, deferred.input.OffOut = 0, uint64(offset+length)
+	deferred.remainingLength -= uint64(length)
 	w.cache.deferredCopies.Store(threadID, deferred)
 	// The source can have shrunk since the kernel read it.
 	w.request.Length, w.isCompleted = int(length), length == 0

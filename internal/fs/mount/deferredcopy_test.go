@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -20,11 +21,25 @@ type copyInterceptor struct {
 	fuse.RawFileSystem
 	afterCopy     atomic.Pointer[func()]
 	isInterrupted atomic.Bool
+	// serveCopy, if set, replaces the next call of the handler.
+	serveCopy atomic.Pointer[func(*fuse.CopyFileRangeIn) (uint32, fuse.Status)]
+	// beforeWrite, if set, precedes the next WRITE request.
+	beforeWrite atomic.Pointer[func(*fuse.WriteIn)]
+}
+
+func (i *copyInterceptor) Write(interrupt <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	if hook := i.beforeWrite.Swap(nil); hook != nil {
+		(*hook)(input)
+	}
+	return i.RawFileSystem.Write(interrupt, input, data)
 }
 
 func (i *copyInterceptor) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	if hook := i.afterCopy.Swap(nil); hook != nil {
 		defer (*hook)()
+	}
+	if serve := i.serveCopy.Swap(nil); serve != nil {
+		return (*serve)(input)
 	}
 	if signal := newEvent(); i.isInterrupted.Load() {
 		signal.signal()
@@ -85,4 +100,67 @@ func TestCopyFromTruncatedSourceChangesOnlyTheBytesThatItCounts(t *testing.T) {
 	inode := getStatus(t, c.path+".source").Ino
 	length := c.runCopy(t, func() { truncateRemotely(t, c.remote, inode, 0) })
 	require.Equal(t, 8-length, bytes.Count(readAt(t, c.destination, 8, 0), []byte{0}))
+}
+
+func TestCopyOfWholePagesKeepsStoresBeyondItsShortCount(t *testing.T) {
+	c := prepareCopy(t)
+	requireMapped(t, make([]byte, 8), c.mapping)
+	require.NoError(t, unix.Truncate(c.path+".source", 4096))
+	inode := getStatus(t, c.path+".source").Ino
+	c.serveCopy.Store(new(func(input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+		truncateRemotely(t, c.remote, inode, int64(len("source")))
+		defer copyInKernel(t, c.mapping[7:], []byte("!"))
+		return c.RawFileSystem.CopyFileRange(nil, input)
+	}))
+	length, err := unix.CopyFileRange(c.source, new(int64), c.destination, new(int64), 4096, 0)
+	require.NoError(t, err)
+	assert.Equal(t, len("source"), length)
+	require.NoError(t, unix.Fsync(c.destination))
+	requireContent(t, c.path, []byte("source\x00!"))
+}
+
+func TestCopyThatSignalsKeepRestartingFailsWithoutEffect(t *testing.T) {
+	c := prepareCopy(t)
+	requireMapped(t, make([]byte, 8), c.mapping)
+	c.serveCopy.Store(new(func(input *fuse.CopyFileRangeIn) (length uint32, status fuse.Status) {
+		for status = fuse.ENOTSUP; status == fuse.ENOTSUP; {
+			length, status = c.RawFileSystem.CopyFileRange(nil, input)
+		}
+		copyInKernel(t, c.mapping[:1], []byte("!"))
+		return length, status
+	}))
+	assert.ErrorIs(t, getError(unix.CopyFileRange(c.source, new(int64), c.destination, new(int64(1)), len("source"), 0)), unix.EINVAL)
+	require.NoError(t, unix.Fsync(c.destination))
+	requireContent(t, c.path, append([]byte("!"), make([]byte, 7)...))
+}
+
+// The thread's record of a copy is as if an earlier thread with its ID had left it.
+func TestWriteIsNotTakenForAnAbandonedCopy(t *testing.T) {
+	c := prepareCopy(t)
+	var copyInput fuse.CopyFileRangeIn
+	c.serveCopy.Store(new(func(input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+		copyInput = *input
+		c.beforeWrite.Store(new(func(input *fuse.WriteIn) {
+			copyInput.Pid = input.Pid
+			_, status := c.RawFileSystem.CopyFileRange(nil, &copyInput)
+			assert.Equal(t, fuse.ENOTSUP, status)
+		}))
+		return 0, fuse.EIO
+	}))
+	require.Error(t, getError(unix.CopyFileRange(c.source, new(int64), c.destination, new(int64(1)), len("source"), 0)))
+	writeAt(t, c.destination, []byte("write"), 1)
+	requireContent(t, c.path, []byte("\x00write\x00\x00"))
+}
+
+func TestLongerWriteOfTheSameThreadIsNotTakenForItsCopy(t *testing.T) {
+	c, data := prepareCopy(t), []byte("written")
+	c.beforeWrite.Store(new(func(input *fuse.WriteIn) {
+		asynchronousInput := *input
+		asynchronousInput.Size = uint32(len(data))
+		length, status := c.RawFileSystem.Write(nil, &asynchronousInput, slices.Clone(data))
+		assert.Equal(t, fuse.OK, status)
+		assert.EqualValues(t, len(data), length)
+	}))
+	assert.Equal(t, len("source"), c.runCopy(t, func() {}))
+	requireContent(t, c.path, []byte("\x00sourcen"))
 }
