@@ -13,8 +13,8 @@ A record proves nothing by itself: its call may have been interrupted in an outa
 | Check when the call begins to wait, as Linux does | Not built. Every contended lock would cost a commit, and a stale record would give a false `EDEADLK`. |
 | Records that expire | Not built. They need constant writes, and are stale until then. |
 
-**What remains.** `fuse_lk_fill` sends the same request for an OFD lock, whose cycles are no deadlocks. The mount reads the command from the caller, so the waits of uninspectable callers are not examined. Nor are those of 32-bit programs, whose `fcntl64` the mount does not decode.
+**What remains.** `fuse_lk_fill` sends the same request for an OFD lock, whose cycles are no deadlocks. The mount reads the command from the caller, so the waits of uninspectable callers are not examined. Nor are those of 32-bit programs, whose `fcntl64` the mount does not decode. A signal restarts the call and its search, so a signal every 50 ms prevents the detection. No fix of that was tried.
 
 **Cost.** Each `F_SETLKW` reads its caller's system call. A waiter that holds a lock makes two commits, and three or more reads every 2 s.
 
-**Tests.** `TestDeadlockOfRecordLocksIsDetected`, `TestOneWaitOfEachDeadlockFails`, `TestRecordOfEndedWaitCausesNoDeadlock`, `TestChainOfWaitsIsNoDeadlock`. `TestDeadlockOfUninspectableCallersIsDetected` is the expected failure.
+**Tests.** `TestDeadlockOfRecordLocksIsDetected`, `TestOneWaitOfEachDeadlockFails`, `TestRecordOfEndedWaitCausesNoDeadlock`, `TestChainOfWaitsIsNoDeadlock`. `TestDeadlockOfUninspectableCallersIsDetected` and `TestDeadlockOfFrequentlyInterruptedWaitsIsDetected` are the expected failures.

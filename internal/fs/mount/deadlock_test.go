@@ -2,6 +2,8 @@ package mount_test
 
 import (
 	"errors"
+	"os"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -52,13 +54,29 @@ func TestDeadlockOfRecordLocksIsDetected(t *testing.T) {
 func TestDeadlockOfUninspectableCallersIsDetected(t *testing.T) {
 	mounts, _ := startSidecarPair(t)
 	results := startLockCycle(t, mounts, unix.F_SETLK, unix.F_SETLKW)
-	knownbug.ExpectFailure(t, "K35", func() error {
-		select {
-		case err := <-results:
-			require.ErrorIs(t, err, unix.EDEADLK)
-			return nil
-		case <-time.After(2 * time.Second):
-			return errors.New("neither wait has ended")
+	knownbug.ExpectFailure(t, "K35", func() error { return waitForDeadlockError(t, results) })
+}
+
+// Each signal restarts the call, and with it the search for a cycle.
+func TestDeadlockOfFrequentlyInterruptedWaitsIsDetected(t *testing.T) {
+	results := startLockCycle(t, startMountPair(t), unix.F_SETLK, unix.F_SETLKW)
+	defer repeatInBackground(t, func() {
+		time.Sleep(50 * time.Millisecond)
+		threads, _ := os.ReadDir("/proc/self/task")
+		for _, thread := range threads {
+			threadID, _ := strconv.Atoi(thread.Name())
+			_ = unix.Tgkill(os.Getpid(), threadID, unix.SIGURG)
 		}
-	})
+	})()
+	knownbug.ExpectIntermittentFailure(t, "K35", func() error { return waitForDeadlockError(t, results) })
+}
+
+func waitForDeadlockError(t *testing.T, results chan error) error {
+	select {
+	case err := <-results:
+		require.ErrorIs(t, err, unix.EDEADLK)
+		return nil
+	case <-time.After(2 * time.Second):
+		return errors.New("neither wait has ended")
+	}
 }
