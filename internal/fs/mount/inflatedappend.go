@@ -51,9 +51,19 @@ func (c nodeCache) suspendAppends() {
 	if c.lockedRequests.count.Load() == 0 && !s.lacksHandles.Load() {
 		select {
 		case <-hasResult:
-		case <-time.After(suspensionTimeout):
+		case <-time.After(c.getSuspensionTimeout()):
 		}
 	}
+}
+
+// getSuspensionTimeout deducts the time since the subscription has expired, because Expire runs late on a loaded machine.
+func (c *kernelCache) getSuspensionTimeout() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.set == nil {
+		return suspensionTimeout
+	}
+	return suspensionTimeout - max(0, clock.Now().Sub(c.set.GetExpiry()))
 }
 
 // deflateSize returns once the subscription has been renewed and the cached size corrected.

@@ -137,6 +137,13 @@ func (s *Subscription) HasExpired() bool {
 	return !s.isClosed && !clock.Now().Before(s.expiry)
 }
 
+// GetExpiry returns the time until which writers wait.
+func (s *Subscription) GetExpiry() clock.Instant {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.expiry
+}
+
 // CountLapses counts the past periods in which writers may not have waited. Expire is not called for each.
 func (s *Subscription) CountLapses() int {
 	s.mutex.Lock()
