@@ -4,10 +4,12 @@
 
 **Cause.** A commit trusted the acknowledgements of its intents, which a recovery can void.
 
-**Fix.** A staging records the recovery number of each group in which it stores. If its first acknowledgement is over 2 s old, it reads those numbers again before it commits, and aborts if one has risen (`content/stage_recovery.go`).
+**Fix.** A staging records the recovery number of each group in which it stores. If its first acknowledgement is over 2 s old, it reads those numbers again before each attempt to commit, and aborts if one has risen (`content/stage_recovery.go`).
 
-**Limit.** A recovery between that check and the commit is like one just after the commit: the bytes are lost, and `fsck` reports the file.
+The first version checked only once. An independent test showed that a commit that began just before the outage was then retried until the recovery let it through.
+
+**Limit.** An attempt that the survivor's log already holds is committed by the recovery, like an acknowledged write. Its bytes can be lost, and `fsck` then reports the file.
 
 **Cost.** Such a commit needs one more round trip, and a majority of each range that holds its bytes. It also fails after a recovery that has kept them.
 
-**Test.** `TestTransactionDoesNotCommitBytesThatARecoveryHasLost`.
+**Tests.** `TestRetriedCommitDoesNotNameBytesThatARecoveryHasLost`, `TestTransactionDoesNotCommitBytesThatARecoveryHasLost`.

@@ -56,6 +56,7 @@ func (s *Store) CommitExtents(ctx context.Context, commit ExtentCommit) (*Result
 			transaction.Operations = append(transaction.Operations, buildWriteExtent(inode, &wire.WriteExtent{Extent: extent}))
 		}
 		transaction.Id, transaction.Operations = stage.id, stage.completeMutations(transaction.Operations)
+		ctx = stage.withRecoveryCheck(ctx)
 	}
 	for _, span := range inlineSpans {
 		extent := &wire.Extent{Offset: span.Offset, Length: span.EndOffset - span.Offset, Data: make([]byte, span.EndOffset-span.Offset)}

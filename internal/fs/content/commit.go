@@ -112,7 +112,7 @@ func (s *Store) commitStaged(ctx context.Context, stage *staging, write change) 
 		return nil, err
 	}
 	write.mutations = stage.completeMutations(write.mutations)
-	return s.commitChange(ctx, stage.id, write)
+	return s.commitChange(stage.withRecoveryCheck(ctx), stage.id, write)
 }
 
 // completeMutations divides each source extent that mutations write by the space of

@@ -81,6 +81,26 @@ func TestReadOnSlowLinkOutlastsTheTimeoutWithoutDuplicates(t *testing.T) {
 	}
 }
 
+func TestReadsAvoidTwoNodesWithSlowLinks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, testcluster.Config{NodeCount: 6, CodedRangeCount: 1})
+		expected, client := f.writeRandom(0, 12*mebibyte), f.cluster.StartClient()
+		store := content.New(content.Config{KV: client.KV, CacheBytes: content.NoCache})
+		defer store.Close()
+		_, extents := f.readExtentMap()
+		for index := range 2 {
+			f.cluster.Network.LimitBandwidth(f.cluster.GetNodeName(index), 100<<10)
+		}
+		for range 3 {
+			actual, startTime := make([]byte, len(expected)), time.Now()
+			require.NoError(t, store.ReadExtents(f.ctx, f.inode, extents, actual, 0))
+			requireSameBytes(t, expected, actual)
+			require.Less(t, time.Since(startTime), 8*time.Second, "virtual time; a slow node sends a fragment in 10 s")
+		}
+	})
+}
+
 func TestSlowWritesStayWithinTheirBudget(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 		client := f.cluster.StartClient()

@@ -45,6 +45,7 @@ func (s *Store) RewriteSpans(ctx context.Context, inode uint64, page *wire.ReadR
 			transaction.Operations = append(transaction.Operations, BuildReplace(inode, extent, page))
 		}
 		transaction.Id, transaction.Operations = stage.id, stage.completeMutations(transaction.Operations)
+		ctx = stage.withRecoveryCheck(ctx)
 	}
 	transaction.Operations = append(transaction.Operations, trailingOperations...)
 	_, err := s.kv.Commit(ctx, transaction)

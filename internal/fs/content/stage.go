@@ -201,8 +201,5 @@ func (s *staging) waitForPieces(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })()
 	defer slowlog.BeginStep().End(ctx, "wait for the staged pieces")
 	s.pieces.Wait()
-	if err := context.Cause(s.ctx); err != nil {
-		return err
-	}
-	return s.checkRecoveries(ctx)
+	return context.Cause(s.ctx)
 }

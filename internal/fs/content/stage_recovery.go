@@ -43,6 +43,11 @@ func (s *staging) recordAcknowledgement(intent *wire.Extent) {
 	}
 }
 
+// withRecoveryCheck returns the context of the commit, whose retries can outlast an outage and its recovery.
+func (s *staging) withRecoveryCheck(ctx context.Context) context.Context {
+	return kvclient.WithCommitCheck(ctx, s.id, s.checkRecoveries)
+}
+
 // checkRecoveries fails if an administrator has recovered the range of an intent, which may then be lost. No piece may be in flight.
 func (s *staging) checkRecoveries(ctx context.Context) error {
 	numbers := s.groups.recoveryNumbers

@@ -82,6 +82,7 @@ func (c *Client) readFromOwner(ctx context.Context, request *wire.RangeRequest, 
 			debt.Add(earlyDecodePeriod)
 		} else if clock.Sleep(attemptContext, maxFragmentWait-earlyDecodeDelay) && c.waitForOwnLink(attemptContext, nodeID) {
 			c.markLate(nodeID)
+			c.markSlow(nodeID) // Requests for keys then avoid it too.
 		}
 		cancel()
 	})
@@ -118,7 +119,7 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 		}
 		if c.observeAttempt(&retry); parts == nil {
 			// A follower may still have a key whose fragments the others have freed, so a repetition asks the leader.
-			response, _, err := c.executeCall(ctx, rangeCall{request: request, acceptsFollower: retry.attemptCount == 1})
+			response, _, err := c.executeCall(ctx, rangeCall{request: request, acceptsFollower: retry.attemptCount == 1, avoidedNodeID: failedNodeID})
 			if err != nil {
 				return nil, err
 			}

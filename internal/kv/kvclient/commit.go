@@ -58,7 +58,7 @@ func (c *Client) Commit(ctx context.Context, transaction *wire.Transaction, leas
 func (c *Client) commitRequest(ctx context.Context, transaction *wire.Transaction, leasedOperations []*wire.Operation) (*wire.Outcome, error) {
 	write := c.cache.beginWrite(transaction, leasedOperations)
 	defer write.end()
-	call := rangeCall{request: newTransactionRequest(transaction)}
+	call := rangeCall{request: newTransactionRequest(transaction), checkAttempt: findCommitCheck(ctx, transaction.Id)}
 	if len(write.leasedReads) > 0 {
 		call.request.LeasedReads, call.beforeAttempt = write.leasedReads, c.pollRecalls
 	}
@@ -68,6 +68,9 @@ func (c *Client) commitRequest(ctx context.Context, transaction *wire.Transactio
 	}
 	startTime := clock.Now()
 	response, _, err := c.executeCall(ctx, call)
+	if errors.Is(err, ErrAborted) && mayHaveApplied {
+		err = fmt.Errorf("%w: an attempt has an unknown outcome, and its repetition was refused: %s", ErrUnavailable, err.Error())
+	}
 	if err != nil {
 		return c.handleCommitError(ctx, transaction, err)
 	}

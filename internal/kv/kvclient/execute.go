@@ -77,6 +77,10 @@ type rangeCall struct {
 	lastGroup uint64
 	// acceptsFollower sends the first attempt to a random replica.
 	acceptsFollower bool
+	// avoidedNodeID, if not 0, gets the first attempt only if no other replica can.
+	avoidedNodeID uint64
+	// checkAttempt, if set, precedes each attempt. Its error ends the call.
+	checkAttempt func(context.Context) error
 	// beforeAttempt, if set, runs when the node of an attempt is chosen.
 	beforeAttempt func(route *wire.Route, nodeID uint64)
 	// afterFailure, if set, runs after each attempt that is retried. refusal is nil if the node has not answered.
@@ -93,7 +97,7 @@ func (c *Client) executeRequest(ctx context.Context, request *wire.RangeRequest)
 
 // executeCall retries call until it has a final answer or ctx ends.
 func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeResponse, *buffer.Buffer, error) {
-	var failedNodeID, nodeID uint64
+	failedNodeID, nodeID := call.avoidedNodeID, uint64(0)
 	var retry retryState
 	defer func(step slowlog.Step) {
 		if step.IsSlow() {
@@ -114,6 +118,11 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 		}
 		if call.lastGroup > route.Range.LastGroup {
 			return nil, nil, errRangeSplit
+		}
+		if call.checkAttempt != nil {
+			if err := call.checkAttempt(ctx); err != nil {
+				return nil, nil, err
+			}
 		}
 		nodeID = c.chooseNode(route, failedNodeID, call.acceptsFollower && retry.attemptCount == 1)
 		if call.beforeAttempt != nil {
@@ -213,7 +222,7 @@ func (c *Client) sendAttempt(
 	}
 	response := &wire.RangeResponse{}
 	method := getMethod(request)
-	if method == MethodExecuteBulk && wire.GetSpace(request.Group) != wire.SpaceCoded {
+	if request.GetReadBytes() != nil && wire.GetSpace(request.Group) != wire.SpaceCoded {
 		var stop func()
 		ctx, stop = c.cancelIfSlowFollower(ctx, nodeID, request.Group)
 		defer stop()
@@ -238,7 +247,8 @@ func (c *Client) sendAttempt(
 }
 
 func getMethod(request *wire.RangeRequest) rpc.Method {
-	if request.GetReadBytes() != nil {
+	// A request for the keys alone must not queue behind the bytes of other reads.
+	if read := request.GetReadBytes(); read != nil && !read.OmitsFragment {
 		return MethodExecuteBulk
 	}
 	// A writer's wait for subscribers is short, and must not compete with idle watches.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 )
@@ -36,9 +37,11 @@ type Client struct {
 	// revocation is set once a server has answered with ErrRevoked. Every later call fails with it.
 	revocation atomic.Pointer[error]
 
-	progress   Progress
-	lastCallID atomic.Uint64
-	goroutines sync.WaitGroup
+	progress Progress
+	// fastResponseTime is nil until the first fast response.
+	fastResponseTime atomic.Pointer[time.Time]
+	lastCallID       atomic.Uint64
+	goroutines       sync.WaitGroup
 
 	// mutex orders Close against additions to peers and against transmitLater.
 	mutex  sync.Mutex

@@ -132,11 +132,7 @@ func (c *clientConnection) receiveFrame(reader *frameReader) error {
 	if err != nil {
 		return err
 	}
-	if header.attachmentBytes > 0 {
-		c.arrivingCallID.Store(header.callID)
-	}
-	body, err := reader.readBody(header)
-	c.arrivingCallID.Store(0)
+	body, err := c.readResponseBody(reader, header)
 	if err != nil {
 		return err
 	}

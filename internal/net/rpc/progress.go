@@ -12,6 +12,10 @@ import (
 const (
 	// slowLinkMemory is how long a slow response counts as evidence of a slow link.
 	slowLinkMemory = 30 * time.Second
+	// A response of at least minFastResponseBytes that has arrived at minFastBytesPerSecond refutes that for fastLinkMemory.
+	minFastResponseBytes  = 256 << 10
+	minFastBytesPerSecond = 20 << 20
+	fastLinkMemory        = 5 * time.Second
 	// maxObservedCallCount keeps the responses to other calls from prolonging a retry loop forever.
 	maxObservedCallCount = 16
 )
@@ -63,6 +67,20 @@ type responseProgress struct {
 	checkedCallID uint64
 }
 
+func (c *clientConnection) readResponseBody(reader *frameReader, header frameHeader) (frameBody, error) {
+	if header.attachmentBytes == 0 {
+		return reader.readBody(header)
+	}
+	c.arrivingCallID.Store(header.callID)
+	defer c.arrivingCallID.Store(0)
+	startTime := time.Now()
+	body, err := reader.readBody(header)
+	if length := float64(header.attachmentBytes); err == nil && length >= max(minFastResponseBytes, time.Since(startTime).Seconds()*minFastBytesPerSecond) {
+		c.peer.client.fastResponseTime.Store(new(time.Now()))
+	}
+	return body, err
+}
+
 func (c *clientConnection) checkProgressLocked(now time.Time, hasReceived bool) {
 	previousCallID := c.checkedCallID
 	if c.checkedCallID = c.arrivingCallID.Load(); !hasReceived || c.checkedCallID == 0 || c.checkedCallID != previousCallID {
@@ -78,8 +96,11 @@ func (c *clientConnection) checkProgressLocked(now time.Time, hasReceived bool) 
 	}
 }
 
-// HasSlowLink reports whether the responses of several peers have been slow, so that the client's own link is the probable cause.
+// HasSlowLink reports whether the responses of several peers have been slow and none fast, so that the client's own link is the probable cause.
 func (c *Client) HasSlowLink() bool {
+	if fastTime := c.fastResponseTime.Load(); fastTime != nil && time.Since(*fastTime) < fastLinkMemory {
+		return false
+	}
 	slowPeerCount := 0
 	for _, value := range c.peers.Range {
 		if time.Since(value.(*peer).progress.GetLastTime()) < slowLinkMemory {
