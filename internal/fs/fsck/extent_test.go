@@ -40,7 +40,7 @@ func (f *fixture) requireUnavailable(isDropped func(source, address string, meth
 
 func TestUnavailableBytesAreNotReportedAsDamage(t *testing.T) {
 	runWithFixture(t, testcluster.Config{}, func(t *testing.T, f *fixture) {
-		f.requireUnavailable(func(_, _ string, method rpc.Method) bool { return method == kvclient.MethodExecuteBulk })
+		f.requireUnavailable(func(_, _ string, method rpc.Method) bool { return method.Class == rpc.ClassBulk })
 		require.Empty(t, f.runCheck().Problems)
 	})
 }

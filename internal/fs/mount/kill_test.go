@@ -74,7 +74,7 @@ func killDuringInvalidation(t *testing.T, hasGuard bool, check func(processID in
 		// The invalidation waits for the lock of a page whose bytes never arrive.
 		invalidate := sync.OnceFunc(func() { go started.InvalidateOpenFiles() })
 		cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
-			isFetch := strings.HasPrefix(source, "client") && method.ID == kvclient.MethodExecuteBulk.ID
+			isFetch := strings.HasPrefix(source, "client") && method.Class == kvclient.MethodExecuteBulk.Class
 			if isFetch {
 				invalidate()
 			}

@@ -54,7 +54,7 @@ func TestBlockedReadTakesNoMemoryBeyondItsBudget(t *testing.T) {
 
 	fetch := newEvent()
 	cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
-		isFetch := strings.HasPrefix(source, "client") && method.ID == kvclient.MethodExecuteBulk.ID
+		isFetch := strings.HasPrefix(source, "client") && method.Class == kvclient.MethodExecuteBulk.Class
 		if isFetch {
 			fetch.signal()
 		}
