@@ -9,6 +9,8 @@
 - A leader records when each client's grants in its range end. A transfer carries the remaining durations in `MsgTimeoutNow`, after which that term grants no registered subscription. A split copies them at its apply. They count only in the very next term; any other leader assumes the whole duration.
 - A leader deletes the registrations of a client whose grants have all ended. It grants that client nothing meanwhile, the deletion can commit only in that term, and each renewal checks its key in its snapshot. A client that returns registers again.
 
+A strict soak still had writes of up to 3 s, beside a failed transfer. On real processes, one of 516 new leaders lacked its handover. The target's vote requests wait for its disk, but its answer to a heartbeat does not. That answer deposed the former leader, which campaigned at once and won a further term. It now leaves the target the time of one election (`TestFormerLeaderDoesNotCompeteWithItsSuccessor`).
+
 | Rejected, by reasoning | Why |
 |---|---|
 | The writer waits at most 1.7 s in all | A live subscriber can need longer, and has renewed at the former leader. |

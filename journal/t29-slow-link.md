@@ -11,7 +11,7 @@
 
 **Result.** On real processes at 2.5 Mbit/s, three reads took 15 s, and the link carried 4.5 MiB. One read before took 23 s, with 6.8 MiB. At 600 kbit/s, one took 98 s and succeeded.
 
-**Slow nodes.** An independent test limited one node to 1 Mbit/s, and reads took up to 133 s. The first version lacked the exception for quick responses. A read that turned to other nodes also asked for its keys on a bulk connection, where that request could wait behind the slow node's bytes. It now uses the connection for requests, and avoids the late node.
+**Slow nodes.** An independent test limited one node to 1 Mbit/s, and reads took up to 133 s. The first version lacked the exception for quick responses. A read that turned to other nodes also asked for its keys on a bulk connection, where that request could wait behind the slow node's bytes. It now uses the connection for requests, and avoids the late node. The longest read of three runs with 4+2 then took 2.3 s.
 
 **Cost.** A client that gets no quick response waits for the nodes that are sending.
 

@@ -97,6 +97,8 @@ func (r *Replica) maintainTransfer(now time.Duration) {
 		if isTargetCurrent {
 			transfer.deadline = now + transferTimeout
 			r.lease.updateLeadership(func(next *leadership) { next.hasSentTimeoutNow = true })
+			// Any response of the target can depose this replica before the vote request arrives.
+			r.election.postponeCampaign()
 			r.raft.TransferLeader(transfer.targetID)
 		}
 	}
