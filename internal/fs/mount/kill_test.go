@@ -20,6 +20,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
@@ -74,7 +75,7 @@ func killDuringInvalidation(t *testing.T, hasGuard bool, check func(processID in
 		// The invalidation waits for the lock of a page whose bytes never arrive.
 		invalidate := sync.OnceFunc(func() { go started.InvalidateOpenFiles() })
 		cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
-			isFetch := strings.HasPrefix(source, "client") && method.Class == kvclient.MethodExecuteBulk.Class
+			isFetch := strings.HasPrefix(source, "client") && (method == kvclient.MethodExecuteBulk || method == payloadclient.MethodFetch)
 			if isFetch {
 				invalidate()
 			}
