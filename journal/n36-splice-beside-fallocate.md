@@ -10,4 +10,6 @@
 
 **What remains.** The kernel itself waits for the page after a truncation's reply. If another mount has shrunk the file since, the read of a splice fails, and the kernel repeats it only once.
 
+A local truncation suffices if the mount stalls for about a second. `TestTruncationFailsNoReadOfRemainingBytes` failed once at a load average near 400. With random pauses of up to 1 s it fails 6 of 96 runs, and 11 of 96 at 39c4f11. No fix of that was tried.
+
 **Test.** `TestSpliceBesideAllocationsOutlastsAnExpiry`.
