@@ -28,3 +28,11 @@ func (m *Mount) InvalidateOpenFiles() {
 func InvalidateAttributesOf(handler fuse.RawFileSystem, nodeID uint64) {
 	handler.(*server).connection.invalidateAttributes(nodeID)
 }
+
+// ExpireAndHoldRefresh inflates the cached size of inode, and delays its refresh until release is called.
+func (m *Mount) ExpireAndHoldRefresh(inode uint64) (release func()) {
+	c := m.server.fileSystem.ListCaches(inode)[0].(nodeCache)
+	c.refreshLock.lock()
+	c.Expire()
+	return c.refreshLock.unlock
+}

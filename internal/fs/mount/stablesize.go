@@ -118,7 +118,9 @@ func (c nodeCache) stabilizePages(version fs.ContentVersion, updateCount int) {
 func (s *server) showDirectRead(handle *fileHandle, endOffset int64) {
 	c := s.getCache(handle.node)
 	c.mutex.Lock()
-	needsRefresh := (c.mayBeDirty || c.hasPages) && endOffset > c.stableSize
+	// A refresh to an older version would lower an inflated size below these bytes.
+	mayBeLowered := c.mayBeDirty && c.isInflated && endOffset > c.admittedVersion.Length
+	needsRefresh := (c.mayBeDirty || c.hasPages) && endOffset > c.stableSize || mayBeLowered
 	c.mutex.Unlock()
 	if !needsRefresh {
 		return

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -338,4 +340,24 @@ func TestEarlierStoreUndoesNoLaterCall(t *testing.T) {
 		require.NoError(t, unix.IoctlSetInt(descriptor, mount.IoctlCommit, 0))
 		requireContent(t, path, []byte{0})
 	})
+}
+
+// A refresh to the older version would lower the size, and the kernel would discard stores to the bytes of the read.
+func TestReadAtInflatedSizeWaitsForTheRefresh(t *testing.T) {
+	file := startRemoteFile(t)
+	file.write(t, []byte("old"), 0)
+	descriptor := openFile(t, file.path, unix.O_RDWR)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer file.mount.ExpireAndHoldRefresh(file.writer.GetInode())()
+	calls.Go(func() { file.write(t, []byte("new"), int64(len("old"))) })
+	var hasReadNewBytes atomic.Bool
+	calls.Go(func() {
+		for !hasReadNewBytes.Load() && !t.Failed() {
+			length, err := unix.Pread(descriptor, make([]byte, len("new")), int64(len("old")))
+			assert.NoError(t, err)
+			hasReadNewBytes.Store(length > 0)
+		}
+	})
+	assert.Never(t, hasReadNewBytes.Load, 300*time.Millisecond, 10*time.Millisecond)
 }
