@@ -30,6 +30,8 @@ func (m *model) assignUsableBytes(records []*wire.NodeRecord) {
 	for index, usableBytes := range gossip.ListUsableBytes(records) {
 		node := m.servingNodes[index]
 		node.usableBytes, node.sharesDisk = int64(usableBytes), capacities[index] < float64(records[index].CapacityBytes)
+		// The size of a range counts its rows before their compression.
+		node.replicaBytes = min(node.replicaBytes, int64(records[index].UsedBytes))
 		total.usableBytes, total.replicaBytes = total.usableBytes+node.usableBytes, total.replicaBytes+node.replicaBytes
 	}
 	m.minFreeShare = gossip.OverfillRatio * total.getFreeShare(0)
