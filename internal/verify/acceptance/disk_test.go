@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -250,6 +251,21 @@ func TestScrubRepairsPayloadsOfRunningNode(t *testing.T) {
 	assertContent(t, content, c.getMountPath(0, "file"))
 }
 
+// lengthenLog writes small files until the newest used segment of a node's log is so long that corruptFiles must hit a record.
+func (c *cluster) lengthenLog(nodeIndex int) {
+	waitUntil(c.t, "the log has 128 KiB", func() bool {
+		writeFile(c.t, c.getMountPath(0, "small"), generateBytes(30<<10))
+		paths, err := filepath.Glob(c.getPath("node", strconv.Itoa(nodeIndex), "store", "engine/*.wal"))
+		require.NoError(c.t, err)
+		usedByteCount := 0
+		for _, path := range paths {
+			content, _ := os.ReadFile(path) // The node may have removed it.
+			usedByteCount = cmp.Or(len(bytes.TrimRight(content, "\x00")), usedByteCount)
+		}
+		return usedByteCount >= 128<<10
+	})
+}
+
 func TestNodeWithCorruptEngineRejoins(t *testing.T) {
 	for name, pattern := range map[string]string{"tables and parity": "engine/*.sst*", "logs": "engine/*.wal", "manifest": "engine/MANIFEST-*"} {
 		t.Run(name, func(t *testing.T) {
@@ -261,6 +277,7 @@ func TestNodeWithCorruptEngineRejoins(t *testing.T) {
 			c.control("start-node", "0")
 			content := generateBytes(5 * mebibyte)
 			writeFile(t, c.getMountPath(0, "file"), content)
+			c.lengthenLog(0)
 			c.control("kill-node", "0")
 			c.corruptFiles(0, pattern, 512)
 			c.control("start-node", "0")
