@@ -23,3 +23,5 @@ Cost: a decommission takes one more assessment, about 0.3 s.
 ## Test
 
 `TestConcurrentDecommissionsLeaveThreeServingNodes`, `TestDecommissionMovesReplicasOffANodeThatFills` and `TestDecommissionWithoutSpaceForAReplicaEndsWithTheCause`.
+
+**Regressions** that an independent test found. The size of a range counts uncompressed rows, so nodes with compressible files seemed overfilled, and `ENOSPC` came at 56 to 67% of what `df` offered. A node's sum is now limited to its used bytes, and 97% fit (`TestCompressedRowsOverfillNoNode`). With [K22](k22-early-enospc.md), a create that avoided an overfilled node preferred dead ones, which now have the highest level (`TestCreateBesideAnOverfilledNodeAvoidsDeadNodes`).

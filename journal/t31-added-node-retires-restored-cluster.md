@@ -12,6 +12,6 @@ Found by an independent test of the operator's procedures.
 
 **Cost.** Such a node's first heartbeats wait for one gossip exchange. If a node is down from before another's join until after its own move, and the whole cluster restarts, the later node serves nothing until the moved one learns of it from a third.
 
-**Limits.** Later nodes that reach no restored one serve the discarded history, because they see exactly what they would in an outage of the others. A later node that keeps running through the restore still retires the restored ones, as their running peer. So does one that starts after a restore which the nodes cannot notice ([K5](../README.md#known-issues)). A later node that has lost its engine skips the check, and introduces the others: no peer knows its new ID, so after a move of all nodes each would refuse it.
+**Limits.** Later nodes that reach no restored one serve the discarded history, because they see exactly what they would in an outage of the others. A later node that keeps running through the restore still retires the restored ones, as their running peer. So does one that starts after a restore which the nodes cannot notice ([K5](../README.md#known-issues)). A later node that has lost its engine skips the check, and introduces the others: no peer knows its new ID, so after a move of all nodes each would refuse it. A node that has joined the restored cluster with an empty disk introduces them too, because it has no `copy_time` (`emptied_node_introduces_discarded_history` in `make known-bugs`). It could inherit one; that has not been tried.
 
 **Tests.** `internal/cluster/node/restored_cluster_test.go`, with expected failures for these limits.
