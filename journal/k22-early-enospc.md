@@ -20,4 +20,6 @@ Each move leaves garbage on both nodes, which only a compaction frees, and the f
 
 **Cost.** A file outside its directory's range is created, renamed and unlinked by a transaction between two ranges. A client asks for the levels once per 32 files, at most four times a second. The entries of a directory stay on its three nodes.
 
-**Test.** `TestSmallFilesOfOneDirectoryFillAllDisks` in `internal/fs` replaces the expected failure in `internal/cluster/placement`, with the same limit of 85%. It has six nodes and no placement. On seven, the result depends on the random layout: 82% in two runs of 20, and otherwise at least 88%.
+**Test.** `TestSmallFilesOfOneDirectoryFillAllDisks` in `internal/fs` replaces the expected failure in `internal/cluster/placement`, with the same limit of 85%. It has six nodes and no placement.
+
+**Still open.** The original test had seven nodes. There the result depends on the random layout: 82% in two runs of 20, and otherwise at least 88%. `TestSmallFilesOfOneDirectoryFillSevenDisks` is the intermittent expected failure.

@@ -36,6 +36,6 @@ A voter becomes a learner before it is removed, so members that have not learned
 
 ## A payload that was pulled twice
 
-`TestInterruptedSnapshotPullsNoPayloadTwice` failed about once in 100 to 300 runs. When one pull of a page failed, the pins of the others
+`TestInterruptedSnapshotPullsNoPayloadTwice` (removed in 42997ad) failed about once in 100 to 300 runs. When one pull of a page failed, the pins of the others
 ended before they were given a staging timeout, and a collection at that instant freed them. A temporary sleep in that gap made the test
 fail 5 of 5 runs. With the timeout set right after each pull, the same sleep failed none of 5.

@@ -1,6 +1,7 @@
 package fs_test
 
 import (
+	"errors"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -30,12 +32,24 @@ func (d scaledDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: scaledDiskBytes, AvailBytes: scaledDiskBytes - d.usedBytes.Load()}, nil
 }
 
-// Each file counts as fileBytes on the nodes of its inode.
 func TestSmallFilesOfOneDirectoryFillAllDisks(t *testing.T) {
-	const nodeCount, fileBytes, usableBytes = 6, 2 << 20, scaledDiskBytes / 8 * 7
 	t.Parallel()
+	require.NoError(t, checkDirectoryFillsDisks(t, 6))
+}
+
+// The result depends on the random layout of the ranges.
+func TestSmallFilesOfOneDirectoryFillSevenDisks(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectIntermittentFailure(t, "K22", func() error { return checkDirectoryFillsDisks(t, 7) })
+}
+
+// checkDirectoryFillsDisks returns an error if a create fails before 85% of the space is used.
+// Each file counts as fileBytes on the nodes of its inode.
+func checkDirectoryFillsDisks(t *testing.T, nodeCount int) error {
+	const fileBytes, usableBytes = 2 << 20, scaledDiskBytes / 8 * 7
+	var usedShare float64
 	synctest.Test(t, func(t *testing.T) {
-		var usedBytes [nodeCount]atomic.Uint64
+		usedBytes := make([]atomic.Uint64, nodeCount)
 		cluster := testcluster.Start(t, testcluster.Config{NodeCount: nodeCount, MetadataRangeCount: 28, ConfigureNode: func(index int, config *node.Config) {
 			config.FS = scaledDisk{config.FS, &usedBytes[index]}
 		}})
@@ -46,7 +60,7 @@ func TestSmallFilesOfOneDirectoryFillAllDisks(t *testing.T) {
 			file, _, err := fileSystem.Create(t.Context(), fs.Credentials{}, fs.RootInode, strconv.Itoa(fileCount), syscall.O_WRONLY, 0o644)
 			if err != nil {
 				require.ErrorIs(t, err, kvclient.ErrNoSpace)
-				require.GreaterOrEqual(t, float64(3*fileCount*fileBytes)/(nodeCount*usableBytes), 0.85, "the used part of the space")
+				usedShare = float64(3*fileCount*fileBytes) / float64(nodeCount*usableBytes)
 				return
 			}
 			require.NoError(t, file.Close(t.Context()))
@@ -59,4 +73,9 @@ func TestSmallFilesOfOneDirectoryFillAllDisks(t *testing.T) {
 			time.Sleep(50 * time.Millisecond)
 		}
 	})
+	t.Logf("%d nodes: %.1f%% of the space is used", nodeCount, 100*usedShare)
+	if usedShare < 0.85 {
+		return errors.New("a create has failed with ENOSPC before 85% of the space was used")
+	}
+	return nil
 }
