@@ -34,7 +34,7 @@ var injectors = [][]faultKind{
 		{"duplicate-messages", (*simulation).duplicateMessages}, {"mixed-message-faults", (*simulation).mixMessageFaults}},
 	{{"crash-one", (*simulation).crashOneNode}, {"crash-several", (*simulation).crashSeveralNodes}, {"crash-all", (*simulation).crashAllNodes},
 		{"restart-last-follower", (*simulation).restartLastFollower}, restartFault,
-		{"wipe-disk", (*simulation).wipeDisk}, {"restore-disk", (*simulation).restoreDisk}, {corruptPayloadsFaultName, (*simulation).corruptPayloads},
+		{"wipe-disk", (*simulation).wipeDisk}, {"restore-disk", (*simulation).restoreDisk}, {"corrupt-payload", (*simulation).corruptPayloads},
 		{"flip-engine-bits", (*simulation).flipEngineBits}, {"lose-tables", (*simulation).loseTables}, {"fail-table-reads", (*simulation).failTableReads}},
 	{{"stall-disk", (*simulation).stallDisk}, {"stall-goroutines", (*simulation).stallGoroutines}, {"stall-leader", (*simulation).stallLeader},
 		{"pause-node", (*simulation).pauseNode}, {"pause-client", (*simulation).pauseClient}},
@@ -60,6 +60,8 @@ type faultState struct {
 	lastDeliveryTime time.Time
 	// victimIndex is the only node that loses its disk or its payloads, because a range survives the loss of one replica.
 	victimIndex int
+	// hasCorruptPayloads is set once those of the victim have been damaged.
+	hasCorruptPayloads bool
 	// corruptPartIDs holds the copies and fragments in which the victim has found damage.
 	corruptPartIDs []wire.PayloadID
 	// damagedIndexes holds the nodes whose engines a fault has damaged or made unreadable.

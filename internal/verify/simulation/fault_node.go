@@ -117,11 +117,10 @@ func (s *simulation) restoreDisk() {
 	time.Sleep(detectionTime)
 }
 
-const corruptPayloadsFaultName = "corrupt-payload"
-
 // corruptPayloads inverts a few bytes in each payload segment of the victim.
 func (s *simulation) corruptPayloads() {
 	s.recordEvent("fault: corrupt the payloads of node%d", s.faults.victimIndex)
+	s.faults.hasCorruptPayloads = true
 	disk := s.cluster.GetDisk(s.faults.victimIndex)
 	directory := disk.FS.PathJoin(disk.Directory, "store", "payload")
 	names, _ := disk.FS.List(directory) // The directory is absent while the node replaces a stale store.

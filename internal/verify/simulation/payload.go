@@ -39,7 +39,7 @@ func (s *simulation) monitorPayloads(ctx context.Context) {
 
 // observeCorruptPart reads one line of the log.
 func (s *simulation) observeCorruptPart(line []byte) {
-	if match := corruptPartPattern.FindSubmatch(line); match != nil && isLoggedByNode(line, s.faults.victimIndex) {
+	if match := corruptPartPattern.FindSubmatch(line); match != nil && s.faults.hasCorruptPayloads && isLoggedByNode(line, s.faults.victimIndex) {
 		id, _ := hex.DecodeString(string(match[1])) // The pattern admits only hexadecimal digits.
 		s.faults.corruptPartIDs = append(s.faults.corruptPartIDs, wire.PayloadID(id))
 	}
@@ -132,7 +132,9 @@ func (s *simulation) listAbsentParts() (parts []absentPart) {
 		for _, replica := range nodeStore.GetHost().ListReplicas() {
 			// A replica that is closed, removed or unreadable shows nothing.
 			_ = replica.View(func(descriptor *wire.RangeDescriptor) error {
-				member, permitsDamage := descriptor.FindReplica(nodeID), index == s.faults.victimIndex && slices.Contains(s.scenario.Faults, corruptPayloadsFaultName)
+				member := descriptor.FindReplica(nodeID)
+				// The fault can occur during the scan.
+				permitsDamage := func() bool { return index == s.faults.victimIndex && s.faults.hasCorruptPayloads }
 				references, err := listAbsentPayloads(db, nodeStore.GetPayloadServer().GetStore(), descriptor, member, permitsDamage)
 				if err != nil {
 					return err
@@ -150,7 +152,7 @@ func (s *simulation) listAbsentParts() (parts []absentPart) {
 // listAbsentPayloads returns the payloads of the unmarked keys of a range for which member, if it votes, lacks its part.
 // A corrupt part counts as absent, unless permitsDamage.
 func listAbsentPayloads(
-	db *engine.Engine, store *payload.Store, descriptor *wire.RangeDescriptor, member *wire.ReplicaDescriptor, permitsDamage bool,
+	db *engine.Engine, store *payload.Store, descriptor *wire.RangeDescriptor, member *wire.ReplicaDescriptor, permitsDamage func() bool,
 ) (references []*wire.PayloadReference, err error) {
 	if member == nil || member.Role == wire.ReplicaDescriptor_LEARNER || !wire.GetSpace(descriptor.FirstGroup).HoldsPayloads() {
 		return nil, nil
@@ -165,7 +167,7 @@ func listAbsentPayloads(
 		if isStored, err := store.IsStored(part); err != nil || isStored {
 			return true, err
 		}
-		if corrupt, err := store.FindReference(part.GetID()); err != nil || corrupt != nil && permitsDamage {
+		if corrupt, err := store.FindReference(part.GetID()); err != nil || corrupt != nil && permitsDamage() {
 			return true, err
 		}
 		if value := mvcc.NewReader(db, 0).Get(engine.DecodeKey(holder)); value != nil && !value.IsMarked {
