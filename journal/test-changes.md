@@ -240,3 +240,23 @@ A model that wrote none of these changes read every changed or removed line of t
 | `checkCallsBesideOutage`, `TestWriteFormatFixture`, `TestEveryPlantedBugAppliesAndCompiles`, and more cases in the tests of `..`, a restore and a local copy | Stricter |
 | Extracted helpers, new signatures, a registry for nodes with credentials, a stored registration for a subscriber, and a wait for `DiskConfirmed` | As strict. Only the setup changed. |
 | `TestScriptsShowOpenBugs` lost 17 scripts | They left with their fixes. This review did not run them. |
+
+# Seventh review: the simulation, the scripts and the known issues
+
+A model that wrote none of them checked the changes from 39c4f11 to 93c2b4c outside `internal/fs/mount`. A verdict without a number rests on reading.
+
+| Change | Verdict |
+|---|---|
+| K22's test has six nodes instead of seven | **Weaker, and restored.** In 24 runs each, six nodes always passed, and seven missed 85% four times, with 82 to 84.9%. Seven are an intermittent expected failure, and [K22](k22-early-enospc.md) is a known issue again. Unlike the former test, neither runs placement. |
+| The quorum check after a corruption | Stricter after the fault, but **weaker before it, and tightened.** A corrupt part of the victim was exempt from the start of the run. Both exemptions now begin with the fault. Seeds 1 to 100 pass. |
+| `search.go` replaces Porcupine | As strict. It accepts only an order of all calls. A call joins it only if no remaining one ended before its start, and each known result is compared on the actual state. Pruning and hash collisions can only reject. |
+| The test of the limit on undecided seeds is gone | Stricter, because any undecided history fails its seed. No test reaches the limit of steps. |
+| A seed may allocate 60 million objects | Stricter. Five runs of two seeds differed by at most 24 objects within a seed, so only a seed that close to the limit could fail at random. The maximum of 39 seeds was 8.9 million. |
+| `page-sizes.patch` lowers `CostLimit` in a third of the seeds instead of all | **Another workload, and kept.** Fewer seeds have continuations, and more have write delegations. With the former limit, the 18 seeds that were run pass. |
+| The leak check permits `TableProposer` | It follows the product, which keeps those rows. The check does not bound their number. |
+| `make race` patches Pebble's in-memory disk | As strict. It appends the same zeros in one step, under the same lock. |
+| `frozen_test.go`, `checkCallsBesideOutage`, `TestWriteFormatFixture`, `TestLocalCopySurvivesPowerLoss`, `restored_segment_test.go` | Stricter |
+| `client/main_test.go`, `node_test.go` and `exchange_test.go` create a registry | As strict. `TestNodesWithoutARegistryWaitForEveryMember` covers a start without one. |
+| The other tests, and the soak's optional cuts of links | As strict. Only signatures and set-up changed, or cases were added. |
+
+Each marker's ID is in the known issues, after the addition of T25. Each ID there has a test or a script, except K24 and K44, which have no reproduction. No relative link is broken. Only the journal names removed tests, as history.
