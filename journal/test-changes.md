@@ -262,3 +262,5 @@ A model that wrote none of them checked the changes from 39c4f11 to 93c2b4c outs
 Each marker's ID is in the known issues, after the addition of T25. Each ID there has a test or a script, except K24 and K44, which have no reproduction. No relative link is broken. Only the journal names removed tests, as history.
 
 After this review, `TestNodeWithCorruptEngineRejoins` failed in CI and in 1 of 48 repetitions. In the latter, the restarted node had logged only 32 KiB, so one overwrite fell in that segment, presumably in padding. The test now lengthens the log first. Its checks are unchanged, and nobody else has reviewed that.
+
+`TestManyConcurrentWritesKeepEveryByte` takes 18 s of CPU time when instrumented, and got `EIO` beside 31 other tests of the mount. `make race` now mixes the packages and gives the mount's tests priority.

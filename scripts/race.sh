@@ -40,6 +40,9 @@ go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}' "$@" | while re
 	(cd "$directory" && "$work_directory/${directory##*/}.test" -test.list '^(Test|Fuzz|Example)') >"$work_directory/names"
 	sed "s|^|${directory#"$PWD"/} |" "$work_directory/names"
 done >"$work_directory/tests"
+# The mount's tests run in real time, and their calls time out without two cores each.
+# They are therefore spread among the others, which have a lower priority.
+sort -k 2 -o "$work_directory/tests" "$work_directory/tests"
 
 # The test's own timeout comes first, because it prints the goroutines.
 # shellcheck disable=SC2016 # the inner shell expands these
@@ -50,7 +53,9 @@ xargs -L 1 -P "$(nproc)" sh -c '
 	if grep -q -x -F "$0 $1" "$scripts_directory/race-exclusions.txt"; then
 		timeout=60 report_failure=:
 	fi
-	GOMAXPROCS=2 "$scripts_directory/with-deadline.sh" $((timeout + 10)) \
+	niceness=10
+	[ "$0" != internal/fs/mount ] || niceness=0
+	GOMAXPROCS=2 nice -n $niceness "$scripts_directory/with-deadline.sh" $((timeout + 10)) \
 		"$binary" -test.timeout "${timeout}s" -test.run "^$1\$" >"$binary.$1.output" 2>&1 || $report_failure "$binary.$1.output"
 	echo "$(($(date +%s) - start_time)) s: $0 $1" >>"$work_directory/durations"
 ' <"$work_directory/tests" >"$work_directory/failures"
