@@ -264,3 +264,5 @@ Each marker's ID is in the known issues, after the addition of T25. Each ID ther
 After this review, `TestNodeWithCorruptEngineRejoins` failed in CI and in 1 of 48 repetitions. In the latter, the restarted node had logged only 32 KiB, so one overwrite fell in that segment, presumably in padding. The test now lengthens the log first. Its checks are unchanged, and nobody else has reviewed that.
 
 `TestManyConcurrentWritesKeepEveryByte` takes 18 s of CPU time when instrumented, and got `EIO` beside 31 other tests of the mount. `make race` now mixes the packages and gives the mount's tests priority.
+
+`recoverFromOutdatedReplica` waited for the truncation of only one of two logs, so the outdated replica sometimes needed no recovery. Its tests failed 7 of 960 runs, and none of 960 once it waited for both. Nobody else has reviewed that.

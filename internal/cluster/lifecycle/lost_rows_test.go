@@ -77,7 +77,11 @@ func (f *fixture) recoverFromOutdatedReplica() {
 	f.StopNode(2)
 	f.WaitUntil("the logs are truncated beyond node 2", func() bool {
 		f.putKey(client, testGroup+1, strings.Repeat("new", 20_000))
-		return f.GetStore(0).GetHost().FindReplica(testGroup).GetPosition().TruncatedIndex > lastIndex+10
+		getTruncatedIndex := func(index int) uint64 {
+			return f.GetStore(index).GetHost().FindReplica(testGroup).GetPosition().TruncatedIndex
+		}
+		// Node 2 could catch up from either log.
+		return min(getTruncatedIndex(0), getTruncatedIndex(1)) > lastIndex+10
 	})
 	f.loseRows(testGroup, 0, 1)
 	f.restartAndRequireUsableFilesystem(true)
