@@ -8,8 +8,10 @@
 
 **Cost.** `getcwd` then shows the placeholder in the old path.
 
-A mount that cannot open its nodes by handle reaches the former parent by its path instead.
+A mount without handles first reached the former parent by its path, which another directory could have taken. It now puts the placeholder in the root.
 
-**What remains.** On such a mount, the former parent has been renamed too, and its old name reused. No path then leads to its entry, and a request with thread ID 0 names no `/proc/PID/cwd` (`TestUninspectableCallerNeverReachesMovedFormerParent`). Failing every request on the moved directory would break each job whose directory is moved.
+`__d_unalias` only tries the lock of the former parent. If that stayed held for a second, or the mount stalled, the request succeeded without a placeholder. It now gives `ESTALE`, also for a call without `..`.
 
-**Tests.** `TestLastComponentIsNeverTheFormerParent`, `TestUninspectableCallerNeverReachesFormerParent`, `TestIndirectPathsNeverReachFormerParent`.
+**What remains.** A mount that [cannot reach its own root](t42-zeros-without-own-call.md). Failing every request there would break each job whose directory is moved.
+
+**Tests.** `TestLastComponentIsNeverTheFormerParent`, `TestUninspectableCallerNeverReachesFormerParent`, `TestUninspectableCallerNeverReachesMovedFormerParent`, `TestUninspectableCallerNeverReachesLockedFormerParent`, `TestIndirectPathsNeverReachFormerParent`.

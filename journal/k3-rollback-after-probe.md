@@ -6,8 +6,8 @@
 
 **Fix.** Before it answers that read, the mount raises the cached size to the file's, under the inode lock. Only a truncation to a size that has not been cached since is then a call of the program. Any other succeeds only if the file has that size.
 
-**What remains.** A mount that cannot open its nodes by handle cannot take the lock, so a rollback that the kernel has queued before the raise still passes. Its requests equal those of `ftruncate`, and refusing them would fail every such call on a shared log.
+A mount without handles could not take the lock, so a rollback that the kernel had queued before the raise still passed. It now takes it through [an alias](t52-write-refused-after-fstat.md). If that fails too, a truncation to the former size gives `ESTALE` for 1 s.
 
 **Cost.** The kernel also makes that read under the inode lock. If an uninspectable caller's file is open for writing and has grown elsewhere, its `fchown` and `fallocate` take 253 ms. Its `ftruncate` to the cached size gives `ESTALE` if the file has shrunk elsewhere, or grows during the call.
 
-**Tests.** `TestRollbackAfterCapabilityProbeTruncatesNothing`, `TestRollbackThatProbeOvertakesTruncatesNothing`, `TestUninspectableUserTruncatesToOutdatedCachedSize`. `TestRollbackOnUnprivilegedMountTruncatesNothing` is the expected failure.
+**Tests.** `TestRollbackAfterCapabilityProbeTruncatesNothing`, `TestRollbackThatProbeOvertakesTruncatesNothing`, `TestUninspectableUserTruncatesToOutdatedCachedSize`, `TestRollbackOnUnprivilegedMountTruncatesNothing`.

@@ -4,10 +4,10 @@
 
 **Cause.** The kernel discards the size of a reply that races with another, so only the mount's own `stat` lowers it for certain. That call failed once the mount point was renamed or detached, and in a rootless sidecar, which has neither handles nor a caller's descriptor.
 
-**Fix.** Without its mount point, the mount attaches its connection again for the call, in no namespace (`ownroot.go`). A lasting descriptor of the root would keep `umount` from ending it. Without handles, it walks the node's path, and answers those requests from its node table.
+**Fix.** Without its mount point, the mount attaches its connection again for the call, in no namespace (`ownroot.go`). A lasting descriptor of the root would keep `umount` from ending it. Without handles, it first walked the node's path, which an unlinked file lacks. It now uses [an alias](t52-write-refused-after-fstat.md).
 
-**What remains.** A rootless sidecar whose node has no name any more. Failing there would give `EIO` or `SIGBUS` after every remote truncation, although the kernel nearly always applies the size. A hidden name for the node might close the gap, and was not tried.
+**What remains.** A mount through `fusermount3` that has lost its mount point, if the caller is uninspectable too. `fsopen` needs `CAP_SYS_ADMIN`, and no path leads to a covered or detached mount. Following a renamed one in `mountinfo` was not tried.
 
-**Cost.** A second thread for such a call. If the kernel has dropped the name, and the holder of its directory's lock waits for the call, that gives up after 5 s.
+**Cost.** A second thread for such a call.
 
-**Tests.** `TestMountLowersTheCachedSizeWithoutItsMountPoint`, `TestUnprivilegedMountLowersTheCachedSizeForUninspectableCaller`. `TestUnprivilegedMountLowersTheCachedSizeOfUnlinkedFile` is the expected failure.
+**Tests.** `TestMountLowersTheCachedSizeWithoutItsMountPoint`, `TestUnprivilegedMountLowersTheCachedSizeForUninspectableCaller`, `TestUnprivilegedMountLowersTheCachedSizeOfUnlinkedFile`. `TestUnprivilegedMountLowersTheCachedSizeWithoutItsMountPoint` is the expected failure.

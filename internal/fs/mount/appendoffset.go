@@ -216,7 +216,7 @@ func (s *appendState) addUndecidedCount(delta int) {
 // readCachedSize returns the kernel's cached size, or estimate if the mount cannot open the node.
 func (c nodeCache) readCachedSize(estimate int64) (size int64, isExact bool) {
 	var status unix.Statx_t
-	if c.server.lacksHandles.Load() || !c.callOwnMount(&ownCall{}, unix.O_PATH, func(descriptor int) error {
+	if !c.callOwnMount(&ownCall{}, unix.O_PATH, func(descriptor int) error {
 		return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status)
 	}) {
 		return estimate, false

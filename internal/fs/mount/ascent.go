@@ -46,7 +46,7 @@ func (s *server) recordAncestry(threadID uint32, directory, parent *node, attrib
 	case caller.AscentHidden:
 		return fmt.Errorf("directory %#x has moved to another parent: %w", directory.inode, syscall.ESTALE)
 	case caller.AscentUnknown:
-		s.insertPlaceholder(parent, directory)
+		return s.insertPlaceholder(parent, directory)
 	case caller.AscentRevealed:
 		s.formerParents.Store(threadID, parent)
 	}

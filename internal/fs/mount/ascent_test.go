@@ -75,6 +75,28 @@ func checkFormerParentIsUnreachable(t *testing.T, mounts mountPair) {
 	require.NoError(t, unix.Renameat(moved, "child", unix.AT_FDCWD, mounts[0]+"/child"))
 }
 
+func TestUninspectableCallerNeverReachesMovedFormerParent(t *testing.T) {
+	mounts := startHiddenUserPair(t, true)
+	_, moved := openMovedDirectory(t, mounts, "parent")
+	require.NoError(t, unix.Rename(mounts[1]+"/parent", mounts[1]+"/renamed"))
+	require.NoError(t, unix.Mkdir(mounts[0]+"/parent", 0o755))
+	runAsUser(t, hiddenUserID, nil, func() {
+		assert.ErrorIs(t, unix.Fstatat(moved, "../sibling", new(unix.Stat_t), 0), unix.ESTALE)
+	})
+}
+
+// The kernel does not move an entry while the lock of its parent is held.
+func TestUninspectableCallerNeverReachesLockedFormerParent(t *testing.T) {
+	mounts, filter := startSidecarPair(t)
+	_, moved := openMovedDirectory(t, mounts, "parent")
+	filter.beforeChange.Store(new(func() {
+		runAsUser(t, hiddenUserID, nil, func() {
+			assert.ErrorIs(t, unix.Fstatat(moved, "..", new(unix.Stat_t), 0), unix.ESTALE)
+		})
+	}))
+	require.NoError(t, unix.Mkdir(mounts[0]+"/parent/new", 0o755))
+}
+
 func TestLastComponentIsNeverTheFormerParent(t *testing.T) {
 	requireFUSE(t)
 	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})

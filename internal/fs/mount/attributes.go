@@ -25,11 +25,11 @@ const (
 )
 
 func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if s.isOwnPathWalk(&input.InHeader) {
-		return s.answerPathWalk(s.nodes.findNode(input.NodeId), &out.Attr)
+	if s.isResolvingAlias(&input.InHeader) {
+		return s.answerAliasCheck(input.NodeId, &out.Attr)
 	}
 	if inserted := s.findPlaceholder(&input.InHeader); inserted != nil && inserted.id == input.NodeId {
-		inserted.fillAttributes(&out.Attr)
+		fillKernelOnlyDirectory(&out.Attr)
 		return fuse.OK
 	}
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -35,4 +36,24 @@ func (m *Mount) ExpireAndHoldRefresh(inode uint64) (release func()) {
 	c.refreshLock.lock()
 	c.Expire()
 	return c.refreshLock.unlock
+}
+
+// TakeInodeLocksOf reports whether handler can take the inode lock of each open file, as a raise of its cached size must.
+func TakeInodeLocksOf(handler fuse.RawFileSystem) bool {
+	s := handler.(*server)
+	return !slices.ContainsFunc(s.files.list(), func(handle *fileHandle) bool { return !<-s.getCache(handle.node).startWithInodeLock(func() {}) })
+}
+
+// ExpireCachesOf makes the open files of handler lose their subscriptions, as an outage does.
+func ExpireCachesOf(handler fuse.RawFileSystem) {
+	s := handler.(*server)
+	for _, handle := range s.files.list() {
+		s.getCache(handle.node).Expire()
+	}
+}
+
+// DisableOwnRootOf makes handler, which must not be serving yet, work as a mount through fusermount3 whose mount point has been renamed.
+func DisableOwnRootOf(handler fuse.RawFileSystem) {
+	DisableHandlesOf(handler)
+	handler.(*server).aliases.name = "\x00"
 }

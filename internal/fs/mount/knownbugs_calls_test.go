@@ -122,17 +122,12 @@ func TestWriteIsWholeOrFailsIfItsMountEnds(t *testing.T) {
 	})
 }
 
-func TestUninspectableCallerNeverReachesMovedFormerParent(t *testing.T) {
-	mounts := startHiddenUserPair(t, true)
-	_, moved := openMovedDirectory(t, mounts, "parent")
-	require.NoError(t, unix.Rename(mounts[1]+"/parent", mounts[1]+"/renamed"))
-	require.NoError(t, unix.Mkdir(mounts[0]+"/parent", 0o755))
-	knownbug.ExpectFailure(t, "K16", func() (err error) {
-		runAsUser(t, hiddenUserID, nil, func() {
-			if unix.Fstatat(moved, "../sibling", new(unix.Stat_t), 0) == nil {
-				err = errors.New("the call has reached the former parent")
-			}
-		})
-		return err
-	})
+func TestUninspectableWriteAtSizeBeforeOutageSucceedsAfterFstat(t *testing.T) {
+	file := startOutcomeFile(t)
+	descriptor := openFile(t, file.path, unix.O_RDWR)
+	file.hidesCallers.Store(true)
+	mount.ExpireCachesOf(file.RawFileSystem)
+	file.appendRemotely(t, "remote")
+	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
+	knownbug.ExpectIntermittentFailure(t, "T52", func() error { return getError(unix.Pwrite(descriptor, []byte("RE"), 0)) })
 }

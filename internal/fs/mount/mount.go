@@ -94,6 +94,7 @@ func startServing(server *server, handler fuse.RawFileSystem) *Mount {
 		connection.serve(handler, server.logger, server.cancel, server.close)
 	}()
 	connection.disablePolling()
+	server.cacheAliasDirectory()
 	server.logger.Info("mounted", "mount_point", connection.mountPoint, "kernel_clamps_size", server.kernel.clampsSize, "buffered_reads", !server.kernel.mapsDirectFiles)
 	return mount
 }

@@ -12,14 +12,8 @@ import (
 )
 
 func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if s.isOwnPathWalk(header) {
-		bound := s.nodes.findBinding(nodeName{header.NodeId, name})
-		status := s.answerPathWalk(bound, &out.Attr)
-		if status.Ok() {
-			s.nodes.addReference(bound)
-			out.NodeId = bound.id
-		}
-		return status
+	if s.isResolvingAlias(header) {
+		return s.answerAliasLookup(name, out)
 	}
 	if inserted := s.findPlaceholder(header); inserted != nil && inserted.answerLookup(s.nodes, header.NodeId, name, out) {
 		return fuse.OK

@@ -26,7 +26,8 @@ func (c *connection) invalidateInterval(nodeID uint64, interval pageInterval) {
 }
 
 // invalidateNode invalidates the attributes and, unless offset is negative, the pages of length bytes from offset. A length of 0 has no end.
-func (c *connection) invalidateNode(nodeID uint64, offset, length int64) {
+// It returns false if the kernel has no inode for nodeID.
+func (c *connection) invalidateNode(nodeID uint64, offset, length int64) bool {
 	var message struct {
 		header       fuse.OutHeader
 		invalidation fuse.NotifyInvalInodeOut
@@ -34,7 +35,8 @@ func (c *connection) invalidateNode(nodeID uint64, offset, length int64) {
 	const messageLength = unsafe.Sizeof(message)
 	message.header = fuse.OutHeader{Length: uint32(messageLength), Status: -fuse.NOTIFY_INVAL_INODE}
 	message.invalidation = fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}
-	_, _ = unix.Write(c.descriptor, unsafe.Slice((*byte)(unsafe.Pointer(&message)), messageLength))
+	_, err := unix.Write(c.descriptor, unsafe.Slice((*byte)(unsafe.Pointer(&message)), messageLength))
+	return err == nil
 }
 
 // raiseSize raises the kernel's cached size of nodeID to at least size, which is

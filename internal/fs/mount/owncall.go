@@ -27,13 +27,13 @@ type ownCall struct {
 	maySeek func() bool
 	// placeholder is set in the call of insertPlaceholder.
 	placeholder *placeholder
-	// mayWalkPath permits openByPath, and isPathWalk marks the call that this makes.
-	mayWalkPath, isPathWalk bool
+	// resolvesAlias is set in the call of resolveAlias.
+	resolvesAlias bool
 }
 
 // newSizingCall returns a call in which a stat sets the cached size to size.
 func newSizingCall(size int64, resizeSequence uint64) *ownCall {
-	call := &ownCall{size: size, resizeSequence: resizeSequence, mayWalkPath: true}
+	call := &ownCall{size: size, resizeSequence: resizeSequence}
 	call.setsSize.Store(true)
 	return call
 }
@@ -60,7 +60,7 @@ func (c nodeCache) answerOwnCall(ctx context.Context, call *ownCall) (*fs.Attrib
 func (c nodeCache) callOwnMount(call *ownCall, flags int, function func(descriptor int) error) bool {
 	s := c.server
 	err := s.runAsOwnCall(call, func() error {
-		descriptor, err := c.openNode(call, flags)
+		descriptor, err := c.openNode(flags)
 		if err != nil {
 			return err
 		}
@@ -97,7 +97,6 @@ type ownFile struct {
 
 // openOwnFile returns nil if the mount cannot call itself. Otherwise the caller must close the file.
 func (c nodeCache) openOwnFile(call *ownCall) *ownFile {
-	call.mayWalkPath = true
 	file := &ownFile{functions: make(chan func(int) error), isReady: make(chan bool)}
 	go func() {
 		defer close(file.isReady)

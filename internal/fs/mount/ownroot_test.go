@@ -34,13 +34,13 @@ func (d sizeDiscarder) GetAttr(cancel <-chan struct{}, input *fuse.GetAttrIn, ou
 }
 
 // checkSizeAfterRemoteTruncation opens directory/file, calls prepare, and returns an error if sendfile or lseek then use a former size.
-func checkSizeAfterRemoteTruncation(t *testing.T, lacksHandles bool, prepare func(mountPoint string)) error {
+func checkSizeAfterRemoteTruncation(t *testing.T, restrict func(fuse.RawFileSystem), prepare func(mountPoint string)) error {
 	requireFUSE(t)
 	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
 	remote := openFileSystem(t, cluster)
 	mountPoint := mount.StartIntercepted(t, openFileSystem(t, cluster), func(handler fuse.RawFileSystem) fuse.RawFileSystem {
-		if lacksHandles {
-			mount.DisableHandlesOf(handler)
+		if restrict != nil {
+			restrict(handler)
 		}
 		return sizeDiscarder{handler}
 	})
@@ -62,18 +62,20 @@ func checkSizeAfterRemoteTruncation(t *testing.T, lacksHandles bool, prepare fun
 }
 
 func TestMountLowersTheCachedSizeWithoutItsMountPoint(t *testing.T) {
-	require.NoError(t, checkSizeAfterRemoteTruncation(t, false, func(mountPoint string) {
+	require.NoError(t, checkSizeAfterRemoteTruncation(t, nil, func(mountPoint string) {
 		require.NoError(t, unix.Mount("cover", mountPoint, "tmpfs", 0, ""))
 		t.Cleanup(func() { assert.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
 	}))
 }
 
 func TestUnprivilegedMountLowersTheCachedSizeForUninspectableCaller(t *testing.T) {
-	require.NoError(t, checkSizeAfterRemoteTruncation(t, true, func(string) {}))
+	require.NoError(t, checkSizeAfterRemoteTruncation(t, mount.DisableHandlesOf, func(string) {}))
 }
 
 func TestUnprivilegedMountLowersTheCachedSizeOfUnlinkedFile(t *testing.T) {
-	knownbug.ExpectFailure(t, "T42", func() error {
-		return checkSizeAfterRemoteTruncation(t, true, func(mountPoint string) { require.NoError(t, unix.Unlink(mountPoint+"/directory/file")) })
-	})
+	require.NoError(t, checkSizeAfterRemoteTruncation(t, mount.DisableHandlesOf, func(mountPoint string) { require.NoError(t, unix.Unlink(mountPoint+"/directory/file")) }))
+}
+
+func TestUnprivilegedMountLowersTheCachedSizeWithoutItsMountPoint(t *testing.T) {
+	knownbug.ExpectFailure(t, "T42", func() error { return checkSizeAfterRemoteTruncation(t, mount.DisableOwnRootOf, func(string) {}) })
 }

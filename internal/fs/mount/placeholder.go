@@ -2,7 +2,7 @@ package mount
 
 // checkAscent needs the caller's thread ID and system call. For a caller that is not inspectable,
 // the mount moves the kernel's entry of a moved directory into a placeholder, a subdirectory of the
-// former parent that exists only in the kernel. Its node ID is not in the node table, so every request
+// former parent or of the root that exists only in the kernel. Its node ID is not in the node table, so every request
 // on it fails with ESTALE. A LOOKUP reply that names a cached directory moves it (d_splice_alias).
 
 import (
@@ -14,35 +14,48 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// placeholder is the state of the mount's own call that inserts one between formerParent and moved.
+// placeholder is the state of the mount's own call that inserts one above moved.
 type placeholder struct {
-	id                  uint64
-	formerParent, moved *node
+	id    uint64
+	moved *node
 }
 
 // getName returns the name that getcwd shows.
 func (p *placeholder) getName() string { return fmt.Sprint(".nereid-moved-", p.id) }
 
-// insertPlaceholder returns once ".." of moved has stopped leading to formerParent, unless the mount cannot call itself.
-func (s *server) insertPlaceholder(formerParent, moved *node) {
-	name, inserted := s.nodes.unbindNode(moved), &placeholder{s.nodes.allocateID(), formerParent, moved}
-	ended := make(chan struct{})
+// insertPlaceholder succeeds once ".." of moved has stopped leading to formerParent, or if the mount cannot call itself.
+func (s *server) insertPlaceholder(formerParent, moved *node) error {
+	name, inserted := s.nodes.unbindNode(moved), &placeholder{s.nodes.allocateID(), moved}
+	result := make(chan error, 1)
 	s.cacheTasks.StartTask(func() {
-		defer close(ended)
-		s.getCache(formerParent).callOwnMount(&ownCall{placeholder: inserted, mayWalkPath: true}, unix.O_PATH, func(descriptor int) (err error) {
-			// The kernel only tries the locks of a rename, and gives ESTALE if one is held.
-			pollKernel(s.ctx, func() bool {
-				err = unix.Statx(descriptor, inserted.getName()+"/"+name, unix.AT_STATX_DONT_SYNC, 0, new(unix.Statx_t))
-				return !errors.Is(err, unix.ESTALE)
+		var err error
+		insertBelow := func(parent *node) bool {
+			return s.getCache(parent).callOwnMount(&ownCall{placeholder: inserted}, unix.O_PATH, func(descriptor int) error {
+				// The kernel only tries the locks of a rename, and gives ESTALE if one is held.
+				pollKernel(s.ctx, func() bool {
+					err = unix.Statx(descriptor, inserted.getName()+"/"+name, unix.AT_STATX_DONT_SYNC, 0, new(unix.Statx_t))
+					return !errors.Is(err, unix.ESTALE)
+				})
+				moved.isInPlaceholder.CompareAndSwap(false, err == nil)
+				return err
 			})
-			moved.isInPlaceholder.CompareAndSwap(false, err == nil)
-			return err
-		})
+		}
+		if s.lacksHandles.Load() || !insertBelow(formerParent) {
+			insertBelow(s.nodes.findNode(fuse.FUSE_ROOT_ID))
+		}
+		result <- err
 	})
 	select {
-	case <-ended:
-	case <-time.After(kernelTimeout): // The caller may hold the inode lock of formerParent.
+	case err := <-result:
+		if !errors.Is(err, unix.ESTALE) {
+			return nil
+		}
+	case <-time.After(ownLookupTimeout):
 	}
+	if moved.isInPlaceholder.Load() {
+		return nil
+	}
+	return fmt.Errorf("directory %#x has moved, and a lock keeps its entry in the former parent: %w", moved.inode, unix.ESTALE)
 }
 
 // findPlaceholder returns the placeholder that the thread of a request is inserting, or nil.
@@ -61,13 +74,14 @@ func (p *placeholder) answerLookup(nodes *nodeTable, parentID uint64, name strin
 		fillEntry(out, p.moved, p.moved.directoryAttributes.Load())
 	case name == p.getName():
 		out.NodeId = p.id
-		p.fillAttributes(&out.Attr)
+		fillKernelOnlyDirectory(&out.Attr)
 	default:
 		return false
 	}
 	return true
 }
 
-func (p *placeholder) fillAttributes(out *fuse.Attr) {
-	*out = fuse.Attr{Ino: p.formerParent.inode, Mode: unix.S_IFDIR | 0o111, Nlink: 3}
+// fillKernelOnlyDirectory fills the attributes of a placeholder or of the aliasDirectory.
+func fillKernelOnlyDirectory(out *fuse.Attr) {
+	*out = fuse.Attr{Ino: fuse.FUSE_UNKNOWN_INO, Mode: unix.S_IFDIR | 0o111, Nlink: 3}
 }

@@ -90,8 +90,7 @@ func (s *server) checkTruncation(threadID uint32, handle *fileHandle, size int64
 		return false, err
 	}
 	cachedSize, isExact := cache.readCachedSize(offsets.latest)
-	// A mount that cannot open the node raises without the inode lock, after which every former size is ambiguous.
-	mayBeCached := size == cachedSize || slices.Contains(arrival.laterSizes, size) || isExact && slices.Contains(offsets.listAmbiguousSizes(), size)
+	mayBeCached := size == cachedSize || slices.Contains(arrival.laterSizes, size) || slices.Contains(offsets.listAmbiguousSizes(), size)
 	if source == caller.TruncatedByEither && arrival.followsProbe && !followsFailure && !mayBeCached {
 		return false, nil
 	}

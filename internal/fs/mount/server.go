@@ -68,6 +68,7 @@ type server struct {
 	pathWalks   pathWalks
 	queuedCalls *queuedCalls
 	submounts   *submountTable
+	aliases     aliasDirectory
 	// formerParents maps the ID of each thread whose last request was on a moved directory to the *node of its former parent.
 	formerParents sync.Map
 	// ownThreads maps the ID of each thread in callOwnMount to its *ownCall.
@@ -94,6 +95,7 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, kernel kernelB
 		queuedCalls:   newQueuedCalls(),
 		submounts:     openSubmountTable(),
 	}
+	s.aliases = newAliasDirectory(s.nodes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ctx = fs.WithLifetime(s.ctx)
 	s.cacheTasks, _ = concurrent.NewGroup()

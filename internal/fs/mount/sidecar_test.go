@@ -69,13 +69,16 @@ func (f *sidecarFilter) SetLkw(cancel <-chan struct{}, input *fuse.LkIn) fuse.St
 	return f.hideCaller(&input.InHeader).SetLkw(cancel, input)
 }
 
-// startSidecarPair is startMountPair with a sidecarFilter on the first mount.
-func startSidecarPair(t *testing.T) (mountPair, *sidecarFilter) {
+// startSidecarPair is startMountPair with a sidecarFilter and a threadIDFilter on the first mount.
+func startSidecarPair(t *testing.T, restrictions ...func(fuse.RawFileSystem)) (mountPair, *sidecarFilter) {
 	requireFUSE(t)
 	cluster, filter := testcluster.Start(t, testcluster.Config{NodeCount: 3}), &sidecarFilter{}
 	mounts := mountPair{mount.StartIntercepted(t, openFileSystem(t, cluster), func(handler fuse.RawFileSystem) fuse.RawFileSystem {
+		for _, restrict := range restrictions {
+			restrict(handler)
+		}
 		filter.RawFileSystem = handler
-		return filter
+		return threadIDFilter{filter}
 	}), createMountPoint(t)}
 	startMount(t, openFileSystem(t, cluster), mounts[1])
 	return mounts, filter
@@ -206,11 +209,8 @@ func TestRollbackAfterCapabilityProbeTruncatesNothing(t *testing.T) {
 }
 
 // runOvertakenRollback lets another thread's probe come between a rollback and its request.
-func runOvertakenRollback(t *testing.T, lacksHandles bool) error {
-	mounts, filter := startSidecarPair(t)
-	if lacksHandles {
-		mount.DisableHandlesOf(filter.RawFileSystem)
-	}
+func runOvertakenRollback(t *testing.T, restrictions ...func(fuse.RawFileSystem)) error {
+	mounts, filter := startSidecarPair(t, restrictions...)
 	localPath, remotePath := mounts.getPaths("file")
 	descriptor := openFile(t, localPath, unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND|unix.O_DIRECT)
 	writeFile(t, remotePath, []byte("remote"))
@@ -223,9 +223,10 @@ func runOvertakenRollback(t *testing.T, lacksHandles bool) error {
 }
 
 func TestRollbackThatProbeOvertakesTruncatesNothing(t *testing.T) {
-	require.NoError(t, runOvertakenRollback(t, false))
+	require.NoError(t, runOvertakenRollback(t))
 }
 
 func TestRollbackOnUnprivilegedMountTruncatesNothing(t *testing.T) {
-	knownbug.ExpectFailure(t, "K3", func() error { return runOvertakenRollback(t, true) })
+	require.NoError(t, runOvertakenRollback(t, mount.DisableHandlesOf))
+	require.NoError(t, runOvertakenRollback(t, mount.DisableOwnRootOf))
 }

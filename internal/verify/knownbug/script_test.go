@@ -24,7 +24,6 @@ var bugIDs = map[string]string{
 	"emptied_node_introduces_discarded_history": "T31",
 	"small_files_fill_three_of_five":            "K22",
 	"paused_mount_loses_stores":                 "T53",
-	"write_refused_after_fstat":                 "T52",
 	"k1_append_flags_unreadable":                "K1",
 	"stopped_mount_stale_mapping":               "K15",
 	"mass_deletion_overruns_reserve":            "K32",

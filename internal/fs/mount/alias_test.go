@@ -1,0 +1,47 @@
+package mount_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount"
+)
+
+// createAsHiddenUser keeps the mount from finding the descriptor of its caller.
+func createAsHiddenUser(t *testing.T, path string, flags int) (descriptor int) {
+	runAsUser(t, hiddenUserID, nil, func() { descriptor = openFile(t, path, flags|unix.O_CREAT) })
+	return descriptor
+}
+
+func TestUninspectableWriteAtFormerSizeSucceedsAfterFstat(t *testing.T) {
+	mounts, _ := startSidecarPair(t, mount.DisableHandlesOf)
+	var err error
+	// An overloaded machine can let a subscription expire, which makes that size ambiguous.
+	for index := range 10 {
+		localPath, remotePath := mounts.getPaths(fmt.Sprint(index))
+		descriptor := createAsHiddenUser(t, localPath, unix.O_RDWR)
+		writeAt(t, openFile(t, remotePath, unix.O_WRONLY), []byte("remote"), 0)
+		runAsUser(t, hiddenUserID, nil, func() { assert.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t))) })
+		if _, err = unix.Pwrite(descriptor, []byte("RE"), 0); err == nil {
+			requireContent(t, remotePath, []byte("REmote"))
+			break
+		}
+	}
+	require.NoError(t, err)
+}
+
+func TestUnprivilegedMountOpensItsFileWhileTheRootIsLocked(t *testing.T) {
+	mounts, filter := startSidecarPair(t, mount.DisableHandlesOf)
+	createAsHiddenUser(t, mounts[0]+"/file", unix.O_WRONLY)
+	require.NoError(t, unix.Unlink(mounts[0]+"/file"))
+	filter.beforeChange.Store(new(func() { assert.True(t, mount.TakeInodeLocksOf(filter.RawFileSystem)) }))
+	require.NoError(t, unix.Mkdir(mounts[0]+"/directory", 0o755))
+	entries, err := os.ReadDir(mounts[0])
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+}
