@@ -81,6 +81,9 @@ func printRecoveryPlan(plan *lifecycle.RecoveryPlan) error {
 			action, ranges = "discard this older replica", []*wire.RangeDescriptor{step.Source}
 		default:
 			keptCount += len(ranges)
+			if len(step.MergedReplicas) > 0 {
+				action += ", and take its lost rows from the others"
+			}
 			if step.Source.Code != nil {
 				codedCount += len(ranges)
 			}

@@ -26,6 +26,10 @@
 // voter has the rows of the most current replica, or none. The other replicas of
 // the interval are then discarded, and placement adds two voters.
 //
+// If that replica has lost a table of metadata, it first takes the rows within the
+// bounds of that table from the other replicas, and marks the gaps of each file that
+// still lacks an extent as lost.
+//
 // The lost nodes are first declared lost at every survivor. Gossip carries that to
 // a node that returns, which then retires its store.
 package lifecycle

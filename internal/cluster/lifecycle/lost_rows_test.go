@@ -3,11 +3,9 @@ package lifecycle_test
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -19,7 +17,6 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -42,12 +39,16 @@ func (f *fixture) loseSpan(start, end []byte, indexes ...int) {
 	f.Heal()
 }
 
-func (f *fixture) restartAndRequireUsableFilesystem(expectsSteps bool) {
+func (f *fixture) restartStoppedNodes() {
 	for index := range f.CountNodes() {
 		if f.GetNode(index) == nil {
 			f.RestartNode(index)
 		}
 	}
+}
+
+func (f *fixture) restartAndRequireUsableFilesystem(expectsSteps bool) {
+	f.restartStoppedNodes()
 	require.Equal(f.t, expectsSteps, len(f.recoverInSteps()) > 0)
 	client := f.NewClient()
 	require.NoError(f.t, fsck.Repair(f.t.Context(), client, func(string) {}))
@@ -68,13 +69,13 @@ func TestRecoveryOfRangesWhoseReplicasAllLackRows(t *testing.T) {
 	})
 }
 
-// recoverFromOutdatedReplica stops node 2, writes the group after testGroup, and lets the other nodes lose the rows up to testGroup.
-func (f *fixture) recoverFromOutdatedReplica() {
+// outdateReplica stops node 2, calls write, and writes the group after testGroup until node 2 cannot catch up from a log.
+func (f *fixture) outdateReplica(write func()) {
 	client := f.NewClient()
-	f.putKey(client, testGroup, "old")
 	time.Sleep(time.Second)
 	lastIndex := f.GetStore(2).GetHost().FindReplica(testGroup).GetPosition().LastIndex
 	f.StopNode(2)
+	write()
 	f.WaitUntil("the logs are truncated beyond node 2", func() bool {
 		f.putKey(client, testGroup+1, strings.Repeat("new", 20_000))
 		getTruncatedIndex := func(index int) uint64 {
@@ -83,6 +84,12 @@ func (f *fixture) recoverFromOutdatedReplica() {
 		// Node 2 could catch up from either log.
 		return min(getTruncatedIndex(0), getTruncatedIndex(1)) > lastIndex+10
 	})
+}
+
+// recoverFromOutdatedReplica lets the nodes other than the outdated one lose the rows up to testGroup.
+func (f *fixture) recoverFromOutdatedReplica() {
+	f.putKey(f.NewClient(), testGroup, "old")
+	f.outdateReplica(func() {})
 	f.loseRows(testGroup, 0, 1)
 	f.restartAndRequireUsableFilesystem(true)
 }
@@ -95,21 +102,11 @@ func TestRecoveryOfRangeWhoseOnlyCompleteReplicaCannotCatchUp(t *testing.T) {
 }
 
 func TestRecoveryKeepsTheLaterRowsOfIncompleteReplicas(t *testing.T) {
-	t.Parallel()
-	var value *wire.Value
-	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Config{RunsPlacement: true})}
-		f.Network.SetLatency(5*time.Millisecond, 5*time.Millisecond)
+	runWithConfig(t, testcluster.Config{RunsPlacement: true}, func(t *testing.T, f *fixture) {
 		f.recoverFromOutdatedReplica()
-		var err error
-		value, err = f.NewClient().Get(t.Context(), testGroup+1, []byte("key"))
+		value, err := f.NewClient().Get(t.Context(), testGroup+1, []byte("key"))
 		require.NoError(t, err)
-	})
-	knownbug.ExpectFailure(t, "N53", func() error {
-		if value == nil {
-			return errors.New("a row that two replicas had is lost")
-		}
-		return nil
+		require.NotNil(t, value, "two replicas had the row")
 	})
 }
 

@@ -17,7 +17,7 @@ type interval struct {
 	// best is the most current surviving replica, or nil.
 	best        *wire.ReplicaPosition
 	hasMajority bool
-	// isIncomplete reports that best lacks rows, or is behind the log of a replica that does and so sends no snapshot.
+	// isIncomplete reports that each replica lacks rows, or is behind the log of a replica that does and so sends no snapshot.
 	isIncomplete bool
 }
 
@@ -82,6 +82,42 @@ func (l intervalList) markIncomplete(replicas []*wire.ReplicaPosition) {
 	}
 }
 
+// selectLatestRows makes the replica with the latest rows the source of each incomplete interval
+// of metadata, even if it lacks some. It takes those from the others. Chunks are salvaged instead.
+func (l intervalList) selectLatestRows(replicas []*wire.ReplicaPosition) {
+	for _, replica := range replicas {
+		covered := l.findWithin(replica.Range)
+		for index, i := range covered {
+			if i.isIncomplete && !wire.GetSpace(i.firstGroup).HoldsPayloads() &&
+				replica.Range.RangeId == i.best.Range.RangeId && replica.RowTimestamp > i.best.RowTimestamp {
+				covered[index].best = replica
+			}
+		}
+	}
+}
+
+// assignMergedReplicas gives each source that lacks metadata the replicas that still exist at its step.
+// It orders the right half of a split first, because the source of the left half may have the rows of both.
+func assignMergedReplicas(sourceSteps []*wire.RecoveryStep, replicas []*wire.ReplicaPosition) {
+	slices.SortStableFunc(sourceSteps, func(a, b *wire.RecoveryStep) int { return cmp.Compare(b.Source.Generation, a.Source.Generation) })
+	replicas = slices.Clone(replicas)
+	for _, step := range sourceSteps {
+		index := slices.IndexFunc(replicas, func(replica *wire.ReplicaPosition) bool {
+			return replica.NodeId == step.NodeId && replica.Range == step.Source
+		})
+		lacksMetadata := replicas[index].LacksRows && !wire.GetSpace(step.Source.FirstGroup).HoldsPayloads()
+		if replicas = slices.Delete(replicas, index, index+1); !lacksMetadata {
+			continue
+		}
+		for _, replica := range replicas {
+			// A replica from before a recovery may have rows that it has discarded.
+			if replica.Range.GetRecoveryNumber() == step.Source.GetRecoveryNumber() && slices.ContainsFunc(step.Ranges, replica.Range.OverlapsRange) {
+				step.MergedReplicas = append(step.MergedReplicas, replica)
+			}
+		}
+	}
+}
+
 // planSteps returns the steps after which every group is in a range with a majority on
 // survivorIDs. A prefix of them leaves a state from which it plans the remainder.
 func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor, survivorIDs []uint64) ([]*wire.RecoveryStep, error) {
@@ -99,6 +135,7 @@ func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor,
 		}
 	}
 	intervals.markIncomplete(replicas)
+	intervals.selectLatestRows(replicas)
 	for index := range intervals {
 		newest := intervals[index].newest
 		intervals[index].hasMajority = newest != nil && !intervals[index].isIncomplete &&
@@ -138,6 +175,7 @@ func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor,
 		nodeID := survivorIDs[empty.FirstGroup%uint64(len(survivorIDs))]
 		otherSteps = append(otherSteps, &wire.RecoveryStep{NodeId: nodeID, Ranges: []*wire.RangeDescriptor{empty}})
 	}
+	assignMergedReplicas(sourceSteps, replicas)
 	return append(sourceSteps, otherSteps...), nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -22,7 +23,7 @@ var (
 func (s *service) handleGetInventory(_ context.Context, request *wire.InventoryRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	inventory := &wire.Inventory{NodeId: s.NodeID}
 	for _, replica := range s.Host.ListReplicas() {
-		inventory.Replicas = append(inventory.Replicas, replica.GetPosition())
+		inventory.Replicas = append(inventory.Replicas, s.describeReplica(replica))
 	}
 	for _, member := range s.Directory.ListMembers() {
 		inventory.Nodes = append(inventory.Nodes, member.Record)
@@ -36,6 +37,21 @@ func (s *service) handleGetInventory(_ context.Context, request *wire.InventoryR
 		}
 	}
 	return inventory, nil, nil
+}
+
+// describeReplica omits the state of the rows if the descriptor changes meanwhile. A step with the former one is refused.
+func (s *service) describeReplica(replica *replication.Replica) *wire.ReplicaPosition {
+	position := replica.GetPosition()
+	err := s.Host.AccessRows(position.Range, func(encodedState []byte, lostRows *wire.LostRows) error {
+		state := &wire.RangeState{}
+		err := state.UnmarshalVT(encodedState)
+		position.LacksRows, position.LostRows, position.RowTimestamp = lostRows != nil, lostRows, state.Timestamp
+		return err
+	})
+	if err != nil {
+		s.Logger.Debug("the inventory omits the state of a replica", "range_id", position.Range.GetRangeId(), "error", err)
+	}
+	return position
 }
 
 func (s *service) handleDeclareLost(_ context.Context, request *wire.DeclareLostRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
@@ -59,6 +75,11 @@ func (s *service) handleRecover(ctx context.Context, step *wire.RecoveryStep, _ 
 	}
 	source := s.Host.FindReplica(step.Source.GetFirstGroup())
 	mayLackRows := step.Source == nil || source != nil && source.LacksRows()
+	if mayLackRows && step.Source != nil {
+		if err := s.restoreRows(ctx, step, s.describeReplica(source)); err != nil {
+			return nil, nil, fmt.Errorf("restore the lost rows of range %016x: %w", step.Source.RangeId, err)
+		}
+	}
 	err := s.Host.Recover(step, func(descriptor *wire.RangeDescriptor) (commands [][]byte, err error) {
 		for _, operation := range fs.BuildRecoveryOperations(int64(descriptor.GetRecoveryNumber()), mayLackRows) {
 			if !descriptor.ContainsGroup(operation.Group) {

@@ -15,6 +15,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 // maxLag is the age of a committed entry that a member may lack, and still count as caught up.
@@ -35,6 +36,7 @@ type ServiceConfig struct {
 	NodeID    uint64
 	Directory *gossip.Directory
 	Host      *replication.Host
+	Engine    *engine.Engine
 	// HasBacklog reports whether the node has yet to backfill bytes of the range.
 	HasBacklog func(*wire.RangeDescriptor) bool
 	// SalvageKeys implements wire.RecoveryStep.SalvagesKeys.
@@ -62,6 +64,7 @@ func RegisterHandlers(server *rpc.Server, config ServiceConfig) {
 	rpc.Handle(server, methodGetInventory, s.handleGetInventory)
 	rpc.Handle(server, methodDeclareLost, s.handleDeclareLost)
 	rpc.Handle(server, methodRecover, s.handleRecover)
+	rpc.Handle(server, methodReadRows, s.handleReadRows)
 }
 
 func (s *service) handleListNodes(context.Context, *wire.ListNodesRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {

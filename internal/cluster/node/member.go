@@ -179,6 +179,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		Host:           m.store.GetHost(),
 		Client:         i.client,
 		Logger:         config.Logger,
+		Engine:         i.engine,
 		HasBacklog:     m.store.GetPayloadServer().HasBacklog,
 		RequestRestart: config.OnRestartRequest,
 		SalvageKeys: func(ctx context.Context, descriptor *wire.RangeDescriptor) error {

@@ -15,7 +15,7 @@ type Piece struct {
 	Group          uint64
 }
 
-// ScanPieces yields the pieces of inode in order of offset, and omits holes. An error ends the sequence.
+// ScanPieces yields the pieces of inode in order of offset, and omits holes and lost extents. An error ends the sequence.
 func ScanPieces(ctx context.Context, read kvclient.ReadFunc, inode uint64) iter.Seq2[Piece, error] {
 	return func(yield func(Piece, error) bool) {
 		for page, err := range ScanExtents(ctx, read, inode, &wire.ExtentScan{EndOffset: MaxFileSize, OmitsData: true}) {
@@ -24,6 +24,9 @@ func ScanPieces(ctx context.Context, read kvclient.ReadFunc, inode uint64) iter.
 				return
 			}
 			for _, extent := range page.Extents {
+				if extent.IsLost() {
+					continue
+				}
 				if extent.SourceId == 0 {
 					if !yield(Piece{extent.Offset, extent.Length, inode}, nil) {
 						return

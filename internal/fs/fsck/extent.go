@@ -33,6 +33,10 @@ func (c *checker) checkExtents(ctx context.Context, group groupSummary, interval
 					inlineBytes, inlineCount = inlineBytes+extent.Length, inlineCount+1
 					continue
 				}
+				if extent.IsLost() {
+					c.reportUnreadableFile(group.inode, fmt.Errorf("a recovery has lost the extents of %d bytes at offset %d", extent.Length, extent.Offset))
+					continue
+				}
 				if c.config.recordsSources {
 					sources.addExtent(extent)
 				}
@@ -80,14 +84,19 @@ func (c *checker) checkBytes(ctx context.Context, inode uint64, offset, length i
 		return fmt.Errorf("read %d bytes at offset %d of inode %#x: %w", length, offset, inode, err)
 	}
 	if err != nil && !errors.Is(err, content.ErrInodeGone) {
-		if _, isReported := c.unreadableInodes.LoadOrStore(inode, true); !isReported {
-			c.reportProblem(KindUnreadableBytes, inode, "%v", err)
-		}
+		c.reportUnreadableFile(inode, err)
 	}
 	c.reportMutex.Lock()
 	defer c.reportMutex.Unlock()
 	c.report.VerifiedBytes += int64(count)
 	return nil
+}
+
+// reportUnreadableFile reports each inode once.
+func (c *checker) reportUnreadableFile(inode uint64, cause error) {
+	if _, isReported := c.unreadableInodes.LoadOrStore(inode, true); !isReported {
+		c.reportProblem(KindUnreadableBytes, inode, "%v", cause)
+	}
 }
 
 func (c *checker) readBytes(ctx context.Context, inode uint64, offset, length int64) (int, error) {

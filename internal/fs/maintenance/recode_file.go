@@ -98,10 +98,10 @@ func planEncoding(inode uint64, extents []*wire.Extent, stripes stripeSet) (span
 }
 
 // splitAtChunkWindows cuts extents at the file offsets that are multiples of schema.ChunkSize.
-// It omits inline data, which extents may lack.
+// It omits lost extents, and inline data, which extents may lack.
 func splitAtChunkWindows(extents []*wire.Extent) (parts []*wire.Extent) {
 	for _, extent := range extents {
-		for offset := extent.Offset; offset < extent.GetEndOffset(); {
+		for offset := extent.Offset; offset < extent.GetEndOffset() && !extent.IsLost(); {
 			endOffset := min(content.GetNextBoundary(offset, schema.ChunkSize), extent.GetEndOffset())
 			part := &wire.Extent{Offset: offset, Length: endOffset - offset}
 			if !extent.IsInline() {

@@ -13,10 +13,12 @@ const MaxFragmentCount = 32
 const maxFilledHoleLength = 4<<10 - 1
 
 // getFirstRun returns the leading extents that are at most maxHoleLength apart, and begin in one aligned window.
+// A lost extent cannot be copied, so it is a run by itself.
 func getFirstRun(extents []*wire.Extent, windowSize, maxHoleLength int64) []*wire.Extent {
 	windowEndOffset := content.GetNextBoundary(extents[0].Offset, windowSize)
 	count := 1
-	for count < len(extents) && extents[count].Offset-extents[count-1].GetEndOffset() <= maxHoleLength && extents[count].Offset < windowEndOffset {
+	for count < len(extents) && extents[count].Offset-extents[count-1].GetEndOffset() <= maxHoleLength && extents[count].Offset < windowEndOffset &&
+		!extents[count-1].IsLost() && !extents[count].IsLost() {
 		count++
 	}
 	return extents[:count]

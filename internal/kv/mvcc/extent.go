@@ -264,7 +264,7 @@ func (m *extentMap) insert(extent *wire.Extent) {
 	m.putExtent(extent, m.writer.Timestamp)
 }
 
-func (m *extentMap) putExtent(extent *wire.Extent, writeTimestamp int64) {
+func encodeExtent(extent *wire.Extent, writeTimestamp int64) *wire.Value {
 	value := &wire.Value{Data: extent.Data, Fields: []int64{
 		extentFieldLength:         extent.Length,
 		extentFieldSourceID:       int64(extent.SourceId),
@@ -274,7 +274,11 @@ func (m *extentMap) putExtent(extent *wire.Extent, writeTimestamp int64) {
 	if extent.IsCoded {
 		value.Fields = append(value.Fields, 1)
 	}
-	m.writer.writeVersion(m.group, getExtentKey(m.prefix, extent), nil, value)
+	return value
+}
+
+func (m *extentMap) putExtent(extent *wire.Extent, writeTimestamp int64) {
+	m.writer.writeVersion(m.group, getExtentKey(m.prefix, extent), nil, encodeExtent(extent, writeTimestamp))
 	m.countExtent(extent, 1)
 }
 
@@ -293,7 +297,7 @@ func (m *extentMap) countExtent(extent *wire.Extent, sign int64) {
 
 // release records that the map no longer refers to the source bytes of extent.
 func (m *extentMap) release(extent *wire.Extent) {
-	if extent.SourceId == 0 {
+	if extent.SourceId == 0 || extent.IsLost() {
 		return
 	}
 	data, err := extent.MarshalVT()

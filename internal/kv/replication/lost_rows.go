@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
@@ -36,7 +37,7 @@ func markLostRows(config Config, records map[uint64]*storedReplica) error {
 			return err
 		}
 		err := config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
-			return errors.Join(markLostSpan(batch, lost.Span, replicas), batch.Delete(lost.RecordKey))
+			return errors.Join(markLostSpan(config.Engine, batch, lost.Span, replicas), batch.Delete(lost.RecordKey))
 		})
 		if err != nil {
 			return err
@@ -47,7 +48,7 @@ func markLostRows(config Config, records map[uint64]*storedReplica) error {
 
 // markLostSpan takes replicas in group order. It deletes the rows between
 // them, because the lost table may have held the deletion of a removed replica.
-func markLostSpan(batch *engine.Batch, lost engine.Span, replicas []*storedReplica) (err error) {
+func markLostSpan(db *engine.Engine, batch *engine.Batch, lost engine.Span, replicas []*storedReplica) (err error) {
 	var gapStart []byte
 	deleteGap := func(gapEnd []byte) {
 		if gap, overlaps := lost.Intersect(engine.Span{Start: gapStart, End: gapEnd}); overlaps {
@@ -59,7 +60,7 @@ func markLostSpan(batch *engine.Batch, lost engine.Span, replicas []*storedRepli
 			start, end := engine.GetGroupSpan(table, stored.descriptor.FirstGroup, stored.descriptor.LastGroup)
 			if _, overlaps := lost.Intersect(engine.Span{Start: start, End: end}); overlaps {
 				stored.lacksRows = true
-				err = errors.Join(err, writeLacksRows(batch, stored.descriptor.RangeId, true))
+				err = errors.Join(err, addLostSpan(db, batch, stored, lost))
 			}
 			deleteGap(start)
 			gapStart = end
@@ -83,6 +84,56 @@ func (h *Host) markSkippedEntries(rangeID uint64, stored *storedReplica, truncat
 	})
 }
 
+// readLostRows returns nil if the replica of rangeID lacks no rows.
+func readLostRows(db *engine.Engine, rangeID uint64) (*wire.LostRows, error) {
+	encoded, closer, err := db.Get(encodeRecordKey(recordLacksRows, rangeID))
+	if errors.Is(err, engine.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	lostRows := &wire.LostRows{}
+	return lostRows, errors.Join(lostRows.UnmarshalVT(encoded), closer.Close())
+}
+
+func addLostSpan(db *engine.Engine, batch *engine.Batch, stored *storedReplica, lost engine.Span) error {
+	lostRows, err := readLostRows(db, stored.descriptor.RangeId)
+	if err != nil || lostRows != nil && len(lostRows.Spans) == 0 {
+		return err
+	}
+	if lostRows == nil {
+		lostRows = &wire.LostRows{AppliedIndex: stored.applied.Index}
+	}
+	lostRows.Spans = append(lostRows.Spans, &wire.LostRows_Span{Start: lost.Start, End: lost.End})
+	return raftlog.WriteMessage(batch, encodeRecordKey(recordLacksRows, stored.descriptor.RangeId), lostRows)
+}
+
+// listSkippedCommands returns the commands of the log that the replica does not apply, because it lacks rows.
+func (r *Replica) listSkippedCommands() (commands [][]byte, err error) {
+	lostRows, err := readLostRows(r.host.config.Engine, r.rangeID)
+	if err != nil || lostRows.GetAppliedIndex() < r.log.GetTruncatedIndex() {
+		return nil, err
+	}
+	for index, endIndex := lostRows.AppliedIndex+1, r.log.GetLastIndex()+1; index < endIndex; {
+		entries, err := r.log.Entries(index, endIndex, maxApplyBatchBytes)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			header, command, err := raftlog.DecodeEntry(entry)
+			if err != nil {
+				return nil, err
+			}
+			if header.GetRange() == nil && command != nil {
+				commands = append(commands, command)
+			}
+		}
+		index += uint64(len(entries))
+	}
+	return commands, nil
+}
+
+// writeLacksRows records that any row of the replica may be lost, or that none is.
 func writeLacksRows(batch *engine.Batch, rangeID uint64, lacksRows bool) error {
 	if lacksRows {
 		return batch.Set(encodeRecordKey(recordLacksRows, rangeID), nil)

@@ -178,7 +178,7 @@ func TestLostSpanKeepsNoRowOutsideTheReplicas(t *testing.T) {
 	}
 	replicas := []*storedReplica{{descriptor: &wire.RangeDescriptor{RangeId: 1, FirstGroup: 2, LastGroup: 2}}}
 	require.NoError(t, db.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
-		return markLostSpan(batch, engine.Span{Start: keys[1], End: keys[4]}, replicas)
+		return markLostSpan(db, batch, engine.Span{Start: keys[1], End: keys[4]}, replicas)
 	}))
 	for _, key := range keys {
 		exists, err := hasKey(db, key)

@@ -29,7 +29,7 @@ const (
 	recordHardState recordKind = 'h'
 	// recordInstalling is empty. It exists while staged rows belong to the replica's state.
 	recordInstalling recordKind = 'i'
-	// recordLacksRows is empty. It exists from the loss of rows until a snapshot replaces them.
+	// recordLacksRows is a wire.LostRows. It exists from the loss of rows until a snapshot replaces them.
 	recordLacksRows recordKind = 'l'
 	// recordStagedRow continues with the key of a row of a snapshot.
 	recordStagedRow recordKind = 's'

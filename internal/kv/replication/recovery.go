@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -38,7 +39,7 @@ func (r *Replica) GetPosition() *wire.ReplicaPosition {
 
 // Recover performs step durably and without consensus. The caller guarantees that no
 // other range will ever serve the groups of step.Ranges. The log of each new range
-// begins with the commands that listCommands returns for it.
+// begins with the commands on metadata that the source has skipped, and then those that listCommands returns for it.
 //
 // The new ranges get new IDs, so that no message of a former member can reach them.
 func (h *Host) Recover(step *wire.RecoveryStep, listCommands func(*wire.RangeDescriptor) ([][]byte, error)) error {
@@ -46,22 +47,55 @@ func (h *Host) Recover(step *wire.RecoveryStep, listCommands func(*wire.RangeDes
 		return errHostNotRunning
 	}
 	defer h.tasks.EndTask()
-	ranges, err := h.buildRecoveredRanges(step, listCommands)
-	if err != nil {
-		return err
-	}
 	if step.Source == nil {
+		ranges, err := h.buildRecoveredRanges(step, nil, listCommands)
+		if err != nil {
+			return err
+		}
 		return h.createEmptyRange(ranges)
 	}
-	r, _ := h.replicas.find(step.Source.RangeId, 0)
+	return h.runWithExactReplica(step.Source, func(r *Replica) (err error) {
+		var skippedCommands [][]byte
+		if len(step.Ranges) > 0 && !wire.GetSpace(step.Source.FirstGroup).HoldsPayloads() {
+			if skippedCommands, err = r.listSkippedCommands(); err != nil {
+				return h.stopOnError(err)
+			}
+		}
+		ranges, err := h.buildRecoveredRanges(step, skippedCommands, listCommands)
+		if err != nil {
+			return err
+		}
+		return h.stopOnError(r.replaceWithRanges(ranges))
+	})
+}
+
+// AccessRows calls access while the local replica has descriptor, and nothing else changes its rows. state is that of
+// the state machine. lostRows is nil if the rows are complete. Otherwise no request uses them, and access may rewrite those that are lost.
+func (h *Host) AccessRows(descriptor *wire.RangeDescriptor, access func(state []byte, lostRows *wire.LostRows) error) error {
+	if !h.tasks.BeginTask() {
+		return errHostNotRunning
+	}
+	defer h.tasks.EndTask()
+	return h.runWithExactReplica(descriptor, func(r *Replica) error {
+		lostRows, err := readLostRows(h.config.Engine, r.rangeID)
+		if err != nil {
+			return err
+		}
+		return catchCorruption(func() error { return access(r.encodedState, lostRows) })
+	})
+}
+
+// runWithExactReplica calls action with the mutex of the local replica held, if that has descriptor.
+func (h *Host) runWithExactReplica(descriptor *wire.RangeDescriptor, action func(*Replica) error) error {
+	r, _ := h.replicas.find(descriptor.GetRangeId(), 0)
 	if r != nil {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 	}
-	if r == nil || r.isShutDown || !proto.Equal(r.GetDescriptor(), step.Source) {
-		return fmt.Errorf("%w: the node has no replica of range %x with generation %d", ErrDescriptorChanged, step.Source.RangeId, step.Source.Generation)
+	if r == nil || r.isShutDown || !proto.Equal(r.GetDescriptor(), descriptor) {
+		return fmt.Errorf("%w: the node has no replica of range %x with generation %d", ErrDescriptorChanged, descriptor.GetRangeId(), descriptor.GetGeneration())
 	}
-	return h.stopOnError(r.replaceWithRanges(ranges))
+	return action(r)
 }
 
 func (h *Host) stopOnError(err error) error {
@@ -71,7 +105,7 @@ func (h *Host) stopOnError(err error) error {
 	return err
 }
 
-func (h *Host) buildRecoveredRanges(step *wire.RecoveryStep, listCommands func(*wire.RangeDescriptor) ([][]byte, error)) (ranges []recoveredRange, err error) {
+func (h *Host) buildRecoveredRanges(step *wire.RecoveryStep, skippedCommands [][]byte, listCommands func(*wire.RangeDescriptor) ([][]byte, error)) (ranges []recoveredRange, err error) {
 	for index, bounds := range step.Ranges {
 		descriptor := &wire.RangeDescriptor{
 			RangeId: generateID(), FirstGroup: bounds.FirstGroup, LastGroup: bounds.LastGroup, Generation: bounds.Generation,
@@ -87,7 +121,7 @@ func (h *Host) buildRecoveredRanges(step *wire.RecoveryStep, listCommands func(*
 			return nil, err
 		}
 		recovered := recoveredRange{descriptor: descriptor, log: h.logs.NewLog(descriptor.RangeId)}
-		for offset, command := range commands {
+		for offset, command := range slices.Concat(skippedCommands, commands) {
 			entry, err := raftlog.NewEntry(&wire.RaftEntryHeader{}, command)
 			if err != nil {
 				return nil, err

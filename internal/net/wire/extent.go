@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -19,6 +20,9 @@ const (
 	// ExtentFieldCount is the number of fields that the store maintains.
 	ExtentFieldCount
 )
+
+// LostSourceID is the source of an extent whose bytes a recovery could not locate. It has no intents, so a read fails.
+const LostSourceID uint64 = math.MaxUint64
 
 // ExtentPrefix returns the prefix of the keys that hold the extents of headerKey.
 func ExtentPrefix(headerKey []byte) []byte {
@@ -59,6 +63,11 @@ func (e *Extent) GetSourceEndOffset() int64 {
 // IsInline reports whether the extent holds its bytes itself.
 func (e *Extent) IsInline() bool {
 	return e.SourceId == 0
+}
+
+// IsLost reports whether the extent has LostSourceID. Such an extent can be as long as any hole.
+func (e *Extent) IsLost() bool {
+	return e.SourceId == LostSourceID
 }
 
 // ContainsSource reports whether the source interval of the extent contains that of inner, which has the same source.

@@ -154,8 +154,12 @@ type ReplicaPosition struct {
 	// truncated_term and truncated_index are those of the entry before the first one of the log.
 	TruncatedTerm  uint64 `protobuf:"varint,11,opt,name=truncated_term,json=truncatedTerm,proto3" json:"truncated_term,omitempty"`
 	TruncatedIndex uint64 `protobuf:"varint,12,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// lost_rows is set if lacks_rows is.
+	LostRows *LostRows `protobuf:"bytes,13,opt,name=lost_rows,json=lostRows,proto3" json:"lost_rows,omitempty"`
+	// row_timestamp is that of the last command that has changed the rows. None does while the replica lacks rows.
+	RowTimestamp  int64 `protobuf:"varint,14,opt,name=row_timestamp,json=rowTimestamp,proto3" json:"row_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaPosition) Reset() {
@@ -237,6 +241,137 @@ func (x *ReplicaPosition) GetTruncatedIndex() uint64 {
 	return 0
 }
 
+func (x *ReplicaPosition) GetLostRows() *LostRows {
+	if x != nil {
+		return x.LostRows
+	}
+	return nil
+}
+
+func (x *ReplicaPosition) GetRowTimestamp() int64 {
+	if x != nil {
+		return x.RowTimestamp
+	}
+	return 0
+}
+
+// LostRows bounds the rows of a replica that may be absent, outdated, or present despite their deletion.
+type LostRows struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// spans is empty if any row may be lost.
+	Spans []*LostRows_Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	// applied_index is that of the last entry that has changed the rows, or 0 if it is unknown.
+	AppliedIndex  uint64 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostRows) Reset() {
+	*x = LostRows{}
+	mi := &file_internal_net_wire_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRows) ProtoMessage() {}
+
+func (x *LostRows) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRows.ProtoReflect.Descriptor instead.
+func (*LostRows) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LostRows) GetSpans() []*LostRows_Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *LostRows) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+// ReadRowsRequest asks for a RaftSnapshotPage of the engine keys [start_key, end_key).
+// It fails if the descriptor or the lost rows differ from those of replica.
+type ReadRowsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       *ReplicaPosition       `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	StartKey      []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey        []byte                 `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRowsRequest) Reset() {
+	*x = ReadRowsRequest{}
+	mi := &file_internal_net_wire_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRowsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRowsRequest) ProtoMessage() {}
+
+func (x *ReadRowsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRowsRequest.ProtoReflect.Descriptor instead.
+func (*ReadRowsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReadRowsRequest) GetReplica() *ReplicaPosition {
+	if x != nil {
+		return x.Replica
+	}
+	return nil
+}
+
+func (x *ReadRowsRequest) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *ReadRowsRequest) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
 type DeclareLostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeIds       []uint64               `protobuf:"fixed64,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
@@ -246,7 +381,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_internal_net_wire_recovery_proto_msgTypes[3]
+	mi := &file_internal_net_wire_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +393,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_recovery_proto_msgTypes[3]
+	mi := &file_internal_net_wire_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +406,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_net_wire_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeclareLostRequest) GetNodeIds() []uint64 {
@@ -293,14 +428,16 @@ type RecoveryStep struct {
 	// incomplete_ranges may have a majority, but no replica that has their rows and can catch up.
 	IncompleteRanges []*RangeDescriptor `protobuf:"bytes,4,rep,name=incomplete_ranges,json=incompleteRanges,proto3" json:"incomplete_ranges,omitempty"`
 	// salvages_keys first adds the chunks of source to the ranges that earlier steps have created in its place.
-	SalvagesKeys  bool `protobuf:"varint,5,opt,name=salvages_keys,json=salvagesKeys,proto3" json:"salvages_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SalvagesKeys bool `protobuf:"varint,5,opt,name=salvages_keys,json=salvagesKeys,proto3" json:"salvages_keys,omitempty"`
+	// merged_replicas are on other nodes, and first supply the rows that source has lost.
+	MergedReplicas []*ReplicaPosition `protobuf:"bytes,6,rep,name=merged_replicas,json=mergedReplicas,proto3" json:"merged_replicas,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_internal_net_wire_recovery_proto_msgTypes[4]
+	mi := &file_internal_net_wire_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +449,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_recovery_proto_msgTypes[4]
+	mi := &file_internal_net_wire_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +462,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_net_wire_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryStep) GetNodeId() uint64 {
@@ -363,6 +500,66 @@ func (x *RecoveryStep) GetSalvagesKeys() bool {
 	return false
 }
 
+func (x *RecoveryStep) GetMergedReplicas() []*ReplicaPosition {
+	if x != nil {
+		return x.MergedReplicas
+	}
+	return nil
+}
+
+// Span is the engine keys [start, end).
+type LostRows_Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostRows_Span) Reset() {
+	*x = LostRows_Span{}
+	mi := &file_internal_net_wire_recovery_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRows_Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRows_Span) ProtoMessage() {}
+
+func (x *LostRows_Span) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_recovery_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRows_Span.ProtoReflect.Descriptor instead.
+func (*LostRows_Span) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_recovery_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *LostRows_Span) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *LostRows_Span) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 var File_internal_net_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_recovery_proto_rawDesc = "" +
@@ -375,7 +572,7 @@ const file_internal_net_wire_recovery_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\x1c.nereid.wire.ReplicaPositionR\breplicas\x12-\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\x12\"\n" +
 	"\rlive_node_ids\x18\x04 \x03(\x06R\vliveNodeIds\x124\n" +
-	"\x06routes\x18\x05 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06routes\"\x89\x02\n" +
+	"\x06routes\x18\x05 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06routes\"\xe2\x02\n" +
 	"\x0fReplicaPosition\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12\x1b\n" +
@@ -386,15 +583,28 @@ const file_internal_net_wire_recovery_proto_rawDesc = "" +
 	"lacks_rows\x18\n" +
 	" \x01(\bR\tlacksRows\x12%\n" +
 	"\x0etruncated_term\x18\v \x01(\x04R\rtruncatedTerm\x12'\n" +
-	"\x0ftruncated_index\x18\f \x01(\x04R\x0etruncatedIndex\"/\n" +
+	"\x0ftruncated_index\x18\f \x01(\x04R\x0etruncatedIndex\x122\n" +
+	"\tlost_rows\x18\r \x01(\v2\x15.nereid.wire.LostRowsR\blostRows\x12#\n" +
+	"\rrow_timestamp\x18\x0e \x01(\x03R\frowTimestamp\"\x91\x01\n" +
+	"\bLostRows\x120\n" +
+	"\x05spans\x18\x01 \x03(\v2\x1a.nereid.wire.LostRows.SpanR\x05spans\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x1a.\n" +
+	"\x04Span\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x7f\n" +
+	"\x0fReadRowsRequest\x126\n" +
+	"\areplica\x18\x01 \x01(\v2\x1c.nereid.wire.ReplicaPositionR\areplica\x12\x1b\n" +
+	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x03 \x01(\fR\x06endKey\"/\n" +
 	"\x12DeclareLostRequest\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\"\x83\x02\n" +
+	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\"\xca\x02\n" +
 	"\fRecoveryStep\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x124\n" +
 	"\x06source\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x06source\x124\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06ranges\x12I\n" +
 	"\x11incomplete_ranges\x18\x04 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x10incompleteRanges\x12#\n" +
-	"\rsalvages_keys\x18\x05 \x01(\bR\fsalvagesKeysB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\rsalvages_keys\x18\x05 \x01(\bR\fsalvagesKeys\x12E\n" +
+	"\x0fmerged_replicas\x18\x06 \x03(\v2\x1c.nereid.wire.ReplicaPositionR\x0emergedReplicasB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_recovery_proto_rawDescOnce sync.Once
@@ -408,29 +618,36 @@ func file_internal_net_wire_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_net_wire_recovery_proto_rawDescData
 }
 
-var file_internal_net_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_net_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_net_wire_recovery_proto_goTypes = []any{
 	(*InventoryRequest)(nil),   // 0: nereid.wire.InventoryRequest
 	(*Inventory)(nil),          // 1: nereid.wire.Inventory
 	(*ReplicaPosition)(nil),    // 2: nereid.wire.ReplicaPosition
-	(*DeclareLostRequest)(nil), // 3: nereid.wire.DeclareLostRequest
-	(*RecoveryStep)(nil),       // 4: nereid.wire.RecoveryStep
-	(*NodeRecord)(nil),         // 5: nereid.wire.NodeRecord
-	(*RangeDescriptor)(nil),    // 6: nereid.wire.RangeDescriptor
+	(*LostRows)(nil),           // 3: nereid.wire.LostRows
+	(*ReadRowsRequest)(nil),    // 4: nereid.wire.ReadRowsRequest
+	(*DeclareLostRequest)(nil), // 5: nereid.wire.DeclareLostRequest
+	(*RecoveryStep)(nil),       // 6: nereid.wire.RecoveryStep
+	(*LostRows_Span)(nil),      // 7: nereid.wire.LostRows.Span
+	(*NodeRecord)(nil),         // 8: nereid.wire.NodeRecord
+	(*RangeDescriptor)(nil),    // 9: nereid.wire.RangeDescriptor
 }
 var file_internal_net_wire_recovery_proto_depIdxs = []int32{
-	2, // 0: nereid.wire.Inventory.replicas:type_name -> nereid.wire.ReplicaPosition
-	5, // 1: nereid.wire.Inventory.nodes:type_name -> nereid.wire.NodeRecord
-	6, // 2: nereid.wire.Inventory.routes:type_name -> nereid.wire.RangeDescriptor
-	6, // 3: nereid.wire.ReplicaPosition.range:type_name -> nereid.wire.RangeDescriptor
-	6, // 4: nereid.wire.RecoveryStep.source:type_name -> nereid.wire.RangeDescriptor
-	6, // 5: nereid.wire.RecoveryStep.ranges:type_name -> nereid.wire.RangeDescriptor
-	6, // 6: nereid.wire.RecoveryStep.incomplete_ranges:type_name -> nereid.wire.RangeDescriptor
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: nereid.wire.Inventory.replicas:type_name -> nereid.wire.ReplicaPosition
+	8,  // 1: nereid.wire.Inventory.nodes:type_name -> nereid.wire.NodeRecord
+	9,  // 2: nereid.wire.Inventory.routes:type_name -> nereid.wire.RangeDescriptor
+	9,  // 3: nereid.wire.ReplicaPosition.range:type_name -> nereid.wire.RangeDescriptor
+	3,  // 4: nereid.wire.ReplicaPosition.lost_rows:type_name -> nereid.wire.LostRows
+	7,  // 5: nereid.wire.LostRows.spans:type_name -> nereid.wire.LostRows.Span
+	2,  // 6: nereid.wire.ReadRowsRequest.replica:type_name -> nereid.wire.ReplicaPosition
+	9,  // 7: nereid.wire.RecoveryStep.source:type_name -> nereid.wire.RangeDescriptor
+	9,  // 8: nereid.wire.RecoveryStep.ranges:type_name -> nereid.wire.RangeDescriptor
+	9,  // 9: nereid.wire.RecoveryStep.incomplete_ranges:type_name -> nereid.wire.RangeDescriptor
+	2,  // 10: nereid.wire.RecoveryStep.merged_replicas:type_name -> nereid.wire.ReplicaPosition
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_recovery_proto_init() }
@@ -446,7 +663,7 @@ func file_internal_net_wire_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_recovery_proto_rawDesc), len(file_internal_net_wire_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,5 +47,8 @@ func (b *Batch) DeleteRange(start, end []byte) error { return b.inner.DeleteRang
 // Len returns the encoded size of the batch in bytes.
 func (b *Batch) Len() int { return b.inner.Len() }
 
+// IsEmpty reports whether the batch has no write.
+func (b *Batch) IsEmpty() bool { return b.inner.Empty() }
+
 // Close releases the batch, whether or not it was committed.
 func (b *Batch) Close() error { return b.inner.Close() }
