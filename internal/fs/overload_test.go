@@ -2,22 +2,28 @@ package fs_test
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // The delay of each message stands for the time for which its receiver waits for a processor.
 func TestOverloadedClusterServesWrites(t *testing.T) {
-	var writeErr error
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		file := cluster.openClient().openFile("file")
+		client := cluster.openClient()
+		file := client.openFile("file")
 		cluster.Network.SetLatency(time.Second, 0)
 		defer cluster.Network.SetLatency(0, 0)
-		writeErr = writeAt(t, file, []byte{1}, 0)
+		require.NoError(t, writeAt(t, file, []byte{1}, 0))
+		// These commit in several ranges.
+		for index := range 4 {
+			client.makeDirectory(strconv.Itoa(index))
+		}
 	})
-	knownbug.ExpectFailure(t, "K34", func() error { return writeErr })
 }
 
 func TestNewSubscriptionOutlastsAnOverload(t *testing.T) {

@@ -17,6 +17,8 @@ const (
 	maxParallelParticipants = 64
 	// attemptTimeout makes a coordinator that cannot reach one participant release the others.
 	attemptTimeout = 3 * time.Second
+	// attemptRoundTripCount extends it in an overload, for a new connection, a prepare and two replications.
+	attemptRoundTripCount = 6
 )
 
 // participant is the part of a transaction in one group of another range.
@@ -46,7 +48,7 @@ func (r *rangeServer) runAttempt(ctx context.Context, descriptor *wire.RangeDesc
 		return nil, err
 	}
 	defer unlock()
-	attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+	attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout+attemptRoundTripCount*r.store.host.GetOverloadDelay())
 	defer cancel()
 	running := r.store.attempts.beginAttempt(transaction.Id, max(r.store.clock.getTimestamp(), transaction.Id.Timestamp), cancel)
 	commit.AttemptId = running.id

@@ -73,7 +73,7 @@ func (e *election) admitVoteRequest(request *wire.RaftMessage) bool {
 		return false
 	}
 	// Two pre-candidates that grant each other's request split the vote.
-	isCompeting := getMessageType(request) == raftpb.MsgPreVote && r.raftStatus.RaftState == raft.StatePreCandidate && now < e.startTime+electionTimeout
+	isCompeting := getMessageType(request) == raftpb.MsgPreVote && r.raftStatus.RaftState == raft.StatePreCandidate && now < e.startTime+e.getTimeout()
 	return !isCompeting || !e.precedesCandidate(request)
 }
 
@@ -98,7 +98,12 @@ func (e *election) observeResponse(response *raftpb.Message) {
 }
 
 func (e *election) postponeCampaign() {
-	e.earliestTime = e.replica.host.readClock() + electionTimeout
+	e.earliestTime = e.replica.host.readClock() + e.getTimeout()
+}
+
+// getTimeout allows for the round trips of the pre-vote, the vote and the first append.
+func (e *election) getTimeout() time.Duration {
+	return electionTimeout + 3*e.replica.host.GetOverloadDelay()
 }
 
 // computeCampaignDelay orders the live voters as the descriptor does, without the

@@ -149,9 +149,11 @@ func (h *Host) runHeartbeats() {
 func (h *Host) tickPeers() {
 	h.syncMonitor.Tick()
 	h.isStalled.Store(h.syncMonitor.GetCurrentLatency(h.readClock()) >= diskStallTimeout || h.config.Engine.IsBlockedBySpace())
+	overloadDelay := h.GetOverloadDelay()
 	for _, p := range h.listPeers() {
 		now := h.readClock()
 		p.mutex.Lock()
+		p.link.SetOverloadDelay(overloadDelay)
 		p.link.Tick(now)
 		if (len(p.replicas) > 0 || now < p.requestExpiry) && now >= p.nextHeartbeatTime {
 			h.sendHeartbeat(p, now)
@@ -172,6 +174,11 @@ func (h *Host) tickPeers() {
 			replica.post(func(inbox *inbox) { inbox.hasPeerChange = true })
 		}
 	}
+}
+
+// GetOverloadDelay returns the round-trip time by which timeouts grow while most peers are overloaded, and otherwise 0.
+func (h *Host) GetOverloadDelay() time.Duration {
+	return h.config.Client.GetOverloadDelay()
 }
 
 // IsStalled reports whether the disk blocks the replicas for an unknown time. The node then sends no heartbeat.

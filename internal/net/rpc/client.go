@@ -37,6 +37,7 @@ type Client struct {
 	// revocation is set once a server has answered with ErrRevoked. Every later call fails with it.
 	revocation atomic.Pointer[error]
 
+	delays   delayTable
 	progress Progress
 	// fastResponseTime is nil until the first fast response.
 	fastResponseTime atomic.Pointer[time.Time]
@@ -58,6 +59,7 @@ func NewClient(config ClientConfig) *Client {
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		faultInjector: findFaultInjector(config.Network),
 		listRelays:    config.ListRelays,
+		delays:        delayTable{peers: map[string]*peerDelays{}},
 	}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	return client

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http/httptrace"
 	"syscall"
+	"time"
 )
 
 // callResult is what a connection delivers to a waiting call.
@@ -54,6 +55,7 @@ func (c *clientConnection) run() {
 	c.peer.mutex.Lock()
 	isProbe := c.peer.failure != nil
 	c.peer.mutex.Unlock()
+	dialTime := time.Now()
 	connection, err := c.dialPeer()
 	if err != nil {
 		c.fail(classifyDialError(err))
@@ -62,6 +64,10 @@ func (c *clientConnection) run() {
 	defer connection.Close()
 	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
 	c.socket.Conn = connection
+	// A slow dial must not use up the timeout of the handshake. A fast one proves nothing, because the kernel answers for a stopped process.
+	if time.Since(dialTime) >= minSlowRoundTrip {
+		c.socket.receiveCount.Add(1)
+	}
 	stream, roundTripTime, err := performClientHandshake(&c.socket, client.tlsConfig)
 	if err == nil && isProbe && client.listRelays != nil {
 		err = exchangeLargePing(stream, &c.socket)
@@ -142,6 +148,7 @@ func (c *clientConnection) receiveFrame(reader *frameReader) error {
 	case kindOverloaded:
 		c.completeCall(header.callID, callResult{outcome: ErrNotSent, cause: ErrOverloaded})
 	case kindPong, kindLargePing:
+		c.peer.observePong(header.callID)
 		body.release()
 	case kindAbort:
 		defer body.release()

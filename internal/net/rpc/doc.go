@@ -27,6 +27,9 @@
 // calls are all long polls expects an answer only every 2 s, which adds that time
 // to the detection until any other frame is sent to the peer.
 //
+// Failing early helps only if other peers answer. While most peers are slow
+// repeatedly, the timeouts therefore grow with their round trips (overload.go).
+//
 // A ping can wait behind other frames, so a server also sends pongs without a
 // ping: while it receives a long transfer, and while it has stopped reading for
 // lack of attachment memory. A server closes the connection of a client that is
@@ -60,7 +63,7 @@
 // # Lock order
 //
 //	Client.mutex (a leaf)
-//	peer.mutex -> frameWriter.mutex
+//	peer.mutex -> frameWriter.mutex, delayTable.mutex
 //	Server.mutex, serverConnection.mutex, quotaTable.mutex, anonymousSet.mutex, socket.outputMutex (leaves)
 //
 // No goroutine waits for the network while it holds one of them.

@@ -127,12 +127,20 @@ func (p *peer) checkConnectionsLocked(now time.Time) (isBusy bool) {
 			isBusy, hasReceived = isBusy || connectionIsBusy, hasReceived || connectionHasReceived
 		}
 	}
+	if hasReceived {
+		p.isSlow = p.client.delays.recordReceipt(p.address, now)
+	}
 	if hasReceived || !isBusy {
 		p.silentTicks = 0
-	} else if p.silentTicks++; p.silentTicks >= p.getTimeoutTicksLocked(now) {
+	} else if p.silentTicks++; p.silentTicks >= p.getTimeoutTicksLocked(now)+p.client.getOverloadTicks() {
 		p.markUnreachableLocked(newSilenceError(p.silentTicks))
 	}
 	return isBusy
+}
+
+// getOverloadTicks returns the extension of each timeout.
+func (c *Client) getOverloadTicks() int {
+	return int(2 * c.GetOverloadDelay() / tickInterval)
 }
 
 func (p *peer) getTimeoutTicksLocked(now time.Time) int {
@@ -177,9 +185,13 @@ func (c *clientConnection) checkLivenessLocked(now time.Time) (isBusy, hasReceiv
 	switch {
 	case c.silentTicks >= connectionTimeoutTicks:
 		c.closeLocked(newSilenceError(c.silentTicks))
-	case c.isEstablished && (c.silentTicks == 1 || c.ticksSincePing >= keepaliveTicks) && !c.writer.isFull():
+	case c.isEstablished && (c.silentTicks == 1 || c.ticksSincePing >= keepaliveTicks || c.peer.isSlow && c.canTimePingLocked(now)) && !c.writer.isFull():
 		c.ticksSincePing = 0
-		c.writer.enqueue(allocateFrame(frameHeader{kind: kindPing}))
+		ping := frameHeader{kind: kindPing}
+		if c.canTimePingLocked(now) {
+			ping.callID = c.peer.beginRoundTripLocked(now)
+		}
+		c.writer.enqueue(allocateFrame(ping))
 		c.writer.flushInBackground()
 	}
 	return true, hasReceived

@@ -39,6 +39,7 @@ type peer struct {
 	// isRemoved is true once the peer has left client.peers. It then has no connection and no timer.
 	isRemoved bool
 	livenessState
+	roundTripState
 	pathState
 }
 
@@ -89,6 +90,7 @@ func (p *peer) markReachableLocked(roundTripTime time.Duration) {
 	if p.failure != nil {
 		p.client.logger.Info("peer is reachable", "address", p.address)
 		p.stopPathTaskLocked()
+		p.observeProbeLocked(roundTripTime)
 	}
 	p.failure, p.failedProbeCount, p.probeDelayTicks = nil, 0, 0
 	p.roundTripTime, p.roundTripSampleTime = roundTripTime, time.Now()
@@ -100,6 +102,7 @@ func (p *peer) markUnreachableLocked(cause error) {
 		p.client.logger.Warn("peer is unreachable", "address", p.address, "error", cause)
 		p.relayAddress = ""
 		p.startPathTaskLocked(p.searchRelay)
+		p.beginRoundTripLocked(time.Now().Add(-time.Duration(p.silentTicks) * tickInterval))
 	} else {
 		p.failedProbeCount++
 	}

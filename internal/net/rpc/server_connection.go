@@ -133,7 +133,7 @@ func (c *serverConnection) receiveFrame() error {
 		}
 		return nil
 	case kindPing:
-		c.sendPong()
+		c.answerPing(header.callID)
 		return nil
 	case kindLargePing:
 		return c.answerLargePing(header)

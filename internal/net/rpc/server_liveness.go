@@ -53,9 +53,11 @@ func (c *serverConnection) answerLargePing(header frameHeader) error {
 	return err
 }
 
-func (c *serverConnection) sendPong() {
+func (c *serverConnection) sendPong() { c.answerPing(0) }
+
+func (c *serverConnection) answerPing(callID uint64) {
 	if !c.writer.isFull() {
-		c.sendFrame(allocateFrame(frameHeader{kind: kindPong}))
+		c.sendFrame(allocateFrame(frameHeader{kind: kindPong, callID: callID}))
 	}
 }
 

@@ -61,6 +61,8 @@ type Link struct {
 	ticksSinceExtension int
 
 	ticksSinceHeartbeat int
+	// overloadTicks extends both timeouts.
+	overloadTicks int
 }
 
 // NewLink returns a link without support. incarnation is random and below 1<<63.
@@ -73,8 +75,14 @@ func (l *Link) GetState() State {
 	return l.state
 }
 
+// SetOverloadDelay makes the link tolerate the silences of nodes whose round trips take delay.
+// That only lengthens an epoch, and no Grant, so it cannot affect safety.
+func (l *Link) SetOverloadDelay(delay time.Duration) {
+	l.overloadTicks = int(2 * delay / TickInterval)
+}
+
 func (l *Link) isHeartbeatOverdue() bool {
-	return l.ticksSinceHeartbeat >= overdueTickCount
+	return l.ticksSinceHeartbeat >= overdueTickCount+l.overloadTicks
 }
 
 // FillHeartbeat sets the support fields of a heartbeat that is sent at now or later.
@@ -128,7 +136,7 @@ func (l *Link) ReceiveHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration
 func (l *Link) Tick(now time.Duration) {
 	l.ticksSinceHeartbeat++
 	l.ticksSinceExtension++
-	if now-l.extensionTime >= Duration && l.ticksSinceExtension >= int(Duration/TickInterval) {
+	if now-l.extensionTime >= Duration && l.ticksSinceExtension >= int(Duration/TickInterval)+l.overloadTicks {
 		l.state = State{}
 	}
 }

@@ -60,6 +60,17 @@ func TestPausedNodeSuspectsNobodyAtOnce(t *testing.T) {
 	assert.True(t, follower.GetState().IsLive())
 }
 
+func TestOverloadExtendsTheEpochButNoGrant(t *testing.T) {
+	leader, _ := connectLinks()
+	leader.SetOverloadDelay(time.Second)
+	advanceTicks(leader, 0, 2*time.Second)
+	assert.True(t, leader.GetState().IsLive())
+	assert.False(t, newHeartbeat(leader, 2*time.Second).DeclinesSupport)
+	assert.Equal(t, GrantDuration, leader.GetState().Grant.Expiry)
+	advanceTicks(leader, 2*time.Second, Duration)
+	assert.Zero(t, leader.GetState())
+}
+
 func TestRestartedPeerDoesNotExtendEpoch(t *testing.T) {
 	_, follower := connectLinks()
 	restarted := new(NewLink(3000))

@@ -1,0 +1,144 @@
+package rpc
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A round trip is slow from minSlowRoundTrip on, and counts as at most maxOverloadDelay.
+	minSlowRoundTrip = 200 * time.Millisecond
+	maxOverloadDelay = 4 * time.Second
+	// The delay of a peer is one that minSlowCount of its last maxSlowCount slow round trips have reached.
+	// One pause or partition causes only one of them, however long it lasts.
+	minSlowCount = 4
+	maxSlowCount = 12
+	// A fast round trip at least overloadEndDelay after the last slow one ends the delay of a peer.
+	overloadEndDelay = time.Second
+	// A peer does not count once it has sent no byte for delayLifetime.
+	delayLifetime = 10 * time.Second
+)
+
+// GetOverloadDelay returns a round-trip time that most of the answering peers reach
+// repeatedly, or 0 if that is short. A timeout that detects a failure grows by a multiple of it.
+func (c *Client) GetOverloadDelay() time.Duration {
+	return c.delays.getMajorityDelay(time.Now())
+}
+
+// delayTable holds the slow round trips of a Client by address. It is safe for concurrent use.
+type delayTable struct {
+	mutex sync.Mutex
+	peers map[string]*peerDelays
+	// majorityDelay was computed at updateTime.
+	majorityDelay time.Duration
+	updateTime    time.Time
+}
+
+type peerDelays struct {
+	// slowRoundTrips do not overlap. The last one ended at slowTime.
+	slowRoundTrips        []time.Duration
+	slowTime, receiveTime time.Time
+}
+
+func (t *delayTable) recordReceiptLocked(address string, now time.Time) *peerDelays {
+	if t.peers[address] == nil {
+		t.peers[address] = &peerDelays{}
+	}
+	delays := t.peers[address]
+	if now.Sub(delays.slowTime) >= delayLifetime {
+		delays.slowRoundTrips = nil
+	}
+	delays.receiveTime = now
+	return delays
+}
+
+// recordReceipt follows the arrival of bytes from address. It reports whether that peer has recently been slow.
+func (t *delayTable) recordReceipt(address string, now time.Time) (isSlow bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.recordReceiptLocked(address, now).slowRoundTrips) > 0
+}
+
+func (t *delayTable) recordRoundTrip(address string, duration time.Duration, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delays := t.recordReceiptLocked(address, now)
+	if duration >= minSlowRoundTrip {
+		kept := delays.slowRoundTrips[max(len(delays.slowRoundTrips)+1-maxSlowCount, 0):]
+		delays.slowRoundTrips, delays.slowTime = append(kept, min(duration, maxOverloadDelay)), now
+	} else if now.Sub(delays.slowTime) >= overloadEndDelay {
+		delays.slowRoundTrips = nil
+	}
+}
+
+func (t *delayTable) getMajorityDelay(now time.Time) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now.Sub(t.updateTime) < tickInterval {
+		return t.majorityDelay
+	}
+	var durations []time.Duration
+	for address, delays := range t.peers {
+		if now.Sub(delays.receiveTime) >= delayLifetime {
+			delete(t.peers, address)
+		} else if duration := selectLongest(delays.slowRoundTrips, minSlowCount); duration > 0 {
+			durations = append(durations, duration)
+		}
+	}
+	t.majorityDelay, t.updateTime = selectLongest(durations, len(t.peers)/2+1), now
+	return t.majorityDelay
+}
+
+// selectLongest returns the longest duration that count elements of durations reach, or 0 if there are fewer.
+func selectLongest(durations []time.Duration, count int) time.Duration {
+	if len(durations) < count {
+		return 0
+	}
+	return slices.Sorted(slices.Values(durations))[len(durations)-count]
+}
+
+// roundTripState is the part of a peer that measures one round trip at a time.
+type roundTripState struct {
+	// timedPingID is the call ID of the last timed ping, which its pong repeats.
+	timedPingID uint64
+	// roundTripStartTime is zero unless that pong or a probe is awaited.
+	roundTripStartTime time.Time
+	// isSlow makes each timed ping follow the previous one without a pause.
+	isSlow bool
+}
+
+// canTimePingLocked is false for a bulk connection, whose pings wait behind its transfers.
+func (c *clientConnection) canTimePingLocked(now time.Time) bool {
+	// A server drops a pong if its queue is full.
+	return c.slot < firstDownloadSlot && now.Sub(c.peer.roundTripStartTime) >= delayLifetime
+}
+
+// beginRoundTripLocked returns the call ID of the ping.
+func (p *peer) beginRoundTripLocked(now time.Time) uint64 {
+	p.timedPingID++
+	p.roundTripStartTime = now
+	return p.timedPingID
+}
+
+func (p *peer) endRoundTripLocked(endTime time.Time) {
+	if !p.roundTripStartTime.IsZero() {
+		p.client.delays.recordRoundTrip(p.address, endTime.Sub(p.roundTripStartTime), endTime)
+		p.roundTripStartTime = time.Time{}
+	}
+}
+
+func (p *peer) observePong(callID uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if callID != 0 && callID == p.timedPingID {
+		p.endRoundTripLocked(time.Now())
+	}
+}
+
+// observeProbeLocked records the outage that a successful probe has ended, and the last round trip of its handshake.
+func (p *peer) observeProbeLocked(roundTripTime time.Duration) {
+	now := time.Now()
+	p.endRoundTripLocked(now.Add(-roundTripTime))
+	p.client.delays.recordRoundTrip(p.address, roundTripTime, now)
+}
