@@ -8,8 +8,8 @@ Found by an independent test of the operator's procedures.
 
 **Fix.** A node that starts at another address than its last one first asks there. If its own ID answers, it exits before it contacts any peer.
 
-**Cost.** Up to 3 s at the first start at a new address. The copy of a node that is down just then is like a moved node with an old disk, and still joins as new.
+That left the copy of a node that is down. Nothing tells it from a node that was restored on another machine in order to rejoin, but only joining does harm. The identity therefore keeps the former address until the node's ranges have continued with it. If the store is found stale before then, the node exits and says to empty it. A node that `node recover` has declared lost still rejoins, because it supplies chunks.
 
-**Test.** `TestCopyAtAnotherAddressStartsOnlyWithoutItsOriginal` in `internal/cluster/node`.
+**Cost.** Up to 3 s at the first start at a new address. An outdated node at a new address needs the operator. The current copy of a stopped node is a move, byte for byte, and is accepted.
 
-**Open.** A node that was restored on another machine must join as new, and nothing tells it from the copy of a node that is down. Stopping that copy is the loss of one node. `TestCopyAtAnotherAddressDoesNotJoinWhileItsOriginalIsDown` is an expected failure.
+**Tests.** `TestCopyAtAnotherAddressStartsOnlyWithoutItsOriginal`, `TestCopyAtAnotherAddressDoesNotJoinWhileItsOriginalIsDown` and `TestBackupThatRunsAtOtherAddressesStopsNoOriginal` in `internal/cluster/node`.

@@ -6,12 +6,27 @@ Found by an independent test of the operator's procedures.
 
 **Cause.** Its write counters were from the discarded history, and one peer's counter proves a disk stale. Its routes also had higher generations.
 
-**Fix.** A node that joined after the formation sends a peer nothing but gossip until it has a current record of that peer. The peer refuses such gossip if it does not know the sender, and has started on a copy since the sender last heard of it: each such start has a new `copy_time`, which the other nodes save. The sender probes up to 16 such peers a second, and serves no request while one refuses it. It exits once two have refused it for 5 s although their peers have accepted their copies (`gossip/restore.go`).
+**Failed attempts.** Both had a copied node refuse the gossip of nodes that it did not know.
 
-**Failed attempt.** The first fix stopped a node only if more peers refused it than accepted it, and a node that had ever been copied refused. An independent test showed both errors: four added nodes accepted each other and served the discarded history beside three restored ones, and two moved nodes stopped a healthy one.
+1. A node stopped if more peers refused it than accepted it. Four added nodes accepted each other, and two moved nodes stopped a healthy one.
+2. One refusal made a node serve nothing. That caused [T54](t54-restored-node-stops-cluster.md). Any node that accepted the stranger also introduced it: an emptied one, or one that had lost its engine. A node that ran through the restore was never checked.
 
-**Cost.** Such a node's first heartbeats wait for one gossip exchange. If a node is down from before another's join until after its own move, and the whole cluster restarts, the later node serves nothing until the moved one learns of it from a third.
+"Unknown" is no evidence: a move looks the same, and knowledge spreads. Letting an emptied node inherit the time of the copy would have closed one case of four.
 
-**Limits.** Later nodes that reach no restored one serve the discarded history, because they see exactly what they would in an outage of the others. A later node that keeps running through the restore still retires the restored ones, as their running peer. So does one that starts after a restore which the nodes cannot notice ([K5](../README.md#known-issues)). A later node that has lost its engine skips the check, and introduces the others: no peer knows its new ID, so after a move of all nodes each would refuse it. A node that has joined the restored cluster with an empty disk introduces them too, because it has no `copy_time` (`emptied_node_introduces_discarded_history` in `make known-bugs`). It could inherit one; that has not been tried.
+**Fix.** Each node has a durable epoch, which rises with each start and each new member. All nodes store all epochs, joining nodes inherit them, and gossip compares them before it merges anything (`gossip/history.go`). A copy keeps its old epoch until each of its ranges has a leader, and then publishes the interval that it has skipped. Holding an epoch from that interval proves a discarded history, whoever is asked. A heartbeat names the receiver's epoch, so the counters of such a history retire nobody.
 
-**Tests.** `internal/cluster/node/restored_cluster_test.go`, with expected failures for these limits.
+| The copy meets a node that has seen | And | Result |
+|---|---|---|
+| No later epoch | | A move. Nothing is refused. |
+| A later epoch | They share a range in the copy | The restore is partial. The copy joins as new. |
+| A later epoch | That cluster answers a read from each range, and has retained no peer of the copy | The same |
+| A later epoch | Either of those, at another address | The copy exits ([T19](t19-copy-joins-its-original.md)). |
+| A later epoch | Neither | They ignore each other. Both keep their stores, and a majority serves. |
+| A skipped epoch | That node has called the copy | It exits, tells its partners, and does not start again. |
+| A skipped epoch | Only the copy has called | They ignore each other, because this may be the test of a backup. |
+
+**Cost.** One more sync at each start and join. After a start, each gossip link transfers the table of epochs, of about 20 bytes per node, in one more round trip, and each node rewrites its membership file. A heartbeat has 10 more bytes. None was measured in time.
+
+**Limits.** Later nodes that have never reached the restored cluster serve the discarded history. Their disks and messages are exactly those of an outage of the others, in which a majority must serve. A restore that the nodes cannot notice ([K5](k5-machine-snapshots.md)) skips no epoch, a later node that last ran in disk format 2 knows none, and a clock that is set back before a discarded start leaves that one outside the interval. The write counters then decide, as before.
+
+**Tests.** `internal/cluster/node/restored_cluster_test.go`, with an expected failure for the first limit.

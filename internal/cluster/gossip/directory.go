@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/nereidfs/nereid/internal/kv/routing"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -18,7 +20,7 @@ import (
 // Config holds the dependencies of a Directory.
 type Config struct {
 	ClusterID uint64
-	// Self gives the ID, address, failure domain and copy time of this node.
+	// Self gives the ID, address and failure domain of this node.
 	Self *wire.NodeRecord
 	// Peers holds the nodes that were known before this start.
 	Peers []*wire.NodeRecord
@@ -26,11 +28,11 @@ type Config struct {
 	FormerNodeIDs []uint64
 	// IsFirstStart says that the ID of Self is new.
 	IsFirstStart bool
-	// IsReturning says that this node joined after the cluster had formed, so a backup may lack it.
-	IsReturning bool
-	// IsCopyAccepted returns the value of wire.GossipResponse.IsCopyAccepted. It is required if Self has a copy time.
-	IsCopyAccepted func() bool
-	// OnExcluded is called if the cluster was restored to a time before this node joined.
+	// History may be nil for a node without a disk.
+	History *History
+	// OnLaterHistory receives the reports of peers that have seen a later epoch than this unconfirmed node has. It must not block.
+	OnLaterHistory func(*wire.HistoryReport)
+	// OnExcluded is called if a restore of the cluster has discarded the history of this node.
 	OnExcluded func(error)
 	// SeedAddresses are probed unless a known node answers there.
 	SeedAddresses []string
@@ -41,7 +43,7 @@ type Config struct {
 	Code *wire.ErasureCode
 	// ReplicaSizes, if not nil, yields the descriptor and the bytes of each replica on this node.
 	ReplicaSizes iter.Seq2[*wire.RangeDescriptor, int64]
-	// SavePeers receives the result of ListPeers after it changes. It should store it durably.
+	// SavePeers receives the result of ListPeers after it or History changes. It should store both durably.
 	SavePeers func([]*wire.NodeRecord) error
 	Client    *rpc.Client
 	Server    *rpc.Server
@@ -57,7 +59,7 @@ type Directory struct {
 	startVersion uint64
 	// topologySignal fires when the set of unsuspected nodes changes.
 	topologySignal chan struct{}
-	// addressSignal fires when the result of ListPeers changes.
+	// addressSignal fires when the result of ListPeers or the history changes.
 	addressSignal chan struct{}
 	// lossSignal fires when this node is declared lost.
 	lossSignal chan struct{}
@@ -66,7 +68,9 @@ type Directory struct {
 	lastSpace atomic.Pointer[cachedSpace]
 	// soleHolderIDs is the last result of findSoleHolders.
 	soleHolderIDs atomic.Pointer[map[uint64]bool]
-	isQuarantined atomic.Bool
+	// restoredAddresses receives those of nodes that have discarded this node's history, and reportedAddresses those that a peer has found.
+	restoredAddresses, reportedAddresses chan string
+	historyWarningRate                   rate.Sometimes
 
 	mutex   sync.RWMutex
 	members map[uint64]memberEntry
@@ -80,6 +84,9 @@ type Directory struct {
 
 // New returns a directory and registers its handlers. It learns nothing by itself until Run.
 func New(config Config) *Directory {
+	if config.History == nil {
+		config.History = NewHistory(&wire.NodeEpoch{}, false, nil)
+	}
 	d := &Directory{
 		config:          config,
 		nodeID:          config.Self.NodeId,
@@ -91,6 +98,10 @@ func New(config Config) *Directory {
 		answeringCounts: map[string]int{},
 		routes:          routing.NewTable(),
 		log:             newChangeLog(),
+
+		restoredAddresses:  make(chan string, 1),
+		reportedAddresses:  make(chan string, 1),
+		historyWarningRate: rate.Sometimes{Interval: historyWarningInterval},
 	}
 	// The wall clock usually exceeds the versions of earlier starts. If it does
 	// not, the node sees its old record and supersedes it like a suspicion.
@@ -112,9 +123,7 @@ func (d *Directory) Run(ctx context.Context) {
 	tasks.Go(func() { d.runUsageReports(ctx) })
 	tasks.Go(func() { d.runProbes(ctx) })
 	tasks.Go(func() { d.runPeerSaves(ctx) })
-	if d.config.IsReturning {
-		tasks.Go(func() { d.runRestoreChecks(ctx) })
-	}
+	tasks.Go(func() { d.runRestoreChecks(ctx) })
 	d.runPartners(ctx)
 	tasks.Wait()
 }

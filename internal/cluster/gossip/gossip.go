@@ -99,9 +99,6 @@ func (d *Directory) exchangeChanges(ctx context.Context, partner *link, target *
 	if err != nil {
 		return false, err
 	}
-	if response.IsSenderUnknown {
-		return false, fmt.Errorf("the node at %s runs on a copied data directory, and does not know this one", target.Address)
-	}
 	if previousSessionID := partner.pullCursor.SessionId; previousSessionID != 0 && previousSessionID != response.Cursor.SessionId {
 		// The partner has restarted with an empty cache.
 		endSequence, hasMore = 0, true
@@ -110,15 +107,13 @@ func (d *Directory) exchangeChanges(ctx context.Context, partner *link, target *
 	return hasMore || response.HasMore, nil
 }
 
-// probeNode sends target its own record, which it refutes in the response. The result is nil after an error.
-func (d *Directory) probeNode(ctx context.Context, target *wire.NodeRecord) *wire.GossipResponse {
+// probeNode sends target its own record, which it refutes in the response.
+func (d *Directory) probeNode(ctx context.Context, target *wire.NodeRecord) {
 	self, _ := d.FindMember(d.nodeID)
 	changes := &wire.GossipChanges{Nodes: []*wire.NodeRecord{self.Record, target}}
-	response, err := d.callGossip(ctx, target, &wire.GossipRequest{Changes: changes})
-	if err != nil {
+	if _, err := d.callGossip(ctx, target, &wire.GossipRequest{Changes: changes}); err != nil {
 		d.config.Logger.Debug("probe failed", "address", target.Address, "error", err)
 	}
-	return response
 }
 
 // callGossip completes and sends request, and merges the response.
@@ -126,50 +121,59 @@ func (d *Directory) callGossip(ctx context.Context, target *wire.NodeRecord, req
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	request.ClusterId, request.SenderSessionId = d.config.ClusterID, d.sessionID
-	if d.mayBeRestored(target) {
-		request.ReturningNodeId, request.ReceiverCopyTime = d.nodeID, target.CopyTime
+	for range 2 {
+		request.HistoryDigest = d.config.History.getDigest()
+		response := &wire.GossipResponse{}
+		if _, err := d.config.Client.Call(ctx, target.Address, methodGossip, request, response, nil); err != nil {
+			return nil, err
+		}
+		switch relation := d.mergeHistory(response.History); {
+		case relation == historyShared && response.Cursor != nil:
+			d.mergeChanges(response.Changes, response.Cursor.SessionId)
+			return response, nil
+		case relation == historyRestored:
+			offerAddress(d.restoredAddresses, target.Address)
+		}
+		request.History = d.buildHistoryReport()
 	}
-	address, response := target.Address, &wire.GossipResponse{}
-	if _, err := d.config.Client.Call(ctx, address, methodGossip, request, response, nil); err != nil {
-		return nil, err
-	}
-	if response.IsSenderUnknown {
-		return response, nil
-	}
-	if response.Cursor == nil {
-		return nil, fmt.Errorf("gossip response from %s has no cursor", address)
-	}
-	d.mergeChanges(response.Changes, response.Cursor.SessionId)
-	return response, nil
+	return nil, fmt.Errorf("a restore has separated the node at %s from this one", target.Address)
 }
 
-func (d *Directory) handleGossip(ctx context.Context, request *wire.GossipRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+func (d *Directory) handleGossip(_ context.Context, request *wire.GossipRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	if request.ClusterId != d.config.ClusterID {
 		return nil, nil, fmt.Errorf("this node belongs to cluster %016x, not to cluster %016x", d.config.ClusterID, request.ClusterId)
 	}
 	if request.ReceiverNodeId != 0 && request.ReceiverNodeId != d.nodeID {
 		return nil, nil, fmt.Errorf("this is node %016x, not node %016x", d.nodeID, request.ReceiverNodeId)
 	}
-	if d.mayPredateSender(request) {
-		return &wire.GossipResponse{IsSenderUnknown: true, IsCopyAccepted: d.config.IsCopyAccepted()}, nil, nil
+	if request.History == nil && request.HistoryDigest != d.config.History.getDigest() || d.mergeHistory(request.History) != historyShared {
+		return &wire.GossipResponse{History: d.buildHistoryReport()}, nil, nil
 	}
-	if err := d.verifyProber(ctx, request); err != nil {
-		return nil, nil, err
+	if request.RestoredAddress != "" {
+		offerAddress(d.reportedAddresses, request.RestoredAddress)
 	}
 	d.mergeChanges(request.Changes, request.SenderSessionId)
+	response := d.buildResponse(request)
+	// The history is read last, so that it includes that of each node which the changes came from.
+	if request.HistoryDigest != d.config.History.getDigest() {
+		response.History = d.buildHistoryReport()
+	}
+	return response, nil, nil
+}
 
+func (d *Directory) buildResponse(request *wire.GossipRequest) *wire.GossipResponse {
 	response := &wire.GossipResponse{Cursor: &wire.GossipCursor{SessionId: d.sessionID}}
 	if request.PullCursor == nil {
 		self, _ := d.FindMember(d.nodeID)
 		response.Changes = &wire.GossipChanges{Nodes: []*wire.NodeRecord{self.Record}}
-		return response, nil, nil
+		return response
 	}
 	var sequence uint64
 	if request.PullCursor.SessionId == d.sessionID {
 		sequence = request.PullCursor.Sequence
 	}
 	response.Changes, response.Cursor.Sequence, response.HasMore = d.readPage(sequence, request.SenderSessionId)
-	return response, nil, nil
+	return response
 }
 
 func (d *Directory) readPage(sequence, peerSessionID uint64) (page *wire.GossipChanges, endSequence uint64, hasMore bool) {

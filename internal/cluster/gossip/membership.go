@@ -91,12 +91,12 @@ func (d *Directory) HasLiveMajority(descriptor *wire.RangeDescriptor) bool {
 	})
 }
 
-// ResolveAddress returns the last known address of the node nodeID, and whether that node may be contacted.
+// ResolveAddress returns the last known address of the node nodeID.
 func (d *Directory) ResolveAddress(nodeID uint64) (string, bool) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	entry, isKnown := d.members[nodeID]
-	return entry.record.GetAddress(), isKnown && !d.mayBeRestored(entry.record)
+	return entry.record.GetAddress(), isKnown
 }
 
 func (d *Directory) getLivenessLocked(entry memberEntry) Liveness {
@@ -176,7 +176,7 @@ func (d *Directory) storeRecordLocked(record *wire.NodeRecord, sourceSessionID u
 	d.appendChangeLocked(change{node: record, sourceSessionID: sourceSessionID})
 
 	if previous == nil || previous.Address != record.Address || previous.FailureDomain != record.FailureDomain ||
-		previous.IsReplaced != record.IsReplaced || previous.CopyTime != record.CopyTime {
+		previous.IsReplaced != record.IsReplaced {
 		signal(d.addressSignal)
 	}
 	if previous == nil || previous.IsSuspected != record.IsSuspected {
@@ -191,7 +191,7 @@ func (d *Directory) suspectNode(record *wire.NodeRecord) {
 	d.mergeRecordLocked(markSuspected(record), 0)
 }
 
-// ListPeers returns the ID, address, failure domain, mode, replacement and copy time of every known node. A
+// ListPeers returns the ID, address, failure domain, mode and replacement of every known node. A
 // directory that starts from them can reach the cluster.
 func (d *Directory) ListPeers() []*wire.NodeRecord {
 	var peers []*wire.NodeRecord
@@ -199,7 +199,7 @@ func (d *Directory) ListPeers() []*wire.NodeRecord {
 		record := member.Record
 		peers = append(peers, &wire.NodeRecord{
 			NodeId: record.NodeId, Address: record.Address, FailureDomain: record.FailureDomain,
-			Mode: record.Mode, IsReplaced: record.IsReplaced, CopyTime: record.CopyTime,
+			Mode: record.Mode, IsReplaced: record.IsReplaced,
 		})
 	}
 	return peers

@@ -25,9 +25,11 @@
 // A node whose data directory is a copy cannot rely on meeting a peer that saw its
 // latest writes, so its replicas stay stopped until all peers have answered. It
 // recognizes a copy by markers that follow the write-ahead log (copy.go, marker.go).
+// Epochs decide whether it gives way to the later state, or the reverse (epoch.go, later_history.go).
 //
 // # Data directory
 //
+//	store/discarded   present once a restore of the cluster has discarded this store
 //	store/engine      the Pebble instance, with the identity
 //	store/marker      the marker of the store
 //	store/membership  the node ID, the manifest and the peers, readable without the engine

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/nereidfs/nereid/internal/cluster/access"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -23,6 +22,7 @@ const (
 	payloadDirectoryName = "payload"
 	markerDirectoryName  = "marker"
 	membershipFileName   = "membership"
+	exclusionFileName    = "discarded"
 )
 
 func getStoreDirectory(config Config) string {
@@ -60,7 +60,7 @@ func openPayloads(config Config, storeEngine *engine.Engine, storeDirectory stri
 // instance is a node with one node ID, from the opening of its store to the closing.
 type instance struct {
 	config Config
-	// self has the ID, the advertised address, the failure domain and the copy time.
+	// self has the ID, the advertised address and the failure domain.
 	self         *wire.NodeRecord
 	copyDetector *copyDetector
 	engine       *engine.Engine
@@ -71,17 +71,16 @@ type instance struct {
 	access *access.Service
 	// isFirstStart reports that this instance has generated the node ID.
 	isFirstStart bool
-	// inheritsMembership reports that a new node ID has its peers from the disk, whose copy times may all be outdated.
-	inheritsMembership bool
 
 	// lifetime ends with the first call of fail, which gives its cause, or with close.
 	lifetime context.Context
 	fail     context.CancelCauseFunc
 	tasks    sync.WaitGroup
 
-	// installMutex guards identity, the setting of member, and the start of tasks by a handler.
+	// installMutex guards the setting of member, and the start of tasks by a handler.
 	installMutex sync.Mutex
-	identity     *wire.NodeIdentity
+	// identity requires installMutex until member is set, and then belongs to runEpochs.
+	identity *wire.NodeIdentity
 	// member is nil while the node waits for a cluster, and is set once.
 	member atomic.Pointer[member]
 }
@@ -97,6 +96,9 @@ func startInstance(config Config) (*instance, error) {
 
 func (i *instance) open() (err error) {
 	config := i.config
+	if err := checkExclusion(config); err != nil {
+		return err
+	}
 	if err := linkEngineDirectory(config); err != nil {
 		return err
 	}
@@ -114,12 +116,6 @@ func (i *instance) open() (err error) {
 	if err := i.copyDetector.examineStore(i.identity.NodeId, recoveredEnd); err != nil {
 		return err
 	}
-	if i.copyDetector.isCopy() {
-		i.identity.CopyTime = max(i.identity.CopyTime+1, uint64(time.Now().UnixMicro()))
-		if err := saveIdentity(i.engine, i.identity); err != nil {
-			return err
-		}
-	}
 	i.tasks.Go(func() { i.copyDetector.runMarkers(i.lifetime) })
 	i.payloads, err = openPayloads(config, i.engine, storeDirectory, i.recordRefusedWrite)
 	if err != nil {
@@ -132,12 +128,14 @@ func (i *instance) open() (err error) {
 		NodeId:        i.identity.NodeId,
 		Address:       cmp.Or(config.AdvertiseAddress, i.server.Address()),
 		FailureDomain: config.FailureDomain,
-		CopyTime:      i.identity.CopyTime,
 	}
 	if i.self.Device, err = findSharedDevice(config); err != nil {
 		return err
 	}
 	if err := i.checkFormerAddress(); err != nil {
+		return err
+	}
+	if err := i.markUnconfirmed(); err != nil {
 		return err
 	}
 
@@ -146,7 +144,6 @@ func (i *instance) open() (err error) {
 		return err
 	}
 	if membership != nil {
-		i.inheritsMembership = !i.identity.IsBootstrapped
 		if err := i.installMembership(membership); err != nil {
 			return err
 		}
@@ -193,7 +190,7 @@ func (i *instance) recoverMembership() (*wire.ClusterMembership, error) {
 	if err != nil {
 		i.config.Logger.Warn("using the initial addresses of the peers", "error", err)
 	}
-	return &wire.ClusterMembership{Manifest: i.identity.Manifest, Peers: saved.GetMembership().GetPeers()}, nil
+	return &wire.ClusterMembership{Manifest: i.identity.Manifest, Peers: saved.GetMembership().GetPeers(), History: saved.GetMembership().GetHistory()}, nil
 }
 
 // close stops whatever open has started. Each part stops before those that it uses.

@@ -30,15 +30,22 @@ type member struct {
 	nodeID    uint64
 	manifest  *wire.ClusterManifest
 	directory *gossip.Directory
+	history   *gossip.History
 	router    *kvclient.Client
 	revoker   *delegation.Revoker
 	store     *kvserver.Store
+	// laterHistories receives the arguments of gossip.Config.OnLaterHistory.
+	laterHistories chan *wire.HistoryReport
 
 	// refusalTime is when a write last failed for lack of space, or nil.
 	refusalTime        atomic.Pointer[time.Time]
 	chunkCounts        chunkCounts
 	placementMetrics   *placement.Metrics
 	maintenanceMetrics maintenance.Metrics
+}
+
+func (m *member) buildMembership(peers []*wire.NodeRecord) *wire.ClusterMembership {
+	return &wire.ClusterMembership{Manifest: m.manifest, Peers: peers, History: m.history.BuildReport().History}
 }
 
 func (m *member) close() {
@@ -114,23 +121,26 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 	if err != nil {
 		return err
 	}
-	m := &member{nodeID: i.self.NodeId, manifest: membership.Manifest}
+	m := &member{nodeID: i.self.NodeId, manifest: membership.Manifest, laterHistories: make(chan *wire.HistoryReport, laterHistoryQueueLength)}
+	if m.history, err = i.openHistory(membership.History); err != nil {
+		return err
+	}
 	m.directory = gossip.New(gossip.Config{
 		ClusterID:      m.manifest.ClusterId,
 		Self:           i.self,
 		Peers:          slices.Concat(membership.Peers, m.manifest.Nodes),
 		FormerNodeIDs:  formerNodeIDs,
 		IsFirstStart:   i.isFirstStart,
-		IsReturning:    !i.inheritsMembership && !slices.ContainsFunc(m.manifest.Nodes, func(record *wire.NodeRecord) bool { return record.NodeId == m.nodeID }),
-		IsCopyAccepted: func() bool { return i.member.Load() != nil && m.store.GetHost().IsVoting() },
-		OnExcluded:     i.fail,
+		History:        m.history,
+		OnLaterHistory: m.queueLaterHistory,
+		OnExcluded:     i.failOnExclusion,
 		SeedAddresses:  config.JoinAddresses,
 		LossTimeout:    config.RepairDelay,
 		GetUsage:       i.payloads.GetUsage,
 		Code:           getCoding(m.manifest).Code,
 		ReplicaSizes:   m.visitReplicaSizes,
 		SavePeers: func(peers []*wire.NodeRecord) error {
-			return i.writeMembershipFile(&wire.ClusterMembership{Manifest: m.manifest, Peers: peers})
+			return i.writeMembershipFile(m.buildMembership(peers))
 		},
 		Client: i.client,
 		Server: i.server,
@@ -148,6 +158,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 			Clock:            config.Clock,
 			Logger:           config.Logger,
 			RequiresAllPeers: isCopy && !config.TrustsCopiedDirectory,
+			History:          m.history,
 			FindRoute:        m.directory.FindRoute,
 			ResolveAddress:   m.directory.ResolveAddress,
 			IsDrained:        func() bool { return m.directory.GetOwnMode() != wire.NodeMode_SERVING },
@@ -196,7 +207,12 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 }
 
 func (i *instance) startBackgroundTasks(m *member) {
+	isUnconfirmed, nodeCount := i.identity.IsUnconfirmed, m.history.CountNodes()
 	i.tasks.Go(func() { m.directory.Run(i.lifetime) })
+	i.tasks.Go(func() { i.runEpochs(m, isUnconfirmed, nodeCount) })
+	if isUnconfirmed {
+		i.tasks.Go(func() { i.failOnLaterHistory(m) })
+	}
 	i.tasks.Go(func() { i.failOnDeclaredLoss(m.directory) })
 	i.tasks.Go(func() { i.deleteStaleStores(m) })
 	i.tasks.Go(func() { m.removeExcludedReplicas(i.lifetime) })

@@ -57,7 +57,7 @@ func (n *Node) superviseInstances(ctx context.Context, repairer *storeRepairer) 
 		case <-current.lifetime.Done():
 		}
 		failure := context.Cause(current.lifetime)
-		if failure = errors.Join(failure, current.close()); !isStoreFailure(failure) {
+		if failure = current.refuseStaleClone(errors.Join(failure, current.close())); !isStoreFailure(failure) {
 			return failure
 		}
 		if current.server != nil {

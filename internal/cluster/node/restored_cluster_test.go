@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
@@ -121,13 +123,14 @@ func startDiscardedHistory(t *testing.T, cluster *testcluster.Cluster) (addedNod
 	}
 }
 
-func TestMajorityThatJoinedAfterTheBackupServesNothingBesideARestoredNode(t *testing.T) {
+func TestMajorityThatJoinedAfterTheBackupStopsOnceTheRestoreIsComplete(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true})
+		requireSameStores := recordNodeIDs(t, cluster)
 		addedNodes, readValue := startDiscardedHistory(t, cluster)
 		cluster.RestartNode(0)
-		time.Sleep(3 * time.Second)
-		assert.Empty(t, readValue())
+		time.Sleep(30 * time.Second)
+		assert.Equal(t, "discarded", readValue(), "one restored node must not stop a majority")
 
 		visitIndexes(cluster.RestartNode, 1, 2)
 		time.Sleep(30 * time.Second)
@@ -135,6 +138,11 @@ func TestMajorityThatJoinedAfterTheBackupServesNothingBesideARestoredNode(t *tes
 			require.ErrorContains(t, added.Close(), "restored to a time before this node joined")
 		}
 		assert.Equal(t, "restored", getValue(t, cluster.NewClient()))
+		requireSameStores()
+
+		visitIndexes(cluster.StopNode, 0, 1, 2)
+		_, err := startUnmanagedNode(cluster, cluster.GetDisk(3), cluster.GetNodeName(3))
+		require.ErrorContains(t, err, "restored to a time before this node joined")
 	})
 }
 
@@ -166,42 +174,158 @@ func TestNodeThatJoinsTheDiscardedHistoryLeavesTheRestoredClusterIntact(t *testi
 	})
 }
 
+// recordNodeIDs returns a function that fails if one of nodes 0 to 2 has since given up its store.
+func recordNodeIDs(t *testing.T, cluster *testcluster.Cluster) (requireSameStores func()) {
+	listNodeIDs := func() []uint64 {
+		return []uint64{cluster.GetNode(0).GetID(), cluster.GetNode(1).GetID(), cluster.GetNode(2).GetID()}
+	}
+	expectedIDs := listNodeIDs()
+	return func() { require.Equal(t, expectedIDs, listNodeIDs(), "a restored node has given up its store") }
+}
+
+// restartUnmanagedNode starts the stopped node index with all nodes as its join addresses.
+func restartUnmanagedNode(t *testing.T, cluster *testcluster.Cluster, index int) *node.Node {
+	started, err := startUnmanagedNode(cluster, cluster.GetDisk(index), cluster.GetNodeName(index), cluster.ListAddresses()...)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = started.Close() })
+	return started
+}
+
 func TestNodeThatRunsDuringTheRestoreLeavesTheRestoredClusterIntact(t *testing.T) {
-	var isRetired bool
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true})
-		nodeID, restoreNodes := cluster.GetNode(0).GetID(), backUpNodes(cluster)
-		replaceReplicas(cluster, 2)
+		putValue(t, cluster.NewClient(), "restored")
+		requireSameStores, restoreNodes := recordNodeIDs(t, cluster), backUpNodes(cluster)
+		putValue(t, cluster.NewClient(), "discarded")
+		cluster.StopNode(replaceReplicas(cluster, 2))
+		added := restartUnmanagedNode(t, cluster, 3)
 		time.Sleep(5 * time.Second)
 		restoreNodes()
 		cluster.RestartNode(0)
 		time.Sleep(30 * time.Second)
-		isRetired = cluster.GetNode(0).GetID() != nodeID
+		visitIndexes(cluster.RestartNode, 1, 2)
+		time.Sleep(30 * time.Second)
+		requireSameStores()
+		require.ErrorContains(t, added.Close(), "restored to a time before this node joined")
+		assert.Equal(t, "restored", getValue(t, cluster.NewClient()))
 	})
-	knownbug.ExpectFailure(t, "T31", func() error { return checkRetirement(isRetired) })
 }
 
-func TestLaterNodeWithoutItsEngineLeavesTheRestoredClusterIntact(t *testing.T) {
-	var isRetired bool
+func TestChangedLaterNodeIntroducesNoOtherToTheRestoredCluster(t *testing.T) {
+	for name, changeDisk := range map[string]func(*testing.T, *testcluster.Cluster){
+		"emptied": func(_ *testing.T, cluster *testcluster.Cluster) { cluster.WipeDisk(6) },
+		"moved":   func(_ *testing.T, cluster *testcluster.Cluster) { cluster.RestoreDisk(6, cluster.CopyDisk(6)) },
+		"without its engine": func(t *testing.T, cluster *testcluster.Cluster) {
+			disk := cluster.GetDisk(6)
+			require.NoError(t, disk.FS.RemoveAll(disk.FS.PathJoin(disk.Directory, "store", "engine")))
+		},
+	} {
+		for order, delay := range map[string]time.Duration{"all at once": 0, "in turn": 10 * time.Second} {
+			t.Run(name+" "+order, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true})
+					requireSameStores := recordNodeIDs(t, cluster)
+					addedNodes, _ := startDiscardedHistory(t, cluster)
+					for _, added := range addedNodes {
+						require.NoError(t, added.Close())
+					}
+					changeDisk(t, cluster)
+					visitIndexes(cluster.RestartNode, 0, 1, 2)
+					time.Sleep(delay)
+					restartUnmanagedNode(t, cluster, 6)
+					time.Sleep(delay)
+					added := restartUnmanagedNode(t, cluster, 3)
+					time.Sleep(30 * time.Second)
+					requireSameStores()
+					require.ErrorContains(t, added.Close(), "restored to a time before this node joined")
+					assert.Equal(t, "restored", getValue(t, cluster.NewClient()))
+				})
+			})
+		}
+	}
+}
+
+func TestNodeThatJoinedAfterABackupOfIdleNodesLeavesTheRestoredClusterIntact(t *testing.T) {
+	runRealCluster(t, "", func(t *testing.T, c *realCluster) {
+		requireSameStores := recordNodeIDs(t, c.Cluster)
+		time.Sleep(10 * time.Second)
+		visitIndexes(func(index int) { c.runScript(index, `cp -a store $BACKUP/${PWD##*/}`) }, 0, 1, 2)
+		replaceReplicas(c.Cluster, 2)
+		time.Sleep(5 * time.Second)
+		visitIndexes(c.StopNode, 0, 1, 2, 3)
+		visitIndexes(func(index int) { c.runScript(index, `rm -r store; cp -a $BACKUP/${PWD##*/} store`) }, 0, 1, 2)
+		visitIndexes(c.RestartNode, 0, 1, 2)
+		added := restartUnmanagedNode(t, c.Cluster, 3)
+		time.Sleep(30 * time.Second)
+		requireSameStores()
+		require.ErrorContains(t, added.Close(), "restored to a time before this node joined")
+	})
+}
+
+func TestRestoredNodeWhosePeersWereAllReplacedJoinsAsNew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true, RunsPlacement: true})
+		nodeID := cluster.GetNode(0).GetID()
+		cluster.StopNode(0)
+		backup := cluster.CopyDisk(0)
+		cluster.RestartNode(0)
+		visitIndexes(func(index int) {
+			formerID := cluster.GetNode(index).GetID()
+			cluster.StopNode(index)
+			cluster.WipeDisk(index)
+			cluster.RestartNode(index)
+			cluster.WaitUntil("the disk is replaced", func() bool {
+				return !slices.ContainsFunc(cluster.GetNode(0).GetDirectory().ListRoutes(), func(route *wire.Route) bool { return route.Range.FindReplica(formerID) != nil })
+			})
+		}, 1, 2)
+		time.Sleep(5 * time.Second)
+		visitIndexes(cluster.StopNode, 0, 1, 2)
+		visitIndexes(cluster.RestartNode, 1, 2)
+		client := cluster.NewClient()
+		putValue(t, client, "saved")
+
+		cluster.RestoreDisk(0, backup)
+		cluster.RestartNode(0)
+		time.Sleep(10 * time.Second)
+		assert.Equal(t, "saved", getValue(t, client))
+		cluster.WaitUntil("node 0 has a new ID", func() bool { return cluster.GetNode(0).GetID() != nodeID })
+	})
+}
+
+func TestTrustedCopyThatRanAloneExcludesNoNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, client, nodeID := loseWriteOnNodeZero(t, testcluster.Config{
+			UsesRealDirectories: true, ConfigureNode: func(_ int, config *node.Config) { config.TrustsCopiedDirectory = true },
+		})
+		cluster.IsolateNode(0)
+		visitIndexes(cluster.RestartNode, 0, 2)
+		time.Sleep(30 * time.Second)
+		cluster.Heal()
+		cluster.WaitUntil("node 0 has a new ID", func() bool { return cluster.GetNode(0).GetID() != nodeID })
+		assert.Equal(t, "new", getValue(t, client))
+	})
+}
+
+func TestBackupThatRunsAtOtherAddressesStopsNoOriginal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true})
-		nodeID := cluster.GetNode(0).GetID()
-		addedNodes, _ := startDiscardedHistory(t, cluster)
-		require.NoError(t, addedNodes[3].Close())
-		disk := cluster.GetDisk(6)
-		require.NoError(t, disk.FS.RemoveAll(disk.FS.PathJoin(disk.Directory, "store", "engine")))
-		visitIndexes(cluster.RestartNode, 0, 1, 2, 6)
+		requireSameStores := recordNodeIDs(t, cluster)
+		visitIndexes(cluster.StopNode, 0, 1, 2)
+		addresses := []string{"copy0", "copy1", "copy2"}
+		for index, address := range addresses {
+			copied, err := startUnmanagedNode(cluster, cluster.CopyDisk(index), address, slices.Concat(addresses, cluster.ListAddresses())...)
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = copied.Close() })
+		}
 		time.Sleep(30 * time.Second)
-		isRetired = cluster.GetNode(0).GetID() != nodeID
+		visitIndexes(cluster.RestartNode, 0, 1, 2)
+		time.Sleep(30 * time.Second)
+		requireSameStores()
+		for _, member := range cluster.GetNode(0).GetDirectory().ListMembers() {
+			assert.NotContains(t, addresses, member.Record.Address)
+		}
+		putValue(t, cluster.NewClient(), "saved")
 	})
-	knownbug.ExpectIntermittentFailure(t, "T31", func() error { return checkRetirement(isRetired) })
-}
-
-func checkRetirement(isRetired bool) error {
-	if isRetired {
-		return errors.New("a restored node has given up its store")
-	}
-	return nil
 }
 
 func TestMovedNodesDoNotExcludeANodeThatJoinedWhileTheyWereDown(t *testing.T) {
@@ -227,13 +351,11 @@ func TestMovedNodesDoNotExcludeANodeThatJoinedWhileTheyWereDown(t *testing.T) {
 				visitIndexes(cluster.RestartNode, 1, 2)
 				added, err := startUnmanagedNode(cluster, cluster.GetDisk(addedIndex), cluster.GetNodeName(addedIndex))
 				require.NoError(t, err)
-				directory := added.GetDirectory()
 				time.Sleep(20 * time.Second)
-				assert.Equal(t, !movesBeforeJoin, directory.IsQuarantined())
+				require.NoError(t, added.GetFailure())
 
 				cluster.RestartNode(0)
 				time.Sleep(20 * time.Second)
-				assert.False(t, directory.IsQuarantined())
 				assert.Equal(t, "saved", getValue(t, cluster.NewClient()))
 				require.NoError(t, added.Close())
 			})
@@ -242,23 +364,29 @@ func TestMovedNodesDoNotExcludeANodeThatJoinedWhileTheyWereDown(t *testing.T) {
 }
 
 func TestCopyAtAnotherAddressDoesNotJoinWhileItsOriginalIsDown(t *testing.T) {
-	var hasJoined bool
-	synctest.Test(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, testcluster.Config{})
-		disk := cluster.CopyDisk(0)
-		putValue(t, cluster.NewClient(), "after the backup")
-		time.Sleep(time.Second)
-		cluster.StopNode(0)
-		copied, err := startUnmanagedNode(cluster, disk, "copy")
-		require.NoError(t, err)
-		time.Sleep(time.Minute)
-		hasJoined = len(cluster.GetNode(1).GetDirectory().ListMembers()) > 3
-		require.NoError(t, copied.Close())
-	})
-	knownbug.ExpectFailure(t, "T19", func() error {
-		if hasJoined {
-			return errors.New("the copy has joined the cluster of its original as a new node")
-		}
-		return nil
-	})
+	for name, isRestarted := range map[string]bool{"of a running node": false, "of a stopped node": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := testcluster.Start(t, testcluster.Config{})
+				time.Sleep(time.Second)
+				disk := cluster.CopyDisk(0)
+				if isRestarted {
+					cluster.StopNode(0)
+					cluster.RestartNode(0)
+				}
+				putValue(t, cluster.NewClient(), "after the backup")
+				time.Sleep(time.Second)
+				cluster.StopNode(0)
+				for range 2 {
+					copied, err := startUnmanagedNode(cluster, disk, "copy")
+					require.NoError(t, err)
+					time.Sleep(time.Minute)
+					require.ErrorContains(t, copied.Close(), "is an old copy of node")
+					require.Len(t, cluster.GetNode(1).GetDirectory().ListMembers(), 3)
+				}
+				cluster.RestartNode(0)
+				cluster.TransferLeadership(testGroup, 0)
+			})
+		})
+	}
 }

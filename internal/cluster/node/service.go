@@ -37,7 +37,7 @@ func (i *instance) registerHandlers() {
 func (i *instance) handleDescribeNode(context.Context, *wire.DescribeNodeRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	response := &wire.DescribeNodeResponse{Node: i.self}
 	if m := i.member.Load(); m != nil {
-		response.Membership = &wire.ClusterMembership{Manifest: m.manifest, Peers: m.directory.ListPeers()}
+		response.Membership = m.buildMembership(m.directory.ListPeers())
 	}
 	return response, nil, nil
 }

@@ -21,7 +21,7 @@ type peer struct {
 	// state is a copy of link.GetState(), for readers that take no lock.
 	state atomic.Pointer[support.State]
 	// hasConfirmedDisk is true once the peer has reported a counter that this disk
-	// has had. Before that, the peer is sent only heartbeats without a counter.
+	// has had. Before that, the peer is sent only heartbeats without a counter, and its Raft messages are dropped.
 	hasConfirmedDisk atomic.Bool
 	// hasReportedPositions is true once Host.logFloors includes the peer's logs.
 	hasReportedPositions atomic.Bool
@@ -213,6 +213,9 @@ func (h *Host) sendHeartbeat(p *peer, now time.Duration) {
 		TimestampOffset:    h.config.WallClock.GetTimestampOffset(),
 		AvoidsLeadership:   h.avoidsLeadership.Load(),
 	}
+	if h.config.History != nil {
+		heartbeat.ReceiverEpoch = h.config.History.GetEpoch(p.nodeID).GetNumber()
+	}
 	if p.hasConfirmedDisk.Load() {
 		heartbeat.SenderCounter = h.logWriter.durableCounter.Load()
 	}
@@ -228,6 +231,9 @@ func (h *Host) sendHeartbeat(p *peer, now time.Duration) {
 func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 	if heartbeat.ToNodeId != h.config.NodeID || h.ctx.Err() != nil {
 		return
+	}
+	if h.config.History != nil && h.config.History.LacksEpoch(heartbeat.ReceiverEpoch) {
+		return // The sender's counter may be from a history that a restore of the cluster has discarded.
 	}
 	if counter := heartbeat.ReceiverCounter; !h.history.contains(counter) {
 		h.stop(fmt.Errorf("%w: node %x has seen write counter %d of incarnation %x, and the disk has %d",

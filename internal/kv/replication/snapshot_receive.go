@@ -47,7 +47,7 @@ func (s *snapshotReceiver) handleSnapshotOffer(ctx context.Context, offer *wire.
 	if err := s.validateOffer(offer.Message); err != nil {
 		return nil, nil, err
 	}
-	if !s.host.isRunning() || !s.host.tasks.BeginTask() {
+	if !s.host.isRunning() || !s.host.getPeer(offer.Message.FromNodeId).hasConfirmedDisk.Load() || !s.host.tasks.BeginTask() {
 		return nil, nil, errHostNotRunning
 	}
 	defer s.host.tasks.EndTask()

@@ -81,7 +81,10 @@ func (h *Host) receiveMessage(message *wire.RaftMessage) {
 		h.logger.Warn("dropped an invalid Raft message", "from_node_id", message.FromNodeId, "error", err)
 		return
 	}
-	h.getPeer(message.FromNodeId).observeCounter(message.SenderCounter)
+	sender := h.getPeer(message.FromNodeId)
+	if sender.observeCounter(message.SenderCounter); !sender.hasConfirmedDisk.Load() {
+		return
+	}
 	replica, isRemoved := h.replicas.find(message.RangeId, message.ToReplicaId)
 	if isRemoved {
 		if message.Kind == wire.RaftMessage_PROBE {

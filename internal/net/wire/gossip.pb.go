@@ -106,10 +106,8 @@ type NodeRecord struct {
 	// These are the node's share of the copies and the fragments that lost nodes held in its ranges, and that are not rebuilt.
 	LostReplicatedBytes uint64 `protobuf:"varint,15,opt,name=lost_replicated_bytes,json=lostReplicatedBytes,proto3" json:"lost_replicated_bytes,omitempty"`
 	LostCodedBytes      uint64 `protobuf:"varint,16,opt,name=lost_coded_bytes,json=lostCodedBytes,proto3" json:"lost_coded_bytes,omitempty"`
-	// copy_time identifies the node's last start on a copy of its data directory, in Unix microseconds. It is 0 without one.
-	CopyTime      uint64 `protobuf:"varint,21,opt,name=copy_time,json=copyTime,proto3" json:"copy_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -257,13 +255,6 @@ func (x *NodeRecord) GetLostReplicatedBytes() uint64 {
 func (x *NodeRecord) GetLostCodedBytes() uint64 {
 	if x != nil {
 		return x.LostCodedBytes
-	}
-	return 0
-}
-
-func (x *NodeRecord) GetCopyTime() uint64 {
-	if x != nil {
-		return x.CopyTime
 	}
 	return 0
 }
@@ -439,12 +430,13 @@ type GossipRequest struct {
 	// pull_cursor is the end of the receiver's changes that the sender has. If it is
 	// absent, the request is a probe, and the response has only the receiver's own record.
 	PullCursor *GossipCursor `protobuf:"bytes,5,opt,name=pull_cursor,json=pullCursor,proto3" json:"pull_cursor,omitempty"`
-	// returning_node_id is the sender, if that joined after the formation and has no current record of the receiver.
-	ReturningNodeId uint64 `protobuf:"fixed64,6,opt,name=returning_node_id,json=returningNodeId,proto3" json:"returning_node_id,omitempty"`
-	// receiver_copy_time accompanies returning_node_id. It is the copy_time in the sender's record of the receiver.
-	ReceiverCopyTime uint64 `protobuf:"varint,7,opt,name=receiver_copy_time,json=receiverCopyTime,proto3" json:"receiver_copy_time,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// history_digest is the digest of the sender's History. Unless the receiver has the same, it requires history.
+	HistoryDigest uint64         `protobuf:"fixed64,6,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
+	History       *HistoryReport `protobuf:"bytes,7,opt,name=history,proto3" json:"history,omitempty"`
+	// restored_address, if not empty, is where the sender has found a node that has discarded its history.
+	RestoredAddress string `protobuf:"bytes,8,opt,name=restored_address,json=restoredAddress,proto3" json:"restored_address,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GossipRequest) Reset() {
@@ -512,32 +504,37 @@ func (x *GossipRequest) GetPullCursor() *GossipCursor {
 	return nil
 }
 
-func (x *GossipRequest) GetReturningNodeId() uint64 {
+func (x *GossipRequest) GetHistoryDigest() uint64 {
 	if x != nil {
-		return x.ReturningNodeId
+		return x.HistoryDigest
 	}
 	return 0
 }
 
-func (x *GossipRequest) GetReceiverCopyTime() uint64 {
+func (x *GossipRequest) GetHistory() *HistoryReport {
 	if x != nil {
-		return x.ReceiverCopyTime
+		return x.History
 	}
-	return 0
+	return nil
+}
+
+func (x *GossipRequest) GetRestoredAddress() string {
+	if x != nil {
+		return x.RestoredAddress
+	}
+	return ""
 }
 
 type GossipResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes *GossipChanges         `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"`
-	// cursor is the end of changes in the receiver's log.
+	// cursor is the end of changes in the receiver's log. It is absent if the receiver has ignored the request's changes.
 	Cursor  *GossipCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	HasMore bool          `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	// is_sender_unknown replaces the other fields if the receiver does not know returning_node_id, and was copied after receiver_copy_time.
-	IsSenderUnknown bool `protobuf:"varint,4,opt,name=is_sender_unknown,json=isSenderUnknown,proto3" json:"is_sender_unknown,omitempty"`
-	// is_copy_accepted accompanies is_sender_unknown once the receiver's peers have confirmed its data directory.
-	IsCopyAccepted bool `protobuf:"varint,5,opt,name=is_copy_accepted,json=isCopyAccepted,proto3" json:"is_copy_accepted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// history is present unless the receiver's History has the request's history_digest.
+	History       *HistoryReport `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GossipResponse) Reset() {
@@ -591,25 +588,249 @@ func (x *GossipResponse) GetHasMore() bool {
 	return false
 }
 
-func (x *GossipResponse) GetIsSenderUnknown() bool {
+func (x *GossipResponse) GetHistory() *HistoryReport {
 	if x != nil {
-		return x.IsSenderUnknown
+		return x.History
+	}
+	return nil
+}
+
+// NodeEpoch identifies a state of one node's data directory. The node makes it durable before it publishes it.
+type NodeEpoch struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// number rises with each start and each new member. It is at least the time in Unix microseconds.
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// skipped has the numbers between the epoch of each confirmed copy of the directory and its confirmation.
+	Skipped       []*NodeEpoch_Interval `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeEpoch) Reset() {
+	*x = NodeEpoch{}
+	mi := &file_internal_net_wire_gossip_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeEpoch) ProtoMessage() {}
+
+func (x *NodeEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_gossip_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeEpoch.ProtoReflect.Descriptor instead.
+func (*NodeEpoch) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_gossip_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *NodeEpoch) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeEpoch) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *NodeEpoch) GetSkipped() []*NodeEpoch_Interval {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
+// History has the latest known epoch of each node, in order of node ID.
+type History struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epochs        []*NodeEpoch           `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_internal_net_wire_gossip_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_gossip_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_gossip_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *History) GetEpochs() []*NodeEpoch {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+// HistoryReport is the History of one node.
+type HistoryReport struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeId  uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// is_unconfirmed is that of NodeIdentity.
+	IsUnconfirmed bool     `protobuf:"varint,3,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	History       *History `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryReport) Reset() {
+	*x = HistoryReport{}
+	mi := &file_internal_net_wire_gossip_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryReport) ProtoMessage() {}
+
+func (x *HistoryReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_gossip_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryReport.ProtoReflect.Descriptor instead.
+func (*HistoryReport) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_gossip_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HistoryReport) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *HistoryReport) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *HistoryReport) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
 	}
 	return false
 }
 
-func (x *GossipResponse) GetIsCopyAccepted() bool {
+func (x *HistoryReport) GetHistory() *History {
 	if x != nil {
-		return x.IsCopyAccepted
+		return x.History
 	}
-	return false
+	return nil
+}
+
+// Interval excludes both bounds.
+type NodeEpoch_Interval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeEpoch_Interval) Reset() {
+	*x = NodeEpoch_Interval{}
+	mi := &file_internal_net_wire_gossip_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeEpoch_Interval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeEpoch_Interval) ProtoMessage() {}
+
+func (x *NodeEpoch_Interval) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_gossip_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeEpoch_Interval.ProtoReflect.Descriptor instead.
+func (*NodeEpoch_Interval) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_gossip_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *NodeEpoch_Interval) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *NodeEpoch_Interval) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
 }
 
 var File_internal_net_wire_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\x9f\x05\n" +
+	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\x88\x05\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
@@ -632,8 +853,7 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\x16engine_available_bytes\x18\r \x01(\x04R\x14engineAvailableBytes\x12!\n" +
 	"\fis_exhausted\x18\x0e \x01(\bR\visExhausted\x122\n" +
 	"\x15lost_replicated_bytes\x18\x0f \x01(\x04R\x13lostReplicatedBytes\x12(\n" +
-	"\x10lost_coded_bytes\x18\x10 \x01(\x04R\x0elostCodedBytes\x12\x1b\n" +
-	"\tcopy_time\x18\x15 \x01(\x04R\bcopyTime\"\x8e\x01\n" +
+	"\x10lost_coded_bytes\x18\x10 \x01(\x04R\x0elostCodedBytesJ\x04\b\x15\x10\x16\"\x8e\x01\n" +
 	"\bNodeMode\x121\n" +
 	"\x05value\x18\x01 \x01(\x0e2\x1b.nereid.wire.NodeMode.ValueR\x05value\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"5\n" +
@@ -647,7 +867,7 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"j\n" +
 	"\rGossipChanges\x12-\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\x12*\n" +
-	"\x06routes\x18\x02 \x03(\v2\x12.nereid.wire.RouteR\x06routes\"\xd0\x02\n" +
+	"\x06routes\x18\x02 \x03(\v2\x12.nereid.wire.RouteR\x06routes\"\xfe\x02\n" +
 	"\rGossipRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12(\n" +
@@ -655,15 +875,29 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\x11sender_session_id\x18\x03 \x01(\x06R\x0fsenderSessionId\x124\n" +
 	"\achanges\x18\x04 \x01(\v2\x1a.nereid.wire.GossipChangesR\achanges\x12:\n" +
 	"\vpull_cursor\x18\x05 \x01(\v2\x19.nereid.wire.GossipCursorR\n" +
-	"pullCursor\x12*\n" +
-	"\x11returning_node_id\x18\x06 \x01(\x06R\x0freturningNodeId\x12,\n" +
-	"\x12receiver_copy_time\x18\a \x01(\x04R\x10receiverCopyTime\"\xea\x01\n" +
+	"pullCursor\x12%\n" +
+	"\x0ehistory_digest\x18\x06 \x01(\x06R\rhistoryDigest\x124\n" +
+	"\ahistory\x18\a \x01(\v2\x1a.nereid.wire.HistoryReportR\ahistory\x12)\n" +
+	"\x10restored_address\x18\b \x01(\tR\x0frestoredAddress\"\xca\x01\n" +
 	"\x0eGossipResponse\x124\n" +
 	"\achanges\x18\x01 \x01(\v2\x1a.nereid.wire.GossipChangesR\achanges\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.nereid.wire.GossipCursorR\x06cursor\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12*\n" +
-	"\x11is_sender_unknown\x18\x04 \x01(\bR\x0fisSenderUnknown\x12(\n" +
-	"\x10is_copy_accepted\x18\x05 \x01(\bR\x0eisCopyAcceptedB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x124\n" +
+	"\ahistory\x18\x04 \x01(\v2\x1a.nereid.wire.HistoryReportR\ahistory\"\xab\x01\n" +
+	"\tNodeEpoch\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x129\n" +
+	"\askipped\x18\x03 \x03(\v2\x1f.nereid.wire.NodeEpoch.IntervalR\askipped\x1a2\n" +
+	"\bInterval\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"9\n" +
+	"\aHistory\x12.\n" +
+	"\x06epochs\x18\x01 \x03(\v2\x16.nereid.wire.NodeEpochR\x06epochs\"\x99\x01\n" +
+	"\rHistoryReport\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
+	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\x12.\n" +
+	"\ahistory\x18\x04 \x01(\v2\x14.nereid.wire.HistoryR\ahistoryB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_gossip_proto_rawDescOnce sync.Once
@@ -678,31 +912,40 @@ func file_internal_net_wire_gossip_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_gossip_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_net_wire_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_net_wire_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_net_wire_gossip_proto_goTypes = []any{
-	(NodeMode_Value)(0),    // 0: nereid.wire.NodeMode.Value
-	(*NodeRecord)(nil),     // 1: nereid.wire.NodeRecord
-	(*NodeMode)(nil),       // 2: nereid.wire.NodeMode
-	(*GossipCursor)(nil),   // 3: nereid.wire.GossipCursor
-	(*GossipChanges)(nil),  // 4: nereid.wire.GossipChanges
-	(*GossipRequest)(nil),  // 5: nereid.wire.GossipRequest
-	(*GossipResponse)(nil), // 6: nereid.wire.GossipResponse
-	(*Route)(nil),          // 7: nereid.wire.Route
+	(NodeMode_Value)(0),        // 0: nereid.wire.NodeMode.Value
+	(*NodeRecord)(nil),         // 1: nereid.wire.NodeRecord
+	(*NodeMode)(nil),           // 2: nereid.wire.NodeMode
+	(*GossipCursor)(nil),       // 3: nereid.wire.GossipCursor
+	(*GossipChanges)(nil),      // 4: nereid.wire.GossipChanges
+	(*GossipRequest)(nil),      // 5: nereid.wire.GossipRequest
+	(*GossipResponse)(nil),     // 6: nereid.wire.GossipResponse
+	(*NodeEpoch)(nil),          // 7: nereid.wire.NodeEpoch
+	(*History)(nil),            // 8: nereid.wire.History
+	(*HistoryReport)(nil),      // 9: nereid.wire.HistoryReport
+	(*NodeEpoch_Interval)(nil), // 10: nereid.wire.NodeEpoch.Interval
+	(*Route)(nil),              // 11: nereid.wire.Route
 }
 var file_internal_net_wire_gossip_proto_depIdxs = []int32{
-	2, // 0: nereid.wire.NodeRecord.mode:type_name -> nereid.wire.NodeMode
-	0, // 1: nereid.wire.NodeMode.value:type_name -> nereid.wire.NodeMode.Value
-	1, // 2: nereid.wire.GossipChanges.nodes:type_name -> nereid.wire.NodeRecord
-	7, // 3: nereid.wire.GossipChanges.routes:type_name -> nereid.wire.Route
-	4, // 4: nereid.wire.GossipRequest.changes:type_name -> nereid.wire.GossipChanges
-	3, // 5: nereid.wire.GossipRequest.pull_cursor:type_name -> nereid.wire.GossipCursor
-	4, // 6: nereid.wire.GossipResponse.changes:type_name -> nereid.wire.GossipChanges
-	3, // 7: nereid.wire.GossipResponse.cursor:type_name -> nereid.wire.GossipCursor
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: nereid.wire.NodeRecord.mode:type_name -> nereid.wire.NodeMode
+	0,  // 1: nereid.wire.NodeMode.value:type_name -> nereid.wire.NodeMode.Value
+	1,  // 2: nereid.wire.GossipChanges.nodes:type_name -> nereid.wire.NodeRecord
+	11, // 3: nereid.wire.GossipChanges.routes:type_name -> nereid.wire.Route
+	4,  // 4: nereid.wire.GossipRequest.changes:type_name -> nereid.wire.GossipChanges
+	3,  // 5: nereid.wire.GossipRequest.pull_cursor:type_name -> nereid.wire.GossipCursor
+	9,  // 6: nereid.wire.GossipRequest.history:type_name -> nereid.wire.HistoryReport
+	4,  // 7: nereid.wire.GossipResponse.changes:type_name -> nereid.wire.GossipChanges
+	3,  // 8: nereid.wire.GossipResponse.cursor:type_name -> nereid.wire.GossipCursor
+	9,  // 9: nereid.wire.GossipResponse.history:type_name -> nereid.wire.HistoryReport
+	10, // 10: nereid.wire.NodeEpoch.skipped:type_name -> nereid.wire.NodeEpoch.Interval
+	7,  // 11: nereid.wire.History.epochs:type_name -> nereid.wire.NodeEpoch
+	8,  // 12: nereid.wire.HistoryReport.history:type_name -> nereid.wire.History
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_gossip_proto_init() }
@@ -717,7 +960,7 @@ func file_internal_net_wire_gossip_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_gossip_proto_rawDesc), len(file_internal_net_wire_gossip_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

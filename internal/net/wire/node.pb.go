@@ -28,9 +28,12 @@ type NodeIdentity struct {
 	// manifest is absent until the node belongs to a cluster.
 	Manifest *ClusterManifest `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// is_bootstrapped is set once the node has created its replicas of the manifest's ranges.
-	IsBootstrapped bool `protobuf:"varint,4,opt,name=is_bootstrapped,json=isBootstrapped,proto3" json:"is_bootstrapped,omitempty"`
-	// copy_time is that of NodeRecord.
-	CopyTime      uint64 `protobuf:"varint,5,opt,name=copy_time,json=copyTime,proto3" json:"copy_time,omitempty"`
+	IsBootstrapped bool       `protobuf:"varint,4,opt,name=is_bootstrapped,json=isBootstrapped,proto3" json:"is_bootstrapped,omitempty"`
+	Epoch          *NodeEpoch `protobuf:"bytes,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// address is where the node ran when epoch began.
+	Address string `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
+	// is_unconfirmed is set from a start on a copy or at another address, until each of the node's ranges has had a leader.
+	IsUnconfirmed bool `protobuf:"varint,8,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,11 +89,25 @@ func (x *NodeIdentity) GetIsBootstrapped() bool {
 	return false
 }
 
-func (x *NodeIdentity) GetCopyTime() uint64 {
+func (x *NodeIdentity) GetEpoch() *NodeEpoch {
 	if x != nil {
-		return x.CopyTime
+		return x.Epoch
 	}
-	return 0
+	return nil
+}
+
+func (x *NodeIdentity) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *NodeIdentity) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 // ClusterManifest is the initial state of a cluster. It never changes, and every member stores it.
@@ -178,6 +195,7 @@ type ClusterMembership struct {
 	Manifest *ClusterManifest       `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// peers has current addresses, which supersede those in the manifest.
 	Peers         []*NodeRecord `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
+	History       *History      `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +240,13 @@ func (x *ClusterMembership) GetManifest() *ClusterManifest {
 func (x *ClusterMembership) GetPeers() []*NodeRecord {
 	if x != nil {
 		return x.Peers
+	}
+	return nil
+}
+
+func (x *ClusterMembership) GetHistory() *History {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -539,22 +564,25 @@ var File_internal_net_wire_node_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/net/wire/node.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\"\xad\x01\n" +
+	"\x1cinternal/net/wire/node.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\"\x85\x02\n" +
 	"\fNodeIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x128\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x1c.nereid.wire.ClusterManifestR\bmanifest\x12'\n" +
-	"\x0fis_bootstrapped\x18\x04 \x01(\bR\x0eisBootstrapped\x12\x1b\n" +
-	"\tcopy_time\x18\x05 \x01(\x04R\bcopyTimeJ\x04\b\x03\x10\x04\"\xe4\x01\n" +
+	"\x0fis_bootstrapped\x18\x04 \x01(\bR\x0eisBootstrapped\x12,\n" +
+	"\x05epoch\x18\x06 \x01(\v2\x16.nereid.wire.NodeEpochR\x05epoch\x12\x18\n" +
+	"\aaddress\x18\a \x01(\tR\aaddress\x12%\n" +
+	"\x0eis_unconfirmed\x18\b \x01(\bR\risUnconfirmedJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xe4\x01\n" +
 	"\x0fClusterManifest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\x124\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06ranges\x12!\n" +
 	"\ferasure_code\x18\x04 \x01(\tR\verasureCode\x12*\n" +
-	"\x11coded_range_count\x18\x05 \x01(\rR\x0fcodedRangeCount\"|\n" +
+	"\x11coded_range_count\x18\x05 \x01(\rR\x0fcodedRangeCount\"\xac\x01\n" +
 	"\x11ClusterMembership\x128\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1c.nereid.wire.ClusterManifestR\bmanifest\x12-\n" +
-	"\x05peers\x18\x02 \x03(\v2\x17.nereid.wire.NodeRecordR\x05peers\"\x15\n" +
+	"\x05peers\x18\x02 \x03(\v2\x17.nereid.wire.NodeRecordR\x05peers\x12.\n" +
+	"\ahistory\x18\x03 \x01(\v2\x14.nereid.wire.HistoryR\ahistory\"\x15\n" +
 	"\x13DescribeNodeRequest\"\x83\x01\n" +
 	"\x14DescribeNodeResponse\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.nereid.wire.NodeRecordR\x04node\x12>\n" +
@@ -601,29 +629,33 @@ var file_internal_net_wire_node_proto_goTypes = []any{
 	(*ClusterStatusRequest)(nil),         // 6: nereid.wire.ClusterStatusRequest
 	(*ClusterStatusResponse)(nil),        // 7: nereid.wire.ClusterStatusResponse
 	(*ClusterStatusResponse_Member)(nil), // 8: nereid.wire.ClusterStatusResponse.Member
-	(*NodeRecord)(nil),                   // 9: nereid.wire.NodeRecord
-	(*RangeDescriptor)(nil),              // 10: nereid.wire.RangeDescriptor
-	(*Route)(nil),                        // 11: nereid.wire.Route
-	(*SpaceResponse)(nil),                // 12: nereid.wire.SpaceResponse
+	(*NodeEpoch)(nil),                    // 9: nereid.wire.NodeEpoch
+	(*NodeRecord)(nil),                   // 10: nereid.wire.NodeRecord
+	(*RangeDescriptor)(nil),              // 11: nereid.wire.RangeDescriptor
+	(*History)(nil),                      // 12: nereid.wire.History
+	(*Route)(nil),                        // 13: nereid.wire.Route
+	(*SpaceResponse)(nil),                // 14: nereid.wire.SpaceResponse
 }
 var file_internal_net_wire_node_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.NodeIdentity.manifest:type_name -> nereid.wire.ClusterManifest
-	9,  // 1: nereid.wire.ClusterManifest.nodes:type_name -> nereid.wire.NodeRecord
-	10, // 2: nereid.wire.ClusterManifest.ranges:type_name -> nereid.wire.RangeDescriptor
-	1,  // 3: nereid.wire.ClusterMembership.manifest:type_name -> nereid.wire.ClusterManifest
-	9,  // 4: nereid.wire.ClusterMembership.peers:type_name -> nereid.wire.NodeRecord
-	9,  // 5: nereid.wire.DescribeNodeResponse.node:type_name -> nereid.wire.NodeRecord
-	2,  // 6: nereid.wire.DescribeNodeResponse.membership:type_name -> nereid.wire.ClusterMembership
-	2,  // 7: nereid.wire.InstallClusterRequest.membership:type_name -> nereid.wire.ClusterMembership
-	8,  // 8: nereid.wire.ClusterStatusResponse.members:type_name -> nereid.wire.ClusterStatusResponse.Member
-	11, // 9: nereid.wire.ClusterStatusResponse.routes:type_name -> nereid.wire.Route
-	12, // 10: nereid.wire.ClusterStatusResponse.space:type_name -> nereid.wire.SpaceResponse
-	9,  // 11: nereid.wire.ClusterStatusResponse.Member.record:type_name -> nereid.wire.NodeRecord
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 1: nereid.wire.NodeIdentity.epoch:type_name -> nereid.wire.NodeEpoch
+	10, // 2: nereid.wire.ClusterManifest.nodes:type_name -> nereid.wire.NodeRecord
+	11, // 3: nereid.wire.ClusterManifest.ranges:type_name -> nereid.wire.RangeDescriptor
+	1,  // 4: nereid.wire.ClusterMembership.manifest:type_name -> nereid.wire.ClusterManifest
+	10, // 5: nereid.wire.ClusterMembership.peers:type_name -> nereid.wire.NodeRecord
+	12, // 6: nereid.wire.ClusterMembership.history:type_name -> nereid.wire.History
+	10, // 7: nereid.wire.DescribeNodeResponse.node:type_name -> nereid.wire.NodeRecord
+	2,  // 8: nereid.wire.DescribeNodeResponse.membership:type_name -> nereid.wire.ClusterMembership
+	2,  // 9: nereid.wire.InstallClusterRequest.membership:type_name -> nereid.wire.ClusterMembership
+	8,  // 10: nereid.wire.ClusterStatusResponse.members:type_name -> nereid.wire.ClusterStatusResponse.Member
+	13, // 11: nereid.wire.ClusterStatusResponse.routes:type_name -> nereid.wire.Route
+	14, // 12: nereid.wire.ClusterStatusResponse.space:type_name -> nereid.wire.SpaceResponse
+	10, // 13: nereid.wire.ClusterStatusResponse.Member.record:type_name -> nereid.wire.NodeRecord
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_node_proto_init() }

@@ -164,7 +164,9 @@ type NodeHeartbeat struct {
 	// declines_support is true while the receiver's heartbeats are overdue at the sender.
 	DeclinesSupport bool `protobuf:"varint,13,opt,name=declines_support,json=declinesSupport,proto3" json:"declines_support,omitempty"`
 	// sync_latency is the longest recent sync of the sender's log, in nanoseconds.
-	SyncLatency   int64 `protobuf:"varint,14,opt,name=sync_latency,json=syncLatency,proto3" json:"sync_latency,omitempty"`
+	SyncLatency int64 `protobuf:"varint,14,opt,name=sync_latency,json=syncLatency,proto3" json:"sync_latency,omitempty"`
+	// receiver_epoch is the NodeEpoch.number that the sender knows for the receiver.
+	ReceiverEpoch uint64 `protobuf:"varint,30,opt,name=receiver_epoch,json=receiverEpoch,proto3" json:"receiver_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *NodeHeartbeat) GetDeclinesSupport() bool {
 func (x *NodeHeartbeat) GetSyncLatency() int64 {
 	if x != nil {
 		return x.SyncLatency
+	}
+	return 0
+}
+
+func (x *NodeHeartbeat) GetReceiverEpoch() uint64 {
+	if x != nil {
+		return x.ReceiverEpoch
 	}
 	return 0
 }
@@ -1144,7 +1153,7 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"#internal/net/wire/replication.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"F\n" +
 	"\fWriteCounter\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value\"\x80\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\xa7\x05\n" +
 	"\rNodeHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x06R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -1163,7 +1172,8 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\x10timestamp_offset\x18F \x01(\x03R\x0ftimestampOffset\x12+\n" +
 	"\x11avoids_leadership\x18\f \x01(\bR\x10avoidsLeadership\x12)\n" +
 	"\x10declines_support\x18\r \x01(\bR\x0fdeclinesSupport\x12!\n" +
-	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\"\xb5\a\n" +
+	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\x12%\n" +
+	"\x0ereceiver_epoch\x18\x1e \x01(\x04R\rreceiverEpoch\"\xb5\a\n" +
 	"\vRaftMessage\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.nereid.wire.RaftMessage.KindR\x04kind\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x06R\arangeId\x12 \n" +

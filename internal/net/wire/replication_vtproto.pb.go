@@ -58,6 +58,7 @@ func (m *NodeHeartbeat) CloneVT() *NodeHeartbeat {
 	r.AvoidsLeadership = m.AvoidsLeadership
 	r.DeclinesSupport = m.DeclinesSupport
 	r.SyncLatency = m.SyncLatency
+	r.ReceiverEpoch = m.ReceiverEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -428,6 +429,13 @@ func (m *NodeHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.ReceiverEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiverEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.SyncLatency != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncLatency))
@@ -1333,6 +1341,9 @@ func (m *NodeHeartbeat) SizeVT() (n int) {
 	if m.SyncLatency != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncLatency))
 	}
+	if m.ReceiverEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceiverEpoch))
+	}
 	if m.TimestampOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampOffset))
 	}
@@ -1992,6 +2003,25 @@ func (m *NodeHeartbeat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SyncLatency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverEpoch", wireType)
+			}
+			m.ReceiverEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceiverEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -20,15 +20,13 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts in testdata, whic
 // bugIDs has the scripts that show an open bug on real processes. Each exits with 1 if the
 // bug showed, 0 if it did not, and 2 if its set-up failed. With --control it omits the trigger.
 var bugIDs = map[string]string{
-	"restored_node_quarantines_cluster":         "T54",
-	"emptied_node_introduces_discarded_history": "T31",
-	"small_files_fill_three_of_five":            "K22",
-	"paused_mount_loses_stores":                 "T53",
-	"k1_append_flags_unreadable":                "K1",
-	"stopped_mount_stale_mapping":               "K15",
-	"mass_deletion_overruns_reserve":            "K32",
-	"sidecar_vectored_append_torn":              "T5",
-	"append_limited_by_stale_size":              "T44",
+	"small_files_fill_three_of_five": "K22",
+	"paused_mount_loses_stores":      "T53",
+	"k1_append_flags_unreadable":     "K1",
+	"stopped_mount_stale_mapping":    "K15",
+	"mass_deletion_overruns_reserve": "K32",
+	"sidecar_vectored_append_torn":   "T5",
+	"append_limited_by_stale_size":   "T44",
 }
 
 func TestScriptsShowOpenBugs(t *testing.T) {
