@@ -13,8 +13,14 @@ A record proves nothing by itself: its call may have been interrupted in an outa
 | Check when the call begins to wait, as Linux does | Not built. Every contended lock would cost a commit, and a stale record would give a false `EDEADLK`. |
 | Records that expire | Not built. They need constant writes, and are stale until then. |
 
-**What remains.** `fuse_lk_fill` sends the same request for an OFD lock, whose cycles are no deadlocks. The mount reads the command from the caller, so the waits of uninspectable callers are not examined. Nor are those of 32-bit programs, whose `fcntl64` the mount does not decode. A signal restarts the call and its search, so a signal every 50 ms prevents the detection. No fix of that was tried.
+**A second fix** covers three cases that the first missed:
+
+- A signal restarted the call and its search. A call that returns within 125 ms with the same arguments now continues the search, and keeps its record. Only a call in progress searches or stores.
+- 32-bit programs use other call numbers. The command alone now decides.
+- `fuse_lk_fill` sends the same request for an OFD lock, whose cycles are no deadlocks, and an uninspectable caller's command is unknown. But an owner with a lock through another description is a process.
+
+**What remains.** An uninspectable caller that uses one description. `fuse_lock_owner_id` encrypts the owner, so its lock requests equal those for OFD locks.
 
 **Cost.** Each `F_SETLKW` reads its caller's system call. A waiter that holds a lock makes two commits, and three or more reads every 2 s.
 
-**Tests.** `TestDeadlockOfRecordLocksIsDetected`, `TestOneWaitOfEachDeadlockFails`, `TestRecordOfEndedWaitCausesNoDeadlock`, `TestChainOfWaitsIsNoDeadlock`. `TestDeadlockOfUninspectableCallersIsDetected` and `TestDeadlockOfFrequentlyInterruptedWaitsIsDetected` are the expected failures.
+**Tests.** `TestDeadlockOfRecordLocksIsDetected`, `TestOneWaitOfEachDeadlockFails`, `TestRecordOfEndedWaitCausesNoDeadlock`, `TestAbandonedWaitCausesNoDeadlock`, `TestChainOfWaitsIsNoDeadlock`, `TestDeadlockOfFrequentlyInterruptedWaitsIsDetected`, `TestDeadlockOf32BitProgramsIsDetected`, `TestDeadlockOfUninspectableCallersWithTwoDescriptionsIsDetected`. `TestDeadlockOfUninspectableCallersIsDetected` is the expected failure.

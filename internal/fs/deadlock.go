@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/locktable"
 	"github.com/nereidfs/nereid/internal/fs/schema"
@@ -29,6 +31,9 @@ const (
 	minDeadlockSearchInterval = 125 * time.Millisecond
 	maxDeadlockSearchInterval = 2 * time.Second
 )
+
+// restartTimeout allows for the signal handler between an interrupted call and its restart.
+const restartTimeout = 125 * time.Millisecond
 
 var errDeadlock = fmt.Errorf("the holder of the lock waits for a lock of the caller: %w", syscall.EDEADLK)
 
@@ -45,53 +50,111 @@ func (w lockWait) getGroup() uint64 { return schema.GetSessionGroup(w.request.Ow
 
 // recordLockOwners is a recent set of this client's owners that hold a record lock. Building it visits every open inode.
 type recordLockOwners struct {
-	mutex     sync.Mutex
-	owners    map[locktable.Owner]bool
+	mutex sync.Mutex
+	// owners has the file of each one's locks, or nil if there are several.
+	owners    map[locktable.Owner]*File
 	buildTime time.Time
 }
 
-func (r *recordLockOwners) hasOwner(table *openTable, owner locktable.Owner) bool {
+// findOwner returns the element of owners.
+func (r *recordLockOwners) findOwner(table *openTable, owner locktable.Owner) (soleFile *File, hasLock bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if time.Since(r.buildTime) >= minDeadlockSearchInterval {
-		r.owners, r.buildTime = map[locktable.Owner]bool{}, time.Now()
+		r.owners, r.buildTime = map[locktable.Owner]*File{}, time.Now()
 		table.mutex.Lock()
 		defer table.mutex.Unlock()
 		for _, open := range table.inodes {
 			for _, holder := range open.holders {
-				r.owners[holder.owner] = true
+				if file, isKnown := r.owners[holder.owner]; isKnown && file != holder.file {
+					holder.file = nil
+				}
+				r.owners[holder.owner] = holder.file
 			}
 		}
 	}
-	return r.owners[owner]
+	soleFile, hasLock = r.owners[owner]
+	return soleFile, hasLock
 }
 
-// waitForDeadlock returns true once the wait for lock is proven to be in a cycle, and false when ctx ends with that wait.
-func (file *File) waitForDeadlock(ctx context.Context, lock Lock) bool {
-	f := file.fileSystem
-	wait := lockWait{inode: file.GetInode(), request: lock.makeRequest(f.session.id.Load())}
-	wait.key = schema.LockWaitKey(wait.request.Owner.SessionID, lock.Owner, f.kv.NewTimestamp(), rand.Uint64())
-	var mayBeStored bool
-	defer func() {
-		if mayBeStored {
-			f.kv.CommitInBackground(kvclient.Delete(wait.getGroup(), wait.key))
-		}
-	}()
-	var deletedCycle []lockWait
-	for interval := minDeadlockSearchInterval; clock.Sleep(ctx, interval); interval = min(2*interval, maxDeadlockSearchInterval) {
-		if !f.recordLockOwners.hasOwner(f.openTable, wait.request.Owner) {
+// lockCall holds the arguments of a blocking SetLock.
+type lockCall struct {
+	file *File
+	lock Lock
+}
+
+// deadlockDetection is the state of the searches of one wait. A call that a signal has restarted continues them.
+type deadlockDetection struct {
+	lockCall
+	// searchLock guards the other fields, because a search can outlast its call.
+	searchLock   *semaphore.Weighted
+	wait         lockWait
+	mayBeStored  bool
+	deletedCycle []lockWait
+	// The next search begins interval after searchTime.
+	searchTime time.Time
+	interval   time.Duration
+}
+
+// suspendedDetection has a new address after each interruption.
+type suspendedDetection struct{ *deadlockDetection }
+
+// resumeDetection returns the detection of the same call if that has just been interrupted, or a new one. endCall must follow.
+func (file *File) resumeDetection(lock Lock) *deadlockDetection {
+	call := lockCall{file, lock}
+	if suspended, isSuspended := file.open.lockWaiters.suspendedDetections.LoadAndDelete(call); isSuspended {
+		return suspended.(*suspendedDetection).deadlockDetection
+	}
+	return &deadlockDetection{lockCall: call, searchLock: semaphore.NewWeighted(1), searchTime: time.Now(), interval: minDeadlockSearchInterval}
+}
+
+// endCall ends the wait, unless the call has been interrupted and returns within restartTimeout.
+func (d *deadlockDetection) endCall(isInterrupted bool) {
+	detections, suspended := &d.file.open.lockWaiters.suspendedDetections, &suspendedDetection{d}
+	if !isInterrupted {
+		go d.deleteWait()
+	} else if _, hasOther := detections.LoadOrStore(d.lockCall, suspended); hasOther {
+		go d.deleteWait()
+	} else {
+		time.AfterFunc(restartTimeout, func() {
+			if detections.CompareAndDelete(d.lockCall, suspended) {
+				d.deleteWait()
+			}
+		})
+	}
+}
+
+func (d *deadlockDetection) deleteWait() {
+	if d.searchLock.Acquire(context.Background(), 1) == nil && d.mayBeStored {
+		d.file.fileSystem.kv.CommitInBackground(kvclient.Delete(d.wait.getGroup(), d.wait.key))
+	}
+}
+
+// waitForDeadlock returns true once the wait is proven to be in a cycle, and false when ctx ends with its call.
+func (d *deadlockDetection) waitForDeadlock(ctx context.Context) bool {
+	if d.searchLock.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer d.searchLock.Release(1)
+	f := d.file.fileSystem
+	if d.wait.key == nil {
+		d.wait = lockWait{inode: d.file.GetInode(), request: d.lock.makeRequest(f.session.id.Load())}
+		d.wait.key = schema.LockWaitKey(d.wait.request.Owner.SessionID, d.lock.Owner, f.kv.NewTimestamp(), rand.Uint64())
+	}
+	for ; clock.Sleep(ctx, d.interval-time.Since(d.searchTime)); d.searchTime, d.interval = time.Now(), min(2*d.interval, maxDeadlockSearchInterval) {
+		if soleFile, hasLock := f.recordLockOwners.findOwner(f.openTable, d.wait.request.Owner); !hasLock || d.lock.MayBeOFD && soleFile == d.file {
 			continue
 		}
-		if mayBeStored = true; f.storeWait(ctx, wait) != nil {
+		if d.mayBeStored = true; f.storeWait(ctx, d.wait) != nil {
 			continue
 		}
-		search := cycleSearch{kv: f.kv, origin: wait, visited: map[locktable.Owner]bool{}}
-		switch cycle := search.findCycle(ctx, wait); {
+		search := cycleSearch{kv: f.kv, origin: d.wait, visited: map[locktable.Owner]bool{}}
+		switch cycle := search.findCycle(ctx, d.wait); {
 		case cycle == nil:
-		case slices.EqualFunc(cycle, deletedCycle, func(found, deleted lockWait) bool { return bytes.Equal(found.key, deleted.key) }):
+		case slices.EqualFunc(cycle, d.deletedCycle, func(found, deleted lockWait) bool { return bytes.Equal(found.key, deleted.key) }):
 			return true
 		case f.deleteCycle(ctx, cycle) == nil:
-			deletedCycle = cycle
+			d.deletedCycle = cycle
 		}
 	}
 	return false

@@ -79,3 +79,17 @@ func TestChainOfWaitsIsNoDeadlock(t *testing.T) {
 		})
 	})
 }
+
+func TestAbandonedWaitCausesNoDeadlock(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		first, second, ctx := cluster.openClient(), cluster.openClient(), t.Context()
+		lock, held := makeProcessLock(fs.LockWrite, 1), first.openFile("first")
+		require.NoError(t, held.SetLock(ctx, lock, false))
+		require.NoError(t, second.openFile("second").SetLock(ctx, lock, false))
+		waitContext, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		assertErrno(t, syscall.EINTR, first.openFile("second").SetLock(waitContext, lock, true))
+		time.AfterFunc(20*time.Second, func() { _ = held.Close(ctx) })
+		require.NoError(t, second.openFile("first").SetLock(ctx, lock, true))
+	})
+}

@@ -46,6 +46,8 @@ type Lock struct {
 	IsMappingPending bool
 	// DetectsDeadlock reports a record lock whose owner is a process. A cycle of waits for such locks fails one with EDEADLK.
 	DetectsDeadlock bool
+	// MayBeOFD limits that to an owner that holds a lock through another file, which proves it to be a process.
+	MayBeOFD bool
 }
 
 // lockHolder records that owner has set a lock or written through file, and may still hold a lock.
@@ -128,9 +130,14 @@ func (file *File) SetLock(ctx context.Context, lock Lock, waits bool) error {
 	if !lock.IsFlock {
 		file.InheritFence(lock.Owner)
 	}
+	var detection *deadlockDetection
+	if waits && lock.DetectsDeadlock {
+		detection = file.resumeDetection(lock)
+		defer func() { detection.endCall(GetErrno(err) == syscall.EINTR) }()
+	}
 	tableTimestamp, err := file.attemptLock(ctx, lock)
 	if waits && GetErrno(err) == syscall.EAGAIN {
-		return file.waitForLock(ctx, lock, tableTimestamp)
+		err = file.waitForLock(ctx, lock, tableTimestamp, detection)
 	}
 	return err
 }

@@ -15,6 +15,9 @@ import (
 
 // lockWaiters holds this client's calls that wait for a lock on one inode.
 type lockWaiters struct {
+	// suspendedDetections maps each recently interrupted lockCall to its *suspendedDetection.
+	suspendedDetections sync.Map
+
 	mutex sync.Mutex
 	// queues is keyed by Lock.makeAnonymousRequest. Neither map has an empty element.
 	queues map[locktable.Lock]*localLockQueue
@@ -80,14 +83,14 @@ func (w *lockWaiters) bypassQueues(owner uint64) {
 	}
 }
 
-// waitForLock sets a lock that had a conflict in the table of tableTimestamp.
-func (file *File) waitForLock(ctx context.Context, lock Lock, tableTimestamp int64) error {
+// waitForLock sets a lock that had a conflict in the table of tableTimestamp. detection may be nil.
+func (file *File) waitForLock(ctx context.Context, lock Lock, tableTimestamp int64, detection *deadlockDetection) error {
 	f, waiters := file.fileSystem, &file.open.lockWaiters
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if lock.DetectsDeadlock {
+	if detection != nil {
 		go func() {
-			if file.waitForDeadlock(ctx, lock) {
+			if detection.waitForDeadlock(ctx) {
 				cancel(errDeadlock)
 			}
 		}()

@@ -1,14 +1,17 @@
 package mount_test
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func build32BitProgram(t *testing.T, name string) (programPath string) {
@@ -59,4 +62,36 @@ func TestCallOf32BitProgramIsInspected(t *testing.T) {
 	for _, started := range mounts {
 		require.Zero(t, started.GetUninspectedRequestCount())
 	}
+}
+
+func TestDeadlockOf32BitProgramsIsDetected(t *testing.T) {
+	requireGoToolchain(t)
+	runOnMounts(t, func(mounts mountPair) {
+		programPath, results := build32BitProgram(t, "lock32"), make(chan string, len(mounts))
+		var inputs []io.Closer
+		for index, arguments := range [][]string{nil, {"reverse"}} {
+			file, err := os.OpenFile(mounts[index]+"/file", os.O_RDWR|os.O_CREATE, 0o644)
+			require.NoError(t, err)
+			command := exec.CommandContext(t.Context(), programPath, arguments...)
+			command.ExtraFiles = []*os.File{file}
+			input, err := command.StdinPipe()
+			require.NoError(t, err)
+			output, err := command.StdoutPipe()
+			require.NoError(t, err)
+			require.NoError(t, command.Start())
+			t.Cleanup(func() { _, _ = command.Wait(), file.Close() })
+			lines := bufio.NewScanner(output)
+			require.True(t, lines.Scan())
+			inputs = append(inputs, input)
+			go func() {
+				lines.Scan()
+				results <- lines.Text()
+			}()
+		}
+		for _, input := range inputs {
+			require.NoError(t, input.Close())
+		}
+		waitUntil(t, "both waits have ended", func() bool { return len(results) == len(mounts) })
+		require.ElementsMatch(t, []string{unix.EDEADLK.Error(), "<nil>"}, []string{<-results, <-results})
+	})
 }

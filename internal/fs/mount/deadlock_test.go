@@ -17,27 +17,42 @@ import (
 
 // startLockCycle makes an owner on each mount wait for the other's lock, until the test ends. It returns the results of those waits.
 func startLockCycle(t *testing.T, mounts mountPair, setCommand, waitCommand int) chan error {
-	var descriptors [2]int
-	lockByte := func(index int, command int, lockType int16, offset int64) error {
-		return unix.FcntlFlock(uintptr(descriptors[index]), command, &unix.Flock_t{Type: lockType, Start: offset, Len: 1})
-	}
-	// One process is a different lock owner on each mount.
+	descriptors := openLockFiles(t, mounts)
+	return startLockCycleOn(t, descriptors, descriptors, setCommand, waitCommand)
+}
+
+// openLockFiles opens one file on each mount, on which one process is a different lock owner.
+func openLockFiles(t *testing.T, mounts mountPair) (descriptors [2]int) {
 	for index, mountPoint := range mounts {
 		descriptors[index] = openFile(t, mountPoint+"/file", unix.O_RDWR|unix.O_CREAT)
-		require.NoError(t, lockByte(index, setCommand, unix.F_WRLCK, int64(index)))
 	}
-	results := make(chan error, len(descriptors))
+	return descriptors
+}
+
+func startLockCycleOn(t *testing.T, holders, requesters [2]int, setCommand, waitCommand int) chan error {
+	lockByte := func(descriptor, command int, lockType int16, offset int) error {
+		return unix.FcntlFlock(uintptr(descriptor), command, &unix.Flock_t{Type: lockType, Start: int64(offset), Len: 1})
+	}
+	for index, descriptor := range holders {
+		require.NoError(t, lockByte(descriptor, setCommand, unix.F_WRLCK, index))
+	}
+	results := make(chan error, len(requesters))
 	var waiters sync.WaitGroup
-	for index := range descriptors {
-		waiters.Go(func() { results <- lockByte(index, waitCommand, unix.F_WRLCK, int64(1-index)) })
+	for index, descriptor := range requesters {
+		waiters.Go(func() { results <- lockByte(descriptor, waitCommand, unix.F_WRLCK, 1-index) })
 	}
 	t.Cleanup(func() {
-		for index := range descriptors {
-			assert.NoError(t, lockByte(index, setCommand, unix.F_UNLCK, int64(index)))
+		for index, descriptor := range holders {
+			assert.NoError(t, lockByte(descriptor, setCommand, unix.F_UNLCK, index))
 		}
 		waiters.Wait()
 	})
 	return results
+}
+
+func requireDeadlockError(t *testing.T, results chan error) {
+	waitUntil(t, "a wait has ended", func() bool { return len(results) > 0 })
+	require.ErrorIs(t, <-results, unix.EDEADLK)
 }
 
 func TestDeadlockOfRecordLocksIsDetected(t *testing.T) {
@@ -46,9 +61,13 @@ func TestDeadlockOfRecordLocksIsDetected(t *testing.T) {
 	require.NoError(t, unix.Mkdir(mounts[0]+"/descriptions", 0o755))
 	descriptionResults := startLockCycle(t, mountPair{mounts[0] + "/descriptions", mounts[1] + "/descriptions"}, unix.F_OFD_SETLK, unix.F_OFD_SETLKW)
 	results := startLockCycle(t, mounts, unix.F_SETLK, unix.F_SETLKW)
-	waitUntil(t, "a wait has ended", func() bool { return len(results) > 0 })
-	require.ErrorIs(t, <-results, unix.EDEADLK)
+	requireDeadlockError(t, results)
 	require.Never(t, func() bool { return len(results)+len(descriptionResults) > 0 }, time.Second, 100*time.Millisecond)
+}
+
+func TestDeadlockOfUninspectableCallersWithTwoDescriptionsIsDetected(t *testing.T) {
+	mounts, _ := startSidecarPair(t)
+	requireDeadlockError(t, startLockCycleOn(t, openLockFiles(t, mounts), openLockFiles(t, mounts), unix.F_SETLK, unix.F_SETLKW))
 }
 
 func TestDeadlockOfUninspectableCallersIsDetected(t *testing.T) {
@@ -57,7 +76,7 @@ func TestDeadlockOfUninspectableCallersIsDetected(t *testing.T) {
 	knownbug.ExpectFailure(t, "K35", func() error { return waitForDeadlockError(t, results) })
 }
 
-// Each signal restarts the call, and with it the search for a cycle.
+// Each signal restarts the call.
 func TestDeadlockOfFrequentlyInterruptedWaitsIsDetected(t *testing.T) {
 	results := startLockCycle(t, startMountPair(t), unix.F_SETLK, unix.F_SETLKW)
 	defer repeatInBackground(t, func() {
@@ -68,7 +87,7 @@ func TestDeadlockOfFrequentlyInterruptedWaitsIsDetected(t *testing.T) {
 			_ = unix.Tgkill(os.Getpid(), threadID, unix.SIGURG)
 		}
 	})()
-	knownbug.ExpectIntermittentFailure(t, "K35", func() error { return waitForDeadlockError(t, results) })
+	requireDeadlockError(t, results)
 }
 
 func waitForDeadlockError(t *testing.T, results chan error) error {

@@ -46,8 +46,10 @@ func (c systemCall) opensReadOnly() bool {
 	return c.number == unix.SYS_OPENAT && c.arguments[2]&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC|unix.O_PATH) == unix.O_RDONLY
 }
 
-// IsWaitingForProcessLock reports whether a thread is certain to wait for a POSIX lock. The request for an OFD lock is the same.
+// IsWaitingForProcessLock reports whether a thread that waits for a record lock is certain to wait for a POSIX one.
+// The request for an OFD lock is the same. Every form of fcntl has the command as its second argument.
 func (i *Inspector) IsWaitingForProcessLock(threadID uint32) bool {
+	const compatWaitCommand = 14 // F_SETLKW64 of a 32-bit program.
 	call, err := i.readSystemCall(threadID)
-	return err == nil && call.number == unix.SYS_FCNTL && uint32(call.arguments[1]) == unix.F_SETLKW
+	return err == nil && (uint32(call.arguments[1]) == unix.F_SETLKW || uint32(call.arguments[1]) == compatWaitCommand)
 }
