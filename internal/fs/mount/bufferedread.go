@@ -198,18 +198,18 @@ func (c nodeCache) waitForBufferedReads(timestamp int64, holdsRefreshLock bool) 
 	}
 }
 
-// readWithSize reads the current pages, unless a buffered read needs older ones.
-func (c nodeCache) readWithSize(ctx context.Context, file *fs.File, destination []byte, offset int64) (length int, size int64, err error) {
+// readWithSize reads the current pages, unless a buffered read needs older ones. version is the current one.
+func (c nodeCache) readWithSize(ctx context.Context, file *fs.File, destination []byte, offset int64) (length int, size int64, version fs.ContentVersion, err error) {
 	endOffset := offset + int64(len(destination))
 	view, err := file.OpenView(ctx, offset, endOffset-offset)
 	if err != nil {
-		return 0, 0, err
+		return 0, 0, version, err
 	}
 	defer view.Close()
 	if length, err = view.ReadAt(ctx, destination, offset); err != nil {
-		return 0, 0, err
+		return 0, 0, version, err
 	}
-	version := view.GetContentVersion()
+	version = view.GetContentVersion()
 	c.mutex.Lock()
 	if version.IsAfter(c.newestPageVersion) {
 		c.newestPageVersion = version
@@ -232,10 +232,10 @@ func (c nodeCache) readWithSize(ctx context.Context, file *fs.File, destination 
 				c.mutex.Unlock()
 				length, err = source.ReadAt(ctx, destination, offset)
 			}
-			return length, size, err
+			return length, size, version, err
 		}
 		if !clock.Sleep(ctx, kernelPollInterval) {
-			return 0, 0, fmt.Errorf("wait for the reads of inode %#x that precede its truncation: %w", c.node.inode, ctx.Err())
+			return 0, 0, version, fmt.Errorf("wait for the reads of inode %#x that precede its truncation: %w", c.node.inode, ctx.Err())
 		}
 	}
 }

@@ -66,6 +66,8 @@ func (c *connection) serve(handler fuse.RawFileSystem, logger *slog.Logger, canc
 		EnableLocks:   true,
 		// Readahead would need a background slot, for which it waits unseen with its pages locked.
 		SyncRead: true,
+		// Otherwise a stat that lowers the cached size waits for every page, and limits the page reads that long. See lowering.go.
+		ExplicitDataCacheControl: c.disabledCapabilities&fuse.CAP_AUTO_INVAL_DATA != 0,
 		// With zero timeouts the kernel discards the attributes of a listing.
 		DisableReadDirPlus: true,
 		// Without ASYNC_DIO, an io_uring read past the end of a file repeats at one

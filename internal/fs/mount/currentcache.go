@@ -74,6 +74,6 @@ func (c *kernelCache) isCoveredLocked() bool {
 
 // hasSettledSizeLocked reports whether a program that is told size can use all bytes below it through a mapping.
 func (c *kernelCache) hasSettledSizeLocked(size int64) bool {
-	isResizing := c.resizeSequence%2 == 1 || c.update != nil && c.update.mayZeroPages() || c.storedSize != 0 && c.storedSize != size
+	isResizing := c.resizeSequence%2 == 1 || c.mayZeroPagesLocked() || c.storedSize != 0 && c.storedSize != size
 	return !isResizing && c.unstableOffset == noLimit && c.admittedVersion.Length == size && min(c.minSize, c.stableSize, c.shortReadEnd) >= size
 }

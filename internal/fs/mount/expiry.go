@@ -74,9 +74,7 @@ func (c nodeCache) Expire() {
 	c.suspendAppends()
 	c.mutex.Lock()
 	hasReader := c.readerCount > 0
-	if hasReader {
-		c.isInflated, c.minSize = true, fs.MaxFileSize
-	}
+	c.isInflated = c.isInflated || hasReader
 	c.mutex.Unlock()
 	if hasReader {
 		defer c.appends.recordUnlockedRaise()()
@@ -84,6 +82,7 @@ func (c nodeCache) Expire() {
 		c.notifySize(fs.MaxFileSize)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		c.minSize = fs.MaxFileSize
 		c.setStableSizeLocked(fs.MaxFileSize)
 	}
 }
@@ -204,12 +203,15 @@ func (c nodeCache) waitForExactReply() {
 	isPending := func() bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		return time.Since(c.exactReplyTime) < outageReplyTimeout && c.exactRequestNumber == c.lockedRequests.lastNumber.Load()
+		if update := c.getUpdateLocked(); update != nil && !update.replyTime.IsZero() && !update.isPresumedApplied(update.replyTime, outageReplyTimeout) {
+			return true
+		}
+		return getActiveDuration(c.exactReplyTime) < outageReplyTimeout && c.exactRequestNumber == c.lockedRequests.lastNumber.Load()
 	}
 	if !isPending() {
 		return
 	}
-	isLocked := c.startWithInodeLock(func() {})
+	isLocked := c.startWithInodeLock(c.forgetAnsweredUpdate)
 	for isPending() {
 		select {
 		case hasLock := <-isLocked:

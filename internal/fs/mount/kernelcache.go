@@ -62,6 +62,7 @@ type kernelCache struct {
 	version fs.ContentVersion
 	sizeState
 	stableSizeState
+	loweringState
 	truncationState
 	expiryState
 	pageState
@@ -169,6 +170,19 @@ func (c nodeCache) confirmVersion(ctx context.Context, observed fs.ContentVersio
 // correctCache makes the invariants hold for c.version, and returns that. The caller holds
 // refreshLock. raisedSize is the size to which the kernel may be about to raise its own, or 0.
 func (c nodeCache) correctCache(raisedSize int64) fs.ContentVersion {
+	for {
+		version := c.applyVersion(raisedSize)
+		c.mutex.Lock()
+		isOutdated := c.isBelowShownSizeLocked(version)
+		c.mutex.Unlock()
+		if !isOutdated {
+			return version
+		}
+	}
+}
+
+// applyVersion is one attempt of correctCache.
+func (c nodeCache) applyVersion(raisedSize int64) fs.ContentVersion {
 	c.mutex.Lock()
 	version, resizeSequence, hasReader := c.version, c.resizeSequence, c.readerCount > 0
 	// A reply that changed the size would discard and zero cached bytes at an unknown time.
@@ -179,7 +193,7 @@ func (c nodeCache) correctCache(raisedSize int64) fs.ContentVersion {
 	c.dropOutdatedPages(version)
 	updateCount, isCurrent := c.admitVersion(version)
 	if isCurrent && needsLowering {
-		c.setExactSize(version.Length, resizeSequence)
+		c.setExactSize(version, resizeSequence)
 	}
 	// The kernel does not raise it for an asynchronous write that began within the cached size.
 	if isCurrent && hasReader {

@@ -46,7 +46,7 @@ func (c nodeCache) answerOwnCall(ctx context.Context, call *ownCall) (*fs.Attrib
 		}
 		return c.prepareLookupReply(ctx, attributes)
 	}
-	if call.setsSize.Load() && c.mayLower(call.resizeSequence) {
+	if c.answerSizingStat(call) {
 		c.appends.recordSize(call.size)
 		return replaceSize(c.lastAttributes.Load(), call.size), nil
 	}

@@ -131,12 +131,12 @@ func (s *server) readPages(ctx context.Context, threadID uint32, handle *fileHan
 func (c nodeCache) readWithinCachedSize(ctx context.Context, threadID uint32, file *fs.File, destination []byte, offset int64, loweringTime *time.Time) (int, error) {
 	for recordedSize, isWatched := int64(noLimit), false; ; {
 		truncation := c.getTruncationState()
-		length, size, err := c.readWithSize(ctx, file, destination, offset)
+		length, size, version, err := c.readWithSize(ctx, file, destination, offset)
 		if err != nil || c.recordPageRead(threadID, offset+int64(len(destination)), size) {
 			return length, err
 		}
 		if loweringTime.IsZero() {
-			*loweringTime = time.Now()
+			*loweringTime = getActiveTime()
 		}
 		if !isWatched {
 			isWatched = true
@@ -148,7 +148,7 @@ func (c nodeCache) readWithinCachedSize(ctx context.Context, threadID uint32, fi
 		case size >= recordedSize:
 			// Lowering the size must not undo a refresh to a later version. Since
 			// recordedSize was recorded, every refresh beyond it has been waiting for this read.
-			err = c.lowerSize(ctx, size, truncation.resizeSequence)
+			err = c.lowerSize(ctx, size, version, truncation.resizeSequence)
 		default:
 			recordedSize = size
 			continue
@@ -172,7 +172,9 @@ func (c nodeCache) readWithinCachedSize(ctx context.Context, threadID uint32, fi
 func (c *kernelCache) recordPageRead(threadID uint32, endOffset, size int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if size = min(size, c.loweredSize); endOffset <= size {
+	size = min(size, c.getShowableSizeLocked())
+	c.shownSize = min(max(c.shownSize, min(endOffset, size, c.maxSize)), c.newestPageVersion.Length)
+	if endOffset <= size {
 		return true
 	}
 	c.shortReadEnd, c.minSize = min(c.shortReadEnd, size), min(c.minSize, size)

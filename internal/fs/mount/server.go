@@ -103,6 +103,7 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, kernel kernelB
 	s.stalledReadBudget = semaphore.NewWeighted(maxStalledReplyBytes)
 	s.refreshSlots, s.expirySlots, s.suspensionSlots = semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxSuspensionCount)
 	s.background.Go(s.sweepSplitCalls)
+	s.background.Go(func() { runActiveClock(s.ctx) })
 	s.background.Go(func() { s.queuedCalls.runScans(s.ctx, fileSystem.GetStoreTimeout()) })
 	return s
 }

@@ -41,7 +41,7 @@ type sizeState struct {
 	loweredSize int64
 	// isInflated reports that the cached size may be fs.MaxFileSize, which keeps invariant 2 without a subscription.
 	isInflated bool
-	// exactReplyTime is that of the last reply that an inflation must not overtake: one to lseek or SETATTR.
+	// exactReplyTime is the active time of the last reply that an inflation must not overtake: one to lseek or SETATTR.
 	exactReplyTime time.Time
 	// exactRequestNumber is lockedRequests.lastNumber at that time.
 	exactRequestNumber uint64
@@ -80,10 +80,10 @@ func (c *kernelCache) recordInitialSize() int64 {
 	return c.version.Length
 }
 
-// pollKernel reports whether isDone has returned true within kernelTimeout.
+// pollKernel reports whether isDone has returned true within kernelTimeout of active time.
 func pollKernel(ctx context.Context, isDone func() bool) bool {
-	for startTime := time.Now(); !isDone(); {
-		if time.Since(startTime) > kernelTimeout || !clock.Sleep(ctx, kernelPollInterval) {
+	for startTime := getActiveTime(); !isDone(); {
+		if getActiveDuration(startTime) > kernelTimeout || !clock.Sleep(ctx, kernelPollInterval) {
 			return false
 		}
 	}
@@ -123,7 +123,7 @@ func (c nodeCache) raiseSize(size int64) {
 		// A truncation does not wait for refreshLock, and may have set a lower size since.
 		isCurrent, updateCount := size <= c.admittedVersion.Length || size == fs.MaxFileSize, c.updateCount
 		if isCurrent {
-			c.minSize = size
+			c.minSize, c.notificationTime = size, getActiveTime()
 		}
 		c.mutex.Unlock()
 		if isCurrent {
@@ -152,32 +152,43 @@ func (c *kernelCache) isOpen() bool {
 	return c.handleCount > 0
 }
 
-// setExactSize sets the cached size, unless concurrent calls prevent that. size was read at resizeSequence. The caller holds refreshLock.
-func (c nodeCache) setExactSize(size int64, resizeSequence uint64) {
+// setExactSize gives the kernel the size of version, which was read at resizeSequence, unless concurrent calls prevent that.
+// The caller holds refreshLock.
+func (c nodeCache) setExactSize(version fs.ContentVersion, resizeSequence uint64) {
 	if !c.mayLower(resizeSequence) {
 		return
 	}
+	size := version.Length
+	if c.isWritablyOpen() {
+		c.raiseSize(size) // A page read may have lowered the size further, and a raise by the stat would show unstable pages.
+	}
 	c.storeSize(size, func() {
-		file := c.openOwnFile(newSizingCall(size, resizeSequence))
+		stat := &ownCall{size: size, resizeSequence: resizeSequence}
+		file := c.openOwnFile(stat)
 		if file == nil {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.setStableSizeLocked(min(c.stableSize, size)) // The next reply to a program lowers the size.
 			return
 		}
+		stat.setsSize.Store(true)
 		defer file.close()
 		c.waitForRaises(c.server.ctx, file, size, resizeSequence)
 		c.server.connection.invalidateAttributes(c.node.id)
-		for statCount := 0; c.prepareStat(file.getCachedSize(), size, resizeSequence) && statCount < maxStatCount; statCount++ {
+		for statCount := 0; c.prepareStat(file.getCachedSize(), version, resizeSequence) && statCount < maxStatCount; statCount++ {
 			c.loweringCount.Add(1)
 			file.run(statDescriptor)
-			c.loweringCount.Add(-1)
+			c.endSizingStat(stat)
 		}
 	})
 }
 
-// prepareStat reports whether setExactSize needs a stat to change cachedSize to size.
-func (c nodeCache) prepareStat(cachedSize, size int64, resizeSequence uint64) bool {
+// prepareStat reports whether setExactSize needs a stat to change cachedSize to the size of version.
+func (c nodeCache) prepareStat(cachedSize int64, version fs.ContentVersion, resizeSequence uint64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.mayLowerLocked(resizeSequence) {
+	size := version.Length
+	if !c.mayLowerLocked(resizeSequence) || c.isBelowShownSizeLocked(version) {
 		return false
 	}
 	c.setStableSizeLocked(min(c.stableSize, size))
@@ -186,15 +197,17 @@ func (c nodeCache) prepareStat(cachedSize, size int64, resizeSequence uint64) bo
 	} else if cachedSize > size && c.hasPages {
 		c.loweredSize = size
 		c.dropPagesLocked(0)
+	} else if cachedSize > size && c.mayBeDirty {
+		c.loweredSize = size
 	}
 	return cachedSize != size
 }
 
 // lowerSize makes the cached size at most size, for a page read that ends there. The kernel would
 // do that itself, but not if anything has updated the inode's attributes since it sent the request.
-// It returns errTruncated if a truncation has begun since size was read at resizeSequence.
-func (c nodeCache) lowerSize(ctx context.Context, size int64, resizeSequence uint64) error {
-	size, mayLower := c.beginLowering(size, resizeSequence)
+// It returns errTruncated if a truncation has begun since size was read at resizeSequence, or if version is outdated.
+func (c nodeCache) lowerSize(ctx context.Context, size int64, version fs.ContentVersion, resizeSequence uint64) error {
+	size, mayLower := c.beginLowering(size, version, resizeSequence)
 	if !mayLower {
 		return errTruncated
 	}
@@ -217,8 +230,8 @@ func (c nodeCache) lowerSize(ctx context.Context, size int64, resizeSequence uin
 			// After it has set the size, the stat waits for the pages that the caller is reading.
 			c.server.cacheTasks.StartTask(func() {
 				c.callOwnMount(stat, unix.O_PATH, statDescriptor)
+				c.endSizingStat(stat)
 				isStatRunning.Store(false)
-				c.loweringCount.Add(-1)
 			})
 		}
 		return false
@@ -238,13 +251,13 @@ func (c nodeCache) lowerSize(ctx context.Context, size int64, resizeSequence uin
 }
 
 // beginLowering returns the size that a page read must set if the file ends at size.
-func (c *kernelCache) beginLowering(size int64, resizeSequence uint64) (loweredSize int64, mayLower bool) {
+func (c *kernelCache) beginLowering(size int64, version fs.ContentVersion, resizeSequence uint64) (loweredSize int64, mayLower bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.mayLowerLocked(resizeSequence) {
+	if !c.mayLowerLocked(resizeSequence) || c.isBelowShownSizeLocked(version) {
 		return 0, false
 	}
-	c.loweredSize = min(c.loweredSize, size)
+	c.loweredSize = min(c.getShowableSizeLocked(), size)
 	c.setStableSizeLocked(min(c.stableSize, c.loweredSize))
 	return c.loweredSize, true
 }
@@ -256,5 +269,5 @@ func (c *kernelCache) needsInflationLocked() bool {
 
 // recordExactReplyLocked precedes the reply to an lseek or a SETATTR. needsInflationLocked must be false.
 func (c *kernelCache) recordExactReplyLocked() {
-	c.exactReplyTime, c.exactRequestNumber = time.Now(), c.lockedRequests.lastNumber.Load()
+	c.exactReplyTime, c.exactRequestNumber = getActiveTime(), c.lockedRequests.lastNumber.Load()
 }

@@ -86,7 +86,14 @@ func (c nodeCache) admitReplySize(version fs.ContentVersion) int64 {
 	if c.mayHideAppend(size) {
 		c.raiseSize(size) // The reply would raise it at any time.
 	}
-	c.admitSize(size, func() { c.recordSizeLocked(size) })
+	var mayDiscardStores bool
+	c.admitSize(size, func() {
+		c.recordSizeLocked(size)
+		mayDiscardStores = c.mayBeDirty && size < c.stableSize // An expiry has kept correctCache from lowering the size.
+	})
+	if mayDiscardStores {
+		c.server.connection.invalidateAttributes(c.node.id)
+	}
 	return size
 }
 
@@ -174,17 +181,18 @@ func (c nodeCache) prepareSeekReply(ctx context.Context, attributes *fs.Attribut
 // makeSizeExact reports false if an expiry has interfered. The caller holds refreshLock.
 func (c nodeCache) makeSizeExact() (size int64, isExact bool) {
 	resizeSequence := c.getTruncationState().resizeSequence
-	size = c.correctCache(noLimit).Length
+	version := c.correctCache(noLimit)
+	size = version.Length
 	c.mutex.Lock()
 	mayBeHigher := c.maxSize > size
 	c.mutex.Unlock()
 	if mayBeHigher {
-		c.setExactSize(size, resizeSequence)
+		c.setExactSize(version, resizeSequence)
 	} else {
 		c.raiseSize(size)
 	}
 	c.admitSize(size, func() {
-		if isExact = c.resizeSequence == resizeSequence && !c.needsInflationLocked(); isExact {
+		if isExact = c.resizeSequence == resizeSequence && !c.needsInflationLocked() && !c.isBelowShownSizeLocked(version); isExact {
 			c.recordSizeLocked(size)
 			c.recordExactReplyLocked()
 		}

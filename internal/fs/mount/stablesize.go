@@ -22,6 +22,8 @@ type stableSizeState struct {
 	unstableOffset int64
 	// raisingSize is the size of the raise in progress, or 0. A page read with unstable bytes waits for it.
 	raisingSize int64
+	// notificationTime is zero, or the active time from which that raise can be waiting for the lock of a page.
+	notificationTime time.Time
 	// admittedVersion is the newest version that a refresh or a SETATTR reply has begun to give to the kernel.
 	admittedVersion fs.ContentVersion
 }
@@ -30,30 +32,42 @@ type stableSizeState struct {
 func (c nodeCache) beginRaise(size int64) {
 	c.mutex.Lock()
 	offset := c.unstableOffset
-	c.raisingSize, c.unstableOffset = size, noLimit
+	c.raisingSize, c.notificationTime, c.unstableOffset = size, time.Time{}, noLimit
 	c.mutex.Unlock()
 	if offset != noLimit {
 		c.dropPagesAroundReads(offset-offset%int64(os.Getpagesize()), false)
 	}
 }
 
-// waitForRaiseLocked delays a page read whose bytes end at endOffset while a raise is about to make some of them stable.
+// waitForRaiseLocked delays a page read whose bytes end at endOffset while a raise or an inflation is about to make some of them stable.
 // It returns the stable size for that read. The mutex is released meanwhile.
 func (c nodeCache) waitForRaiseLocked(endOffset int64) (stableSize int64) {
-	for startTime := time.Now(); c.mayBeDirty && min(endOffset, c.raisingSize) > c.stableSize && time.Since(startTime) < inodeLockTimeout; {
-		raisingSize, updateCount := c.raisingSize, c.updateCount
-		c.mutex.Unlock()
+	for c.mayBeDirty && endOffset > c.stableSize && (c.raisingSize > c.stableSize || c.runningExpiryCount > 0) && c.server.ctx.Err() == nil {
+		raisingSize, updateCount, notificationTime := c.raisingSize, c.updateCount, c.notificationTime
 		// After it has raised the size, the notification can be waiting for the page of this read.
-		time.Sleep(kernelPollInterval)
-		cachedSize, isKnown := c.readCachedSize(0)
-		c.mutex.Lock()
-		if cachedSize >= raisingSize && c.raisingSize == raisingSize && c.updateCount == updateCount {
-			return max(c.stableSize, raisingSize)
-		} else if !isKnown && time.Since(startTime) > blockedRaiseDelay {
+		mayBeBlocked := raisingSize > c.stableSize && !notificationTime.IsZero()
+		if mayBeBlocked && getActiveDuration(notificationTime) > inodeLockTimeout {
 			break
+		}
+		c.mutex.Unlock()
+		time.Sleep(kernelPollInterval)
+		isRaised := mayBeBlocked && c.hasRaisedSize(raisingSize, notificationTime)
+		c.mutex.Lock()
+		if isRaised && c.raisingSize == raisingSize && c.updateCount == updateCount {
+			return max(c.stableSize, raisingSize)
 		}
 	}
 	return c.stableSize
+}
+
+// hasRaisedSize reports whether the notification of size that began at notificationTime has taken effect.
+func (c nodeCache) hasRaisedSize(size int64, notificationTime time.Time) bool {
+	file := c.openOwnFile(&ownCall{})
+	if file == nil {
+		return getActiveDuration(notificationTime) > blockedRaiseDelay
+	}
+	defer file.close()
+	return file.getCachedSize() >= size
 }
 
 // storeSuppliedPagesLocked copies the pages of a read at offset, of which length bytes are within the file.
@@ -63,8 +77,11 @@ func (c nodeCache) storeSuppliedPagesLocked(pages []byte, offset int64, length i
 	}
 	clear(pages[length:])
 	c.copies.replacePages(pages, offset)
-	if update := c.update; update != nil && update.mayZeroPages() {
-		stableSize = min(stableSize, update.zeroedOffset)
+	if c.mayZeroPagesLocked() {
+		stableSize = min(stableSize, c.update.zeroedOffset)
+	}
+	for _, stat := range c.answeredStats {
+		stableSize = min(stableSize, stat.size)
 	}
 	if endOffset := offset + int64(length); endOffset > stableSize {
 		c.markUnstableLocked(max(offset, stableSize), endOffset)
@@ -104,7 +121,8 @@ func (c nodeCache) stabilizePages(version fs.ContentVersion, updateCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// A later SETATTR reply has set the stable size itself.
-	if c.updateCount == updateCount && !c.admittedVersion.IsAfter(version) && (!c.isInflated || version.Length > c.stableSize) {
+	if c.updateCount == updateCount && !c.admittedVersion.IsAfter(version) &&
+		(version.Length > c.stableSize || !c.isInflated && !c.isBelowShownSizeLocked(version)) {
 		c.setStableSizeLocked(version.Length)
 	}
 	if offset := c.unstableOffset; offset != noLimit {

@@ -21,10 +21,7 @@ func (c nodeCache) watchLowering() (stop func()) {
 		c.startWithInodeLock(func() {
 			c.recordExclusiveRequest()
 			defer c.endRequestUnlessBlocking(c.lockedRequests.beginRequest())
-			select {
-			case <-ctx.Done():
-			case <-time.After(kernelTimeout):
-			}
+			waitForKernel(ctx.Done())
 		})
 	})
 	return func() {
@@ -40,7 +37,7 @@ func (c *kernelCache) isAwaitedByTruncation(loweringTime time.Time) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.truncationRequestNumber != 0 && c.truncationRequestNumber == c.lockedRequests.lastNumber.Load() &&
-		min(time.Since(loweringTime), time.Since(c.exactReplyTime)) > kernelTimeout
+		min(getActiveDuration(loweringTime), getActiveDuration(c.exactReplyTime)) > kernelTimeout
 }
 
 // completeAllocation is completeChange for an fallocate, and ends early if that waits for a starved read.

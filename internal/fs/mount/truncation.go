@@ -125,14 +125,16 @@ func (c nodeCache) applyUpdate(ctx context.Context, threadID uint32, isTruncatio
 	request := c.lockedRequests.beginRequest()
 	update := c.beginUpdate(threadID)
 	if isTruncation {
-		defer c.endRequestUnlessBlocking(request)
 		attributes, err = c.truncateFile(ctx, update, change)
+		c.endRequestUnlessBlocking(request)
 	} else {
-		defer request.endRequest()
 		attributes, err = c.updateAndRefresh(ctx, update, change)
+		request.endRequest()
 	}
 	if err != nil {
 		c.forgetUpdate(update)
+	} else {
+		c.watchCaller(update)
 	}
 	return attributes, err
 }
@@ -215,14 +217,14 @@ func (c nodeCache) prepareUpdateReply(update *attributeUpdate, attributes *fs.At
 	if c.expiryCount != expiryCount || c.needsInflationLocked() && !precedesInflation {
 		return nil
 	}
-	if (c.isInflated || precedesInflation) && c.version.IsAfter(c.admittedVersion) {
+	if (c.isBelowShownSizeLocked(c.admittedVersion) || c.isInflated || precedesInflation) && c.version.IsAfter(c.admittedVersion) {
 		c.admittedVersion = c.version // Its writer may not have waited for this node.
 	}
 	// The size of a later version belongs here only if its refresh can no longer wait for this reply.
 	if version := attributes.GetContentVersion(); version.IsAfter(c.admittedVersion) {
 		c.admittedVersion = version
 	}
-	update.size, update.replyTime = min(c.admittedVersion.Length, c.version.Length), time.Now()
+	update.size, update.replyTime = min(c.admittedVersion.Length, c.version.Length), getActiveTime()
 	update.resizesDirtyPages, update.zeroedOffset = isTruncation, c.stableSize
 	// The reply replaces the size of a raise that is only waiting for a page.
 	c.updateCount, c.storedSize = c.updateCount+1, min(c.storedSize, update.size)

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
 // blockedRaiseDelay is the duration after which a raise to the cached size is presumed to have happened.
@@ -35,13 +37,45 @@ type attributeUpdate struct {
 	// resizesDirtyPages reports that the kernel may discard dirty pages after the reply, and zero cached bytes from zeroedOffset.
 	resizesDirtyPages bool
 	zeroedOffset      int64
+	// isOverdue ends the waits for that, because the next holder of the inode lock can need a refresh
+	// in its permission check. The bytes from zeroedOffset stay unstable until the reply is known to be applied.
+	isOverdue bool
+	// hasCallerRun reports whether the thread may have run since the reply. It is nil until just before that.
+	hasCallerRun func() bool
 	// barrier starts the one call that queues behind the inode lock.
 	barrier sync.Once
 }
 
-// mayZeroPages needs kernelCache.mutex.
-func (u *attributeUpdate) mayZeroPages() bool {
-	return u.resizesDirtyPages && time.Since(u.replyTime) < kernelTimeout
+// isPresumedApplied reports whether the caller has run since the reply, and timeout has passed since startTime. It needs kernelCache.mutex.
+func (u *attributeUpdate) isPresumedApplied(startTime time.Time, timeout time.Duration) bool {
+	if getActiveDuration(startTime) <= timeout {
+		return false
+	}
+	if u.hasCallerRun == nil {
+		return !u.replyTime.IsZero() && !u.resizesDirtyPages // That reply waits for a raise, which can be waiting for a page.
+	}
+	return u.hasCallerRun()
+}
+
+// watchCaller is the last step before the reply to update.
+func (c *kernelCache) watchCaller(update *attributeUpdate) {
+	hasCallerRun := caller.WatchWakeup(update.threadID)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	update.hasCallerRun = hasCallerRun
+}
+
+// getUpdateLocked returns c.update, or nil if a later request has shown that it has been applied.
+func (c *kernelCache) getUpdateLocked() *attributeUpdate {
+	if c.update != nil && !c.update.replyTime.IsZero() && c.update.requestNumber != c.lockedRequests.lastNumber.Load() {
+		c.update = nil
+	}
+	return c.update
+}
+
+// mayZeroPagesLocked reports whether nothing has shown that the kernel has applied the reply to a truncation.
+func (c *kernelCache) mayZeroPagesLocked() bool {
+	return c.getUpdateLocked() != nil && c.update.resizesDirtyPages
 }
 
 // sizeRaise stands for the recent replies that can raise the cached size.
@@ -66,7 +100,7 @@ func (c *kernelCache) beginUpdate(threadID uint32) *attributeUpdate {
 func (c *kernelCache) hasUpdate() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.update != nil && (c.update.replyTime.IsZero() || time.Since(c.update.replyTime) < kernelTimeout)
+	return c.update != nil && !c.update.isPresumedApplied(c.update.replyTime, kernelTimeout)
 }
 
 // forgetUpdate records that update has failed or has been applied.
@@ -94,6 +128,11 @@ func (c *kernelCache) recordRequest(threadID uint32) {
 func (c *kernelCache) recordLockedRequest(threadID uint32) {
 	c.lastCallerID.Store(threadID)
 	c.recordRequest(threadID)
+	c.forgetAnsweredUpdate()
+}
+
+// forgetAnsweredUpdate must be called for a holder of the inode lock.
+func (c *kernelCache) forgetAnsweredUpdate() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.update != nil && !c.update.replyTime.IsZero() {
@@ -113,12 +152,12 @@ func (c *kernelCache) recordRaiseLocked(threadID uint32, size int64) {
 	if earlierSize > 0 && c.raise.threadID != threadID {
 		threadID = 0
 	}
-	c.raise = sizeRaise{threadID: threadID, size: max(size, earlierSize), replyTime: time.Now(), requestNumber: c.lockedRequests.lastNumber.Load()}
+	c.raise = sizeRaise{threadID: threadID, size: max(size, earlierSize), replyTime: getActiveTime(), requestNumber: c.lockedRequests.lastNumber.Load()}
 }
 
 // getRaisedSizeLocked returns the highest size that a reply may still set, or 0.
 func (c *kernelCache) getRaisedSizeLocked() int64 {
-	if c.raise.size == 0 || c.raise.requestNumber != c.lockedRequests.lastNumber.Load() || time.Since(c.raise.replyTime) > kernelTimeout {
+	if c.raise.size == 0 || c.raise.requestNumber != c.lockedRequests.lastNumber.Load() || getActiveDuration(c.raise.replyTime) > kernelTimeout {
 		return 0
 	}
 	return c.raise.size
@@ -166,13 +205,20 @@ func (c nodeCache) waitForUpdate(size int64) {
 		if update.replyTime.IsZero() {
 			return size == noLimit
 		}
-		return update.size < size && time.Since(update.replyTime) < kernelTimeout
+		return update.size < size && !update.isPresumedApplied(update.replyTime, kernelTimeout)
 	})
 }
 
 // waitForResize returns once no prepared SETATTR reply can discard or zero a store.
 func (c nodeCache) waitForResize() {
-	c.waitForUpdateWhile((*attributeUpdate).mayZeroPages)
+	startTime := getActiveTime()
+	c.waitForUpdateWhile(func(update *attributeUpdate) bool {
+		if c.endedCommitCount < c.startedCommitCount {
+			startTime = getActiveTime() // The truncation can be waiting for that writeback.
+		}
+		update.isOverdue = update.isOverdue || update.isPresumedApplied(startTime, kernelTimeout)
+		return update.resizesDirtyPages && !update.isOverdue
+	})
 }
 
 // waitForUpdateWhile returns once the last SETATTR request has been applied, or isRelevant, which runs under the mutex, is false.
@@ -183,10 +229,7 @@ func (c nodeCache) waitForUpdateWhile(isRelevant func(*attributeUpdate) bool) {
 	isPending := func() bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if c.update == update && !update.replyTime.IsZero() && update.requestNumber != c.lockedRequests.lastNumber.Load() {
-			c.update = nil
-		}
-		return c.update == update && isRelevant(update)
+		return c.getUpdateLocked() == update && isRelevant(update)
 	}
 	for update != nil && isPending() && c.server.ctx.Err() == nil {
 		update.barrier.Do(func() { c.afterInodeLock(func() { c.forgetUpdate(update) }) })
@@ -210,14 +253,14 @@ func (c nodeCache) waitForRaises(ctx context.Context, file *ownFile, size int64,
 			}
 		})
 	}
-	startTime := time.Now()
+	startTime := getActiveTime()
 	pollKernel(ctx, func() bool {
 		cachedSize := file.getCachedSize()
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		// A call that has raised the size then waits for the pages that this one is reading.
 		hasReached := func(raisedSize int64) bool {
-			return cachedSize == raisedSize && time.Since(startTime) > blockedRaiseDelay
+			return cachedSize == raisedSize && getActiveDuration(startTime) > blockedRaiseDelay
 		}
 		if hasReached(c.raise.size) {
 			c.raise = sizeRaise{}

@@ -21,7 +21,6 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts in testdata, whic
 // bug showed, 0 if it did not, and 2 if its set-up failed. With --control it omits the trigger.
 var bugIDs = map[string]string{
 	"small_files_fill_three_of_five": "K22",
-	"paused_mount_loses_stores":      "T53",
 	"k1_append_flags_unreadable":     "K1",
 	"stopped_mount_stale_mapping":    "K15",
 	"mass_deletion_overruns_reserve": "K32",

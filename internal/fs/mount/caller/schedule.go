@@ -1,6 +1,9 @@
 package caller
 
 import (
+	"bytes"
+	"os"
+
 	"github.com/prometheus/procfs"
 )
 
@@ -10,6 +13,21 @@ func WatchProgress(threadID uint32) (hasProgressed func() bool) {
 	return func() bool {
 		runTime, isRunnable := getRunTime(threadID)
 		return !isRunnable || runTime != startTime
+	}
+}
+
+// WatchWakeup returns a function that reports whether threadID, which is blocked, has run since this call or cannot be inspected.
+// That function is not safe for concurrent use.
+func WatchWakeup(threadID uint32) (hasRun func() bool) {
+	path := threadFile{threadID, "schedstat"}.getPath()
+	initial, err := os.ReadFile(path)
+	hasChanged := err != nil || bytes.HasPrefix(initial, []byte("0 ")) // The kernel can lack these statistics.
+	return func() bool {
+		if !hasChanged {
+			current, _ := os.ReadFile(path)
+			hasChanged = !bytes.Equal(current, initial)
+		}
+		return hasChanged
 	}
 }
 

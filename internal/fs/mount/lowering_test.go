@@ -1,0 +1,153 @@
+package mount_test
+
+import (
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+// growingFile holds "old", is open for reading and writing on an intercepted mount, and has a remote writer.
+type growingFile struct {
+	ownCallInterceptor
+	remoteFile
+	beforeRead, afterSetAttr atomic.Pointer[func()]
+	fileSystem               *fs.FileSystem
+	descriptor               int
+	mapping                  []byte
+	calls                    sync.WaitGroup
+}
+
+func startGrowingFile(t *testing.T) *growingFile {
+	requireFUSE(t)
+	requireWritableMappings(t)
+	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
+	f := &growingFile{fileSystem: openFileSystem(t, cluster)}
+	f.path = mount.StartIntercepted(t, f.fileSystem, func(handler fuse.RawFileSystem) fuse.RawFileSystem {
+		f.RawFileSystem = handler
+		return f
+	}) + "/file"
+	var err error
+	f.writer, _, err = openFileSystem(t, cluster).OpenPath(t.Context(), fs.Credentials{}, "/file", unix.O_RDWR|unix.O_CREAT, 0o644)
+	require.NoError(t, err)
+	f.write(t, []byte("old"), 0)
+	f.descriptor, f.mapping = mapForWriting(t, f.path, len("oldnew"))
+	t.Cleanup(f.calls.Wait)
+	return f
+}
+
+func runHookOnce(hook *atomic.Pointer[func()]) {
+	if function := hook.Swap(nil); function != nil {
+		(*function)()
+	}
+}
+
+// blockNextCall makes the next call of hook wait for release.
+func blockNextCall(t *testing.T, hook *atomic.Pointer[func()]) (arrival event, release func()) {
+	arrival, released := newEvent(), newEvent()
+	hook.Store(new(func() {
+		hook.Store(nil)
+		arrival.signal()
+		released.wait(t, "release of the request")
+	}))
+	return arrival, released.signal
+}
+
+func (f *growingFile) Read(cancel <-chan struct{}, input *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
+	runHookOnce(&f.beforeRead)
+	return f.RawFileSystem.Read(cancel, input, destination)
+}
+
+func (f *growingFile) SetAttr(cancel <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	defer runHookOnce(&f.afterSetAttr)
+	return f.RawFileSystem.SetAttr(cancel, input, out)
+}
+
+func (f *growingFile) expireCache() { f.fileSystem.ListCaches(f.writer.GetInode())[0].Expire() }
+
+func (f *growingFile) startStat(t *testing.T) {
+	f.calls.Go(func() { assert.NoError(t, unix.Fstat(f.descriptor, new(unix.Stat_t))) })
+}
+
+// commitAppend does not wait for the refresh of the mount.
+func (f *growingFile) commitAppend(t *testing.T) {
+	f.calls.Go(func() { f.write(t, []byte("new"), int64(len("old"))) })
+	waitUntil(t, "the append has committed", func() bool {
+		length, _ := f.writer.ReadAt(t.Context(), make([]byte, 1), int64(len("old")))
+		return length > 0
+	})
+}
+
+func TestRefreshToOlderVersionKeepsStoresToSplicedBytes(t *testing.T) {
+	file := startGrowingFile(t)
+	ownCall, release := blockNextCall(t, &file.hook)
+	file.expireCache()
+	file.startStat(t)
+	ownCall.wait(t, "lowering of the inflated size")
+	file.commitAppend(t)
+	length, err := unix.Sendfile(openFile(t, os.DevNull, unix.O_WRONLY), file.descriptor, new(int64), len(file.mapping))
+	assert.NoError(t, err)
+	assert.Equal(t, len(file.mapping), length)
+	copyInKernel(t, file.mapping, make([]byte, len(file.mapping)))
+	release()
+	file.calls.Wait()
+	require.NoError(t, unix.Fsync(file.descriptor))
+	requireContent(t, file.path, make([]byte, len(file.mapping)))
+}
+
+// The stat that has lowered the size zeroes the rest of the page only after the reply to the page read.
+func TestLoweringThatOutlastsAnExpiryZeroesNoAppend(t *testing.T) {
+	file := startGrowingFile(t)
+	pipeReader, pipeWriter, err := os.Pipe()
+	require.NoError(t, err)
+	defer pipeReader.Close()
+	_, releaseLowering := blockNextCall(t, &file.hook)
+	pageRead, releaseRead := blockNextCall(t, &file.beforeRead)
+	file.expireCache()
+	file.calls.Go(func() {
+		defer pipeWriter.Close()
+		assert.NoError(t, getError(unix.Splice(file.descriptor, new(int64), int(pipeWriter.Fd()), nil, len(file.mapping), 0)))
+	})
+	pageRead.wait(t, "page read")
+	releaseLowering()
+	file.startStat(t)
+	// An overloaded machine can let the subscription expire, which inflates the size before this sees it.
+	for range 1000 {
+		if time.Sleep(time.Millisecond); getCachedSize(t, file.descriptor) == int64(len("old")) {
+			break
+		}
+	}
+	file.expireCache()
+	file.commitAppend(t)
+	releaseRead()
+	file.calls.Wait()
+	data, err := io.ReadAll(pipeReader)
+	require.NoError(t, err)
+	require.Contains(t, []string{"old", "oldnew"}, string(data))
+	requireMapped(t, []byte("oldnew"), file.mapping)
+}
+
+// The kernel applies the size of that reply whenever it arrives.
+func TestLateTruncationReplyDiscardsNoStore(t *testing.T) {
+	file := startGrowingFile(t)
+	reply, release := blockNextCall(t, &file.afterSetAttr)
+	file.calls.Go(func() { assert.NoError(t, unix.Ftruncate(file.descriptor, int64(len("old")))) })
+	reply.wait(t, "reply to the truncation")
+	time.AfterFunc(3*time.Second, release)
+	file.write(t, []byte("new"), int64(len("old")))
+	copyInKernel(t, file.mapping, []byte("stored"))
+	file.calls.Wait()
+	require.NoError(t, unix.Fsync(file.descriptor))
+	requireContent(t, file.path, []byte("stored"))
+}
