@@ -16,12 +16,12 @@
 
 **Regressions** that an independent test of this fix found, each with a test in `deferredcopy_test.go`:
 
-- A copy of whole pages whose source had shrunk got the ordinary reply. The second attempt now applies to it.
+- A copy of whole pages whose source had shrunk got the ordinary reply. The second attempt still lost stores after a signal, so the copy now sees its count before it commits, and is planned again.
 - After 64 restarts by signals, a copy got that reply too. It now fails with `EINVAL` and no effect if a page can be dirty. The kernel sends no `WRITE` request with a pending signal (`splice_from_pipe_next`), and the only other reply discards the page.
-- A later thread with the same ID, or an AIO write of the same thread, had its write served as the copy. The thread must now be blocked in `copy_file_range`, and the request must fit in that call.
+- A later thread with the same ID, or an AIO write of the same thread, had its write served as the copy. The thread must now be blocked in `copy_file_range`, and the request must fit in that call. That left a shorter AIO write, which is now recognized by its lower request ID. A request that has waited for a background slot gets its ID later (`flush_bg_queue`), so with `O_DIRECT` the data is also compared with the source, at the cost of one more read.
 
 **Cost.** Small copies stall for up to 3.7 s while two mounts truncate their source, against 0.27 s before. A long copy into a mapped file takes up to three calls, each of which is atomic. A short one reads its source twice, and a signal can end it with `EINTR` and no effect, as on a local filesystem.
 
-**What remains.** A long copy into a file without pages keeps its full count, because nearly all such files are never mapped. If another process makes the file's first page fault during it, the second attempt applies, and a fault between the reply and the discard can lose its store. So can a copy of whole pages that gets a signal while its source shrinks. An AIO write that is in flight at the very offset of its own thread's copy, and no longer than it, can still be taken for that copy.
+**What remains.** A long copy into a file without pages keeps its full count, because nearly all such files are never mapped. If another process makes the file's first page fault during it, the second attempt applies, and a fault between the reply and the discard can lose its store. Delaying that fault does not help: `truncate_inode_pages_range` waits for the lock of its page, and after the reply either of them can get that first. An AIO write at the very offset of its own thread's copy is still taken for it if it has waited behind 128 other requests while the source has changed. `fuse_send_write` then fills both requests alike.
 
-**Tests.** `TestCopyRangeKeepsStoresToItsFirstAndLastPage`, `TestInterruptedCopyKeepsStores`, `TestCopyKeepsTheFirstStoreToAFile`, `TestCopyFromTruncatedSourceChangesOnlyTheBytesThatItCounts`, and the expected failure `TestLongCopyKeepsTheFirstStoreToAFile`. `TestCopyRangeIntoMappedFileIsAtomic` required one call, and now checks each of the three.
+**Tests.** `TestCopyRangeKeepsStoresToItsFirstAndLastPage`, `TestInterruptedCopyKeepsStores`, `TestCopyKeepsTheFirstStoreToAFile`, `TestInterruptedCopyOfWholePagesKeepsStoresBeyondItsShortCount`, `TestAsynchronousWriteOfTheSameThreadIsNotTakenForItsCopy`, `TestCopyFromTruncatedSourceChangesOnlyTheBytesThatItCounts`, and the expected failure `TestLongCopyKeepsTheFirstStoreToAFile`. `TestCopyRangeIntoMappedFileIsAtomic` required one call, and now checks each of the three.

@@ -20,11 +20,17 @@ func (s *server) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyFileRa
 		// The kernel then copies with WRITE requests, which join the transaction.
 		return 0, fuse.ENOTSUP
 	}
-	cache, offset, length := s.getCache(destination.node), int64(input.OffOut), int64(min(input.Len, uint64(caller.MaxCallLength)))
+	length := int64(min(input.Len, uint64(caller.MaxCallLength)))
 	s.flushOtherNodes(source)
 	ctx := s.beginRequest(length)
 	ctx.header = &input.InHeader
 	defer s.endRequest(ctx, &input.InHeader)
+	return s.serveCopy(ctx, interrupt, input, source, destination, length)
+}
+
+// serveCopy copies at most length bytes for input.
+func (s *server) serveCopy(ctx *requestContext, interrupt <-chan struct{}, input *fuse.CopyFileRangeIn, source, destination *fileHandle, length int64) (uint32, fuse.Status) {
+	cache, offset := s.getCache(destination.node), int64(input.OffOut)
 	length, isDeferred, err := cache.planCopy(ctx, input, source.node, length)
 	if err != nil {
 		return 0, s.getRequestStatus(ctx, err)
@@ -33,12 +39,22 @@ func (s *server) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyFileRa
 	}
 	defer cache.lockedRequests.beginRequest().endRequest()
 	s.flushOtherNodes(destination)
-	length, err = destination.fenceByProcess(input.Pid).CopyRange(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), offset, length)
+	var refusedCount int64
+	acceptsCount := func(count int64) bool {
+		if count < length && cache.expectsStores(input.Pid, offset, count) {
+			refusedCount = count // The source has shrunk, and now ends within a page.
+		}
+		return refusedCount == 0
+	}
+	length, err = destination.fenceByProcess(input.Pid).CopyRangeIf(ctx, getCredentials(&input.InHeader), source.file, int64(input.OffIn), offset, length, acceptsCount)
+	if refusedCount > 0 {
+		return s.serveCopy(ctx, interrupt, input, source, destination, refusedCount)
+	}
 	if length > 0 {
 		err = cache.completeChange(ctx, input.Pid, offset+length)
 	}
 	if err == nil && length > 0 && cache.mayHaveDirtyPages() && hasPartialPage(offset, length) && !isInterrupted(interrupt) {
-		// The file's first page was read during the commit, or the source has shrunk.
+		// The file's first page was read during the commit.
 		if call, isInspectable := s.inspector.FindCopy(input.Pid); isInspectable {
 			s.splitCalls.put(input.Pid, &splitCall{call: call, handleID: input.FhOut, nextOffset: offset, endOffset: offset + length})
 			return 0, fuse.ENOTSUP

@@ -4,6 +4,7 @@ package mount
 // EINTR. So a copy that is expected to need that reply commits only in its WRITE request. See copyrange.go.
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
@@ -25,6 +27,9 @@ const (
 type deferredCopy struct {
 	input fuse.CopyFileRangeIn
 	call  caller.Call
+	// requestID is that of the request, at which the kernel had the pages of sourceVersion or later.
+	requestID     uint64
+	sourceVersion fs.ContentVersion
 	// remainingLength bounds the WRITE requests that the kernel can still send for the call. input.Len can be less.
 	remainingLength uint64
 	// attemptCount counts the consecutive requests with these arguments. It is 0 once the copy has committed.
@@ -91,7 +96,7 @@ func (c nodeCache) planCopy(ctx context.Context, input *fuse.CopyFileRangeIn, so
 	if !isInspectable {
 		return length, c.mayHaveDirtyPages(), nil
 	}
-	deferred := deferredCopy{input: *input, call: call, remainingLength: input.Len, attemptCount: 1}
+	deferred := deferredCopy{input: *input, call: call, requestID: input.Unique, sourceVersion: source.cache.getAdmittedVersion(), remainingLength: input.Len, attemptCount: 1}
 	deferred.input.InHeader, deferred.input.Len = fuse.InHeader{}, uint64(length)
 	if previous.input == deferred.input && previous.attemptCount > 0 {
 		if deferred.attemptCount += previous.attemptCount; deferred.attemptCount > maxCopyAttemptCount {
@@ -108,6 +113,25 @@ func (c nodeCache) planCopy(ctx context.Context, input *fuse.CopyFileRangeIn, so
 	return length, true, nil
 }
 
+// precedesCopy reports whether w is part of an asynchronous write that its thread has submitted before deferred. That needs O_DIRECT.
+func (w *directWrite) precedesCopy(ctx context.Context, deferred *deferredCopy, source *fs.File) (bool, error) {
+	if w.input.Unique < deferred.requestID || w.input.Flags&syscall.O_DIRECT == 0 {
+		return w.input.Unique < deferred.requestID, nil
+	}
+	// A request that has waited for a background slot gets its ID later (flush_bg_queue), so only its data can tell.
+	data := make([]byte, w.request.Length)
+	view, err := source.OpenViewWithoutReadahead(ctx, int64(deferred.input.OffIn), int64(len(data)))
+	if err != nil {
+		return false, err
+	}
+	defer view.Close()
+	length, err := view.ReadAt(ctx, data, int64(deferred.input.OffIn))
+	if err != nil {
+		return false, err
+	}
+	return view.GetContentVersion() == deferred.sourceVersion && !bytes.Equal(data[:length], w.request.Data), nil
+}
+
 // serveDeferredCopy reports false unless w is a request of a deferred copy. The first commits it, and any other ends the call.
 func (w *directWrite) serveDeferredCopy() (isCopy bool, _ error) {
 	s, threadID, offset := w.server, w.request.ThreadID, w.request.Offset
@@ -120,19 +144,22 @@ func (w *directWrite) serveDeferredCopy() (isCopy bool, _ error) {
 	if source == nil || !s.inspector.IsCopyInProgress(&deferred.call) {
 		return false, nil
 	}
+	length := min(int64(deferred.input.Len), int64(w.request.Length))
+	ctx := s.beginRequest(length)
+	ctx.header = &w.input.InHeader
+	defer s.endRequest(ctx, ctx.header)
+	if isAsynchronous, err := w.precedesCopy(ctx, &deferred, source.file); isAsynchronous || err != nil {
+		return err != nil, err
+	}
 	if deferred.attemptCount == 0 {
 		w.request.Length, w.isCompleted = 0, true
 		return true, nil
 	}
 	w.recordSynchronousCall()
-	length := min(int64(deferred.input.Len), int64(w.request.Length))
-	ctx := s.beginRequest(length)
-	ctx.header = &w.input.InHeader
-	defer s.endRequest(ctx, ctx.header)
 	s.flushOtherNodes(w.handle)
 	length, err := w.handle.fenceByProcess(threadID).CopyRange(ctx, getWriteCredentials(w.input), source.file, int64(deferred.input.OffIn), offset, length)
 	deferred.attemptCount, deferred.input.OffOut = 0, uint64(offset+length)
-	deferred.remainingLength -= uint64(length)
+	deferred.input.OffIn, deferred.remainingLength = deferred.input.OffIn+uint64(length), deferred.remainingLength-uint64(length)
 	w.cache.deferredCopies.Store(threadID, deferred)
 	// The source can have shrunk since the kernel read it.
 	w.request.Length, w.isCompleted = int(length), length == 0

@@ -103,6 +103,16 @@ func TestCopyFromTruncatedSourceChangesOnlyTheBytesThatItCounts(t *testing.T) {
 }
 
 func TestCopyOfWholePagesKeepsStoresBeyondItsShortCount(t *testing.T) {
+	checkCopyFromShrinkingSource(t, nil)
+}
+
+func TestInterruptedCopyOfWholePagesKeepsStoresBeyondItsShortCount(t *testing.T) {
+	interrupt := make(chan struct{})
+	close(interrupt)
+	checkCopyFromShrinkingSource(t, interrupt)
+}
+
+func checkCopyFromShrinkingSource(t *testing.T, interrupt <-chan struct{}) {
 	c := prepareCopy(t)
 	requireMapped(t, make([]byte, 8), c.mapping)
 	require.NoError(t, unix.Truncate(c.path+".source", 4096))
@@ -110,7 +120,7 @@ func TestCopyOfWholePagesKeepsStoresBeyondItsShortCount(t *testing.T) {
 	c.serveCopy.Store(new(func(input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 		truncateRemotely(t, c.remote, inode, int64(len("source")))
 		defer copyInKernel(t, c.mapping[7:], []byte("!"))
-		return c.RawFileSystem.CopyFileRange(nil, input)
+		return c.RawFileSystem.CopyFileRange(interrupt, input)
 	}))
 	length, err := unix.CopyFileRange(c.source, new(int64), c.destination, new(int64), 4096, 0)
 	require.NoError(t, err)
@@ -163,4 +173,25 @@ func TestLongerWriteOfTheSameThreadIsNotTakenForItsCopy(t *testing.T) {
 	}))
 	assert.Equal(t, len("source"), c.runCopy(t, func() {}))
 	requireContent(t, c.path, []byte("\x00sourcen"))
+}
+
+// The kernel numbers an asynchronous request when it gets a background slot, which can be before or after the copy's.
+func TestAsynchronousWriteOfTheSameThreadIsNotTakenForItsCopy(t *testing.T) {
+	for _, hasEarlierID := range []bool{true, false} {
+		c := prepareCopy(t)
+		reader, _, err := c.remote.OpenPath(t.Context(), fs.Credentials{}, "/file", unix.O_RDONLY, 0)
+		require.NoError(t, err)
+		c.beforeWrite.Store(new(func(input *fuse.WriteIn) {
+			asynchronousInput, stored := *input, make([]byte, len("AIO"))
+			if asynchronousInput.Size, asynchronousInput.Flags = uint32(len(stored)), input.Flags|unix.O_DIRECT; hasEarlierID {
+				asynchronousInput.Unique = 2
+			}
+			_, status := c.RawFileSystem.Write(nil, &asynchronousInput, []byte("AIO"))
+			assert.Equal(t, fuse.OK, status)
+			assert.NoError(t, getError(reader.ReadAt(t.Context(), stored, 1)))
+			assert.Equal(t, "AIO", string(stored))
+		}))
+		assert.Equal(t, len("source"), c.runCopy(t, func() {}))
+		requireContent(t, c.path, []byte("\x00source\x00"))
+	}
 }

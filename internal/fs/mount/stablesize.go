@@ -114,6 +114,12 @@ func (c *kernelCache) admitVersion(version fs.ContentVersion) (updateCount int, 
 	return c.updateCount, true
 }
 
+func (c *kernelCache) getAdmittedVersion() fs.ContentVersion {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.admittedVersion
+}
+
 // stabilizePages follows the raise of the cached size for version, and drops the unstable pages.
 // updateCount is the result of admitVersion. The caller holds refreshLock.
 func (c nodeCache) stabilizePages(version fs.ContentVersion, updateCount int) {
