@@ -10,3 +10,6 @@ func (m *Mount) GetUnappliedRaise(inode uint64) (size int64) {
 	}
 	return size
 }
+
+// HasLockedPage reports whether an expiry has left an invalidation at a page of cache.
+func HasLockedPage(cache any) bool { return cache.(nodeCache).countLockedPages(0) > 0 }

@@ -6,7 +6,9 @@ package mount
 
 import (
 	"context"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -80,12 +82,15 @@ func (c *kernelCache) setPageLocked(offset int64, isLocked bool) bool {
 	return wasLocked != isLocked
 }
 
-// countLockedPages counts those that end beyond size.
+// countLockedPages counts those that end beyond size. It omits a page whose read has reached the mount only
+// after the invalidation began: that page has no content, and its read can be waiting for the expiry.
 func (c *kernelCache) countLockedPages(size int64) (count int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	reads := slices.Collect(maps.Keys(c.readCounts))
 	for offset := range c.lockedPages {
-		if offset+int64(os.Getpagesize()) > size {
+		coversPage := func(read pageInterval) bool { return read.offset <= offset && offset < read.endOffset }
+		if offset+int64(os.Getpagesize()) > size && !slices.ContainsFunc(reads, coversPage) {
 			count++
 		}
 	}

@@ -23,6 +23,7 @@ type growingFile struct {
 	ownCallInterceptor
 	remoteFile
 	beforeRead, afterSetAttr atomic.Pointer[func()]
+	hasFailedRead            atomic.Bool
 	fileSystem               *fs.FileSystem
 	descriptor               int
 	mapping                  []byte
@@ -66,7 +67,9 @@ func blockNextCall(t *testing.T, hook *atomic.Pointer[func()]) (arrival event, r
 
 func (f *growingFile) Read(cancel <-chan struct{}, input *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
 	runHookOnce(&f.beforeRead)
-	return f.RawFileSystem.Read(cancel, input, destination)
+	result, status := f.RawFileSystem.Read(cancel, input, destination)
+	f.hasFailedRead.CompareAndSwap(false, !status.Ok())
+	return result, status
 }
 
 func (f *growingFile) SetAttr(cancel <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -74,7 +77,7 @@ func (f *growingFile) SetAttr(cancel <-chan struct{}, input *fuse.SetAttrIn, out
 	return f.RawFileSystem.SetAttr(cancel, input, out)
 }
 
-func (f *growingFile) expireCache() { f.fileSystem.ListCaches(f.writer.GetInode())[0].Expire() }
+func (f *growingFile) getCache() fs.Cache { return f.fileSystem.ListCaches(f.writer.GetInode())[0] }
 
 func (f *growingFile) startStat(t *testing.T) {
 	f.calls.Go(func() { assert.NoError(t, unix.Fstat(f.descriptor, new(unix.Stat_t))) })
@@ -92,7 +95,7 @@ func (f *growingFile) commitAppend(t *testing.T) {
 func TestRefreshToOlderVersionKeepsStoresToSplicedBytes(t *testing.T) {
 	file := startGrowingFile(t)
 	ownCall, release := blockNextCall(t, &file.hook)
-	file.expireCache()
+	file.getCache().Expire()
 	file.startStat(t)
 	ownCall.wait(t, "lowering of the inflated size")
 	file.commitAppend(t)
@@ -114,7 +117,7 @@ func TestLoweringThatOutlastsAnExpiryZeroesNoAppend(t *testing.T) {
 	defer pipeReader.Close()
 	_, releaseLowering := blockNextCall(t, &file.hook)
 	pageRead, releaseRead := blockNextCall(t, &file.beforeRead)
-	file.expireCache()
+	file.getCache().Expire()
 	file.calls.Go(func() {
 		defer pipeWriter.Close()
 		assert.NoError(t, getError(unix.Splice(file.descriptor, new(int64), int(pipeWriter.Fd()), nil, len(file.mapping), 0)))
@@ -128,7 +131,7 @@ func TestLoweringThatOutlastsAnExpiryZeroesNoAppend(t *testing.T) {
 			break
 		}
 	}
-	file.expireCache()
+	file.getCache().Expire()
 	file.commitAppend(t)
 	releaseRead()
 	file.calls.Wait()
@@ -150,4 +153,20 @@ func TestLateTruncationReplyDiscardsNoStore(t *testing.T) {
 	file.calls.Wait()
 	require.NoError(t, unix.Fsync(file.descriptor))
 	requireContent(t, file.path, []byte("stored"))
+}
+
+func TestExpiryDoesNotWaitForLateReadOfTheLastPage(t *testing.T) {
+	file := startGrowingFile(t)
+	sink := openFile(t, os.DevNull, unix.O_WRONLY)
+	readPage := func() { assert.NoError(t, getError(unix.Sendfile(sink, file.descriptor, new(int64), 1))) }
+	readPage()
+	mapFile(t, file.descriptor, 1, unix.PROT_READ, unix.MAP_SHARED) // This drops the page.
+	pageRead, release := blockNextCall(t, &file.beforeRead)
+	file.calls.Go(readPage)
+	pageRead.wait(t, "page read")
+	file.calls.Go(file.getCache().Expire)
+	waitUntil(t, "the expiry has locked the page", func() bool { return mount.HasLockedPage(file.getCache()) })
+	release()
+	file.calls.Wait()
+	require.False(t, file.hasFailedRead.Load())
 }
