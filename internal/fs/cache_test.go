@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ import (
 // refreshDuration is long against a commit, so a writer that does not wait returns before the refresh.
 const refreshDuration = 20 * time.Millisecond
 
-// idleDuration gives the subscriptions of an unchanged file their longest renewal interval.
+// idleDuration is the age of a subscription to a file that nobody changes.
 const idleDuration = 65 * time.Second
 
 // testCache is an fs.Cache that holds a version.
@@ -273,6 +274,27 @@ func TestFailoverAddsNoWaitForAnExpiredSubscriber(t *testing.T) {
 		cluster.Network.Isolate(reader.process.Name)
 		cluster.CrashNode(cluster.WaitForLeader(file.GetInode()))
 		appendAndCheck(t, file, cache)
+	})
+}
+
+func TestFailedMachineOfLeaderAndSubscriberStallsUnderTwoSeconds(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		writer, reader := cluster.openClient(), cluster.openClient()
+		file, cache := writer.openFile("file"), reader.addCache("file", true)
+		var durations []time.Duration
+		for index := range 12 {
+			time.Sleep(5*time.Second + time.Duration(index)*37*time.Millisecond)
+			require.False(t, cache.set.HasExpired())
+			// The subscriber still renews at the leader, until the lease of that leader ends.
+			leaderIndex := cluster.WaitForLeader(file.GetInode())
+			others := append(slices.Delete(cluster.ListAddresses(), leaderIndex, leaderIndex+1), writer.process.Name)
+			cluster.Network.Partition([]string{cluster.GetNodeName(leaderIndex), reader.process.Name}, others)
+			durations = append(durations, appendAndCheck(t, file, cache))
+			cluster.Heal()
+		}
+		// A rare election needs a second candidate.
+		slices.Sort(durations)
+		assert.Less(t, durations[len(durations)-3], 2*time.Second)
 	})
 }
 

@@ -179,14 +179,14 @@ func (s *Subscription) observeVersion(version wire.HeaderVersion) {
 
 // setExpiry needs the mutex.
 func (s *Subscription) setExpiry(expiry clock.Instant) {
-	remaining, interval := expiry.Sub(clock.Now()), s.chooseRenewalInterval()
+	remaining := expiry.Sub(clock.Now())
 	if !clock.Now().Before(s.expiry) {
 		s.lapseCount++
 	}
 	s.expiry = expiry
 	resetTimer(&s.expiryTimer, remaining, s.expire)
 	// The registered subscriptions of a client are due at the same time, and so share their requests.
-	s.scheduleRenewal(min(remaining/2, interval-time.Since(s.client.startTime)%interval))
+	s.scheduleRenewal(min(remaining/2, renewalInterval-time.Since(s.client.startTime)%renewalInterval))
 }
 
 // scheduleRenewal needs the mutex.

@@ -13,12 +13,8 @@ import (
 )
 
 const (
-	// A registered subscription outlasts an outage of 0.9 * wire.SubscriptionDuration
-	// less its renewal interval. That must exceed a failover.
-	activeRenewalInterval = 375 * time.Millisecond
-	idleRenewalInterval   = 500 * time.Millisecond
-	// idleAge is the age from which a header is presumed to stay unchanged.
-	idleAge = time.Minute
+	// A registered subscription outlasts an outage of 0.9 times its duration, less renewalInterval. That must exceed a failover.
+	renewalInterval = 375 * time.Millisecond
 	// registrationDelay is the age at which a subscription is worth the commits that register it.
 	registrationDelay = time.Second
 	// renewalBatchDelay is how long a renewal waits for others to share its request.
@@ -26,14 +22,6 @@ const (
 	// maxRenewalCount limits the subscriptions of one request.
 	maxRenewalCount = 1024
 )
-
-// chooseRenewalInterval needs the mutex.
-func (s *Subscription) chooseRenewalInterval() time.Duration {
-	if time.Duration(s.client.observedTimestamp.Load()-s.latest.Timestamp) < idleAge {
-		return activeRenewalInterval
-	}
-	return idleRenewalInterval
-}
 
 func (c *Client) queueRenewal(s *Subscription) {
 	t := &c.subscriptions

@@ -40,7 +40,7 @@ func (r *rangeServer) addSubscriber(read *wire.ReadRequest, key readlease.Key, r
 	case read.IsFromReader && r.store.leases.IsOverdue(key, request):
 		leaseDuration = 0
 	case registration.Key != "" && r.registry.RecordGrant(registration):
-		leaseDuration = wire.SubscriptionDuration
+		leaseDuration = min(leaseDuration+wire.SubscriptionGracePeriod, wire.SubscriptionDuration)
 	}
 	r.store.leases.Subscribe(read.LeaseClientId, key, request, tenure, leaseDuration)
 	return leaseDuration

@@ -71,7 +71,7 @@ func NewRegistry(source clock.Clock, getLeaderTerm func() uint64) *Registry {
 // lockAndObserveTerm locks the mutex, updates r.inherited, and returns the time.
 func (r *Registry) lockAndObserveTerm() time.Duration {
 	r.mutex.Lock()
-	// The clock is read second, so all earlier terms have ended by now.
+	// The clock is read second, so all earlier terms and the leases that they lent have ended by now.
 	term, now := r.getLeaderTerm(), r.clock.ReadMonotonic()
 	switch term {
 	case r.inherited.Term:
@@ -80,7 +80,8 @@ func (r *Registry) lockAndObserveTerm() time.Duration {
 	case r.offered.Term:
 		r.inherited, r.offered = r.offered, Inheritance{}
 	default:
-		r.inherited = Inheritance{Term: term, LatestExpiry: now + wire.SubscriptionDuration, minExpiry: now + wire.SubscriptionDuration}
+		expiry := now + wire.SubscriptionGracePeriod
+		r.inherited = Inheritance{Term: term, LatestExpiry: expiry, minExpiry: expiry}
 	}
 	return now
 }
@@ -92,7 +93,7 @@ func (r *Registry) GetInheritance() Inheritance {
 	return r.inherited
 }
 
-// RecordGrant reports whether registration may get wire.SubscriptionDuration. The caller must then find its key in a snapshot.
+// RecordGrant reports whether registration may get up to wire.SubscriptionDuration. The caller must then find its key in a snapshot.
 func (r *Registry) RecordGrant(registration Registration) bool {
 	expiry := r.lockAndObserveTerm() + wire.SubscriptionDuration
 	defer r.mutex.Unlock()

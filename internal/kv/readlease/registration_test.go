@@ -26,7 +26,7 @@ func TestHandoverAppliesOnlyToTheNextTerm(t *testing.T) {
 		time.Sleep(time.Second)
 		handover := leader.BuildHandover(1, true)
 		require.False(t, leader.RecordGrant(testRegistration))
-		for nextTerm, expectedExpiry := range map[uint64]time.Duration{2: wire.SubscriptionDuration, 3: time.Second + wire.SubscriptionDuration} {
+		for nextTerm, expectedExpiry := range map[uint64]time.Duration{2: wire.SubscriptionDuration, 3: time.Second + wire.SubscriptionGracePeriod} {
 			var term uint64
 			successor := newRegistry(source, &term)
 			successor.AcceptHandover(2, handover)

@@ -2,9 +2,13 @@ package wire
 
 import "time"
 
-// SubscriptionDuration is that of a registered subscription, and so the longest wait
-// of a writer for a dead subscriber unless the leader fails too. One failure may stall a call for at most 2 s.
-const SubscriptionDuration = 1700 * time.Millisecond
+// One machine's failure may stall a call for at most 2 s, also if it ran both a leader and a subscriber.
+const (
+	// SubscriptionDuration limits a registered subscription, and so the wait of a writer for a dead subscriber.
+	SubscriptionDuration = 1700 * time.Millisecond
+	// SubscriptionGracePeriod limits the time by which it outlasts the lease of its leader, and so that wait after a failover.
+	SubscriptionGracePeriod = 1150 * time.Millisecond
+)
 
 // SubscriberFieldClientID is the field of a key under SubscriberPrefix.
 const SubscriberFieldClientID = 0
