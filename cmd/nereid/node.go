@@ -23,6 +23,8 @@ const (
 	// minCapacityBytes leaves an empty node more than the space below which it is full.
 	minCapacityBytes = 32 << 20
 	minSplitBytes    = 1 << 20
+	// defaultMarkerDirectoryName is beside the credential, whose directory is writable and outlasts the data disk.
+	defaultMarkerDirectoryName = "markers"
 )
 
 var errRestartRequested = errors.New("an administrator requested a restart")
@@ -56,7 +58,7 @@ overrides that key. A node with an empty data directory joins as a new member.`,
 	addNodeLocationFlags(flags, &options.node.DataDirectory, &options.node.EngineDirectory, &options.node.ListenAddress, &options.node.AdvertiseAddress, &options.node.FailureDomain)
 	flags.StringSliceVar(&options.node.JoinAddresses, "join", nil, "comma-separated `HOST:PORT` of members of an existing cluster")
 	flags.BoolVar(&options.node.TrustsCopiedDirectory, "trust-copied-directory", false, "serve from a copied data directory without waiting for every peer; an outdated copy can then lose writes")
-	flags.StringVar(&options.node.MarkerDirectory, "marker-directory", os.Getenv("CACHE_DIRECTORY"), "`directory` on another disk, which reveals a rollback of the data directory to a snapshot (default $CACHE_DIRECTORY)")
+	flags.StringVar(&options.node.MarkerDirectory, "marker-directory", os.Getenv("CACHE_DIRECTORY"), "`directory` on another disk, which reveals a rollback of the data directory to a snapshot (default $CACHE_DIRECTORY, or "+defaultMarkerDirectoryName+" beside the credential)")
 	addDurationFlagWithMinimum(flags, &options.node.RepairDelay, "repair-delay", node.DefaultRepairDelay, time.Second, "time after which the replicas of an unreachable node are rebuilt elsewhere")
 	addDurationFlagWithMinimum(flags, &options.node.ScrubInterval, "scrub-interval", node.DefaultScrubInterval, time.Second, "time between two verifications of all checksums on the disk")
 	addDurationFlagWithMinimum(flags, &options.node.CertificateLifetime, "certificate-lifetime", access.DefaultCertificateLifetime, access.MinCertificateLifetime,
@@ -94,6 +96,7 @@ func runNode(ctx context.Context, options nodeOptions) (err error) {
 	}
 	nodeConfig := options.node
 	credentialPath := cmp.Or(options.credentialPath, filepath.Join(filepath.Dir(options.configPath), config.CredentialFileName))
+	nodeConfig.MarkerDirectory = cmp.Or(nodeConfig.MarkerDirectory, filepath.Join(filepath.Dir(credentialPath), defaultMarkerDirectoryName))
 	if nodeConfig.Credential, err = certificate.LoadCredential(credentialPath); err != nil {
 		return err
 	}

@@ -68,6 +68,8 @@ type Directory struct {
 	lastSpace atomic.Pointer[cachedSpace]
 	// soleHolderIDs is the last result of findSoleHolders.
 	soleHolderIDs atomic.Pointer[map[uint64]bool]
+	// missedRecovery is the range that made HasMissedRecovery true, or nil.
+	missedRecovery atomic.Pointer[wire.RangeDescriptor]
 	// restoredAddresses receives those of nodes that have discarded this node's history, and reportedAddresses those that a peer has found.
 	restoredAddresses, reportedAddresses chan string
 	historyWarningRate                   rate.Sometimes

@@ -65,14 +65,16 @@ func (h *History) CountNodes() int {
 }
 
 // BuildNextEpoch returns the argument of the next PublishEpoch.
-func (h *History) BuildNextEpoch() *wire.NodeEpoch {
+func (h *History) BuildNextEpoch(isStart bool) *wire.NodeEpoch {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	previous := h.epochs[h.nodeID]
 	next := previous.CloneVT()
 	next.Number = max(previous.Number+1, uint64(time.Now().UnixMicro()))
-	if h.isUnconfirmed {
-		next.Skipped = append(next.Skipped, &wire.NodeEpoch_Interval{Start: previous.Number, End: next.Number})
+	if interval := (&wire.NodeEpoch_Interval{Start: previous.Number, End: next.Number}); isStart {
+		next.LastStart = interval
+	} else if h.isUnconfirmed {
+		next.Skipped = append(next.Skipped, interval)
 		next.Skipped = next.Skipped[max(len(next.Skipped)-maxSkippedIntervalCount, 0):]
 	}
 	return next
@@ -137,14 +139,31 @@ func (h *History) mergeReport(report *wire.HistoryReport) historyRelation {
 func (h *History) mergeEpochsLocked(epochs ...*wire.NodeEpoch) {
 	for _, epoch := range epochs {
 		if previous := h.epochs[epoch.NodeId]; previous != nil {
-			if epoch.Number <= previous.Number {
-				continue
-			}
-			h.digest ^= hashPair(previous.NodeId, previous.Number)
+			h.digest ^= hashEpoch(previous)
+			epoch = mergeEpochs(previous, epoch)
 		}
-		h.digest ^= hashPair(epoch.NodeId, epoch.Number)
+		h.digest ^= hashEpoch(epoch)
 		h.epochs[epoch.NodeId] = epoch
 	}
+}
+
+func mergeEpochs(earlier, later *wire.NodeEpoch) *wire.NodeEpoch {
+	if earlier.Number > later.Number {
+		earlier, later = later, earlier
+	}
+	// A confirmed copy is no evidence against its original.
+	if !later.IsRolledBack && (earlier.IsRolledBack && earlier.Number == later.Number || containsNumber(later.LastStart, earlier.Number) && !hasForked(earlier, later)) {
+		later = later.CloneVT()
+		later.IsRolledBack = true
+	}
+	return later
+}
+
+func hashEpoch(epoch *wire.NodeEpoch) uint64 {
+	if epoch.IsRolledBack {
+		return hashPair(epoch.NodeId, ^epoch.Number)
+	}
+	return hashPair(epoch.NodeId, epoch.Number)
 }
 
 // hasForked reports whether later is from an original that has started again after earlier was confirmed on its copy.
@@ -156,7 +175,9 @@ func hasForked(earlier, later *wire.NodeEpoch) bool {
 }
 
 func hasSkipped(epoch *wire.NodeEpoch, number uint64) bool {
-	return slices.ContainsFunc(epoch.GetSkipped(), func(interval *wire.NodeEpoch_Interval) bool {
-		return interval.Start < number && number < interval.End
-	})
+	return slices.ContainsFunc(epoch.GetSkipped(), func(interval *wire.NodeEpoch_Interval) bool { return containsNumber(interval, number) })
+}
+
+func containsNumber(interval *wire.NodeEpoch_Interval, number uint64) bool {
+	return interval.GetStart() < number && number < interval.GetEnd()
 }

@@ -15,7 +15,8 @@ const maxLocateRouteCount = 4096
 func (d *Directory) registerHandlers() {
 	rpc.Handle(d.config.Server, methodGossip, d.handleGossip)
 	rpc.Handle(d.config.Server, methodGetUsage, d.handleGetUsage)
-	rpc.Handle(d.config.Server, kvclient.MethodLocate, func(_ context.Context, request *wire.LocateRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	rpc.Handle(d.config.Server, kvclient.MethodLocate, func(ctx context.Context, request *wire.LocateRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+		d.observeRecovery(ctx, request.RecoveredRange)
 		return d.locateRoutes(request), nil, nil
 	})
 	rpc.Handle(d.config.Server, kvclient.MethodGetSpace, func(context.Context, *wire.SpaceRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {

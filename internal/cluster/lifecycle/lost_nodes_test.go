@@ -12,20 +12,60 @@ import (
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
-func TestLostNodesThatReachOnlyEachOther(t *testing.T) {
+// restartOnlyLostNodes returns a client that has used the ranges that node 0 has recovered. Node 0 is then down.
+func (f *fixture) restartOnlyLostNodes() *kvclient.Client {
+	client := f.NewClient()
+	f.putKey(client, testGroup, "old")
+	time.Sleep(time.Second)
+	f.CrashNode(1, 2)
+	f.recoverInSteps(1, 2)
+	f.putKey(client, testGroup, "new")
+	time.Sleep(time.Second)
+	f.CrashNode(0)
+	f.RestartNode(1)
+	f.RestartNode(2)
+	return client
+}
+
+func TestClientThatHasSeenTheRecoveryStopsTheLostNodes(t *testing.T) {
 	runWithConfig(t, testcluster.Config{}, func(t *testing.T, f *fixture) {
-		client := f.NewClient()
-		f.putKey(client, testGroup, "old")
-		time.Sleep(time.Second)
+		nodeID := f.GetNode(1).GetID()
+		for _, client := range []*kvclient.Client{f.restartOnlyLostNodes(), f.NewClient()} {
+			_, err := client.Get(t.Context(), testGroup, []byte("key"))
+			require.ErrorIs(t, err, kvclient.ErrUnavailable)
+		}
+		f.RestartNode(0)
+		f.WaitUntil("a lost node has a new ID", func() bool { return f.GetNode(1).GetID() != nodeID })
+	})
+}
+
+func TestClientThatHasSeenARecoveryStopsNoClusterThatWasRestoredFromBeforeIt(t *testing.T) {
+	runWithConfig(t, testcluster.Config{UsesRealDirectories: true}, func(t *testing.T, f *fixture) {
+		f.putKey(f.NewClient(), testGroup, "restored")
+		f.CrashNode(0, 1, 2)
+		backups := []*testcluster.Disk{f.CopyDisk(0), f.CopyDisk(1), f.CopyDisk(2)}
+		for index := range backups {
+			f.RestartNode(index)
+		}
+		client := f.restartOnlyLostNodes()
 		f.CrashNode(1, 2)
-		f.recoverInSteps(1, 2)
-		f.putKey(client, testGroup, "new")
+		for index, backup := range backups {
+			f.RestoreDisk(index, backup)
+			f.RestartNode(index)
+		}
+		time.Sleep(10 * time.Second)
 		f.CrashNode(0)
-		f.RestartNode(1)
-		f.RestartNode(2)
 		_, err := client.Get(t.Context(), testGroup, []byte("key"))
 		require.ErrorIs(t, err, kvclient.ErrUnavailable)
+		value, err := f.NewClient().Get(t.Context(), testGroup, []byte("key"))
+		require.NoError(t, err)
+		require.Equal(t, "restored", string(value.GetData()))
+	})
+}
 
+func TestLostNodesThatReachOnlyEachOther(t *testing.T) {
+	runWithConfig(t, testcluster.Config{}, func(t *testing.T, f *fixture) {
+		f.restartOnlyLostNodes().Close()
 		knownbug.ExpectFailure(t, "K23", func() error {
 			if value, err := f.NewClient().Get(t.Context(), testGroup, []byte("key")); err == nil && string(value.GetData()) != "new" {
 				return fmt.Errorf("a new client reads %q after the acknowledged write of %q", value.GetData(), "new")

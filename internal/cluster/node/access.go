@@ -14,7 +14,7 @@ func (i *instance) openEndpoints() (err error) {
 	serverConfig := rpc.ServerConfig{Network: config.Network, Address: config.ListenAddress, Credential: config.Credential, Logger: config.Logger}
 	serverConfig.IsStalled = func() bool {
 		m := i.member.Load()
-		return m != nil && m.store.GetHost().IsStalled()
+		return m != nil && (m.store.GetHost().IsStalled() || m.directory.HasMissedRecovery())
 	}
 	if err := i.openClient(); err != nil {
 		return err

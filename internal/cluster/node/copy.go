@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/storage/payload"
 	"github.com/nereidfs/nereid/internal/storage/wal"
@@ -145,6 +146,14 @@ func (i *instance) checkFormerAddress() error {
 			i.config.DataDirectory, ID(i.self.NodeId), saved.Node.GetAddress())
 	}
 	return nil
+}
+
+// hasRunningSuccessor reports whether another node answers at the address of nodeID, whose disk has therefore not been put back.
+func (m *member) hasRunningSuccessor(nodeID uint64) bool {
+	former, _ := m.directory.FindMember(nodeID)
+	return slices.ContainsFunc(m.directory.ListMembers(), func(peer gossip.Member) bool {
+		return peer.Liveness == gossip.Live && peer.Record.NodeId != nodeID && peer.Record.Address == former.Record.GetAddress()
+	})
 }
 
 // acceptCopy makes the copy an original once it has every write that its peers know of.

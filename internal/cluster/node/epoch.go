@@ -19,10 +19,19 @@ func (i *instance) markUnconfirmed() error {
 	if i.isFirstStart {
 		return nil
 	}
-	saved, _ := readMembershipFile(i.config, getStoreDirectory(i.config)) // Only an identity of disk format 2 needs it.
+	saved, _ := readMembershipFile(i.config, getStoreDirectory(i.config)) // recoverMembership reports its loss.
 	i.identity.Address = cmp.Or(i.identity.Address, saved.GetNode().GetAddress(), i.self.Address)
 	if i.identity.Manifest == nil || !i.copyDetector.isCopy() && i.identity.Address == i.self.Address {
 		return nil
+	}
+	// The membership file must be no later than the engine, so gossip must not have updated it.
+	isLater := slices.ContainsFunc(saved.GetMembership().GetHistory().GetEpochs(), func(epoch *wire.NodeEpoch) bool {
+		return epoch.NodeId == i.self.NodeId && epoch.Number > i.identity.Epoch.GetNumber()
+	})
+	for _, peer := range saved.GetMembership().GetPeers() {
+		if peer.IsReplaced && !isLater && !i.identity.IsUnconfirmed {
+			i.identity.ReplacedNodeIds = append(i.identity.ReplacedNodeIds, peer.NodeId)
+		}
 	}
 	i.identity.IsUnconfirmed = true
 	return saveIdentity(i.engine, i.identity)
@@ -34,13 +43,13 @@ func (i *instance) openHistory(saved *wire.History) (*gossip.History, error) {
 	if i.identity.IsUnconfirmed {
 		return history, nil
 	}
-	return history, i.advanceEpoch(history)
+	return history, i.advanceEpoch(history, true)
 }
 
 // advanceEpoch also confirms the node.
-func (i *instance) advanceEpoch(history *gossip.History) error {
-	next := history.BuildNextEpoch()
-	i.identity.Epoch, i.identity.Address, i.identity.IsUnconfirmed = next, i.self.Address, false
+func (i *instance) advanceEpoch(history *gossip.History, isStart bool) error {
+	next := history.BuildNextEpoch(isStart)
+	i.identity.Epoch, i.identity.Address, i.identity.IsUnconfirmed, i.identity.ReplacedNodeIds = next, i.self.Address, false, nil
 	if err := saveIdentity(i.engine, i.identity); err != nil {
 		return fmt.Errorf("begin epoch %d: %w", next.Number, err)
 	}
@@ -51,12 +60,16 @@ func (i *instance) advanceEpoch(history *gossip.History) error {
 // runEpochs confirms the node. It then advances the epoch after each join, so that a copy of the running node lacks one that the new member knows.
 func (i *instance) runEpochs(m *member, isUnconfirmed bool, nodeCount int) {
 	for clock.Sleep(i.lifetime, epochCheckInterval) {
+		if m.history.GetEpoch(m.nodeID).IsRolledBack {
+			i.fail(fmt.Errorf("%w: a peer has seen an epoch that the disk never had", replication.ErrStaleDisk))
+			return
+		}
 		currentCount := m.history.CountNodes()
 		if isUnconfirmed && !hasRejoinedRanges(m.store.GetHost()) || !isUnconfirmed && currentCount == nodeCount {
 			continue
 		}
 		isUnconfirmed, nodeCount = false, currentCount
-		if err := i.advanceEpoch(m.history); err != nil {
+		if err := i.advanceEpoch(m.history, false); err != nil {
 			i.fail(err)
 		}
 	}

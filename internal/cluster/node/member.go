@@ -148,22 +148,23 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 	})
 	m.router = kvclient.New(kvclient.Config{RPC: i.client, SeedAddresses: []string{i.self.Address}, Logger: config.Logger})
 	m.revoker = delegation.NewRevoker(m.router)
-	isCopy := i.copyDetector.isCopy()
+	isCopy, replacedIDs := i.copyDetector.isCopy(), i.identity.ReplacedNodeIds
 	m.store, err = kvserver.Open(kvserver.Config{
 		Replication: replication.Config{
-			NodeID:           i.self.NodeId,
-			Engine:           i.engine,
-			Client:           i.client,
-			Server:           i.server,
-			Clock:            config.Clock,
-			Logger:           config.Logger,
-			RequiresAllPeers: isCopy && !config.TrustsCopiedDirectory,
-			History:          m.history,
-			FindRoute:        m.directory.FindRoute,
-			ResolveAddress:   m.directory.ResolveAddress,
-			IsDrained:        func() bool { return m.directory.GetOwnMode() != wire.NodeMode_SERVING },
-			OnRouteChange:    m.directory.InsertRoute,
-			OnFailure:        i.fail,
+			NodeID:            i.self.NodeId,
+			Engine:            i.engine,
+			Client:            i.client,
+			Server:            i.server,
+			Clock:             config.Clock,
+			Logger:            config.Logger,
+			RequiresAllPeers:  isCopy && !config.TrustsCopiedDirectory,
+			History:           m.history,
+			HasLeftBeforeCopy: func(nodeID uint64) bool { return slices.Contains(replacedIDs, nodeID) && m.hasRunningSuccessor(nodeID) },
+			FindRoute:         m.directory.FindRoute,
+			ResolveAddress:    m.directory.ResolveAddress,
+			IsDrained:         func() bool { return m.directory.GetOwnMode() != wire.NodeMode_SERVING },
+			OnRouteChange:     m.directory.InsertRoute,
+			OnFailure:         i.fail,
 		},
 		IsFirstStart:     i.isFirstStart,
 		Payloads:         i.payloads,

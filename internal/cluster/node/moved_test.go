@@ -72,3 +72,32 @@ func TestCopyAtAnotherAddressStartsOnlyWithoutItsOriginal(t *testing.T) {
 		require.NoError(t, copied.Close())
 	})
 }
+
+func TestCopyWaitsOnlyForADiskThatWasReplacedAfterIt(t *testing.T) {
+	for name, isReplacedFirst := range map[string]bool{"replaced before the copy": true, "replaced after the copy": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true})
+				putValue(t, cluster.NewClient(), "saved")
+				cluster.StopNode(2)
+				cluster.WipeDisk(2)
+				if isReplacedFirst {
+					cluster.RestartNode(2)
+					time.Sleep(5 * time.Second)
+					cluster.StopNode(2)
+				}
+				visitIndexes(cluster.StopNode, 0, 1)
+				visitIndexes(func(index int) { cluster.RestoreDisk(index, cluster.CopyDisk(index)) }, 0, 1)
+				for range 2 {
+					visitIndexes(cluster.RestartNode, 0, 1, 2)
+					time.Sleep(20 * time.Second)
+					require.Equal(t, isReplacedFirst, cluster.GetStore(0).GetHost().IsVoting())
+					if isReplacedFirst {
+						assert.Equal(t, "saved", getValue(t, cluster.NewClient()))
+					}
+					visitIndexes(cluster.StopNode, 0, 1, 2)
+				}
+			})
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,5 +29,25 @@ func TestSnapshotOfAWholeMachineWhileItsWitnessIsDown(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+func TestNodeThatSharesNoRangeRevealsTheSnapshotOfAWholeMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{ConfigureNode: func(_ int, config *node.Config) { config.MarkerDirectory = "" }})
+		cluster.AddNode()
+		putValue(t, cluster.NewClient(), "old")
+		visitIndexes(cluster.StopNode, 2, 0)
+		snapshot := cluster.CopyDisk(0)
+		cluster.RestartNode(0)
+		putValue(t, cluster.NewClient(), "new")
+		time.Sleep(5 * time.Second)
+		cluster.CrashNode(0, 1)
+		cluster.RestoreDisk(0, snapshot)
+
+		visitIndexes(cluster.RestartNode, 2, 0)
+		requireUnavailable(t, cluster.NewClient())
+		cluster.RestartNode(1)
+		require.Equal(t, "new", getValue(t, cluster.NewClient()))
 	})
 }

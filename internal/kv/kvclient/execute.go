@@ -138,6 +138,9 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 				// A different leader implies a later term.
 				c.routes.Insert(&wire.Route{Range: route.Range, LeaderNodeId: nodeID, Term: route.Term + min(route.LeaderNodeId, 1)})
 			}
+			if response.LastCommand.GetRecoveryNumber() > route.Range.GetRecoveryNumber() {
+				c.fetchRouteInBackground(nodeID, call.request.Group) // The old route leads to the lost nodes too.
+			}
 			return response, attachment, nil
 		}
 		if finalError := finalErrors[response.GetError().GetCode()]; finalError != nil {
@@ -162,6 +165,12 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 // refreshRouteInBackground is for a route that is usable but out of date.
 func (c *Client) refreshRouteInBackground(group uint64) {
 	c.startBackground(func() { _ = c.refreshRoute(c.lifetime, group) })
+}
+
+// fetchRouteInBackground is refreshRouteInBackground from a node that is known to have a newer route.
+func (c *Client) fetchRouteInBackground(nodeID, group uint64) {
+	address, _ := c.getAddress(nodeID)
+	c.startBackground(func() { _ = c.fetchRoutes(c.lifetime, group, func() string { return address }) })
 }
 
 // chooseNode prefers the leader, and avoids unreachable nodes and the node of the last failed attempt.

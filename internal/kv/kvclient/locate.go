@@ -87,11 +87,18 @@ func (c *Client) VisitRanges(
 
 // refreshRoute asks one node for the routes from group on. Concurrent calls for a group share the request.
 func (c *Client) refreshRoute(ctx context.Context, group uint64) error {
+	return c.fetchRoutes(ctx, group, c.drawAddress)
+}
+
+func (c *Client) fetchRoutes(ctx context.Context, group uint64, chooseAddress func() string) error {
 	result := c.locateCalls.DoChan(strconv.FormatUint(group, 16), func() (any, error) {
 		ctx, cancel := context.WithTimeout(c.lifetime, c.timeout)
 		defer cancel()
-		response := &wire.LocateResponse{}
-		err := c.callNode(ctx, c.drawAddress(), MethodLocate, &wire.LocateRequest{FirstGroup: group, RouteLimit: locateRouteLimit}, response)
+		request, response := &wire.LocateRequest{FirstGroup: group, RouteLimit: locateRouteLimit}, &wire.LocateResponse{}
+		if known := c.routes.Find(group).GetRange(); known.GetRecoveryNumber() > 0 {
+			request.RecoveredRange = known
+		}
+		err := c.callNode(ctx, chooseAddress(), MethodLocate, request, response)
 		if err == nil {
 			c.cacheLocations(response)
 		}

@@ -27,6 +27,8 @@ type Config struct {
 	// range has confirmed the write counter, not only the reachable ones, and keeps
 	// each log floor until it is reached. It suits a data directory that is known to be a copy.
 	RequiresAllPeers bool
+	// HasLeftBeforeCopy, if not nil, exempts from RequiresAllPeers a node that cannot have seen a later write. It must not block.
+	HasLeftBeforeCopy func(nodeID uint64) bool
 	// FindRoute, if not nil, returns what the node has heard of the range of group, or nil. It must not block.
 	FindRoute func(group uint64) *wire.Route
 	// History, if not nil, excludes the peers that a restore has separated from this node.

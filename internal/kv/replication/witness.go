@@ -22,7 +22,9 @@ func (h *Host) waitForWitnesses() {
 	defer cancel()
 	stored := slices.DeleteFunc(h.listPeers(), func(p *peer) bool { return !p.sharesRanges() })
 	isFetching := map[*peer]bool{}
-	isAwaited := func(p *peer) bool { return !p.hasReportedPositions.Load() }
+	isAwaited := func(p *peer) bool {
+		return !p.hasReportedPositions.Load() && (h.config.HasLeftBeforeCopy == nil || !h.config.HasLeftBeforeCopy(p.nodeID))
+	}
 	for {
 		current := h.listCurrentWitnesses()
 		for _, p := range slices.Concat(stored, current) {

@@ -602,7 +602,11 @@ type NodeEpoch struct {
 	// number rises with each start and each new member. It is at least the time in Unix microseconds.
 	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// skipped has the numbers between the epoch of each confirmed copy of the directory and its confirmation.
-	Skipped       []*NodeEpoch_Interval `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped []*NodeEpoch_Interval `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	// last_start has the numbers that the latest start on an original directory has skipped.
+	LastStart *NodeEpoch_Interval `protobuf:"bytes,4,opt,name=last_start,json=lastStart,proto3" json:"last_start,omitempty"`
+	// Any node that held a number of last_start sets is_rolled_back.
+	IsRolledBack  bool `protobuf:"varint,5,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +660,20 @@ func (x *NodeEpoch) GetSkipped() []*NodeEpoch_Interval {
 		return x.Skipped
 	}
 	return nil
+}
+
+func (x *NodeEpoch) GetLastStart() *NodeEpoch_Interval {
+	if x != nil {
+		return x.LastStart
+	}
+	return nil
+}
+
+func (x *NodeEpoch) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
+	}
+	return false
 }
 
 // History has the latest known epoch of each node, in order of node ID.
@@ -883,11 +901,14 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x01(\v2\x1a.nereid.wire.GossipChangesR\achanges\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.nereid.wire.GossipCursorR\x06cursor\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x124\n" +
-	"\ahistory\x18\x04 \x01(\v2\x1a.nereid.wire.HistoryReportR\ahistory\"\xab\x01\n" +
+	"\ahistory\x18\x04 \x01(\v2\x1a.nereid.wire.HistoryReportR\ahistory\"\x91\x02\n" +
 	"\tNodeEpoch\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x129\n" +
-	"\askipped\x18\x03 \x03(\v2\x1f.nereid.wire.NodeEpoch.IntervalR\askipped\x1a2\n" +
+	"\askipped\x18\x03 \x03(\v2\x1f.nereid.wire.NodeEpoch.IntervalR\askipped\x12>\n" +
+	"\n" +
+	"last_start\x18\x04 \x01(\v2\x1f.nereid.wire.NodeEpoch.IntervalR\tlastStart\x12$\n" +
+	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\x1a2\n" +
 	"\bInterval\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"9\n" +
@@ -939,13 +960,14 @@ var file_internal_net_wire_gossip_proto_depIdxs = []int32{
 	3,  // 8: nereid.wire.GossipResponse.cursor:type_name -> nereid.wire.GossipCursor
 	9,  // 9: nereid.wire.GossipResponse.history:type_name -> nereid.wire.HistoryReport
 	10, // 10: nereid.wire.NodeEpoch.skipped:type_name -> nereid.wire.NodeEpoch.Interval
-	7,  // 11: nereid.wire.History.epochs:type_name -> nereid.wire.NodeEpoch
-	8,  // 12: nereid.wire.HistoryReport.history:type_name -> nereid.wire.History
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 11: nereid.wire.NodeEpoch.last_start:type_name -> nereid.wire.NodeEpoch.Interval
+	7,  // 12: nereid.wire.History.epochs:type_name -> nereid.wire.NodeEpoch
+	8,  // 13: nereid.wire.HistoryReport.history:type_name -> nereid.wire.History
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_gossip_proto_init() }

@@ -34,8 +34,10 @@ type NodeIdentity struct {
 	Address string `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
 	// is_unconfirmed is set from a start on a copy or at another address, until each of the node's ranges has had a leader.
 	IsUnconfirmed bool `protobuf:"varint,8,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// replaced_node_ids accompanies is_unconfirmed. It has the nodes whose disks had been replaced when the copy was taken.
+	ReplacedNodeIds []uint64 `protobuf:"fixed64,9,rep,packed,name=replaced_node_ids,json=replacedNodeIds,proto3" json:"replaced_node_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeIdentity) Reset() {
@@ -108,6 +110,13 @@ func (x *NodeIdentity) GetIsUnconfirmed() bool {
 		return x.IsUnconfirmed
 	}
 	return false
+}
+
+func (x *NodeIdentity) GetReplacedNodeIds() []uint64 {
+	if x != nil {
+		return x.ReplacedNodeIds
+	}
+	return nil
 }
 
 // ClusterManifest is the initial state of a cluster. It never changes, and every member stores it.
@@ -564,14 +573,15 @@ var File_internal_net_wire_node_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/net/wire/node.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\"\x85\x02\n" +
+	"\x1cinternal/net/wire/node.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\"\xb1\x02\n" +
 	"\fNodeIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x128\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x1c.nereid.wire.ClusterManifestR\bmanifest\x12'\n" +
 	"\x0fis_bootstrapped\x18\x04 \x01(\bR\x0eisBootstrapped\x12,\n" +
 	"\x05epoch\x18\x06 \x01(\v2\x16.nereid.wire.NodeEpochR\x05epoch\x12\x18\n" +
 	"\aaddress\x18\a \x01(\tR\aaddress\x12%\n" +
-	"\x0eis_unconfirmed\x18\b \x01(\bR\risUnconfirmedJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xe4\x01\n" +
+	"\x0eis_unconfirmed\x18\b \x01(\bR\risUnconfirmed\x12*\n" +
+	"\x11replaced_node_ids\x18\t \x03(\x06R\x0freplacedNodeIdsJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xe4\x01\n" +
 	"\x0fClusterManifest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +

@@ -453,11 +453,13 @@ func (x *NodeAddress) GetAddress() string {
 // LocateRequest asks any node for the routes that it knows, in group order,
 // beginning with the range that contains first_group.
 type LocateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstGroup    uint64                 `protobuf:"fixed64,1,opt,name=first_group,json=firstGroup,proto3" json:"first_group,omitempty"`
-	RouteLimit    uint32                 `protobuf:"varint,2,opt,name=route_limit,json=routeLimit,proto3" json:"route_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FirstGroup uint64                 `protobuf:"fixed64,1,opt,name=first_group,json=firstGroup,proto3" json:"first_group,omitempty"`
+	RouteLimit uint32                 `protobuf:"varint,2,opt,name=route_limit,json=routeLimit,proto3" json:"route_limit,omitempty"`
+	// recovered_range is the range that the sender knows for first_group, if that descends from a recovery.
+	RecoveredRange *RangeDescriptor `protobuf:"bytes,3,opt,name=recovered_range,json=recoveredRange,proto3" json:"recovered_range,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LocateRequest) Reset() {
@@ -502,6 +504,13 @@ func (x *LocateRequest) GetRouteLimit() uint32 {
 		return x.RouteLimit
 	}
 	return 0
+}
+
+func (x *LocateRequest) GetRecoveredRange() *RangeDescriptor {
+	if x != nil {
+		return x.RecoveredRange
+	}
+	return nil
 }
 
 type LocateResponse struct {
@@ -866,12 +875,13 @@ const file_internal_net_wire_range_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"@\n" +
 	"\vNodeAddress\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"Q\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x98\x01\n" +
 	"\rLocateRequest\x12\x1f\n" +
 	"\vfirst_group\x18\x01 \x01(\x06R\n" +
 	"firstGroup\x12\x1f\n" +
 	"\vroute_limit\x18\x02 \x01(\rR\n" +
-	"routeLimit\"t\n" +
+	"routeLimit\x12E\n" +
+	"\x0frecovered_range\x18\x03 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x0erecoveredRange\"t\n" +
 	"\x0eLocateResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.nereid.wire.RouteR\x06routes\x126\n" +
 	"\taddresses\x18\x02 \x03(\v2\x18.nereid.wire.NodeAddressR\taddresses\"\x0e\n" +
@@ -935,16 +945,17 @@ var file_internal_net_wire_range_proto_depIdxs = []int32{
 	3,  // 2: nereid.wire.RangeDescriptor.former_replicas:type_name -> nereid.wire.ReplicaDescriptor
 	0,  // 3: nereid.wire.ReplicaDescriptor.role:type_name -> nereid.wire.ReplicaDescriptor.Role
 	1,  // 4: nereid.wire.Route.range:type_name -> nereid.wire.RangeDescriptor
-	4,  // 5: nereid.wire.LocateResponse.routes:type_name -> nereid.wire.Route
-	5,  // 6: nereid.wire.LocateResponse.addresses:type_name -> nereid.wire.NodeAddress
-	10, // 7: nereid.wire.SpaceResponse.files:type_name -> nereid.wire.FileSpace
-	12, // 8: nereid.wire.SpaceResponse.overfill_levels:type_name -> nereid.wire.SpaceResponse.OverfillLevelsEntry
-	2,  // 9: nereid.wire.PayloadReference.code:type_name -> nereid.wire.ErasureCode
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 5: nereid.wire.LocateRequest.recovered_range:type_name -> nereid.wire.RangeDescriptor
+	4,  // 6: nereid.wire.LocateResponse.routes:type_name -> nereid.wire.Route
+	5,  // 7: nereid.wire.LocateResponse.addresses:type_name -> nereid.wire.NodeAddress
+	10, // 8: nereid.wire.SpaceResponse.files:type_name -> nereid.wire.FileSpace
+	12, // 9: nereid.wire.SpaceResponse.overfill_levels:type_name -> nereid.wire.SpaceResponse.OverfillLevelsEntry
+	2,  // 10: nereid.wire.PayloadReference.code:type_name -> nereid.wire.ErasureCode
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_range_proto_init() }

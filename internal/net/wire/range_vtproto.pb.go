@@ -141,6 +141,7 @@ func (m *LocateRequest) CloneVT() *LocateRequest {
 	r := new(LocateRequest)
 	r.FirstGroup = m.FirstGroup
 	r.RouteLimit = m.RouteLimit
+	r.RecoveredRange = m.RecoveredRange.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -617,6 +618,16 @@ func (m *LocateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveredRange != nil {
+		size, err := m.RecoveredRange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.RouteLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RouteLimit))
 		i--
@@ -1053,6 +1064,10 @@ func (m *LocateRequest) SizeVT() (n int) {
 	}
 	if m.RouteLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RouteLimit))
+	}
+	if m.RecoveredRange != nil {
+		l = m.RecoveredRange.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1925,6 +1940,42 @@ func (m *LocateRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredRange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RecoveredRange == nil {
+				m.RecoveredRange = &RangeDescriptor{}
+			}
+			if err := m.RecoveredRange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

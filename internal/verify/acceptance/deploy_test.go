@@ -156,6 +156,13 @@ func (d *deployment) startMount(machine string) (string, *daemon) {
 	return mountPoint, startDaemon(d.t, d.directory, "mount", mountPoint, "--config", d.getPath(machine, "client.toml"))
 }
 
+func TestNodeKeepsAMarkerOutsideItsDataDirectoryByDefault(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob(deployCluster(t, "").getPath("node0", "markers", "*", "log-*"))
+	require.NoError(t, err)
+	assert.NotEmpty(t, paths)
+}
+
 func TestSeparateProcessesFormCluster(t *testing.T) {
 	t.Parallel()
 	d := deployCluster(t, "")
