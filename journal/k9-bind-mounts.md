@@ -6,6 +6,8 @@
 
 **Fix** (`submounts.go`). The mount follows its `mountinfo`. A directory with a mount on or below it keeps its node under a new name, so `d_splice_alias` moves its entry. If the old name is looked up first, the mount finds the new path in the store and looks that up itself.
 
+**A second fix** covers other namespaces, such as those of containers, whose changes nothing reports. When a cached directory vanishes or appears under another name, the mount reads the table of each namespace in `/proc`. It spends at most a quarter of its time on that.
+
 **A failed attempt.** That first lookup was answered with `ESTALE`, so that the kernel would repeat the call. It detaches the entry, on Linux 7.3 too. `fuse_dentry_revalidate` spares it only for `EINTR`, `ENOMEM` and success, which would resolve a name that has gone.
 
 **What remains.**
@@ -13,8 +15,8 @@
 - A mount on a file that is itself renamed. `d_splice_alias` moves only directories, so no fix is possible.
 - A revalidation of the old name that arrives after the move, as in [N41](n41-getcwd-after-local-rename.md).
 - Several changes before the first lookup: the new path passes a name that the kernel still has for a directory with mounts (`mv b c; mv a b`), or the old parent has been removed. The mount moves one directory at a time.
-- Mounts in other namespaces only. No request shows them. Moving every directory would give `EINTR` after each remote rename.
+- Mounts in a namespace without an inspectable process, as for a sidecar, or made since a search that has just ended. No request shows them. Moving every directory would give `EINTR` after each remote rename.
 
-**Cost.** That `EINTR`, which has no effect, and a listing of each ancestor. The first lookup of any directory makes one `poll` call.
+**Cost.** That `EINTR`, which has no effect, and a listing of each ancestor. The first lookup of any directory makes one `poll` call. With 600 processes on an overloaded machine, the first `stat` of a remotely renamed directory took 14 to 27 ms instead of 3.5 ms, and that of 500 took 1.1 to 2.3 times as long.
 
-**Tests.** `TestBindMountSurvivesRemoteRename`. `TestBindMountOnFileSurvivesRemoteRename` is the expected failure.
+**Tests.** `TestBindMountSurvivesRemoteRename`, `TestBindMountInOtherNamespaceSurvivesRemoteRename`. `TestBindMountOnFileSurvivesRemoteRename` is the expected failure.

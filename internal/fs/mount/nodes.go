@@ -67,14 +67,17 @@ type nodeTable struct {
 	nodes map[uint64]*node
 	// bindings[name].name == name.
 	bindings map[nodeName]*node
-	lastID   uint64
+	// nodeCounts counts the nodes of each inode that is not a regular file.
+	nodeCounts map[uint64]int
+	lastID     uint64
 }
 
 func newNodeTable(rootInode uint64) *nodeTable {
 	return &nodeTable{
-		nodes:    map[uint64]*node{fuse.FUSE_ROOT_ID: {id: fuse.FUSE_ROOT_ID, inode: rootInode}},
-		bindings: make(map[nodeName]*node),
-		lastID:   fuse.FUSE_ROOT_ID,
+		nodes:      map[uint64]*node{fuse.FUSE_ROOT_ID: {id: fuse.FUSE_ROOT_ID, inode: rootInode}},
+		bindings:   make(map[nodeName]*node),
+		nodeCounts: make(map[uint64]int),
+		lastID:     fuse.FUSE_ROOT_ID,
 	}
 }
 
@@ -163,9 +166,23 @@ func (t *nodeTable) addLocked(name nodeName, inode uint64, isRegular bool) *node
 	t.lastID++
 	added := &node{id: t.lastID, inode: inode, isRegular: isRegular}
 	added.cache.initialize()
-	t.nodes[added.id] = added
+	t.insertLocked(added)
 	t.bindLocked(name, added)
 	return added
+}
+
+func (t *nodeTable) insertLocked(n *node) {
+	if t.nodes[n.id] == nil && !n.isRegular {
+		t.nodeCounts[n.inode]++
+	}
+	t.nodes[n.id] = n
+}
+
+// hasNode reports whether the kernel has an inode for directory.
+func (t *nodeTable) hasNode(directory uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.nodeCounts[directory] > 0
 }
 
 // bindLocked binds name to n, or unbinds it if n is nil.
@@ -199,7 +216,7 @@ func (t *nodeTable) unbindNode(n *node) string {
 func (t *nodeTable) addReference(n *node) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.nodes[n.id] = n
+	t.insertLocked(n)
 	n.lookupCount++
 }
 
@@ -237,6 +254,9 @@ func (t *nodeTable) forget(id, lookupCount uint64) {
 	}
 	forgotten.releaseInodeLocked()
 	delete(t.nodes, id)
+	if t.nodeCounts[forgotten.inode]--; t.nodeCounts[forgotten.inode] <= 0 {
+		delete(t.nodeCounts, forgotten.inode)
+	}
 	if t.bindings[forgotten.name] == forgotten {
 		delete(t.bindings, forgotten.name)
 	}

@@ -7,24 +7,29 @@ package mount
 import (
 	"context"
 	"errors"
-	"path/filepath"
+	"maps"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
-// submountTable follows the mounts below the mount point, in the mount namespace of this process.
+// submountScanFactor is the time from one search for mounts to the next, in multiples of its duration.
+const submountScanFactor = 4
+
+// submountTable follows the mounts on the directories of this filesystem, in every mount namespace that /proc shows.
 type submountTable struct {
 	mutex sync.Mutex
-	// descriptor reports each change of that namespace once. It is -1 if /proc is unavailable.
+	// descriptor reports each change of the namespace of this process once. It is -1 if /proc is unavailable.
 	descriptor int
+	// nextScanTime spares a listing of many renamed directories a search of all namespaces for each.
+	nextScanTime time.Time
 	// directories holds, by inode, each directory on the path to one of them.
 	directories map[uint64]*node
 	// formerNames maps the nodeName from which one of those has been rebound to its *node. The kernel may have yet to move it.
@@ -35,28 +40,41 @@ type submountTable struct {
 
 func openSubmountTable() *submountTable {
 	descriptor, _ := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	return &submountTable{descriptor: descriptor}
+	return &submountTable{descriptor: descriptor, directories: map[uint64]*node{}}
 }
 
 func (t *submountTable) close() { _ = unix.Close(t.descriptor) }
 
-// listSubmounts returns the mounts on and below path, which begins at the root of the mount.
-func (s *server) listSubmounts(path string) []*mountinfo.Info {
-	mounts, _ := mountinfo.GetMounts(mountinfo.PrefixFilter(filepath.Join(s.connection.mountPoint, path))) // The kernel then detaches them.
-	return mounts
+// listSubmountEntries returns the kernel's entries of the directories that have a mount on them or below them.
+func (s *server) listSubmountEntries() map[nodeName]*node {
+	entries := map[nodeName]*node{}
+	for _, path := range caller.ListSubmountPaths(s.connection.device) {
+		parentID := uint64(fuse.FUSE_ROOT_ID)
+		for component := range strings.SplitSeq(strings.TrimPrefix(path, "/"), "/") {
+			name := nodeName{parentID, component}
+			bound := s.nodes.findBinding(name)
+			if former, isFormer := s.submounts.formerNames.Load(name); isFormer && bound == nil {
+				bound = former.(*node)
+			}
+			if bound == nil || bound.directoryAttributes.Load() == nil {
+				break
+			}
+			entries[name], parentID = bound, bound.id
+		}
+	}
+	return entries
 }
 
 // findDepartedDirectory returns the directory that the kernel still has under name, if that has a mount on it or below it.
 func (s *server) findDepartedDirectory(name nodeName, bound *node) *node {
 	departed := bound
-	if former, isFormer := s.submounts.formerNames.Load(name); isFormer {
+	if former, isFormer := s.submounts.formerNames.Load(name); isFormer && bound == nil {
 		departed = former.(*node)
 	}
-	parent := s.nodes.findNode(name.parentID)
-	if departed == nil || parent == nil || departed.directoryAttributes.Load() == nil {
+	if departed == nil || departed.directoryAttributes.Load() == nil {
 		return nil
 	}
-	if departed.move.Load() != nil || s.findSubmountDirectory(departed.inode) != departed || len(s.listSubmounts(s.nodes.getPath(parent)+"/"+name.name)) == 0 {
+	if departed.move.Load() != nil || s.findSubmountDirectory(departed.inode, true) != departed || s.listSubmountEntries()[name] != departed {
 		s.submounts.formerNames.Delete(name)
 		return nil
 	}
@@ -64,25 +82,20 @@ func (s *server) findDepartedDirectory(name nodeName, bound *node) *node {
 }
 
 // findSubmountDirectory returns the node of inode if there is a mount on it or below it, and otherwise nil.
-func (s *server) findSubmountDirectory(inode uint64) *node {
+// Nothing reports the changes of other namespaces, so it looks for those only with mayHaveMoved.
+func (s *server) findSubmountDirectory(inode uint64, mayHaveMoved bool) *node {
 	t := s.submounts
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(t.descriptor), Events: unix.POLLPRI}}, 0); count > 0 {
-		t.directories = map[uint64]*node{}
-		for _, mount := range s.listSubmounts("") {
-			path := strings.TrimPrefix(mount.Mountpoint, s.connection.mountPoint+"/")
-			parentID := uint64(fuse.FUSE_ROOT_ID)
-			for name := range strings.SplitSeq(path, "/") {
-				bound := s.nodes.findBinding(nodeName{parentID, name})
-				if former, isFormer := t.formerNames.Load(nodeName{parentID, name}); isFormer && bound == nil {
-					bound = former.(*node)
-				}
-				if bound == nil || bound.directoryAttributes.Load() == nil {
-					break
-				}
-				t.directories[bound.inode], parentID = bound, bound.id
-			}
+	startTime := time.Now()
+	if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(t.descriptor), Events: unix.POLLPRI}}, 0); count > 0 || mayHaveMoved && startTime.After(t.nextScanTime) {
+		// No binding leads into a placeholder.
+		maps.DeleteFunc(t.directories, func(_ uint64, directory *node) bool { return !directory.isInPlaceholder.Load() })
+		for _, directory := range s.listSubmountEntries() {
+			t.directories[directory.inode] = directory
+		}
+		if mayHaveMoved {
+			t.nextScanTime = startTime.Add(submountScanFactor * time.Since(startTime))
 		}
 	}
 	return t.directories[inode]
@@ -99,7 +112,7 @@ func (s *server) keepSubmounts(ctx context.Context, header *fuse.InHeader, name 
 		return errInterrupted
 	}
 	if attributes != nil && attributes.IsDirectory() {
-		if moved := s.findSubmountDirectory(attributes.Inode); moved != nil && moved.move.Load() == nil {
+		if moved := s.findSubmountDirectory(attributes.Inode, s.nodes.hasNode(attributes.Inode)); moved != nil && moved.move.Load() == nil {
 			s.nodes.rebind(moved, name, func(formerName nodeName) { s.submounts.formerNames.Store(formerName, moved) })
 			if !s.isOwnThread(header) {
 				s.startMove(moved, s.nodes.getPath(moved)) // The caller may itself hold the locks of a rename.
