@@ -47,7 +47,7 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 			return err
 		}
 		handle := &fileHandle{node: target, file: file, flags: input.Flags, isBuffered: s.needsBufferedReads(input.Pid, input.Flags)}
-		return s.addFile(ctx, out, handle, attributes, nodeCache.refreshCache)
+		return s.addFile(ctx, input.Pid, out, handle, attributes, nodeCache.refreshCache)
 	})
 }
 
@@ -62,7 +62,7 @@ func (s *server) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, ou
 			})
 		if err == nil {
 			parent.recordChange()
-			err = s.addCreatedFile(ctx, out, nodeName{parent.id, name}, file, attributes, input.Flags)
+			err = s.addCreatedFile(ctx, out, nodeName{parent.id, name}, file, attributes, input)
 		}
 		return err
 	})
@@ -72,7 +72,7 @@ func (s *server) Tmpfile(_ <-chan struct{}, input *fuse.CreateIn, out *fuse.Crea
 	return s.serveNode(&input.InHeader, func(ctx context.Context, parent *node) error {
 		file, attributes, err := s.fileSystem.CreateUnnamed(ctx, getChangeCredentials(&input.InHeader, []*node{parent}, nil), parent.inode, int(input.Flags), input.Mode)
 		if err == nil {
-			err = s.addCreatedFile(ctx, out, nodeName{}, file, attributes, input.Flags)
+			err = s.addCreatedFile(ctx, out, nodeName{}, file, attributes, input)
 			// The kernel decrements the link count of the reply.
 			out.Nlink = 1
 		}
@@ -80,11 +80,11 @@ func (s *server) Tmpfile(_ <-chan struct{}, input *fuse.CreateIn, out *fuse.Crea
 	})
 }
 
-func (s *server) addCreatedFile(ctx context.Context, out *fuse.CreateOut, name nodeName, file *fs.File, attributes *fs.Attributes, flags uint32) error {
+func (s *server) addCreatedFile(ctx context.Context, out *fuse.CreateOut, name nodeName, file *fs.File, attributes *fs.Attributes, input *fuse.CreateIn) error {
 	created := s.nodes.create(name, attributes.Inode, true)
 	created.cache.lastAttributes.Store(attributes)
 	// The kernel has no inode to correct yet, so the reply has the confirmed size instead.
-	if err := s.addFile(ctx, &out.OpenOut, &fileHandle{node: created, file: file, flags: flags}, attributes, nodeCache.confirmVersion); err != nil {
+	if err := s.addFile(ctx, input.Pid, &out.OpenOut, &fileHandle{node: created, file: file, flags: input.Flags}, attributes, nodeCache.confirmVersion); err != nil {
 		s.nodes.forget(created.id, 1)
 		return err
 	}
@@ -94,7 +94,7 @@ func (s *server) addCreatedFile(ctx context.Context, out *fuse.CreateOut, name n
 
 // addFile gives handle to the kernel once prepareCache has succeeded. Otherwise it closes handle.
 func (s *server) addFile(
-	ctx context.Context, out *fuse.OpenOut, handle *fileHandle, attributes *fs.Attributes,
+	ctx context.Context, threadID uint32, out *fuse.OpenOut, handle *fileHandle, attributes *fs.Attributes,
 	prepareCache func(nodeCache, context.Context, fs.ContentVersion) error,
 ) error {
 	if handle.flags&unix.O_APPEND != 0 {
@@ -104,6 +104,9 @@ func (s *server) addFile(
 	handle.file.SetWritebackObserver(&handle.node.cache)
 	s.inodes.addHandle(handle)
 	cache.countHandle(handle.flags, 1)
+	if handle.flags&unix.O_APPEND != 0 {
+		cache.watchSizeLimit(threadID)
+	}
 	cache.subscribe()
 	if err := prepareCache(cache, ctx, attributes.GetContentVersion()); err != nil {
 		return errors.Join(err, s.closeFile(ctx, handle))

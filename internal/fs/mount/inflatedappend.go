@@ -88,6 +88,7 @@ func (w *directWrite) prepareInflatedAppend() error {
 	c := w.cache
 	if w.request.IsAppend {
 		c.hasAppended.Store(true)
+		c.watchSizeLimit(w.request.ThreadID)
 	}
 	if w.request.Offset < fs.MaxFileSize {
 		return nil
@@ -140,12 +141,13 @@ func (c nodeCache) startPositionRepair(request caller.Request) {
 
 // admitWriteEnd precedes the reply after which the kernel raises its cached size to endOffset. The caller holds refreshLock.
 func (c nodeCache) admitWriteEnd(threadID uint32, endOffset int64) {
-	isInflating := endOffset > fs.MaxFileSize
+	isInflating, passesEnd := endOffset > fs.MaxFileSize, false
 	c.admitSize(endOffset, func() {
 		c.recordRaiseLocked(threadID, endOffset)
 		c.isInflated = c.isInflated || isInflating
+		passesEnd = endOffset > c.version.Length
 	})
-	if isInflating {
+	if isInflating || passesEnd && c.hasLimitedAppender.Load() {
 		c.suspendAppends()
 	}
 }

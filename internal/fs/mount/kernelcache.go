@@ -44,6 +44,8 @@ type kernelCache struct {
 	starvedReadCount, allocationCount atomic.Int32
 	// suspensionFailureTime is nil, or when suspendAppends last released the inode lock without a refresh.
 	suspensionFailureTime atomic.Pointer[time.Time]
+	// hasLimitedAppender is set by watchSizeLimit, until handleCount is 0.
+	hasLimitedAppender atomic.Bool
 	// hasAppended reports a write with O_APPEND since handleCount was last 0. fcntl can set that flag without a request.
 	hasAppended    atomic.Bool
 	copies         pageCopies
@@ -56,7 +58,7 @@ type kernelCache struct {
 	// mutex guards the other fields.
 	mutex                                 sync.Mutex
 	handleCount, readerCount, writerCount int
-	// set is nil unless the node has a reader.
+	// set is nil unless the node has a reader or a limited appender.
 	set *fs.CacheSet
 	// version is the newest that the node has seen.
 	version fs.ContentVersion
@@ -121,7 +123,10 @@ func (c nodeCache) countHandle(flags uint32, delta int) {
 	if flags&unix.O_ACCMODE == unix.O_RDWR && !c.mayBeDirty {
 		c.mayBeDirty, c.pageTimestamp = true, 0 // The cached pages have no copies.
 	}
-	if c.readerCount == 0 {
+	if c.handleCount == 0 {
+		c.hasLimitedAppender.Store(false)
+	}
+	if !c.needsSubscriptionLocked() {
 		c.unsubscribeLocked()
 	}
 	if c.handleCount == 0 {
@@ -132,11 +137,15 @@ func (c nodeCache) countHandle(flags uint32, delta int) {
 	}
 }
 
-// subscribe makes the node a cache of its file if it has a reader, and returns c.set. confirmVersion must follow.
+func (c *kernelCache) needsSubscriptionLocked() bool {
+	return c.readerCount > 0 || c.hasLimitedAppender.Load()
+}
+
+// subscribe makes the node a cache of its file if it needs that, and returns c.set. confirmVersion must follow.
 func (c nodeCache) subscribe() *fs.CacheSet {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.set == nil && c.readerCount > 0 {
+	if c.set == nil && c.needsSubscriptionLocked() {
 		c.set = c.server.fileSystem.AddCache(c.node.inode, c)
 		c.subscriptionNumber++
 	}
@@ -157,7 +166,7 @@ func (c nodeCache) confirmVersion(ctx context.Context, observed fs.ContentVersio
 	set, hasPages := c.set, c.hasPages
 	c.mutex.Unlock()
 	if set != nil {
-		observed, err = set.Confirm(ctx, observed, hasPages)
+		observed, err = set.Confirm(ctx, observed, hasPages || c.hasLimitedAppender.Load())
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -187,7 +196,7 @@ func (c nodeCache) applyVersion(raisedSize int64) fs.ContentVersion {
 	version, resizeSequence, hasReader := c.version, c.resizeSequence, c.readerCount > 0
 	// A reply that changed the size would discard and zero cached bytes at an unknown time.
 	usesPages := hasReader && (c.hasPages || c.mayBeDirty)
-	needsLowering := (c.isInflated || usesPages && raisedSize == 0 && c.maxSize > version.Length) && !c.needsInflationLocked()
+	needsLowering := (c.isInflated || (usesPages || c.hasLimitedAppender.Load()) && raisedSize == 0 && c.maxSize > version.Length) && !c.needsInflationLocked()
 	c.mutex.Unlock()
 	c.waitForBufferedReads(version.Timestamp, true)
 	c.dropOutdatedPages(version)

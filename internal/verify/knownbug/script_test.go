@@ -25,7 +25,6 @@ var bugIDs = map[string]string{
 	"stopped_mount_stale_mapping":    "K15",
 	"mass_deletion_overruns_reserve": "K32",
 	"sidecar_vectored_append_torn":   "T5",
-	"append_limited_by_stale_size":   "T44",
 }
 
 func TestScriptsShowOpenBugs(t *testing.T) {

@@ -233,6 +233,15 @@ func newUnrelatedCallError(request Request, difference string) error {
 		ErrNotInspectable, request.ThreadID, difference)
 }
 
+// HasFileSizeLimit reports whether a thread is known to have a finite RLIMIT_FSIZE.
+func (i *Inspector) HasFileSizeLimit(threadID uint32) bool {
+	if threadID == 0 {
+		return false
+	}
+	limit, err := i.readFileSizeLimit(threadID)
+	return err == nil && limit < math.MaxInt64
+}
+
 // readFileSizeLimit returns the soft RLIMIT_FSIZE of a thread, at which the
 // kernel shortens a write. prlimit(2) would need CAP_SYS_RESOURCE.
 func (i *Inspector) readFileSizeLimit(threadID uint32) (int64, error) {
