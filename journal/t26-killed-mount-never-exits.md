@@ -12,7 +12,7 @@
 
 **Fix.** `nereid mount` starts itself again as `fuse-abort-guard`, with the connection's `abort` file of fusectl, which it mounts privately if necessary. The guard gets `PR_SET_PDEATHSIG` when the thread that started it dies. The end of a pipe would not do, because the blocked thread keeps every descriptor open.
 
-**What remains.** A kill of both processes at once, as of a whole cgroup, and a mount that can neither find nor mount fusectl. Only a living process can abort a connection.
+**What remains.** A kill of both processes at once, as of a whole cgroup, and a mount that can neither find nor mount fusectl. `fuse_abort_conn` has four callers: a write to fusectl and `umount -f`, which need a living process, and the last release of the device and of the superblock, which the blocked thread and its callers prevent. A cloned device would free only the notifications that wait for a request that has been read.
 
 **Cost.** One idle process for each mount.
 

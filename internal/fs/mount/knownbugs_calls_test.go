@@ -63,6 +63,12 @@ func TestNewOwnerChangesModeThroughOldDescriptor(t *testing.T) {
 	})
 }
 
+func TestRenameMovesFormerParentIntoItsFormerChild(t *testing.T) {
+	mounts := startMountPair(t)
+	_, moved := openMovedDirectory(t, mounts, "parent")
+	knownbug.ExpectFailure(t, "K20", func() error { return unix.Renameat(unix.AT_FDCWD, mounts[0]+"/parent", moved, "parent") })
+}
+
 func TestBindMountOnFileSurvivesRemoteRename(t *testing.T) {
 	localPath, remotePath := startMountPair(t).getPaths("file")
 	source := t.TempDir() + "/source"
