@@ -10,4 +10,20 @@ Found by the developers' own fault tests.
 
 **Test.** `TestRepeatedWriteThatCannotFitLeavesTheSpaceToOthers`.
 
-**Open: mass deletions.** One [overran a reserve of 4 MiB](faults.md) before the fixes of [N4](n4-checkpoints-exhaust-reserve.md). It did not recur with 25,769 files on full disks of 40 MiB, which kept 3.5 MiB free, or with 76,800 on 32 MiB. A loaded machine limited those runs to 400 and 800 deletions per second, and nothing paces deletions by the free space, so it stays listed. `mass_deletion_overruns_reserve.py` is the second run.
+## Mass deletions
+
+**Symptom.** 96 processes deleted 76,800 empty files from full disks of 32 MiB. Two of three nodes ran out of space and did not recover. Earlier runs on a loaded machine had been too slow to show it.
+
+**Cause.** A deletion first adds a log entry, an outcome that stays 40 to 80 s, and tombstones, and nothing limited its rate. Without space, the compaction that would free them fails too.
+
+| Attempt, one run each | Result |
+|---|---|
+| No limit | Two nodes without space, and every `rm` failed |
+| 300 transactions per second on a full leader | Steady for 40 s, which is when the collection of outcomes begins. Then all three nodes ran out of space. |
+| The fix | All files deleted in 89 s. No sample had under 3.3 MiB free, of a reserve of 4 MiB. |
+
+**Fix.** Once a replica has less available than its reserve, each leader paces the transactions of metadata ranges and the collection of their outcomes (`kvserver/reserve_pacer.go`). The rate is proportional to the space of the fullest replica, so it rises as the deletions take effect. The engine also runs fewer compactions at once when it has little space.
+
+**Cost.** By the formula, a leader on a full disk of 32 MiB admits 256 transactions per second, and 16 once half of the reserve is gone. From 8 GiB those limits are 65,536 and 4,096. No transaction waits more than 2 s, so thousands of concurrent callers can exceed the lowest rates.
+
+**Test.** `TestMassDeletionStaysWithinTheReserve` in `internal/fs`.

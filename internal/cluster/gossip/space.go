@@ -90,21 +90,27 @@ func (d *Directory) GetSpace() *wire.SpaceResponse {
 	return space
 }
 
-// FindUsage returns the space of the node nodeID, if that is live and has reported any. If its record shows at most
-// requiredBytes for rows, it asks the node: the record may predate a deletion that the caller's client has
-// already seen. Without an answer, the record stands.
-func (d *Directory) FindUsage(ctx context.Context, nodeID, requiredBytes uint64) (usage payload.Usage, isKnown bool) {
+// FindReportedUsage returns the space of the node nodeID, if that is live and has reported any.
+func (d *Directory) FindReportedUsage(nodeID uint64) (usage payload.Usage, isKnown bool) {
 	member, isKnown := d.FindMember(nodeID)
 	if !isKnown || member.Liveness != Live || member.Record.CapacityBytes == 0 {
 		return usage, false
 	}
-	if usage = getUsage(member.Record); usage.GetRowBytes() > requiredBytes {
-		return usage, true
+	return getUsage(member.Record), true
+}
+
+// FindUsage is FindReportedUsage, but if the record shows at most
+// requiredBytes for rows, it asks the node: the record may predate a deletion that the caller's client has
+// already seen. Without an answer, the record stands.
+func (d *Directory) FindUsage(ctx context.Context, nodeID, requiredBytes uint64) (usage payload.Usage, isKnown bool) {
+	if usage, isKnown = d.FindReportedUsage(nodeID); !isKnown || usage.GetRowBytes() > requiredBytes {
+		return usage, isKnown
 	}
+	member, _ := d.FindMember(nodeID)
 	ctx, cancel := context.WithTimeout(ctx, usageCallTimeout)
 	defer cancel()
 	current := &wire.NodeRecord{}
-	if _, err := d.config.Client.Call(ctx, member.Record.Address, methodGetUsage, &wire.SpaceRequest{}, current, nil); err == nil && current.NodeId == nodeID {
+	if _, err := d.config.Client.Call(ctx, member.Record.GetAddress(), methodGetUsage, &wire.SpaceRequest{}, current, nil); err == nil && current.NodeId == nodeID {
 		usage = getUsage(current)
 	}
 	return usage, true

@@ -23,7 +23,7 @@ import (
 //	adds data                        while each replica has space outside its reserve
 //	asks for a delegation            with the grant only if each replica can withhold its space
 //	checkpoint of a delegation       into that withheld space, and otherwise into half of the reserve
-//	any other, such as a deletion    always
+//	any other, such as a deletion    always, at the rate of reservePacer
 const (
 	// recordSpaceFactor is the space that each replica of an inode withholds for a byte that its holder may buffer. Those
 	// are acknowledged, and may all be committed inline: to the write-ahead log, a table and its compaction.
@@ -67,6 +67,7 @@ type spaceAccount struct {
 	inlineBytes atomic.Int64
 	// checkpointLock is held by the one checkpoint that is using a reserve.
 	checkpointLock chan struct{}
+	pacer          reservePacer
 }
 
 // findUsage is Config.FindPeerUsage for any node.
@@ -100,10 +101,10 @@ func (s *Store) findLeastRowBytes(ctx context.Context, descriptor *wire.RangeDes
 
 // admitTransaction returns payload.ErrNoSpace, or a function that must be called once transaction has applied or failed.
 func (r *rangeServer) admitTransaction(ctx context.Context, descriptor *wire.RangeDescriptor, transaction *wire.Transaction) (release func(), err error) {
-	if !slices.ContainsFunc(transaction.Operations, needsSpace) {
-		return func() {}, nil
-	}
 	s := r.store
+	if !slices.ContainsFunc(transaction.Operations, needsSpace) {
+		return func() {}, s.paceTransactions(ctx, descriptor, 1)
+	}
 	var byteCount int64
 	for _, operation := range transaction.Operations {
 		byteCount += int64(len(operation.GetWriteExtent().GetExtent().GetData()))
@@ -112,6 +113,10 @@ func (r *rangeServer) admitTransaction(ctx context.Context, descriptor *wire.Ran
 	releaseBytes := func() { s.space.inlineBytes.Add(-byteCount) }
 	nodeID := s.findFullNode(ctx, descriptor, earlierBytes)
 	if nodeID == 0 {
+		if err := s.paceTransactions(ctx, descriptor, 1); err != nil {
+			releaseBytes()
+			return nil, err
+		}
 		return releaseBytes, nil
 	}
 	if releaseBytes(); wire.FindCheckpoint(transaction.Operations) != nil {

@@ -43,6 +43,8 @@ type Config struct {
 	SplitBytes int64
 	// FindPeerUsage returns the space of another node, if that is live. A result with at most requiredBytes for rows is current.
 	FindPeerUsage func(ctx context.Context, nodeID, requiredBytes uint64) (usage payload.Usage, isKnown bool)
+	// FindReportedUsage returns the space that a live node last reported. It does not block.
+	FindReportedUsage func(nodeID uint64) (usage payload.Usage, isKnown bool)
 	// HasLiveMajority reports whether a range can have a leader. It affects only the metrics.
 	HasLiveMajority func(*wire.RangeDescriptor) bool
 	// GetClusterSpace returns the sum over the live nodes.
@@ -51,24 +53,25 @@ type Config struct {
 
 // Store serves the replicas of one node.
 type Store struct {
-	nodeID          uint64
-	host            *replication.Host
-	engine          *engine.Engine
-	payloads        *payload.Store
-	payloadServer   *payloadserver.Server
-	router          *kvclient.Client
-	logger          *slog.Logger
-	slowLog         *slowlog.Log
-	splitBytes      int64
-	findPeerUsage   func(ctx context.Context, nodeID, requiredBytes uint64) (payload.Usage, bool)
-	hasLiveMajority func(*wire.RangeDescriptor) bool
-	getClusterSpace func() *wire.SpaceResponse
-	clock           *nodeClock
-	attempts        attemptSet
-	leases          *readlease.Table
-	logs            *recordlog.Store
-	revocations     *revocationSet
-	space           spaceAccount
+	nodeID            uint64
+	host              *replication.Host
+	engine            *engine.Engine
+	payloads          *payload.Store
+	payloadServer     *payloadserver.Server
+	router            *kvclient.Client
+	logger            *slog.Logger
+	slowLog           *slowlog.Log
+	splitBytes        int64
+	findPeerUsage     func(ctx context.Context, nodeID, requiredBytes uint64) (payload.Usage, bool)
+	findReportedUsage func(nodeID uint64) (payload.Usage, bool)
+	hasLiveMajority   func(*wire.RangeDescriptor) bool
+	getClusterSpace   func() *wire.SpaceResponse
+	clock             *nodeClock
+	attempts          attemptSet
+	leases            *readlease.Table
+	logs              *recordlog.Store
+	revocations       *revocationSet
+	space             spaceAccount
 
 	requestMetrics    RequestMetrics
 	maxReaderKeyCount atomic.Int64
@@ -81,21 +84,22 @@ type Store struct {
 // Open starts the replicas in the engine and registers the store's handlers.
 func Open(config Config) (*Store, error) {
 	s := &Store{
-		nodeID:          config.Replication.NodeID,
-		engine:          config.Replication.Engine,
-		payloads:        config.Payloads,
-		router:          config.Router,
-		logger:          cmp.Or(config.Replication.Logger, slog.Default()),
-		slowLog:         slowlog.New(cmp.Or(config.Replication.Logger, slog.Default())),
-		splitBytes:      cmp.Or(config.SplitBytes, DefaultSplitBytes),
-		findPeerUsage:   config.FindPeerUsage,
-		space:           spaceAccount{checkpointLock: make(chan struct{}, 1)},
-		hasLiveMajority: config.HasLiveMajority,
-		getClusterSpace: config.GetClusterSpace,
-		clock:           &nodeClock{source: config.Replication.Clock, wall: support.NewWallClock(config.Replication.Clock)},
-		leases:          readlease.NewTable(config.Replication.Clock),
-		revocations:     newRevocationSet(config.RevokeDelegation),
-		attempts:        attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},
+		nodeID:            config.Replication.NodeID,
+		engine:            config.Replication.Engine,
+		payloads:          config.Payloads,
+		router:            config.Router,
+		logger:            cmp.Or(config.Replication.Logger, slog.Default()),
+		slowLog:           slowlog.New(cmp.Or(config.Replication.Logger, slog.Default())),
+		splitBytes:        cmp.Or(config.SplitBytes, DefaultSplitBytes),
+		findPeerUsage:     config.FindPeerUsage,
+		findReportedUsage: config.FindReportedUsage,
+		space:             spaceAccount{checkpointLock: make(chan struct{}, 1)},
+		hasLiveMajority:   config.HasLiveMajority,
+		getClusterSpace:   config.GetClusterSpace,
+		clock:             &nodeClock{source: config.Replication.Clock, wall: support.NewWallClock(config.Replication.Clock)},
+		leases:            readlease.NewTable(config.Replication.Clock),
+		revocations:       newRevocationSet(config.RevokeDelegation),
+		attempts:          attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},
 	}
 	s.maxReaderKeyCount.Store(maxReaderKeyCount)
 	s.payloadServer = payloadserver.New(payloadserver.Config{

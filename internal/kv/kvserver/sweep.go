@@ -169,6 +169,9 @@ func (r *rangeServer) planCollection(firstGroup uint64, mayExpire bool) sweepTas
 	}
 	return func(ctx context.Context) error {
 		for collect := (&wire.CollectCommand{Floor: candidate.timestamp}); ; {
+			if err := r.store.paceTransactions(ctx, r.replica.GetDescriptor(), collectionTransactionCount); err != nil {
+				return err
+			}
 			result, err := r.proposeCommand(ctx, &wire.Command{Group: firstGroup, Body: &wire.Command_Collect{Collect: collect}})
 			if err != nil || result.ResumeKey == nil {
 				return err

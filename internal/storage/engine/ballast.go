@@ -20,7 +20,8 @@ const (
 	spaceTimeout       = 10 * time.Minute
 	spaceRetryInterval = 100 * time.Millisecond
 	// compactionBackoff leaves the space of a failed compaction to the flushes and the log.
-	compactionBackoff = time.Second
+	compactionBackoff  = time.Second
+	maxCompactionCount = 3
 	// workingMemTableCount memtables are the space in which an engine can log, flush and release segments.
 	workingMemTableCount = 2 * maxMemTableCount
 )
@@ -160,6 +161,12 @@ func (e *Engine) GetSurplusBytes() int64 {
 	return e.GetFreeBytes() - workingMemTableCount*int64(e.options.MemTableSize)
 }
 
+// getCompactionConcurrency returns the least and the most concurrent compactions. Each frees its
+// input only when it ends, so several that fit one at a time could otherwise keep failing together.
+func (e *Engine) getCompactionConcurrency() (minCount, maxCount int) {
+	return 1, int(min(max(e.compactionFreeBytes.Load()/(2*e.options.LBaseMaxBytes), 1), maxCompactionCount))
+}
+
 // admitCompactionOutput precedes each table of a compaction. That holds its output until the manifest
 // names it, and the manifest would wait for good if the compaction had taken the last of the disk.
 func (e *Engine) admitCompactionOutput() error {
@@ -170,7 +177,8 @@ func (e *Engine) admitCompactionOutput() error {
 			time.Sleep(spaceRetryInterval) // Pebble repeats a failed compaction without a delay, until it is closed too.
 		}
 	}
-	if freeBytes := e.GetFreeBytes(); freeBytes < e.ballast.length/2 {
+	freeBytes := e.GetFreeBytes()
+	if e.compactionFreeBytes.Store(freeBytes); freeBytes < e.ballast.length/2 {
 		e.compactionRefusalTime.Store(new(time.Now()))
 		return fmt.Errorf("a compaction leaves the last %d bytes to the log: %w", freeBytes, syscall.ENOSPC)
 	}

@@ -72,6 +72,8 @@ type Engine struct {
 	flushLacksSpace atomic.Bool
 	// compactionRefusalTime is that of the last refusal by admitCompactionOutput, or nil.
 	compactionRefusalTime atomic.Pointer[time.Time]
+	// compactionFreeBytes is its last measurement of the disk.
+	compactionFreeBytes atomic.Int64
 
 	log *wal.Log
 	// commitSlots holds the commit slots that no commit is using.
@@ -283,7 +285,7 @@ func (e *Engine) buildOptions(memTableBytes int64) *pebble.Options {
 		// read amplification does.
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              8 * memTableBytes,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		CompactionConcurrencyRange: e.getCompactionConcurrency,
 		FlushDelayDeleteRange:      time.Minute,
 		MaxManifestFileSize:        memTableBytes,
 		MaxOpenFiles:               4096,

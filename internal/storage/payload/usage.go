@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -36,6 +37,11 @@ func (u Usage) GetRowBytes() uint64 {
 		return u.AvailableBytes
 	}
 	return min(u.AvailableBytes, u.EngineAvailableBytes)
+}
+
+// GetRowReserveBytes returns the reserve of the engine's device.
+func (u Usage) GetRowReserveBytes() uint64 {
+	return uint64(space{capacityBytes: int64(cmp.Or(u.EngineCapacityBytes, u.CapacityBytes))}.getReserveBytes())
 }
 
 // admission selects how much of the reserve a write may use.

@@ -23,7 +23,6 @@ var bugIDs = map[string]string{
 	"small_files_fill_three_of_five": "K22",
 	"k1_append_flags_unreadable":     "K1",
 	"stopped_mount_stale_mapping":    "K15",
-	"mass_deletion_overruns_reserve": "K32",
 	"sidecar_vectored_append_torn":   "T5",
 }
 
