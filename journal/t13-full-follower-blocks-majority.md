@@ -12,4 +12,13 @@ The same investigation showed that a snapshot was admitted page by page, althoug
 
 **What remains.** A node that has missed more small writes than its disk can hold cannot vote in those ranges until it has space. No fix is possible at that point: to acknowledge a deletion it must store the log before it, or the commit would rest on one disk. Refusing writes that an absent node could not hold would let one dead node stop a live majority. `TestFollowerWithoutSpaceForItsBacklogCompletesAMajority` is an expected failure.
 
+The argument in full: A and B have acknowledged writes that C cannot hold, and then B stops. Every further commit, a change of membership included, needs C. None of these designs was built:
+
+| C acknowledges | Consequence |
+|---|---|
+| Without storing the entry | If A then loses its disk and B returns, a majority of intact disks lacks an acknowledged write. |
+| The new entry alone, with a gap before it | This is safe only with a second kind of member, which stores a suffix of the log, never leads, and hands that suffix to a candidate. Raft has no such role, and the suffix grows until the disk is full again. It cannot help a disk without any space, as in the test. |
+| After deleting its copies of chunks | Those chunks have one live copy while B is down, and none if only B and C had them. A disk that rows have filled gains nothing. |
+| Because A and B had refused what C could not hold | One absent node stops the writes of a live majority, and another program can still take C's space meanwhile. |
+
 **Tests.** `TestFullFollowerCatchesUpWhenTheMajorityNeedsIt`, `TestSnapshotNeedsTheSpaceForItsInstallation`, `TestSnapshotsThatFitOnlyAloneAllComplete`, `TestBackfillLeavesSpaceForLogEntries`.

@@ -16,7 +16,6 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -34,13 +33,12 @@ func (d scaledDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func TestSmallFilesOfOneDirectoryFillAllDisks(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkDirectoryFillsDisks(t, 6))
-}
-
-// The result depends on the random layout of the ranges.
-func TestSmallFilesOfOneDirectoryFillSevenDisks(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectIntermittentFailure(t, "K22", func() error { return checkDirectoryFillsDisks(t, 7) })
+	for nodeCount := 4; nodeCount <= 7; nodeCount++ {
+		t.Run(strconv.Itoa(nodeCount)+" nodes", func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, checkDirectoryFillsDisks(t, nodeCount))
+		})
+	}
 }
 
 // checkDirectoryFillsDisks returns an error if a create fails before 85% of the space is used.

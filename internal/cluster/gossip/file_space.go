@@ -111,25 +111,19 @@ func ListUsableBytes(nodes []*wire.NodeRecord) []float64 {
 	return usableBytes
 }
 
-// OverfillRatio is the part of the cluster's free share below which a node is overfilled.
-const OverfillRatio = 0.75
-
-// computeOverfillLevels returns the value of wire.SpaceResponse.OverfillLevels.
-func computeOverfillLevels(nodes []*wire.NodeRecord) map[uint64]uint32 {
-	getShare := func(record *wire.NodeRecord) float64 {
-		return float64(max(record.AvailableBytes, 1)) / float64(max(record.CapacityBytes, 1))
-	}
-	var meanShare float64
+// computeAvailableShares returns the value of wire.SpaceResponse.AvailableShares.
+func computeAvailableShares(nodes []*wire.NodeRecord) map[uint64]uint32 {
+	shares, minShare, maxShare := map[uint64]uint32{}, math.Inf(1), 0.0
 	for _, record := range nodes {
-		meanShare += getShare(record) / float64(len(nodes))
-	}
-	levels := map[uint64]uint32{}
-	for _, record := range nodes {
-		if level := math.Log(getShare(record)/meanShare) / math.Log(OverfillRatio); level >= 1 {
-			levels[record.NodeId] = uint32(level)
+		if record.CapacityBytes > 0 {
+			share := max(1e6*float64(record.AvailableBytes)/float64(record.CapacityBytes), 1)
+			shares[record.NodeId], minShare, maxShare = uint32(share), min(minShare, share), max(maxShare, share)
 		}
 	}
-	return levels
+	if minShare >= wire.OverfillRatio*maxShare {
+		return nil
+	}
+	return shares
 }
 
 // computeShortage returns the bytes by which the files on holders exceed the disks of nodes, in the best placement.

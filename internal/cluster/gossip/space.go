@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -72,13 +71,7 @@ func (d *Directory) GetSpace() *wire.SpaceResponse {
 		return last.space
 	}
 	// A node that restarts keeps its part of the files, and must store its part of what is written meanwhile.
-	space := &wire.SpaceResponse{Files: ComputeFileSpace(holders, slices.Concat(returningNodes, nodes), d.config.Code), OverfillLevels: computeOverfillLevels(nodes)}
-	for _, member := range d.ListMembers() {
-		// A file that avoids an overfilled node must not go to a dead one.
-		if len(space.OverfillLevels) > 0 && member.Liveness != Live {
-			space.OverfillLevels[member.Record.NodeId] = math.MaxUint32
-		}
-	}
+	space := &wire.SpaceResponse{Files: ComputeFileSpace(holders, slices.Concat(returningNodes, nodes), d.config.Code), AvailableShares: computeAvailableShares(nodes)}
 	for _, indexes := range groupIndexes(nodes, getDiskID) {
 		space.CapacityBytes += nodes[indexes[0]].CapacityBytes
 		space.AvailableBytes += nodes[indexes[0]].AvailableBytes

@@ -34,7 +34,7 @@ func (m *model) assignUsableBytes(records []*wire.NodeRecord) {
 		node.replicaBytes = min(node.replicaBytes, int64(records[index].UsedBytes))
 		total.usableBytes, total.replicaBytes = total.usableBytes+node.usableBytes, total.replicaBytes+node.replicaBytes
 	}
-	m.minFreeShare = gossip.OverfillRatio * total.getFreeShare(0)
+	m.minFreeShare = wire.OverfillRatio * total.getFreeShare(0)
 }
 
 // isOverfilled is false on a shared disk, where the usable space of a node follows from what it stores.

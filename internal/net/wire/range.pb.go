@@ -610,11 +610,11 @@ type SpaceResponse struct {
 	UsedBytes      uint64                 `protobuf:"varint,2,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	AvailableBytes uint64                 `protobuf:"varint,3,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	Files          *FileSpace             `protobuf:"bytes,5,opt,name=files,proto3" json:"files,omitempty"`
-	// overfill_levels has, by node ID, how many times gossip.OverfillRatio applies between the available share of
-	// the cluster's space and that of the node's. It omits the level 0.
-	OverfillLevels map[uint64]uint32 `protobuf:"bytes,6,rep,name=overfill_levels,json=overfillLevels,proto3" json:"overfill_levels,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// available_shares has, by node ID, the available millionths of each live node's capacity, and at least 1.
+	// It is empty unless one is below OverfillRatio times another.
+	AvailableShares map[uint64]uint32 `protobuf:"bytes,6,rep,name=available_shares,json=availableShares,proto3" json:"available_shares,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SpaceResponse) Reset() {
@@ -675,9 +675,9 @@ func (x *SpaceResponse) GetFiles() *FileSpace {
 	return nil
 }
 
-func (x *SpaceResponse) GetOverfillLevels() map[uint64]uint32 {
+func (x *SpaceResponse) GetAvailableShares() map[uint64]uint32 {
 	if x != nil {
-		return x.OverfillLevels
+		return x.AvailableShares
 	}
 	return nil
 }
@@ -885,15 +885,15 @@ const file_internal_net_wire_range_proto_rawDesc = "" +
 	"\x0eLocateResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.nereid.wire.RouteR\x06routes\x126\n" +
 	"\taddresses\x18\x02 \x03(\v2\x18.nereid.wire.NodeAddressR\taddresses\"\x0e\n" +
-	"\fSpaceRequest\"\xc8\x02\n" +
+	"\fSpaceRequest\"\xcc\x02\n" +
 	"\rSpaceResponse\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x02 \x01(\x04R\tusedBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\x12,\n" +
-	"\x05files\x18\x05 \x01(\v2\x16.nereid.wire.FileSpaceR\x05files\x12W\n" +
-	"\x0foverfill_levels\x18\x06 \x03(\v2..nereid.wire.SpaceResponse.OverfillLevelsEntryR\x0eoverfillLevels\x1aA\n" +
-	"\x13OverfillLevelsEntry\x12\x10\n" +
+	"\x05files\x18\x05 \x01(\v2\x16.nereid.wire.FileSpaceR\x05files\x12Z\n" +
+	"\x10available_shares\x18\x06 \x03(\v2/.nereid.wire.SpaceResponse.AvailableSharesEntryR\x0favailableShares\x1aB\n" +
+	"\x14AvailableSharesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"z\n" +
 	"\tFileSpace\x12%\n" +
@@ -937,7 +937,7 @@ var file_internal_net_wire_range_proto_goTypes = []any{
 	(*SpaceResponse)(nil),       // 9: nereid.wire.SpaceResponse
 	(*FileSpace)(nil),           // 10: nereid.wire.FileSpace
 	(*PayloadReference)(nil),    // 11: nereid.wire.PayloadReference
-	nil,                         // 12: nereid.wire.SpaceResponse.OverfillLevelsEntry
+	nil,                         // 12: nereid.wire.SpaceResponse.AvailableSharesEntry
 }
 var file_internal_net_wire_range_proto_depIdxs = []int32{
 	3,  // 0: nereid.wire.RangeDescriptor.replicas:type_name -> nereid.wire.ReplicaDescriptor
@@ -949,7 +949,7 @@ var file_internal_net_wire_range_proto_depIdxs = []int32{
 	4,  // 6: nereid.wire.LocateResponse.routes:type_name -> nereid.wire.Route
 	5,  // 7: nereid.wire.LocateResponse.addresses:type_name -> nereid.wire.NodeAddress
 	10, // 8: nereid.wire.SpaceResponse.files:type_name -> nereid.wire.FileSpace
-	12, // 9: nereid.wire.SpaceResponse.overfill_levels:type_name -> nereid.wire.SpaceResponse.OverfillLevelsEntry
+	12, // 9: nereid.wire.SpaceResponse.available_shares:type_name -> nereid.wire.SpaceResponse.AvailableSharesEntry
 	2,  // 10: nereid.wire.PayloadReference.code:type_name -> nereid.wire.ErasureCode
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type

@@ -208,12 +208,12 @@ func (m *SpaceResponse) CloneVT() *SpaceResponse {
 	r.UsedBytes = m.UsedBytes
 	r.AvailableBytes = m.AvailableBytes
 	r.Files = m.Files.CloneVT()
-	if rhs := m.OverfillLevels; rhs != nil {
+	if rhs := m.AvailableShares; rhs != nil {
 		tmpContainer := make(map[uint64]uint32, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v
 		}
-		r.OverfillLevels = tmpContainer
+		r.AvailableShares = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -762,9 +762,9 @@ func (m *SpaceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.OverfillLevels) > 0 {
-		for k := range m.OverfillLevels {
-			v := m.OverfillLevels[k]
+	if len(m.AvailableShares) > 0 {
+		for k := range m.AvailableShares {
+			v := m.AvailableShares[k]
 			baseI := i
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(v))
 			i--
@@ -1124,8 +1124,8 @@ func (m *SpaceResponse) SizeVT() (n int) {
 		l = m.Files.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.OverfillLevels) > 0 {
-		for k, v := range m.OverfillLevels {
+	if len(m.AvailableShares) > 0 {
+		for k, v := range m.AvailableShares {
 			_ = k
 			_ = v
 			mapEntrySize := 1 + 8 + 1 + protohelpers.SizeOfVarint(uint64(v))
@@ -2292,7 +2292,7 @@ func (m *SpaceResponse) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OverfillLevels", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableShares", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2319,8 +2319,8 @@ func (m *SpaceResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.OverfillLevels == nil {
-				m.OverfillLevels = make(map[uint64]uint32)
+			if m.AvailableShares == nil {
+				m.AvailableShares = make(map[uint64]uint32)
 			}
 			var mapkey uint64
 			var mapvalue uint32
@@ -2378,7 +2378,7 @@ func (m *SpaceResponse) UnmarshalVT(dAtA []byte) error {
 					iNdEx += skippy
 				}
 			}
-			m.OverfillLevels[mapkey] = mapvalue
+			m.AvailableShares[mapkey] = mapvalue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -45,3 +45,6 @@ func GetSpace(group uint64) Space {
 func (s Space) HoldsPayloads() bool {
 	return s == SpaceCoded || s == SpaceReplicated
 }
+
+// OverfillRatio is the part of other nodes' free share below which a node is overfilled.
+const OverfillRatio = 0.75
