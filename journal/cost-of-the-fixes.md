@@ -28,3 +28,5 @@
 | Handoff, 64 workers, 16 KiB writes, MB/s | 166, 80, 133 | 166, 150, 169 | 1.25 |
 
 By reading, the 16 writers pay for N30, after which the writes of one mount to one file take turns. Large reads pay for K13, after which they are copied twice more. In the same comparison at 053a9eb, the sequential read had a ratio of 0.81 and `ls -l` of 0.92, so later fixes cause most of their loss.
+
+The sequential read alone, in three more alternating runs of five reads each, gave 356 to 573 MB/s at e840ad4 and 117 to 206 at 48617d3. In a CPU profile of 32 KiB reads, 42% of the mount's time in `Read` is the inspection of the caller's buffer, which N16 and T37 added.
