@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +23,11 @@ func createLocalFile(path string, permissions fs.FileMode) (pendingFile, error) 
 	} else if err == nil && !info.Mode().IsRegular() {
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		return specialFile{file}, err
+	} else if err == nil {
+		if descriptor, isFound := findOwnDescriptor(path); isFound {
+			duplicate, err := unix.Dup(descriptor)
+			return specialFile{os.NewFile(uintptr(duplicate), path)}, err
+		}
 	}
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
@@ -40,7 +46,25 @@ func isStandardOutput(info fs.FileInfo) bool {
 	return err == nil && os.SameFile(info, outputInfo)
 }
 
-// specialFile is a device, a pipe or the standard output, which is written in place because a rename would replace it.
+// findOwnDescriptor returns the descriptor that path names, as /dev/fd/3 or /dev/stderr does. path must exist.
+func findOwnDescriptor(path string) (descriptor int, isFound bool) {
+	target, err := os.Readlink(path)
+	if err != nil {
+		return 0, false
+	}
+	directory, directoryErr := os.Stat(config.GetSiblingPath(path, "."))
+	ownDirectory, ownDirectoryErr := os.Stat("/proc/self/fd")
+	descriptor, nameErr := strconv.Atoi(filepath.Base(path))
+	if errors.Join(directoryErr, ownDirectoryErr, nameErr) == nil && os.SameFile(directory, ownDirectory) {
+		return descriptor, true
+	}
+	if !filepath.IsAbs(target) {
+		target = config.GetSiblingPath(path, target)
+	}
+	return findOwnDescriptor(target)
+}
+
+// specialFile is a device, a pipe or an inherited descriptor, which is written in place because a rename would replace it.
 type specialFile struct{ file *os.File }
 
 func (f specialFile) Write(data []byte) (int, error) { return f.file.Write(data) }

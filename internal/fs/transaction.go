@@ -10,6 +10,9 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/content"
 )
 
+// ErrTransactionEnded is the error of each call of a Transaction after its successful Commit, or its Abort.
+var ErrTransactionEnded = content.ErrTransactionEnded
+
 // Transaction is a sequence of writes and truncations of one file that takes
 // effect atomically at Commit. It has no size limit and holds no lock. The
 // caller must call Commit or Abort. It is safe for concurrent use.

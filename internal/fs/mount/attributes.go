@@ -95,15 +95,16 @@ func (s *server) changeAttributes(ctx context.Context, input *fuse.SetAttrIn, ta
 		if handle := s.files.find(handleID); handle != nil {
 			handle.file.InheritFence(input.LockOwner)
 			mayBeRollback, err := s.checkTruncation(input.Pid, handle, *changes.Size, arrival)
-			switch transaction := handle.transaction.Load(); {
-			case transaction != nil && err != nil:
-				transaction.Fail(err)
+			transaction := handle.transaction.getCurrent()
+			if err != nil {
+				if transaction != nil {
+					transaction.Fail(err)
+				}
 				return nil, err
-			case transaction != nil:
-				return s.truncateInTransaction(ctx, transaction, target, *changes.Size)
-			case err != nil:
-				return nil, err
-			case mayBeRollback:
+			}
+			if attributes, isStaged, err := s.truncateInTransaction(ctx, transaction, handle, *changes.Size); isStaged {
+				return attributes, err
+			} else if mayBeRollback {
 				return s.keepSize(ctx, getOwnerCredentials(input, target), handle, *changes.Size)
 			}
 			changes.File = handle.file

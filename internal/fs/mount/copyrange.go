@@ -16,7 +16,7 @@ func (s *server) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyFileRa
 	if source == nil || destination == nil {
 		return 0, fuse.EBADF
 	}
-	if destination.transaction.Load() != nil {
+	if destination.transaction.getCurrent() != nil {
 		// The kernel then copies with WRITE requests, which join the transaction.
 		return 0, fuse.ENOTSUP
 	}

@@ -54,7 +54,8 @@
 //  6. A refresh holds kernelCache.refreshLock, and waits for pages. Its waits for the inode lock have a timeout.
 //  7. Every other request can wait for a refresh of any node, unless that needs its slot (backgroundslots.go).
 //
-// Lock order: kernelCache.refreshLock, kernelCache.mutex, then the other mutexes. Only the first is held during I/O.
+// Lock order: kernelCache.refreshLock, kernelCache.mutex, then the other mutexes. Only the first,
+// and transactionState.mutex, are held during I/O.
 // No lock is held while the memory of a caller is read, because that
 // memory can be mapped from this mount.
 package mount

@@ -108,3 +108,22 @@ func WatchCoverage(set *fs.CacheSet) func() bool {
 	cache.refreshedPeriod = cache.getPeriodLocked()
 	return cache.isCoveredLocked
 }
+
+// FindTransaction returns the one open transaction of inode, and a function that reports whether its commit has begun.
+func (m *Mount) FindTransaction(inode uint64) (transaction *fs.Transaction, isCommitting func() bool) {
+	shared := m.server.inodes.findState(inode)
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
+	for handle := range shared.handles {
+		if state := &handle.transaction; state.getCurrent() != nil {
+			return state.getCurrent(), func() bool {
+				if !state.mutex.TryLock() {
+					return true
+				}
+				defer state.mutex.Unlock()
+				return state.current == nil
+			}
+		}
+	}
+	return nil, nil
+}

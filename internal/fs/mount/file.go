@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -26,7 +25,7 @@ type fileHandle struct {
 	// isBuffered reports that reads use the page cache. See bufferedread.go.
 	isBuffered bool
 	// transaction receives the writes and truncations between the begin ioctl and the commit or abort ioctl.
-	transaction atomic.Pointer[fs.Transaction]
+	transaction transactionState
 	async       asyncState
 	position    positionState
 }
@@ -147,9 +146,7 @@ func (s *server) closeFile(ctx context.Context, handle *fileHandle) error {
 	}
 	s.getCache(handle.node).countHandle(handle.flags, -1)
 	s.inodes.removeHandle(handle)
-	if transaction := handle.transaction.Swap(nil); transaction != nil {
-		transaction.Abort()
-	}
+	_ = handle.transaction.endCurrent(abortTransaction) // It fails only without a transaction.
 	return handle.file.Close(ctx)
 }
 

@@ -97,7 +97,7 @@ func (s *server) checkTruncation(threadID uint32, handle *fileHandle, size int64
 	if size == cachedSize || source == caller.TruncatedByKernel {
 		cache.appends.revertGrowth(offsets.latest, size)
 	}
-	if source == caller.TruncatedByKernel && arrival.followsProbe && !followsFailure && handle.transaction.Load() == nil {
+	if source == caller.TruncatedByKernel && arrival.followsProbe && !followsFailure && handle.transaction.getCurrent() == nil {
 		return true, nil // The kernel also truncates a new core dump, in any state of the thread.
 	} else if source == caller.TruncatedByKernel {
 		return true, fmt.Errorf("truncation to %d bytes is the rollback of an asynchronous write: %w", size, syscall.ESTALE)

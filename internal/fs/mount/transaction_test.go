@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
@@ -168,4 +169,42 @@ func TestTransactionCannotCommitAfterPartlyMappedBuffer(t *testing.T) {
 		require.ErrorIs(t, sendIoctl(writer, mount.IoctlCommit), unix.EFAULT)
 		requireContent(t, path, nil)
 	})
+}
+
+// blockingSource has zeros, and returns them once release is closed.
+type blockingSource struct{ arrival, release chan struct{} }
+
+func (s blockingSource) ReadAt(destination []byte, _ int64) (int, error) {
+	close(s.arrival)
+	<-s.release
+	clear(destination)
+	return len(destination), nil
+}
+
+func TestChangeDuringCommitFollowsIt(t *testing.T) {
+	for expected, change := range map[string]func(int) error{
+		"later!": func(descriptor int) error { return getError(unix.Pwrite(descriptor, []byte("later!"), 1)) },
+		"sta":    func(descriptor int) error { return unix.Ftruncate(descriptor, 4) },
+	} {
+		t.Run(expected, func(t *testing.T) {
+			file := startRemoteFile(t)
+			descriptor := openFile(t, file.path, unix.O_WRONLY)
+			require.NoError(t, sendIoctl(descriptor, mount.IoctlBegin))
+			writeAt(t, descriptor, []byte("staged"), 1)
+			transaction, isCommitting := file.mount.FindTransaction(file.writer.GetInode())
+			source, results := blockingSource{make(chan struct{}), make(chan struct{})}, make(chan error, 3)
+			go func() { results <- transaction.WriteFrom(t.Context(), source, 0, 1) }()
+			<-source.arrival
+			go func() { results <- sendIoctl(descriptor, mount.IoctlCommit) }()
+			waitUntil(t, "the commit begins", isCommitting)
+
+			go func() { results <- change(descriptor) }()
+			// A change that overtakes the commit ends within this time.
+			time.AfterFunc(300*time.Millisecond, func() { close(source.release) })
+			for range cap(results) {
+				require.NoError(t, <-results)
+			}
+			requireContent(t, file.path, []byte("\x00"+expected))
+		})
+	}
 }

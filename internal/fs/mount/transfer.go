@@ -152,7 +152,7 @@ func (s *server) beginDirectWrite(input *fuse.WriteIn, handle *fileHandle, data 
 	request.IsWrite, request.Data, request.IsAppend = true, data, input.Flags&unix.O_APPEND != 0
 	w := &directWrite{
 		server: s, input: input, handle: handle, cache: s.getCache(handle.node), request: request,
-		transaction: handle.transaction.Load(), offsets: handle.node.cache.appends.getOffsets(),
+		transaction: handle.transaction.getCurrent(), offsets: handle.node.cache.appends.getOffsets(),
 	}
 	if w.getSpan().endOffset > w.offsets.latest {
 		if w.isUndecided = caller.IsFullRequest(len(data)) || caller.IsFullRequest(int(request.Offset-w.offsets.latest)); w.isUndecided {
@@ -295,7 +295,11 @@ func (w *directWrite) commitCall(call *caller.Call) error {
 	case w.transaction != nil && call.IsShortened:
 		return unix.EFBIG // The kernel would refuse the rest without a request.
 	case w.transaction != nil:
-		return w.transaction.WriteFrom(ctx, call, w.request.Offset, call.Length)
+		if isStaged, err := w.handle.transaction.stageChange(w.transaction, func(transaction *fs.Transaction) error {
+			return transaction.WriteFrom(ctx, call, w.request.Offset, call.Length)
+		}); isStaged {
+			return err
+		}
 	case call.IsAppend:
 		// The offset of the request is the kernel's cached size, which another mount may have outdated.
 		_, err := w.handle.file.Append(ctx, getWriteCredentials(w.input), call, call.Length)

@@ -80,3 +80,24 @@ func TestHangupOfCopyLeavesNoTemporaryFile(t *testing.T) {
 	assert.Error(t, command.Wait())
 	assert.Empty(t, listNames())
 }
+
+func TestCopyWritesThroughInheritedDescriptor(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	requireSuccess(t, c.newClientCommand(strings.NewReader("content,"), "write", "/file"))
+	logPath, linkPath := filepath.Join(t.TempDir(), "log"), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink("/proc/self/fd/3", linkPath))
+	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	require.NoError(t, err)
+	defer log.Close()
+	for _, destination := range []string{"/dev/fd/3", linkPath} {
+		command := c.newClientCommand(nil, "cp", "nereid:/file", destination)
+		command.ExtraFiles = []*os.File{log}
+		requireSuccess(t, command)
+	}
+	_, err = log.WriteString("end")
+	require.NoError(t, err)
+	content, err := os.ReadFile(logPath)
+	require.NoError(t, err)
+	assert.Equal(t, "content,content,end", string(content))
+}
