@@ -40,7 +40,7 @@ const headerBytes = 1 + 1 + 8 + 4 + 4
 type frameHeader struct {
 	kind     frameKind
 	methodID uint8
-	// callID is zero in a frame that belongs to no call.
+	// callID is zero in a frame that belongs to no call or timed ping.
 	callID          uint64
 	messageBytes    uint32
 	attachmentBytes uint32

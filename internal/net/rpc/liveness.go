@@ -132,15 +132,14 @@ func (p *peer) checkConnectionsLocked(now time.Time) (isBusy bool) {
 	}
 	if hasReceived || !isBusy {
 		p.silentTicks = 0
-	} else if p.silentTicks++; p.silentTicks >= p.getTimeoutTicksLocked(now)+p.client.getOverloadTicks() {
+	} else if p.silentTicks++; p.hasTimedOutLocked(p.silentTicks, now) {
 		p.markUnreachableLocked(newSilenceError(p.silentTicks))
 	}
 	return isBusy
 }
 
-// getOverloadTicks returns the extension of each timeout.
-func (c *Client) getOverloadTicks() int {
-	return int(2 * c.GetOverloadDelay() / tickInterval)
+func (p *peer) hasTimedOutLocked(silentTicks int, now time.Time) bool {
+	return silentTicks >= p.getTimeoutTicksLocked(now)+int(2*p.client.GetOverloadDelay()/tickInterval)
 }
 
 func (p *peer) getTimeoutTicksLocked(now time.Time) int {

@@ -172,14 +172,20 @@ func (p *peer) waitForDirectPath(ctx context.Context) {
 
 // closeObsoleteTunnelsLocked closes the tunnels that the direct path has replaced. It reports whether any remains.
 func (p *peer) closeObsoleteTunnelsLocked(now time.Time) (hasObsoleteTunnel bool) {
+	// While the peer has two paths, bytes on one do not prove that the other works.
+	isSilent := func(c *clientConnection) bool { return c != nil && p.hasTimedOutLocked(c.silentTicks, now) }
 	for _, connection := range p.slots {
 		switch {
 		case connection == nil || !connection.isTunnel || p.relayAddress != "":
-		case len(connection.calls) == 0 && !connection.writer.isWriting() || now.Sub(p.directTime) >= tunnelDrainTimeout:
+		case len(connection.calls) == 0 && !connection.writer.isWriting() || now.Sub(p.directTime) >= tunnelDrainTimeout || isSilent(connection):
 			connection.closeLocked(errors.New("the direct path has replaced the relay"))
 		default:
 			hasObsoleteTunnel = true
 		}
+	}
+	if hasObsoleteTunnel && slices.ContainsFunc(p.slots[:], isSilent) {
+		p.markUnreachableLocked(errors.New("the direct path has failed again"))
+		return false
 	}
 	return hasObsoleteTunnel
 }

@@ -100,6 +100,30 @@ func TestDirectPathReplacesRelayWithoutFailingCalls(t *testing.T) {
 	})
 }
 
+func TestWorkingPathHidesNoFailureOfTheOtherWhileTunnelsDrain(t *testing.T) {
+	// The tunnel carries the requests, and a direct connection the bulk calls.
+	for cutName, methods := range map[string]struct{ working, failing rpc.Method }{"relay": {methodBulkWait, methodEcho}, "server": {methodWait, methodBulkEcho}} {
+		t.Run(cutName, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.startRelay("relay", []string{serverAddress})
+				f.useRelays("relay")
+				f.network.Block("client", "server")
+				require.Less(t, f.measureRecovery(), relayLimit)
+				f.startCall(t.Context(), methodWait, nil, nil)
+				f.network.Heal()
+				advanceTime(4 * time.Second)
+				require.Empty(t, f.client.ListRelayedAddresses())
+				f.startCall(t.Context(), methods.working, nil, nil)
+
+				f.network.Block("client", cutName)
+				for startTime := time.Now(); f.call(methods.failing) != nil; time.Sleep(10 * time.Millisecond) {
+					require.Less(t, time.Since(startTime), relayLimit)
+				}
+			})
+		})
+	}
+}
+
 func TestFailedRelayIsReplaced(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		relays := []string{"relay0", "relay1"}
