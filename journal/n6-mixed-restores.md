@@ -18,6 +18,10 @@ Retiring such a store was rejected: if every node is restored that way, none wou
 
 An independent test found two gaps in that: a truncated segment whose newest payload had reused space near its start, and a segment whose payloads all predate disk format 3. A changed segment is now also verified if it ends before its last extent, or has only such payloads. After a move or a `chown`, one start therefore reads all segments of the latter kind.
 
-**Limits.** Only a read or the scrub finds a segment that is overwritten under a running node, or restored before the first start in disk format 3. That start has no version file to compare with, so every upgrade would have to read the whole disk. Both have expected-failure tests.
+**Under a running node.** Every 5 s the store compares the `ctime` of up to 1,024 segments with the last one seen. Its own writes change that too, so it probes up to 16 changed ones with two reads: the newest payload, and the newest from before the previous check. It also closes a file that has lost its name. inotify was rejected: it cannot tell the store's own changes either, and a user has only 128 instances.
+
+**At the upgrade.** Disk format 2 has no version file, so the time of the marker's last rename stands in. If the directory was moved or changed since its last run, that start reads all file bytes.
+
+**Limits.** Only a read or the scrub finds a segment that was restored before the last run in disk format 2, which has an expected-failure test. Its times are then those of the node's own writes, so only the bytes differ, as with any silent corruption. The same holds for a copy that is taken, restored and written to between two checks.
 
 **Tests.** `version_test.go` and `restored_segment_test.go` in `internal/storage/payload`, and `TestNodeWithRestoredSegmentsCountsAsLackingTheLaterParts` in `internal/kv/payloadserver`.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/cluster/access"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -40,7 +41,7 @@ func buildEngineConfig(config Config) engine.Config {
 	}
 }
 
-func openPayloads(config Config, storeEngine *engine.Engine, storeDirectory string, onRefusal func()) (*payload.Store, error) {
+func openPayloads(config Config, storeEngine *engine.Engine, storeDirectory string, lastSyncTime time.Time, onRefusal func()) (*payload.Store, error) {
 	separateDirectory, err := findSeparateEngine(config, storeDirectory)
 	if err != nil {
 		return nil, err
@@ -52,6 +53,7 @@ func openPayloads(config Config, storeEngine *engine.Engine, storeDirectory stri
 		Directory:               config.FS.PathJoin(storeDirectory, payloadDirectoryName),
 		CapacityBytes:           config.CapacityBytes,
 		SegmentBytes:            config.SegmentBytes,
+		LastSyncTime:            lastSyncTime,
 		OnRefusal:               onRefusal,
 		Logger:                  config.Logger,
 	})
@@ -103,6 +105,7 @@ func (i *instance) open() (err error) {
 		return err
 	}
 	storeDirectory := getStoreDirectory(config)
+	lastSyncTime := i.copyDetector.internal.getRenameTime()
 	engineConfig := buildEngineConfig(config)
 	engineConfig.OnSync, engineConfig.OnCorruption = i.copyDetector.observeSync, i.fail
 	i.engine, err = engine.Open(engineConfig)
@@ -117,7 +120,7 @@ func (i *instance) open() (err error) {
 		return err
 	}
 	i.tasks.Go(func() { i.copyDetector.runMarkers(i.lifetime) })
-	i.payloads, err = openPayloads(config, i.engine, storeDirectory, i.recordRefusedWrite)
+	i.payloads, err = openPayloads(config, i.engine, storeDirectory, lastSyncTime, i.recordRefusedWrite)
 	if err != nil {
 		return err
 	}

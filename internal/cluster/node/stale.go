@@ -144,7 +144,7 @@ func (i *instance) offerStaleParts(m *member, nodeID uint64) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, retired.Engine.Close()) }()
-	if retired.Store, err = openPayloads(i.config, retired.Engine, directory, nil); err != nil {
+	if retired.Store, err = openPayloads(i.config, retired.Engine, directory, time.Time{}, nil); err != nil {
 		return err
 	}
 	return errors.Join(m.store.GetPayloadServer().OfferRetiredParts(i.lifetime, retired), retired.Store.Close())

@@ -40,6 +40,10 @@ type segment struct {
 	maxFreeLength int64
 	// isReleasing excludes the segment from allocation while holes are punched.
 	isReleasing bool
+	// punchTime is st_ctime after the last release of free extents.
+	punchTime time.Time
+	// hasFailedRead is set when a read finds corruption, until the segmentWatcher next sees a change.
+	hasFailedRead bool
 }
 
 // allocator assigns one contiguous extent to each payload. It keeps a free list
@@ -92,6 +96,24 @@ func (a *allocator) addSegment(segmentID uint64, usedBytes int64) *segment {
 	a.lastSegmentID = max(a.lastSegmentID, segmentID)
 	a.usedBytes += usedBytes
 	return added
+}
+
+// listSegmentIDs returns them in order.
+func (a *allocator) listSegmentIDs() []uint64 {
+	a.mutex.Lock()
+	segmentIDs := slices.Collect(maps.Keys(a.segments))
+	a.mutex.Unlock()
+	slices.Sort(segmentIDs)
+	return segmentIDs
+}
+
+// updateSegment calls update under mutex, unless the segment was removed.
+func (a *allocator) updateSegment(segmentID uint64, update func(*segment)) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if target := a.segments[segmentID]; target != nil {
+		update(target)
+	}
 }
 
 func (a *allocator) getUsedBytes() int64 {

@@ -36,11 +36,12 @@
 //
 // The index and the segments can be restored separately. Each has a version, and if
 // these differ, Open reads every payload and records the wrong ones as missing (version.go).
-// It does the same for a single segment that lacks its newest payload (restored_segment.go).
+// It does the same for a single segment that lacks its newest payload (restored_segment.go),
+// also while it is open (segment_watcher.go).
 //
 // # Lock order
 //
 // allocator.activeLock precedes allocator.mutex, fileCache.mutex and
 // the locks of a segmentFile. The locks that are held during I/O are channels. No
-// other lock is taken under a mutex, apart from the engine's own.
+// other lock is taken under a mutex, apart from the engine's own, and those under Store.corruptionMutex.
 package payload

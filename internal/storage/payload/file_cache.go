@@ -1,15 +1,19 @@
 package payload
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/metrics"
 	"github.com/nereidfs/nereid/internal/storage/directio"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -19,6 +23,7 @@ const (
 	segmentSuffix = ".segment"
 	// maxOpenFileCount bounds the open segment files, apart from those in use.
 	maxOpenFileCount = 512
+	userPollInterval = 10 * time.Millisecond
 )
 
 // fileCache names, opens and removes segment files.
@@ -126,6 +131,43 @@ func (c *fileCache) createFile(segmentID uint64) error {
 		}
 		return directory.Close()
 	})
+}
+
+// closeReplacedFile reports whether the cached file of a segment has lost its name. It then closes that file, once it has no user.
+func (c *fileCache) closeReplacedFile(ctx context.Context, segmentID uint64) bool {
+	file := c.retainFile(segmentID, nil)
+	if file == nil {
+		return false
+	}
+	cached, cachedErr := file.Stat()
+	named, err := c.fileSystem.Stat(c.getPath(segmentID))
+	isReplaced := errors.Is(err, fs.ErrNotExist) || err == nil && cachedErr == nil && getInodeNumber(cached) != getInodeNumber(named)
+	c.mutex.Lock()
+	file.userCount--
+	if isReplaced = isReplaced && c.files[segmentID] == file; isReplaced {
+		delete(c.files, segmentID)
+	}
+	c.mutex.Unlock()
+	if !isReplaced {
+		return false
+	}
+	for c.isInUse(file) && clock.Sleep(ctx, userPollInterval) { //nolint:revive // No user remains when ctx ends.
+	}
+	_ = file.Close() // Its bytes are lost.
+	return true
+}
+
+func (c *fileCache) isInUse(file *segmentFile) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return file.userCount > 0
+}
+
+func getInodeNumber(info vfs.FileInfo) uint64 {
+	if stat, isOnDisk := info.Sys().(*syscall.Stat_t); isOnDisk {
+		return stat.Ino
+	}
+	return 0
 }
 
 // removeFile deletes the file of a segment that has no user.

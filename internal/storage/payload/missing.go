@@ -61,6 +61,7 @@ func (s *Store) markCorrupt(pinned *entry, cause error) {
 		}
 		return true
 	})
+	s.allocator.updateSegment(s.getLocation(pinned).SegmentId, func(target *segment) { target.hasFailedRead = true })
 	s.corruptCount.Add(1)
 	s.config.Logger.Warn("corrupt payload", "error", errors.Join(cause, err))
 }

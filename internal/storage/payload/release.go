@@ -101,5 +101,11 @@ func (a *allocator) punchSegment(target *segment, usedBytes int64) error {
 	if err != nil {
 		return err
 	}
-	return a.files.useFile(target.id, func(file *segmentFile) error { return file.punchHoles(list) })
+	return a.files.useFile(target.id, func(file *segmentFile) error {
+		err := file.punchHoles(list)
+		if info, statErr := file.Stat(); statErr == nil {
+			a.updateSegment(target.id, func(target *segment) { target.punchTime = getChangeTime(info) })
+		}
+		return err
+	})
 }

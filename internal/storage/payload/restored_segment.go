@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -21,76 +22,97 @@ import (
 // has a new owner. Only an old copy lacks its newest payload, so one read tells them apart.
 // Disk format 2 does not record which is the newest, so a changed segment with only such payloads is verified.
 func (s *Store) verifyRestoredSegments() error {
-	var stopTime time.Time
-	if info, err := s.config.FS.Stat(s.config.FS.PathJoin(s.config.Directory, versionFileName)); err == nil {
-		stopTime = info.ModTime()
-	}
+	stopTime := cmp.Or(s.getVersionTime(), s.config.LastSyncTime)
 	type result struct {
 		isRestored bool
 		err        error
 	}
-	segmentIDs, isRestored := slices.Sorted(maps.Keys(s.allocator.segments)), map[uint64]bool{}
+	segmentIDs, isRestored := s.allocator.listSegmentIDs(), map[uint64]bool{}
 	for index, checked := range concurrent.Map(segmentIDs, verificationConcurrency, func(segmentID uint64) (checked result) {
-		checked.isRestored, checked.err = s.mayLackPayloads(segmentID, stopTime)
+		checked.isRestored, checked.err = s.mayBeRestored(segmentID, stopTime)
 		return checked
 	}) {
 		if checked.err != nil {
 			return checked.err
-		} else if checked.isRestored {
-			isRestored[segmentIDs[index]] = true
 		}
+		isRestored[segmentIDs[index]] = checked.isRestored
 	}
-	if len(isRestored) == 0 {
+	return s.verifyChangedSegments(context.Background(), isRestored)
+}
+
+// getVersionTime returns when the version file was last written, by the filesystem's clock, or zero.
+func (s *Store) getVersionTime() time.Time {
+	if info, err := s.config.FS.Stat(s.config.FS.PathJoin(s.config.Directory, versionFileName)); err == nil {
+		return info.ModTime()
+	}
+	return time.Time{}
+}
+
+func (s *Store) verifyChangedSegments(ctx context.Context, isRestored map[uint64]bool) error {
+	if maps.DeleteFunc(isRestored, func(_ uint64, isSelected bool) bool { return !isSelected }); len(isRestored) == 0 {
 		return nil
 	}
-	s.config.Logger.Warn("segments have changed and may lack chunks, as after a restore: verifying them before the node starts",
-		"directory", s.config.Directory, "segment_count", len(isRestored))
-	return s.verifySegments(func(segmentID uint64) bool { return isRestored[segmentID] })
+	s.config.Logger.Warn("verifying segments that have changed and may lack chunks, as after a restore", "directory", s.config.Directory, "segment_count", len(isRestored))
+	return s.verifySegments(ctx, func(segmentID uint64) bool { return isRestored[segmentID] })
 }
 
-// hasChangedSince uses st_ctime, which a restore cannot set back. An in-memory file has none.
-func hasChangedSince(info vfs.FileInfo, startTime time.Time) bool {
-	stat, isOnDisk := info.Sys().(*syscall.Stat_t)
-	return isOnDisk && !time.Unix(stat.Ctim.Unix()).Before(startTime)
+// getChangeTime returns st_ctime, which a restore cannot set back. It is zero for an in-memory file.
+func getChangeTime(info vfs.FileInfo) time.Time {
+	if stat, isOnDisk := info.Sys().(*syscall.Stat_t); isOnDisk {
+		return time.Unix(stat.Ctim.Unix())
+	}
+	return time.Time{}
 }
 
-// mayLackPayloads takes a zero stopTime for a store without a version file, in which every segment counts as changed.
-func (s *Store) mayLackPayloads(segmentID uint64, stopTime time.Time) (bool, error) {
-	var fileBytes, requiredBytes int64
+// mayBeRestored takes a zero stopTime if that is unknown. Every segment then counts as changed.
+func (s *Store) mayBeRestored(segmentID uint64, stopTime time.Time) (bool, error) {
+	var changeTime time.Time
 	if info, err := s.config.FS.Stat(s.files.getPath(segmentID)); err == nil {
-		if !hasChangedSince(info, stopTime) {
+		// The previous process may have stopped before its segmentWatcher saw the change.
+		if changeTime = getChangeTime(info); changeTime.IsZero() || changeTime.Before(stopTime.Add(-2*segmentWatchInterval)) {
 			return false, nil
 		}
-		fileBytes = info.Size()
 	}
-	var newest extentRecord
+	return s.mayLackPayloads(segmentID, 0, !stopTime.IsZero() && !changeTime.Before(stopTime))
+}
+
+// mayLackPayloads reads the newest payload of a segment, and the newest before previousLogEnd, because the store may have written
+// to the old copy since. isChangeUnexplained is the result for a segment that has only payloads of disk format 2.
+func (s *Store) mayLackPayloads(segmentID, previousLogEnd uint64, isChangeUnexplained bool) (bool, error) {
+	var newest, newestEarlier extentRecord
+	var requiredBytes int64
 	if err := scanExtents(s.engine, segmentID, func(record extentRecord) {
 		requiredBytes = max(requiredBytes, record.offset+record.length)
 		if record.logEnd > newest.logEnd {
 			newest = record
 		}
+		if record.logEnd > newestEarlier.logEnd && record.logEnd < previousLogEnd {
+			newestEarlier = record
+		}
 	}); err != nil || requiredBytes == 0 {
 		return false, err
 	}
-	if fileBytes < requiredBytes {
+	if info, _ := s.config.FS.Stat(s.files.getPath(segmentID)); info == nil || info.Size() < requiredBytes {
 		return true, nil
 	}
 	if newest.logEnd == 0 {
-		return !stopTime.IsZero(), nil
+		return isChangeUnexplained, nil
 	}
-	reference, err := s.FindReference(newest.id)
-	if reference == nil {
-		return false, err
+	for _, id := range slices.Compact([]wire.PayloadID{newest.id, cmp.Or(newestEarlier.id, newest.id)}) {
+		reference, err := s.FindReference(id)
+		if reference != nil {
+			err = s.checkPayload(reference)
+		}
+		if errors.Is(err, ErrCorrupt) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
 	}
-	data, err := s.Read(context.Background(), reference, 0, int(reference.Length))
-	data.Release()
-	if errors.Is(err, ErrCorrupt) {
-		return true, nil
-	}
-	return false, err
+	return false, nil
 }
 
-func (s *Store) verifySegments(isSelected func(segmentID uint64) bool) error {
+func (s *Store) verifySegments(ctx context.Context, isSelected func(segmentID uint64) bool) error {
 	return s.visitLocations(engine.GetPrefixSpan(encodeNumericKey(kindLocation)), func(locations []*wire.PayloadLocation) error {
 		var references []*wire.PayloadReference
 		for _, location := range locations {
@@ -98,6 +120,6 @@ func (s *Store) verifySegments(isSelected func(segmentID uint64) bool) error {
 				references = append(references, location.Reference)
 			}
 		}
-		return s.verifyPayloads(references)
+		return cmp.Or(s.verifyPayloads(references), ctx.Err())
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -52,7 +53,7 @@ func TestOpenFindsThePayloadsThatOneRestoredSegmentLacks(t *testing.T) {
 }
 
 // restoreFormat2Segment reports whether Open still counts as stored a payload of disk format 2 that its restored segment lacks.
-func restoreFormat2Segment(t *testing.T, isUpgraded bool) (isStored bool) {
+func restoreFormat2Segment(t *testing.T, isUpgraded, hasRunSince bool) (isStored bool) {
 	synctest.Test(t, func(t *testing.T) {
 		f, earlier, later := newDiskFixture(t, testSegmentBytes), generatePayload(1, 100_000), generatePayload(2, 100_000)
 		f.holdPayload(earlier, "earlier")
@@ -67,6 +68,9 @@ func restoreFormat2Segment(t *testing.T, isUpgraded bool) (isStored bool) {
 			require.NoError(t, f.engine.Set(key, binary.BigEndian.AppendUint32(nil, uint32(allocated.length)), engine.Sync))
 		}
 		if !isUpgraded {
+			if f.config.LastSyncTime = f.getVersionTime(); hasRunSince {
+				f.config.LastSyncTime = f.config.LastSyncTime.Add(24 * time.Hour)
+			}
 			require.NoError(t, f.engine.Set([]byte(versionKey), make([]byte, 8), engine.Sync))
 			require.NoError(t, os.Remove(filepath.Join(f.config.Directory, versionFileName)))
 		}
@@ -82,26 +86,61 @@ func restoreFormat2Segment(t *testing.T, isUpgraded bool) (isStored bool) {
 }
 
 func TestOpenFindsThePayloadsThatARestoredSegmentOfFormat2Lacks(t *testing.T) {
-	require.False(t, restoreFormat2Segment(t, true))
+	require.False(t, restoreFormat2Segment(t, true, false))
 }
 
 func TestUpgradeFindsThePayloadsThatARestoredSegmentLacks(t *testing.T) {
-	isStored := restoreFormat2Segment(t, false)
+	require.False(t, restoreFormat2Segment(t, false, false))
+}
+
+func TestUpgradeFindsASegmentThatWasRestoredBeforeTheLastRunInFormat2(t *testing.T) {
+	isStored := restoreFormat2Segment(t, false, true)
 	knownbug.ExpectFailure(t, "N6", func() error { return checkAbsence(isStored) })
 }
 
-func TestOpenStoreFindsThePayloadsThatAnOverwrittenSegmentLacks(t *testing.T) {
-	var isStored bool
-	synctest.Test(t, func(t *testing.T) {
-		f, lost := newDiskFixture(t, testSegmentBytes), generatePayload(1, 100_000)
-		f.holdPayload(lost, "lost")
-		require.NoError(t, os.WriteFile(f.files.getPath(f.findLocation(lost).SegmentId), make([]byte, testSegmentBytes), 0o600))
-		advanceTime(fullScanInterval)
-		var err error
-		isStored, err = f.IsStored(lost.PayloadReference)
+// waitForNextFileTime returns once a change gets a later st_ctime than path has, which takes a tick of the kernel's clock.
+func waitForNextFileTime(t *testing.T, path string) {
+	readChangeTime := func(path string) time.Time {
+		info, err := vfs.Default.Stat(path)
 		require.NoError(t, err)
-	})
-	knownbug.ExpectFailure(t, "N6", func() error { return checkAbsence(isStored) })
+		return getChangeTime(info)
+	}
+	for directory := t.TempDir(); !readChangeTime(directory).After(readChangeTime(path)); {
+		require.NoError(t, os.Chmod(directory, 0o700))
+	}
+}
+
+func TestOpenStoreFindsThePayloadsThatAnOverwrittenSegmentLacks(t *testing.T) {
+	for _, name := range []string{"overwritten", "overwritten and extended", "renamed", "deleted"} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, kept, lost, added := newDiskFixture(t, testSegmentBytes), generatePayload(1, 100_000), generatePayload(2, 100_000), generatePayload(3, 100_000)
+				f.holdPayload(kept, "kept")
+				path := f.files.getPath(f.findLocation(kept).SegmentId)
+				backup, err := os.ReadFile(path)
+				require.NoError(t, err)
+				f.holdPayload(lost, "lost")
+				advanceTime(3 * releaseDelay)
+				waitForNextFileTime(t, path)
+
+				switch name {
+				case "renamed":
+					require.NoError(t, errors.Join(os.WriteFile(path+".new", backup, 0o600), os.Rename(path+".new", path)))
+				case "deleted":
+					require.NoError(t, os.Remove(path))
+				default:
+					require.NoError(t, os.WriteFile(path, backup, 0o600))
+				}
+				if name == "overwritten and extended" {
+					f.holdPayload(added, "added")
+					require.Equal(t, f.findLocation(kept).SegmentId, f.findLocation(added).SegmentId)
+				}
+				advanceTime(2 * segmentWatchInterval)
+				f.requireStored(kept, name != "deleted")
+				f.requireStored(lost, false)
+			})
+		})
+	}
 }
 
 func checkAbsence(isStored bool) error {

@@ -55,6 +55,8 @@ type Config struct {
 	// segment of its own. Zero selects DefaultSegmentBytes. An in-memory disk
 	// copies a whole file on each sync, so it needs a small value.
 	SegmentBytes int64
+	// LastSyncTime is when the previous process last synced its log, or zero. It stands in for the version file that disk format 2 lacks.
+	LastSyncTime time.Time
 	// OnRefusal, if not nil, is called each time that Stage returns ErrNoSpace.
 	OnRefusal func()
 	Logger    *slog.Logger
@@ -131,6 +133,7 @@ func Open(config Config) (*Store, error) {
 	s.startWorker(ctx, "release space", releaseInterval, s.releaseSpace)
 	s.startWorker(ctx, "compact the engine", compactionInterval, s.compactEngine)
 	s.startWorker(ctx, "compact the idle engine", idleInterval, (&idleCompactor{store: s}).compactIfIdle)
+	s.startSegmentWatcher(ctx)
 	return s, nil
 }
 

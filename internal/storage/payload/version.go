@@ -71,7 +71,7 @@ func (s *Store) checkVersion() error {
 	} else {
 		s.config.Logger.Warn("the file bytes and the engine are from different times, as after a restore of only one: verifying every chunk before the node starts",
 			"directory", s.config.Directory, "version", actual, "expected_version", expected, "bytes", s.allocator.getUsedBytes())
-		err = s.verifySegments(func(uint64) bool { return true })
+		err = s.verifySegments(context.Background(), func(uint64) bool { return true })
 	}
 	// The version must not become valid before what the verification has found is durable.
 	if err == nil && s.corruptCount.Load() > 0 {
@@ -180,11 +180,19 @@ func (s *Store) verifyCandidates() error {
 // verifyPayloads reads each payload, which records a corrupt one as missing.
 func (s *Store) verifyPayloads(references []*wire.PayloadReference) error {
 	return errors.Join(concurrent.Map(references, verificationConcurrency, func(reference *wire.PayloadReference) error {
-		data, err := s.Read(context.Background(), reference, 0, int(reference.Length))
-		data.Release()
-		if errors.Is(err, ErrCorrupt) {
-			return nil
+		if err := s.checkPayload(reference); !errors.Is(err, ErrCorrupt) {
+			return err
 		}
-		return err
+		return nil
 	})...)
+}
+
+// checkPayload returns the error of reading a payload, unless that was freed meanwhile.
+func (s *Store) checkPayload(reference *wire.PayloadReference) error {
+	data, err := s.Read(context.Background(), reference, 0, int(reference.Length))
+	data.Release()
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return err
 }
