@@ -74,3 +74,37 @@ func TestLostNodesThatReachOnlyEachOther(t *testing.T) {
 		})
 	})
 }
+
+func TestBackupOfTheOnlySurvivorYieldsToItsLaterPeers(t *testing.T) {
+	for name, arePeersDown := range map[string]bool{"running": false, "down at first": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithConfig(t, testcluster.Config{UsesRealDirectories: true, RunsPlacement: true}, func(t *testing.T, f *fixture) {
+				nodeID := f.GetNode(0).GetID()
+				f.CrashNode(1, 2)
+				f.recoverInSteps(1, 2)
+				f.putKey(f.NewClient(), testGroup, "old")
+				f.StopNode(0)
+				backup := f.CopyDisk(0)
+				f.RestartNode(0)
+				f.AddNode()
+				f.AddNode()
+				f.waitUntilReplicated()
+				f.putKey(f.NewClient(), testGroup, "new")
+				f.StopNode(0)
+				f.RestoreDisk(0, backup)
+				if arePeersDown {
+					f.CrashNode(3, 4)
+				}
+				f.RestartNode(0)
+				if arePeersDown {
+					time.Sleep(detectionDelay)
+					f.RestartNode(3)
+					f.RestartNode(4)
+				}
+				time.Sleep(detectionDelay)
+				require.NotEqual(t, nodeID, f.GetNode(0).GetID())
+				f.assertKey(f.NewClient(), testGroup, "new")
+			})
+		})
+	}
+}

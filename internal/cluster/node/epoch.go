@@ -16,12 +16,13 @@ const epochCheckInterval = 100 * time.Millisecond
 
 // markUnconfirmed durably records a start on a copy, or at another address, where a cloned disk has its original markers.
 func (i *instance) markUnconfirmed() error {
-	if i.isFirstStart {
+	if i.identity.Manifest == nil {
+		i.identity.Address = i.self.Address
 		return nil
 	}
 	saved, _ := readMembershipFile(i.config, getStoreDirectory(i.config)) // recoverMembership reports its loss.
 	i.identity.Address = cmp.Or(i.identity.Address, saved.GetNode().GetAddress(), i.self.Address)
-	if i.identity.Manifest == nil || !i.copyDetector.isCopy() && i.identity.Address == i.self.Address {
+	if !i.copyDetector.isCopy() && i.identity.Address == i.self.Address {
 		return nil
 	}
 	// The membership file must be no later than the engine, so gossip must not have updated it.
@@ -46,10 +47,24 @@ func (i *instance) openHistory(saved *wire.History) (*gossip.History, error) {
 	return history, i.advanceEpoch(history, true)
 }
 
-// advanceEpoch also confirms the node.
+// releaseSoleVoter begins an ordinary epoch on a copy that would otherwise confirm itself. Any peer that has seen more then retires it.
+func (i *instance) releaseSoleVoter(m *member) error {
+	isSoleVoter := func(replica *replication.Replica) bool {
+		return replication.HasQuorum(replica.GetDescriptor(), func(peer *wire.ReplicaDescriptor) bool { return peer.NodeId == m.nodeID })
+	}
+	if !i.identity.IsUnconfirmed || !slices.ContainsFunc(m.store.GetHost().ListReplicas(), isSoleVoter) {
+		return nil
+	}
+	return i.advanceEpoch(m.history, true)
+}
+
+// advanceEpoch also confirms the node and its address, unless isStart.
 func (i *instance) advanceEpoch(history *gossip.History, isStart bool) error {
 	next := history.BuildNextEpoch(isStart)
-	i.identity.Epoch, i.identity.Address, i.identity.IsUnconfirmed, i.identity.ReplacedNodeIds = next, i.self.Address, false, nil
+	if i.identity.IsUnconfirmed && !isStart {
+		i.identity.Address = i.self.Address
+	}
+	i.identity.Epoch, i.identity.IsUnconfirmed, i.identity.ReplacedNodeIds = next, false, nil
 	if err := saveIdentity(i.engine, i.identity); err != nil {
 		return fmt.Errorf("begin epoch %d: %w", next.Number, err)
 	}

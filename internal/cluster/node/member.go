@@ -182,6 +182,10 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		m.router.Close()
 		return err
 	}
+	if err := i.releaseSoleVoter(m); err != nil {
+		m.close()
+		return err
+	}
 	for _, replica := range m.store.GetHost().ListReplicas() {
 		m.directory.InsertRoute(replica.GetRoute())
 	}
