@@ -158,3 +158,27 @@ func TestIsolatedNodeRefusesARevokedCredential(t *testing.T) {
 		return nil
 	})
 }
+
+func TestRestoreOfTheDataDirectoryReadmitsOnlyNodes(t *testing.T) {
+	authority, worker, retired := certificatetest.GenerateAuthority(t), generateWorker(), generateWorker()
+	retired.Role = certificate.RoleNode
+	credential, err := authority.IssueCredential(setLifetime(certificate.Identity{ID: generateID(), Name: "node", Role: certificate.RoleNode}, time.Hour))
+	require.NoError(t, err)
+	config := ServiceConfig{Credential: credential, MarkerDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+	openBackup := func() *Service {
+		config.DataDirectory = t.TempDir()
+		require.NoError(t, CreateRegistry(config.DataDirectory, authority))
+		service, err := OpenService(config)
+		require.NoError(t, err)
+		return service
+	}
+	original := openBackup()
+	for _, peer := range []certificate.Peer{worker, retired} {
+		record := buildCredentialRecord(peer.Identity)
+		record.RevocationTime = time.Now().Unix()
+		require.NoError(t, original.applyRecords(record))
+	}
+	restored := openBackup()
+	require.ErrorIs(t, restored.checkRevocation(worker.Identity), rpc.ErrRevoked)
+	require.NoError(t, restored.checkRevocation(retired.Identity))
+}

@@ -39,6 +39,8 @@ type ServiceConfig struct {
 	// Credential is that of the node.
 	Credential    *certificate.Credential
 	DataDirectory string
+	// MarkerDirectory, if not empty, keeps the revocations through a restore of DataDirectory.
+	MarkerDirectory string
 	// SeedAddresses are nodes to exchange records with, besides those in the registry.
 	SeedAddresses []string
 	// CertificateLifetime applies to the certificates that this node issues.
@@ -56,6 +58,8 @@ type ServiceConfig struct {
 type Service struct {
 	config   ServiceConfig
 	registry *registry
+	// revocationCopy is nil without ServiceConfig.MarkerDirectory.
+	revocationCopy *registry
 	// synchronized is closed after the first exchanges with the peers.
 	synchronized chan struct{}
 	// lifetime is the context of Run. It is set before synchronized is closed.
@@ -76,6 +80,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	s.loadRevocationCopy()
 	return s, s.checkRevocation(config.Credential.GetIdentity())
 }
 
@@ -191,6 +196,7 @@ func (s *Service) applyRecords(records ...*wire.AccessRecord) error {
 	if s.registry.isComplete.Load() { // The next start would take any file for complete.
 		err = s.registry.save()
 	}
+	s.copyRevocations(records)
 	if revocation := s.checkRevocation(s.config.Credential.GetIdentity()); revocation != nil {
 		s.config.OnRevoked(revocation)
 	}

@@ -38,6 +38,7 @@ func (i *instance) openClient() (err error) {
 		i.access, err = access.OpenService(access.ServiceConfig{
 			Credential:            config.Credential,
 			DataDirectory:         config.DataDirectory,
+			MarkerDirectory:       config.MarkerDirectory,
 			SeedAddresses:         config.JoinAddresses,
 			CertificateLifetime:   config.CertificateLifetime,
 			Logger:                config.Logger,

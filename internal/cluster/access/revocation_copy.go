@@ -1,0 +1,38 @@
+package access
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// loadRevocationCopy adds the revocations that a restore of every data directory has undone.
+// Errors of the marker directory are only logged, because a full system disk must not stop a node.
+func (s *Service) loadRevocationCopy() {
+	if s.config.MarkerDirectory == "" {
+		return
+	}
+	s.revocationCopy = newRegistry(s.config.MarkerDirectory, s.config.Credential.GetAuthority())
+	s.revocationCopy.path = filepath.Join(s.config.MarkerDirectory, fmt.Sprint("revocations-", s.config.Credential.GetIdentity().ID))
+	if err := s.revocationCopy.load(); err != nil {
+		s.config.Logger.Warn("ignoring the copy of the revocations", "error", err)
+	}
+	s.registry.merge(s.revocationCopy.getSnapshot().records...)
+	s.copyRevocations(s.registry.getSnapshot().records)
+}
+
+// copyRevocations omits the credentials of nodes, because a restore needs every node of its backup, and those hold the CA key anyway.
+func (s *Service) copyRevocations(records []*wire.AccessRecord) {
+	revoked := slices.DeleteFunc(slices.Clone(records), func(record *wire.AccessRecord) bool {
+		return record.RevocationTime == 0 || getKind(record) == KindCredential && certificate.Role(record.Role) == certificate.RoleNode
+	})
+	if s.revocationCopy == nil || !s.revocationCopy.merge(revoked...) {
+		return
+	}
+	if err := s.revocationCopy.save(); err != nil {
+		s.config.Logger.Warn("the revocations would not outlast a restore of the cluster", "error", err)
+	}
+}
