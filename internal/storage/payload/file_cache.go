@@ -151,7 +151,7 @@ func (c *fileCache) closeReplacedFile(ctx context.Context, segmentID uint64) boo
 	if !isReplaced {
 		return false
 	}
-	for c.isInUse(file) && clock.Sleep(ctx, userPollInterval) { //nolint:revive // No user remains when ctx ends.
+	for c.isInUse(file) && clock.Sleep(ctx, userPollInterval) { // No user remains when ctx ends.
 	}
 	_ = file.Close() // Its bytes are lost.
 	return true
