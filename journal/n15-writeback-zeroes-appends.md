@@ -6,10 +6,12 @@
 
 **Fix.** A node knows its *stable size*, below which the kernel zeroes nothing (`stablesize.go`). The copy of a page marks the bytes that were supplied beyond it. A writeback ignores a zero in a marked byte, and the page is dropped before the raise, while a new read of it waits for the raise. A direct read of bytes beyond the stable size waits for the refresh. So no call shows a byte to a program before it may store there. A node with pages or an `O_RDWR` descriptor gets each new size from a notification or from the mount's own `stat`, never from the reply to a caller, whose effect on the pages comes at an unknown time.
 
-The first version dropped the page only after the raise, and did not delay direct reads. An independent test lost 3% of the zeros that a consumer stored to records that `sendfile` had just returned. It also lost half of the stores after a `pread`, as the release did. A store to bytes that only the mapping itself has shown, beyond the size that any call has reported, can still be lost.
+The first version dropped the page only after the raise, and did not delay direct reads. An independent test lost 3% of the zeros that a consumer stored to records that `sendfile` had just returned. It also lost half of the stores after a `pread`, as the release did.
 
-Clipping the reply to the cached size was rejected: the raise would then expose those zeros to `sendfile`.
+The second version still lost stores to bytes that only the mapping had shown: 71 to 82 of 101. Such bytes are now supplied as zeros. That had been rejected because the raise would expose them to `sendfile`, but the page is dropped first, as one with the end of the file is.
+
+**What remains.** The zeros are right only if the cached size excludes those bytes. From a truncation until the next refresh, the mount has no exact bound of that size, and supplies the true bytes. This follows from the code, and no test has shown a loss.
 
 **Cost.** Two notifications for each write that extends a file that is open with `O_RDWR`, and sometimes a second drop of the last page.
 
-**Tests.** `TestWritebackKeepsRemoteAppends`, `TestStoresToBytesThatWereJustReadAreCommitted`, `TestConcurrentCallsLoseNoBytes`. The expected failure `TestStoresToBytesThatOnlyTheMappingHasShownAreCommitted` polls the mapping and stores zeros. It lost 71 and 77 of 101 in two runs.
+**Tests.** `TestWritebackKeepsRemoteAppends`, `TestStoresToBytesThatWereJustReadAreCommitted`, `TestConcurrentCallsLoseNoBytes`. `TestStoresToBytesThatOnlyTheMappingHasShownAreCommitted` polls the mapping and stores zeros.

@@ -8,8 +8,8 @@
 
 **Cost.** An `fallocate` starts a goroutine. Such a read can delay the file's writes by up to 1 s.
 
-**What remains.** The kernel itself waits for the page after a truncation's reply. If another mount has shrunk the file since, the read of a splice fails, and the kernel repeats it only once.
+**What remains.** The kernel itself waits for the page after a truncation's reply. If another mount has shrunk the file since, the read of a splice fails, and the kernel repeats it only once. No other reply is right: `fuse_do_setattr` keeps `FUSE_I_SIZE_UNSTABLE` until it has had that page, so nothing can lower the size, and a short page would end in zeros.
 
-A local truncation suffices if the mount stalls for about a second. `TestTruncationFailsNoReadOfRemainingBytes` failed once at a load average near 400. With random pauses of up to 1 s it fails 6 of 96 runs, and 11 of 96 at 39c4f11. No fix of that was tried.
+A local truncation sufficed if the mount stalled for about a second. `TestTruncationFailsNoReadOfRemainingBytes` failed once at a load average near 400. With random pauses of up to 1 s it failed 6 of 96 runs. The timeouts now [omit such pauses](t53-stalled-mount-loses-stores.md), and 54 runs with pauses of 0.5 to 1.6 s passed.
 
 **Test.** `TestSpliceBesideAllocationsOutlastsAnExpiry`.

@@ -131,34 +131,6 @@ func TestSpliceOfGrowingFileNeverEndsInZeros(t *testing.T) {
 	})
 }
 
-// The last page shows appended bytes before the kernel's size includes them, and the kernel zeroes those in place.
-func TestStoresToBytesThatOnlyTheMappingHasShownAreCommitted(t *testing.T) {
-	expectIntermittentFailureOnMounts(t, "N15", func(t *testing.T, mounts mountPair) error {
-		const appendCount = 100
-		mapperPath, appenderPath := mounts.getPaths("file")
-		writeFile(t, appenderPath, []byte("x"))
-		appender := openFile(t, appenderPath, unix.O_RDWR|unix.O_APPEND)
-		_, mapping := mapForWriting(t, mapperPath, os.Getpagesize())
-		offset := 0
-		stop := repeatInBackground(t, func() {
-			if mapping[offset] == 'x' {
-				mapping[offset] = 0
-				offset++
-			}
-		})
-		defer stop()
-		for range appendCount {
-			writeAt(t, appender, []byte("x"), 0)
-		}
-		stop()
-		require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
-		if lostCount := bytes.Count(readAt(t, appender, offset, 0), []byte("x")); lostCount > 0 {
-			return fmt.Errorf("%d of %d stores are lost", lostCount, offset)
-		}
-		return nil
-	})
-}
-
 // The kernel answers FIONREAD from its cached size, which an expiry inflates.
 func TestIsolatedMountReportsTheExactReadableLength(t *testing.T) {
 	file := startRemoteFile(t)

@@ -174,13 +174,13 @@ func (c *kernelCache) recordPageRead(threadID uint32, endOffset, size int64) boo
 	defer c.mutex.Unlock()
 	size = min(size, c.getShowableSizeLocked())
 	c.shownSize = min(max(c.shownSize, min(endOffset, size, c.maxSize)), c.newestPageVersion.Length)
+	if (endOffset > size || c.mayBeDirty && endOffset > c.stableSize) && !slices.Contains(c.shortReadThreadIDs, threadID) {
+		c.shortReadThreadIDs = append(c.shortReadThreadIDs[max(0, len(c.shortReadThreadIDs)-maxShortReaderCount):], threadID)
+	}
 	if endOffset <= size {
 		return true
 	}
 	c.shortReadEnd, c.minSize = min(c.shortReadEnd, size), min(c.minSize, size)
-	if !slices.Contains(c.shortReadThreadIDs, threadID) {
-		c.shortReadThreadIDs = append(c.shortReadThreadIDs[max(0, len(c.shortReadThreadIDs)-maxShortReaderCount):], threadID)
-	}
 	return c.maxSize <= size
 }
 

@@ -113,6 +113,9 @@ func (c nodeCache) storeSize(size int64, store func()) {
 func (c nodeCache) raiseSize(size int64) {
 	c.mutex.Lock()
 	isRaised := c.minSize >= size
+	if !isRaised && c.isSizeBoundedLocked(c.stableSize) {
+		c.exactRaiseSequence = new(c.resizeSequence)
+	}
 	c.mutex.Unlock()
 	if isRaised {
 		return

@@ -6,6 +6,7 @@ package mount
 // The stable size is the offset below which that cannot happen. A page that has bytes of the file
 // beyond it is unstable. A writeback ignores the zeros in such bytes, and the page is dropped before
 // the cached size rises, and so before any call shows those bytes to a program that might store there.
+// A mapping shows them without a call, so they are supplied as zeros if the cached size is known to exclude them.
 
 import (
 	"context"
@@ -24,6 +25,8 @@ type stableSizeState struct {
 	raisingSize int64
 	// notificationTime is zero, or the active time from which that raise can be waiting for the lock of a page.
 	notificationTime time.Time
+	// exactRaiseSequence is nil, or resizeSequence at the start of a raise from a cached size that was the stable size.
+	exactRaiseSequence *uint64
 	// admittedVersion is the newest version that a refresh or a SETATTR reply has begun to give to the kernel.
 	admittedVersion fs.ContentVersion
 }
@@ -31,11 +34,13 @@ type stableSizeState struct {
 // beginRaise drops the unstable pages, and makes later reads of such pages wait. The caller holds refreshLock.
 func (c nodeCache) beginRaise(size int64) {
 	c.mutex.Lock()
-	offset := c.unstableOffset
+	offset, threadIDs := c.unstableOffset, c.shortReadThreadIDs
+	c.exactRaiseSequence = nil
 	c.raisingSize, c.notificationTime, c.unstableOffset = size, time.Time{}, noLimit
 	c.mutex.Unlock()
 	if offset != noLimit {
 		c.dropPagesAroundReads(offset-offset%int64(os.Getpagesize()), false)
+		c.waitForSplices(threadIDs)
 	}
 }
 
@@ -75,6 +80,9 @@ func (c nodeCache) storeSuppliedPagesLocked(pages []byte, offset int64, length i
 	if !c.mayBeDirty {
 		return
 	}
+	if offset+int64(length) > stableSize && c.isSizeBoundedLocked(stableSize) {
+		length, c.unstableOffset = int(max(0, stableSize-offset)), min(c.unstableOffset, stableSize)
+	}
 	clear(pages[length:])
 	c.copies.replacePages(pages, offset)
 	if c.mayZeroPagesLocked() {
@@ -86,6 +94,11 @@ func (c nodeCache) storeSuppliedPagesLocked(pages []byte, offset int64, length i
 	if endOffset := offset + int64(length); endOffset > stableSize {
 		c.markUnstableLocked(max(offset, stableSize), endOffset)
 	}
+}
+
+// isSizeBoundedLocked reports whether the cached size cannot exceed stableSize before the unstable pages are dropped.
+func (c *kernelCache) isSizeBoundedLocked(stableSize int64) bool {
+	return c.resizeSequence%2 == 0 && (c.maxSize <= stableSize || c.exactRaiseSequence != nil && *c.exactRaiseSequence == c.resizeSequence)
 }
 
 func (c *kernelCache) markUnstableLocked(offset, endOffset int64) {

@@ -361,3 +361,29 @@ func TestReadAtInflatedSizeWaitsForTheRefresh(t *testing.T) {
 	})
 	assert.Never(t, hasReadNewBytes.Load, 300*time.Millisecond, 10*time.Millisecond)
 }
+
+// The kernel zeroes the bytes of the last page that its size does not include yet.
+func TestStoresToBytesThatOnlyTheMappingHasShownAreCommitted(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		const appendCount = 100
+		mapperPath, appenderPath := mounts.getPaths("file")
+		writeFile(t, appenderPath, []byte("x"))
+		appender := openFile(t, appenderPath, unix.O_RDWR|unix.O_APPEND)
+		_, mapping := mapForWriting(t, mapperPath, os.Getpagesize())
+		offset := 0
+		stop := repeatInBackground(t, func() {
+			if mapping[offset] == 'x' {
+				mapping[offset] = 0
+				offset++
+			}
+		})
+		defer stop()
+		for range appendCount {
+			writeAt(t, appender, []byte("x"), 0)
+		}
+		stop()
+		require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+		require.Equal(t, make([]byte, offset), readAt(t, appender, offset, 0))
+	})
+}
