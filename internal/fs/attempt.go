@@ -28,6 +28,9 @@ func getCallTimeout(client *kvclient.Client) time.Duration {
 	return max(minCallTimeout, client.GetTimeout()+callTimeoutMargin)
 }
 
+// GetCallTimeout returns a bound for a whole call. It exceeds GetStoreTimeout, which normally ends first.
+func (f *FileSystem) GetCallTimeout() time.Duration { return getCallTimeout(f.kv) }
+
 // transactor runs optimistic transactions.
 type transactor struct {
 	kv    *kvclient.Client

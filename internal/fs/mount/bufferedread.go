@@ -189,7 +189,7 @@ func (c nodeCache) waitForBufferedReads(timestamp int64, holdsRefreshLock bool) 
 	}
 	startTime := time.Now()
 	isAwaited := func(read *bufferedRead) bool {
-		return (read.isCopying || !holdsRefreshLock) && time.Since(startTime) < getRequestTimeout(read.call.Length)
+		return (read.isCopying || !holdsRefreshLock) && time.Since(startTime) < c.server.getRequestTimeout(read.call.Length)
 	}
 	for slices.ContainsFunc(c.listBufferedReads(timestamp), isAwaited) {
 		if !clock.Sleep(c.server.ctx, kernelPollInterval) {

@@ -34,9 +34,9 @@ type requestContext struct {
 // so none of them times out while the mount completes transfers. Each store call has its own timeout.
 func (s *server) withRequestTimeout(ctx context.Context, byteCount int64) (context.Context, context.CancelFunc) {
 	if byteCount == 0 {
-		return context.WithTimeout(ctx, requestTimeout)
+		return context.WithTimeout(ctx, s.getRequestTimeout(0))
 	}
-	return clock.WithSlidingTimeout(ctx, getRequestTimeout(byteCount), func() time.Time { return s.fileSystem.GetLastTransferTime().Add(requestTimeout) })
+	return clock.WithSlidingTimeout(ctx, s.getRequestTimeout(byteCount), func() time.Time { return s.fileSystem.GetLastTransferTime().Add(s.getRequestTimeout(0)) })
 }
 
 func (c *requestContext) getTimed() context.Context {

@@ -15,6 +15,8 @@ const maxGapCount = 256
 type extension struct {
 	handle *fileHandle
 	time   time.Time
+	// timeout is that of the requests that can follow.
+	timeout time.Duration
 	// size is the end of the highest request, which another of its call can follow only if mayContinue.
 	size        int64
 	mayContinue bool
@@ -32,7 +34,7 @@ type gap struct {
 
 // findExtensionLocked returns the extension of handle, or nil.
 func (s *appendState) findExtensionLocked(handle *fileHandle) *extension {
-	if s.extension.handle != handle || time.Since(s.extension.time) > requestTimeout {
+	if s.extension.handle != handle || time.Since(s.extension.time) > s.extension.timeout {
 		return nil
 	}
 	return &s.extension
@@ -55,7 +57,7 @@ func (s *appendState) recordExtension(w *directWrite, formerSize int64, isCondit
 	defer s.mutex.Unlock()
 	current := &s.extension
 	if s.findExtensionLocked(handle) == nil || isConditional && formerSize != current.size {
-		*current = extension{handle: handle}
+		*current = extension{handle: handle, timeout: w.server.getRequestTimeout(0)}
 	}
 	if current.time = time.Now(); stored.endOffset > current.size {
 		current.size, current.mayContinue = stored.endOffset, stored.endOffset-stored.offset >= caller.MinFragmentLength

@@ -6,11 +6,10 @@ package mount
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -34,11 +33,11 @@ func (c nodeCache) suspendAppends() {
 		defer s.suspensionSlots.Release(1)
 		c.recordExclusiveRequest()
 		defer c.lockedRequests.beginRequest().endRequest()
-		ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
-		defer cancel()
-		if c.deflateSize(ctx) != nil {
-			c.suspensionFailureTime.Store(new(time.Now()))
-		}
+		// As a request, this wait counts toward the timeouts of the calls behind it. See queuedcalls.go.
+		ctx := s.beginRequest(0)
+		ctx.header = &fuse.InHeader{NodeId: c.node.id}
+		defer ctx.close()
+		s.recordResult(ctx, c.deflateSize(ctx))
 	})
 	hasResult := make(chan struct{})
 	go func() {
@@ -84,20 +83,15 @@ func (c nodeCache) deflateSize(ctx context.Context) error {
 
 // prepareInflatedAppend precedes the first request of a write. If suspendAppends has not blocked an append, its offset is
 // the inflated size. It appends all the same, and the mount corrects the size and the position that the kernel derives from that.
-func (w *directWrite) prepareInflatedAppend() error {
+func (w *directWrite) prepareInflatedAppend() {
 	c := w.cache
 	if w.request.IsAppend {
 		c.hasAppended.Store(true)
 		c.watchSizeLimit(w.request.ThreadID)
 	}
-	if w.request.Offset < fs.MaxFileSize {
-		return nil
+	if w.request.Offset >= fs.MaxFileSize {
+		c.startPositionRepair(w.request)
 	}
-	if failureTime := c.suspensionFailureTime.Load(); failureTime != nil && time.Since(*failureTime) < kernelTimeout {
-		return fmt.Errorf("the subscription to inode %#x was not renewed: %w", c.node.inode, syscall.EIO)
-	}
-	c.startPositionRepair(w.request)
-	return nil
 }
 
 // startPositionRepair returns once a seek to the end of the file is queued behind the call of request, on its own

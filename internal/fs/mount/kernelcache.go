@@ -42,8 +42,6 @@ type kernelCache struct {
 	loweringCount atomic.Int32
 	// starvedReadCount is set by watchLowering. allocationCount counts the fallocate requests in service.
 	starvedReadCount, allocationCount atomic.Int32
-	// suspensionFailureTime is nil, or when suspendAppends last released the inode lock without a refresh.
-	suspensionFailureTime atomic.Pointer[time.Time]
 	// hasLimitedAppender is set by watchSizeLimit, until handleCount is 0.
 	hasLimitedAppender atomic.Bool
 	// hasAppended reports a write with O_APPEND since handleCount was last 0. fcntl can set that flag without a request.

@@ -68,7 +68,7 @@ func (o writeObserver) Write(cancel <-chan struct{}, input *fuse.WriteIn, data [
 }
 
 // openIsolatedFile returns a descriptor on a mount that is cut off, and whose store calls have timeout.
-func openIsolatedFile(t *testing.T, timeout time.Duration, beforeWrite func(*testcluster.Cluster, *fuse.WriteIn)) int {
+func openIsolatedFile(t *testing.T, timeout time.Duration, flags int, beforeWrite func(*testcluster.Cluster, *fuse.WriteIn)) int {
 	requireFUSE(t)
 	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3, ConfigureClient: func(config *kvclient.Config) { config.Timeout = timeout }})
 	client := cluster.StartClient()
@@ -77,7 +77,7 @@ func openIsolatedFile(t *testing.T, timeout time.Duration, beforeWrite func(*tes
 	t.Cleanup(fileSystem.Close)
 	descriptor := openFile(t, mount.StartIntercepted(t, fileSystem, func(handler fuse.RawFileSystem) fuse.RawFileSystem {
 		return writeObserver{handler, func(input *fuse.WriteIn) { beforeWrite(cluster, input) }}
-	})+"/file", unix.O_WRONLY|unix.O_CREAT)
+	})+"/file", flags|unix.O_CREAT)
 	cluster.Network.Isolate(client.Name)
 	t.Cleanup(cluster.Heal)
 	return descriptor
@@ -85,7 +85,7 @@ func openIsolatedFile(t *testing.T, timeout time.Duration, beforeWrite func(*tes
 
 func TestCallsThatStartLateInAnOutageSucceed(t *testing.T) {
 	const timeout = 12 * time.Second
-	descriptor := openIsolatedFile(t, timeout, func(cluster *testcluster.Cluster, input *fuse.WriteIn) {
+	descriptor := openIsolatedFile(t, timeout, unix.O_WRONLY, func(cluster *testcluster.Cluster, input *fuse.WriteIn) {
 		if input.Offset == 1 {
 			time.AfterFunc(timeout/10, cluster.Heal) // An overdue call would have failed by then.
 		}
@@ -96,9 +96,17 @@ func TestCallsThatStartLateInAnOutageSucceed(t *testing.T) {
 	require.NoError(t, <-queuedResult)
 }
 
+// The mount holds the inode lock from the expiry until its own timeout.
+func TestAppendThatStartsLateInAnOutageSucceeds(t *testing.T) {
+	const timeout = 12 * time.Second
+	descriptor := openIsolatedFile(t, timeout, unix.O_RDWR|unix.O_APPEND, func(cluster *testcluster.Cluster, _ *fuse.WriteIn) { cluster.Heal() })
+	time.Sleep(timeout * 9 / 10)
+	require.NoError(t, getError(unix.Write(descriptor, []byte("late"))))
+}
+
 func TestQueuedCallsOfUninspectableCallersFailTogether(t *testing.T) {
 	const timeout = 4 * time.Second
-	descriptor := openIsolatedFile(t, timeout, func(_ *testcluster.Cluster, input *fuse.WriteIn) { input.Pid = 0 })
+	descriptor := openIsolatedFile(t, timeout, unix.O_WRONLY, func(_ *testcluster.Cluster, input *fuse.WriteIn) { input.Pid = 0 })
 	startTime := time.Now()
 	runConcurrently(2, func(int) { assert.ErrorIs(t, getError(unix.Pwrite(descriptor, []byte("data"), 0)), unix.EIO) })
 	knownbug.ExpectFailure(t, "K28", func() error {

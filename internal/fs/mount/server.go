@@ -20,9 +20,8 @@ import (
 )
 
 const (
-	// requestTimeout bounds a request, because even SIGKILL waits for its reply.
-	// It exceeds the timeout of one store call, which normally fails first.
-	requestTimeout = 30 * time.Second
+	// requestTimeoutMargin lets a call of package fs fail with its own cause.
+	requestTimeoutMargin = 2 * time.Second
 	// minBytesPerSecond extends the timeout of a request that moves much data.
 	minBytesPerSecond = 4 << 20
 	// closeTimeout bounds closing the files that are open when the connection ends.
@@ -155,8 +154,9 @@ func (s *server) serveFile(header *fuse.InHeader, handleID uint64, handler func(
 	return s.getRequestStatus(ctx, handler(ctx, handle))
 }
 
-func getRequestTimeout(byteCount int64) time.Duration {
-	return requestTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second
+// getRequestTimeout bounds a request that moves byteCount bytes, because even SIGKILL waits for its reply.
+func (s *server) getRequestTimeout(byteCount int64) time.Duration {
+	return s.fileSystem.GetCallTimeout() + requestTimeoutMargin + time.Duration(byteCount/minBytesPerSecond)*time.Second
 }
 
 // beginRequest returns the context of a request that moves byteCount bytes. endRequest must follow.

@@ -146,7 +146,7 @@ func (s *server) startMove(directory *node, path string) <-chan error {
 	s.submounts.movingNodes.Store(directory, nil)
 	s.cacheTasks.StartTask(func() {
 		defer s.submounts.movingNodes.Delete(directory)
-		ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
+		ctx, cancel := context.WithTimeout(s.ctx, s.getRequestTimeout(0))
 		defer cancel()
 		result <- s.runAsOwnCall(&ownCall{}, func() error {
 			for {

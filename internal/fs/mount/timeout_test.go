@@ -3,6 +3,7 @@ package mount
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -29,8 +31,26 @@ func TestRequestOutlastsItsTimeoutWhileTransfersComplete(t *testing.T) {
 		ctx, startTime := (&server{ctx: t.Context(), fileSystem: fileSystem}).beginRequest(length), time.Now()
 		defer ctx.close()
 		require.NoError(t, file.Write(ctx, fs.Credentials{}, bytes.NewReader(make([]byte, length)), 0, length))
-		require.Greater(t, time.Since(startTime), getRequestTimeout(length))
+		require.Greater(t, time.Since(startTime), ctx.server.getRequestTimeout(length))
 		<-ctx.Done()
 		require.ErrorIs(t, ctx.Err(), context.DeadlineExceeded)
+	})
+}
+
+func TestRequestWaitsForLongStoreTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{ConfigureClient: func(config *kvclient.Config) { config.Timeout = 2 * time.Minute }})
+		client := cluster.StartClient()
+		fileSystem, err := fs.Open(t.Context(), fs.Config{KV: client.KV, Logger: cluster.GetLogger()})
+		require.NoError(t, err)
+		defer fileSystem.Close()
+		for _, byteCount := range []int64{0, maxRequestLength} {
+			cluster.Network.Isolate(client.Name)
+			time.AfterFunc(time.Minute, cluster.Heal)
+			ctx := (&server{ctx: t.Context(), fileSystem: fileSystem}).beginRequest(byteCount)
+			_, err := fileSystem.MakeDirectory(ctx, fs.Credentials{}, fs.RootInode, fmt.Sprint(byteCount), 0o755)
+			ctx.close()
+			require.NoError(t, err)
+		}
 	})
 }

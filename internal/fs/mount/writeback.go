@@ -123,7 +123,8 @@ func (w *directWrite) prepareCaches(context.Context) error {
 			return nil
 		})
 	}
-	return w.prepareInflatedAppend()
+	w.prepareInflatedAppend()
+	return nil
 }
 
 // syncStores serves fsync, close and an unlock, once the node of handle has written back its dirty pages.
