@@ -8,8 +8,10 @@
 
 **Fix** (`alias.go`). The mount opens the kernel's inode by a second name, in a directory that only it can enter. The file's own path was not enough: it is gone after an unlink, and needs directory locks whose holders may wait for the mount.
 
-**What remains.** A raise that cannot wait for the lock: the inflation of a cut-off mount, and one that has waited for 250 ms. `fuse_direct_IO` then lets the submitter of an append continue, and its request can wait for a background slot, so it equals a later overwrite. The lock also needs an open, and so read permission. The refusal protects other mounts' appends, and stays.
+**A second fix** (`appendbarrier.go`). The inflation of a cut-off mount cannot wait for the lock, so another test saw a file's only writer fail after an outage of 2 s. The former size is now unambiguous if one request held the lock throughout. Otherwise the mount takes the lock afterwards and queues a RELEASE, and later requests are unambiguous. The ID of its own LSEEK would not do: `flush_bg_queue` numbers an asynchronous write only when that gets a slot.
+
+**What remains.** A raise that has waited 250 ms for the lock, a file that the mount may not open for reading, and over 128 barriers at once, each of which takes a thread. The refusal protects other mounts' appends, and stays.
 
 **Cost.** An uninspectable caller's write at the end of a file now reads the cached size on these mounts too. The median of 4 KiB rose from 3.4 to 4.9 ms, in three alternating runs on an overloaded machine. If the kernel has evicted the directory, and the holder of the root's lock waits for the call, that gives up after 5 s.
 
-**Tests.** `TestUninspectableWriteAtFormerSizeSucceedsAfterFstat`, `TestUnprivilegedMountOpensItsFileWhileTheRootIsLocked`. `TestUninspectableWriteAtSizeBeforeOutageSucceedsAfterFstat` is the expected failure.
+**Tests.** `TestUninspectableWriteAtFormerSizeSucceedsAfterFstat`, `TestUnprivilegedMountOpensItsFileWhileTheRootIsLocked`, `TestUninspectableWriteAtSizeBeforeExpirySucceeds`, `TestAppendThatExpiryOvertakesOverwritesNothing`. `TestUninspectableWriteAtFormerSizeSucceedsWithoutInodeLock` is the expected failure.

@@ -1,7 +1,6 @@
 package mount_test
 
 import (
-	"fmt"
 	"os"
 	"testing"
 
@@ -18,21 +17,22 @@ func createAsHiddenUser(t *testing.T, path string, flags int) (descriptor int) {
 	return descriptor
 }
 
+func overwriteRemoteExtension(t *testing.T, mounts mountPair) error {
+	localPath, remotePath := mounts.getPaths("file")
+	descriptor := createAsHiddenUser(t, localPath, unix.O_RDWR)
+	writeAt(t, openFile(t, remotePath, unix.O_WRONLY), []byte("remote"), 0)
+	runAsUser(t, hiddenUserID, nil, func() { assert.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t))) })
+	return getError(unix.Pwrite(descriptor, []byte("RE"), 0))
+}
+
 func TestUninspectableWriteAtFormerSizeSucceedsAfterFstat(t *testing.T) {
 	mounts, _ := startSidecarPair(t, mount.DisableHandlesOf)
-	var err error
-	// An overloaded machine can let a subscription expire, which makes that size ambiguous.
-	for index := range 10 {
-		localPath, remotePath := mounts.getPaths(fmt.Sprint(index))
-		descriptor := createAsHiddenUser(t, localPath, unix.O_RDWR)
-		writeAt(t, openFile(t, remotePath, unix.O_WRONLY), []byte("remote"), 0)
-		runAsUser(t, hiddenUserID, nil, func() { assert.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t))) })
-		if _, err = unix.Pwrite(descriptor, []byte("RE"), 0); err == nil {
-			requireContent(t, remotePath, []byte("REmote"))
-			break
-		}
-	}
-	require.NoError(t, err)
+	// On an overloaded machine, the wait for the inode lock can time out.
+	waitUntil(t, "the first overwrite of a new file succeeds", func() bool {
+		_ = unix.Unlink(mounts[0] + "/file")
+		return overwriteRemoteExtension(t, mounts) == nil
+	})
+	requireContent(t, mounts[1]+"/file", []byte("REmote"))
 }
 
 func TestUnprivilegedMountOpensItsFileWhileTheRootIsLocked(t *testing.T) {

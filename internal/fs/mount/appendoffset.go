@@ -3,6 +3,7 @@ package mount
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -45,6 +46,17 @@ type ambiguousSize struct {
 	mayNotBlock bool
 	// expiryTime is zero while the append may still hold the inode lock. appendState.mutex guards it.
 	expiryTime time.Time
+	// barrierID, unless it is 0, exceeds the ID of every request of that append. See appendbarrier.go.
+	barrierID atomic.Uint64
+}
+
+// selectForRequest omits the ambiguous sizes that cannot be those of the request with requestID.
+func (o appendOffsets) selectForRequest(requestID uint64) appendOffsets {
+	o.ambiguous = slices.DeleteFunc(slices.Clone(o.ambiguous), func(a *ambiguousSize) bool {
+		barrierID := a.barrierID.Load()
+		return barrierID != 0 && requestID > barrierID
+	})
+	return o
 }
 
 func (o appendOffsets) listAmbiguousSizes() (sizes []int64) {
@@ -77,6 +89,8 @@ func (o appendOffsets) mayBeUnblockedAppend(offset int64) bool {
 type appendState struct {
 	// unknownWriteLock serializes the writes of unknown intent, from their check of the offsets to recordExtension.
 	unknownWriteLock sync.Mutex
+	// hasUnknownWriter reports such a write, or an open for writing from outside the PID namespace.
+	hasUnknownWriter atomic.Bool
 
 	mutex   sync.Mutex
 	hasSize bool
@@ -148,18 +162,20 @@ func (s *appendState) recordRaise(size int64) {
 	s.replaceSizeLocked(max(size, s.offsets.latest))
 }
 
-// recordUnlockedRaise precedes a raise without the inode lock. It returns a function
-// that must be called once the call that holds that lock has ended.
-func (s *appendState) recordUnlockedRaise() (recordUnlock func()) {
+// recordUnlockedRaise precedes a raise without the inode lock. recordUnlock must follow.
+func (s *appendState) recordUnlockedRaise() *ambiguousSize {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	ambiguous := &ambiguousSize{size: s.offsets.latest, mayNotBlock: true}
 	s.offsets.ambiguous = append(s.offsets.ambiguous, ambiguous)
-	return func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		ambiguous.expiryTime = time.Now().Add(recentSizeDuration)
-	}
+	return ambiguous
+}
+
+// recordUnlock follows the end of the call that held the inode lock during the raise from ambiguous.
+func (s *appendState) recordUnlock(ambiguous *ambiguousSize) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ambiguous.expiryTime = time.Now().Add(recentSizeDuration)
 }
 
 func (s *appendState) replaceSizeLocked(size int64) {

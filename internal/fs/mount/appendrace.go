@@ -26,8 +26,8 @@ type lockedRequests struct {
 
 // beginRequest returns r, on which endRequest must precede the reply.
 func (r *lockedRequests) beginRequest() *lockedRequests {
-	r.count.Add(1)
 	r.lastNumber.Add(1)
+	r.count.Add(1)
 	return r
 }
 
@@ -68,7 +68,7 @@ func (c nodeCache) runBetweenAppends(raise func()) {
 		select {
 		case hasLock := <-isLocked:
 			if !hasLock {
-				defer c.appends.recordUnlockedRaise()()
+				defer c.appends.recordUnlock(c.appends.recordUnlockedRaise())
 			}
 			raise()
 			return
@@ -78,12 +78,12 @@ func (c nodeCache) runBetweenAppends(raise func()) {
 			return
 		}
 	}
-	recordUnlock := c.appends.recordUnlockedRaise()
+	ambiguous := c.appends.recordUnlockedRaise()
 	raise()
 	c.server.cacheTasks.StartTask(func() {
 		select {
 		case <-isLocked:
-			recordUnlock()
+			c.appends.recordUnlock(ambiguous)
 		case <-c.server.ctx.Done():
 		}
 	})

@@ -73,7 +73,7 @@ func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOu
 
 func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		arrival := target.cache.recordUpdateArrival(input.Caller.Uid)
+		arrival := target.cache.recordUpdateArrival(input.Caller.Uid, input.Unique)
 		if input.Valid&(fuse.FATTR_MTIME|fuse.FATTR_MTIME_NOW|fuse.FATTR_SIZE) == fuse.FATTR_MTIME {
 			s.flushNodes(s.inodes.findState(target.inode), nil) // A later writeback would replace the time.
 		}

@@ -77,7 +77,7 @@ func (c nodeCache) Expire() {
 	c.isInflated = c.isInflated || hasReader
 	c.mutex.Unlock()
 	if hasReader {
-		defer c.appends.recordUnlockedRaise()()
+		defer c.beginInflation()()
 		c.appends.recordRaise(fs.MaxFileSize)
 		c.notifySize(fs.MaxFileSize)
 		c.mutex.Lock()

@@ -8,6 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// RecentSizeDuration is the time for which a replaced size stays ambiguous.
+const RecentSizeDuration = recentSizeDuration
+
 // ReadFlagStalled marks a READ that has passed a stalled gate.
 const ReadFlagStalled = readFlagStalled
 
@@ -56,4 +59,14 @@ func ExpireCachesOf(handler fuse.RawFileSystem) {
 func DisableOwnRootOf(handler fuse.RawFileSystem) {
 	DisableHandlesOf(handler)
 	handler.(*server).aliases.name = "\x00"
+}
+
+// HasAppendBarrier reports whether handler is still marking the end of the appends that an expiry may have hidden.
+func HasAppendBarrier(handler fuse.RawFileSystem) bool {
+	slots := handler.(*server).barrierSlots
+	if !slots.TryAcquire(maxCacheTaskCount) {
+		return true
+	}
+	slots.Release(maxCacheTaskCount)
+	return false
 }

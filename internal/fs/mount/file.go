@@ -31,8 +31,8 @@ type fileHandle struct {
 }
 
 func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if s.isOwnThread(&input.InHeader) {
-		out.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
+	if call := s.findOwnCall(input.Pid); call != nil {
+		s.answerOwnOpen(call, input, out)
 		return fuse.OK
 	}
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
@@ -106,6 +106,9 @@ func (s *server) addFile(
 	if handle.flags&unix.O_APPEND != 0 {
 		cache.watchSizeLimit(threadID)
 	}
+	if threadID == 0 && handle.flags&unix.O_ACCMODE != unix.O_RDONLY {
+		cache.appends.hasUnknownWriter.Store(true)
+	}
 	cache.subscribe()
 	if err := prepareCache(cache, ctx, attributes.GetContentVersion()); err != nil {
 		return errors.Join(err, s.closeFile(ctx, handle))
@@ -134,6 +137,9 @@ func (s *server) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 
 // Release is sent after the last close, and nobody waits for it.
 func (s *server) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
+	if s.answerOwnRelease(input) {
+		return
+	}
 	s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
 		s.files.remove(input.Fh)
 		return s.closeFile(ctx, handle)

@@ -128,12 +128,7 @@ func TestWriteIsWholeOrFailsIfItsMountEnds(t *testing.T) {
 	})
 }
 
-func TestUninspectableWriteAtSizeBeforeOutageSucceedsAfterFstat(t *testing.T) {
-	file := startOutcomeFile(t)
-	descriptor := openFile(t, file.path, unix.O_RDWR)
-	file.hidesCallers.Store(true)
-	mount.ExpireCachesOf(file.RawFileSystem)
-	file.appendRemotely(t, "remote")
-	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
-	knownbug.ExpectIntermittentFailure(t, "T52", func() error { return getError(unix.Pwrite(descriptor, []byte("RE"), 0)) })
+func TestUninspectableWriteAtFormerSizeSucceedsWithoutInodeLock(t *testing.T) {
+	mounts, _ := startSidecarPair(t, mount.DisableOwnRootOf)
+	knownbug.ExpectIntermittentFailure(t, "T52", func() error { return overwriteRemoteExtension(t, mounts) })
 }

@@ -63,8 +63,8 @@ type updateArrival struct {
 	laterSizes []int64
 }
 
-func (c *kernelCache) recordUpdateArrival(userID uint32) updateArrival {
-	arrival := updateArrival{offsets: c.appends.getOffsets()}
+func (c *kernelCache) recordUpdateArrival(userID uint32, requestID uint64) updateArrival {
+	arrival := updateArrival{offsets: c.appends.getOffsets().selectForRequest(requestID)}
 	c.appends.mutex.Lock()
 	defer c.appends.mutex.Unlock()
 	probe := c.appends.lastProbe

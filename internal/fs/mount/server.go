@@ -55,8 +55,8 @@ type server struct {
 	copyBudget *copyBudget
 	// stalledReadBudget has maxStalledReplyBytes.
 	stalledReadBudget *semaphore.Weighted
-	// These bound the threads that refreshes, expiries and suspended appends take, whatever the number of open files.
-	refreshSlots, expirySlots, suspensionSlots *semaphore.Weighted
+	// These bound the threads that refreshes, expiries, their barriers and suspended appends take, whatever the number of open files.
+	refreshSlots, expirySlots, barrierSlots, suspensionSlots *semaphore.Weighted
 
 	nodes       *nodeTable
 	inodes      inodeTable
@@ -72,6 +72,8 @@ type server struct {
 	formerParents sync.Map
 	// ownThreads maps the ID of each thread in callOwnMount to its *ownCall.
 	ownThreads sync.Map
+	// ownReleases maps the handle ID of each ownCall with a releaseID to that channel.
+	ownReleases sync.Map
 	// lacksHandles reports that the mount may not open its nodes by handle.
 	lacksHandles atomic.Bool
 
@@ -101,6 +103,7 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, kernel kernelB
 	s.copyBudget = newCopyBudget()
 	s.stalledReadBudget = semaphore.NewWeighted(maxStalledReplyBytes)
 	s.refreshSlots, s.expirySlots, s.suspensionSlots = semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxSuspensionCount)
+	s.barrierSlots = semaphore.NewWeighted(maxCacheTaskCount)
 	s.background.Go(s.sweepSplitCalls)
 	s.background.Go(func() { runActiveClock(s.ctx) })
 	s.background.Go(func() { s.queuedCalls.runScans(s.ctx, fileSystem.GetStoreTimeout()) })

@@ -152,7 +152,7 @@ func (s *server) beginDirectWrite(input *fuse.WriteIn, handle *fileHandle, data 
 	request.IsWrite, request.Data, request.IsAppend = true, data, input.Flags&unix.O_APPEND != 0
 	w := &directWrite{
 		server: s, input: input, handle: handle, cache: s.getCache(handle.node), request: request,
-		transaction: handle.transaction.getCurrent(), offsets: handle.node.cache.appends.getOffsets(),
+		transaction: handle.transaction.getCurrent(), offsets: handle.node.cache.appends.getOffsets().selectForRequest(input.Unique),
 	}
 	if w.getSpan().endOffset > w.offsets.latest {
 		if w.isUndecided = caller.IsFullRequest(len(data)) || caller.IsFullRequest(int(request.Offset-w.offsets.latest)); w.isUndecided {

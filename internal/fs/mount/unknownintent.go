@@ -37,6 +37,7 @@ func (w *directWrite) mayBeAppend() bool {
 // serveUnknownIntent stores the request only where that overwrites nothing, or where no
 // append can be. mayAppend reports evidence of an append.
 func (w *directWrite) serveUnknownIntent(ctx context.Context, single *caller.Call, mayAppend bool, inspectionError error) error {
+	w.cache.appends.hasUnknownWriter.Store(true)
 	starts := w.listAppendStarts()
 	if mayAppend {
 		starts = append(starts, w.offsets.listRecentSizes()...)
