@@ -4,6 +4,6 @@
 
 **Cause.** Only the standard output was recognized. Any other link in `/proc/self/fd` was resolved to a path.
 
-**Fix.** A destination whose links lead to that directory is written through the descriptor.
+**Fix.** A destination whose links lead to a descriptor is written through it, or in place if it belongs to another process. The first fix missed `/proc/PID/fd`, which a second test found.
 
 **Test.** `TestCopyWritesThroughInheritedDescriptor`.

@@ -24,9 +24,8 @@ func createLocalFile(path string, permissions fs.FileMode) (pendingFile, error) 
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		return specialFile{file}, err
 	} else if err == nil {
-		if descriptor, isFound := findOwnDescriptor(path); isFound {
-			duplicate, err := unix.Dup(descriptor)
-			return specialFile{os.NewFile(uintptr(duplicate), path)}, err
+		if descriptor, isFound := findDescriptorLink(path); isFound {
+			return openDescriptorFile(path, info, descriptor)
 		}
 	}
 	if target, err := filepath.EvalSymlinks(path); err == nil {
@@ -46,22 +45,31 @@ func isStandardOutput(info fs.FileInfo) bool {
 	return err == nil && os.SameFile(info, outputInfo)
 }
 
-// findOwnDescriptor returns the descriptor that path names, as /dev/fd/3 or /dev/stderr does. path must exist.
-func findOwnDescriptor(path string) (descriptor int, isFound bool) {
+// findDescriptorLink returns the descriptor of any process that path names, as /dev/fd/3 or /dev/stderr does. path must exist.
+func findDescriptorLink(path string) (descriptor int, isFound bool) {
 	target, err := os.Readlink(path)
 	if err != nil {
 		return 0, false
 	}
-	directory, directoryErr := os.Stat(config.GetSiblingPath(path, "."))
-	ownDirectory, ownDirectoryErr := os.Stat("/proc/self/fd")
-	descriptor, nameErr := strconv.Atoi(filepath.Base(path))
-	if errors.Join(directoryErr, ownDirectoryErr, nameErr) == nil && os.SameFile(directory, ownDirectory) {
-		return descriptor, true
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(config.GetSiblingPath(path, "."), &fileSystem) == nil && fileSystem.Type == unix.PROC_SUPER_MAGIC {
+		descriptor, err = strconv.Atoi(filepath.Base(path))
+		return descriptor, err == nil
 	}
 	if !filepath.IsAbs(target) {
 		target = config.GetSiblingPath(path, target)
 	}
-	return findOwnDescriptor(target)
+	return findDescriptorLink(target)
+}
+
+// openDescriptorFile uses descriptor if this process has it for the file of info. Otherwise it truncates that file, as cp(1) does.
+func openDescriptorFile(path string, info fs.FileInfo, descriptor int) (pendingFile, error) {
+	if ownInfo, err := os.Stat("/proc/self/fd/" + strconv.Itoa(descriptor)); err == nil && os.SameFile(info, ownInfo) {
+		duplicate, err := unix.Dup(descriptor)
+		return specialFile{os.NewFile(uintptr(duplicate), path)}, err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
+	return specialFile{file}, err
 }
 
 // specialFile is a device, a pipe or an inherited descriptor, which is written in place because a rename would replace it.

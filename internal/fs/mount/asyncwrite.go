@@ -6,6 +6,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -109,6 +110,9 @@ func (w *directWrite) serveWithoutCall(ctx context.Context, single *caller.Call,
 	if w.usesPosition, err = w.server.claimPosition(w.handle, w.request, w.input.Flags); err != nil {
 		return err
 	}
+	if errors.Is(inspectionError, caller.ErrSplice) {
+		w.recordInodeLock()
+	}
 	if !w.request.IsAppend && w.offsets.precedesEveryAppend(w.getSpan().endOffset-1) {
 		return w.commitAtOffset(single, inspectionError)
 	}
@@ -116,9 +120,6 @@ func (w *directWrite) serveWithoutCall(ctx context.Context, single *caller.Call,
 	async := &w.handle.async
 	if intent.HasAppendFlag {
 		async.hasUsedAppendFlag.Store(true)
-	}
-	if intent.HoldsInodeLock {
-		w.recordInodeLock()
 	}
 	switch {
 	case err != nil:

@@ -127,3 +127,13 @@ func (m *Mount) FindTransaction(inode uint64) (transaction *fs.Transaction, isCo
 	}
 	return nil, nil
 }
+
+// CountUnlockedRaises returns the number of recent raises of a cached size whose wait for the inode lock has timed out.
+func (m *Mount) CountUnlockedRaises() (count int) {
+	for _, handle := range m.server.files.list() {
+		if cache := m.server.getCache(handle.node); cache.getExpiryCount() == 0 { // An expiry waits for no lock.
+			count += len(cache.appends.getOffsets().ambiguous)
+		}
+	}
+	return count
+}

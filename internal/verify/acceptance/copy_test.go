@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -90,7 +91,7 @@ func TestCopyWritesThroughInheritedDescriptor(t *testing.T) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	require.NoError(t, err)
 	defer log.Close()
-	for _, destination := range []string{"/dev/fd/3", linkPath} {
+	for _, destination := range []string{"/dev/fd/3", "/proc/thread-self/fd/3", linkPath} {
 		command := c.newClientCommand(nil, "cp", "nereid:/file", destination)
 		command.ExtraFiles = []*os.File{log}
 		requireSuccess(t, command)
@@ -99,5 +100,11 @@ func TestCopyWritesThroughInheritedDescriptor(t *testing.T) {
 	require.NoError(t, err)
 	content, err := os.ReadFile(logPath)
 	require.NoError(t, err)
-	assert.Equal(t, "content,content,end", string(content))
+	assert.Equal(t, "content,content,content,end", string(content))
+
+	foreignPath := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), log.Fd())
+	requireSuccess(t, c.newClientCommand(nil, "cp", "nereid:/file", foreignPath))
+	content, err = os.ReadFile(foreignPath)
+	require.NoError(t, err)
+	assert.Equal(t, "content,", string(content))
 }

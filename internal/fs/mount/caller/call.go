@@ -99,6 +99,9 @@ func (i *Inspector) inspectCall(request Request, call Call) (Call, error) {
 	if blockedCall.number == unix.SYS_EXECVE || blockedCall.number == unix.SYS_EXECVEAT {
 		return call, nil // The kernel reads the headers of a program.
 	}
+	if request.IsWrite && !request.IsAppend && isSpliceInto(request, blockedCall) {
+		return call, ErrSplice
+	}
 	arguments, err := decodeTransfer(request.ThreadID, blockedCall)
 	if err != nil {
 		return call, err

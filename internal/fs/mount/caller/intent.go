@@ -23,8 +23,6 @@ func MayBeginRequest(position int64) bool {
 type Intent struct {
 	// IsPositional reports that the caller chose the offset of the request.
 	IsPositional bool
-	// HoldsInodeLock reports that the caller is blocked in a call that writes synchronously.
-	HoldsInodeLock bool
 	// IsNoBlockedAppend reports that the caller is not blocked in an append that contains the request.
 	IsNoBlockedAppend bool
 	// Append is the whole append of which the request is any part, and FirstOffsets are the offsets at which it can begin.
@@ -58,7 +56,7 @@ func (i *Inspector) searchSubmissions(request Request, mayBeginAppend func(offse
 	}
 	switch blockedCall.number {
 	case unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
-		return Intent{IsPositional: !request.IsAppend, HoldsInodeLock: !request.IsAppend}, nil // These refuse a file with O_APPEND.
+		return Intent{IsPositional: !request.IsAppend}, nil // These refuse a file with O_APPEND.
 	case unix.SYS_PWRITEV2:
 		intent.HasAppendFlag = blockedCall.arguments[5]&unix.RWF_APPEND != 0
 	}
