@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount"
 )
 
 // Several threads of several processes on two mounts use one file at once. Its head is divided into
@@ -67,7 +69,7 @@ type byteOwner struct {
 
 func TestConcurrentCallsLoseNoBytes(t *testing.T) {
 	requireWritableMappings(t)
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWithFaults(t, mount.Start, newRandomFaults(t), func(mounts mountPair) {
 		if processIndex, err := strconv.Atoi(os.Getenv(processIndexVariable)); err == nil {
 			runConcurrently(threadsPerProcess, func(threadIndex int) { runOwner(t, mounts, processIndex*threadsPerProcess+threadIndex, processIndex%2) })
 			return

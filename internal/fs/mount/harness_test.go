@@ -48,7 +48,11 @@ func requireFUSE(t *testing.T) {
 }
 
 func openFileSystem(t *testing.T, cluster *testcluster.Cluster) *fs.FileSystem {
-	fileSystem, err := fs.Open(t.Context(), fs.Config{KV: cluster.NewClient(), Logger: slog.New(slog.DiscardHandler)})
+	return openFileSystemOn(t, cluster.StartClient())
+}
+
+func openFileSystemOn(t *testing.T, client *testcluster.Client) *fs.FileSystem {
+	fileSystem, err := fs.Open(t.Context(), fs.Config{KV: client.KV, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	t.Cleanup(func() { fileSystem.Close() })
 	return fileSystem
@@ -92,6 +96,13 @@ func runOnMounts(t *testing.T, body func(mounts mountPair)) []*mount.Mount {
 }
 
 func runOnMountsWith(t *testing.T, start startFunction, body func(mounts mountPair)) []*mount.Mount {
+	return runOnMountsWithFaults(t, start, func(context.Context, *testcluster.Cluster, []string) {}, body)
+}
+
+// faultFunction injects faults until ctx ends. clientNames are the mounts' names in the network.
+type faultFunction func(ctx context.Context, cluster *testcluster.Cluster, clientNames []string)
+
+func runOnMountsWithFaults(t *testing.T, start startFunction, injectFaults faultFunction, body func(mounts mountPair)) []*mount.Mount {
 	if mountPoints := os.Getenv(mountPointsVariable); mountPoints != "" {
 		body(mountPair(filepath.SplitList(mountPoints)))
 		return nil
@@ -103,8 +114,10 @@ func runOnMountsWith(t *testing.T, start startFunction, body func(mounts mountPa
 	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3, RunsMaintenance: true})
 	mountPoints := []string{createMountPoint(t), createMountPoint(t)}
 	var mounts []*mount.Mount
+	var clientNames []string
 	for _, mountPoint := range mountPoints {
-		mounts = append(mounts, startMountWith(t, start, openFileSystem(t, cluster), mountPoint))
+		client := cluster.StartClient()
+		mounts, clientNames = append(mounts, startMountWith(t, start, openFileSystemOn(t, client), mountPoint)), append(clientNames, client.Name)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), bodyTimeout)
 	defer cancel()
@@ -116,7 +129,15 @@ func runOnMountsWith(t *testing.T, start startFunction, body func(mounts mountPa
 	})()
 	command := exec.CommandContext(ctx, os.Args[0], "-test.v", "-test.run=^"+regexp.QuoteMeta(t.Name())+"$")
 	command.Env = append(os.Environ(), mountPointsVariable+"="+strings.Join(mountPoints, string(filepath.ListSeparator)))
-	output, err := command.CombinedOutput()
+	var output []byte
+	var err error
+	running, stop := context.WithCancel(context.Background())
+	go func() {
+		defer stop()
+		output, err = command.CombinedOutput()
+	}()
+	injectFaults(running, cluster, clientNames)
+	<-running.Done()
 	t.Logf("subprocess:\n%s", output)
 	require.NoError(t, err)
 	require.Contains(t, string(output), "--- PASS: "+t.Name())
