@@ -10,4 +10,4 @@
 
 **Tests.** `TestLostLockFencesEveryKindOfChange`, `TestLostLockOfReadOnlyFileFencesNoWriteback`.
 
-**Open.** That cost is the expected failure `TestLostLockFailsNoStoreOfAnotherProcess`. If the holder has mapped the file, no fix is possible: `fuse_page_mkwrite` sends no request, so its stores are identical to anyone's. A holder without a mapping could be exempted by reading its `maps`. That was not built: `munmap` removes the entry before it writes the pages back, so the holder's own stores could pass.
+**Open.** That cost is the expected failure `TestLostLockFailsNoStoreOfAnotherProcess`. If the holder has mapped the file, no fix is possible: `fuse_page_mkwrite` sends no request, so its stores are identical to anyone's. A holder without a mapping could be exempted by reading its `maps`. That was not built: `munmap` removes the entry (`vma_iter_clear_gfp`) before it writes the pages back (`fuse_vma_close`), so the holder's own stores could pass.

@@ -16,7 +16,7 @@
 
 **Regressions** that an independent test of this fix found, each with a test in `deferredcopy_test.go`:
 
-- A copy of whole pages whose source had shrunk got the ordinary reply. The second attempt still lost stores after a signal, so the copy now sees its count before it commits, and is planned again.
+- A copy of whole pages whose source had shrunk got the ordinary reply. The second attempt still lost stores after a signal and for an uninspectable caller, so the copy now sees its count before it commits, and is planned again.
 - After 64 restarts by signals, a copy got that reply too. It now fails with `EINVAL` and no effect if a page can be dirty. The kernel sends no `WRITE` request with a pending signal (`splice_from_pipe_next`), and the only other reply discards the page.
 - A later thread with the same ID, or an AIO write of the same thread, had its write served as the copy. The thread must now be blocked in `copy_file_range`, and the request must fit in that call. That left a shorter AIO write, which is now recognized by its lower request ID. A request that has waited for a background slot gets its ID later (`flush_bg_queue`), so with `O_DIRECT` the data is also compared with the source, at the cost of one more read.
 
