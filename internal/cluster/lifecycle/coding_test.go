@@ -19,6 +19,8 @@ import (
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/vfs/errorfs"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
@@ -198,4 +200,35 @@ func TestNodeThatReturnsAfterARecoveryRestoresChunks(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOpenTransactionDoesNotBlockTheDecommissionOfOneOfSixNodes(t *testing.T) {
+	runWithConfig(t, testcluster.Config{NodeCount: 6, CodedRangeCount: 1, RunsPlacement: true, RunsMaintenance: true}, func(t *testing.T, f *fixture) {
+		file := f.createChunkFiles(1)[0]
+		transaction, err := file.Begin(t.Context(), superuser)
+		require.NoError(t, err)
+		defer transaction.Abort()
+		// The writes overlap, and cross the boundary of a chunk.
+		const offset = schema.ChunkSize - 3*chunkFileBytes
+		expected := make([]byte, 4*chunkFileBytes)
+		for _, length := range []int{len(expected), chunkFileBytes} {
+			_, _ = rand.Read(expected[:length])
+			require.NoError(t, transaction.WriteAt(t.Context(), expected[:length], offset))
+		}
+		time.Sleep(time.Second)
+		require.NoError(t, f.decommission(0))
+		f.StopNode(0)
+		require.NoError(t, transaction.Commit(t.Context()))
+		f.WaitUntil("only the epoch key is marked", func() bool { return f.countMarks() == 1 })
+
+		store := content.New(content.Config{KV: f.NewClient()})
+		defer store.Close()
+		view, err := store.NewReader(file.GetInode()).OpenView(t.Context(), offset, int64(len(expected)))
+		require.NoError(t, err)
+		defer view.Close()
+		actual := make([]byte, len(expected))
+		_, err = view.ReadAt(t.Context(), actual, offset)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual))
+	})
 }

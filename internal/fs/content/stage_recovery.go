@@ -50,8 +50,10 @@ func (s *staging) withRecoveryCheck(ctx context.Context) context.Context {
 
 // checkRecoveries fails if an administrator has recovered the range of an intent, which may then be lost. No piece may be in flight.
 func (s *staging) checkRecoveries(ctx context.Context) error {
-	numbers := s.groups.recoveryNumbers
-	if len(numbers) == 0 || clock.Now().Sub(s.groups.firstTime) < minRecoveryDelay {
+	s.groups.mutex.Lock()
+	numbers, firstTime := maps.Clone(s.groups.recoveryNumbers), s.groups.firstTime
+	s.groups.mutex.Unlock()
+	if len(numbers) == 0 || clock.Now().Sub(firstTime) < minRecoveryDelay {
 		return nil
 	}
 	var reads []*wire.Read

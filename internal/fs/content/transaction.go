@@ -278,6 +278,7 @@ func (t *Transaction) stageBytes(ctx context.Context, data []byte, offset int64)
 			return err
 		}
 		t.stage = stage
+		t.store.tasks.StartTask(func() { t.runEvacuation(stage) })
 	}
 	length := int64(len(data))
 	target := t.chooseLayer(offset, offset+length)
