@@ -95,12 +95,13 @@ func (i *instance) deleteStaleStores(m *member) {
 		routes, startTime := m.directory.ListRoutes(), time.Now()
 		for _, nodeID := range nodeIDs {
 			hasReplica := slices.ContainsFunc(routes, func(route *wire.Route) bool { return route.Range.FindReplica(nodeID) != nil })
-			if countGaps(routes) > 0 || hasReplica && !i.mustMakeRoom(m, nodeID) {
+			if countGaps(routes) > 0 || hasReplica && i.hasRefillSpace() {
 				continue
 			}
+			isRedundant := !hasReplica || i.confirmRedundancy(m, nodeID)
 			if cause := i.offerStaleParts(m, nodeID); cause != nil {
 				i.config.Logger.Warn("keeping a stale store, because the cluster may need its bytes", "node", ID(nodeID), "cause", cause)
-			} else {
+			} else if isRedundant {
 				i.config.Logger.Info("deleting a stale store", "node", ID(nodeID))
 				err = errors.Join(err, removeStore(i.config, getStaleDirectory(i.config, nodeID)))
 			}
@@ -112,12 +113,15 @@ func (i *instance) deleteStaleStores(m *member) {
 	}
 }
 
-// mustMakeRoom reports whether the replacements of the replicas of nodeID may not fit beside its retired store, and can be filled without it.
-func (i *instance) mustMakeRoom(m *member, nodeID uint64) bool {
+// hasRefillSpace reports whether the replacements of the replicas of a retired store fit beside it.
+func (i *instance) hasRefillSpace() bool {
 	// The retired store is at most as large as what the current one cannot use of the disk.
-	if usage := i.payloads.GetUsage(); usage.UsedBytes+usage.AvailableBytes >= usage.CapacityBytes/100*minRefillPercent {
-		return false
-	}
+	usage := i.payloads.GetUsage()
+	return usage.UsedBytes+usage.AvailableBytes >= usage.CapacityBytes/100*minRefillPercent
+}
+
+// confirmRedundancy reports whether the replacements of the replicas of nodeID can be filled without its retired store.
+func (i *instance) confirmRedundancy(m *member, nodeID uint64) bool {
 	err := lifecycle.ConfirmRedundancy(i.lifetime, i.client, m.directory, nodeID)
 	if err != nil {
 		i.config.Logger.Warn("keeping a stale store that may leave no space for the refill, because a range may need it", "node", ID(nodeID), "cause", err)
@@ -139,7 +143,7 @@ func (i *instance) offerStaleParts(m *member, nodeID uint64) (err error) {
 			err = errors.Join(err, engine.Repair(engineConfig, err))
 		}
 	}()
-	retired := payloadserver.RetiredStore{GetValue: m.router.Get}
+	retired := payloadserver.RetiredStore{GetValue: m.router.Get, FreesParts: !i.hasRefillSpace() || i.payloads.GetUsage().AvailableBytes == 0}
 	if retired.Engine, err = engine.Open(engineConfig); err != nil {
 		return err
 	}
@@ -147,7 +151,7 @@ func (i *instance) offerStaleParts(m *member, nodeID uint64) (err error) {
 	if retired.Store, err = openPayloads(i.config, retired.Engine, directory, time.Time{}, nil); err != nil {
 		return err
 	}
-	return errors.Join(m.store.GetPayloadServer().OfferRetiredParts(i.lifetime, retired), retired.Store.Close())
+	return errors.Join(m.store.GetPayloadServer().OfferRetiredParts(i.lifetime, retired), retired.Store.CollectAndClose(i.lifetime))
 }
 
 // countGaps returns the number of intervals of groups that routes, which are in order, do not cover.

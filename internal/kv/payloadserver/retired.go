@@ -9,13 +9,19 @@ import (
 	"math"
 	"slices"
 
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/payload"
 )
+
+// methodStoreRetired is payloadclient.MethodStore with payload.Store.StageRetired.
+var methodStoreRetired = rpc.Method{ID: 36, Name: "StoreRetiredPayload", Class: rpc.ClassBulk, MinimumRole: certificate.RoleNode}
 
 // RetiredStore is the store that this node had under an earlier node ID.
 type RetiredStore struct {
@@ -23,6 +29,30 @@ type RetiredStore struct {
 	Store  *payload.Store
 	// GetValue reads a key of the cluster, and returns nil if it is absent.
 	GetValue func(ctx context.Context, group uint64, key []byte) (*wire.Value, error)
+	// FreesParts removes each part as soon as the cluster does not need it. It suits a disk that cannot hold both stores.
+	FreesParts bool
+}
+
+// freePart removes the key of part and what it holds, if r.FreesParts is set.
+func (r RetiredStore) freePart(part *missingPart) error {
+	if !r.FreesParts {
+		return nil
+	}
+	return r.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
+		err := batch.Delete(part.holder)
+		for slot := range uint32(max(part.reference.Code.GetFragmentCount(), 1)) {
+			err = errors.Join(err, r.Store.RemoveHolder(batch, part.reference.GetStoredPart(slot).GetID(), part.holder))
+		}
+		return err
+	})
+}
+
+// freeRetention is freePart for a part without a key.
+func (r RetiredStore) freeRetention(retention payload.Retention) error {
+	if !r.FreesParts {
+		return nil
+	}
+	return r.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error { return r.Store.EndRetention(batch, retention) })
 }
 
 // OfferRetiredParts gives the current voters the parts of retired whose payloads they cannot restore.
@@ -69,20 +99,34 @@ func (s *Server) findRange(group uint64) (*wire.RangeDescriptor, error) {
 func (s *Server) adoptRetentions(ctx context.Context, retired RetiredStore) error {
 	findRange := func(retention payload.Retention) (*wire.RangeDescriptor, error) { return s.findRange(retention.Group) }
 	return s.offerRetentions(ctx, retired.Store, findRange, func(retention payload.Retention, isNeeded bool) error {
-		stored, err := retired.Store.FindReference(retention.ID)
-		if !isNeeded || stored == nil {
-			return err
+		if isNeeded {
+			if err := s.adoptRetention(ctx, retired, retention); err != nil {
+				return err
+			}
 		}
-		if isStaged, err := s.stageCopy(ctx, retired, stored); !isStaged {
-			return err
-		}
-		if !s.store.Pin(stored) {
-			return fmt.Errorf("%w: the staging of %x has expired", payload.ErrNotFound, retention.ID)
-		}
-		defer s.store.Unpin(stored)
-		return s.config.Engine.WriteBatch(engine.Sync, func(batch *engine.Batch) error {
-			return s.retainPart(batch, engine.EncodeKey(engine.TableReference, retention.Group, nil), retention.ID, 0)
-		})
+		return retired.freeRetention(retention)
+	})
+}
+
+func (s *Server) adoptRetention(ctx context.Context, retired RetiredStore, retention payload.Retention) error {
+	stored, err := retired.Store.FindReference(retention.ID)
+	if stored == nil {
+		return err
+	}
+	data, err := retired.readPart(ctx, stored)
+	if data == nil {
+		return err
+	}
+	defer data.Release()
+	if err := s.store.StageRetired(ctx, stored, data, func() {}); err != nil {
+		return err
+	}
+	if !s.store.Pin(stored) {
+		return fmt.Errorf("%w: the staging of %x has expired", payload.ErrNotFound, retention.ID)
+	}
+	defer s.store.Unpin(stored)
+	return s.config.Engine.WriteBatch(engine.Sync, func(batch *engine.Batch) error {
+		return s.retainPart(batch, engine.EncodeKey(engine.TableReference, retention.Group, nil), retention.ID, 0)
 	})
 }
 
@@ -96,30 +140,41 @@ func (s *Server) offerPart(ctx context.Context, retired RetiredStore, descriptor
 			part.sources = append(part.sources, payloadclient.Source{Address: ownAddress, Index: part.reference.GetFragmentIndex(self.Slot)})
 		}
 	}
-	if part.getSpareCount() >= 0 {
+	if s.isHeldByVoters(retired, descriptor, part) {
+		return retired.freePart(part)
+	} else if part.getSpareCount() >= 0 {
 		return nil
 	}
 	group, key := engine.DecodeKey(part.holder)
-	if value, err := retired.GetValue(ctx, group, key); err != nil || value == nil {
+	if value, err := retired.GetValue(ctx, group, key); err != nil {
+		return err
+	} else if value == nil {
+		return retired.freePart(part)
+	}
+	failure := fmt.Errorf("%w: key %x, until a survey shows otherwise", errTooFewSources, part.holder)
+	retiredData, err := readRetiredPart(ctx, retired, part)
+	if retiredData == nil {
 		return err
 	}
-	if isStaged, err := s.stageRetiredPart(ctx, retired, part); !isStaged {
-		return err
-	}
-	// This node serves the staged part like any other, so the voters' own parts can be decoded from it.
+	defer retiredData.Release()
+	// The voters' own parts are decoded from memory. A staged copy would take the space that they need.
+	localParts := map[int]*buffer.Buffer{part.index: retiredData}
 	peerSources := part.sources
 	part.sources = append(slices.Clip(peerSources), payloadclient.Source{Address: ownAddress, Index: part.index})
-	failure := fmt.Errorf("%w: key %x, until a survey shows otherwise", errTooFewSources, part.holder)
 	for _, member := range descriptor.Replicas {
-		address, _ := s.config.ResolveAddress(member.NodeId)
-		target := payloadclient.Source{Address: address, Index: part.reference.GetFragmentIndex(member.Slot)}
+		target := s.getSource(member, part)
 		if slices.Contains(peerSources, target) || target.Index != part.index && part.getSpareCount() < 0 {
 			continue
 		}
 		request := &wire.StorePayloadRequest{NodeId: member.NodeId, Group: group, Key: key, Part: part.reference.GetStoredPart(member.Slot), Generation: descriptor.Generation}
-		data, err := payloadclient.Restore(ctx, s.config.Client, part.reference, part.sources, payloadclient.Interval{Index: target.Index, Length: int(request.Part.Length)})
+		data, err := payloadclient.RestoreWithLocalParts(ctx, s.config.Client, part.reference, peerSources, target.Index, localParts)
 		if err == nil {
-			_, err = s.config.Client.Call(ctx, address, payloadclient.MethodStore, request, &wire.StorePayloadResponse{}, data)
+			// A member's other parts can wait for its backfill, and must leave it the space for those of its own retired store.
+			method := payloadclient.MethodStore
+			if member.NodeId == s.config.NodeID || target.Index == part.index {
+				method = methodStoreRetired
+			}
+			_, err = s.config.Client.Call(ctx, target.Address, method, request, &wire.StorePayloadResponse{}, data)
 			data.Release()
 		}
 		// A member that is down or has a corrupt part must not keep the others from getting theirs.
@@ -128,29 +183,52 @@ func (s *Server) offerPart(ctx context.Context, retired RetiredStore, descriptor
 	return failure
 }
 
-// stageRetiredPart stages a part of the payload that retired has and no source has, and sets part.index.
-// It reports false if there is none. A node that has been a member in several slots may have several.
-func (s *Server) stageRetiredPart(ctx context.Context, retired RetiredStore, part *missingPart) (bool, error) {
+// isHeldByVoters reports whether the voters can restore the payload of part, or store all that retired has of it.
+// It ignores the other sources, which may have a part only staged.
+func (s *Server) isHeldByVoters(retired RetiredStore, descriptor *wire.RangeDescriptor, part *missingPart) bool {
+	held := missingPart{reference: part.reference}
+	for _, member := range descriptor.Replicas {
+		if source := s.getSource(member, part); member.Role != wire.ReplicaDescriptor_LEARNER && slices.Contains(part.sources, source) {
+			held.sources = append(held.sources, source)
+		}
+	}
+	if held.getSpareCount() >= 0 {
+		return true
+	}
+	for slot := range uint32(max(part.reference.Code.GetFragmentCount(), 1)) {
+		held.index = part.reference.GetFragmentIndex(slot)
+		if stored, err := retired.Store.FindReference(part.reference.GetStoredPart(slot).GetID()); err != nil || stored != nil && !held.hasDirectSource() {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Server) getSource(member *wire.ReplicaDescriptor, part *missingPart) payloadclient.Source {
+	address, _ := s.config.ResolveAddress(member.NodeId)
+	return payloadclient.Source{Address: address, Index: part.reference.GetFragmentIndex(member.Slot)}
+}
+
+// readRetiredPart returns a part of the payload that retired has and no source has, and sets part.index.
+// The data is nil if there is none. A node that has been a member in several slots may have several.
+func readRetiredPart(ctx context.Context, retired RetiredStore, part *missingPart) (*buffer.Buffer, error) {
 	for slot := range uint32(max(part.reference.Code.GetFragmentCount(), 1)) {
 		if part.index = part.reference.GetFragmentIndex(slot); part.hasDirectSource() {
 			continue
 		}
-		if isStaged, err := s.stageCopy(ctx, retired, part.reference.GetStoredPart(slot)); isStaged || err != nil {
-			return isStaged, err
+		stored := part.reference.GetStoredPart(slot)
+		if data, err := retired.readPart(ctx, stored); data != nil || err != nil {
+			return data, err
 		}
 	}
-	return false, nil
+	return nil, nil
 }
 
-// stageCopy copies stored from retired to the current store. It reports false if that part is absent or corrupt.
-func (s *Server) stageCopy(ctx context.Context, retired RetiredStore, stored *wire.PayloadReference) (bool, error) {
-	data, err := retired.Store.Read(ctx, stored, 0, int(stored.Length))
+// readPart returns nil if stored is absent or corrupt.
+func (r RetiredStore) readPart(ctx context.Context, stored *wire.PayloadReference) (*buffer.Buffer, error) {
+	data, err := r.Store.Read(ctx, stored, 0, int(stored.Length))
 	if errors.Is(err, payload.ErrNotFound) || errors.Is(err, payload.ErrCorrupt) {
-		return false, nil
-	} else if err != nil {
-		return false, err
+		return nil, nil
 	}
-	defer data.Release()
-	err = s.store.Stage(ctx, stored, data)
-	return err == nil, err
+	return data, err
 }

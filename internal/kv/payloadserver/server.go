@@ -77,6 +77,7 @@ func (s *Server) Start(host *replication.Host, server *rpc.Server) {
 	s.host = host
 	s.reportInitialBacklog()
 	rpc.Handle(server, payloadclient.MethodStore, s.handleStore)
+	rpc.Handle(server, methodStoreRetired, s.handleStoreRetired)
 	rpc.Handle(server, payloadclient.MethodFetch, s.handleFetch)
 	rpc.Handle(server, payloadclient.MethodSurvey, s.handleSurvey)
 	rpc.Handle(server, payloadclient.MethodCatchUp, s.handleCatchUp)

@@ -24,6 +24,16 @@ const (
 )
 
 func (s *Server) handleStore(ctx context.Context, request *wire.StorePayloadRequest, data *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	return s.storePart(ctx, request, data, s.store.StageAndNotify)
+}
+
+func (s *Server) handleStoreRetired(ctx context.Context, request *wire.StorePayloadRequest, data *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	return s.storePart(ctx, request, data, s.store.StageRetired)
+}
+
+func (s *Server) storePart(ctx context.Context, request *wire.StorePayloadRequest, data *buffer.Buffer,
+	stagePart func(context.Context, *wire.PayloadReference, *buffer.Buffer, func()) error,
+) (rpc.Message, *buffer.Buffer, error) {
 	if err := cmp.Or(request.Part.Validate(), s.waitUntilServing(ctx, request.NodeId)); err != nil {
 		return nil, nil, err
 	}
@@ -45,7 +55,7 @@ func (s *Server) handleStore(ctx context.Context, request *wire.StorePayloadRequ
 
 	if data != nil {
 		// The bytes have crossed the network, so they are kept even if the writer has left.
-		err := s.store.StageAndNotify(context.WithoutCancel(ctx), request.Part, data, startKeySync)
+		err := stagePart(context.WithoutCancel(ctx), request.Part, data, startKeySync)
 		if errors.Is(err, payload.ErrNoSpace) {
 			return &wire.StorePayloadResponse{Status: wire.StorePayloadResponse_NO_SPACE}, nil, nil
 		} else if err != nil {

@@ -69,7 +69,7 @@ type fetchResult struct {
 func Restore(ctx context.Context, client *rpc.Client, reference *wire.PayloadReference, sources []Source, interval Interval) (*buffer.Buffer, error) {
 	start := interval.Offset - interval.Offset%wire.ChecksumBlockSize
 	end := min((interval.Offset+interval.Length+wire.ChecksumBlockSize-1)/wire.ChecksumBlockSize*wire.ChecksumBlockSize, reference.GetStoredLength())
-	restored, err := restoreBlocks(ctx, client, reference, sources, blockSelection{1 << interval.Index, start, end - start})
+	restored, err := restoreBlocks(ctx, client, reference, sources, blockSelection{1 << interval.Index, start, end - start}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +80,16 @@ func Restore(ctx context.Context, client *rpc.Client, reference *wire.PayloadRef
 // RestoreFragments is Restore for the whole fragments whose bits are set in indexMask, which share what it fetches.
 // It returns them by index.
 func RestoreFragments(ctx context.Context, client *rpc.Client, reference *wire.PayloadReference, sources []Source, indexMask uint) ([]*buffer.Buffer, error) {
-	return restoreBlocks(ctx, client, reference, sources, blockSelection{indexMask, 0, reference.GetStoredLength()})
+	return restoreBlocks(ctx, client, reference, sources, blockSelection{indexMask, 0, reference.GetStoredLength()}, nil)
+}
+
+// RestoreWithLocalParts is Restore for the whole part at index. It borrows localParts, which are verified whole parts by index.
+func RestoreWithLocalParts(ctx context.Context, client *rpc.Client, reference *wire.PayloadReference, sources []Source, index int, localParts map[int]*buffer.Buffer) (*buffer.Buffer, error) {
+	restored, err := restoreBlocks(ctx, client, reference, sources, blockSelection{1 << index, 0, reference.GetStoredLength()}, localParts)
+	if err != nil {
+		return nil, err
+	}
+	return restored[index], nil
 }
 
 // blockSelection is the whole blocks [offset, offset+length) of each fragment whose bit is set in indexMask.
@@ -93,9 +102,12 @@ func (s blockSelection) hasIndex(index int) bool {
 	return s.indexMask>>index&1 != 0
 }
 
-func restoreBlocks(ctx context.Context, client *rpc.Client, reference *wire.PayloadReference, sources []Source, blocks blockSelection) ([]*buffer.Buffer, error) {
+func restoreBlocks(ctx context.Context, client *rpc.Client, reference *wire.PayloadReference, sources []Source, blocks blockSelection, localParts map[int]*buffer.Buffer) ([]*buffer.Buffer, error) {
 	fetched := make([]*buffer.Buffer, max(reference.Code.GetFragmentCount(), 1))
 	defer erasure.ReleaseFragments(fetched)
+	for index, data := range localParts {
+		fetched[index] = data.Retain()
+	}
 	err := gatherBlocks(ctx, client, reference, sources, blocks, fetched)
 	restored := make([]*buffer.Buffer, len(fetched))
 	for index := 0; index < len(fetched) && err == nil; index++ {
@@ -124,6 +136,11 @@ func gatherBlocks(ctx context.Context, client *rpc.Client, reference *wire.Paylo
 	}()
 	// Each mask has a bit for each index. A fetch is expected until it fails or is late.
 	var fetchedMask, expectedMask uint
+	for index, data := range fetched {
+		if data != nil {
+			fetchedMask |= 1 << index
+		}
+	}
 	suffices := func(mask uint) bool {
 		return blocks.indexMask&^mask == 0 || bits.OnesCount(mask) >= reference.GetRequiredCount()
 	}

@@ -22,6 +22,10 @@ func (s *Store) Stage(ctx context.Context, reference *wire.PayloadReference, dat
 // StageAndNotify is Stage, and may call onRecorded before it writes the bytes. If it then succeeds,
 // any sync of the engine that began after that call suffices, so the two syncs can overlap.
 func (s *Store) StageAndNotify(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, onRecorded func()) error {
+	return s.stagePayload(ctx, reference, data, admitNew, onRecorded)
+}
+
+func (s *Store) stagePayload(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, level admission, onRecorded func()) error {
 	pinned, _, err := s.pinEntry(reference)
 	if err != nil {
 		return err
@@ -30,7 +34,7 @@ func (s *Store) StageAndNotify(ctx context.Context, reference *wire.PayloadRefer
 	if err := verifyPayload(reference, data); err != nil {
 		return err
 	}
-	err = s.storePayload(ctx, pinned, reference, data, admitNew, onRecorded)
+	err = s.storePayload(ctx, pinned, reference, data, level, onRecorded)
 	if errors.Is(err, ErrNoSpace) && s.config.OnRefusal != nil {
 		s.config.OnRefusal()
 	}
@@ -86,7 +90,7 @@ func (s *Store) storePayload(ctx context.Context, pinned *entry, reference *wire
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err == nil && level == admitNew {
+	if err == nil && level != admitBackfill {
 		pinned.stagingDeadline = time.Now().Add(StagingTimeout)
 	}
 	pinned.setLocation(location)

@@ -1,0 +1,70 @@
+package lifecycle_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/vfs"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
+)
+
+// payloadDisk counts only the payload files of the stores in directory, at payloadScale times their size.
+type payloadDisk struct {
+	vfs.FS
+	directory   string
+	usableBytes *atomic.Int64
+}
+
+const payloadDiskBytes, payloadScale = 512 << 20, 64
+
+func (d payloadDisk) measurePayloads() (byteCount int64) {
+	storeNames, _ := d.List(d.directory)
+	for _, storeName := range storeNames {
+		directory := d.PathJoin(d.directory, storeName, "payload")
+		names, _ := d.List(directory)
+		for _, name := range names {
+			if info, err := d.Stat(d.PathJoin(directory, name)); err == nil {
+				byteCount += payloadScale * info.Size()
+			}
+		}
+	}
+	return byteCount
+}
+
+func (d payloadDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: payloadDiskBytes, AvailBytes: uint64(max(d.usableBytes.Load()-d.measurePayloads(), 0))}, nil
+}
+
+func TestFullNodesThatReturnAfterARecoveryRestoreChunks(t *testing.T) {
+	var disks [6]payloadDisk
+	var usableBytes [len(disks)]atomic.Int64
+	config := testcluster.Config{NodeCount: len(disks), CodedRangeCount: 1, RunsPlacement: true, RunsMaintenance: true, ConfigureNode: func(index int, config *node.Config) {
+		usableBytes[index].CompareAndSwap(0, payloadDiskBytes)
+		disks[index] = payloadDisk{config.FS, config.DataDirectory, &usableBytes[index]}
+		// A disk in memory has no holes, so each fragment gets its own file.
+		config.FS, config.SegmentBytes = disks[index], chunkFileBytes/4
+	}}
+	runWithConfig(t, config, func(t *testing.T, f *fixture) {
+		files := f.createChunkFiles(32)
+		time.Sleep(10 * time.Second)
+		lostIndexes := slices.DeleteFunc(f.ListReplicaNodes(wire.FirstCodedGroup), func(index int) bool { return index == f.ListReplicaNodes(fs.RootInode)[0] })[:3]
+		f.CrashNode(lostIndexes...)
+		f.recoverInSteps(lostIndexes...)
+		f.WaitUntil("every chunk is unreadable", func() bool { return int(f.GetStatus().Chunks.UnreadableCount) == len(files) })
+		for _, index := range lostIndexes {
+			// Four fragments fit outside the reserve.
+			usableBytes[index].Store(disks[index].measurePayloads() + payloadDiskBytes/8 + payloadScale*chunkFileBytes)
+			f.RestartNode(index)
+		}
+		f.WaitUntil("no chunk is unreadable", func() bool {
+			time.Sleep(time.Second)
+			return f.GetStatus().Chunks.UnreadableCount == 0 &&
+				!slices.ContainsFunc(files, func(file *chunkFile) bool { return file.verifyContent(t.Context()) != nil })
+		})
+	})
+}
