@@ -12,7 +12,11 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-const epochCheckInterval = 100 * time.Millisecond
+const (
+	epochCheckInterval = 100 * time.Millisecond
+	// confirmationDelay lets a running cluster find a copy that knows none of its nodes. Each node probes one silent address per second.
+	confirmationDelay = 10 * time.Second
+)
 
 // markUnconfirmed durably records a start on a copy, or at another address, where a cloned disk has its original markers.
 func (i *instance) markUnconfirmed() error {
@@ -22,7 +26,8 @@ func (i *instance) markUnconfirmed() error {
 	}
 	saved, _ := readMembershipFile(i.config, getStoreDirectory(i.config)) // recoverMembership reports its loss.
 	i.identity.Address = cmp.Or(i.identity.Address, saved.GetNode().GetAddress(), i.self.Address)
-	if !i.copyDetector.isCopy() && i.identity.Address == i.self.Address {
+	i.hasNewAddress.Store(i.identity.Address != i.self.Address)
+	if !i.copyDetector.isCopy() && !i.hasNewAddress.Load() {
 		return nil
 	}
 	// The membership file must be no later than the engine, so gossip must not have updated it.
@@ -63,6 +68,7 @@ func (i *instance) advanceEpoch(history *gossip.History, isStart bool) error {
 	next := history.BuildNextEpoch(isStart)
 	if i.identity.IsUnconfirmed && !isStart {
 		i.identity.Address = i.self.Address
+		i.hasNewAddress.Store(false)
 	}
 	i.identity.Epoch, i.identity.IsUnconfirmed, i.identity.ReplacedNodeIds = next, false, nil
 	if err := saveIdentity(i.engine, i.identity); err != nil {
@@ -74,19 +80,20 @@ func (i *instance) advanceEpoch(history *gossip.History, isStart bool) error {
 
 // runEpochs confirms the node. It then advances the epoch after each join, so that a copy of the running node lacks one that the new member knows.
 func (i *instance) runEpochs(m *member, isUnconfirmed bool, nodeCount int) {
-	for clock.Sleep(i.lifetime, epochCheckInterval) {
+	for confirmationTime := time.Now().Add(confirmationDelay); clock.Sleep(i.lifetime, epochCheckInterval); {
 		if m.history.GetEpoch(m.nodeID).IsRolledBack {
 			i.fail(fmt.Errorf("%w: a peer has seen an epoch that the disk never had", replication.ErrStaleDisk))
 			return
 		}
 		currentCount := m.history.CountNodes()
-		if isUnconfirmed && !hasRejoinedRanges(m.store.GetHost()) || !isUnconfirmed && currentCount == nodeCount {
-			continue
+		isAwaiting := isUnconfirmed && time.Now().Before(confirmationTime)
+		if isUnconfirmed && (!isAwaiting || m.isRetainedLater.Load()) && hasRejoinedRanges(m.store.GetHost()) || !isUnconfirmed && currentCount != nodeCount {
+			isUnconfirmed, isAwaiting, nodeCount = false, false, currentCount
+			if err := i.advanceEpoch(m.history, false); err != nil {
+				i.fail(err)
+			}
 		}
-		isUnconfirmed, nodeCount = false, currentCount
-		if err := i.advanceEpoch(m.history, false); err != nil {
-			i.fail(err)
-		}
+		m.isAwaitingProbes.Store(isAwaiting)
 	}
 }
 

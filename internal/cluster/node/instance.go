@@ -73,6 +73,8 @@ type instance struct {
 	access *access.Service
 	// isFirstStart reports that this instance has generated the node ID.
 	isFirstStart bool
+	// hasNewAddress is set while the address of self differs from that of identity.
+	hasNewAddress atomic.Bool
 
 	// lifetime ends with the first call of fail, which gives its cause, or with close.
 	lifetime context.Context

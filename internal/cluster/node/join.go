@@ -26,7 +26,7 @@ func (i *instance) joinCluster() {
 				return
 			}
 			description, err := describeNode(i.lifetime, i.client, address)
-			if err == nil && description.Membership != nil {
+			if err == nil && description.Membership != nil && !description.DefersJoins {
 				err = i.installMembership(description.Membership)
 			}
 			if errors.Is(err, rpc.ErrHandshake) && slices.Contains(i.config.JoinAddresses, address) && !errors.Is(err, access.ErrServerRevoked) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/replication"
@@ -37,8 +38,8 @@ func (i *instance) failOnLaterHistory(m *member) {
 		case <-i.lifetime.Done():
 			return
 		case report := <-m.laterHistories:
-			// Once a local replica has a leader, restored nodes may have answered the reads.
-			if isWitness[report.NodeId] && !report.IsUnconfirmed || i.isServingWithout(report.Address, isWitness) && !slices.ContainsFunc(host.ListReplicas(), hasLeader) {
+			if (isWitness[report.NodeId] && !report.IsUnconfirmed || i.isServingWithout(m, report.Address, isWitness)) && m.history.BuildReport().IsUnconfirmed {
+				m.laterAddress.Store(&report.Address)
 				i.fail(fmt.Errorf("%w: the node at %s has seen a later epoch", replication.ErrStaleDisk, report.Address))
 			}
 		}
@@ -46,12 +47,26 @@ func (i *instance) failOnLaterHistory(m *member) {
 }
 
 // isServingWithout reports whether the cluster of the node at address has retained no node of isWitness, and answers a read from each range.
-func (i *instance) isServingWithout(address string, isWitness map[uint64]bool) bool {
+func (i *instance) isServingWithout(m *member, address string, isWitness map[uint64]bool) bool {
 	view := &wire.ClusterStatusResponse{}
 	err := callNode(i.lifetime, i.client, address, methodGetClusterStatus, &wire.ClusterStatusRequest{OmitsRoutes: true}, view)
-	if err != nil || view.HasRangeWithoutMajority || slices.ContainsFunc(view.Members, func(peer *wire.ClusterStatusResponse_Member) bool {
-		return isWitness[peer.Record.GetNodeId()] && gossip.Member{Record: peer.Record}.IsRetained()
-	}) {
+	retained := slices.DeleteFunc(slices.Clone(view.Members), func(peer *wire.ClusterStatusResponse_Member) bool {
+		return !isWitness[peer.Record.GetNodeId()] || !gossip.Member{Record: peer.Record}.IsRetained()
+	})
+	if len(retained) > 1 {
+		m.isRetainedLater.Store(true)
+	}
+	if err != nil || view.HasRangeWithoutMajority || len(retained) > 0 {
+		return false
+	}
+	// The view may be seconds old, and restored nodes at its addresses would answer the reads.
+	if slices.Contains(concurrent.Map(view.Members, nodeConcurrency, func(peer *wire.ClusterStatusResponse_Member) bool {
+		if gossip.Liveness(peer.Liveness) != gossip.Live {
+			return true
+		}
+		description, _ := describeNode(i.lifetime, i.client, peer.Record.GetAddress())
+		return description.Node.GetNodeId() == peer.Record.GetNodeId() && peer.Record.GetNodeId() != i.self.NodeId
+	}), false) {
 		return false
 	}
 	router := kvclient.New(kvclient.Config{RPC: i.client, SeedAddresses: []string{address}})
@@ -78,10 +93,24 @@ func getExclusionPath(config Config) string {
 	return config.FS.PathJoin(getStoreDirectory(config), exclusionFileName)
 }
 
-// refuseStaleClone returns failure, unless that would make a copy at another address join the cluster of its original. The instance must be closed.
-func (i *instance) refuseStaleClone(failure error) error {
-	m := i.member.Load()
-	if m == nil || !errors.Is(failure, replication.ErrStaleDisk) || i.identity.Address == i.self.Address || gossip.IsDeclaredLost(m.directory.GetSelf().Record) {
+// isDeclaredLostByPeer asks directly, because gossip merges nothing from a later history. It works after the end of the lifetime.
+func (i *instance) isDeclaredLostByPeer(ctx context.Context, m *member) bool {
+	addresses := i.listPeerAddresses()
+	if address := m.laterAddress.Load(); address != nil {
+		addresses = append(addresses, *address)
+	}
+	return slices.Contains(concurrent.Map(addresses, nodeConcurrency, func(address string) bool {
+		description, _ := describeNode(ctx, i.client, address)
+		return slices.ContainsFunc(description.Membership.GetPeers(), func(peer *wire.NodeRecord) bool { return peer.NodeId == m.nodeID && gossip.IsDeclaredLost(peer) })
+	}), true)
+}
+
+// closeAfterFailure returns the failure, unless that would make a copy at another address join the cluster of its original.
+func (i *instance) closeAfterFailure(ctx context.Context) error {
+	m, failure := i.member.Load(), context.Cause(i.lifetime)
+	isStaleClone := m != nil && errors.Is(failure, replication.ErrStaleDisk) && i.hasNewAddress.Load() &&
+		!gossip.IsDeclaredLost(m.directory.GetSelf().Record) && !i.isDeclaredLostByPeer(ctx, m)
+	if failure = errors.Join(failure, i.close()); !isStaleClone {
 		return failure
 	}
 	return fmt.Errorf("data directory %s is an old copy of node %v, which ran at %s: empty it to join that cluster as a new node, or run it where it cannot reach that cluster (%s)",

@@ -36,6 +36,11 @@ type member struct {
 	store     *kvserver.Store
 	// laterHistories receives the arguments of gossip.Config.OnLaterHistory.
 	laterHistories chan *wire.HistoryReport
+	// isAwaitingProbes is set on an unconfirmed node during confirmationDelay. isRetainedLater ends that early:
+	// the later history has found it, and has retained so many of its peers that no copy yields to it.
+	isAwaitingProbes, isRetainedLater atomic.Bool
+	// laterAddress is that of the report which has shown the store to be stale, or nil.
+	laterAddress atomic.Pointer[string]
 
 	// refusalTime is when a write last failed for lack of space, or nil.
 	refusalTime        atomic.Pointer[time.Time]
@@ -214,6 +219,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 
 func (i *instance) startBackgroundTasks(m *member) {
 	isUnconfirmed, nodeCount := i.identity.IsUnconfirmed, m.history.CountNodes()
+	m.isAwaitingProbes.Store(isUnconfirmed)
 	i.tasks.Go(func() { m.directory.Run(i.lifetime) })
 	i.tasks.Go(func() { i.runEpochs(m, isUnconfirmed, nodeCount) })
 	if isUnconfirmed {

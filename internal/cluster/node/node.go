@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -56,8 +55,8 @@ func (n *Node) superviseInstances(ctx context.Context, repairer *storeRepairer) 
 			return current.close()
 		case <-current.lifetime.Done():
 		}
-		failure := context.Cause(current.lifetime)
-		if failure = current.refuseStaleClone(errors.Join(failure, current.close())); !isStoreFailure(failure) {
+		failure := current.closeAfterFailure(ctx)
+		if !isStoreFailure(failure) {
 			return failure
 		}
 		if current.server != nil {

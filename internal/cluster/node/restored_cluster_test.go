@@ -390,3 +390,75 @@ func TestCopyAtAnotherAddressDoesNotJoinWhileItsOriginalIsDown(t *testing.T) {
 		})
 	}
 }
+
+func TestBackupOfALostNodeJoinsAtAnotherAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{})
+		nodeID := cluster.GetNode(0).GetID()
+		cluster.StopNode(0)
+		backup := cluster.CopyDisk(0)
+		cluster.RestartNode(0)
+		time.Sleep(5 * time.Second)
+		cluster.StopNode(0)
+		require.NoError(t, cluster.GetNode(1).GetDirectory().DeclareLost([]uint64{nodeID}))
+		copied, err := startUnmanagedNode(cluster, backup, "copy")
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		require.NoError(t, copied.Close())
+		assert.NotEqual(t, nodeID, copied.GetID())
+	})
+}
+
+func TestBackupsOfDecommissionedNodesJoinTheirRunningSuccessors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true})
+		restoreNodes := backUpNodes(cluster)
+		var formerIDs []uint64
+		visitIndexes(func(index int) {
+			replaceReplicas(cluster, index)
+			formerIDs = append(formerIDs, cluster.GetNode(index).GetID())
+			cluster.GetNode(3).GetDirectory().MergeMode(formerIDs[index], &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED, Version: 1})
+		}, 0, 1, 2)
+		putValue(t, cluster.NewClient(), "saved")
+		time.Sleep(5 * time.Second)
+		restoreNodes()
+		time.Sleep(10 * time.Second)
+
+		// The copies elect leaders before they meet a successor.
+		visitIndexes(func(index int) {
+			visitIndexes(func(other int) { cluster.BlockLink(index, other); cluster.BlockLink(other, index) }, 3, 4, 5)
+			cluster.RestartNode(index)
+		}, 0, 1, 2)
+		cluster.WaitUntil("the copies have leaders", func() bool {
+			return !slices.ContainsFunc(cluster.GetNode(0).GetDirectory().ListRoutes(), func(route *wire.Route) bool { return route.LeaderNodeId == 0 })
+		})
+		time.Sleep(200 * time.Millisecond)
+		cluster.Heal()
+		time.Sleep(30 * time.Second)
+		visitIndexes(func(index int) { require.NoError(t, cluster.GetNode(index).GetFailure()) }, 3, 4, 5)
+		visitIndexes(func(index int) { assert.NotEqual(t, formerIDs[index], cluster.GetNode(index).GetID()) }, 0, 1, 2)
+		assert.Equal(t, "saved", getValue(t, cluster.NewClient()))
+	})
+}
+
+func TestNodeThatJoinsJustAfterTheRestoreAdoptsNoDiscardedHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true})
+		restoreNodes := backUpNodes(cluster)
+		time.Sleep(time.Second)
+		cluster.AddNode()
+		time.Sleep(time.Second)
+		cluster.StopNode(3)
+		restoreNodes()
+		visitIndexes(cluster.RestartNode, 0, 1, 2)
+		joined, err := startUnmanagedNode(cluster, &testcluster.Disk{FS: cluster.GetDisk(0).FS, Directory: t.TempDir()}, "joined", cluster.GetNodeName(0))
+		require.NoError(t, err)
+		time.Sleep(3 * time.Second)
+		added, err := startUnmanagedNode(cluster, cluster.GetDisk(3), cluster.GetNodeName(3), "joined")
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+		assert.NotNil(t, joined.GetStore())
+		assert.NoError(t, joined.Close())
+		require.ErrorContains(t, added.Close(), "restored to a time before this node joined")
+	})
+}

@@ -38,6 +38,7 @@ func (i *instance) handleDescribeNode(context.Context, *wire.DescribeNodeRequest
 	response := &wire.DescribeNodeResponse{Node: i.self}
 	if m := i.member.Load(); m != nil {
 		response.Membership = m.buildMembership(m.directory.ListPeers())
+		response.DefersJoins = m.isAwaitingProbes.Load()
 	}
 	return response, nil, nil
 }

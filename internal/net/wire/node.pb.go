@@ -300,7 +300,9 @@ type DescribeNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *NodeRecord            `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// membership is absent while the node waits for a cluster.
-	Membership    *ClusterMembership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	Membership *ClusterMembership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	// defers_joins is set while a copy waits to be confirmed. A node that joined then could adopt the history that it discards.
+	DefersJoins   bool `protobuf:"varint,3,opt,name=defers_joins,json=defersJoins,proto3" json:"defers_joins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +349,13 @@ func (x *DescribeNodeResponse) GetMembership() *ClusterMembership {
 		return x.Membership
 	}
 	return nil
+}
+
+func (x *DescribeNodeResponse) GetDefersJoins() bool {
+	if x != nil {
+		return x.DefersJoins
+	}
+	return false
 }
 
 // InstallClusterRequest makes a waiting node a member. It changes nothing on a member of the same cluster.
@@ -593,12 +602,13 @@ const file_internal_net_wire_node_proto_rawDesc = "" +
 	"\bmanifest\x18\x01 \x01(\v2\x1c.nereid.wire.ClusterManifestR\bmanifest\x12-\n" +
 	"\x05peers\x18\x02 \x03(\v2\x17.nereid.wire.NodeRecordR\x05peers\x12.\n" +
 	"\ahistory\x18\x03 \x01(\v2\x14.nereid.wire.HistoryR\ahistory\"\x15\n" +
-	"\x13DescribeNodeRequest\"\x83\x01\n" +
+	"\x13DescribeNodeRequest\"\xa6\x01\n" +
 	"\x14DescribeNodeResponse\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.nereid.wire.NodeRecordR\x04node\x12>\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x1e.nereid.wire.ClusterMembershipR\n" +
-	"membership\"W\n" +
+	"membership\x12!\n" +
+	"\fdefers_joins\x18\x03 \x01(\bR\vdefersJoins\"W\n" +
 	"\x15InstallClusterRequest\x12>\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x1e.nereid.wire.ClusterMembershipR\n" +
