@@ -8,7 +8,7 @@
 
 **Cost.** `getcwd` then shows the placeholder in the old path.
 
-A mount without handles first reached the former parent by its path, which another directory could have taken. It now puts the placeholder in the root.
+A mount without handles first reached the former parent by its path, which another directory could have taken. A placeholder in the root fixed that, but left the bind mounts of subdirectories, so that every `..` below it gave `ENOENT` (`TestPlaceholderStaysWithinBindMount`). It now goes below the nearest ancestor that the mount can open.
 
 `__d_unalias` only tries the lock of the former parent. If that stayed held for a second, or the mount stalled, the request succeeded without a placeholder. It now gives `ESTALE`, also for a call without `..`.
 

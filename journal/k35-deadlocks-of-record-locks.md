@@ -15,7 +15,7 @@ A record proves nothing by itself: its call may have been interrupted in an outa
 
 **A second fix** covers three cases that the first missed:
 
-- A signal restarted the call and its search. A call that returns within 125 ms with the same arguments now continues the search, and keeps its record. Only a call in progress searches or stores.
+- A signal restarted the call and its search. A call that returns within 125 ms with the same arguments now continues the search, and keeps its record. Only a call in progress searches or stores. Signals every 4 ms still canceled each search, so a call now finishes one that is due, for up to 125 ms.
 - 32-bit programs use other call numbers. The command alone now decides.
 - `fuse_lk_fill` sends the same request for an OFD lock, whose cycles are no deadlocks, and an uninspectable caller's command is unknown. But an owner with a lock through another description is a process.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Such a mount has neither handles nor a caller's descriptor, so it could not take the inode lock for a raise. After a raise without it, the former size stays ambiguous.
 
-**Fix** (`alias.go`). The mount opens the kernel's inode by a second name, in a directory that only it can enter. The file's own path was not enough: it is gone after an unlink, and needs directory locks whose holders may wait for the mount.
+**Fix** (`alias.go`). The mount opens the kernel's inode by a second name, in a directory that only it can enter. The file's own path was not enough: it is gone after an unlink, and needs directory locks whose holders may wait for the mount. The last close removes the alias, which an independent test saw retain 3 KB for each deleted file (`TestAliasDoesNotRetainDeletedFile`).
 
 **A second fix** (`appendbarrier.go`). The inflation of a cut-off mount cannot wait for the lock, so another test saw a file's only writer fail after an outage of 2 s. The former size is now unambiguous if one request held the lock throughout. Otherwise the mount takes the lock afterwards and queues a RELEASE, and later requests are unambiguous. The ID of its own LSEEK would not do: `flush_bg_queue` numbers an asynchronous write only when that gets a slot.
 

@@ -130,8 +130,12 @@ func (d *deadlockDetection) deleteWait() {
 	}
 }
 
-// waitForDeadlock returns true once the wait is proven to be in a cycle, and false when ctx ends with its call.
-func (d *deadlockDetection) waitForDeadlock(ctx context.Context) bool {
+// waitForDeadlock returns true once the wait is proven to be in a cycle, and false when callContext ends.
+// A search that is due by then still gets restartTimeout, because signals can be more frequent than its requests.
+func (d *deadlockDetection) waitForDeadlock(callContext context.Context) bool {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(callContext))
+	defer cancel()
+	defer context.AfterFunc(callContext, func() { time.AfterFunc(restartTimeout, cancel) })()
 	if d.searchLock.Acquire(ctx, 1) != nil {
 		return false
 	}
@@ -141,7 +145,7 @@ func (d *deadlockDetection) waitForDeadlock(ctx context.Context) bool {
 		d.wait = lockWait{inode: d.file.GetInode(), request: d.lock.makeRequest(f.session.id.Load())}
 		d.wait.key = schema.LockWaitKey(d.wait.request.Owner.SessionID, d.lock.Owner, f.kv.NewTimestamp(), rand.Uint64())
 	}
-	for ; clock.Sleep(ctx, d.interval-time.Since(d.searchTime)); d.searchTime, d.interval = time.Now(), min(2*d.interval, maxDeadlockSearchInterval) {
+	for ; time.Since(d.searchTime) >= d.interval || clock.Sleep(callContext, d.interval-time.Since(d.searchTime)); d.searchTime, d.interval = time.Now(), min(2*d.interval, maxDeadlockSearchInterval) {
 		if soleFile, hasLock := f.recordLockOwners.findOwner(f.openTable, d.wait.request.Owner); !hasLock || d.lock.MayBeOFD && soleFile == d.file {
 			continue
 		}

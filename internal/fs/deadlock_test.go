@@ -3,6 +3,7 @@ package fs_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -91,5 +92,20 @@ func TestAbandonedWaitCausesNoDeadlock(t *testing.T) {
 		assertErrno(t, syscall.EINTR, first.openFile("second").SetLock(waitContext, lock, true))
 		time.AfterFunc(20*time.Second, func() { _ = held.Close(ctx) })
 		require.NoError(t, second.openFile("first").SetLock(ctx, lock, true))
+	})
+}
+
+func TestDeadlockOfConstantlyInterruptedWaitIsDetected(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		first, second, ctx := cluster.openClient(), cluster.openClient(), t.Context()
+		lock := makeProcessLock(fs.LockWrite, 1)
+		require.NoError(t, first.openFile("first").SetLock(ctx, lock, false))
+		require.NoError(t, second.openFile("second").SetLock(ctx, lock, false))
+		interrupted, interrupt := context.WithCancel(ctx)
+		interrupt()
+		requested := []*fs.File{first.openFile("second"), second.openFile("first")}
+		cluster.WaitUntil("a wait has failed", func() bool {
+			return slices.ContainsFunc(requested, func(file *fs.File) bool { return fs.GetErrno(file.SetLock(interrupted, lock, true)) == syscall.EDEADLK })
+		})
 	})
 }

@@ -2,7 +2,6 @@ package fs
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"syscall"
@@ -86,12 +85,17 @@ func (w *lockWaiters) bypassQueues(owner uint64) {
 // waitForLock sets a lock that had a conflict in the table of tableTimestamp. detection may be nil.
 func (file *File) waitForLock(ctx context.Context, lock Lock, tableTimestamp int64, detection *deadlockDetection) error {
 	f, waiters := file.fileSystem, &file.open.lockWaiters
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	if detection != nil {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isDeadlocked := make(chan bool, 1)
+	if detection == nil {
+		close(isDeadlocked)
+	} else {
 		go func() {
+			defer close(isDeadlocked)
 			if detection.waitForDeadlock(ctx) {
-				cancel(errDeadlock)
+				isDeadlocked <- true
+				cancel()
 			}
 		}()
 	}
@@ -110,8 +114,11 @@ func (file *File) waitForLock(ctx context.Context, lock Lock, tableTimestamp int
 			ticket.waitForPredecessors(queueContext)
 		}
 		err := f.kv.Watch(ctx, file.GetInode(), schema.LockTableKey(), tableTimestamp)
-		if cause := context.Cause(ctx); errors.Is(cause, errDeadlock) {
-			return cause
+		if err != nil {
+			cancel()
+		}
+		if ctx.Err() != nil && <-isDeadlocked {
+			return errDeadlock
 		} else if err != nil {
 			return fmt.Errorf("wait for a lock on inode %#x ended: %w", file.GetInode(), syscall.EINTR)
 		}

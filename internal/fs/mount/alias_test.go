@@ -45,3 +45,10 @@ func TestUnprivilegedMountOpensItsFileWhileTheRootIsLocked(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
 }
+
+func TestAliasDoesNotRetainDeletedFile(t *testing.T) {
+	mounts, filter := startSidecarPair(t, mount.DisableHandlesOf)
+	writeFile(t, mounts[0]+"/file", []byte("data"))
+	require.NoError(t, unix.Unlink(mounts[0]+"/file"))
+	waitUntil(t, "the kernel has forgotten the node", func() bool { return mount.CountResourcesOf(filter.RawFileSystem) == 0 })
+}

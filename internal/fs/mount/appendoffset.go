@@ -66,6 +66,14 @@ func (o appendOffsets) listAmbiguousSizes() (sizes []int64) {
 	return sizes
 }
 
+// selectSince omits the sizes that were replaced until startTime.
+func (o appendOffsets) selectSince(startTime time.Time) appendOffsets {
+	for len(o.replaced) > 0 && !o.replaced[0].time.After(startTime) {
+		o.replaced = o.replaced[1:]
+	}
+	return o
+}
+
 func (o appendOffsets) listRecentSizes() (sizes []int64) {
 	for _, replaced := range o.replaced {
 		if replaced.size >= o.lowest {
@@ -99,6 +107,7 @@ type appendState struct {
 	undecidedCount int
 	extension      extension
 	lastProbe      capabilityProbe
+	lastUpdateTime time.Time
 }
 
 func (s *appendState) getOffsets() appendOffsets {

@@ -85,6 +85,24 @@ func TestUninspectableCallerNeverReachesMovedFormerParent(t *testing.T) {
 	})
 }
 
+func TestPlaceholderStaysWithinBindMount(t *testing.T) {
+	mounts, volumePath := startHiddenUserPair(t, true), t.TempDir()
+	require.NoError(t, unix.Mkdir(mounts[0]+"/volume", 0o755))
+	require.NoError(t, unix.Mount(mounts[0]+"/volume", volumePath, "", unix.MS_BIND, ""))
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(volumePath, unix.MNT_DETACH)) })
+	for _, parentName := range []string{"kept", "replaced"} {
+		_, moved := openMovedDirectory(t, mountPair{volumePath, mounts[1] + "/volume"}, parentName)
+		if parentName == "replaced" {
+			require.NoError(t, unix.Rename(mounts[1]+"/volume/replaced", mounts[1]+"/volume/renamed"))
+			require.NoError(t, unix.Mkdir(volumePath+"/replaced", 0o755))
+		}
+		runAsUser(t, hiddenUserID, nil, func() {
+			assert.NoError(t, unix.Fstatat(moved, "child/../child", new(unix.Stat_t), 0))
+			assert.ErrorIs(t, unix.Fstatat(moved, "../sibling", new(unix.Stat_t), 0), unix.ESTALE)
+		})
+	}
+}
+
 // The kernel does not move an entry while the lock of its parent is held.
 func TestUninspectableCallerNeverReachesLockedFormerParent(t *testing.T) {
 	mounts, filter := startSidecarPair(t)

@@ -82,6 +82,7 @@ func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.Att
 		}
 		attributes, err := s.getCache(target).applyUpdate(ctx, input.Pid, input.Valid&fuse.FATTR_SIZE != 0, change)
 		if err == nil {
+			target.cache.appends.recordUpdateReply()
 			target.permissions.recordReply(attributes, input.Valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0)
 			fillAttributes(&out.Attr, target, attributes)
 		}

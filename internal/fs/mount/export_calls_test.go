@@ -70,3 +70,15 @@ func HasAppendBarrier(handler fuse.RawFileSystem) bool {
 	slots.Release(maxCacheTaskCount)
 	return false
 }
+
+// CountResourcesOf is Mount.CountResources for the handler that StartIntercepted passes on.
+func CountResourcesOf(handler fuse.RawFileSystem) int {
+	return (&Mount{server: handler.(*server)}).CountResources()
+}
+
+// HoldRefreshOf delays the refreshes of the one open file of handler until release is called.
+func HoldRefreshOf(handler fuse.RawFileSystem) (release func()) {
+	lock := &handler.(*server).files.list()[0].node.cache.refreshLock
+	lock.lock()
+	return lock.unlock
+}

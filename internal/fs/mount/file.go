@@ -151,6 +151,7 @@ func (s *server) closeFile(ctx context.Context, handle *fileHandle) error {
 		handle.node.appenderCount.Add(-1)
 	}
 	s.getCache(handle.node).countHandle(handle.flags, -1)
+	s.getCache(handle.node).removeAlias()
 	s.inodes.removeHandle(handle)
 	_ = handle.transaction.endCurrent(abortTransaction) // It fails only without a transaction.
 	return handle.file.Close(ctx)

@@ -13,7 +13,7 @@ import (
 
 func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if s.isResolvingAlias(header) {
-		return s.answerAliasLookup(name, out)
+		return s.answerAliasLookup(header.NodeId, name, out)
 	}
 	if inserted := s.findPlaceholder(header); inserted != nil && inserted.answerLookup(s.nodes, header.NodeId, name, out) {
 		return fuse.OK

@@ -42,6 +42,8 @@ type node struct {
 	move atomic.Pointer[localMove]
 	// isInPlaceholder never becomes false again. See placeholder.go.
 	isInPlaceholder atomic.Bool
+	// hasAlias reports that the kernel may have an entry for the node in the aliasDirectory.
+	hasAlias atomic.Bool
 	// isUnchecked is set from the creation of the inode to its first GETATTR.
 	isUnchecked atomic.Bool
 	// lastAttributes holds the attributes of the last reply.
@@ -268,6 +270,13 @@ func (t *nodeTable) listAncestryLocked(id uint64) (ancestry []*node) {
 		ancestry = append(ancestry, n)
 	}
 	return ancestry
+}
+
+// listAncestry is listAncestryLocked, and always ends with the root.
+func (t *nodeTable) listAncestry(n *node) []*node {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Compact(append(t.listAncestryLocked(n.id), t.nodes[fuse.FUSE_ROOT_ID]))
 }
 
 // getPath returns the path from the root by which n was last bound.

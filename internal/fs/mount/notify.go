@@ -39,6 +39,18 @@ func (c *connection) invalidateNode(nodeID uint64, offset, length int64) bool {
 	return err == nil
 }
 
+// invalidateEntry drops the kernel's entry for name in parentID. It waits for the lock of that directory.
+func (c *connection) invalidateEntry(parentID uint64, name string) {
+	var message struct {
+		header       fuse.OutHeader
+		invalidation fuse.NotifyInvalEntryOut
+	}
+	const messageLength = unsafe.Sizeof(message)
+	message.header = fuse.OutHeader{Length: uint32(messageLength) + uint32(len(name)) + 1, Status: -fuse.NOTIFY_INVAL_ENTRY}
+	message.invalidation = fuse.NotifyInvalEntryOut{Parent: parentID, NameLen: uint32(len(name))}
+	_, _ = unix.Writev(c.descriptor, [][]byte{unsafe.Slice((*byte)(unsafe.Pointer(&message)), messageLength), []byte(name + "\x00")})
+}
+
 // raiseSize raises the kernel's cached size of nodeID to at least size, which is
 // positive, with a NOTIFY_STORE of the last byte from a null pointer. The kernel
 // raises the size, and then fails to copy the byte. The true byte would cost a

@@ -11,7 +11,7 @@ import (
 )
 
 // openNode opens the node's kernel inode with flags. It must be called within runIsolated.
-func (c nodeCache) openNode(flags int) (int, error) {
+func (c nodeCache) openNode(call *ownCall, flags int) (int, error) {
 	if !c.server.lacksHandles.Load() {
 		descriptor, err := c.server.connection.openNode(c.node.id, flags)
 		if !errors.Is(err, unix.EPERM) {
@@ -22,7 +22,7 @@ func (c nodeCache) openNode(flags int) (int, error) {
 	if c.node.id == fuse.FUSE_ROOT_ID {
 		return c.server.connection.openRoot(flags)
 	}
-	if c.node.isRegular && c.isOpen() {
+	if c.node.isRegular && c.isOpen() || call.placeholder != nil {
 		if descriptor, err := c.openByAlias(flags); err == nil || errors.Is(err, unix.ESTALE) {
 			return descriptor, err
 		}

@@ -62,7 +62,7 @@ func (c nodeCache) answerOwnCall(ctx context.Context, call *ownCall) (*fs.Attrib
 func (c nodeCache) callOwnMount(call *ownCall, flags int, function func(descriptor int) error) bool {
 	s := c.server
 	err := s.runAsOwnCall(call, func() error {
-		descriptor, err := c.openNode(flags)
+		descriptor, err := c.openNode(call, flags)
 		if err != nil {
 			return err
 		}

@@ -2,7 +2,7 @@ package mount
 
 // checkAscent needs the caller's thread ID and system call. For a caller that is not inspectable,
 // the mount moves the kernel's entry of a moved directory into a placeholder, a subdirectory of the
-// former parent or of the root that exists only in the kernel. Its node ID is not in the node table, so every request
+// former parent or of an ancestor that exists only in the kernel. Its node ID is not in the node table, so every request
 // on it fails with ESTALE. A LOOKUP reply that names a cached directory moves it (d_splice_alias).
 
 import (
@@ -40,8 +40,11 @@ func (s *server) insertPlaceholder(formerParent, moved *node) error {
 				return err
 			})
 		}
-		if s.lacksHandles.Load() || !insertBelow(formerParent) {
-			insertBelow(s.nodes.findNode(fuse.FUSE_ROOT_ID))
+		// Outside the root of a bind mount, every ".." below moved would fail.
+		for _, ancestor := range s.nodes.listAncestry(formerParent) {
+			if insertBelow(ancestor) || errors.Is(err, unix.ESTALE) {
+				break
+			}
 		}
 		result <- err
 	})

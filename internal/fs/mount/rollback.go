@@ -43,6 +43,9 @@ func (c nodeCache) updateRollbackSize(ctx context.Context, threadID uint32) {
 	if err != nil || c.confirmVersion(ctx, attributes.GetContentVersion()) != nil {
 		return // The truncation then counts as a rollback.
 	}
+	if cachedSize, isExact := c.readCachedSize(0); isExact && cachedSize == attributes.Size {
+		return // A refresh can wait for the inode lock, which the caller can hold.
+	}
 	c.refreshLock.lock()
 	defer c.refreshLock.unlock()
 	c.raiseSize(c.correctCache(0).Length)
@@ -61,6 +64,14 @@ type updateArrival struct {
 	followsProbe bool
 	// laterSizes holds the cached sizes since that probe.
 	laterSizes []int64
+	// lastUpdateTime is that of the previous reply to a SETATTR. A rollback reads its size under the inode lock, and so later.
+	lastUpdateTime time.Time
+}
+
+func (s *appendState) recordUpdateReply() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastUpdateTime = time.Now()
 }
 
 func (c *kernelCache) recordUpdateArrival(userID uint32, requestID uint64) updateArrival {
@@ -69,11 +80,9 @@ func (c *kernelCache) recordUpdateArrival(userID uint32, requestID uint64) updat
 	defer c.appends.mutex.Unlock()
 	probe := c.appends.lastProbe
 	arrival.followsProbe = probe.userID == userID && probe.lockedRequestNumber == c.lockedRequests.lastNumber.Load() && time.Since(probe.time) < probeTimeout
-	arrival.laterSizes = []int64{arrival.offsets.latest}
-	for _, replaced := range arrival.offsets.replaced {
-		if replaced.time.After(probe.time) {
-			arrival.laterSizes = append(arrival.laterSizes, replaced.size)
-		}
+	arrival.laterSizes, arrival.lastUpdateTime = []int64{arrival.offsets.latest}, c.appends.lastUpdateTime
+	for _, replaced := range arrival.offsets.selectSince(probe.time).replaced {
+		arrival.laterSizes = append(arrival.laterSizes, replaced.size)
 	}
 	return arrival
 }
@@ -104,7 +113,8 @@ func (s *server) checkTruncation(threadID uint32, handle *fileHandle, size int64
 	}
 	// The mount may have changed the cached size since the kernel read it, so every size that it has had counts.
 	current := cache.appends.getOffsets()
-	formerSizes := slices.Concat([]int64{cachedSize, offsets.latest}, offsets.listAmbiguousSizes(), offsets.listRecentSizes(), current.listRecentSizes())
+	formerSizes := slices.Concat([]int64{cachedSize, offsets.latest}, offsets.listAmbiguousSizes(),
+		offsets.selectSince(arrival.lastUpdateTime).listRecentSizes(), current.selectSince(arrival.lastUpdateTime).listRecentSizes())
 	if !isExact && offsets.retainedSize > 0 {
 		formerSizes = append(formerSizes, offsets.retainedSize)
 	}

@@ -196,6 +196,25 @@ func TestUninspectableUserTruncatesToOutdatedCachedSize(t *testing.T) {
 	file.requireContent(t, nil)
 }
 
+// After fallocate, the kernel omits its probe of security.capability.
+func TestUninspectableCallerTruncatesToEarlierSizeAfterFallocate(t *testing.T) {
+	mounts, _ := startSidecarPair(t)
+	descriptor := openFile(t, mounts[0]+"/file", unix.O_WRONLY|unix.O_CREAT)
+	require.NoError(t, unix.Ftruncate(descriptor, 8192))
+	require.NoError(t, unix.Fallocate(descriptor, 0, 0, 8192))
+	require.NoError(t, unix.Ftruncate(descriptor, 0))
+}
+
+// A refresh can wait for the inode lock, which the caller of a probe can hold.
+func TestCapabilityProbeAtExactSizeNeedsNoRefresh(t *testing.T) {
+	mounts, filter := startSidecarPair(t)
+	descriptor, results := openFile(t, mounts[0]+"/file", unix.O_WRONLY|unix.O_CREAT), make(chan error, 1)
+	defer mount.HoldRefreshOf(filter.RawFileSystem)()
+	go func() { results <- getError(unix.Fgetxattr(descriptor, "security.capability", nil)) }()
+	waitUntil(t, "the probe has returned", func() bool { return len(results) > 0 })
+	require.ErrorIs(t, <-results, unix.ENODATA)
+}
+
 // The kernel reads the length of security.capability before ftruncate, and the mount has no other sign of that call.
 func TestRollbackAfterCapabilityProbeTruncatesNothing(t *testing.T) {
 	file := startOutcomeFile(t)
