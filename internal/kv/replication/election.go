@@ -129,7 +129,7 @@ func (e *election) computeCampaignDelay() (delay time.Duration) {
 			precedes = avoidsLeadership
 		}
 		if precedes {
-			delay += campaignStagger
+			delay += campaignStagger + r.host.GetOverloadDelay()
 		}
 	}
 	return delay

@@ -65,7 +65,8 @@ func (c *clientConnection) run() {
 	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
 	c.socket.Conn = connection
 	// A slow dial must not use up the timeout of the handshake. A fast one proves nothing, because the kernel answers for a stopped process.
-	if time.Since(dialTime) >= minSlowRoundTrip {
+	if now := time.Now(); now.Sub(dialTime) >= minSlowRoundTrip {
+		client.delays.recordRoundTrip(c.peer.address, now.Sub(dialTime), now)
 		c.socket.receiveCount.Add(1)
 	}
 	stream, roundTripTime, err := performClientHandshake(&c.socket, client.tlsConfig)

@@ -36,7 +36,7 @@ type delayTable struct {
 }
 
 type peerDelays struct {
-	// slowRoundTrips do not overlap. The last one ended at slowTime.
+	// slowRoundTrips has one element for those that overlap. The last one ended at slowTime.
 	slowRoundTrips        []time.Duration
 	slowTime, receiveTime time.Time
 }
@@ -64,10 +64,13 @@ func (t *delayTable) recordRoundTrip(address string, duration time.Duration, now
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delays := t.recordReceiptLocked(address, now)
-	if duration >= minSlowRoundTrip {
-		kept := delays.slowRoundTrips[max(len(delays.slowRoundTrips)+1-maxSlowCount, 0):]
-		delays.slowRoundTrips, delays.slowTime = append(kept, min(duration, maxOverloadDelay)), now
-	} else if now.Sub(delays.slowTime) >= overloadEndDelay {
+	switch lastIndex := len(delays.slowRoundTrips) - 1; {
+	case lastIndex >= 0 && now.Sub(delays.slowTime) < duration:
+		delays.slowRoundTrips[lastIndex] = max(delays.slowRoundTrips[lastIndex], min(duration, maxOverloadDelay))
+	case duration >= minSlowRoundTrip:
+		delays.slowRoundTrips = delays.slowRoundTrips[max(len(delays.slowRoundTrips)+1-maxSlowCount, 0):]
+		delays.slowRoundTrips, delays.slowTime = append(delays.slowRoundTrips, min(duration, maxOverloadDelay)), now
+	case now.Sub(delays.slowTime) >= overloadEndDelay:
 		delays.slowRoundTrips = nil
 	}
 }
@@ -136,9 +139,11 @@ func (p *peer) observePong(callID uint64) {
 	}
 }
 
-// observeProbeLocked records the outage that a successful probe has ended, and the last round trip of its handshake.
-func (p *peer) observeProbeLocked(roundTripTime time.Duration) {
+// observeHandshakeLocked records the last round trip of a handshake, and any outage that it ends.
+func (p *peer) observeHandshakeLocked(roundTripTime time.Duration) {
 	now := time.Now()
-	p.endRoundTripLocked(now.Add(-roundTripTime))
+	if p.failure != nil {
+		p.endRoundTripLocked(now.Add(-roundTripTime))
+	}
 	p.client.delays.recordRoundTrip(p.address, roundTripTime, now)
 }

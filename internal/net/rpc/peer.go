@@ -90,8 +90,8 @@ func (p *peer) markReachableLocked(roundTripTime time.Duration) {
 	if p.failure != nil {
 		p.client.logger.Info("peer is reachable", "address", p.address)
 		p.stopPathTaskLocked()
-		p.observeProbeLocked(roundTripTime)
 	}
+	p.observeHandshakeLocked(roundTripTime)
 	p.failure, p.failedProbeCount, p.probeDelayTicks = nil, 0, 0
 	p.roundTripTime, p.roundTripSampleTime = roundTripTime, time.Now()
 }
