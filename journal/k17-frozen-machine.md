@@ -15,6 +15,13 @@
 - The writer waits until the frozen machine answers. A dead machine never does, so one failure would block writes for good.
 - Every read asks a majority. That removes all leases, so each path component would cost a round trip to a leader and one to its followers. It also cannot cover mappings, programs and `sendfile`, because the kernel uses a cached page without a request ([page-cache.md](page-cache.md#what-the-kernel-does-not-allow)).
 
-The second would fix the other calls, and was not built.
+The second was tried: every read used ReadIndex, and leaders lent no lease. The test of the frozen leader then passed. On real processes, in three alternating runs on a shared machine, these were the medians for a path of four components:
+
+| Call | With leases, ms | Without |
+|---|---|---|
+| `stat` | 0.39 to 0.43 | 7.6 to 10.2 |
+| Open, read 4 KiB and close | 0.87 to 1.27 | 15 to 24 |
+
+It was not kept, because a frozen machine would still answer wrongly: `stopped_mount_stale_mapping.py` showed a stale page with that build too.
 
 **Tests.** `TestExpiredRequestIsRepeatedOnlyIfNoAttemptCanHaveCommitted`. `TestLeaderWhoseClockHidesAPauseServesNoStaleRead` is an expected failure.

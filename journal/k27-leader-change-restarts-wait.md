@@ -11,16 +11,18 @@
 
 A strict soak still had writes of up to 3 s, beside a failed transfer. On real processes, one of 516 new leaders lacked its handover. The target's vote requests wait for its disk, but its answer to a heartbeat does not. That answer deposed the former leader, which campaigned at once and won a further term. It now leaves the target the time of one election (`TestFormerLeaderDoesNotCompeteWithItsSuccessor`).
 
+That was the restart during rebalancing. Two later soaks, with 33 faults of mounts and thousands of transfers, had 514 waits of over 1 s, and none of over 1.78 s.
+
+A leader that *fails* hands nothing over. A subscription now ends at most 1.15 s after the lease that its leader can lend, and no successor is elected during that lease. So the successor waits only 1.15 s. With a leader and a mount stopped together, eight real writes took 2.35 to 2.54 s before, and 1.82 to 1.97 s now.
+
+**What remains.** If the leader fails 0.5 or 1.4 s *after* the mount, a write takes 2.4 or 3.3 s in virtual time, formerly 3.0 or 3.9 s. No protocol keeps 2 s for two failures: the second can come just before the wait ends, and a failover takes 0.75 s.
+
 | Rejected, by reasoning | Why |
 |---|---|
 | The writer waits at most 1.7 s in all | A live subscriber can need longer, and has renewed at the former leader. |
 | Transfers wait for the writers | The next write would wait again. |
-| Heartbeats of each client to witnesses | A second protocol, for the one case that remains. |
+| A quorum witnesses each renewal | It would lower the worst case to 2.5 s. But a late message could arrive after the successor has asked, so the witnesses must answer first. That doubles a renewal's round trips, which worsens [K34](k34-overload.md). |
 
-**What remains.** If the leader *fails* before it has deleted the registration, the failover and one whole wait add up. It deletes within 2.2 s of the mount's fault. After a handover in that time, the successor deletes only the registrations of files that are written before they expire.
+**Cost.** One more key lookup for each renewal, and one commit for each file of a mount that returns after over 1.7 s. Neither was timed. A grant now lasts 1.58 to 1.7 s, so an idle file is renewed every 0.375 s instead of 0.5 s. It lasts 1.15 s while the leader lends no lease, as before a transfer or in an overload. At a one-way delay of 0.2 s, that gave 2 expiries in 30 s instead of none.
 
-The strict soak with seed 34 still showed the restart twice at d57a91c, with writes of 2.7 and 3.0 s. No node had failed. Each range had just changed its leader while a wiped node was refilled, and the new leader assumed a whole duration. The cause is unknown: in virtual time, a move of the leader's replica keeps the handover. `TestFailoverDoesNotRestartTheWait` is the expected failure of the first case.
-
-**Cost.** One more key lookup for each renewal, and one commit for each file of a mount that returns after over 1.7 s. Neither was timed.
-
-**Tests.** In virtual time, `TestPlannedChangesOfTheLeaderDoNotRestartTheWait` took up to 3.25 s before and under 1.75 s now, and `TestFailoverAddsNoWaitForAnExpiredSubscriber` 2.4 s before. `TestCachesAreCurrentOrDisabledAcrossHandovers` and `readlease/registration_test.go` check safety.
+**Tests.** In virtual time, `TestPlannedChangesOfTheLeaderDoNotRestartTheWait` took up to 3.25 s before and under 1.75 s now, and `TestFailoverAddsNoWaitForAnExpiredSubscriber` 2.4 s before. `TestCachesAreCurrentOrDisabledAcrossHandovers` and `readlease/registration_test.go` check safety. `TestFailedMachineOfLeaderAndSubscriberStallsUnderTwoSeconds` took 2.5 s before, and finds a stale cache if only the wait is shortened. `TestFailoverDoesNotRestartTheWait` is the expected failure of what remains.

@@ -1,16 +1,53 @@
 # K34: overload looks like a failure
 
-**Found by** the developers, on saturated machines. **It is open.** Both symptoms now show in virtual time, with a delay on every message. Each row is one run of six writes.
+**Found by** the developers, on saturated machines. **It is partly fixed.**
 
-| One-way delay | Longest write | Expiries of a new subscription |
-|---|---|---|
-| 0.1 s | 0.4 s | 7 |
-| 0.2 s | 0.8 s | 10 |
-| 0.4 s | 9.7 s, and then 1.6 s each | 1 |
-| 1 s | `EIO` each time | 1 |
+## False suspicions
 
-**Causes**, by reading. A peer is unreachable after 0.6 s of silence. The timeout then adapts to the round trip of a handshake, but a probe has only 3 s for its two round trips. A subscription that is not yet registered ends with its leader's lease, so it tolerates a round trip of under 0.2 s. An expiry drops the file's cached pages, and gives no wrong answer.
+**Cause.** The timeouts of connections, support, elections and commits across ranges were constants. Each false suspicion closed the connections and canceled their calls, which then began again.
 
-**Why it stays.** A node that is silent for 0.7 s cannot be told from a dead one, and a longer timeout would break the 2 s bound after a failure. Timeouts that grow after each false suspicion could serve a lasting overload, and were not attempted. Registering every subscription at once would cost each open three commits.
+**Fix** (`rpc/overload.go`). Failing early helps only if other peers answer. A process times one ping at a time to each peer. Once most peers have each had four round trips of 0.2 s or more, without a fast second between them, those timeouts grow by multiples of that round trip, which counts as at most 4 s. One pause or partition is one round trip, so it changes nothing. Only promises grow, and no lease. A slow dial also no longer uses up the timeout of its handshake.
 
-**Tests.** `TestOverloadedClusterServesWrites` and `TestNewSubscriptionOutlastsAnOverload` are expected failures.
+In virtual time, every message suddenly got a delay. Each cell has one run on 3 nodes and one on 6, with 16 writes, creates and `mkdir` calls each. The later runs on 6 nodes also had relays.
+
+| One-way delay | `EIO` before | After | First write after, s |
+|---|---|---|---|
+| 0.4 s | 0, 0 | 0, 0 | 9.6, 6.3 |
+| 1 s | 16, 16 | 0, 0 | 22.8, 22.8 |
+| 0 to 0.8 s | 0, 2 | 0, 0 | 11.7, 10.8 |
+| 0 to 1.5 s | 13, 13 | 0, 0 | 20.8, 20.3 |
+
+With a delay of 1 s, the first write at first took 25 s in a fifth of the runs: an idle connection sends no pings, so the election began before the delay was known. Dials and handshakes now count as round trips, and 540 runs took 20 to 23 s.
+
+Three real nodes each ran for 50 ms and were stopped for 0.5 to 1.5 s, in turn, for 40 s. In two runs before, the mounts declared a node unreachable 199 times each, the longest calls took 39 and 30 s, and 0 and 4 gave `EIO`. Afterwards it was 12 and 25 times, 23 and 18 s, and no error.
+
+**Cost.** A real failure during an overload is detected two round trips later. A slow peer gets up to ten pings a second.
+
+**What remains.** The first silences cannot be told from failures, so a sudden overload still costs a reconnection and an election. A one-way delay of 1.5 s exceeds the timeout of a probe, and gives `EIO`. A `mkdir` would take 18 s of its 25 there.
+
+## Expiring subscriptions
+
+A registered subscription had no expiry in 30 s at a one-way delay of 0.18 s. In its first second it ends with its leader's lease. These are the expiries of a new one, in two runs:
+
+| Attempt | 0.05 s | 0.07 s | 0.1 s | 0.2 s |
+|---|---|---|---|---|
+| None | 0, 0 | 7, 7 | 9, 9 | 13, 10 |
+| Register after the first slow grant | 0, 0 | 4, 5 | 6, 7 | 12, 13 |
+| Also renew 0.35 s before the expiry | 0, 0 | 0, 0 | 8, 8 | 12, 9 |
+
+Neither was kept: they add requests to an overload, for 20 ms of tolerance. At 0.2 s, the round trip to the followers and that to the client exceed the lease of 0.63 s, so every grant has expired on arrival. Registering before the first use would cost each open three commits. And a writer must stop waiting for a dead mount within 2 s, so some delay ends every subscription. An expiry drops cached pages, and gives no wrong answer.
+
+## Strict soaks on a saturated machine
+
+Seeds 33 and 35 ran for 20 minutes at 48617d3, on 8 cores that were 1 to 4% idle in most samples. Other tests shared the disk and the host. They had 6 and 150 calls of 2.0 to 3.5 s.
+
+| Calls | Finding |
+|---|---|
+| 150 of `mkdir`, `open`, `access`, `stat` and `mknod` | In the examples that were traced, no single request took that long. They queue behind the kernel's lock of a directory, mostly the root. In a traced run on 6 shared cores, `mkdir` and `rmdir` alone held that lock for 42% of the time, because each of their two replications took about 25 ms. A failover holds it for 0.9 s, and the queue then drains slowly. |
+| 6 writes, commits and truncations | The three that were traced waited up to 1.6 s for a dead mount, after 0.4 to 1.1 s of staging and commit. |
+
+Of seed 35's calls, 115 fell in five minutes in which the hypervisor took up to 34% of those cores, and 6 in a second in which an unrelated `fdatasync` took 160 ms. Most others had neither. A mount's CPU profile showed no dominant cost. No fix was made: the lock is the kernel's, and a shorter hold needs a faster commit across ranges.
+
+## Tests
+
+`TestOverloadedClusterServesWrites` gave `EIO` before. It ignores the result of its first write, which is too close to the timeout. `TestTimeoutGrowsOnlyWhileMostPeersStallRepeatedly` and `TestOverloadExtendsTheEpochButNoGrant` cover the limits. `TestNewSubscriptionOutlastsAnOverload` is an expected failure.

@@ -20,6 +20,6 @@ Porcupine tries every order of overlapping reads, and finds that it has ordered 
 
 Seeds 1 to 100 had 304 grants at e840ad4, and 97 at 39c4f11. The simulated build had lowered `CostLimit` from 8 MiB to 4 KiB, to get continuations. A continuation is a lock, and a locked inode gets no delegation. With the production limit, 39c4f11 has 308 grants, so the product was not affected. A third of the seeds now have the small limit, which gave 323 grants in 150 seeds.
 
-Fifteen planted bugs were run again. `payload-learner-skipped` passed the 109 seeds that were run; it was formerly caught by 2 of 256. Each other was caught by a seed up to 120: `delegation-omits-pin` by 27, `delegation-checkpoint-not-compared` by 58, and the two of continuations by 3 and 69. Four first seemed to be caught by a seed that [also failed without them](t20-unreferenced-chunks.md).
+Fifteen planted bugs were run again. `payload-learner-skipped` passed the 109 seeds that were run; it was formerly caught by 2 of 256. At that rate, 109 seeds miss it 43% of the time. The quorum check caught it in 2 of the next 99 seeds at 48617d3 (171 and 202), so nothing has become weaker. `TestMoveWaitsForBytesAndThenFreesThem` also fails with it. Each other was caught by a seed up to 120: `delegation-omits-pin` by 27, `delegation-checkpoint-not-compared` by 58, and the two of continuations by 3 and 69. Four first seemed to be caught by a seed that [also failed without them](t20-unreferenced-chunks.md).
 
 `TestEveryPlantedBugAppliesAndCompiles` now also compiles each patch.
