@@ -21,6 +21,8 @@ In the second case the range at first continued from the outdated replica, and l
 
 The source lacks rows until the last step, so an interrupted merge is never served and can be repeated. Merging into the outdated replica would have needed a staged copy. Locks, delegations and outcomes are not merged: an old one would be applied over later writes.
 
+An independent test then saw an unmodified file give `EIO` in 3 of 12 recoveries. The later metadata can name a chunk that compaction has made, and whose two rows every later replica has lost. The payload index still has that key, so a node now writes the reference row of each copy again when it finds the loss (`TestRecoveryKeepsChunkWhoseRowsEveryReplicaHasLost`). The index lacks the reference of a coded chunk, which is lost once all six replicas have lost both rows.
+
 **Cost.** The lost bounds are read from every replica. The outdated replica was a consistent old tree, whereas the merge is newer and may need `fsck --repair`. Where every later replica has lost the bounds, nothing records a deletion, so a deleted row returns.
 
 **Tests.** `lost_rows_test.go` and `recovery_rows_test.go` in `internal/cluster/lifecycle`, and `TestRecoveryThatLosesACheckpointEndsItsDelegation` in `internal/fs`.

@@ -2,6 +2,8 @@ package lifecycle_test
 
 import (
 	"bytes"
+	"errors"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -254,5 +256,21 @@ func TestRecoveryKeepsWriteThatIncompleteSurvivorHasNotApplied(t *testing.T) {
 		value, err := f.NewClient().Get(t.Context(), testGroup, []byte("key"))
 		require.NoError(t, err)
 		require.Len(t, value.GetData(), len(data))
+	})
+}
+
+func TestRecoveryKeepsChunkWhoseRowsEveryReplicaHasLost(t *testing.T) {
+	runWithFileSystem(t, func(_ *testing.T, f *fileFixture) {
+		f.writeBytes("file", 0, strings.Repeat("kept", 50_000))
+		time.Sleep(5 * time.Second)
+		f.editEngines(func(batch *engine.Batch) error {
+			start, end := engine.GetGroupSpan(engine.TableReference, wire.FirstDataGroup, math.MaxUint64)
+			return errors.Join(batch.DeleteRange(start, end), batch.Set(slices.Concat([]byte("Ex"), make([]byte, 16), start), end))
+		})
+		start, end := engine.GetGroupSpan(engine.TableLatest, wire.FirstDataGroup, math.MaxUint64)
+		f.loseSpan(start, end, 0, 1, 2)
+		f.recoverCluster()
+		f.requireBytes("file", 0, "kept")
+		require.Empty(f.t, f.listDamagedPaths())
 	})
 }

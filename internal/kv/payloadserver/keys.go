@@ -74,8 +74,23 @@ func (s *Server) ObserveLoss(lost engine.Span, descriptors []*wire.RangeDescript
 		if index := sort.Search(len(descriptors), func(index int) bool { return descriptors[index].LastGroup >= group }); index < len(descriptors) {
 			generation = descriptors[index].Generation
 		}
-		return s.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error { return s.retainPart(batch, holder, id, generation) })
+		return s.config.Engine.WriteBatch(engine.NoSync, func(batch *engine.Batch) error {
+			return errors.Join(s.restoreReference(batch, holder, id), s.retainPart(batch, holder, id, generation))
+		})
 	})
+}
+
+// restoreReference writes the row of holder again, so that a recovery finds the chunk even if every replica
+// has lost both of its rows. The index has the whole reference of a copy, but not that of a fragment.
+func (s *Server) restoreReference(batch *engine.Batch, holder []byte, id wire.PayloadID) error {
+	if group, _ := engine.DecodeKey(holder); wire.GetSpace(group) != wire.SpaceReplicated {
+		return nil
+	}
+	reference, err := s.store.FindReference(id)
+	if reference == nil {
+		return err
+	}
+	return raftlog.WriteMessage(batch, holder, reference)
 }
 
 // CountPayloads scans the keys with a payload that the local replica of descriptor has.
