@@ -3,6 +3,7 @@ package mount_test
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -17,22 +18,37 @@ func createAsHiddenUser(t *testing.T, path string, flags int) (descriptor int) {
 	return descriptor
 }
 
+// overwriteRemoteExtension overwrites the bytes that the second mount has added to a new file with a cached page.
 func overwriteRemoteExtension(t *testing.T, mounts mountPair) error {
 	localPath, remotePath := mounts.getPaths("file")
 	descriptor := createAsHiddenUser(t, localPath, unix.O_RDWR)
-	writeAt(t, openFile(t, remotePath, unix.O_WRONLY), []byte("remote"), 0)
+	writeAt(t, descriptor, []byte("old"), 0)
+	require.NoError(t, getError(unix.Sendfile(openFile(t, os.DevNull, unix.O_WRONLY), descriptor, new(int64), 1)))
+	writeAt(t, openFile(t, remotePath, unix.O_WRONLY), []byte("remote"), 3)
 	runAsUser(t, hiddenUserID, nil, func() { assert.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t))) })
-	return getError(unix.Pwrite(descriptor, []byte("RE"), 0))
+	return getError(unix.Pwrite(descriptor, []byte("RE"), 3))
+}
+
+// requireUnlessStalled repeats a failed attempt only if that was slow enough for a timeout or an expiry of the mount.
+func requireUnlessStalled(t *testing.T, attempt func() error) {
+	for deadline := time.Now().Add(conditionTimeout); ; {
+		startTime := time.Now()
+		if err := attempt(); err == nil || time.Since(startTime) < mount.InodeLockTimeout || startTime.After(deadline) {
+			require.NoError(t, err)
+			return
+		}
+	}
 }
 
 func TestUninspectableWriteAtFormerSizeSucceedsAfterFstat(t *testing.T) {
 	mounts, _ := startSidecarPair(t, mount.DisableHandlesOf)
-	// On an overloaded machine, the wait for the inode lock can time out.
-	waitUntil(t, "the first overwrite of a new file succeeds", func() bool {
-		_ = unix.Unlink(mounts[0] + "/file")
-		return overwriteRemoteExtension(t, mounts) == nil
-	})
-	requireContent(t, mounts[1]+"/file", []byte("REmote"))
+	for range 5 {
+		requireUnlessStalled(t, func() error {
+			_ = unix.Unlink(mounts[0] + "/file")
+			return overwriteRemoteExtension(t, mounts)
+		})
+		requireContent(t, mounts[1]+"/file", []byte("oldREmote"))
+	}
 }
 
 func TestUnprivilegedMountOpensItsFileWhileTheRootIsLocked(t *testing.T) {

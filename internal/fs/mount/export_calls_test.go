@@ -11,6 +11,9 @@ import (
 // RecentSizeDuration is the time for which a replaced size stays ambiguous.
 const RecentSizeDuration = recentSizeDuration
 
+// InodeLockTimeout bounds the wait of a raise for the inode lock.
+const InodeLockTimeout = inodeLockTimeout
+
 // ReadFlagStalled marks a READ that has passed a stalled gate.
 const ReadFlagStalled = readFlagStalled
 

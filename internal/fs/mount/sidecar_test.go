@@ -61,6 +61,11 @@ func (f *sidecarFilter) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, 
 	return f.RawFileSystem.GetXAttr(cancel, header, name, destination)
 }
 
+func (f *sidecarFilter) Read(cancel <-chan struct{}, input *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
+	input.Pid = 0
+	return f.RawFileSystem.Read(cancel, input, destination)
+}
+
 func (f *sidecarFilter) Write(cancel <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	return f.hideCaller(&input.InHeader).Write(cancel, input, data)
 }

@@ -1,9 +1,9 @@
 package mount_test
 
 import (
+	"crypto/rand"
 	"os"
 	"os/signal"
-	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,14 +38,24 @@ func TestFileSizeLimitOfAppenderFollowsRemoteTruncation(t *testing.T) {
 		waitUntil(t, "the cached size is exact", func() bool { return getCachedSize(t, descriptor) == 10 })
 		appendZeros(t, descriptor, fileSizeLimit-10)
 
-		// An overloaded machine can let a subscription expire, so that the truncation returns too early.
-		for index := 0; index < 10 && getCachedSize(t, descriptor) != 0; index++ {
-			localPath, remotePath = mounts.getPaths(strconv.Itoa(index))
-			writeFile(t, remotePath, make([]byte, fileSizeLimit))
-			descriptor = openFile(t, localPath, flags)
-			require.NoError(t, os.Truncate(remotePath, 0))
+		for range 10 {
+			requireUnlessStalled(t, func() error {
+				localPath, remotePath = mounts.getPaths(rand.Text())
+				descriptor = openFile(t, localPath, flags)
+				appendZeros(t, descriptor, fileSizeLimit)
+				require.NoError(t, os.Truncate(remotePath, 0))
+				return getError(unix.Write(descriptor, []byte{0}))
+			})
 		}
-		appendZeros(t, descriptor, fileSizeLimit)
+		appendZeros(t, descriptor, fileSizeLimit-1)
+
+		requireUnlessStalled(t, func() error {
+			localPath, remotePath = mounts.getPaths(rand.Text())
+			writeFile(t, remotePath, make([]byte, fileSizeLimit))
+			unwritten := openFile(t, localPath, flags)
+			require.NoError(t, os.Truncate(remotePath, 0))
+			return getError(unix.Write(unwritten, []byte{0}))
+		})
 		require.ErrorIs(t, getError(unix.Write(descriptor, []byte{0})), unix.EFBIG)
 	})
 }
