@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -38,4 +39,20 @@ func TestAppendThatExpiryOvertakesOverwritesNothing(t *testing.T) {
 	})
 	assert.ErrorIs(t, getError(unix.Pwritev2(descriptor, [][]byte{[]byte("new")}, 0, unix.RWF_APPEND)), unix.ESTALE)
 	file.requireContent(t, []byte("oldremote"))
+}
+
+func TestUninspectableAppendAtInflatedSizeCanBeRetried(t *testing.T) {
+	file := startOutcomeFile(t)
+	descriptor := openFile(t, file.path, unix.O_RDWR)
+	file.hidesCallers.Store(true)
+	appendRecord := func() error { return getError(unix.Pwritev2(descriptor, [][]byte{[]byte("new")}, 0, unix.RWF_APPEND)) }
+	writeAt(t, descriptor, []byte("old"), 0)
+	release := sync.OnceFunc(mount.HoldRefreshOf(file.RawFileSystem))
+	defer release()
+	mount.ExpireCachesOf(file.RawFileSystem)
+	waitUntil(t, "the barrier has ended", func() bool { return !mount.HasAppendBarrier(file.RawFileSystem) })
+	require.ErrorIs(t, appendRecord(), unix.ESTALE)
+	release()
+	waitUntil(t, "the retry succeeds", func() bool { return unix.Fstat(descriptor, new(unix.Stat_t)) == nil && appendRecord() == nil })
+	file.requireContent(t, []byte("oldnew"))
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
@@ -103,6 +104,9 @@ func (w *directWrite) storeAtEnd(ctx context.Context, single *caller.Call, isDen
 		case isDenied && (isFull || mayBeLast):
 			return fmt.Errorf("an append of more than one request would not be whole (--allow-split-calls permits it): %w", syscall.EPERM)
 		}
+	}
+	if min(offset, slices.Max(starts)) >= fs.MaxFileSize {
+		return fmt.Errorf("offset %d may be the inflated size: %w", offset, syscall.ESTALE)
 	}
 	var expectedSizes []int64
 	if mayContinue {
