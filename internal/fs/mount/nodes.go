@@ -303,10 +303,3 @@ func (t *nodeTable) rebind(n *node, name nodeName, recordFormerName func(nodeNam
 	recordFormerName(n.name)
 	t.bindLocked(name, n)
 }
-
-// isBound reports whether n is the root, or the node of the name by which it was last bound.
-func (t *nodeTable) isBound(n *node) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return n.id == fuse.FUSE_ROOT_ID || t.bindings[n.name] == n
-}
