@@ -27,3 +27,7 @@ Found by the developers' own fault tests.
 **Cost.** By the formula, a leader on a full disk of 32 MiB admits 256 transactions per second, and 16 once half of the reserve is gone. From 8 GiB those limits are 65,536 and 4,096. No transaction waits more than 2 s, so thousands of concurrent callers can exceed the lowest rates.
 
 **Test.** `TestMassDeletionStaysWithinTheReserve` in `internal/fs`.
+
+**Open.** An independent test of this fix overran the reserve in two further ways: `rm -r` of inline files during `fsck` (3 of 3 runs, on 128 and 768 MiB), and 32 processes that truncate such files (2 of 2). By the code, the pacer counts transactions, but these write a whole inline extent at apply. A hold copies each deleted row to the history, and a truncation stores the remainder again.
+
+No fix was attempted. The pacer would have to charge the bytes that each apply writes, and a hold would have to end once its history takes a part of the reserve. `rewritten_rows_overrun_reserve.py` is the intermittent expected failure; one further run did not show the bug.
