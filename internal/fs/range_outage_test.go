@@ -77,6 +77,26 @@ func TestLocksOfDeadClientEndDespiteUnavailableRange(t *testing.T) {
 	})
 }
 
+func TestDistantSessionGroupCountsAsAvailableAfterItsOutage(t *testing.T) {
+	runWithNodes(t, 8, func(t *testing.T, cluster *testCluster) {
+		group := schema.FirstSessionGroup + schema.SessionGroupCount/2
+		cluster.SplitRange(group)
+		cluster.openClient()
+		crashedIndexes := cluster.CrashMajorityOf(group)
+		time.Sleep(5 * time.Second)
+		getSafeEpoch := func() int64 {
+			return cluster.getValue(schema.EpochGroup, schema.EpochKey()).GetField(schema.EpochFieldSafe)
+		}
+		safeEpoch := getSafeEpoch()
+		cluster.Network.SetLatency(110*time.Millisecond, 0)
+		defer cluster.Network.SetLatency(0, 0)
+		for _, index := range crashedIndexes {
+			cluster.RestartNode(index)
+		}
+		cluster.WaitUntil("reclamation continues", func() bool { return getSafeEpoch() > safeEpoch })
+	})
+}
+
 func TestUnavailableSessionGroupAffectsOnlyItsSessions(t *testing.T) {
 	runWithNodes(t, 8, func(t *testing.T, cluster *testCluster) {
 		unavailableGroup := schema.FirstSessionGroup + schema.SessionGroupCount/2

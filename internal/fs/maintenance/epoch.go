@@ -2,9 +2,11 @@ package maintenance
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +22,7 @@ const (
 	// sessionTimeoutEpochs is the lag after which a session expires. An epoch ends only after every
 	// session group has been read or recorded as unavailable, so an outage does not count.
 	sessionTimeoutEpochs = 11
-	// A session group is unavailable after groupOutageTimeout, and until it answers within groupProbeTimeout.
+	// A session group is unavailable after groupOutageTimeout, and until it answers a probe. An epoch waits groupProbeTimeout for that.
 	groupOutageTimeout = 2 * time.Second
 	groupProbeTimeout  = 200 * time.Millisecond
 	// endedSessionConcurrency bounds the ended sessions that one node removes at once.
@@ -33,6 +35,9 @@ type SessionMonitor struct {
 	sessions *fs.SessionTable
 	logger   *slog.Logger
 	metrics  *Metrics
+	// startTask runs a task that can outlast its epoch. Run sets it.
+	startTask      func(func(context.Context))
+	answeredProbes [schema.SessionGroupCount]atomic.Bool
 }
 
 // NewSessionMonitor returns a SessionMonitor.
@@ -86,12 +91,9 @@ func (m *SessionMonitor) advanceEpoch(ctx context.Context, _ []*wire.Row) error 
 
 // readHeartbeats fails soon if group was unavailable in the last epoch and still is, so that the epochs keep their duration.
 func (m *SessionMonitor) readHeartbeats(ctx context.Context, group uint64, wasUnavailable bool) (heartbeats []*wire.Row, err error) {
-	if wasUnavailable {
-		ctx, cancel := context.WithTimeout(ctx, groupProbeTimeout)
-		defer cancel()
-		if _, err := m.kv.Get(ctx, group, schema.HeartbeatPrefix()); err != nil {
-			return nil, err
-		}
+	hasAnswered := &m.answeredProbes[group-schema.FirstSessionGroup]
+	if !hasAnswered.Swap(false) && wasUnavailable && !m.probeGroup(group, hasAnswered) {
+		return nil, fmt.Errorf("%w: session group %#x has answered no probe", kvclient.ErrUnavailable, group)
 	}
 	ctx, cancel := context.WithTimeout(ctx, groupOutageTimeout)
 	defer cancel()
@@ -100,6 +102,24 @@ func (m *SessionMonitor) readHeartbeats(ctx context.Context, group uint64, wasUn
 		return nil
 	})
 	return heartbeats, err
+}
+
+// probeGroup reports whether group answers within groupProbeTimeout. A later answer sets hasAnswered for the next epoch.
+func (m *SessionMonitor) probeGroup(group uint64, hasAnswered *atomic.Bool) bool {
+	finished := make(chan struct{})
+	m.startTask(func(ctx context.Context) {
+		defer close(finished)
+		ctx, cancel := context.WithTimeout(ctx, groupOutageTimeout)
+		defer cancel()
+		if _, err := m.kv.Get(ctx, group, schema.HeartbeatPrefix()); err == nil {
+			hasAnswered.Store(true)
+		}
+	})
+	select {
+	case <-finished:
+	case <-time.After(groupProbeTimeout):
+	}
+	return hasAnswered.Swap(false)
 }
 
 // ExpireSessions ends the silent sessions among heartbeats, and returns the lowest epoch that the others have passed.

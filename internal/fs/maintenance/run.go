@@ -47,6 +47,7 @@ func Run(ctx context.Context, config Config) {
 
 	// Each has its own scans, so that a backlog of one kind does not delay the expiry of sessions.
 	var schedulers sync.WaitGroup
+	sessions.startTask = func(task func(context.Context)) { schedulers.Go(func() { task(ctx) }) }
 	for _, s := range []*scheduler{
 		newBatchScheduler(config, "advance the epoch", epochDuration, schema.EpochGroup, isEpochRow, sessions.advanceEpoch),
 		{config: config, interval: batchScanInterval, lastGroup: wire.FirstCodedGroup - 1, handlers: []*handler{sessions.newRemovalHandler()}},
