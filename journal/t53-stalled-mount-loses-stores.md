@@ -11,7 +11,7 @@
 | A direct read showed new bytes, and the refresh to an older version then lowered the size below them. | At an inflated size, it waits for the refresh. That alone left losses in 3 of 38 runs. |
 | So did a page read, which cannot wait for a refresh. | No lowering passes the bytes that a page read has shown (`lowering.go`). The refresh starts again with the version of that read, so `SEEK_END` stays exact. |
 | The `stat` that lowers the size waits for the page that is being read, and then zeroes its rest (`truncate_pagecache`). An expiry in between let the read supply later appends as stable. A splice got zeros for them, and a writeback could commit those. | A page read shows nothing beyond the size of a `stat` that has not returned. |
-| The reply to a `SETATTR` counted as applied 1 s after its preparation. | Not before its thread has run, which `schedstat` shows. The bytes that a truncation can zero stay unstable until the inode lock or a request proves that it has ended. |
+| The reply to a `SETATTR` counted as applied 1 s after its preparation. | Not before it has been written and its thread has run, which `schedstat` shows. The latter alone failed after a signal. The bytes that a truncation can zero stay unstable until the inode lock or a request proves that it has ended. |
 | After a page read had lowered an inflated size, a `stat` raised it without dropping the unstable pages. | A notification raises it first. |
 | A page read waited at most 250 ms for a raise, 10 ms on an unprivileged mount, and not at all for an inflation. | It waits for both. The timeout begins at the notification, after the drop of the pages. |
 | An expiry recorded the inflated size before the kernel had it, and its end let the reply to a `stat` lower that size. | It records the size afterwards, and the kernel discards such a reply. |

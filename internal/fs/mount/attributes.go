@@ -80,7 +80,7 @@ func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.Att
 		change := func(ctx context.Context) (*fs.Attributes, error) {
 			return s.changeAttributes(ctx, input, target, arrival)
 		}
-		attributes, err := s.getCache(target).applyUpdate(ctx, input.Pid, input.Valid&fuse.FATTR_SIZE != 0, change)
+		attributes, err := s.getCache(target).applyUpdate(ctx, &input.InHeader, input.Valid&fuse.FATTR_SIZE != 0, change)
 		if err == nil {
 			target.cache.appends.recordUpdateReply()
 			target.permissions.recordReply(attributes, input.Valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"runtime"
+	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
@@ -38,6 +39,8 @@ type connection struct {
 	backgroundSlots backgroundSlots
 	// heldPageSlots bounds the pages of all held writebacks, each of which takes a thread.
 	heldPageSlots *semaphore.Weighted
+	// replyCallbacks maps the ID of a SETATTR request to a func() that follows the write of its reply.
+	replyCallbacks sync.Map
 	// disabledCapabilities must be set before serve.
 	disabledCapabilities uint64
 }
@@ -78,7 +81,7 @@ func (c *connection) serve(handler fuse.RawFileSystem, logger *slog.Logger, canc
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH | c.disabledCapabilities,
 		Logger:               slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	})
-	(&transport{descriptor: c.descriptor, protocol: protocol, metrics: &c.metrics, logger: logger, cancelRequests: cancelRequests}).serve()
+	(&transport{descriptor: c.descriptor, protocol: protocol, metrics: &c.metrics, replyCallbacks: &c.replyCallbacks, logger: logger, cancelRequests: cancelRequests}).serve()
 	if err := c.detachCoveredMount(); err != nil {
 		logger.Warn("cannot remove a stale mount", "error", err)
 	}

@@ -93,11 +93,12 @@ func (c nodeCache) planCopy(ctx context.Context, input *fuse.CopyFileRangeIn, so
 		return length, false, nil
 	}
 	call, isInspectable := s.inspector.FindCopy(input.Pid)
-	if !isInspectable {
-		return length, c.mayHaveDirtyPages(), nil
-	}
 	deferred := deferredCopy{input: *input, call: call, requestID: input.Unique, sourceVersion: source.cache.getAdmittedVersion(), remainingLength: input.Len, attemptCount: 1}
 	deferred.input.InHeader, deferred.input.Len = fuse.InHeader{}, uint64(length)
+	if !isInspectable {
+		isDeferred, err := c.deferUninspectedCopy(&deferred, input.Pid)
+		return length, isDeferred, err
+	}
 	if previous.input == deferred.input && previous.attemptCount > 0 {
 		if deferred.attemptCount += previous.attemptCount; deferred.attemptCount > maxCopyAttemptCount {
 			if c.mayHaveDirtyPages() {
@@ -119,17 +120,20 @@ func (w *directWrite) precedesCopy(ctx context.Context, deferred *deferredCopy, 
 		return w.input.Unique < deferred.requestID, nil
 	}
 	// A request that has waited for a background slot gets its ID later (flush_bg_queue), so only its data can tell.
+	isEqual, hasChanged, err := w.compareWithSource(ctx, deferred, source)
+	return !isEqual && !hasChanged, err
+}
+
+// compareWithSource reports whether w has the current bytes of the source of deferred, and whether that may have changed since the request.
+func (w *directWrite) compareWithSource(ctx context.Context, deferred *deferredCopy, source *fs.File) (isEqual, hasChanged bool, _ error) {
 	data := make([]byte, w.request.Length)
 	view, err := source.OpenViewWithoutReadahead(ctx, int64(deferred.input.OffIn), int64(len(data)))
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	defer view.Close()
 	length, err := view.ReadAt(ctx, data, int64(deferred.input.OffIn))
-	if err != nil {
-		return false, err
-	}
-	return view.GetContentVersion() == deferred.sourceVersion && !bytes.Equal(data[:length], w.request.Data), nil
+	return bytes.Equal(data[:length], w.request.Data), view.GetContentVersion() != deferred.sourceVersion, err
 }
 
 // serveDeferredCopy reports false unless w is a request of a deferred copy. The first commits it, and any other ends the call.
@@ -138,7 +142,8 @@ func (w *directWrite) serveDeferredCopy() (isCopy bool, _ error) {
 	value, hasCopy := w.cache.deferredCopies.Load(threadID)
 	deferred, _ := value.(deferredCopy)
 	if !hasCopy || deferred.input.FhOut != w.input.Fh || int64(deferred.input.OffOut) != offset || uint64(w.request.Length) > deferred.remainingLength {
-		return false, nil
+		err := w.checkUninspectedCopy()
+		return err != nil, err
 	}
 	source := s.files.find(deferred.input.FhIn)
 	if source == nil || !s.inspector.IsCopyInProgress(&deferred.call) {

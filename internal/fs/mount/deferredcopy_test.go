@@ -195,3 +195,29 @@ func TestAsynchronousWriteOfTheSameThreadIsNotTakenForItsCopy(t *testing.T) {
 		requireContent(t, c.path, []byte("\x00source\x00"))
 	}
 }
+
+func TestUninspectableCopyIntoMappedPageNeverMixesVersions(t *testing.T) {
+	for _, isOverwritten := range []bool{false, true} {
+		c := prepareCopy(t)
+		requireMapped(t, make([]byte, 8), c.mapping)
+		writer, _, err := c.remote.OpenPath(t.Context(), fs.Credentials{}, "/file.source", unix.O_WRONLY, 0)
+		require.NoError(t, err)
+		c.serveCopy.Store(new(func(input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+			input.Pid = 0
+			return c.RawFileSystem.CopyFileRange(nil, input)
+		}))
+		c.beforeWrite.Store(new(func(input *fuse.WriteIn) {
+			if input.Pid = 0; isOverwritten {
+				assert.NoError(t, writer.Write(t.Context(), fs.Credentials{}, bytes.NewReader([]byte("SOURCE")), 0, int64(len("SOURCE"))))
+			}
+		}))
+		_, err = unix.CopyFileRange(c.source, new(int64), c.destination, new(int64(1)), len("source"), 0)
+		if isOverwritten {
+			require.ErrorIs(t, err, unix.EINVAL)
+			requireContent(t, c.path, make([]byte, 8))
+		} else {
+			require.NoError(t, err)
+			requireContent(t, c.path, []byte("\x00source\x00"))
+		}
+	}
+}

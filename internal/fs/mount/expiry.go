@@ -61,6 +61,10 @@ func (c nodeCache) Expire() {
 		return
 	}
 	defer s.cacheTasks.EndTask()
+	// A lowering that the expiry interrupts keeps its size in use until the next refresh.
+	for startTime := time.Now(); c.loweringCount.Load() > 0 && time.Since(startTime) < blockedExpiryDelay; {
+		time.Sleep(kernelPollInterval)
+	}
 	hasPages, threadIDs := c.beginExpiry()
 	defer c.endExpiry()
 	if hasPages {

@@ -1,5 +1,15 @@
 package mount
 
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
 // GetUnappliedRaise returns the highest size that the mount expects a reply to give to inode, or 0.
 func (m *Mount) GetUnappliedRaise(inode uint64) (size int64) {
 	for _, cache := range m.server.fileSystem.ListCaches(inode) {
@@ -13,3 +23,17 @@ func (m *Mount) GetUnappliedRaise(inode uint64) (size int64) {
 
 // HasLockedPage reports whether an expiry has left an invalidation at a page of cache.
 func HasLockedPage(cache any) bool { return cache.(nodeCache).countLockedPages(0) > 0 }
+
+// DelayRefresh runs delay, waits for the subscription, corrects the cache of inode and runs check, all within one refresh.
+func (m *Mount) DelayRefresh(t *testing.T, inode uint64, delay, check func()) {
+	c := m.server.fileSystem.ListCaches(inode)[0].(nodeCache)
+	c.refreshLock.lock()
+	defer c.refreshLock.unlock()
+	// The refresh of the next renewal then waits for the lock, and no later one confirms a version.
+	time.Sleep(wire.SubscriptionDuration)
+	delay()
+	_, err := c.subscribe().Confirm(t.Context(), fs.ContentVersion{}, false)
+	require.NoError(t, err)
+	c.correctCache(0)
+	check()
+}

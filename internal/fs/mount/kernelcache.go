@@ -50,7 +50,7 @@ type kernelCache struct {
 	appends        appendState
 	lockedRequests lockedRequests
 	publications   publicationQueue
-	// deferredCopies maps a thread ID to its deferredCopy.
+	// deferredCopies maps a thread ID or a copyDestination to its deferredCopy.
 	deferredCopies sync.Map
 
 	// mutex guards the other fields.
@@ -174,6 +174,19 @@ func (c nodeCache) confirmVersion(ctx context.Context, observed fs.ContentVersio
 	return err
 }
 
+// adoptLiveVersionLocked includes the changes whose writers have not waited for the node since the last confirmVersion.
+// It reports false if that needs the cluster.
+func (c *kernelCache) adoptLiveVersionLocked() bool {
+	if c.set == nil {
+		return true
+	}
+	version, err := c.set.Confirm(canceledContext, fs.ContentVersion{}, false)
+	if version.IsAfter(c.version) {
+		c.version = version
+	}
+	return err == nil
+}
+
 // correctCache makes the invariants hold for c.version, and returns that. The caller holds
 // refreshLock. raisedSize is the size to which the kernel may be about to raise its own, or 0.
 func (c nodeCache) correctCache(raisedSize int64) fs.ContentVersion {
@@ -191,10 +204,11 @@ func (c nodeCache) correctCache(raisedSize int64) fs.ContentVersion {
 // applyVersion is one attempt of correctCache.
 func (c nodeCache) applyVersion(raisedSize int64) fs.ContentVersion {
 	c.mutex.Lock()
+	isSubscribed := !c.needsInflationLocked() && (!c.isInflated || c.adoptLiveVersionLocked())
 	version, resizeSequence, hasReader := c.version, c.resizeSequence, c.readerCount > 0
 	// A reply that changed the size would discard and zero cached bytes at an unknown time.
 	usesPages := hasReader && (c.hasPages || c.mayBeDirty)
-	needsLowering := (c.isInflated || (usesPages || c.hasLimitedAppender.Load()) && raisedSize == 0 && c.maxSize > version.Length) && !c.needsInflationLocked()
+	needsLowering := (c.isInflated || (usesPages || c.hasLimitedAppender.Load()) && raisedSize == 0 && c.maxSize > version.Length) && isSubscribed
 	c.mutex.Unlock()
 	c.waitForBufferedReads(version.Timestamp, true)
 	c.dropOutdatedPages(version)

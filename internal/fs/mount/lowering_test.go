@@ -3,6 +3,7 @@ package mount_test
 import (
 	"io"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -145,8 +146,15 @@ func TestLoweringThatOutlastsAnExpiryZeroesNoAppend(t *testing.T) {
 func TestLateTruncationReplyDiscardsNoStore(t *testing.T) {
 	file := startGrowingFile(t)
 	reply, release := blockNextCall(t, &file.afterSetAttr)
-	file.calls.Go(func() { assert.NoError(t, unix.Ftruncate(file.descriptor, int64(len("old")))) })
+	threadIDs := make(chan int, 1)
+	file.calls.Go(func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		threadIDs <- unix.Gettid()
+		assert.NoError(t, unix.Ftruncate(file.descriptor, int64(len("old"))))
+	})
 	reply.wait(t, "reply to the truncation")
+	assert.NoError(t, unix.Tgkill(unix.Getpid(), <-threadIDs, unix.SIGURG)) // This wakes the thread without the reply.
 	time.AfterFunc(3*time.Second, release)
 	file.write(t, []byte("new"), int64(len("old")))
 	copyInKernel(t, file.mapping, []byte("stored"))
@@ -169,4 +177,17 @@ func TestExpiryDoesNotWaitForLateReadOfTheLastPage(t *testing.T) {
 	release()
 	file.calls.Wait()
 	require.False(t, file.hasFailedRead.Load())
+}
+
+// A refresh has confirmed its version before an outage, and gets its lock only after the renewal.
+func TestDelayedRefreshKeepsAppendsOfAnOutage(t *testing.T) {
+	file := startRemoteFile(t)
+	file.write(t, []byte("old"), 0)
+	descriptor := openFile(t, file.path, unix.O_RDONLY)
+	file.mount.DelayRefresh(t, file.writer.GetInode(), func() {
+		file.cluster.Network.Isolate(file.mountClient.Name)
+		defer file.cluster.Heal()
+		file.write(t, []byte("new"), int64(len("old")))
+		waitUntil(t, "the size is inflated", func() bool { return getCachedSize(t, descriptor) == fs.MaxFileSize })
+	}, func() { assert.GreaterOrEqual(t, getCachedSize(t, descriptor), int64(len("oldnew"))) })
 }

@@ -47,7 +47,7 @@ type pageState struct {
 func (c *kernelCache) IsBlocked() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.blockedReadCount > 0
+	return c.blockedReadCount > 0 && c.loweringCount.Load() == 0 // An expiry cannot undo that lowering.
 }
 
 // watchPageRead counts a read as blocked from blockedReadDuration until the first call of stop.
@@ -113,9 +113,7 @@ func (s *server) readPages(ctx context.Context, threadID uint32, handle *fileHan
 		expiryCount := cache.getExpiryCount()
 		handle.inode.waitForCommits()
 		cache.subscribe()
-		if err = cache.confirmVersion(ctx, fs.ContentVersion{}); err == nil {
-			length, err = cache.readWithinCachedSize(ctx, threadID, handle.file, destination, offset, loweringTime)
-		}
+		length, err = cache.readWithinCachedSize(ctx, threadID, handle.file, destination, offset, loweringTime)
 		if stopWatching(); cache.endPageRead(interval, expiryCount, destination, length, err != nil) {
 			break
 		}
@@ -131,6 +129,10 @@ func (s *server) readPages(ctx context.Context, threadID uint32, handle *fileHan
 func (c nodeCache) readWithinCachedSize(ctx context.Context, threadID uint32, file *fs.File, destination []byte, offset int64, loweringTime *time.Time) (int, error) {
 	for recordedSize, isWatched := int64(noLimit), false; ; {
 		truncation := c.getTruncationState()
+		// After an expiry, the writers wait again only from the renewal.
+		if err := c.confirmVersion(ctx, fs.ContentVersion{}); err != nil {
+			return 0, err
+		}
 		length, size, version, err := c.readWithSize(ctx, file, destination, offset)
 		if err != nil || c.recordPageRead(threadID, offset+int64(len(destination)), size) {
 			return length, err

@@ -36,6 +36,9 @@ func (c nodeCache) watchLowering() (stop func()) {
 func (c *kernelCache) isAwaitedByTruncation(loweringTime time.Time) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if update := c.getUpdateLocked(); update != nil && !update.isPresumedApplied(update.replyTime, kernelTimeout) {
+		return false
+	}
 	return c.truncationRequestNumber != 0 && c.truncationRequestNumber == c.lockedRequests.lastNumber.Load() &&
 		min(getActiveDuration(loweringTime), getActiveDuration(c.exactReplyTime)) > kernelTimeout
 }

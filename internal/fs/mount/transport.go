@@ -36,6 +36,7 @@ const (
 	maxWatchdogCheckCount = 16
 
 	opcodeForget      = 2
+	opcodeSetAttr     = 4
 	opcodeRead        = 15
 	opcodeWrite       = 16
 	opcodeBatchForget = 42
@@ -54,10 +55,11 @@ const (
 //
 // The buffers of a request are reused or unmapped once its handler has returned.
 type transport struct {
-	descriptor int
-	protocol   *fuse.ProtocolServer
-	metrics    *requestMetrics
-	logger     *slog.Logger
+	replyCallbacks *sync.Map
+	descriptor     int
+	protocol       *fuse.ProtocolServer
+	metrics        *requestMetrics
+	logger         *slog.Logger
 	// cancelRequests makes the requests in progress return. It is called when the connection has ended.
 	cancelRequests func()
 
@@ -187,6 +189,11 @@ func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool 
 	if length > 0 {
 		// A write fails only if the request or the connection no longer exists.
 		_, _ = unix.Write(t.descriptor, reply[:length])
+	}
+	if header.Opcode == opcodeSetAttr {
+		if callback, hasCallback := t.replyCallbacks.LoadAndDelete(header.Unique); hasCallback {
+			callback.(func())()
+		}
 	}
 	buffer.recordUse(requestLength + length)
 	t.readGate.releaseBytes(admittedBytes)

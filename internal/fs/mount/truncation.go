@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -115,15 +117,15 @@ func (c nodeCache) waitToLowerSize(ctx context.Context, size int64, state trunca
 // attributeChange commits a SETATTR request.
 type attributeChange func(context.Context) (*fs.Attributes, error)
 
-// applyUpdate runs change for a SETATTR request of threadID, and returns the attributes for the reply.
-func (c nodeCache) applyUpdate(ctx context.Context, threadID uint32, isTruncation bool, change attributeChange) (attributes *fs.Attributes, err error) {
+// applyUpdate runs change for the SETATTR request with header, and returns the attributes for the reply.
+func (c nodeCache) applyUpdate(ctx context.Context, header *fuse.InHeader, isTruncation bool, change attributeChange) (attributes *fs.Attributes, err error) {
 	if !c.node.isRegular {
 		return change(ctx)
 	}
 	c.server.inodes.findState(c.node.inode).waitForCommits()
 	c.recordExclusiveRequest()
 	request := c.lockedRequests.beginRequest()
-	update := c.beginUpdate(threadID)
+	update := c.beginUpdate(header.Pid)
 	if isTruncation {
 		attributes, err = c.truncateFile(ctx, update, change)
 		c.endRequestUnlessBlocking(request)
@@ -134,7 +136,7 @@ func (c nodeCache) applyUpdate(ctx context.Context, threadID uint32, isTruncatio
 	if err != nil {
 		c.forgetUpdate(update)
 	} else {
-		c.watchCaller(update)
+		c.server.connection.replyCallbacks.Store(header.Unique, c.watchCaller(update))
 	}
 	return attributes, err
 }

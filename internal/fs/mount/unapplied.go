@@ -48,7 +48,7 @@ type attributeUpdate struct {
 
 // isPresumedApplied reports whether the caller has run since the reply, and timeout has passed since startTime. It needs kernelCache.mutex.
 func (u *attributeUpdate) isPresumedApplied(startTime time.Time, timeout time.Duration) bool {
-	if getActiveDuration(startTime) <= timeout {
+	if min(getActiveDuration(startTime), getActiveDuration(u.replyTime)) <= timeout {
 		return false
 	}
 	if u.hasCallerRun == nil {
@@ -57,12 +57,17 @@ func (u *attributeUpdate) isPresumedApplied(startTime time.Time, timeout time.Du
 	return u.hasCallerRun()
 }
 
-// watchCaller is the last step before the reply to update.
-func (c *kernelCache) watchCaller(update *attributeUpdate) {
+// watchCaller is the last step before the reply to update. A signal wakes the thread too, so that counts only after recordWrite.
+func (c *kernelCache) watchCaller(update *attributeUpdate) (recordWrite func()) {
 	hasCallerRun := caller.WatchWakeup(update.threadID)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	update.hasCallerRun = hasCallerRun
+	update.hasCallerRun = func() bool { return false }
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		update.hasCallerRun, update.replyTime = hasCallerRun, getActiveTime()
+	}
 }
 
 // getUpdateLocked returns c.update, or nil if a later request has shown that it has been applied.
