@@ -21,9 +21,11 @@ With a delay of 1 s, the first write at first took 25 s in a fifth of the runs: 
 
 Three real nodes each ran for 50 ms and were stopped for 0.5 to 1.5 s, in turn, for 40 s. In two runs before, the mounts declared a node unreachable 199 times each, the longest calls took 39 and 30 s, and 0 and 4 gave `EIO`. Afterwards it was 12 and 25 times, 23 and 18 s, and no error.
 
+A tester found that a failure 5 s after an overload stalled writes for 3 s. A slow handshake extends the timeout for 30 s, which a fast pong now ends. That run was not repeated.
+
 **Cost.** A real failure during an overload is detected two round trips later. A slow peer gets up to ten pings a second.
 
-**What remains.** The first silences cannot be told from failures, so a sudden overload still costs a reconnection and an election. A one-way delay of 1.5 s exceeds the timeout of a probe, and gives `EIO`. A `mkdir` would take 18 s of its 25 there.
+**What remains.** The first silences cannot be told from failures, so a sudden overload still costs a reconnection and an election. With a proxy that added 1 s each way, a tester's first writes gave `EIO` in 2 of 3 real runs. At 0.85 s they took 19 to 22 s. A one-way delay of 1.5 s exceeds the timeout of a probe, and gives `EIO`. A `mkdir` would take 18 s of its 25 there.
 
 ## Expiring subscriptions
 
@@ -50,4 +52,4 @@ Of seed 35's calls, 115 fell in five minutes in which the hypervisor took up to 
 
 ## Tests
 
-`TestOverloadedClusterServesWrites` gave `EIO` before. It ignores the result of its first write, which is too close to the timeout. `TestTimeoutGrowsOnlyWhileMostPeersStallRepeatedly` and `TestOverloadExtendsTheEpochButNoGrant` cover the limits. `TestNewSubscriptionOutlastsAnOverload` is an expected failure.
+`TestOverloadedClusterServesWrites` gave `EIO` before. Its first write is too close to the timeout, and is marked as an intermittent failure. `TestFastPongEndsTheTimeoutOfASlowHandshake` failed before. `TestTimeoutGrowsOnlyWhileMostPeersStallRepeatedly` and `TestOverloadExtendsTheEpochButNoGrant` cover the limits. `TestNewSubscriptionOutlastsAnOverload` is an expected failure.

@@ -13,19 +13,21 @@ import (
 
 // The delay of each message stands for the time for which its receiver waits for a processor.
 func TestOverloadedClusterServesWrites(t *testing.T) {
+	var firstWriteErr error
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		client := cluster.openClient()
 		file := client.openFile("file")
 		cluster.Network.SetLatency(time.Second, 0)
 		defer cluster.Network.SetLatency(0, 0)
 		// The first write also waits for reconnections and an election, which leave it as little as 2 s of its timeout.
-		_ = writeAt(t, file, []byte{1}, 0)
+		firstWriteErr = writeAt(t, file, []byte{1}, 0)
 		require.NoError(t, writeAt(t, file, []byte{1}, 0))
 		// These commit in several ranges.
 		for index := range 4 {
 			client.makeDirectory(strconv.Itoa(index))
 		}
 	})
+	knownbug.ExpectIntermittentFailure(t, "K34", func() error { return firstWriteErr })
 }
 
 func TestNewSubscriptionOutlastsAnOverload(t *testing.T) {

@@ -135,6 +135,9 @@ func (p *peer) observePong(callID uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if callID != 0 && callID == p.timedPingID {
+		if duration := time.Since(p.roundTripStartTime); !p.isSlow && duration < minSlowRoundTrip {
+			p.roundTripTime = min(p.roundTripTime, duration)
+		}
 		p.endRoundTripLocked(time.Now())
 	}
 }

@@ -66,3 +66,15 @@ func TestTimeoutGrowsOnlyWhileMostPeersStallRepeatedly(t *testing.T) {
 		require.False(t, g.sendHeartbeats(3*time.Second), "a failure is still detected")
 	})
 }
+
+func TestFastPongEndsTheTimeoutOfASlowHandshake(t *testing.T) {
+	runWithServerGroup(t, func(t *testing.T, g serverGroup) {
+		g.network.SetLatency(time.Second, 0)
+		g.sendHeartbeats(20 * time.Second)
+		g.network.SetLatency(0, 0)
+		g.sendHeartbeats(6 * time.Second)
+		require.True(t, g.sendHeartbeats(2*time.Second))
+		g.network.Isolate(g.addresses[0])
+		require.False(t, g.sendHeartbeats(time.Second))
+	})
+}
