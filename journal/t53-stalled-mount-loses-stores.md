@@ -18,6 +18,8 @@
 
 The remaining timeouts, which end deadlocks with the kernel, omit the time for which the mount was stopped (`activetime.go`). See [K14](k14-presumed-sizes.md).
 
+While a signal could still make an unwritten reply count as applied, a page read in `TestLateTruncationReplyDiscardsNoStore` once lasted 201 s under pauses, until the unmount. What it waited for was not recorded. 18 runs with pauses since that fix have not repeated it.
+
 **Rejected.** An expiry could wait for the `stat`, but that can be waiting for a page read, and so for the cluster. The page read could fail, but the kernel repeats only a readahead.
 
 **Cost.** If an expiry interrupts a lowering, the former size stays until the next refresh has dropped the page. To keep that short, the mount sets `FUSE_EXPLICIT_INVAL_DATA`, without which the `stat` also waits for all other pages. Each `SETATTR` of a regular file reads one file in `/proc`, and an idle mount wakes 25 more times per second.
