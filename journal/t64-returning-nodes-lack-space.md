@@ -12,4 +12,6 @@ The first two attempts still staged each part in the new store, to decode the ot
 
 **Cost.** On such a disk a retired fragment is freed before its chunk has a spare one again. A returning node still needs the available space for one range and 16 MiB, like any node that receives a replica.
 
-**Test.** `TestFullNodesThatReturnAfterARecoveryRestoreChunks` in `internal/cluster/lifecycle`.
+**What remains.** An independent test of the fix found no progress with 12 MiB available on disks of 400 MiB, and a transfer that stopped with 22 MiB. Placement does not count the retired store as reclaimable, and so adds no member. One empty node let the transfer end.
+
+**Tests.** `TestFullNodesThatReturnAfterARecoveryRestoreChunks` in `internal/cluster/lifecycle`, and `full_nodes_hand_over_nothing` in `make known-bugs`.
