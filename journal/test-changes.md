@@ -266,3 +266,5 @@ After this review, `TestNodeWithCorruptEngineRejoins` failed in CI and in 1 of 4
 `TestManyConcurrentWritesKeepEveryByte` takes 18 s of CPU time when instrumented, and got `EIO` beside 31 other tests of the mount. `make race` now mixes the packages and gives the mount's tests priority.
 
 `recoverFromOutdatedReplica` waited for the truncation of only one of two logs, so the outdated replica sometimes needed no recovery. Its tests failed 7 of 960 runs, and none of 960 once it waited for both. Nobody else has reviewed that.
+
+`TestDescriptorCacheIsBounded` inspected each thread before it had certainly blocked, and failed once in the emulator on a loaded host. It now repeats that inspection, and checks the same bound. Nobody else has reviewed that. The failure suggests that a virtual machine whose stolen time counts as a thread's own can take a synchronous caller for an asynchronous one, which has not been reproduced on a mount.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -154,8 +155,11 @@ func TestDescriptorCacheIsBounded(t *testing.T) {
 			threadIDs <- unix.Gettid()
 			<-t.Context().Done()
 		}()
-		_, err := inspector.readSystemCall(uint32(<-threadIDs))
-		require.NoError(t, err)
+		threadID := uint32(<-threadIDs)
+		require.Eventually(t, func() bool { // The thread runs for a time after it has sent its ID.
+			_, err := inspector.readSystemCall(threadID)
+			return err == nil
+		}, time.Minute, time.Millisecond)
 	}
 	require.Len(t, inspector.descriptors, maxCachedFileCount)
 }
