@@ -12,6 +12,6 @@ With the first two fixes, the script showed 2 events in 16 partitions. With all 
 
 **Cost.** Those 20 ms come out of the 70 ms that an expiry has.
 
-**What remains.** A lowering that waits for a page read throughout an outage still keeps its size until the refresh after it.
+**What remains.** A lowering that waits for a page read throughout an outage still keeps its size until the refresh after it. An independent test of this fix, with mapped stores and ten outages in each run, got `SIGBUS`, short splices or zeros in 5 of 6 runs, against 2 of 4 before it (`outage_shortens_mapped_file` in `make known-bugs`). By reading, the zeros come from `beginRaise`, which does not wait for a held writeback that ends the file.
 
 **Test.** `TestDelayedRefreshKeepsAppendsOfAnOutage` forces the second cause. Only the script has shown the others.
