@@ -53,3 +53,5 @@ Of seed 35's calls, 115 fell in five minutes in which the hypervisor took up to 
 ## Tests
 
 `TestOverloadedClusterServesWrites` gave `EIO` before. Its first write is too close to the timeout, and is marked as an intermittent failure. `TestFastPongEndsTheTimeoutOfASlowHandshake` failed before. `TestTimeoutGrowsOnlyWhileMostPeersStallRepeatedly` and `TestOverloadExtendsTheEpochButNoGrant` cover the limits. `TestNewSubscriptionOutlastsAnOverload` is an expected failure.
+
+A later independent test added 0.3 s in each direction to the links of newly created files. Six of eight first writes gave `EIO` after 32 s. Before this fix all eight succeeded, after 25 to 31 s. The cause is not traced; the fixed timeouts of delegations are suspected. The fix stays, because without it no call was served at higher delays. `delay_fails_first_write` in `make known-bugs` shows it.

@@ -8,6 +8,6 @@
 
 **Attempt.** Without that early reply, the script did not end within 100 s.
 
-If both mounts have stored to one page, no complete fix exists: `invalidate_inode_pages2_range` drops a page only after its writeback, so the other page is still cached at the first reply, and a splice takes it without a lock. For different pages, a refresh could skip those that the change has not touched. It learns only the version and the size, and no time was left to change that protocol.
+If both mounts have stored to one page, no complete fix exists: `invalidate_inode_pages2_range` drops a page only after its writeback, so the other page is still cached at the first reply, and a splice takes it without a lock. For different pages, a refresh could skip those that the change has not touched. It learns only the version and the size, and a change of that protocol is left to try.
 
 **Test.** `munmap_leaves_remote_mapping_stale` in `make known-bugs`.

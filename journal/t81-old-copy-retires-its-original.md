@@ -6,6 +6,6 @@ Found by an independent test of the fixes of [K5](k5-machine-snapshots.md) and [
 
 **Cause.** The peers kept the copy's epoch, which the original's next start skipped.
 
-**Fix.** An epoch that is marked as rolled back is no evidence. Its mark passes only to the epochs that continue it.
+**Failed attempt.** An epoch that was marked as rolled back was no evidence. That lost writes ([T86](t86-second-rollback-undetected.md)), so it is undone, and T81 is open. Keeping the highest unmarked number beside the mark is left to try.
 
-**Test.** `TestRollbackMarksOnlyTheEpochsOfTheOldDirectory` in `internal/cluster/gossip`.
+**Test.** The expected failure `TestRollbackOfACopyDoesNotMarkItsOriginal` in `internal/cluster/gossip`.

@@ -152,11 +152,7 @@ func mergeEpochs(earlier, later *wire.NodeEpoch) *wire.NodeEpoch {
 		earlier, later = later, earlier
 	}
 	// A confirmed copy is no evidence against its original.
-	isRolledBack := containsNumber(later.LastStart, earlier.Number) && !hasForked(earlier, later)
-	if earlier.IsRolledBack { // Nor is an old one, whose mark passes only to its own later epochs.
-		isRolledBack = later.LastStart.GetEnd() == earlier.LastStart.GetEnd() || later.LastStart.GetStart() == earlier.Number
-	}
-	if isRolledBack && !later.IsRolledBack {
+	if !later.IsRolledBack && (earlier.IsRolledBack && earlier.Number == later.Number || containsNumber(later.LastStart, earlier.Number) && !hasForked(earlier, later)) {
 		later = later.CloneVT()
 		later.IsRolledBack = true
 	}

@@ -25,6 +25,7 @@ var bugIDs = map[string]string{
 	"full_nodes_hand_over_nothing":       "T64",
 	"outage_shortens_mapped_file":        "T82",
 	"sidecar_copy_refused":               "T85",
+	"delay_fails_first_write":            "K34",
 	"k1_append_flags_unreadable":         "K1",
 	"stopped_mount_stale_mapping":        "K15",
 	"sidecar_vectored_append_torn":       "T5",
