@@ -152,7 +152,11 @@ func mergeEpochs(earlier, later *wire.NodeEpoch) *wire.NodeEpoch {
 		earlier, later = later, earlier
 	}
 	// A confirmed copy is no evidence against its original.
-	if !later.IsRolledBack && (earlier.IsRolledBack && earlier.Number == later.Number || containsNumber(later.LastStart, earlier.Number) && !hasForked(earlier, later)) {
+	isRolledBack := containsNumber(later.LastStart, earlier.Number) && !hasForked(earlier, later)
+	if earlier.IsRolledBack && !isRolledBack { // The mark passes to the later epochs of that directory.
+		isRolledBack = later.LastStart.GetEnd() == earlier.LastStart.GetEnd() || later.LastStart.GetStart() == earlier.Number
+	}
+	if isRolledBack && !later.IsRolledBack {
 		later = later.CloneVT()
 		later.IsRolledBack = true
 	}
