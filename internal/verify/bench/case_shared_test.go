@@ -49,6 +49,10 @@ func TestParticipantsOfACaseReportOneResult(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			directory := directory
+			if name == "append" {
+				directory = createCaseDirectory(t, newCase())
+			}
 			results, errs := runSharedCase(t, directory, newCase)
 			require.Equal(t, [3]error{}, errs)
 			assert.Positive(t, results[0]["p99_milliseconds"])

@@ -46,7 +46,7 @@ var testCases = map[string]struct {
 func TestCasesReportMetricsAndRemoveTheirFiles(t *testing.T) {
 	for name, test := range testCases {
 		t.Run(name, func(t *testing.T) {
-			directory := t.TempDir()
+			directory := createCaseDirectory(t, test.newCase())
 			metrics, err := RunCase(t.Context(), test.newCase(), []string{directory, directory, directory}, singleParticipant)
 			require.NoError(t, err)
 			require.NotEmpty(t, metrics)
@@ -63,9 +63,9 @@ func newTestRun(mounts []string) *caseRun {
 	return newCaseRun(&sharedRun{participant: singleParticipant, directories: mounts, seeds: []string{"seed"}}, mounts)
 }
 
-// startCase runs the write phase of benchmark on two mounts of a local directory.
+// startCase runs the write phase of benchmark with one directory as both mounts.
 func startCase(t *testing.T, benchmark Case) *caseRun {
-	mounts := slices.Repeat([]string{t.TempDir()}, 2)
+	mounts := slices.Repeat([]string{createCaseDirectory(t, benchmark)}, 2)
 	run := newTestRun(mounts)
 	require.NoError(t, createRunDirectory(mounts, run.directories))
 	require.NoError(t, benchmark.writeFiles(t.Context(), run))
