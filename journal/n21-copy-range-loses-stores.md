@@ -18,7 +18,7 @@
 
 - A copy of whole pages whose source had shrunk got the ordinary reply. The second attempt still lost stores after a signal and for an uninspectable caller, so the copy now sees its count before it commits, and is planned again.
 - After 64 restarts by signals, a copy got that reply too. It now fails with `EINVAL` and no effect if a page can be dirty. The kernel sends no `WRITE` request with a pending signal (`splice_from_pipe_next`), and the only other reply discards the page.
-- An uninspectable caller got `EOPNOTSUPP` alone, and 72 of 166 copies mixed two versions. Its `WRITE` request is identical to a write of another thread, so the mount can only check it (`uninspectedcopy.go`). The copy gives `EINVAL` and has no effect if it needs several requests, or if its source changes meanwhile.
+- An uninspectable caller got `EOPNOTSUPP` alone, and 72 of 166 copies mixed two versions. Its `WRITE` request is identical to a write of another thread, so the mount can only check it (`uninspectedcopy.go`). The copy gives `EINVAL` and has no effect if its source changes meanwhile. It also did if it [needed several requests](t85-copy-refused-without-mapping.md).
 - A later thread with the same ID, or an AIO write of the same thread, had its write served as the copy. The thread must now be blocked in `copy_file_range`, and the request must fit in that call. That left a shorter AIO write, which is now recognized by its lower request ID. A request that has waited for a background slot gets its ID later (`flush_bg_queue`), so with `O_DIRECT` the data is also compared with the source, at the cost of one more read.
 
 **Cost.** Small copies stall for up to 3.7 s while two mounts truncate their source, against 0.27 s before. A long copy into a mapped file takes up to three calls, each of which is atomic. A short one reads its source twice, and a signal can end it with `EINTR` and no effect, as on a local filesystem.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `TestUninspectableAppendAtInflatedSizeCanBeRetried`.
+**Tests.** `TestUninspectableAppendAtInflatedSizeCanBeRetried`. The `ESTALE` is a known issue, and `TestUninspectableAppendAtInflatedSizeSucceeds` is its expected failure.

@@ -36,6 +36,12 @@ type deferredCopy struct {
 	attemptCount int
 }
 
+// recordCommit makes d describe the rest of the call after a WRITE request of length bytes.
+func (d *deferredCopy) recordCommit(length int64) {
+	d.attemptCount, d.remainingLength = 0, d.remainingLength-uint64(length)
+	d.input.OffIn, d.input.OffOut = d.input.OffIn+uint64(length), d.input.OffOut+uint64(length)
+}
+
 func (c *kernelCache) takeDeferredCopy(threadID uint32) deferredCopy {
 	value, _ := c.deferredCopies.LoadAndDelete(threadID)
 	deferred, _ := value.(deferredCopy)
@@ -77,6 +83,7 @@ func shortenCopy(offset, length int64) int64 {
 // planCopy returns how many of length bytes to copy for input, and whether that is left to a WRITE request.
 func (c nodeCache) planCopy(ctx context.Context, input *fuse.CopyFileRangeIn, source *node, length int64) (_ int64, isDeferred bool, _ error) {
 	s, previous := c.server, c.takeDeferredCopy(input.Pid)
+	c.deferredCopies.Delete(copyDestination{input.Pid, input.FhOut, input.OffOut})
 	offset := int64(input.OffOut)
 	if !c.expectsStores(input.Pid, offset, length) {
 		return length, false, nil
@@ -96,8 +103,7 @@ func (c nodeCache) planCopy(ctx context.Context, input *fuse.CopyFileRangeIn, so
 	deferred := deferredCopy{input: *input, call: call, requestID: input.Unique, sourceVersion: source.cache.getAdmittedVersion(), remainingLength: input.Len, attemptCount: 1}
 	deferred.input.InHeader, deferred.input.Len = fuse.InHeader{}, uint64(length)
 	if !isInspectable {
-		isDeferred, err := c.deferUninspectedCopy(&deferred, input.Pid)
-		return length, isDeferred, err
+		return length, c.deferUninspectedCopy(&deferred, input.Pid), nil
 	}
 	if previous.input == deferred.input && previous.attemptCount > 0 {
 		if deferred.attemptCount += previous.attemptCount; deferred.attemptCount > maxCopyAttemptCount {
@@ -120,20 +126,20 @@ func (w *directWrite) precedesCopy(ctx context.Context, deferred *deferredCopy, 
 		return w.input.Unique < deferred.requestID, nil
 	}
 	// A request that has waited for a background slot gets its ID later (flush_bg_queue), so only its data can tell.
-	isEqual, hasChanged, err := w.compareWithSource(ctx, deferred, source)
-	return !isEqual && !hasChanged, err
+	isEqual, version, err := w.compareWithSource(ctx, deferred, source)
+	return !isEqual && version == deferred.sourceVersion, err
 }
 
-// compareWithSource reports whether w has the current bytes of the source of deferred, and whether that may have changed since the request.
-func (w *directWrite) compareWithSource(ctx context.Context, deferred *deferredCopy, source *fs.File) (isEqual, hasChanged bool, _ error) {
+// compareWithSource reports whether w has the current bytes of the source of deferred, and returns their version.
+func (w *directWrite) compareWithSource(ctx context.Context, deferred *deferredCopy, source *fs.File) (isEqual bool, _ fs.ContentVersion, _ error) {
 	data := make([]byte, w.request.Length)
 	view, err := source.OpenViewWithoutReadahead(ctx, int64(deferred.input.OffIn), int64(len(data)))
 	if err != nil {
-		return false, false, err
+		return false, fs.ContentVersion{}, err
 	}
 	defer view.Close()
 	length, err := view.ReadAt(ctx, data, int64(deferred.input.OffIn))
-	return bytes.Equal(data[:length], w.request.Data), view.GetContentVersion() != deferred.sourceVersion, err
+	return bytes.Equal(data[:length], w.request.Data), view.GetContentVersion(), err
 }
 
 // serveDeferredCopy reports false unless w is a request of a deferred copy. The first commits it, and any other ends the call.
@@ -163,8 +169,7 @@ func (w *directWrite) serveDeferredCopy() (isCopy bool, _ error) {
 	w.recordSynchronousCall()
 	s.flushOtherNodes(w.handle)
 	length, err := w.handle.fenceByProcess(threadID).CopyRange(ctx, getWriteCredentials(w.input), source.file, int64(deferred.input.OffIn), offset, length)
-	deferred.attemptCount, deferred.input.OffOut = 0, uint64(offset+length)
-	deferred.input.OffIn, deferred.remainingLength = deferred.input.OffIn+uint64(length), deferred.remainingLength-uint64(length)
+	deferred.recordCommit(length)
 	w.cache.deferredCopies.Store(threadID, deferred)
 	// The source can have shrunk since the kernel read it.
 	w.request.Length, w.isCompleted = int(length), length == 0

@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -25,9 +26,14 @@ type copyInterceptor struct {
 	serveCopy atomic.Pointer[func(*fuse.CopyFileRangeIn) (uint32, fuse.Status)]
 	// beforeWrite, if set, precedes the next WRITE request.
 	beforeWrite atomic.Pointer[func(*fuse.WriteIn)]
+	// hidesCallers gives copies and writes the thread ID of a caller outside the PID namespace.
+	hidesCallers atomic.Bool
 }
 
 func (i *copyInterceptor) Write(interrupt <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	if i.hidesCallers.Load() {
+		input.Pid = 0
+	}
 	if hook := i.beforeWrite.Swap(nil); hook != nil {
 		(*hook)(input)
 	}
@@ -35,6 +41,9 @@ func (i *copyInterceptor) Write(interrupt <-chan struct{}, input *fuse.WriteIn, 
 }
 
 func (i *copyInterceptor) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	if i.hidesCallers.Load() {
+		input.Pid = 0
+	}
 	if hook := i.afterCopy.Swap(nil); hook != nil {
 		defer (*hook)()
 	}
@@ -220,4 +229,46 @@ func TestUninspectableCopyIntoMappedPageNeverMixesVersions(t *testing.T) {
 			requireContent(t, c.path, []byte("\x00source\x00"))
 		}
 	}
+}
+
+// prepareLongUninspectableCopy is prepareCopy with a source that needs several WRITE requests.
+func prepareLongUninspectableCopy(t *testing.T) (c *interceptedCopy, sourceContent []byte) {
+	c, sourceContent = prepareCopy(t), generateBytes(50*os.Getpagesize()+1)
+	writeFile(t, c.path+".source", sourceContent)
+	requireMapped(t, make([]byte, 8), c.mapping)
+	c.hidesCallers.Store(true)
+	return c, sourceContent
+}
+
+func (c *interceptedCopy) overwriteSource(t *testing.T, content []byte) {
+	if writer, _, err := c.remote.OpenPath(t.Context(), fs.Credentials{}, "/file.source", unix.O_WRONLY, 0); assert.NoError(t, err) {
+		assert.NoError(t, writer.Write(t.Context(), fs.Credentials{}, bytes.NewReader(content), 0, int64(len(content))))
+	}
+}
+
+func TestLongUninspectableCopyIntoMappedPageIsAtomicInEachCall(t *testing.T) {
+	c, sourceContent := prepareLongUninspectableCopy(t)
+	c.afterCopy.Store(new(func() { copyInKernel(t, c.mapping[:1], []byte("!")) }))
+	expected := []byte("!")
+	for offset := 0; offset < len(sourceContent); offset = len(expected) - 1 {
+		length, err := unix.CopyFileRange(c.source, new(int64(offset)), c.destination, new(int64(offset+1)), len(sourceContent), 0)
+		require.NoError(t, err)
+		require.Positive(t, length)
+		require.LessOrEqual(t, length, mount.PipePageCount*os.Getpagesize(), "the call has taken several commits")
+		expected = append(expected, sourceContent[offset:offset+length]...)
+		require.NoError(t, unix.Fsync(c.destination))
+		requireContent(t, c.path, expected)
+		sourceContent = generateBytes(len(sourceContent))
+		c.overwriteSource(t, sourceContent)
+	}
+}
+
+func TestUninspectableWriteContinuesShortCopy(t *testing.T) {
+	c, sourceContent := prepareLongUninspectableCopy(t)
+	length, err := unix.CopyFileRange(c.source, new(int64), c.destination, new(int64(1)), len(sourceContent), 0)
+	require.NoError(t, err)
+	require.NoError(t, repeatCall(t, func() error {
+		return getError(unix.Pwrite(c.destination, sourceContent[length:][:10], int64(length+1)))
+	}))
+	requireContent(t, c.path, append([]byte{0}, sourceContent[:length+10]...))
 }

@@ -85,3 +85,6 @@ func HoldRefreshOf(handler fuse.RawFileSystem) (release func()) {
 	lock.lock()
 	return lock.unlock
 }
+
+// PipePageCount bounds the pages of one WRITE request of a copy.
+const PipePageCount = pipePageCount

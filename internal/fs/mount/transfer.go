@@ -113,7 +113,9 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 		if length = write.request.Length; err == nil {
 			err = write.prepareReply()
 		}
-		if err != nil {
+		if err == nil {
+			write.recordCopyRemainder()
+		} else if !errors.Is(err, errCopyEnded) {
 			write.recordFailure(err)
 		}
 		return err
@@ -144,6 +146,8 @@ type directWrite struct {
 	isCompleted, isAcknowledgement bool
 	// usesPosition is the result of claimPosition.
 	usesPosition bool
+	// copyRemainder is set by checkUninspectedCopy if the kernel can send another request of that copy.
+	copyRemainder *deferredCopy
 }
 
 // beginDirectWrite returns a directWrite whose end must precede the reply.
