@@ -9,33 +9,57 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/payload"
 )
 
 // offerDuration is how long after its last offer a node is a source of backfill.
 const offerDuration = 4 * fullScanInterval
 
-// offerParts tells the voters of descriptor that this node retains parts, and reports which of them
+// offerParts tells the voters of descriptor that this node retains parts in store, and reports which of them
 // the range may need. A move completes without a part that cannot be restored at that time.
-func (s *Server) offerParts(ctx context.Context, descriptor *wire.RangeDescriptor, parts []*wire.PayloadReference) (areNeeded []bool) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+func (s *Server) offerParts(ctx context.Context, store *payload.Store, descriptor *wire.RangeDescriptor, parts []*wire.PayloadReference) (areNeeded []bool) {
+	surveyContext, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	voters := slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(member *wire.ReplicaDescriptor) bool { return member.Role == wire.ReplicaDescriptor_LEARNER })
 	responses := concurrent.Map(voters, wire.MaxFragmentCount, func(voter *wire.ReplicaDescriptor) *wire.SurveyPayloadsResponse {
-		return s.sendSurvey(ctx, &wire.SurveyPayloadsRequest{NodeId: voter.NodeId, Parts: parts, Group: descriptor.FirstGroup, OfferingNodeId: s.config.NodeID})
+		return s.sendSurvey(surveyContext, &wire.SurveyPayloadsRequest{NodeId: voter.NodeId, Parts: parts, Group: descriptor.FirstGroup, OfferingNodeId: s.config.NodeID})
 	})
-	responses = slices.DeleteFunc(responses, func(response *wire.SurveyPayloadsResponse) bool {
-		return response.GetGeneration() != descriptor.Generation || len(response.GetHasKey()) != len(parts)
-	})
+	answers := map[uint64]*wire.SurveyPayloadsResponse{}
+	for index, response := range responses {
+		if response.GetGeneration() == descriptor.Generation && len(response.GetHasKey()) == len(parts) {
+			answers[voters[index].NodeId] = response
+		}
+	}
 	// The retention does not record the slot of a fragment, so any voter may be the one that lacks it.
-	isConclusive := len(responses) == len(voters) || descriptor.Code == nil && len(responses) > 0
-	for index := range parts {
-		hasKey, isStored := false, false
-		for _, response := range responses {
-			hasKey, isStored = hasKey || response.HasKey[index], isStored || response.HasKey[index] && response.IsStored[index]
+	isConclusive := len(answers) == len(voters) || descriptor.Code == nil && len(answers) > 0
+	for index, part := range parts {
+		hasKey, holderIDs := false, []uint64(nil)
+		for _, voter := range voters {
+			if answer := answers[voter.NodeId]; answer != nil && answer.HasKey[index] {
+				if hasKey = true; answer.IsStored[index] {
+					holderIDs = append(holderIDs, voter.NodeId)
+				}
+			}
+		}
+		isStored := len(holderIDs) > 0
+		// The successor in a move has just verified its part. A survivor of a recovery may never have read its own.
+		if isStored && (store != s.store || descriptor.Code == nil && len(holderIDs) == 1) {
+			stored, err := store.FindReference(part.GetID())
+			isStored = err == nil && (stored == nil || slices.ContainsFunc(holderIDs, func(nodeID uint64) bool { return s.canFetchPart(ctx, nodeID, stored) }))
 		}
 		areNeeded = append(areNeeded, !isStored && (hasKey || !isConclusive))
 	}
 	return areNeeded
+}
+
+// canFetchPart reports whether nodeID supplies all of part intact. A node that finds it corrupt records it as missing.
+func (s *Server) canFetchPart(ctx context.Context, nodeID uint64, part *wire.PayloadReference) bool {
+	ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
+	defer cancel()
+	address, _ := s.config.ResolveAddress(nodeID)
+	data, err := payloadclient.Restore(ctx, s.config.Client, part, []payloadclient.Source{{Address: address}}, payloadclient.Interval{Length: int(part.Length)})
+	data.Release()
+	return err == nil
 }
 
 // sendSurvey returns nil if the node does not answer.

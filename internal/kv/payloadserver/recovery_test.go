@@ -2,6 +2,7 @@ package payloadserver_test
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -23,10 +24,15 @@ func (f *fixture) getSlot(index int) uint32 {
 	return f.getReplica(0).GetDescriptor().FindReplica(f.GetNode(index).GetID()).Slot
 }
 
+// offerRetiredParts makes one pass of node 0 over the store of another node.
+func (f *fixture) offerRetiredParts(index int, freesParts bool) error {
+	retired := payloadserver.RetiredStore{Engine: f.GetNode(index).GetEngine(), Store: f.getServer(index).GetStore(), GetValue: f.client.KV.Get, FreesParts: freesParts}
+	return f.getServer(0).OfferRetiredParts(f.t.Context(), retired)
+}
+
 // retireNode lets node 0 treat the store of an isolated node as its earlier one, and destroys that once it is not needed.
 func (f *fixture) retireNode(index int) {
-	retired := payloadserver.RetiredStore{Engine: f.GetNode(index).GetEngine(), Store: f.getServer(index).GetStore(), GetValue: f.client.KV.Get}
-	f.WaitUntil("the retired store is not needed", func() bool { return f.getServer(0).OfferRetiredParts(f.t.Context(), retired) == nil })
+	f.WaitUntil("the retired store is not needed", func() bool { return f.offerRetiredParts(index, false) == nil })
 	f.CrashNode(index)
 	time.Sleep(time.Minute)
 }
@@ -42,18 +48,93 @@ func (f *fixture) destroyParts(indexes ...int) {
 	}
 }
 
+// isolateWithRetainedParts moves the replica of a node to a new one, and isolates it before it can free its parts.
+func (f *fixture) isolateWithRetainedParts(index int) (targetIndex int) {
+	name := f.GetNodeName(index)
+	f.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
+		return source == name && method == payloadclient.MethodSurvey
+	}})
+	targetIndex = f.AddNode()
+	require.NoError(f.t, f.sendAction(wire.PlacementAction_MOVE_REPLICA, f.GetNode(index).GetID(), targetIndex))
+	f.WaitUntil("the replica is removed", func() bool { return f.getReplica(index) == nil })
+	f.IsolateNode(index)
+	return targetIndex
+}
+
 func TestRetiredStoreReturnsAFragmentThatItHasOnlyRetained(t *testing.T) {
-	runCoded(t, func(t *testing.T, f *fixture) {
+	runCoded(t, func(_ *testing.T, f *fixture) {
 		f.writePayloads(300_000)
-		f.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
-			return source == "node5" && method == payloadclient.MethodSurvey
-		}})
-		targetIndex := f.AddNode()
-		require.NoError(t, f.sendAction(wire.PlacementAction_MOVE_REPLICA, f.GetNode(5).GetID(), targetIndex))
-		f.WaitUntil("the replica is removed", func() bool { return f.getReplica(5) == nil })
-		f.IsolateNode(5)
-		f.destroyParts(3, 4, targetIndex)
+		f.destroyParts(3, 4, f.isolateWithRetainedParts(5))
 		f.retireNode(5)
+		f.requireContent()
+	})
+}
+
+// writePayloadToAllVoters returns once each voter has the key and its part.
+func (f *fixture) writePayloadToAllVoters() {
+	f.writePayloads(300_000)
+	for index := range f.voterCount {
+		f.waitForParts(index, 1)
+		f.WaitUntil("the key is applied", func() bool {
+			hasKey, err := f.getServer(index).GetStore().HasKey(f.payloads[0].reference.GetStoredPart(f.getSlot(index)).GetID())
+			return err == nil && hasKey
+		})
+	}
+}
+
+// dropFetchesOf stops the backfill of each of the nodes.
+func (f *fixture) dropFetchesOf(indexes ...int) {
+	isSource := map[string]bool{}
+	for _, index := range indexes {
+		isSource[f.GetNodeName(index)] = true
+	}
+	f.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, destination string, method rpc.Method) bool {
+		return isSource[source] && source != destination && method == payloadclient.MethodFetch
+	}})
+}
+
+func TestRetiredStoreOutlastsUndetectedCorruptionOfAVoter(t *testing.T) {
+	for _, freesParts := range []bool{false, true} {
+		t.Run(fmt.Sprint("freesParts=", freesParts), func(t *testing.T) {
+			runInBothSpaces(t, func(_ *testing.T, f *fixture) {
+				f.writePayloadToAllVoters()
+				f.IsolateNode(2)
+				f.dropFetchesOf(1)
+				f.destroyParts(1)
+				f.corruptParts(0)
+				f.WaitUntil("the retired store is not needed", func() bool { return f.offerRetiredParts(2, freesParts) == nil })
+				f.requireContent()
+			})
+		})
+	}
+}
+
+func TestRetainedPartOfRetiredStoreOutlastsUndetectedCorruptionOfAVoter(t *testing.T) {
+	runCoded(t, func(_ *testing.T, f *fixture) {
+		f.writePayloadToAllVoters()
+		f.corruptParts(f.isolateWithRetainedParts(5))
+		f.CrashNode(3, 4)
+		f.retireNode(5)
+		f.requireContent()
+	})
+}
+
+func TestRetiredStoreOutlastsAPartThatOnlyALearnerHas(t *testing.T) {
+	runFixture(t, nil, func(t *testing.T, f *fixture) {
+		f.writePayloadToAllVoters()
+		learnerIndex := f.AddNode()
+		f.IsolateNode(2)
+		f.destroyParts(0, 1)
+		leader, part := f.getReplica(0), f.payloads[0].reference
+		require.NoError(t, leader.AddLearner(t.Context(), leader.GetDescriptor().Generation, f.GetNode(learnerIndex).GetID(), 0))
+		f.dropFetchesOf(0, 1)
+		time.Sleep(5 * time.Second) // Gossip spreads the descriptor.
+		data, err := f.getServer(2).GetStore().Read(t.Context(), part, 0, int(part.Length))
+		require.NoError(t, err)
+		defer data.Release()
+		require.NoError(t, f.getServer(learnerIndex).GetStore().Stage(t.Context(), part, data))
+		f.WaitUntil("the retired store is not needed", func() bool { return f.offerRetiredParts(2, false) == nil })
+		f.CrashNode(learnerIndex)
 		f.requireContent()
 	})
 }

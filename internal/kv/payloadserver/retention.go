@@ -57,7 +57,7 @@ func (s *Server) offerRetentions(
 			parts = append(parts, retention.ID.NewReference())
 		}
 		if len(parts) > 0 {
-			for index, isNeeded := range s.offerParts(ctx, descriptor, parts) {
+			for index, isNeeded := range s.offerParts(ctx, store, descriptor, parts) {
 				err = cmp.Or(err, handleAnswer(batch[index], isNeeded))
 			}
 		}

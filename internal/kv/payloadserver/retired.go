@@ -31,6 +31,8 @@ type RetiredStore struct {
 	GetValue func(ctx context.Context, group uint64, key []byte) (*wire.Value, error)
 	// FreesParts removes each part as soon as the cluster does not need it. It suits a disk that cannot hold both stores.
 	FreesParts bool
+	// trustsSurvey spares the voters the reading of their parts, in a pass that can free nothing.
+	trustsSurvey bool
 }
 
 // freePart removes the key of part and what it holds, if r.FreesParts is set.
@@ -58,6 +60,16 @@ func (r RetiredStore) freeRetention(retention payload.Retention) error {
 // OfferRetiredParts gives the current voters the parts of retired whose payloads they cannot restore.
 // It returns nil once no key of the cluster needs retired. The caller repeats it until then.
 func (s *Server) OfferRetiredParts(ctx context.Context, retired RetiredStore) error {
+	if retired.trustsSurvey = !retired.FreesParts; retired.trustsSurvey {
+		if err := s.offerAllParts(ctx, retired); err != nil {
+			return err
+		}
+		retired.trustsSurvey = false
+	}
+	return s.offerAllParts(ctx, retired)
+}
+
+func (s *Server) offerAllParts(ctx context.Context, retired RetiredStore) error {
 	var descriptor *wire.RangeDescriptor
 	var parts []*missingPart
 	var failure error
@@ -140,10 +152,9 @@ func (s *Server) offerPart(ctx context.Context, retired RetiredStore, descriptor
 			part.sources = append(part.sources, payloadclient.Source{Address: ownAddress, Index: part.reference.GetFragmentIndex(self.Slot)})
 		}
 	}
-	if s.isHeldByVoters(retired, descriptor, part) {
+	held := s.findVoterSources(ctx, retired, descriptor, part)
+	if retired.isRedundant(held) {
 		return retired.freePart(part)
-	} else if part.getSpareCount() >= 0 {
-		return nil
 	}
 	group, key := engine.DecodeKey(part.holder)
 	if value, err := retired.GetValue(ctx, group, key); err != nil {
@@ -153,6 +164,11 @@ func (s *Server) offerPart(ctx context.Context, retired RetiredStore, descriptor
 	}
 	failure := fmt.Errorf("%w: key %x, until a survey shows otherwise", errTooFewSources, part.holder)
 	retiredData, err := readRetiredPart(ctx, retired, part)
+	if retiredData == nil && err == nil {
+		// What the other sources have may be only staged, or corrupt.
+		retiredData, err = readRetiredPart(ctx, retired, held)
+		part.index = held.index
+	}
 	if retiredData == nil {
 		return err
 	}
@@ -166,7 +182,6 @@ func (s *Server) offerPart(ctx context.Context, retired RetiredStore, descriptor
 		if slices.Contains(peerSources, target) || target.Index != part.index && part.getSpareCount() < 0 {
 			continue
 		}
-		request := &wire.StorePayloadRequest{NodeId: member.NodeId, Group: group, Key: key, Part: part.reference.GetStoredPart(member.Slot), Generation: descriptor.Generation}
 		data, err := payloadclient.RestoreWithLocalParts(ctx, s.config.Client, part.reference, peerSources, target.Index, localParts)
 		if err == nil {
 			// A member's other parts can wait for its backfill, and must leave it the space for those of its own retired store.
@@ -174,7 +189,7 @@ func (s *Server) offerPart(ctx context.Context, retired RetiredStore, descriptor
 			if member.NodeId == s.config.NodeID || target.Index == part.index {
 				method = methodStoreRetired
 			}
-			_, err = s.config.Client.Call(ctx, target.Address, method, request, &wire.StorePayloadResponse{}, data)
+			_, err = s.config.Client.Call(ctx, target.Address, method, newStoreRequest(descriptor, member, part), &wire.StorePayloadResponse{}, data)
 			data.Release()
 		}
 		// A member that is down or has a corrupt part must not keep the others from getting theirs.
@@ -183,21 +198,41 @@ func (s *Server) offerPart(ctx context.Context, retired RetiredStore, descriptor
 	return failure
 }
 
-// isHeldByVoters reports whether the voters can restore the payload of part, or store all that retired has of it.
-// It ignores the other sources, which may have a part only staged.
-func (s *Server) isHeldByVoters(retired RetiredStore, descriptor *wire.RangeDescriptor, part *missingPart) bool {
-	held := missingPart{reference: part.reference}
+// findVoterSources returns part with only those sources that are voters and confirm their part, until these make retired redundant.
+// A survey also reports a part that is only staged, or whose corruption no read has found yet.
+func (s *Server) findVoterSources(ctx context.Context, retired RetiredStore, descriptor *wire.RangeDescriptor, part *missingPart) *missingPart {
+	held := &missingPart{reference: part.reference}
 	for _, member := range descriptor.Replicas {
-		if source := s.getSource(member, part); member.Role != wire.ReplicaDescriptor_LEARNER && slices.Contains(part.sources, source) {
+		source := s.getSource(member, part)
+		if member.Role != wire.ReplicaDescriptor_LEARNER && slices.Contains(part.sources, source) &&
+			(retired.trustsSurvey || !retired.isRedundant(held) && s.confirmPart(ctx, newStoreRequest(descriptor, member, part))) {
 			held.sources = append(held.sources, source)
 		}
 	}
+	return held
+}
+
+func newStoreRequest(descriptor *wire.RangeDescriptor, member *wire.ReplicaDescriptor, part *missingPart) *wire.StorePayloadRequest {
+	group, key := engine.DecodeKey(part.holder)
+	return &wire.StorePayloadRequest{NodeId: member.NodeId, Group: group, Key: key, Part: part.reference.GetStoredPart(member.Slot), Generation: descriptor.Generation}
+}
+
+// confirmPart reports whether the node of request has synced the part under its key, and can read it.
+func (s *Server) confirmPart(ctx context.Context, request *wire.StorePayloadRequest) bool {
+	address, _ := s.config.ResolveAddress(request.NodeId)
+	response := &wire.StorePayloadResponse{}
+	_, err := s.config.Client.Call(ctx, address, payloadclient.MethodStore, request, response, nil)
+	return err == nil && response.Status == wire.StorePayloadResponse_DURABLE && s.canFetchPart(ctx, request.NodeId, request.Part)
+}
+
+// isRedundant reports whether the sources of held can restore its payload, or store all that r has of it.
+func (r RetiredStore) isRedundant(held *missingPart) bool {
 	if held.getSpareCount() >= 0 {
 		return true
 	}
-	for slot := range uint32(max(part.reference.Code.GetFragmentCount(), 1)) {
-		held.index = part.reference.GetFragmentIndex(slot)
-		if stored, err := retired.Store.FindReference(part.reference.GetStoredPart(slot).GetID()); err != nil || stored != nil && !held.hasDirectSource() {
+	for slot := range uint32(max(held.reference.Code.GetFragmentCount(), 1)) {
+		held.index = held.reference.GetFragmentIndex(slot)
+		if stored, err := r.Store.FindReference(held.reference.GetStoredPart(slot).GetID()); err != nil || stored != nil && !held.hasDirectSource() {
 			return false
 		}
 	}

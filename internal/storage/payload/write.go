@@ -26,15 +26,7 @@ func (s *Store) StageAndNotify(ctx context.Context, reference *wire.PayloadRefer
 }
 
 func (s *Store) stagePayload(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, level admission, onRecorded func()) error {
-	pinned, _, err := s.pinEntry(reference)
-	if err != nil {
-		return err
-	}
-	defer s.unpinEntry(pinned)
-	if err := verifyPayload(reference, data); err != nil {
-		return err
-	}
-	err = s.storePayload(ctx, pinned, reference, data, level, onRecorded)
+	err := s.storeOrRepairPayload(ctx, reference, data, level, onRecorded)
 	if errors.Is(err, ErrNoSpace) && s.config.OnRefusal != nil {
 		s.config.OnRefusal()
 	}
@@ -43,6 +35,10 @@ func (s *Store) stagePayload(ctx context.Context, reference *wire.PayloadReferen
 
 // Backfill stores or repairs a payload that has a holder. It borrows data, and may use a quarter of the reserve.
 func (s *Store) Backfill(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer) error {
+	return s.storeOrRepairPayload(ctx, reference, data, admitBackfill, func() {})
+}
+
+func (s *Store) storeOrRepairPayload(ctx context.Context, reference *wire.PayloadReference, data *buffer.Buffer, level admission, onRecorded func()) error {
 	pinned, location, err := s.pinEntry(reference)
 	if err != nil {
 		return err
@@ -51,8 +47,8 @@ func (s *Store) Backfill(ctx context.Context, reference *wire.PayloadReference, 
 	if err := verifyPayload(reference, data); err != nil {
 		return err
 	}
-	if !location.GetIsCorrupt() {
-		return s.storePayload(ctx, pinned, reference, data, admitBackfill, func() {})
+	if !location.GetIsCorrupt() || level == admitNew {
+		return s.storePayload(ctx, pinned, reference, data, level, onRecorded)
 	}
 	if err := s.repairPayload(location, data); err != nil {
 		return err
