@@ -18,6 +18,6 @@
 
 **Cost.** A sequential read of a mapping no longer overlaps with the kernel's readahead.
 
-**What remains.** `filemap_get_pages` takes a page without its lock, so a splice can read the pages of the held writeback. If the file ends in one, the size is not inflated until then, because that would expose zeros. A writeback needs a background slot, so dirty pages stay, locked, while 128 asynchronous calls wait for the cluster, and while an `fsync` or a truncation waits for the held writeback.
+**What remains.** `filemap_get_pages` takes a page without its lock, so only a [barrier](t82-reconnection-shortens-file.md) keeps a splice from the locked pages. An unprivileged mount has none. If the file ends in such a page, it does not inflate the size until that is gone, because that would expose zeros.
 
-**Tests.** `TestHeldWritebackDoesNotWaitForTheExpiry`, `TestIsolatedMountDropsDirtyPagesAndKeepsTheirStores`, `TestIsolatedMountWithBlockedPageReadInflatesItsSize`, `TestIsolatedAppenderKeepsNoOutdatedSizeAndGetsExactPosition`. `TestSpliceOfDirtyPageOnIsolatedMountIsNotStale` is the expected failure.
+**Tests.** `TestHeldWritebackDoesNotWaitForTheExpiry`, `TestIsolatedMountDropsDirtyPagesAndKeepsTheirStores`, `TestIsolatedMountWithBlockedPageReadInflatesItsSize`, `TestIsolatedAppenderKeepsNoOutdatedSizeAndGetsExactPosition`. `TestSpliceOfDirtyPageWithoutBarrierIsNotStale` is the expected failure.

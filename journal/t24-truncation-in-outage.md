@@ -6,7 +6,7 @@
 
 **Fix** (`lockedpages.go`). If an expiry sees no writeback for 20 ms, it invalidates each page by itself. The invalidation of a dirty page blocks with that page locked and unmapped, so a fault waits as it would for a dropped page. This also covers the dirty pages behind an `fsync` or 128 asynchronous calls, which N35's fix had left mapped.
 
-**Cost.** A thread for each such page, until the truncation ends. A splice takes no page lock, so it can now read all of those pages instead of only the first, and the size is not inflated while the file ends within one.
+**Cost.** A thread for each such page, until the truncation ends. A splice takes no page lock, so it needs a [barrier](t82-reconnection-shortens-file.md).
 
 **What remains.** Above 2,048 such pages in a mount, the truncation still fails. One thread locks one page, the kernel offers no other way to keep a cached page from a mapping, and `fuse_dev_do_write` refuses the error codes that would restart the call.
 

@@ -12,6 +12,15 @@ With the first two fixes, the script showed 2 events in 16 partitions. With all 
 
 **Cost.** Those 20 ms come out of the 70 ms that an expiry has.
 
-**What remains.** A lowering that waits for a page read throughout an outage still keeps its size until the refresh after it. An independent test of this fix, with mapped stores and ten outages in each run, got `SIGBUS`, short splices or zeros in 5 of 6 runs, against 2 of 4 before it (`outage_shortens_mapped_file` in `make known-bugs`). By reading, the zeros come from `beginRaise`, which does not wait for a held writeback that ends the file.
+**With mapped stores.** An independent test of these fixes, with ten outages of 2 s in each run, got `SIGBUS`, short splices or zeros in 5 of 6 runs. So did 3 of 7 runs of `TestConcurrentCallsLoseNoBytes` with faults.
 
-**Test.** `TestDelayedRefreshKeepsAppendsOfAnOutage` forces the second cause. Only the script has shown the others.
+4. An expiry did not inflate the size while the file ended in a [held](n35-cut-off-mount-stale-cache.md) or [locked](t24-truncation-in-outage.md) page, because a splice takes that page without its lock and would get its zeros. The size stayed too low for the whole outage. The only step before that in which a process has a say is the permission event of fanotify (`rw_verify_area`). The expiry now marks the inode in a group that answers nothing, inflates the size at once, and closes the group when the pages are gone (`splicebarrier.go`). A splice that has already passed waits in its next page read.
+5. A raise skipped an unstable page with a held writeback, and so exposed its zeros. Only an expiry skips that page now.
+
+**Rejected**, by reasoning. Without an inflation, nothing would need a lowering after an outage, but a fault beyond the cached size gives `SIGBUS` without any request or event. Answering the held writeback lets `munmap` return before the commit. Holding one of the mount's own, far beyond the end, needs the inflated size first.
+
+**Cost.** Each read and splice passes a fanotify mark that ignores it, which was not measured. A barrier takes a thread and a group. A call behind it starts its own timeout only afterwards.
+
+**What remains.** A lowering that waits for a page read throughout an outage keeps its size until the refresh after it. A splice that waits for its destination has passed the barrier. If its next page is the locked last one, the inflation now shows it zeros, where it formerly got the old end. Finding such calls needs a scan of all threads, for which an expiry has no time.
+
+**Tests.** `TestDelayedRefreshKeepsAppendsOfAnOutage` forces the second cause, `TestIsolatedMountWithDirtyLastPageInflatesItsSizeAndBlocksSplices` and `TestSpliceThatPrecedesTheBarrierDoesNotEndInZeros` the fourth, and `TestRaiseWaitsForTheHeldWritebackOfAnUnstablePage` the fifth.

@@ -34,10 +34,12 @@ type expiryState struct {
 	expiryCount, runningExpiryCount int
 	// droppingCount counts those that are dropping pages.
 	droppingCount int
-	// heldWriteback may be nil.
-	heldWriteback *heldWriteback
-	// lockedPages holds the offsets of the pages whose own invalidation has not returned. See lockedpages.go.
-	lockedPages map[int64]struct{}
+	// heldWriteback is nil, or the pages of that writeback. See heldwriteback.go.
+	heldWriteback *pageInterval
+	// lockedPages counts the invalidations of single pages that have not returned, by offset. See lockedpages.go.
+	lockedPages map[int64]int
+	// spliceBarrierCount counts the barriers that keep splices from those pages. See splicebarrier.go.
+	spliceBarrierCount int
 	// cancelTruncation is nil, or ends the truncation in service.
 	cancelTruncation context.CancelFunc
 }
@@ -116,19 +118,19 @@ func (c nodeCache) dropExpiredPages(shortReadThreadIDs []uint32) {
 		c.dropPagesAroundReads(0, true)
 		s.expirySlots.Release(1)
 	}
-	c.waitForLastPage()
+	isBlocked := c.blockSplices()
 	c.mutex.Lock()
+	if !isBlocked {
+		// An inflation would expose the zeros that a locked page has beyond the cached size.
+		c.waitForLockedPagesLocked(func() int64 { return c.stableSize })
+	}
 	c.droppingCount--
 	c.mutex.Unlock()
-	for held := c.getHeldWriteback(); held != nil && held.endsFile; held = c.getHeldWriteback() {
-		<-held.answered
-		c.dropPagesAroundReads(0, true)
-	}
 	c.waitForSplices(shortReadThreadIDs)
 }
 
-// dropPagesAroundReads drops the pages from offset but those that are being read or held, at which an invalidation would
-// stop. It abandons an invalidation only for a read that has begun since, and so for a blocked thread, or with mayLock, for lockPages.
+// dropPagesAroundReads drops the pages from offset but those that are being read or, with mayLock, held, at which an invalidation
+// would stop. It abandons an invalidation only for a read that has begun since, and so for a blocked thread, or with mayLock, for lockPages.
 func (c nodeCache) dropPagesAroundReads(offset int64, mayLock bool) {
 	startTime, isStalled := time.Now(), c.watchWritebacks()
 	// waitUnless reports whether step has returned before isBlocked was true.
@@ -157,7 +159,7 @@ func (c nodeCache) dropPagesAroundReads(offset int64, mayLock bool) {
 		}
 		interval := intervals[0]
 		splitAtReads := func() bool {
-			gaps, hasRead := c.excludeReads(interval)
+			gaps, hasRead := c.excludeReads(interval, mayLock)
 			if hasRead {
 				intervals = append(intervals, gaps...)
 			}
@@ -179,12 +181,12 @@ func (c nodeCache) dropPagesAroundReads(offset int64, mayLock bool) {
 	}
 }
 
-// excludeReads returns the parts of interval that neither a page read nor the held writeback covers.
-func (c *kernelCache) excludeReads(interval pageInterval) (gaps []pageInterval, hasRead bool) {
+// excludeReads returns the parts of interval that neither a page read nor, with excludesHeld, the held writeback covers.
+func (c *kernelCache) excludeReads(interval pageInterval, excludesHeld bool) (gaps []pageInterval, hasRead bool) {
 	c.mutex.Lock()
 	reads := slices.Collect(maps.Keys(c.readCounts))
-	if c.heldWriteback != nil {
-		reads = append(reads, c.heldWriteback.pageInterval)
+	if excludesHeld && c.heldWriteback != nil {
+		reads = append(reads, *c.heldWriteback)
 	}
 	c.mutex.Unlock()
 	reads = slices.DeleteFunc(reads, func(read pageInterval) bool {

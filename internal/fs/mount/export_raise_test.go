@@ -37,3 +37,20 @@ func (m *Mount) DelayRefresh(t *testing.T, inode uint64, delay, check func()) {
 	c.correctCache(0)
 	check()
 }
+
+// DisableSpliceBarriers makes the mount work as it does without CAP_SYS_ADMIN.
+func (m *Mount) DisableSpliceBarriers() { m.server.hasSpliceBarriers.Store(false) }
+
+// HasHeldWriteback reports whether cache has one.
+func HasHeldWriteback(cache any) bool { return cache.(nodeCache).getHeldWriteback() != nil }
+
+// DropUnstablePages runs the step that precedes a raise, with all pages of cache unstable.
+func DropUnstablePages(cache any) {
+	c := cache.(nodeCache)
+	c.refreshLock.lock()
+	defer c.refreshLock.unlock()
+	c.mutex.Lock()
+	c.unstableOffset = 0
+	c.mutex.Unlock()
+	c.beginRaise(0)
+}

@@ -94,7 +94,7 @@ func HasBlockedRefresh(handler fuse.RawFileSystem) bool {
 // HasPageRead reports whether that handler is serving one.
 func HasPageRead(handler fuse.RawFileSystem) bool {
 	return slices.ContainsFunc(handler.(*server).files.list(), func(handle *fileHandle) bool {
-		_, hasRead := handle.node.cache.excludeReads(pageInterval{0, noLimit})
+		_, hasRead := handle.node.cache.excludeReads(pageInterval{0, noLimit}, true)
 		return hasRead
 	})
 }

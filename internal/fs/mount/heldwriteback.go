@@ -3,7 +3,7 @@ package mount
 // An expiry must drop the dirty pages, so their writebacks are answered before their commits. But munmap and
 // exit wait only for writebacks, and promise that the stores are committed. So one writeback of the node is
 // held until all those commits have ended. A blocked invalidation keeps each of its pages locked and unmapped.
-// Only a splice takes a page without that lock (filemap_get_pages).
+// A splice takes a page without that lock; see splicebarrier.go.
 
 import (
 	"os"
@@ -16,15 +16,6 @@ const (
 	// minHeldPageCount is the least that a held writeback counts for, so that they leave half of the background slots free.
 	minHeldPageCount = 2 * maxHeldPageCount / maxBackgroundRequestCount
 )
-
-// heldWriteback is that writeback.
-type heldWriteback struct {
-	pageInterval
-	// endsFile reports that its last page has zeros beyond the cached size, which an inflation would expose.
-	endsFile bool
-	// answered is closed just before the reply.
-	answered chan struct{}
-}
 
 // waitForCommit waits for the commit of data at offset, unless the node must drop its pages first.
 // It then keeps the stores in the mount, and reports true.
@@ -64,7 +55,7 @@ func (c nodeCache) waitForCommit(state *inodeState, commit *backgroundTask, data
 // holdWriteback makes a writeback the held one, unless the node has one or the mount has too many threads. It then returns nil.
 func (c nodeCache) holdWriteback(offset, length int64) (release func()) {
 	s, pageLength := c.server, int64(os.Getpagesize())
-	held := &heldWriteback{pageInterval{offset, roundUpToPage(offset + length)}, length%pageLength != 0, make(chan struct{})}
+	held := &pageInterval{offset, roundUpToPage(offset + length)}
 	pageCount := max(minHeldPageCount, (held.endOffset-offset)/pageLength)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -73,19 +64,17 @@ func (c nodeCache) holdWriteback(offset, length int64) (release func()) {
 	}
 	c.heldWriteback = held
 	for ; offset < held.endOffset; offset += pageLength {
-		page := pageInterval{offset, offset + pageLength}
-		s.cacheTasks.StartTask(func() { s.connection.invalidateInterval(c.node.id, page) })
+		c.startInvalidationLocked(pageInterval{offset, offset + pageLength}, func() {})
 	}
 	return func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.heldWriteback = nil
-		close(held.answered)
 		s.connection.heldPageSlots.Release(pageCount)
 	}
 }
 
-func (c *kernelCache) getHeldWriteback() *heldWriteback {
+func (c *kernelCache) getHeldWriteback() *pageInterval {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.heldWriteback

@@ -150,9 +150,10 @@ func TestIsolatedMountReportsTheExactReadableLength(t *testing.T) {
 }
 
 // A splice takes the page of the held writeback without its lock.
-func TestSpliceOfDirtyPageOnIsolatedMountIsNotStale(t *testing.T) {
+func TestSpliceOfDirtyPageWithoutBarrierIsNotStale(t *testing.T) {
 	requireWritableMappings(t)
 	file, length := startRemoteFile(t), 2*os.Getpagesize()
+	file.mount.DisableSpliceBarriers()
 	file.write(t, make([]byte, length), 0)
 	descriptor, mapping := mapForWriting(t, file.path, length)
 	destination := openFile(t, t.TempDir()+"/copy", unix.O_RDWR|unix.O_CREAT)

@@ -2,7 +2,7 @@ package mount
 
 // The kernel sends no writeback during a truncation, while an fsync waits for the held writeback, or without a
 // background slot. In an outage these last, so an expiry cannot drop the dirty pages. It leaves an invalidation
-// blocked at each of them instead, which keeps the page locked and unmapped. See also heldwriteback.go.
+// blocked at each of them instead, which keeps the page locked and unmapped. See also heldwriteback.go and splicebarrier.go.
 
 import (
 	"context"
@@ -36,7 +36,7 @@ func (c *kernelCache) watchWritebacks() (isStalled func() bool) {
 func (c nodeCache) lockPages(interval pageInterval) bool {
 	for _, offset := range c.copies.listOffsets(interval) {
 		page := pageInterval{offset, offset + int64(os.Getpagesize())}
-		if _, hasRead := c.excludeReads(page); !hasRead && !c.lockPage(page) {
+		if _, hasRead := c.excludeReads(page, true); !hasRead && !c.lockPage(page) {
 			return false
 		}
 	}
@@ -48,45 +48,53 @@ func (c nodeCache) lockPages(interval pageInterval) bool {
 }
 
 func (c nodeCache) lockPage(page pageInterval) bool {
-	s := c.server
-	if !c.setPageLocked(page.offset, true) {
+	c.mutex.Lock()
+	isLocked := c.lockedPages[page.offset] > 0
+	c.mutex.Unlock()
+	if isLocked {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, blockedExpiryDelay)
+	ctx, cancel := context.WithTimeout(c.server.ctx, blockedExpiryDelay)
 	defer cancel()
 	if lockedPageSlots.Acquire(ctx, 1) != nil {
-		c.setPageLocked(page.offset, false)
 		return false
 	}
-	release := func() {
-		c.setPageLocked(page.offset, false)
-		lockedPageSlots.Release(1)
-	}
-	if !s.cacheTasks.StartTask(func() { defer release(); s.connection.invalidateInterval(c.node.id, page) }) {
-		release()
-	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.startInvalidationLocked(page, func() { lockedPageSlots.Release(1) })
 	return true
 }
 
-// setPageLocked reports whether it has changed c.lockedPages.
-func (c *kernelCache) setPageLocked(offset int64, isLocked bool) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+// startInvalidationLocked counts page as locked until its invalidation has returned, and then calls onEnd.
+func (c nodeCache) startInvalidationLocked(page pageInterval, onEnd func()) {
+	isStarted := c.server.cacheTasks.StartTask(func() {
+		defer onEnd()
+		c.server.connection.invalidateInterval(c.node.id, page)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.lockedPages[page.offset]--; c.lockedPages[page.offset] == 0 {
+			delete(c.lockedPages, page.offset)
+		}
+	})
+	if !isStarted {
+		onEnd()
+		return
+	}
 	if c.lockedPages == nil {
-		c.lockedPages = map[int64]struct{}{}
+		c.lockedPages = map[int64]int{}
 	}
-	_, wasLocked := c.lockedPages[offset]
-	if c.lockedPages[offset] = struct{}{}; !isLocked {
-		delete(c.lockedPages, offset)
-	}
-	return wasLocked != isLocked
+	c.lockedPages[page.offset]++
 }
 
 // countLockedPages counts those that end beyond size. It omits a page whose read has reached the mount only
 // after the invalidation began: that page has no content, and its read can be waiting for the expiry.
-func (c *kernelCache) countLockedPages(size int64) (count int) {
+func (c *kernelCache) countLockedPages(size int64) int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.countLockedPagesLocked(size)
+}
+
+func (c *kernelCache) countLockedPagesLocked(size int64) (count int) {
 	reads := slices.Collect(maps.Keys(c.readCounts))
 	for offset := range c.lockedPages {
 		coversPage := func(read pageInterval) bool { return read.offset <= offset && offset < read.endOffset }
@@ -97,15 +105,11 @@ func (c *kernelCache) countLockedPages(size int64) (count int) {
 	return count
 }
 
-// waitForLastPage returns once no locked page has zeros beyond the cached size, which an inflation would expose.
-func (c nodeCache) waitForLastPage() {
-	for c.server.ctx.Err() == nil {
-		c.mutex.Lock()
-		size := c.stableSize
+// waitForLockedPagesLocked returns once no locked page ends beyond the result of getSize. The mutex is released meanwhile.
+func (c nodeCache) waitForLockedPagesLocked(getSize func() int64) {
+	for c.server.ctx.Err() == nil && c.countLockedPagesLocked(getSize()) > 0 {
 		c.mutex.Unlock()
-		if c.countLockedPages(size) == 0 {
-			return
-		}
 		time.Sleep(outagePollInterval)
+		c.mutex.Lock()
 	}
 }

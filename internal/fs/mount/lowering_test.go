@@ -23,12 +23,12 @@ import (
 type growingFile struct {
 	ownCallInterceptor
 	remoteFile
-	beforeRead, afterSetAttr atomic.Pointer[func()]
-	hasFailedRead            atomic.Bool
-	fileSystem               *fs.FileSystem
-	descriptor               int
-	mapping                  []byte
-	calls                    sync.WaitGroup
+	beforeRead, afterWrite, afterSetAttr atomic.Pointer[func()]
+	hasFailedRead                        atomic.Bool
+	fileSystem                           *fs.FileSystem
+	descriptor                           int
+	mapping                              []byte
+	calls                                sync.WaitGroup
 }
 
 func startGrowingFile(t *testing.T) *growingFile {
@@ -71,6 +71,11 @@ func (f *growingFile) Read(cancel <-chan struct{}, input *fuse.ReadIn, destinati
 	result, status := f.RawFileSystem.Read(cancel, input, destination)
 	f.hasFailedRead.CompareAndSwap(false, !status.Ok())
 	return result, status
+}
+
+func (f *growingFile) Write(cancel <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	defer runHookOnce(&f.afterWrite)
+	return f.RawFileSystem.Write(cancel, input, data)
 }
 
 func (f *growingFile) SetAttr(cancel <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {

@@ -95,7 +95,11 @@ func startServing(server *server, handler fuse.RawFileSystem) *Mount {
 	}()
 	connection.disablePolling()
 	server.cacheAliasDirectory()
-	server.logger.Info("mounted", "mount_point", connection.mountPoint, "kernel_clamps_size", server.kernel.clampsSize, "buffered_reads", !server.kernel.mapsDirectFiles)
+	if server.kernel.mapsDirectFiles {
+		server.enableSpliceBarriers()
+	}
+	server.logger.Info("mounted", "mount_point", connection.mountPoint, "kernel_clamps_size", server.kernel.clampsSize, "buffered_reads", !server.kernel.mapsDirectFiles,
+		"splice_barriers", server.hasSpliceBarriers.Load())
 	return mount
 }
 

@@ -134,6 +134,9 @@ func (c nodeCache) readWithinCachedSize(ctx context.Context, threadID uint32, fi
 			return 0, err
 		}
 		length, size, version, err := c.readWithSize(ctx, file, destination, offset)
+		if err == nil {
+			err = c.waitForSpliceBarrier(ctx)
+		}
 		if err != nil || c.recordPageRead(threadID, offset+int64(len(destination)), size) {
 			return length, err
 		}

@@ -76,6 +76,8 @@ type server struct {
 	ownReleases sync.Map
 	// lacksHandles reports that the mount may not open its nodes by handle.
 	lacksHandles atomic.Bool
+	// hasSpliceBarriers is set by enableSpliceBarriers.
+	hasSpliceBarriers atomic.Bool
 
 	heldWriteBytes          atomic.Int64
 	uninspectedRequestCount atomic.Uint64
