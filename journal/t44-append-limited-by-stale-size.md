@@ -13,3 +13,5 @@ A first version subscribed only to growth, which is the default. Its test passed
 **Cost.** One read in `/proc` for each append. Other mounts' writers wait for a limited appender. On an overloaded machine, neither was measurable: the medians of one build varied from 2 to 11 ms.
 
 **Tests.** `TestFileSizeLimitOfAppenderFollowsRemoteTruncation`. `TestFirstAppendUnderNewFileSizeLimitFollowsRemoteTruncation` is the expected failure.
+
+The first test once repeated any attempt that had taken 250 ms. Without that, it failed in 1 of 30 runs whose process was stopped for up to 1.2 s at a time. A new subscription lasts only for the rest of the leader's lease, and a stopped mount cannot act on its end (K15). The test now makes one attempt, and refreshes a node itself only if its subscription has lapsed.

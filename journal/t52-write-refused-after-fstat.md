@@ -10,8 +10,10 @@
 
 **A second fix** (`appendbarrier.go`). The inflation of a cut-off mount cannot wait for the lock, so another test saw a file's only writer fail after an outage of 2 s. The former size is now unambiguous if one request held the lock throughout. Otherwise the mount takes the lock afterwards and queues a RELEASE, and later requests are unambiguous. The ID of its own LSEEK would not do: `flush_bg_queue` numbers an asynchronous write only when that gets a slot.
 
-**What remains.** A raise that has waited 250 ms for the lock, a file that the mount may not open for reading, and over 128 barriers at once, each of which takes a thread. The refusal protects other mounts' appends, and stays.
+**A third fix.** A raise that has timed out on the lock gets that barrier too, and a pause of the mount no longer counts toward the timeout. A barrier waits up to 1 s for one of the 128 threads. A `stat` waits for the pending barriers, because its caller's write could otherwise get the lock first. After a refusal, it also waits for the end of an ambiguity that has no barrier. Each wait ends after 1 s, because a permission check can hold the lock.
+
+**What remains.** One refusal where there is no barrier: the mount cannot open the file for reading, or the expiry preceded any sign of such a writer. The refusal protects other mounts' appends, and stays.
 
 **Cost.** An uninspectable caller's write at the end of a file now reads the cached size on these mounts too. The median of 4 KiB rose from 3.4 to 4.9 ms, in three alternating runs on an overloaded machine. If the kernel has evicted the directory, and the holder of the root's lock waits for the call, that gives up after 5 s.
 
-**Tests.** `TestUninspectableWriteAtFormerSizeSucceedsAfterFstat`, `TestUnprivilegedMountOpensItsFileWhileTheRootIsLocked`, `TestUninspectableWriteAtSizeBeforeExpirySucceeds`, `TestAppendThatExpiryOvertakesOverwritesNothing`. `TestUninspectableWriteAtFormerSizeSucceedsWithoutInodeLock` is the expected failure.
+**Tests.** `TestUninspectableWriteAtFormerSizeSucceedsAfterFstat`, `TestUnprivilegedMountOpensItsFileWhileTheRootIsLocked`, `TestUninspectableWriteAtSizeBeforeExpirySucceeds`, `TestAppendThatExpiryOvertakesOverwritesNothing`, `TestUninspectableWriteSucceedsAfterRaiseWithoutInodeLock`, `TestUninspectableWriteSucceedsAfterExpiryWithoutBarrierSlot`, `TestRefusedWriteSucceedsAfterFstatWithoutBarrier`. None repeats a failed attempt. `TestUninspectableWriteAtFormerSizeSucceedsWithoutInodeLock` is the expected failure.

@@ -3,7 +3,6 @@ package mount_test
 import (
 	"os"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -29,24 +28,11 @@ func overwriteRemoteExtension(t *testing.T, mounts mountPair) error {
 	return getError(unix.Pwrite(descriptor, []byte("RE"), 3))
 }
 
-// requireUnlessStalled repeats a failed attempt only if that was slow enough for a timeout or an expiry of the mount.
-func requireUnlessStalled(t *testing.T, attempt func() error) {
-	for deadline := time.Now().Add(conditionTimeout); ; {
-		startTime := time.Now()
-		if err := attempt(); err == nil || time.Since(startTime) < mount.InodeLockTimeout || startTime.After(deadline) {
-			require.NoError(t, err)
-			return
-		}
-	}
-}
-
 func TestUninspectableWriteAtFormerSizeSucceedsAfterFstat(t *testing.T) {
 	mounts, _ := startSidecarPair(t, mount.DisableHandlesOf)
 	for range 5 {
-		requireUnlessStalled(t, func() error {
-			_ = unix.Unlink(mounts[0] + "/file")
-			return overwriteRemoteExtension(t, mounts)
-		})
+		_ = unix.Unlink(mounts[0] + "/file")
+		require.NoError(t, overwriteRemoteExtension(t, mounts))
 		requireContent(t, mounts[1]+"/file", []byte("oldREmote"))
 	}
 }

@@ -56,3 +56,39 @@ func TestUninspectableAppendAtInflatedSizeCanBeRetried(t *testing.T) {
 	waitUntil(t, "the retry succeeds", func() bool { return unix.Fstat(descriptor, new(unix.Stat_t)) == nil && appendRecord() == nil })
 	file.requireContent(t, []byte("oldnew"))
 }
+
+func TestUninspectableWriteSucceedsAfterRaiseWithoutInodeLock(t *testing.T) {
+	mounts, filter := startSidecarPair(t)
+	localPath, remotePath := mounts.getPaths("file")
+	descriptor := openFile(t, localPath, unix.O_RDWR|unix.O_CREAT)
+	writeAt(t, descriptor, []byte("old"), 0)
+	remote := openFile(t, remotePath, unix.O_WRONLY)
+	// setxattr holds the inode lock, so the raise times out.
+	filter.beforeChange.Store(new(func() { assert.NoError(t, getError(unix.Pwrite(remote, []byte("remote"), 3))) }))
+	require.NoError(t, unix.Fsetxattr(descriptor, "user.name", nil, 0))
+	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
+	writeAt(t, descriptor, []byte("RE"), 3)
+	requireContent(t, remotePath, []byte("oldREmote"))
+}
+
+func TestUninspectableWriteSucceedsAfterExpiryWithoutBarrierSlot(t *testing.T) {
+	file := startOutcomeFile(t)
+	descriptor := openFile(t, file.path, unix.O_RDWR)
+	file.hidesCallers.Store(true)
+	writeAt(t, descriptor, []byte("old"), 0)
+	defer mount.HoldBarrierSlotsOf(t, file.RawFileSystem)()
+	mount.ExpireCachesOf(file.RawFileSystem)
+	file.appendRemotely(t, "remote")
+	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
+	writeAt(t, descriptor, []byte("RE"), 3)
+	file.requireContent(t, []byte("oldREmote"))
+}
+
+func TestRefusedWriteSucceedsAfterFstatWithoutBarrier(t *testing.T) {
+	mounts, _ := startSidecarPair(t, mount.DisableOwnRootOf)
+	_ = overwriteRemoteExtension(t, mounts) // Its ESTALE is the known issue T52.
+	descriptor := createAsHiddenUser(t, mounts[0]+"/file", unix.O_RDWR)
+	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
+	writeAt(t, descriptor, []byte("RE"), 3)
+	requireContent(t, mounts[1]+"/file", []byte("oldREmote"))
+}

@@ -48,6 +48,8 @@ type ambiguousSize struct {
 	expiryTime time.Time
 	// barrierID, unless it is 0, exceeds the ID of every request of that append. See appendbarrier.go.
 	barrierID atomic.Uint64
+	// delaysStats reports that waitForAppendBarriers waits for the barrier or the expiry.
+	delaysStats atomic.Bool
 }
 
 // selectForRequest omits the ambiguous sizes that cannot be those of the request with requestID.
@@ -172,10 +174,11 @@ func (s *appendState) recordRaise(size int64) {
 }
 
 // recordUnlockedRaise precedes a raise without the inode lock. recordUnlock must follow.
-func (s *appendState) recordUnlockedRaise() *ambiguousSize {
+func (s *appendState) recordUnlockedRaise(expectsBarrier bool) *ambiguousSize {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	ambiguous := &ambiguousSize{size: s.offsets.latest, mayNotBlock: true}
+	ambiguous.delaysStats.Store(expectsBarrier)
 	s.offsets.ambiguous = append(s.offsets.ambiguous, ambiguous)
 	return ambiguous
 }

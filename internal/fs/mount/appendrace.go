@@ -63,12 +63,17 @@ func (c nodeCache) runBetweenAppends(raise func()) {
 	}
 	raised := make(chan struct{})
 	defer close(raised)
-	isLocked := c.startWithInodeLock(func() { <-raised })
-	for startTime := time.Now(); time.Since(startTime) < inodeLockTimeout; {
+	var ambiguous *ambiguousSize
+	isLocked := c.startWithInodeLock(func() {
+		if <-raised; ambiguous != nil {
+			c.queueRelease(ambiguous)
+		}
+	})
+	for startTime := getActiveTime(); getActiveDuration(startTime) < inodeLockTimeout; {
 		select {
 		case hasLock := <-isLocked:
 			if !hasLock {
-				defer c.appends.recordUnlock(c.appends.recordUnlockedRaise())
+				defer c.appends.recordUnlock(c.appends.recordUnlockedRaise(false))
 			}
 			raise()
 			return
@@ -78,7 +83,7 @@ func (c nodeCache) runBetweenAppends(raise func()) {
 			return
 		}
 	}
-	ambiguous := c.appends.recordUnlockedRaise()
+	ambiguous = c.appends.recordUnlockedRaise(c.appends.hasUnknownWriter.Load())
 	raise()
 	c.server.cacheTasks.StartTask(func() {
 		select {

@@ -6,13 +6,12 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nereidfs/nereid/internal/fs"
 )
 
 // RecentSizeDuration is the time for which a replaced size stays ambiguous.
 const RecentSizeDuration = recentSizeDuration
-
-// InodeLockTimeout bounds the wait of a raise for the inode lock.
-const InodeLockTimeout = inodeLockTimeout
 
 // ReadFlagStalled marks a READ that has passed a stalled gate.
 const ReadFlagStalled = readFlagStalled
@@ -88,3 +87,26 @@ func HoldRefreshOf(handler fuse.RawFileSystem) (release func()) {
 
 // PipePageCount bounds the pages of one WRITE request of a copy.
 const PipePageCount = pipePageCount
+
+// HoldBarrierSlotsOf delays the barriers of handler, as those of many other files do, until release is called.
+func HoldBarrierSlotsOf(t *testing.T, handler fuse.RawFileSystem) (release func()) {
+	slots := handler.(*server).barrierSlots
+	require.NoError(t, slots.Acquire(t.Context(), maxCacheTaskCount))
+	return func() { slots.Release(maxCacheTaskCount) }
+}
+
+// RefreshLapsedCachesOf refreshes only those open files of handler for which writers have not waited at some time.
+func RefreshLapsedCachesOf(t *testing.T, handler fuse.RawFileSystem) {
+	s := handler.(*server)
+	for _, handle := range s.files.list() {
+		cache := s.getCache(handle.node)
+		cache.mutex.Lock()
+		set := cache.set
+		cache.mutex.Unlock()
+		// The first grant counts as a lapse.
+		if set != nil && (set.HasExpired() || set.CountLapses() > 1) {
+			t.Logf("the subscription of node %d has lapsed", handle.node.id)
+			require.NoError(t, cache.Refresh(t.Context(), fs.ContentVersion{}))
+		}
+	}
+}

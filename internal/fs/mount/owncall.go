@@ -27,8 +27,8 @@ type ownCall struct {
 	maySeek func() bool
 	// placeholder is set in the call of insertPlaceholder.
 	placeholder *placeholder
-	// releaseID is set in the call of queueRelease.
-	releaseID chan uint64
+	// barrierSize is set in the call of queueRelease.
+	barrierSize *ambiguousSize
 	// resolvesAlias is set in the call of resolveAlias.
 	resolvesAlias bool
 }

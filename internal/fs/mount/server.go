@@ -72,7 +72,7 @@ type server struct {
 	formerParents sync.Map
 	// ownThreads maps the ID of each thread in callOwnMount to its *ownCall.
 	ownThreads sync.Map
-	// ownReleases maps the handle ID of each ownCall with a releaseID to that channel.
+	// ownReleases maps the handle ID of each ownCall with a barrierSize to that *ambiguousSize.
 	ownReleases sync.Map
 	// lacksHandles reports that the mount may not open its nodes by handle.
 	lacksHandles atomic.Bool

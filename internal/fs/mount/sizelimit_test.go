@@ -6,10 +6,13 @@ import (
 	"os/signal"
 	"testing"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
+	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
 const fileSizeLimit = 100_000
@@ -26,38 +29,54 @@ func appendZeros(t *testing.T, descriptor, length int) {
 	require.Equal(t, length, writtenLength)
 }
 
+// startMountPairWithHandler is startMountPair, and also returns the handler of the first mount.
+func startMountPairWithHandler(t *testing.T) (mounts mountPair, handler fuse.RawFileSystem) {
+	requireFUSE(t)
+	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
+	mounts = mountPair{mount.StartIntercepted(t, openFileSystem(t, cluster), func(started fuse.RawFileSystem) fuse.RawFileSystem {
+		handler = started
+		return started
+	}), createMountPoint(t)}
+	startMount(t, openFileSystem(t, cluster), mounts[1])
+	return mounts, handler
+}
+
 func TestFileSizeLimitOfAppenderFollowsRemoteTruncation(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
-		const flags = unix.O_WRONLY | unix.O_APPEND | unix.O_CREAT
-		localPath, remotePath := mounts.getPaths("opened before the limit")
-		descriptor := openFile(t, localPath, flags)
-		appendZeros(t, descriptor, fileSizeLimit-10)
-		require.NoError(t, os.Truncate(remotePath, 0))
-		limitFileSize(t)
-		appendZeros(t, descriptor, 10)
-		waitUntil(t, "the cached size is exact", func() bool { return getCachedSize(t, descriptor) == 10 })
-		appendZeros(t, descriptor, fileSizeLimit-10)
+	const flags, sizeLimit = unix.O_WRONLY | unix.O_APPEND, 1 << 40 // No file of the cluster reaches this limit.
+	mounts, handler := startMountPairWithHandler(t)
+	openWithSize := func(size int64) (descriptor int, remotePath string) {
+		localPath, remotePath := mounts.getPaths(rand.Text())
+		writeFile(t, remotePath, nil)
+		require.NoError(t, os.Truncate(remotePath, size))
+		return openFile(t, localPath, flags), remotePath
+	}
+	// A writer does not wait for a mount that has stalled until the end of its subscription (K15).
+	truncateRemotely := func(remotePath string) {
+		require.NoError(t, os.Truncate(remotePath, sizeLimit-fileSizeLimit))
+		mount.RefreshLapsedCachesOf(t, handler)
+	}
+	descriptor, remotePath := openWithSize(sizeLimit - fileSizeLimit)
+	appendZeros(t, descriptor, fileSizeLimit-10)
+	truncateRemotely(remotePath)
+	var formerLimit unix.Rlimit
+	require.NoError(t, unix.Prlimit(0, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: sizeLimit, Max: unix.RLIM_INFINITY}, &formerLimit))
+	defer func() { require.NoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &formerLimit)) }()
+	appendZeros(t, descriptor, 10)
+	waitUntil(t, "the cached size is exact", func() bool { return getCachedSize(t, descriptor) == sizeLimit-fileSizeLimit+10 })
+	appendZeros(t, descriptor, fileSizeLimit-10)
 
-		for range 10 {
-			requireUnlessStalled(t, func() error {
-				localPath, remotePath = mounts.getPaths(rand.Text())
-				descriptor = openFile(t, localPath, flags)
-				appendZeros(t, descriptor, fileSizeLimit)
-				require.NoError(t, os.Truncate(remotePath, 0))
-				return getError(unix.Write(descriptor, []byte{0}))
-			})
-		}
-		appendZeros(t, descriptor, fileSizeLimit-1)
+	for range 10 {
+		descriptor, remotePath = openWithSize(sizeLimit - fileSizeLimit)
+		appendZeros(t, descriptor, fileSizeLimit)
+		truncateRemotely(remotePath)
+		appendZeros(t, descriptor, 1)
+	}
+	appendZeros(t, descriptor, fileSizeLimit-1)
 
-		requireUnlessStalled(t, func() error {
-			localPath, remotePath = mounts.getPaths(rand.Text())
-			writeFile(t, remotePath, make([]byte, fileSizeLimit))
-			unwritten := openFile(t, localPath, flags)
-			require.NoError(t, os.Truncate(remotePath, 0))
-			return getError(unix.Write(unwritten, []byte{0}))
-		})
-		require.ErrorIs(t, getError(unix.Write(descriptor, []byte{0})), unix.EFBIG)
-	})
+	unwritten, remotePath := openWithSize(sizeLimit)
+	truncateRemotely(remotePath)
+	appendZeros(t, unwritten, 1)
+	require.ErrorIs(t, getError(unix.Write(descriptor, []byte{0})), unix.EFBIG)
 }
 
 func TestFirstAppendUnderNewFileSizeLimitFollowsRemoteTruncation(t *testing.T) {

@@ -80,6 +80,7 @@ func (w *directWrite) storeInOrder(ctx context.Context, single *caller.Call, isP
 	w.server.countUninspected(w.request, inspectionError)
 	if err = w.storeAtEnd(ctx, single, caller.IsDenied(inspectionError)); err != nil {
 		w.recordAsynchronousFailure()
+		w.recordRefusal()
 		w.server.countAndLog(&w.server.refusedRequestCount, "a write failed whose arguments the mount cannot read", fmt.Errorf("%w; %w", err, inspectionError))
 	}
 	return nil, err
