@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -110,3 +111,18 @@ func RefreshLapsedCachesOf(t *testing.T, handler fuse.RawFileSystem) {
 		}
 	}
 }
+
+// NewInterceptedStart returns a replacement of Start that serves the mount through the handler that intercept returns.
+func NewInterceptedStart(intercept func(fuse.RawFileSystem) fuse.RawFileSystem) func(context.Context, Config) (*Mount, error) {
+	return func(_ context.Context, config Config) (*Mount, error) {
+		connection, err := openConnection(config.MountPoint, filesystemSubtype, config.Flags)
+		if err != nil {
+			return nil, err
+		}
+		server := newServer(config.FileSystem, connection, kernelBehavior{clampsSize: true, mapsDirectFiles: true}, config.Logger)
+		return startServing(server, intercept(server)), nil
+	}
+}
+
+// MaxBackgroundRequestCount is the number of background slots.
+const MaxBackgroundRequestCount = maxBackgroundRequestCount

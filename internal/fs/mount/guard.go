@@ -27,7 +27,7 @@ const (
 
 // StartGuard starts the guard, which ends with the mount. The program must begin with RunGuardIfRequested.
 func (m *Mount) StartGuard() error {
-	abortFile, err := openAbortFile(m.server.connection.device)
+	abortFile, err := openControlFile(m.server.connection.device, "abort")
 	if err != nil {
 		return err
 	}
@@ -65,9 +65,9 @@ func (m *Mount) StartGuard() error {
 	return nil
 }
 
-// openAbortFile opens the file of fusectl that aborts the connection of device.
-func openAbortFile(device uint64) (*os.File, error) {
-	name := fmt.Sprintf("%d/abort", unix.Minor(device))
+// openControlFile opens the file of fusectl with fileName for the connection of device.
+func openControlFile(device uint64, fileName string) (*os.File, error) {
+	name := fmt.Sprintf("%d/%s", unix.Minor(device), fileName)
 	file, openError := os.OpenFile(controlDirectory+name, os.O_WRONLY, 0)
 	if openError == nil {
 		return file, nil

@@ -76,6 +76,8 @@ type server struct {
 	ownReleases sync.Map
 	// lacksHandles reports that the mount may not open its nodes by handle.
 	lacksHandles atomic.Bool
+	// transferCount counts the direct READ and WRITE requests in service.
+	transferCount atomic.Int32
 	// hasSpliceBarriers is set by enableSpliceBarriers.
 	hasSpliceBarriers atomic.Bool
 
@@ -107,6 +109,7 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, kernel kernelB
 	s.refreshSlots, s.expirySlots, s.suspensionSlots = semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxSuspensionCount)
 	s.barrierSlots = semaphore.NewWeighted(maxCacheTaskCount)
 	s.background.Go(s.sweepSplitCalls)
+	s.background.Go(s.runSlotAdjustments)
 	s.background.Go(func() { runActiveClock(s.ctx) })
 	s.background.Go(func() { s.queuedCalls.runScans(s.ctx, fileSystem.GetStoreTimeout()) })
 	return s

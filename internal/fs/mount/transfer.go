@@ -26,6 +26,8 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 		// Only a direct read names a lock owner. Any other fills the page cache.
 		if input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
 			prepareInspection(input.Flags)
+			s.transferCount.Add(1)
+			defer s.transferCount.Add(-1)
 			if length, err = s.readDirectly(ctx, input, handle, destination); err == nil {
 				err = s.deliverRead(input, handle, destination[:length])
 			}
@@ -101,6 +103,8 @@ func (s *server) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uin
 			handle.node.cache.recordExclusiveRequest()
 		}
 		prepareInspection(input.Flags)
+		s.transferCount.Add(1)
+		defer s.transferCount.Add(-1)
 		handle.file.InheritFence(input.LockOwner)
 		write := s.beginDirectWrite(input, handle, data)
 		defer write.end()

@@ -64,6 +64,7 @@ func overlapsSegment(segments []unix.RemoteIovec, startAddress, endAddress uint6
 
 // queryMappings is hasMappedSegment for Linux 6.11 and later.
 func queryMappings(threadID uint32, segments []unix.RemoteIovec) (bool, error) {
+	defer beginAccess()()
 	descriptor, err := unix.Open(threadFile{threadID, "maps"}.getPath(), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return false, err

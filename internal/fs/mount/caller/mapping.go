@@ -19,5 +19,6 @@ func listMappings(threadID uint32) ([]*procfs.ProcMap, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer beginAccess()()
 	return inspectUnlessExecuting(threadID, process.ProcMaps)
 }

@@ -56,6 +56,7 @@ func sliceSegments(segments []unix.RemoteIovec, offset int64, length int) []unix
 // readSegments is copySegments for memory that the kernel has already read for the thread's call.
 // After an error, the caller must not use destination.
 func readSegments(threadID uint32, segments []unix.RemoteIovec, destination []byte) error {
+	defer beginAccess()()
 	_, err := inspectUnlessExecuting(threadID, func() (any, error) {
 		if hasServedPages.Load() && len(destination) > 0 && !isAnonymousMemory(threadID, segments) {
 			return nil, runWithoutDescriptors(func() error { return copySegments(threadID, segments, destination) })
