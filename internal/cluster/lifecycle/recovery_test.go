@@ -2,7 +2,6 @@ package lifecycle_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -19,7 +18,9 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/fsck"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
 	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -292,13 +293,18 @@ func (f *fixture) writeFile(fileSystem *fs.FileSystem, parent uint64, name strin
 	return file.GetInode()
 }
 
-func (f *fixture) countMarks() (markCount int) {
+// countMarks counts the keys that any running node has marked. Store.ScanMarks would omit a range between two leaders.
+func (f *fixture) countMarks() int {
+	keys, span := map[string]bool{}, engine.GetPrefixSpan([]byte{byte(engine.TableMark)})
 	for index := range f.CountNodes() {
-		if nodeStore := f.GetStore(index); nodeStore != nil {
-			require.NoError(f.t, nodeStore.ScanMarks(context.Background(), func(*wire.Row) bool { markCount++; return true }))
+		if f.GetStore(index) != nil {
+			require.NoError(f.t, raftlog.ScanRows(f.GetNode(index).GetEngine(), span.Start, span.End, func(key, _ []byte) (bool, error) {
+				keys[string(key)] = true
+				return true, nil
+			}))
 		}
 	}
-	return markCount
+	return len(keys)
 }
 
 func TestFilesystemIsUsableAfterLossOfAllReplicas(t *testing.T) {
