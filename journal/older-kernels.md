@@ -38,5 +38,5 @@ The new test exposed stalls of 1 s: after a write and a truncation, the mount wa
 
 - `TestCallsFailWithoutMajority` hung. A new thread for reading callers' memory closed its copy of a descriptor on the mount, and in 6.1 `fuse_flush` takes the inode lock, which the write held. Only a process that uses its own mount has such a descriptor. The thread now keeps it, and ends after one task.
 - Two tests of 1,500 rounds passed their timeout of 4 minutes with four clusters at once in the emulated guest. Alone they took 121 and 164 s. The guest now runs one test at a time, and trusts its TSC.
-- `TestBufferedReadIsOneSnapshot` gave `EIO` after a sync of 29 s. The emulator had used all 6 GiB of the guest, and on the host that test and two others reach a heap of 4.2 GB. The guest now has 12 GiB.
+- `TestBufferedReadIsOneSnapshot` gave `EIO` after a sync of 29 s. The guest had used all its 6 GiB, because finished parallel tests kept their in-memory disks: the package's heap grew to 14 GB on the host. A guest of 12 GiB and a longer timeout only hid that, and were undone. A test cluster now frees its disks when it stops.
 - With KVM, the guest printed nothing on a machine that was itself virtual. The script uses emulation.

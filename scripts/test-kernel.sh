@@ -49,14 +49,14 @@ cat >"$root/tests/run" <<END
 export PATH=/usr/sbin:/usr/bin:/sbin:/bin
 trap 'busybox poweroff -f' EXIT
 uname -sr
-for binary in /tmp/tests/*.test; do "\$binary" -test.timeout=80m -test.parallel=1 ${*@Q} || exit; done
+for binary in /tmp/tests/*.test; do "\$binary" -test.timeout=30m -test.parallel=1 ${*@Q} || exit; done
 echo 'All tests passed'
 END
 chmod +x "$root/init"
 (cd "$root" && find . | busybox cpio -o -H newc >../initramfs 2>/dev/null)
 
 # Emulation needs no privilege. Without tsc=reliable, every read of the clock would go to an emulated device.
-timeout --foreground 90m qemu-system-x86_64 -accel tcg -cpu max -smp 8 -m 12G -nodefaults -nic none -display none -no-reboot -serial stdio \
+timeout --foreground 1h qemu-system-x86_64 -accel tcg -cpu max -smp 8 -m 6G -nodefaults -nic none -display none -no-reboot -serial stdio \
 	-virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap \
 	-kernel "$kernel_directory/vmlinuz" -initrd "$directory/initramfs" -append 'console=ttyS0 quiet panic=-1 tsc=reliable mitigations=off no5lvl' \
 	</dev/null | tee "$directory/output"

@@ -17,6 +17,7 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
 const (
@@ -115,6 +116,11 @@ func (c *Cluster) close() {
 	for index := range c.CountNodes() {
 		if c.GetNode(index) != nil {
 			c.StopNode(index)
+		}
+		// Frees the disk, because a parallel test references its cluster until all others have finished.
+		if disk := c.GetDisk(index); !c.config.UsesRealDirectories {
+			require.NoError(c.t, disk.FS.RemoveAll(disk.Directory))
+			require.NoError(c.t, engine.SyncDirectory(disk.FS, "/"))
 		}
 	}
 }
