@@ -14,6 +14,8 @@ Letting that read end short at once was tried first. It showed zeros beyond the 
 
 After another mount's truncation, a local truncation or `fallocate` can still keep the kernel from taking the lower size. After 1 s a page fault then gets the short page. A splice would show its zeros, so its read fails, and the kernel repeats that once.
 
-**What remains.** If two mounts with dirty pages of one file truncate it at once, neither kernel can drop those pages before its own call has returned, and no request follows the reply within that call. One call returns after 2 s, and the other mount's pages are outdated until its own call returns.
+If two mounts with dirty pages of one file truncate it at once, neither kernel can drop those pages before its own call has returned. One call therefore returned after 2 s, while the other mount's pages were outdated. A mount whose refresh has waited 1.2 s behind its own committed truncation now acknowledges the change by an expiry, which locks those pages behind a [barrier](t82-reconnection-shortens-file.md). Both calls wait in full, and took 1.23 s. The size is inflated meanwhile.
 
-**Tests.** `TestTruncationDoesNotWaitForPageThatBecomesDirtyMeanwhile`, `TestTruncationFailsNoReadOfRemainingBytes`, `TestTruncationExposesNoZerosToSplice`, `TestConcurrentCallsLoseNoBytes`.
+**What remains.** The early return after 2 s is still needed without barriers, above 2,048 dirty pages, and for a file that is open under several names on one mount.
+
+**Tests.** `TestTruncationDoesNotWaitForPageThatBecomesDirtyMeanwhile`, `TestTruncationFailsNoReadOfRemainingBytes`, `TestTruncationExposesNoZerosToSplice`, `TestConcurrentCallsLoseNoBytes`, `TestSimultaneousTruncationsWithDirtyPagesAreVisibleAtOnce`, and the expected failure `TestSimultaneousTruncationsWithoutBarriersAreVisibleAtOnce`.

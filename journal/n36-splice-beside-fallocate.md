@@ -12,4 +12,6 @@
 
 A local truncation sufficed if the mount stalled for about a second. `TestTruncationFailsNoReadOfRemainingBytes` failed once at a load average near 400. With random pauses of up to 1 s it failed 6 of 96 runs. The timeouts now [omit such pauses](t53-stalled-mount-loses-stores.md), and 54 runs with pauses of 0.5 to 1.6 s passed.
 
-**Test.** `TestSpliceBesideAllocationsOutlastsAnExpiry`.
+An expiry just after the reply to a truncation also sufficed. It kept the read from ending, waited 0.4 s for the truncation, and then inflated the size. It now lets the reads end during that wait, and drops the pages again afterwards.
+
+**Tests.** `TestSpliceBesideAllocationsOutlastsAnExpiry`, `TestPageReadEndsWhileAnExpiryWaitsForATruncation`.

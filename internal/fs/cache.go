@@ -37,7 +37,7 @@ type Cache interface {
 	Expire()
 }
 
-// BlockableCache is a Cache whose Refresh waits for its reads in progress.
+// BlockableCache is a Cache whose Refresh waits for its reads and changes in progress.
 type BlockableCache interface {
 	// IsBlocked reports whether the cluster is late with one of those. Other clients then wait only for Expire.
 	IsBlocked() bool

@@ -32,8 +32,9 @@ type pageInterval struct{ offset, endOffset int64 }
 type expiryState struct {
 	// expiryCount counts the calls of Expire, and runningExpiryCount those that have not returned.
 	expiryCount, runningExpiryCount int
-	// droppingCount counts those that are dropping pages.
-	droppingCount int
+	// droppingCount counts those that are dropping pages. It was last 0 at droppingStartTime, an active time.
+	droppingCount     int
+	droppingStartTime time.Time
 	// heldWriteback is nil, or the pages of that writeback. See heldwriteback.go.
 	heldWriteback *pageInterval
 	// lockedPages counts the invalidations of single pages that have not returned, by offset. See lockedpages.go.
@@ -67,11 +68,14 @@ func (c nodeCache) Expire() {
 	for startTime := time.Now(); c.loweringCount.Load() > 0 && time.Since(startTime) < blockedExpiryDelay; {
 		time.Sleep(kernelPollInterval)
 	}
-	hasPages, threadIDs := c.beginExpiry()
-	defer c.endExpiry()
-	if hasPages {
-		c.dropExpiredPages(threadIDs)
+	c.dropExpiredPages(c.beginExpiry())
+	if c.mayTruncationAwaitRead() {
+		// Nothing can lower an inflated size for that read until the truncation has had its page, and it cannot end during an expiry.
+		c.endExpiry()
+		c.waitForExactReply()
+		c.dropExpiredPages(c.beginExpiry())
 	}
+	defer c.endExpiry()
 	if s.expirySlots.Acquire(s.ctx, 1) != nil {
 		return
 	}
@@ -100,7 +104,9 @@ func (c *kernelCache) beginExpiry() (hasPages bool, shortReadThreadIDs []uint32)
 	c.expiryCount, c.runningExpiryCount, c.resizeSequence = c.expiryCount+1, c.runningExpiryCount+1, c.resizeSequence+2
 	c.allowSizeLocked(fs.MaxFileSize)
 	if c.hasPages {
-		c.droppingCount++
+		if c.droppingCount++; c.droppingCount == 1 {
+			c.droppingStartTime = getActiveTime()
+		}
 	}
 	return c.hasPages, c.shortReadThreadIDs
 }
@@ -111,8 +117,23 @@ func (c *kernelCache) endExpiry() {
 	c.runningExpiryCount, c.resizeSequence = c.runningExpiryCount-1, c.resizeSequence+2
 }
 
-// dropExpiredPages returns once an inflation can expose no zeros. shortReadThreadIDs is the result of beginExpiry.
-func (c nodeCache) dropExpiredPages(shortReadThreadIDs []uint32) {
+// mayTruncationAwaitRead reports whether the kernel may be waiting for a page read after the reply to a truncation.
+func (c *kernelCache) mayTruncationAwaitRead() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.mayZeroPagesLocked() && !c.update.isPresumedApplied(c.update.replyTime, outageReplyTimeout)
+}
+
+// isDroppingLongerThanLocked reports whether an expiry has been dropping pages for over duration of active time.
+func (c *kernelCache) isDroppingLongerThanLocked(duration time.Duration) bool {
+	return c.droppingCount > 0 && getActiveDuration(c.droppingStartTime) > duration
+}
+
+// dropExpiredPages returns once an inflation can expose no zeros. Its arguments are the results of beginExpiry.
+func (c nodeCache) dropExpiredPages(hasPages bool, shortReadThreadIDs []uint32) {
+	if !hasPages {
+		return
+	}
 	s := c.server
 	if s.expirySlots.Acquire(s.ctx, 1) == nil {
 		c.dropPagesAroundReads(0, true)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -54,3 +55,45 @@ func DropUnstablePages(cache any) {
 	c.mutex.Unlock()
 	c.beginRaise(0)
 }
+
+// BlockRefreshes delays those of cache until release is called.
+func BlockRefreshes(cache any) (release func()) {
+	cache.(nodeCache).refreshLock.lock()
+	return cache.(nodeCache).refreshLock.unlock
+}
+
+// InterruptSubscription runs change while cache has no subscription, and returns a new one that is not confirmed.
+func InterruptSubscription(cache any, change func()) *fs.CacheSet {
+	c := cache.(nodeCache)
+	c.mutex.Lock()
+	c.unsubscribeLocked()
+	c.mutex.Unlock()
+	change()
+	return c.subscribe()
+}
+
+// IsLowering reports whether a stat is lowering the cached size of cache.
+func IsLowering(cache any) bool { return cache.(nodeCache).loweringCount.Load() > 0 }
+
+// AddBlockedRead makes cache count a page read as blocked, until remove is called.
+func AddBlockedRead(cache any) (remove func()) {
+	c := cache.(nodeCache)
+	remove = c.watchPageRead()
+	for isCounted := false; !isCounted; time.Sleep(retryInterval) {
+		c.mutex.Lock()
+		isCounted = c.blockedReadCount > 0
+		c.mutex.Unlock()
+	}
+	return remove
+}
+
+// DisableSpliceBarriersOf is Mount.DisableSpliceBarriers for the handler that StartIntercepted passes on.
+func DisableSpliceBarriersOf(handler fuse.RawFileSystem) {
+	handler.(*server).hasSpliceBarriers.Store(false)
+}
+
+// GetSubscription returns that of cache.
+func GetSubscription(cache any) *fs.CacheSet { return cache.(nodeCache).subscribe() }
+
+// CountExpiries returns the number of those that have begun for cache.
+func CountExpiries(cache any) int { return cache.(nodeCache).getExpiryCount() }

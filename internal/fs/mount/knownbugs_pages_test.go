@@ -48,29 +48,26 @@ func TestAsynchronousReadIntoMappingSurvivesTheDropOfItsPages(t *testing.T) {
 	})
 }
 
-// Each kernel holds back the writeback for which the other mount's truncation waits.
-func TestSimultaneousTruncationsWithDirtyPagesAreVisibleAtOnce(t *testing.T) {
-	expectIntermittentFailureOnMounts(t, "N31", func(t *testing.T, mounts mountPair) error {
-		length := 2 * os.Getpagesize()
-		for roundIndex := range 3 {
-			var descriptors [2]int
-			var mappings [2][]byte
-			var results [2]error
-			name, sink := fmt.Sprint("/file", roundIndex), openFile(t, "/dev/null", unix.O_WRONLY)
-			writeFile(t, mounts[0]+name, make([]byte, length))
-			for index, mountPoint := range mounts {
-				descriptors[index], mappings[index] = mapForWriting(t, mountPoint+name, length)
-			}
-			mappings[0][0], mappings[1][1] = 1+mappings[0][length-1], 1+mappings[1][length-1]
-			runConcurrently(len(mounts), func(index int) {
-				assert.NoError(t, unix.Ftruncate(descriptors[index], int64(length/2)))
-				if count, _ := unix.Sendfile(sink, descriptors[1-index], new(int64(length-1)), 1); count > 0 {
-					results[index] = errors.New("the other mount has served a removed byte")
-				}
-			})
-			if err := errors.Join(results[:]...); err != nil {
-				return err
-			}
+// One call must return before the other mount has dropped its dirty page.
+func TestSimultaneousTruncationsWithoutBarriersAreVisibleAtOnce(t *testing.T) {
+	err := checkSimultaneousTruncations(t, false)
+	knownbug.ExpectIntermittentFailure(t, "N31", func() error { return err })
+}
+
+// The stat zeroes the rest of the page after its read, which therefore must not show the append.
+func TestLoweringThatOutlastsAnOutageHidesNoAppend(t *testing.T) {
+	sink := openFile(t, os.DevNull, unix.O_WRONLY)
+	file := startGrowingFile(t)
+	releaseRead := file.blockLowering(t, func() { assert.NoError(t, getError(unix.Sendfile(sink, file.descriptor, new(int64), 1))) })
+	file.cluster.Network.Isolate(file.mountClient.Name)
+	file.write(t, []byte("new"), int64(len("old")))
+	getResult := startSplice(t, file.descriptor)
+	time.Sleep(unblockedCallDelay)
+	file.cluster.Heal()
+	releaseRead()
+	knownbug.ExpectIntermittentFailure(t, "T82", func() error {
+		if actual := getResult(); string(actual) != "oldnew" {
+			return fmt.Errorf(`sendfile gave %.20q instead of "oldnew"`, actual)
 		}
 		return nil
 	})

@@ -35,7 +35,8 @@ func startGrowingFile(t *testing.T) *growingFile {
 	requireFUSE(t)
 	requireWritableMappings(t)
 	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
-	f := &growingFile{fileSystem: openFileSystem(t, cluster)}
+	f := &growingFile{remoteFile: remoteFile{cluster: cluster, mountClient: cluster.StartClient()}}
+	f.fileSystem = openFileSystemOn(t, f.mountClient)
 	f.path = mount.StartIntercepted(t, f.fileSystem, func(handler fuse.RawFileSystem) fuse.RawFileSystem {
 		f.RawFileSystem = handler
 		return f
@@ -115,28 +116,34 @@ func TestRefreshToOlderVersionKeepsStoresToSplicedBytes(t *testing.T) {
 	requireContent(t, file.path, make([]byte, len(file.mapping)))
 }
 
+// blockLowering makes a stat that has lowered the inflated size wait for the page read of readPage.
+func (f *growingFile) blockLowering(t *testing.T, readPage func()) (releaseRead func()) {
+	_, releaseLowering := blockNextCall(t, &f.hook)
+	pageRead, releaseRead := blockNextCall(t, &f.beforeRead)
+	f.getCache().Expire()
+	f.calls.Go(readPage)
+	pageRead.wait(t, "page read")
+	releaseLowering()
+	f.startStat(t)
+	// An overloaded machine can let the subscription expire, which inflates the size before this sees it.
+	for range 1000 {
+		if time.Sleep(time.Millisecond); getCachedSize(t, f.descriptor) == int64(len("old")) {
+			break
+		}
+	}
+	return releaseRead
+}
+
 // The stat that has lowered the size zeroes the rest of the page only after the reply to the page read.
 func TestLoweringThatOutlastsAnExpiryZeroesNoAppend(t *testing.T) {
 	file := startGrowingFile(t)
 	pipeReader, pipeWriter, err := os.Pipe()
 	require.NoError(t, err)
 	defer pipeReader.Close()
-	_, releaseLowering := blockNextCall(t, &file.hook)
-	pageRead, releaseRead := blockNextCall(t, &file.beforeRead)
-	file.getCache().Expire()
-	file.calls.Go(func() {
+	releaseRead := file.blockLowering(t, func() {
 		defer pipeWriter.Close()
 		assert.NoError(t, getError(unix.Splice(file.descriptor, new(int64), int(pipeWriter.Fd()), nil, len(file.mapping), 0)))
 	})
-	pageRead.wait(t, "page read")
-	releaseLowering()
-	file.startStat(t)
-	// An overloaded machine can let the subscription expire, which inflates the size before this sees it.
-	for range 1000 {
-		if time.Sleep(time.Millisecond); getCachedSize(t, file.descriptor) == int64(len("old")) {
-			break
-		}
-	}
 	file.getCache().Expire()
 	file.commitAppend(t)
 	releaseRead()
@@ -195,4 +202,36 @@ func TestDelayedRefreshKeepsAppendsOfAnOutage(t *testing.T) {
 		file.write(t, []byte("new"), int64(len("old")))
 		waitUntil(t, "the size is inflated", func() bool { return getCachedSize(t, descriptor) == fs.MaxFileSize })
 	}, func() { assert.GreaterOrEqual(t, getCachedSize(t, descriptor), int64(len("oldnew"))) })
+}
+
+// Writers do not wait for a mount that has yet to renew its subscription, so a lowered size could be outdated at once.
+func TestPageReadRenewsTheSubscriptionBeforeEachLowering(t *testing.T) {
+	file := startGrowingFile(t)
+	cache := file.getCache()
+	defer mount.BlockRefreshes(cache)()
+	firstLowering, releaseFirst := blockNextCall(t, &file.hook)
+	cache.Expire()
+	getResult := startSplice(t, file.descriptor)
+	firstLowering.wait(t, "first lowering")
+	set := mount.InterruptSubscription(cache, func() { file.write(t, []byte("new"), int64(len("old"))) })
+	cache.Expire()
+	waitUntil(t, "no earlier stat is running", func() bool { return !mount.IsLowering(cache) })
+	file.hook.Store(new(func() {
+		assert.False(t, mount.IsLowering(cache) && set.CountLapses() == 0, "a lowering precedes the first grant")
+	}))
+	releaseFirst()
+	require.Contains(t, []string{"old", "oldnew"}, string(getResult()))
+}
+
+// The lowered size would stay in use after the writer had returned.
+func TestNoChangeIsAcknowledgedByExpiryDuringALowering(t *testing.T) {
+	sink := openFile(t, os.DevNull, unix.O_WRONLY)
+	file := startGrowingFile(t)
+	cache := file.getCache().(fs.BlockableCache)
+	defer file.blockLowering(t, func() { assert.NoError(t, getError(unix.Sendfile(sink, file.descriptor, new(int64), 1))) })()
+	if getCachedSize(t, file.descriptor) == fs.MaxFileSize || !mount.IsLowering(cache) {
+		t.Skip("a stall of the machine has prevented the lowering")
+	}
+	defer mount.AddBlockedRead(cache)()
+	require.False(t, cache.IsBlocked() && mount.IsLowering(cache))
 }

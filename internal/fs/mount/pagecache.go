@@ -43,11 +43,13 @@ type pageState struct {
 	blockedReadCount int
 }
 
-// IsBlocked implements fs.BlockableCache.
-func (c *kernelCache) IsBlocked() bool {
+// IsBlocked implements fs.BlockableCache. A committed truncation holds back the dirty pages while it waits for
+// other mounts, which can be doing the same. An expiry keeps splices from those pages only with a barrier.
+func (c nodeCache) IsBlocked() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.blockedReadCount > 0 && c.loweringCount.Load() == 0 // An expiry cannot undo that lowering.
+	isTruncating := !c.truncationCommitTime.IsZero() && c.server.hasSpliceBarriers.Load()
+	return (c.blockedReadCount > 0 || isTruncating) && c.loweringCount.Load() == 0 // An expiry cannot undo that lowering.
 }
 
 // watchPageRead counts a read as blocked from blockedReadDuration until the first call of stop.

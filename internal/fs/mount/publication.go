@@ -92,6 +92,14 @@ func (c nodeCache) publishUnlessBlocking(ctx context.Context, state *inodeState,
 // publishTruncation is publishUnlessBlocking for a truncation, which must wait in full unless that is a deadlock.
 func (c nodeCache) publishTruncation(ctx context.Context, state *inodeState) error {
 	return c.publishUnlessBlocking(ctx, state, func(waitDuration time.Duration) bool {
-		return waitDuration > truncationCycleDelay && c.refreshLock.isHeldLongerThan(kernelTimeout)
+		return waitDuration > truncationCycleDelay && c.refreshLock.isHeldLongerThan(kernelTimeout) && !c.canAcknowledgeByExpiry()
 	})
+}
+
+// canAcknowledgeByExpiry reports whether no change has to wait for the node's blocked refresh. One through another node would.
+func (c nodeCache) canAcknowledgeByExpiry() bool {
+	c.mutex.Lock()
+	isExpiryBlocked := c.isDroppingLongerThanLocked(kernelTimeout)
+	c.mutex.Unlock()
+	return !isExpiryBlocked && c.IsBlocked() && len(c.server.fileSystem.ListCaches(c.node.inode)) == 1
 }

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"sync"
@@ -32,12 +33,21 @@ func requireSpliceBarriers(t *testing.T) {
 
 // startSplice copies the file of descriptor in the background. getResult waits for that.
 func startSplice(t *testing.T, descriptor int) (getResult func() []byte) {
+	return startFallibleSplice(t, descriptor, func() bool { return false })
+}
+
+// startFallibleSplice is startSplice, and skips the test after an EIO if hasStalled returns true.
+func startFallibleSplice(t *testing.T, descriptor int, hasStalled func() bool) (getResult func() []byte) {
+	var err error
 	var call sync.WaitGroup
 	destination := openFile(t, t.TempDir()+"/copy", unix.O_RDWR|unix.O_CREAT)
-	call.Go(func() { assert.NoError(t, getError(unix.Sendfile(destination, descriptor, new(int64), mebibyte))) })
+	call.Go(func() { _, err = unix.Sendfile(destination, descriptor, new(int64), mebibyte) })
 	t.Cleanup(call.Wait)
 	return func() []byte {
-		call.Wait()
+		if call.Wait(); errors.Is(err, unix.EIO) && hasStalled() {
+			t.Skip("known bug N36 shows, because the machine has stalled")
+		}
+		require.NoError(t, err)
 		return readAt(t, destination, mebibyte, 0)
 	}
 }

@@ -20,7 +20,7 @@ import (
 const (
 	// pageReadCycleDelay exceeds the time for which a dead or cut-off mount delays a change.
 	pageReadCycleDelay = wire.SubscriptionDuration + 150*time.Millisecond
-	// truncationCycleDelay leaves the page reads time to end a cycle first.
+	// truncationCycleDelay leaves an expiry (see IsBlocked) and the failure of a buffered read time to end a cycle first.
 	truncationCycleDelay = pageReadCycleDelay + 150*time.Millisecond
 )
 
@@ -107,9 +107,6 @@ func (c nodeCache) waitToLowerSize(ctx context.Context, size int64, state trunca
 		case state.truncationCommitTime.IsZero() || time.Since(state.truncationCommitTime) < pageReadCycleDelay:
 		case len(c.listBufferedReads(noLimit)) > 0:
 			return fmt.Errorf("the truncation of inode %#x has not lowered its cached size within %s", c.node.inode, pageReadCycleDelay)
-		default:
-			// The truncation may be waiting for another mount's, and that for this read. As on a local filesystem, a splice can then end in zeros.
-			return nil
 		}
 	}
 }
@@ -215,7 +212,8 @@ func (c nodeCache) prepareUpdateReply(update *attributeUpdate, attributes *fs.At
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// An expiry that is still dropping pages may be waiting for this reply, and waits for its application before it inflates the size.
-	precedesInflation := isTruncation && c.droppingCount > 0 && c.droppingCount == c.runningExpiryCount && c.set != nil && !c.set.HasExpired()
+	precedesInflation := isTruncation && c.isDroppingLongerThanLocked(outageReplyTimeout) &&
+		c.droppingCount == c.runningExpiryCount && c.set != nil && !c.set.HasExpired()
 	if c.expiryCount != expiryCount || c.needsInflationLocked() && !precedesInflation {
 		return nil
 	}

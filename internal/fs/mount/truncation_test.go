@@ -81,7 +81,7 @@ func (c *callbackCache) Refresh(_ context.Context, version fs.ContentVersion) er
 func (*callbackCache) Expire() {}
 
 // runAfterNextCommit calls function between the commit of the file's next change and the return of its call.
-func (f *remoteFile) runAfterNextCommit(t *testing.T, function func()) {
+func (f *remoteFile) runAfterNextCommit(t *testing.T, function func()) *fs.CacheSet {
 	subscriber := openFileSystem(t, f.cluster)
 	_, attributes, err := subscriber.OpenPath(t.Context(), fs.Credentials{}, "/file", unix.O_RDONLY, 0)
 	require.NoError(t, err)
@@ -93,6 +93,7 @@ func (f *remoteFile) runAfterNextCommit(t *testing.T, function func()) {
 	}})
 	_, err = set.Confirm(t.Context(), attributes.GetContentVersion(), true)
 	require.NoError(t, err)
+	return set
 }
 
 func TestTruncationDoesNotWaitForPageThatBecomesDirtyMeanwhile(t *testing.T) {
