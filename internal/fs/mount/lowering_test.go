@@ -235,3 +235,15 @@ func TestNoChangeIsAcknowledgedByExpiryDuringALowering(t *testing.T) {
 	defer mount.AddBlockedRead(cache)()
 	require.False(t, cache.IsBlocked() && mount.IsLowering(cache))
 }
+
+// No refresh lowers the size of a node without readers, so the reply to a stat must.
+func TestStatLowersTheSizeAfterTheLastReaderHasClosed(t *testing.T) {
+	file := startRemoteFile(t)
+	file.write(t, []byte("old"), 0)
+	descriptor, inode := openFile(t, file.path, unix.O_WRONLY), file.writer.GetInode()
+	require.NoError(t, unix.Close(openDescriptor(t, file.path, unix.O_RDWR)))
+	waitUntil(t, "the reader is released", func() bool { return len(file.mount.GetFileSystem().ListCaches(inode)) == 0 })
+	truncateRemotely(t, openFileSystem(t, file.cluster), inode, 1)
+	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
+	require.EqualValues(t, 1, getCachedSize(t, descriptor))
+}

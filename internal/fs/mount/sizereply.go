@@ -90,7 +90,8 @@ func (c nodeCache) admitReplySize(version fs.ContentVersion) int64 {
 	var mayDiscardStores bool
 	c.admitSize(size, func() {
 		c.recordSizeLocked(size)
-		mayDiscardStores = c.mayBeDirty && size < c.stableSize // An expiry has kept correctCache from lowering the size.
+		// An expiry has kept correctCache from lowering the size. A mapping counts as a reader.
+		mayDiscardStores = c.mayBeDirty && c.readerCount > 0 && size < c.stableSize
 	})
 	if mayDiscardStores {
 		c.server.connection.invalidateAttributes(c.node.id)
