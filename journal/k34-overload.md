@@ -21,11 +21,27 @@ With a delay of 1 s, the first write at first took 25 s in a fifth of the runs: 
 
 Three real nodes each ran for 50 ms and were stopped for 0.5 to 1.5 s, in turn, for 40 s. In two runs before, the mounts declared a node unreachable 199 times each, the longest calls took 39 and 30 s, and 0 and 4 gave `EIO`. Afterwards it was 12 and 25 times, 23 and 18 s, and no error.
 
-A tester found that a failure 5 s after an overload stalled writes for 3 s. A slow handshake extends the timeout for 30 s, which a fast pong now ends. That run was not repeated.
+A tester found that a failure 5 s after an overload stalled writes for 3 s. A slow handshake extends the timeout for 30 s, which a fast pong now ends. That still left 3 to 5 s in virtual time, because a client with few calls sent no ping. It now pings a slow peer until the answers are fast, and 90 such failovers took about 1 s at most (`TestOverloadEndsForAnIdleClient`).
+
+The probe of an unreachable node became its request connection, so heartbeats waited for a second handshake. It now becomes the control connection. Alone, that made 37 of 200 first writes fail, because the election again began before the delay was known. Three round trips instead of four for every timeout fixed that, but took three cuts in a row for an overload (`TestFailedRelayIsReplaced`). Now only the election's timeout uses three, and 1,500 first writes took 18 to 21 s.
+
+After those elections, placement balanced the leaders. Each transfer timed out after 0.5 s, which cost another election. Transfers, pushes of locks and the fetch of a clock now have growing timeouts too. A transfer that succeeded still stalled its range for 4 to 8 s at that delay, so an overloaded leader refuses them.
 
 **Cost.** A real failure during an overload is detected two round trips later. A slow peer gets up to ten pings a second.
 
-**What remains.** The first silences cannot be told from failures, so a sudden overload still costs a reconnection and an election. With a proxy that added 1 s each way, a tester's first writes gave `EIO` in 2 of 3 real runs. At 0.85 s they took 19 to 22 s. A one-way delay of 1.5 s exceeds the timeout of a probe, and gives `EIO`. A `mkdir` would take 18 s of its 25 there.
+**What remains.** The first silences cannot be told from failures, so a sudden overload still costs a reconnection and an election. A one-way delay of 1.5 s exceeds the timeout of a probe, and gives `EIO`. A `mkdir` would take 18 s of its 25 there.
+
+## Grants that end before they arrive
+
+An independent test added 0.3 s to each direction of every link. Six of eight first writes gave `EIO` after 32 s, and so did `open`. The timeouts of delegations were suspected, wrongly: each only selects the ordinary path.
+
+**Cause.** A mount answers once its subscription is valid. At that delay the leader has no lease, so a grant lasts 1.15 s from the start of a request that takes 1.2 s. Formerly the leaders kept changing, and why some calls then succeeded was not traced.
+
+**Fix** (`kvclient/subscription_extension.go`). After three renewals of 0.35 s or more, or one in a known overload, a subscriber stores three times that duration, at most 5 s, in its registration. The leader adds it to each grant, and its successors to their wait. Three fast renewals end it. A grant is used only until 8 s after the session's last heartbeat began, because the key ends with the session. A subscriber that can use none acknowledges changes by its expiry, or its renewals would block the writers for good.
+
+Answering without a subscription was rejected by reasoning: page reads, `lseek` and `SETATTR` need one.
+
+**Cost.** A writer waits up to 6.7 s for a mount that fails while it is that slow, or seconds afterwards. For 6.15 s after a failover, instead of 1.15 s, each write scans its file's registrations. That was not timed. While a truncation waits for over 1.85 s, a splice on its own mount can end in zeros, as it could behind a slow live subscriber.
 
 ## Expiring subscriptions
 
@@ -37,7 +53,7 @@ A registered subscription had no expiry in 30 s at a one-way delay of 0.18 s. In
 | Register after the first slow grant | 0, 0 | 4, 5 | 6, 7 | 12, 13 |
 | Also renew 0.35 s before the expiry | 0, 0 | 0, 0 | 8, 8 | 12, 9 |
 
-Neither was kept: they add requests to an overload, for 20 ms of tolerance. At 0.2 s, the round trip to the followers and that to the client exceed the lease of 0.63 s, so every grant has expired on arrival. Registering before the first use would cost each open three commits. And a writer must stop waiting for a dead mount within 2 s, so some delay ends every subscription. An expiry drops cached pages, and gives no wrong answer.
+Neither was kept: they add requests to an overload, for 20 ms of tolerance. At 0.2 s, the round trip to the followers and that to the client exceed the lease of 0.63 s, so every grant has expired on arrival. Registering before the first use would cost each open three commits. An expiry drops cached pages, and gives no wrong answer.
 
 ## Strict soaks on a saturated machine
 
@@ -52,6 +68,4 @@ Of seed 35's calls, 115 fell in five minutes in which the hypervisor took up to 
 
 ## Tests
 
-`TestOverloadedClusterServesWrites` gave `EIO` before. Its first write is too close to the timeout, and is marked as an intermittent failure. `TestFastPongEndsTheTimeoutOfASlowHandshake` failed before. `TestTimeoutGrowsOnlyWhileMostPeersStallRepeatedly` and `TestOverloadExtendsTheEpochButNoGrant` cover the limits. `TestNewSubscriptionOutlastsAnOverload` is an expected failure.
-
-A later independent test added 0.3 s in each direction to the links of newly created files. Six of eight first writes gave `EIO` after 32 s. Before this fix all eight succeeded, after 25 to 31 s. The cause is not traced; the fixed timeouts of delegations are suspected. The fix stays, because without it no call was served at higher delays. `delay_fails_first_write` in `make known-bugs` shows it.
+`TestOverloadedClusterServesWrites` gave `EIO` before. The rest of `fs/overload_test.go` covers extensions: `TestNextLeadersWaitForAnExtendedSubscription` finds a stale cache if a successor ignores them. `TestFastPongEndsTheTimeoutOfASlowHandshake` failed before. `TestTimeoutGrowsOnlyWhileMostPeersStallRepeatedly` and `TestOverloadExtendsTheEpochButNoGrant` cover the limits. `TestNewSubscriptionOutlastsAnOverload` is an expected failure.

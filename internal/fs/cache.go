@@ -15,8 +15,8 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// maxHeartbeatAge is the age of the last heartbeat up to which a session outlasts wire.SubscriptionDuration.
-const maxHeartbeatAge = 5 * time.Second
+// minSessionLifetime is the least time from the start of a successful heartbeat to the expiry of its session.
+const minSessionLifetime = 8 * time.Second
 
 // ContentVersion identifies a state of a file's bytes, and holds its size.
 type ContentVersion = wire.HeaderVersion
@@ -58,6 +58,8 @@ type CacheSet struct {
 type registration struct {
 	sessionID uint64
 	timestamp int64
+	// extension is negative after a change of the key has begun.
+	extension time.Duration
 }
 
 // AddCache adds cache to the set of inode, which must be open. The caller must call Confirm before
@@ -133,11 +135,10 @@ func (s *CacheSet) IsBlocked() bool {
 }
 
 // GetRegistrationKey implements kvclient.Subscriber.
-func (s *CacheSet) GetRegistrationKey() []byte {
-	if clock.Now().Sub(*s.fileSystem.session.heartbeatTime.Load()) >= maxHeartbeatAge {
-		return nil
-	}
-	return s.findStoredKey()
+func (s *CacheSet) GetRegistrationKey() (key []byte, retentionEnd clock.Instant) {
+	// The heartbeat is read first, so that it is not one of a later session.
+	retentionEnd = s.fileSystem.session.heartbeatTime.Load().Add(minSessionLifetime)
+	return s.findStoredKey(), retentionEnd
 }
 
 // ForgetRegistration implements kvclient.Subscriber.
@@ -152,17 +153,21 @@ func (s *CacheSet) findStoredKey() []byte {
 }
 
 // Register implements kvclient.Subscriber. The key depends on the session's pin, and is deleted with it at the latest.
-func (s *CacheSet) Register(ctx context.Context, clientID uint64) error {
+func (s *CacheSet) Register(ctx context.Context, clientID uint64, extension time.Duration) error {
 	f, inode := s.fileSystem, s.open.inode
 	return s.open.runExclusively(ctx, func(ctx context.Context) error {
-		if len(*s.caches.Load()) == 0 || s.findStoredKey() != nil {
+		stored := s.registration.Load()
+		if len(*s.caches.Load()) == 0 || stored != nil && stored.extension == extension && s.findStoredKey() != nil {
 			return nil
+		}
+		if stored != nil {
+			s.registration.CompareAndSwap(stored, &registration{stored.sessionID, stored.timestamp, -1})
 		}
 		sessionID, err := f.pinInode(ctx, s.open)
 		if err != nil {
 			return err
 		}
-		fields := []int64{wire.SubscriberFieldClientID: int64(clientID)}
+		fields := []int64{wire.SubscriberFieldClientID: int64(clientID), wire.SubscriberFieldExtension: int64(extension)}
 		outcome, err := f.kv.Commit(ctx, &wire.Transaction{AnchorGroup: inode, Operations: []*wire.Operation{
 			kvclient.Check(inode, schema.PinKey(sessionID), kvclient.Exists()),
 			kvclient.Put(inode, schema.SubscriberKey(sessionID), &wire.Value{Fields: fields}),
@@ -170,7 +175,7 @@ func (s *CacheSet) Register(ctx context.Context, clientID uint64) error {
 		if err != nil {
 			return kvclient.IgnoreConditionError(err) // Without a pin, the subscription stays unregistered.
 		}
-		if s.registration.Store(&registration{sessionID, outcome.Timestamp}); len(*s.caches.Load()) == 0 {
+		if s.registration.Store(&registration{sessionID, outcome.Timestamp, extension}); len(*s.caches.Load()) == 0 {
 			s.unregister()
 		}
 		return nil

@@ -3,31 +3,109 @@ package fs_test
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // The delay of each message stands for the time for which its receiver waits for a processor.
 func TestOverloadedClusterServesWrites(t *testing.T) {
-	var firstWriteErr error
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		client := cluster.openClient()
 		file := client.openFile("file")
 		cluster.Network.SetLatency(time.Second, 0)
 		defer cluster.Network.SetLatency(0, 0)
-		// The first write also waits for reconnections and an election, which leave it as little as 2 s of its timeout.
-		firstWriteErr = writeAt(t, file, []byte{1}, 0)
+		// The first write also waits for reconnections and an election.
+		require.NoError(t, writeAt(t, file, []byte{1}, 0))
 		require.NoError(t, writeAt(t, file, []byte{1}, 0))
 		// These commit in several ranges.
 		for index := range 4 {
 			client.makeDirectory(strconv.Itoa(index))
 		}
 	})
-	knownbug.ExpectIntermittentFailure(t, "K34", func() error { return firstWriteErr })
+}
+
+// addSlowCache subscribes while a renewal takes 1.2 s, which exceeds a grant without an extension.
+func addSlowCache(cluster *testCluster, reader *testClient) *testCache {
+	cluster.Network.SetLatency(300*time.Millisecond, 0)
+	cluster.t.Cleanup(func() { cluster.Network.SetLatency(0, 0) })
+	time.Sleep(15 * time.Second)
+	cache := reader.addCache("file", true)
+	time.Sleep(10 * time.Second)
+	return cache
+}
+
+func TestSlowSubscriberKeepsItsCache(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file := cluster.openClient().openFile("file")
+		cache := addSlowCache(cluster, cluster.openClient())
+		expiryCount := cache.countExpiries()
+		for range 5 {
+			appendAndCheck(t, file, cache)
+		}
+		require.Equal(t, expiryCount, cache.countExpiries())
+	})
+}
+
+func TestNextLeadersWaitForAnExtendedSubscription(t *testing.T) {
+	for _, changes := range []string{"", "transfer", "split", "failover", "failover transfer", "failover split"} {
+		t.Run(changes, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				file, reader := cluster.openClient().openFile("file"), cluster.openClient()
+				cache, inode := addSlowCache(cluster, reader), file.GetInode()
+				require.False(t, cache.set.HasExpired())
+				cluster.Network.Isolate(reader.process.Name)
+				cluster.Network.SetLatency(0, 0)
+				for change := range strings.FieldsSeq(changes) {
+					switch leaderIndex := cluster.WaitForLeader(inode); change {
+					case "transfer":
+						cluster.TransferLeadership(inode, (leaderIndex+1)%cluster.CountNodes())
+					case "split":
+						cluster.SplitRange(inode)
+					case "failover":
+						cluster.CrashNode(leaderIndex)
+						cluster.RestartNode(leaderIndex)
+					}
+				}
+				time.Sleep(cache.set.GetExpiry().Sub(clock.Now()) - 500*time.Millisecond)
+				appendAndCheck(t, file, cache)
+			})
+		})
+	}
+}
+
+func TestExtensionEndsWithTheOverload(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file, reader := cluster.openClient().openFile("file"), cluster.openClient()
+		cache := addSlowCache(cluster, reader)
+		cluster.Network.SetLatency(0, 0)
+		expiryCount := cache.countExpiries()
+		time.Sleep(15 * time.Second)
+		require.Equal(t, expiryCount, cache.countExpiries())
+		cluster.Network.Isolate(reader.process.Name)
+		cluster.CrashNode(cluster.WaitForLeader(file.GetInode()))
+		require.Less(t, appendAndCheck(t, file, cache), 4*time.Second, "the extension of 4 s remains")
+	})
+}
+
+func TestSubscriberWithOnlyLateGrantsBlocksNoWriter(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file := cluster.openClient().openFile("file")
+		cache := addSlowCache(cluster, cluster.openClient())
+		// The delay rises in steps that cause no election. At the end, a heartbeat takes longer than it protects the registration.
+		for delay := 400 * time.Millisecond; delay <= 1100*time.Millisecond; delay += 100 * time.Millisecond {
+			cluster.Network.SetLatency(delay, 0)
+			time.Sleep(5 * time.Second)
+		}
+		time.Sleep(20 * time.Second)
+		require.True(t, cache.set.HasExpired())
+		appendAndCheck(t, file, cache)
+	})
 }
 
 func TestNewSubscriptionOutlastsAnOverload(t *testing.T) {

@@ -24,10 +24,10 @@ type Subscriber interface {
 	Expire()
 	// IsBlocked reports whether Refresh may be waiting for a read that the cluster does not answer.
 	IsBlocked() bool
-	// Register stores clientID in a key under wire.SubscriberPrefix, in the group of the subscription.
-	Register(ctx context.Context, clientID uint64) error
-	// GetRegistrationKey returns that key if only the leader can delete it within wire.SubscriptionDuration, and otherwise nil. It must not block.
-	GetRegistrationKey() []byte
+	// Register stores clientID and extension in a key under wire.SubscriberPrefix, in the group of the subscription.
+	Register(ctx context.Context, clientID uint64, extension time.Duration) error
+	// GetRegistrationKey returns that key, or nil. Only the leader can delete it before retentionEnd. It must not block.
+	GetRegistrationKey() (key []byte, retentionEnd clock.Instant)
 	// ForgetRegistration is called when the key has been deleted. It must not block.
 	ForgetRegistration()
 }
@@ -47,6 +47,8 @@ type Subscription struct {
 	startTime  clock.Instant
 	// requestSlot is held during a request, so that no retry of an older request follows a newer one.
 	requestSlot *semaphore.Weighted
+	// registrationSlot is held from the choice of an extension until it is stored.
+	registrationSlot *semaphore.Weighted
 
 	mutex sync.Mutex
 	// latest is the newest version that the client has seen, and acknowledged is the newest that the cache is known to reflect.
@@ -66,12 +68,16 @@ type Subscription struct {
 	// wasAwaited reports that a writer has waited for the subscription, and may still.
 	wasAwaited              bool
 	isRegistering, isClosed bool
+	extensionState
 }
 
 // Subscribe starts a subscription to the header at key, which takes effect with Confirm.
 // The client must have no other open subscription to that key.
 func (c *Client) Subscribe(group uint64, key []byte, subscriber Subscriber) *Subscription {
-	s := &Subscription{client: c, key: cacheKey{group, string(key)}, subscriber: subscriber, startTime: clock.Now(), requestSlot: semaphore.NewWeighted(1)}
+	s := &Subscription{
+		client: c, key: cacheKey{group, string(key)}, subscriber: subscriber, startTime: clock.Now(),
+		requestSlot: semaphore.NewWeighted(1), registrationSlot: semaphore.NewWeighted(1),
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// A recall deletes the lease and then looks for the subscription, so the order here is the reverse.
@@ -208,9 +214,16 @@ func (s *Subscription) expire() {
 	if !s.HasExpired() {
 		return
 	}
+	s.mutex.Lock()
+	version := s.latest
+	s.mutex.Unlock()
 	s.subscriber.Expire()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// Extended grants can all end before they arrive, and still keep the writers waiting.
+	if s.extension > 0 && version.IsAfter(s.acknowledged) {
+		s.acknowledged = version
+	}
 	s.startRefresh()
 }
 

@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -17,6 +18,8 @@ const (
 	renewalInterval = 375 * time.Millisecond
 	// registrationDelay is the age at which a subscription is worth the commits that register it.
 	registrationDelay = time.Second
+	// minRetentionDuration is wire.SubscriptionDuration with a margin.
+	minRetentionDuration = 3 * time.Second
 	// renewalBatchDelay is how long a renewal waits for others to share its request.
 	renewalBatchDelay = 5 * time.Millisecond
 	// maxRenewalCount limits the subscriptions of one request.
@@ -88,9 +91,9 @@ func (c *Client) sendSubscriptions(ctx context.Context, subscriptions []*Subscri
 		return nil
 	}
 	sendTime := clock.Now()
-	results, err := c.executeSubscribes(ctx, reads)
+	results, attemptDuration, err := c.executeSubscribes(ctx, reads)
 	for index, result := range results {
-		sent[index].applyResult(reads[index].GetSubscribe(), result, sendTime)
+		sent[index].applyResult(reads[index].GetSubscribe(), result, sendTime, attemptDuration)
 	}
 	return err
 }
@@ -99,7 +102,9 @@ func newSubscribeRead(key cacheKey, request *wire.Subscribe) *wire.Read {
 	return &wire.Read{Group: key.group, Key: []byte(key.key), Selection: &wire.Read_Subscribe{Subscribe: request}}
 }
 
-func (c *Client) executeSubscribes(ctx context.Context, reads []*wire.Read) ([]*wire.ReadResult, error) {
+// executeSubscribes also returns the duration of the last attempt.
+func (c *Client) executeSubscribes(ctx context.Context, reads []*wire.Read) ([]*wire.ReadResult, time.Duration, error) {
+	var attemptTime time.Time
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	response, _, err := c.executeCall(ctx, rangeCall{
@@ -107,15 +112,16 @@ func (c *Client) executeSubscribes(ctx context.Context, reads []*wire.Read) ([]*
 		lastGroup: reads[len(reads)-1].Group,
 		// Any replica can be the leader that publishes the next change.
 		beforeAttempt: func(route *wire.Route, _ uint64) {
+			attemptTime = time.Now()
 			for _, replica := range route.Range.Replicas {
 				c.pollRecalls(route, replica.NodeId)
 			}
 		},
 	})
 	if err == nil && len(response.ReadResults) != len(reads) {
-		return nil, fmt.Errorf("%w: the response has %d results, expected %d", ErrUnavailable, len(response.ReadResults), len(reads))
+		return nil, 0, fmt.Errorf("%w: the response has %d results, expected %d", ErrUnavailable, len(response.ReadResults), len(reads))
 	}
-	return response.GetReadResults(), err
+	return response.GetReadResults(), time.Since(attemptTime), err
 }
 
 // buildRequest returns nil if the subscription is closed.
@@ -130,22 +136,34 @@ func (s *Subscription) buildRequest() *wire.Subscribe {
 		AcknowledgedTimestamp: s.acknowledged.Timestamp,
 		AcknowledgedLength:    s.acknowledged.Length,
 		IsGrowthOnly:          !s.needsEveryChange,
-		RegistrationKey:       s.subscriber.GetRegistrationKey(),
+		RegistrationKey:       s.findRegistrationKey(),
+	}
+	if request.RegistrationKey != nil {
+		request.ExtensionNanoseconds = int64(s.extension)
 	}
 	s.mayBeGrowthOnly = s.mayBeGrowthOnly || request.IsGrowthOnly
 	return request
 }
 
-func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadResult, sendTime clock.Instant) {
+func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadResult, sendTime clock.Instant, attemptDuration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
 		return
 	}
 	isGranted := result.LeaseNanoseconds > 0
+	// The shortest extension exceeds every unregistered grant.
+	isExtended := request.ExtensionNanoseconds > 0 && result.LeaseNanoseconds > request.ExtensionNanoseconds
+	endsExtension := s.observeRenewal(attemptDuration, s.client.rpc.GetOverloadDelay() > 0, isExtended)
+	if endsExtension {
+		result.LeaseNanoseconds -= request.ExtensionNanoseconds
+	}
 	if isGranted {
 		expiry := getExpiry(result, sendTime)
-		if !s.isLeased && expiry.Before(s.expiry) {
+		if isExtended {
+			expiry = s.limitToRetention(request.RegistrationKey, sendTime, expiry)
+		}
+		if !s.isLeased && !endsExtension && expiry.Before(s.expiry) {
 			expiry = s.expiry
 		}
 		s.isLeased, s.mayBeGrowthOnly = false, request.IsGrowthOnly
@@ -158,16 +176,52 @@ func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadRes
 	if result.LacksRegistration {
 		s.subscriber.ForgetRegistration()
 	}
-	if !s.isRegistered() && !s.isRegistering && (!isGranted || sendTime.Sub(s.startTime) >= registrationDelay) {
+	needsKey := !s.isRegistered() && (!isGranted || sendTime.Sub(s.startTime) >= registrationDelay)
+	if !s.isRegistering && (needsKey || s.desiredExtension != s.storedExtension) {
 		s.isRegistering = true
 		s.client.startBackground(s.registerAndRenew)
 	}
 }
 
-func (s *Subscription) isRegistered() bool { return s.subscriber.GetRegistrationKey() != nil }
+// limitToRetention returns expiry, or the earlier time from which key can be deleted.
+func (s *Subscription) limitToRetention(key []byte, sendTime, expiry clock.Instant) clock.Instant {
+	switch currentKey, retentionEnd := s.subscriber.GetRegistrationKey(); {
+	case !bytes.Equal(key, currentKey):
+		return sendTime
+	case retentionEnd.Before(expiry):
+		return retentionEnd
+	default:
+		return expiry
+	}
+}
+
+// findRegistrationKey returns nil if the key may not outlast a grant. applyResult limits an extended one instead. It needs the mutex.
+func (s *Subscription) findRegistrationKey() []byte {
+	key, retentionEnd := s.subscriber.GetRegistrationKey()
+	if s.extension == 0 && retentionEnd.Sub(clock.Now()) <= minRetentionDuration {
+		return nil
+	}
+	return key
+}
+
+// isRegistered needs the mutex.
+func (s *Subscription) isRegistered() bool { return s.findRegistrationKey() != nil }
 
 func (s *Subscription) register(ctx context.Context) error {
-	return s.subscriber.Register(ctx, s.client.senderID)
+	if err := s.registrationSlot.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("%w: register in group %#x: %w", ErrUnavailable, s.key.group, err)
+	}
+	defer s.registrationSlot.Release(1)
+	s.mutex.Lock()
+	extension := s.desiredExtension
+	s.mutex.Unlock()
+	if err := s.subscriber.Register(ctx, s.client.senderID, extension); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.observeRegistration(extension)
+	return nil
 }
 
 // registerAndRenew is repeated by the next renewal if it fails.

@@ -62,7 +62,7 @@ func (s *Subscription) deliverChange(change *wire.Change) bool {
 // sequence must have been drawn before the next subscription to key could start.
 func (c *Client) cancelSubscription(key cacheKey, sequence uint64) {
 	c.startBackground(func() {
-		_, _ = c.executeSubscribes(c.lifetime, []*wire.Read{newSubscribeRead(key, &wire.Subscribe{Sequence: sequence, IsCanceled: true})})
+		_, _, _ = c.executeSubscribes(c.lifetime, []*wire.Read{newSubscribeRead(key, &wire.Subscribe{Sequence: sequence, IsCanceled: true})})
 	})
 }
 

@@ -61,7 +61,7 @@ func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error 
 	if w.prepare != nil && lock.Continuation == nil && !waiterID.IsYoungerThan(lock.Prepare.RequestId) && w.isAttemptFinished(ctx) {
 		return errAttemptFinished
 	}
-	pushContext, cancel := context.WithTimeout(ctx, pushTimeout)
+	pushContext, cancel := context.WithTimeout(ctx, pushTimeout+4*w.server.store.host.GetOverloadDelay())
 	defer cancel()
 	// A waiter that finished its push first would lose the keys to the next attempt of the transaction that it wounded.
 	go func() {
@@ -80,7 +80,7 @@ func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error 
 // isAttemptFinished reports whether the prepare has arrived late, and is false if its anchor does not answer.
 // Such a prepare must abort no attempt, because each retry can cause another in every participant. See journal/late-prepares.md.
 func (w *lockWaiter) isAttemptFinished(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout+2*w.server.store.host.GetOverloadDelay())
 	defer cancel()
 	probe := &wire.SettleRequest{Id: w.prepare.AttemptId, IsProbe: true}
 	outcome, err := w.server.store.router.Execute(ctx, &wire.RangeRequest{Group: w.prepare.AnchorGroup, Body: &wire.RangeRequest_Settle{Settle: probe}})

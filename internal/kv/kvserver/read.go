@@ -140,8 +140,10 @@ func (b *resultBuilder) buildResult(reader *mvcc.Reader, read *wire.Read, span m
 		}
 		return result
 	}
-	if key := read.GetSubscribe().GetRegistrationKey(); len(key) > 0 && reader.Get(read.Group, key) == nil {
-		result.LeaseNanoseconds, result.LacksRegistration = 0, true
+	if key := read.GetSubscribe().GetRegistrationKey(); len(key) > 0 {
+		if stored := reader.Get(read.Group, key); stored == nil || stored.GetField(wire.SubscriberFieldExtension) < read.GetSubscribe().ExtensionNanoseconds {
+			result.LeaseNanoseconds, result.LacksRegistration = 0, true
+		}
 	}
 	result.Value = reader.Get(read.Group, read.Key)
 	b.byteCount += result.Value.SizeVT()

@@ -34,17 +34,24 @@ func newReadRequest(read *wire.ReadRequest) *wire.RangeRequest {
 }
 
 func TestReaderThatNeverAcknowledgesFailsNoWrite(t *testing.T) {
+	for _, extension := range []time.Duration{0, wire.MaxSubscriptionExtension} {
+		t.Run(extension.String(), func(t *testing.T) { checkReaderThatNeverAcknowledges(t, int64(extension)) })
+	}
+}
+
+func checkReaderThatNeverAcknowledges(t *testing.T, extension int64) {
 	runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {
 		client := cluster.NewClient()
 		requireCommit(t, client, newAddition(0, 1))
-		requireCommit(t, client, kvclient.Put(getGroup(0), wire.SubscriberPrefix(), &wire.Value{}))
+		requireCommit(t, client, kvclient.Put(getGroup(0), wire.SubscriberPrefix(), &wire.Value{Fields: []int64{wire.SubscriberFieldExtension: extension}}))
 		ctx, cancel := context.WithCancel(t.Context())
 		stopped := make(chan struct{})
 		go func() {
 			defer close(stopped)
 			// Each request has a new client ID.
 			for clientID := uint64(1); clock.Sleep(ctx, 100*time.Millisecond); clientID++ {
-				read := &wire.Read{Group: getGroup(0), Key: testKey, Selection: &wire.Read_Subscribe{Subscribe: &wire.Subscribe{RegistrationKey: wire.SubscriberPrefix()}}}
+				subscribe := &wire.Subscribe{RegistrationKey: wire.SubscriberPrefix(), ExtensionNanoseconds: extension}
+				read := &wire.Read{Group: getGroup(0), Key: testKey, Selection: &wire.Read_Subscribe{Subscribe: subscribe}}
 				_, _ = callLeader(ctx, cluster, newReadRequest(&wire.ReadRequest{Reads: []*wire.Read{read}, LeaseClientId: clientID, IsFromReader: true}))
 			}
 		}()
@@ -55,6 +62,7 @@ func TestReaderThatNeverAcknowledgesFailsNoWrite(t *testing.T) {
 		<-stopped
 		require.NoError(t, err)
 		require.Greater(t, time.Since(startTime), wire.SubscriptionDuration, "the writer has not waited for the subscriber")
+		require.Less(t, time.Since(startTime), 7*time.Second)
 	})
 }
 

@@ -15,6 +15,7 @@ const (
 	// leadershipCheckInterval is how soon a wait for subscribers notices that they now answer to another leader.
 	leadershipCheckInterval = 50 * time.Millisecond
 	// readerAcknowledgementTimeout is how long a read-only credential can renew a subscription for which a writer waits.
+	// It includes the extension, and is at least wire.MaxSubscriptionExtension.
 	readerAcknowledgementTimeout = 5 * time.Second
 )
 
@@ -34,13 +35,14 @@ func (r *rangeServer) addSubscriber(read *wire.ReadRequest, key readlease.Key, r
 		return 0
 	}
 	registration := readlease.Registration{ClientID: read.LeaseClientId, Group: key.Group, Key: string(request.RegistrationKey)}
+	extension := time.Duration(request.ExtensionNanoseconds)
 	switch {
 	case request.IsCanceled:
 		r.registry.ForgetRegistration(read.LeaseClientId, key.Group)
 	case read.IsFromReader && r.store.leases.IsOverdue(key, request):
 		leaseDuration = 0
-	case registration.Key != "" && r.registry.RecordGrant(registration):
-		leaseDuration = min(leaseDuration+wire.SubscriptionGracePeriod, wire.SubscriptionDuration)
+	case registration.Key != "" && r.registry.RecordGrant(registration, extension):
+		leaseDuration = min(leaseDuration+wire.SubscriptionGracePeriod, wire.SubscriptionDuration) + extension
 	}
 	r.store.leases.Subscribe(read.LeaseClientId, key, request, tenure, leaseDuration)
 	return leaseDuration
@@ -52,7 +54,8 @@ func (r *rangeServer) inheritSubscribers(ctx context.Context, change *wire.Chang
 	if tenure == (readlease.Tenure{}) || !r.replica.GetDescriptor().ContainsGroup(change.Group) {
 		return replication.ErrNotLeader
 	}
-	if inherited.LatestExpiry <= r.store.clock.source.ReadMonotonic() {
+	now := r.store.clock.source.ReadMonotonic()
+	if max(inherited.LatestExpiry, inherited.GetExpiry(0, wire.MaxSubscriptionExtension)) <= now {
 		return nil
 	}
 	key := readlease.Key{Group: change.Group, Key: string(change.Key)}
@@ -60,7 +63,10 @@ func (r *rangeServer) inheritSubscribers(ctx context.Context, change *wire.Chang
 	_, err := r.readSnapshot(ctx, snapshotRequest{spans: []mvcc.Span{span}}, func(reader *mvcc.Reader) {
 		for row := range reader.Scan(span) {
 			clientID := uint64(row.Value.GetField(wire.SubscriberFieldClientID))
-			expiry := inherited.GetExpiry(clientID)
+			expiry := inherited.GetExpiry(clientID, time.Duration(row.Value.GetField(wire.SubscriberFieldExtension)))
+			if max(inherited.LatestExpiry, expiry) <= now {
+				continue // The key may be new, and must then not be removed before its first renewal.
+			}
 			r.store.leases.InheritSubscriber(clientID, key, tenure, expiry)
 			r.registry.TrackRegistration(readlease.Registration{ClientID: clientID, Group: row.Group, Key: string(row.Key)}, expiry)
 		}

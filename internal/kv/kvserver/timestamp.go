@@ -61,7 +61,7 @@ func (s *Store) fetchClock(ctx context.Context) {
 	// The node's own requests carry the timestamps of the records that it revokes, which an earlier version did not limit.
 	s.clock.observeTimestamp(s.router.GetObservedTimestamp())
 	done := s.clock.fetches.DoChan("", func() (any, error) {
-		ctx, cancel := context.WithTimeout(s.lifetime, clockFetchTimeout)
+		ctx, cancel := context.WithTimeout(s.lifetime, clockFetchTimeout+2*s.host.GetOverloadDelay())
 		defer cancel()
 		response, err := s.router.FetchClock(ctx)
 		s.clock.observeOffset(response.GetTimestampOffset())

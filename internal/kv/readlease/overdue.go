@@ -26,14 +26,14 @@ func (t *Table) TrackChange(change *wire.Change, timeout time.Duration) (endWait
 	}
 }
 
-// IsOverdue reports whether request has yet to acknowledge an overdue change of key.
+// IsOverdue reports whether request has yet to acknowledge a change of key that is overdue within its extension.
 // The client's ID does not count, because it can subscribe under new ones.
 func (t *Table) IsOverdue(key Key, request *wire.Subscribe) bool {
 	s := t.lockShard(key)
 	defer s.mutex.Unlock()
 	candidate := subscriber{expiry: math.MaxInt64, acknowledged: getAcknowledgedVersion(request), isGrowthOnly: request.IsGrowthOnly}
 	for change, overdueTime := range s.overdueTimes[key] {
-		if now := t.clock.ReadMonotonic(); now >= overdueTime && candidate.isBehind(change.GetVersion(), now) {
+		if now := t.clock.ReadMonotonic(); now+time.Duration(request.ExtensionNanoseconds) >= overdueTime && candidate.isBehind(change.GetVersion(), now) {
 			return true
 		}
 	}

@@ -49,15 +49,15 @@ type registrationState struct {
 type Inheritance struct {
 	// Term is 0 if the replica does not lead.
 	Term uint64
-	// LatestExpiry is the maximum of GetExpiry.
+	// LatestExpiry is the maximum of GetExpiry without an extension.
 	LatestExpiry time.Duration
 	minExpiry    time.Duration
 	expiries     map[uint64]time.Duration
 }
 
-// GetExpiry returns the time by which the inherited subscriptions of clientID have ended.
-func (i Inheritance) GetExpiry(clientID uint64) time.Duration {
-	return max(i.minExpiry, i.expiries[clientID])
+// GetExpiry returns the time by which the inherited subscriptions of clientID have ended, if its key has extension.
+func (i Inheritance) GetExpiry(clientID uint64, extension time.Duration) time.Duration {
+	return max(i.minExpiry+min(max(extension, 0), wire.MaxSubscriptionExtension), i.expiries[clientID])
 }
 
 // NewRegistry returns an empty registry. Its times are those of source.ReadMonotonic. getLeaderTerm must not block.
@@ -93,14 +93,15 @@ func (r *Registry) GetInheritance() Inheritance {
 	return r.inherited
 }
 
-// RecordGrant reports whether registration may get up to wire.SubscriptionDuration. The caller must then find its key in a snapshot.
-func (r *Registry) RecordGrant(registration Registration) bool {
-	expiry := r.lockAndObserveTerm() + wire.SubscriptionDuration
+// RecordGrant reports whether registration may get up to wire.SubscriptionDuration plus extension.
+// The caller must then find its key, with at least that extension, in a snapshot.
+func (r *Registry) RecordGrant(registration Registration, extension time.Duration) bool {
+	expiry := r.lockAndObserveTerm() + wire.SubscriptionDuration + extension
 	defer r.mutex.Unlock()
 	if r.inherited.Term <= r.finalTerm || r.removedClientIDs[registration.ClientID] {
 		return false
 	}
-	r.expiries[registration.ClientID] = expiry
+	r.expiries[registration.ClientID] = max(expiry, r.expiries[registration.ClientID])
 	r.extendRegistration(registration, expiry)
 	return true
 }
@@ -134,7 +135,7 @@ func (r *Registry) BeginRemoval(maxCount int) (expired []Registration, term uint
 		switch {
 		case now < state.expiry:
 			return false
-		case r.inherited.Term == 0 || now < max(r.expiries[id.clientID], r.inherited.GetExpiry(id.clientID)):
+		case r.inherited.Term == 0 || now < max(r.expiries[id.clientID], r.inherited.GetExpiry(id.clientID, 0)):
 			return state.expiry+wire.SubscriptionDuration <= now
 		case len(expired) == maxCount:
 			return false
@@ -162,7 +163,8 @@ func (r *Registry) BuildHandover(term uint64, endsTerm bool) *wire.LeaderHandove
 	if endsTerm {
 		r.finalTerm = term
 	}
-	handover := &wire.LeaderHandover{MinRemainingNanoseconds: int64(max(r.inherited.minExpiry-now, 0)), RemainingNanoseconds: map[uint64]int64{}}
+	minRemaining := max(r.inherited.minExpiry-now, -wire.MaxSubscriptionExtension)
+	handover := &wire.LeaderHandover{MinRemainingNanoseconds: int64(minRemaining), RemainingNanoseconds: map[uint64]int64{}}
 	for _, expiries := range []map[uint64]time.Duration{r.inherited.expiries, r.expiries} {
 		for clientID, expiry := range expiries {
 			if remaining := int64(expiry - now); remaining > handover.RemainingNanoseconds[clientID] {

@@ -22,16 +22,16 @@ func TestHandoverAppliesOnlyToTheNextTerm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := clock.NewSystem()
 		leader := newRegistry(source, new(uint64(1)))
-		require.True(t, leader.RecordGrant(testRegistration))
+		require.True(t, leader.RecordGrant(testRegistration, 0))
 		time.Sleep(time.Second)
 		handover := leader.BuildHandover(1, true)
-		require.False(t, leader.RecordGrant(testRegistration))
+		require.False(t, leader.RecordGrant(testRegistration, 0))
 		for nextTerm, expectedExpiry := range map[uint64]time.Duration{2: wire.SubscriptionDuration, 3: time.Second + wire.SubscriptionGracePeriod} {
 			var term uint64
 			successor := newRegistry(source, &term)
 			successor.AcceptHandover(2, handover)
 			term = nextTerm
-			require.Equal(t, expectedExpiry, successor.GetInheritance().GetExpiry(testRegistration.ClientID))
+			require.Equal(t, expectedExpiry, successor.GetInheritance().GetExpiry(testRegistration.ClientID, 0))
 		}
 	})
 }
@@ -39,15 +39,15 @@ func TestHandoverAppliesOnlyToTheNextTerm(t *testing.T) {
 func TestRemovalExcludesGrants(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		registry := newRegistry(clock.NewSystem(), new(uint64(1)))
-		require.True(t, registry.RecordGrant(testRegistration))
+		require.True(t, registry.RecordGrant(testRegistration, 0))
 		time.Sleep(wire.SubscriptionDuration - 1)
 		expired, _ := registry.BeginRemoval(1)
 		require.Empty(t, expired)
 		time.Sleep(time.Nanosecond)
 		expired, _ = registry.BeginRemoval(1)
 		require.Equal(t, []readlease.Registration{testRegistration}, expired)
-		require.False(t, registry.RecordGrant(testRegistration))
+		require.False(t, registry.RecordGrant(testRegistration, 0))
 		registry.EndRemoval()
-		require.True(t, registry.RecordGrant(testRegistration))
+		require.True(t, registry.RecordGrant(testRegistration, 0))
 	})
 }

@@ -103,7 +103,7 @@ func (e *election) postponeCampaign() {
 
 // getTimeout allows for the round trips of the pre-vote, the vote and the first append.
 func (e *election) getTimeout() time.Duration {
-	return electionTimeout + 3*e.replica.host.GetOverloadDelay()
+	return electionTimeout + 3*e.replica.host.config.Client.EstimateOverloadDelay()
 }
 
 // computeCampaignDelay orders the live voters as the descriptor does, without the

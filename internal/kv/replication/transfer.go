@@ -29,12 +29,17 @@ func (r *Replica) TransferLeadership(ctx context.Context, nodeID uint64) error {
 	if err := r.beginTransfer(nodeID); err != nil {
 		return err
 	}
-	timeoutCtx, cancel := context.WithTimeout(ctx, max(r.lease.getDelegationExpiry()-r.host.readClock(), 0)+2*transferTimeout)
+	timeoutCtx, cancel := context.WithTimeout(ctx, max(r.lease.getDelegationExpiry()-r.host.readClock(), 0)+2*r.getTransferTimeout())
 	defer cancel()
 	if err := r.lease.waitForLeadership(timeoutCtx, func(l *leadership) bool { return l.route.LeaderNodeId == nodeID }); err != nil {
 		return fmt.Errorf("transfer leadership of range %x to node %x: %w", r.rangeID, nodeID, err)
 	}
 	return nil
+}
+
+// getTransferTimeout allows for two round trips. A phase that times out after MsgTimeoutNow costs an election.
+func (r *Replica) getTransferTimeout() time.Duration {
+	return transferTimeout + 2*r.host.GetOverloadDelay()
 }
 
 func (r *Replica) beginTransfer(nodeID uint64) error {
@@ -79,7 +84,7 @@ func (r *Replica) maintainTransfer(now time.Duration) {
 		return
 	}
 	if !transfer.holdsProposals && now >= r.lease.getDelegationExpiry() {
-		transfer.holdsProposals, transfer.deadline = true, now+transferTimeout
+		transfer.holdsProposals, transfer.deadline = true, now+r.getTransferTimeout()
 	}
 	// Waiting for a target that has failed would add the timeouts to the failover of its own ranges.
 	target := findMember(r.GetDescriptor(), transfer.targetID)
@@ -95,7 +100,7 @@ func (r *Replica) maintainTransfer(now time.Duration) {
 			isTargetCurrent = isTargetCurrent || member.ReplicaId == transfer.targetID && progress.Match == r.log.GetLastIndex()
 		})
 		if isTargetCurrent {
-			transfer.deadline = now + transferTimeout
+			transfer.deadline = now + r.getTransferTimeout()
 			r.lease.updateLeadership(func(next *leadership) { next.hasSentTimeoutNow = true })
 			// Any response of the target can depose this replica before the vote request arrives.
 			r.election.postponeCampaign()

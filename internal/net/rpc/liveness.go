@@ -97,7 +97,7 @@ func (p *peer) handleTick() {
 	}
 	if !hasConnection && p.failure != nil {
 		if p.probeDelayTicks--; p.probeDelayTicks < 0 {
-			p.useSlotLocked(int(ClassRequest))
+			p.useSlotLocked(p.selectProbeSlotLocked())
 		}
 	}
 	if p.isMonitored = isBusy || p.failure != nil; p.isMonitored {
@@ -162,7 +162,8 @@ func (c *clientConnection) checkLivenessLocked(now time.Time) (isBusy, hasReceiv
 	receiveCount := c.socket.receiveCount.Load()
 	hasReceived, c.lastReceiveCount = receiveCount != c.lastReceiveCount, receiveCount
 	c.checkProgressLocked(now, hasReceived)
-	isBusy = c.hasUnansweredFrame || !c.isEstablished || c.hasOrdinaryCallLocked()
+	isMeasuring := c.isMeasuringLocked(now)
+	isBusy = c.hasUnansweredFrame || !c.isEstablished || isMeasuring || c.hasOrdinaryCallLocked()
 	if !isBusy && len(c.calls) > 0 && now.Sub(c.lastBusyTime) >= longPollPingInterval {
 		// Bytes that arrived since the previous tick may be that old, so only a new ping proves liveness.
 		c.hasUnansweredFrame, isBusy, hasReceived = true, true, false
@@ -184,7 +185,7 @@ func (c *clientConnection) checkLivenessLocked(now time.Time) (isBusy, hasReceiv
 	switch {
 	case c.silentTicks >= connectionTimeoutTicks:
 		c.closeLocked(newSilenceError(c.silentTicks))
-	case c.isEstablished && (c.silentTicks == 1 || c.ticksSincePing >= keepaliveTicks || c.peer.isSlow && c.canTimePingLocked(now)) && !c.writer.isFull():
+	case c.isEstablished && (c.silentTicks == 1 || c.ticksSincePing >= keepaliveTicks || isMeasuring && c.canTimePingLocked(now)) && !c.writer.isFull():
 		c.ticksSincePing = 0
 		ping := frameHeader{kind: kindPing}
 		if c.canTimePingLocked(now) {

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -23,16 +24,24 @@ const (
 // GetOverloadDelay returns a round-trip time that most of the answering peers reach
 // repeatedly, or 0 if that is short. A timeout that detects a failure grows by a multiple of it.
 func (c *Client) GetOverloadDelay() time.Duration {
-	return c.delays.getMajorityDelay(time.Now())
+	delay, _ := c.delays.getMajorityDelays(time.Now())
+	return delay
+}
+
+// EstimateOverloadDelay is GetOverloadDelay one round trip earlier, in time for the
+// election that follows a reconnection. It must not delay the detection of a failure.
+func (c *Client) EstimateOverloadDelay() time.Duration {
+	_, estimatedDelay := c.delays.getMajorityDelays(time.Now())
+	return estimatedDelay
 }
 
 // delayTable holds the slow round trips of a Client by address. It is safe for concurrent use.
 type delayTable struct {
 	mutex sync.Mutex
 	peers map[string]*peerDelays
-	// majorityDelay was computed at updateTime.
-	majorityDelay time.Duration
-	updateTime    time.Time
+	// majorityDelay and estimatedDelay were computed at updateTime.
+	majorityDelay, estimatedDelay time.Duration
+	updateTime                    time.Time
 }
 
 type peerDelays struct {
@@ -75,22 +84,24 @@ func (t *delayTable) recordRoundTrip(address string, duration time.Duration, now
 	}
 }
 
-func (t *delayTable) getMajorityDelay(now time.Time) time.Duration {
+func (t *delayTable) getMajorityDelays(now time.Time) (delay, estimatedDelay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if now.Sub(t.updateTime) < tickInterval {
-		return t.majorityDelay
+	if now.Sub(t.updateTime) >= tickInterval {
+		maps.DeleteFunc(t.peers, func(_ string, delays *peerDelays) bool { return now.Sub(delays.receiveTime) >= delayLifetime })
+		t.majorityDelay, t.estimatedDelay, t.updateTime = t.computeDelayLocked(minSlowCount), t.computeDelayLocked(minSlowCount-1), now
 	}
+	return t.majorityDelay, t.estimatedDelay
+}
+
+func (t *delayTable) computeDelayLocked(slowCount int) time.Duration {
 	var durations []time.Duration
-	for address, delays := range t.peers {
-		if now.Sub(delays.receiveTime) >= delayLifetime {
-			delete(t.peers, address)
-		} else if duration := selectLongest(delays.slowRoundTrips, minSlowCount); duration > 0 {
+	for _, delays := range t.peers {
+		if duration := selectLongest(delays.slowRoundTrips, slowCount); duration > 0 {
 			durations = append(durations, duration)
 		}
 	}
-	t.majorityDelay, t.updateTime = selectLongest(durations, len(t.peers)/2+1), now
-	return t.majorityDelay
+	return selectLongest(durations, len(t.peers)/2+1)
 }
 
 // selectLongest returns the longest duration that count elements of durations reach, or 0 if there are fewer.
@@ -115,6 +126,13 @@ type roundTripState struct {
 func (c *clientConnection) canTimePingLocked(now time.Time) bool {
 	// A server drops a pong if its queue is full.
 	return c.slot < firstDownloadSlot && now.Sub(c.peer.roundTripStartTime) >= delayLifetime
+}
+
+// isMeasuringLocked reports whether the connection sends pings even without a call, so that extended timeouts end with their cause.
+func (c *clientConnection) isMeasuringLocked(now time.Time) bool {
+	p := c.peer
+	hasSlowHandshake := p.roundTripTime >= minSlowRoundTrip && now.Sub(p.roundTripSampleTime) < roundTripSampleLifetime
+	return c.slot < firstDownloadSlot && (p.isSlow || hasSlowHandshake) && now.Sub(p.lastUseTime) < idleTimeout
 }
 
 // beginRoundTripLocked returns the call ID of the ping.

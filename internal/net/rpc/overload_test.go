@@ -78,3 +78,14 @@ func TestFastPongEndsTheTimeoutOfASlowHandshake(t *testing.T) {
 		require.False(t, g.sendHeartbeats(time.Second))
 	})
 }
+
+func TestOverloadEndsForAnIdleClient(t *testing.T) {
+	runWithServerGroup(t, func(t *testing.T, g serverGroup) {
+		g.network.SetLatency(time.Second, 0)
+		g.sendHeartbeats(20 * time.Second)
+		g.network.SetLatency(0, 0)
+		advanceTime(6 * time.Second)
+		g.network.Isolate(g.addresses[0])
+		require.False(t, g.sendHeartbeats(time.Second))
+	})
+}

@@ -38,6 +38,8 @@ type peer struct {
 	resolvedAddress string
 	// isRemoved is true once the peer has left client.peers. It then has no connection and no timer.
 	isRemoved bool
+	// usesControlClass is true once the peer has had a connection of ClassControl.
+	usesControlClass bool
 	livenessState
 	roundTripState
 	pathState
@@ -62,6 +64,14 @@ func (p *peer) selectSlotLocked(class Class, hasAttachment bool) int {
 	return bestSlot
 }
 
+// selectProbeSlotLocked spares heartbeats and elections a second handshake, because the requests wait for those.
+func (p *peer) selectProbeSlotLocked() int {
+	if p.usesControlClass {
+		return int(ClassControl)
+	}
+	return int(ClassRequest)
+}
+
 func (p *peer) countCallsLocked(slot int) int {
 	if p.slots[slot] == nil {
 		return 0
@@ -78,7 +88,7 @@ func (p *peer) useSlotLocked(slot int) *clientConnection {
 		if name := p.client.name; name != "" {
 			connection.writer.enqueue(encodeTextFrame(kindClientName, 0, name))
 		}
-		p.slots[slot] = connection
+		p.slots[slot], p.usesControlClass = connection, p.usesControlClass || slot == int(ClassControl)
 		p.client.goroutines.Go(connection.run)
 	}
 	connection.hasUnansweredFrame = true

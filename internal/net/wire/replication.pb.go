@@ -552,7 +552,8 @@ func (x *RaftMessage) GetHandover() *LeaderHandover {
 // LeaderHandover bounds the rest of the registered subscriptions that a leader and its predecessors have granted.
 type LeaderHandover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// remaining_nanoseconds is by client ID. Every client has at least min_remaining_nanoseconds.
+	// remaining_nanoseconds is by client ID. Every client has at least min_remaining_nanoseconds,
+	// which can be negative, plus the extension in its key.
 	RemainingNanoseconds    map[uint64]int64 `protobuf:"bytes,1,rep,name=remaining_nanoseconds,json=remainingNanoseconds,proto3" json:"remaining_nanoseconds,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	MinRemainingNanoseconds int64            `protobuf:"varint,2,opt,name=min_remaining_nanoseconds,json=minRemainingNanoseconds,proto3" json:"min_remaining_nanoseconds,omitempty"`
 	unknownFields           protoimpl.UnknownFields

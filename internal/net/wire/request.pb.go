@@ -1052,8 +1052,10 @@ type Subscribe struct {
 	// registration_key asks for SubscriptionDuration, which can outlast the leader.
 	// It is the key under SubscriberPrefix in which the client has stored its ID.
 	RegistrationKey []byte `protobuf:"bytes,7,opt,name=registration_key,json=registrationKey,proto3" json:"registration_key,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// extension_nanoseconds is added to a registered grant. SubscriberFieldExtension of that key must be at least as high.
+	ExtensionNanoseconds int64 `protobuf:"varint,8,opt,name=extension_nanoseconds,json=extensionNanoseconds,proto3" json:"extension_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -1126,6 +1128,13 @@ func (x *Subscribe) GetRegistrationKey() []byte {
 		return x.RegistrationKey
 	}
 	return nil
+}
+
+func (x *Subscribe) GetExtensionNanoseconds() int64 {
+	if x != nil {
+		return x.ExtensionNanoseconds
+	}
+	return 0
 }
 
 // Change is a version of a header that a committed transaction has written and returned.
@@ -2437,7 +2446,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"extentScan\x12>\n" +
 	"\rkey_hash_scan\x18\x05 \x01(\v2\x18.nereid.wire.KeyHashScanH\x00R\vkeyHashScan\x126\n" +
 	"\tsubscribe\x18\x1e \x01(\v2\x16.nereid.wire.SubscribeH\x00R\tsubscribeB\v\n" +
-	"\tselection\"\x87\x02\n" +
+	"\tselection\"\xbc\x02\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
 	"\x16acknowledged_timestamp\x18\x02 \x01(\x03R\x15acknowledgedTimestamp\x12/\n" +
@@ -2445,7 +2454,8 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x0eis_growth_only\x18\x04 \x01(\bR\fisGrowthOnly\x12\x1f\n" +
 	"\vis_canceled\x18\x06 \x01(\bR\n" +
 	"isCanceled\x12)\n" +
-	"\x10registration_key\x18\a \x01(\fR\x0fregistrationKeyJ\x04\b\x05\x10\x06\"f\n" +
+	"\x10registration_key\x18\a \x01(\fR\x0fregistrationKey\x123\n" +
+	"\x15extension_nanoseconds\x18\b \x01(\x03R\x14extensionNanosecondsJ\x04\b\x05\x10\x06\"f\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +

@@ -389,6 +389,7 @@ func (m *Subscribe) CloneVT() *Subscribe {
 	r.AcknowledgedLength = m.AcknowledgedLength
 	r.IsGrowthOnly = m.IsGrowthOnly
 	r.IsCanceled = m.IsCanceled
+	r.ExtensionNanoseconds = m.ExtensionNanoseconds
 	if rhs := m.RegistrationKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1745,6 +1746,11 @@ func (m *Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExtensionNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtensionNanoseconds))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.RegistrationKey) > 0 {
 		i -= len(m.RegistrationKey)
@@ -3337,6 +3343,9 @@ func (m *Subscribe) SizeVT() (n int) {
 	l = len(m.RegistrationKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExtensionNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtensionNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5837,6 +5846,25 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 				m.RegistrationKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtensionNanoseconds", wireType)
+			}
+			m.ExtensionNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtensionNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

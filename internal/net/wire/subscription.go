@@ -10,8 +10,15 @@ const (
 	SubscriptionGracePeriod = 1150 * time.Millisecond
 )
 
-// SubscriberFieldClientID is the field of a key under SubscriberPrefix.
-const SubscriberFieldClientID = 0
+// MaxSubscriptionExtension limits what a subscriber with slow renewals can add to both durations.
+const MaxSubscriptionExtension = 5 * time.Second
+
+// The fields of a key under SubscriberPrefix.
+const (
+	SubscriberFieldClientID = 0
+	// SubscriberFieldExtension tells the leader after a failover the longest extension of a grant, in nanoseconds.
+	SubscriberFieldExtension = 1
+)
 
 // SubscriberPrefix returns the prefix of the keys that name the registered subscribers of a group's headers.
 func SubscriberPrefix() []byte { return []byte{'u'} }

@@ -23,7 +23,6 @@ var bugIDs = map[string]string{
 	"rewritten_rows_overrun_reserve":     "K32",
 	"munmap_leaves_remote_mapping_stale": "T57",
 	"full_nodes_hand_over_nothing":       "T64",
-	"delay_fails_first_write":            "K34",
 	"k1_append_flags_unreadable":         "K1",
 	"stopped_mount_stale_mapping":        "K15",
 	"sidecar_vectored_append_torn":       "T5",

@@ -1,0 +1,54 @@
+package kvclient
+
+import (
+	"time"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// A grant counts from the start of its request, and must last until the response to the next one.
+// A subscription with slow renewals therefore asks for an extension of each grant.
+const (
+	// From minSlowRenewalDuration on, two renewals and the pause between them outlast wire.SubscriptionGracePeriod.
+	minSlowRenewalDuration = 350 * time.Millisecond
+	// minRenewalSeriesLength slow renewals in a row begin an extension, and as many fast ones end it.
+	// A pause, a failover or a lock delays only one.
+	minRenewalSeriesLength = 3
+	// extensionFactor is the ratio of an extension to the duration of a renewal.
+	extensionFactor = 3
+)
+
+// extensionState is the part of a Subscription that selects its extension.
+type extensionState struct {
+	// desiredExtension is for the next registration. It falls only to 0.
+	desiredExtension time.Duration
+	// storedExtension is that of the last registration that has succeeded.
+	storedExtension time.Duration
+	// extension is for the next request. It is at most the other two, so no registration in progress stores less.
+	// Subscription.expiry depends on no longer one, because a leader deletes the key at the end of its own last grant.
+	extension time.Duration
+	// One of these counts the latest series of renewals, and the other is 0.
+	slowRenewalCount, fastRenewalCount int
+}
+
+// observeRenewal takes the duration of the attempt that a leader has answered. It reports whether the
+// extension has ended. The caller must then reduce its expiry to that of the grant without the extension.
+func (e *extensionState) observeRenewal(duration time.Duration, isOverloaded, isExtended bool) (hasEnded bool) {
+	if duration >= minSlowRenewalDuration {
+		e.slowRenewalCount, e.fastRenewalCount = e.slowRenewalCount+1, 0
+		if isOverloaded || e.slowRenewalCount >= minRenewalSeriesLength {
+			e.desiredExtension = min(max(e.desiredExtension, (extensionFactor*duration).Round(time.Second)), wire.MaxSubscriptionExtension)
+		}
+		return false
+	}
+	e.slowRenewalCount, e.fastRenewalCount = 0, e.fastRenewalCount+1
+	if e.fastRenewalCount < minRenewalSeriesLength || e.extension > 0 && !isExtended {
+		return false
+	}
+	e.desiredExtension, e.extension = 0, 0
+	return isExtended
+}
+
+func (e *extensionState) observeRegistration(extension time.Duration) {
+	e.storedExtension, e.extension = extension, min(extension, e.desiredExtension)
+}
