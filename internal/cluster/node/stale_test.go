@@ -95,8 +95,11 @@ func TestCopiedDirectoryWithEveryWriteKeepsItsID(t *testing.T) {
 		putValue(t, client, "copied")
 		cluster.StopNode(0)
 		cluster.RestoreDisk(0, cluster.CopyDisk(0))
+		copiedMarkers := cluster.ListStoreFiles(0, "marker/log-*")
 		cluster.RestartNode(0)
 		cluster.TransferLeadership(testGroup, 0)
+		// One range can have the node as its leader before the logs of all others have caught up.
+		cluster.WaitUntil("the copy is accepted", func() bool { return !slices.Equal(copiedMarkers, cluster.ListStoreFiles(0, "marker/log-*")) })
 
 		// The peers have confirmed the copy, so the next start needs only a majority.
 		cluster.CrashNode(0, 1)
