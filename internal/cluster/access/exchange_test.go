@@ -159,7 +159,7 @@ func TestIsolatedNodeRefusesARevokedCredential(t *testing.T) {
 	})
 }
 
-func TestRestoreOfTheDataDirectoryReadmitsOnlyNodes(t *testing.T) {
+func TestRestoreOfTheDataDirectoryReadmitsNoCredential(t *testing.T) {
 	authority, worker, retired := certificatetest.GenerateAuthority(t), generateWorker(), generateWorker()
 	retired.Role = certificate.RoleNode
 	credential, err := authority.IssueCredential(setLifetime(certificate.Identity{ID: generateID(), Name: "node", Role: certificate.RoleNode}, time.Hour))
@@ -180,5 +180,5 @@ func TestRestoreOfTheDataDirectoryReadmitsOnlyNodes(t *testing.T) {
 	}
 	restored := openBackup()
 	require.ErrorIs(t, restored.checkRevocation(worker.Identity), rpc.ErrRevoked)
-	require.NoError(t, restored.checkRevocation(retired.Identity))
+	require.ErrorIs(t, restored.checkRevocation(retired.Identity), rpc.ErrRevoked)
 }

@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -24,11 +23,8 @@ func (s *Service) loadRevocationCopy() {
 	s.copyRevocations(s.registry.getSnapshot().records)
 }
 
-// copyRevocations omits the credentials of nodes, because a restore needs every node of its backup, and those hold the CA key anyway.
 func (s *Service) copyRevocations(records []*wire.AccessRecord) {
-	revoked := slices.DeleteFunc(slices.Clone(records), func(record *wire.AccessRecord) bool {
-		return record.RevocationTime == 0 || getKind(record) == KindCredential && certificate.Role(record.Role) == certificate.RoleNode
-	})
+	revoked := slices.DeleteFunc(slices.Clone(records), func(record *wire.AccessRecord) bool { return record.RevocationTime == 0 })
 	if s.revocationCopy == nil || !s.revocationCopy.merge(revoked...) {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -143,6 +144,38 @@ func TestRevokedNodeCannotReturn(t *testing.T) {
 	d.run("admin", "credential revoke "+id)
 	d.assertFailure("", "node --config node2/node.toml", "an administrator revoked node credential "+id)
 	d.assertFailure("node2", "token create --role node", "revoked")
+}
+
+func TestNodeThatWasRevokedAfterTheBackupJoinsTheRestoreWithANewToken(t *testing.T) {
+	t.Parallel()
+	d := deployCluster(t, "")
+	requireSuccess(t, d.newCommand("node0", "write nereid:/file", "saved"))
+	for _, node := range d.nodes {
+		node.stop(t)
+	}
+	for index := range d.nodes {
+		machine := fmt.Sprint("node", index)
+		requireSuccess(t, exec.Command("cp", "-a", d.getPath(machine, "data"), d.getPath(machine, "backup")))
+	}
+	d.startNode(0)
+	d.startNode(1)
+	d.run("node0", "credential revoke "+d.getCredentialID("node2"))
+	d.nodes[0].stop(t)
+	d.nodes[1].stop(t)
+	for index := range d.nodes {
+		machine := fmt.Sprint("node", index)
+		require.NoError(t, os.RemoveAll(d.getPath(machine, "data")))
+		require.NoError(t, os.Rename(d.getPath(machine, "backup"), d.getPath(machine, "data")))
+	}
+	d.startNode(0)
+	d.startNode(1)
+	d.assertFailure("node2", "token create --role node", "revoked")
+
+	join := "join --config-directory node2 --data-directory node2/data --listen-address " + d.addresses[2]
+	requireSuccess(t, d.newCommand("", join, d.run("node0", "token create --role node")))
+	d.startNode(2)
+	d.run("node2", "wait /file")
+	assert.Equal(t, "saved", d.run("node2", "cp nereid:/file /dev/stdout"))
 }
 
 func TestCertificatesRenewWithoutDowntime(t *testing.T) {
