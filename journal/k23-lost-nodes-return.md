@@ -6,7 +6,7 @@ Known since [the first recovery](lost-majority.md). Narrowed, and still open.
 
 **Change.** A client that had used a recovered range was refused by them, but its evidence helped nobody else. It now names that range when it asks for a route, which it does at every node once the survivors are silent. A node with an older route then serves no request (`gossip/missed_recovery.go`). The first attempt did nothing, because a client kept the old route while a survivor answered there. It now refreshes such a route.
 
-The claim retires no store and is not saved, because a client can be wrong. It is dropped if the node knows of the loss, or reaches a recovered replica or all old ones. A read-only client's claim is ignored, as is any on a node that was confirmed on a copy: a mount that outlived the restore of an earlier backup would stop that cluster.
+The claim retires no store and is not saved, because a client can be wrong. It is dropped if the node knows of the loss, or reaches a recovered replica or all old ones. A read-only client's claim is ignored, as is any on a node that was confirmed on a copy after the recovery: a mount that outlived the restore of an earlier backup would stop that cluster. At first that exempted every node that had ever been moved. A recovered descriptor now has the time of its recovery, in 9 bytes.
 
 **Cost.** One atomic load per frame on a node. After a rollback of all machines to before a recovery, an old mount stops the nodes while the recovered replicas' nodes are down.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The copy knows no living node, and one refusal quarantines a node. The first node of a whole restore looks the same.
 
-**Fix.** Only a completed restore stops other nodes, by the epochs of T31. Writes that the others accept before then precede the restore, which discards them as it does all others since the backup. The copy joins as new once the cluster serves without any of its peers.
+**Fix.** Only a completed restore makes other nodes exit, by the epochs of T31. An incomplete one suspends only a cluster that has retained a peer of the copy, or lacks a majority anyway. The copy joins as new once the cluster serves without any of its peers.
 
 **Test.** `TestRestoredNodeWhosePeersWereAllReplacedJoinsAsNew` in `internal/cluster/node`.

@@ -10,4 +10,6 @@ Found by an independent test of the fix of [T31](t31-added-node-retires-restored
 
 **Cost.** Later nodes stop, and new ones join, up to 10 s later after a restore. If the successors are unreachable for that long, this is the restore of a whole cluster, and they stop with their stores intact.
 
-**Tests.** `TestBackupsOfDecommissionedNodesJoinTheirRunningSuccessors` and `TestNodeThatJoinsJustAfterTheRestoreAdoptsNoDiscardedHistory` in `internal/cluster/node`.
+**Two gaps in the wait.** The copies served their old state during it, and acknowledged writes that they then gave up. They now refuse requests. And successors that were reachable could miss the 10 s, because they probed one address at a time, for up to 5 s each. A node now starts up to 16 probes per second, and waits for none.
+
+**Tests.** `TestSilentAddressesDoNotHideTheBackupsFromTheirSuccessors`, `TestBackupsOfDecommissionedNodesJoinTheirRunningSuccessors` and `TestNodeThatJoinsJustAfterTheRestoreAdoptsNoDiscardedHistory` in `internal/cluster/node`.

@@ -4,6 +4,6 @@
 
 **Cause.** The marked epoch of the first rollback replaced the one that a peer had seen, and was then ignored. The second rollback met no evidence, and formed a majority with an outdated node.
 
-**Fix.** A marked epoch is evidence again. That reopens T81, which loses no data.
+**Fix.** A marked epoch is evidence again. T81 got another fix.
 
 **Test.** `TestRollbackMarksEveryLaterEpochOfTheOldDirectory` in `internal/cluster/gossip`.

@@ -268,3 +268,5 @@ After this review, `TestNodeWithCorruptEngineRejoins` failed in CI and in 1 of 4
 `recoverFromOutdatedReplica` waited for the truncation of only one of two logs, so the outdated replica sometimes needed no recovery. Its tests failed 7 of 960 runs, and none of 960 once it waited for both. Nobody else has reviewed that.
 
 `TestDescriptorCacheIsBounded` inspected each thread before it had certainly blocked, and failed once in the emulator on a loaded host. It now repeats that inspection, and checks the same bound. Nobody else has reviewed that. The failure suggests that a virtual machine whose stolen time counts as a thread's own can take a synchronous caller for an asynchronous one, which has not been reproduced on a mount.
+
+`TestMajorityThatJoinedAfterTheBackupServesNothingBesideARestoredNode` has its first assertion again, and also checks that an abandoned restore ends the refusal. `TestCopiedDirectoryWithEveryWriteKeepsItsID` crashed the copy up to 100 ms before its acceptance, and failed 1 of 400 runs. It now waits for that, and failed none of 400.

@@ -28,6 +28,8 @@ type Config struct {
 	FormerNodeIDs []uint64
 	// IsFirstStart says that the ID of Self is new.
 	IsFirstStart bool
+	// IsProvisional is for a start on a copy. CheckRestore then fails until AcceptHistory, or an exchange with a node that is not provisional.
+	IsProvisional bool
 	// History may be nil for a node without a disk.
 	History *History
 	// OnLaterHistory receives the reports of peers that have seen a later epoch than this unconfirmed node has. It must not block.
@@ -73,6 +75,11 @@ type Directory struct {
 	// restoredAddresses receives those of nodes that have discarded this node's history, and reportedAddresses those that a peer has found.
 	restoredAddresses, reportedAddresses chan string
 	historyWarningRate                   rate.Sometimes
+	// isProvisional begins as Config.IsProvisional. isDiscarded is set before restoredAddresses receives an address.
+	isProvisional, isDiscarded atomic.Bool
+	// pendingRestore is the latest report of an old copy that may discard this node's history, or nil. restoreSignal fires when it ceases to be nil.
+	pendingRestore atomic.Pointer[wire.HistoryReport]
+	restoreSignal  chan struct{}
 
 	mutex   sync.RWMutex
 	members map[uint64]memberEntry
@@ -103,8 +110,10 @@ func New(config Config) *Directory {
 
 		restoredAddresses:  make(chan string, 1),
 		reportedAddresses:  make(chan string, 1),
+		restoreSignal:      make(chan struct{}, 1),
 		historyWarningRate: rate.Sometimes{Interval: historyWarningInterval},
 	}
+	d.isProvisional.Store(config.IsProvisional)
 	// The wall clock usually exceeds the versions of earlier starts. If it does
 	// not, the node sees its old record and supersedes it like a suspicion.
 	self := config.Self.CloneVT()
@@ -126,6 +135,7 @@ func (d *Directory) Run(ctx context.Context) {
 	tasks.Go(func() { d.runProbes(ctx) })
 	tasks.Go(func() { d.runPeerSaves(ctx) })
 	tasks.Go(func() { d.runRestoreChecks(ctx) })
+	tasks.Go(func() { d.runPendingRestoreChecks(ctx) })
 	d.runPartners(ctx)
 	tasks.Wait()
 }

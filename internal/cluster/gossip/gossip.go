@@ -130,9 +130,18 @@ func (d *Directory) callGossip(ctx context.Context, target *wire.NodeRecord, req
 		switch relation := d.mergeHistory(response.History); {
 		case relation == historyShared && response.Cursor != nil:
 			d.mergeChanges(response.Changes, response.Cursor.SessionId)
+			if !response.IsProvisional {
+				d.AcceptHistory()
+			}
 			return response, nil
 		case relation == historyRestored:
+			d.isDiscarded.Store(true)
 			offerAddress(d.restoredAddresses, target.Address)
+		case relation == historyForeign && d.mayDiscardHistory(response.History):
+			response.History.Address = target.Address
+			if d.pendingRestore.Swap(response.History) == nil {
+				signal(d.restoreSignal)
+			}
 		}
 		request.History = d.buildHistoryReport()
 	}
@@ -162,7 +171,7 @@ func (d *Directory) handleGossip(_ context.Context, request *wire.GossipRequest,
 }
 
 func (d *Directory) buildResponse(request *wire.GossipRequest) *wire.GossipResponse {
-	response := &wire.GossipResponse{Cursor: &wire.GossipCursor{SessionId: d.sessionID}}
+	response := &wire.GossipResponse{Cursor: &wire.GossipCursor{SessionId: d.sessionID}, IsProvisional: d.isProvisional.Load()}
 	if request.PullCursor == nil {
 		self, _ := d.FindMember(d.nodeID)
 		response.Changes = &wire.GossipChanges{Nodes: []*wire.NodeRecord{self.Record}}

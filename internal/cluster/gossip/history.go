@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -23,6 +22,8 @@ type History struct {
 
 	mutex         sync.RWMutex
 	isUnconfirmed bool
+	// highestLackedNumber is the highest one that a peer has reported for this node while it was unconfirmed.
+	highestLackedNumber uint64
 	// epochs has immutable values.
 	epochs map[uint64]*wire.NodeEpoch
 	// digest is the XOR of the hashes of epochs.
@@ -64,13 +65,13 @@ func (h *History) CountNodes() int {
 	return len(h.epochs)
 }
 
-// BuildNextEpoch returns the argument of the next PublishEpoch.
-func (h *History) BuildNextEpoch(isStart bool) *wire.NodeEpoch {
+// BuildNextEpoch returns the argument of the next PublishEpoch. Its number is at least minNumber.
+func (h *History) BuildNextEpoch(isStart bool, minNumber uint64) *wire.NodeEpoch {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	previous := h.epochs[h.nodeID]
 	next := previous.CloneVT()
-	next.Number = max(previous.Number+1, uint64(time.Now().UnixMicro()))
+	next.Number = max(previous.Number+1, h.highestLackedNumber+1, minNumber)
 	if interval := (&wire.NodeEpoch_Interval{Start: previous.Number, End: next.Number}); isStart {
 		next.LastStart = interval
 	} else if h.isUnconfirmed {
@@ -93,7 +94,8 @@ func (h *History) LacksEpoch(number uint64) bool {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	own := h.epochs[h.nodeID]
-	return h.isUnconfirmed && number > own.Number || hasSkipped(own, number)
+	// A discarded number exceeds the confirmed one if a clock was wrong.
+	return (h.isUnconfirmed || len(own.Skipped) > 0) && number > own.Number || hasSkipped(own, number)
 }
 
 // BuildReport returns the current content.
@@ -118,6 +120,7 @@ func (h *History) mergeReport(report *wire.HistoryReport) historyRelation {
 	for _, remote := range report.History.GetEpochs() {
 		local := h.epochs[remote.NodeId]
 		if h.isUnconfirmed && remote.NodeId == h.nodeID && remote.Number > local.Number {
+			h.highestLackedNumber = max(h.highestLackedNumber, remote.Number)
 			return historyLater
 		}
 		isSelfDiscarded = isSelfDiscarded || hasSkipped(remote, local.GetNumber())
@@ -151,23 +154,30 @@ func mergeEpochs(earlier, later *wire.NodeEpoch) *wire.NodeEpoch {
 	if earlier.Number > later.Number {
 		earlier, later = later, earlier
 	}
-	// A confirmed copy is no evidence against its original.
-	isRolledBack := containsNumber(later.LastStart, earlier.Number) && !hasForked(earlier, later)
+	// Neither a confirmed copy nor a rolled-back one is evidence against its original.
+	isOriginal := earlier.Original != nil && !earlier.Original.IsRolledBack && earlier.Original.Number == later.LastStart.GetStart()
+	isRolledBack := containsNumber(later.LastStart, earlier.Number) && !hasForked(earlier, later) && !isOriginal
 	if earlier.IsRolledBack && !isRolledBack { // The mark passes to the later epochs of that directory.
 		isRolledBack = later.LastStart.GetEnd() == earlier.LastStart.GetEnd() || later.LastStart.GetStart() == earlier.Number
 	}
-	if isRolledBack && !later.IsRolledBack {
-		later = later.CloneVT()
-		later.IsRolledBack = true
+	if !isRolledBack && (!later.IsRolledBack || earlier.Number == later.Number) {
+		return later
 	}
+	original := cmp.Or(earlier.Original, earlier)
+	if later.Original != nil {
+		original = mergeEpochs(original, later.Original)
+	}
+	later = later.CloneVT()
+	later.IsRolledBack, later.Original = true, original.CloneVT()
+	later.Original.Original = nil
 	return later
 }
 
 func hashEpoch(epoch *wire.NodeEpoch) uint64 {
-	if epoch.IsRolledBack {
-		return hashPair(epoch.NodeId, ^epoch.Number)
+	if epoch.GetIsRolledBack() {
+		return hashPair(epoch.NodeId^hashEpoch(epoch.Original), ^epoch.Number)
 	}
-	return hashPair(epoch.NodeId, epoch.Number)
+	return hashPair(epoch.GetNodeId(), epoch.GetNumber())
 }
 
 // hasForked reports whether later is from an original that has started again after earlier was confirmed on its copy.

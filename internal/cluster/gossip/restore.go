@@ -17,6 +17,9 @@ const historyWarningInterval = 10 * time.Second
 func (d *Directory) buildHistoryReport() *wire.HistoryReport {
 	report := d.config.History.BuildReport()
 	report.Address = d.config.Self.Address
+	if report.IsUnconfirmed {
+		report.WitnessNodeIds = d.listWitnesses()
+	}
 	return report
 }
 
@@ -51,18 +54,22 @@ func (d *Directory) runRestoreChecks(ctx context.Context) {
 		case address := <-d.reportedAddresses:
 			d.probeNode(ctx, &wire.NodeRecord{Address: address})
 		case address := <-d.restoredAddresses:
-			// Only the ring predecessor of a node probes it, so the others would serve until their turn.
-			peers := slices.DeleteFunc(d.listRing(), func(record *wire.NodeRecord) bool { return !isAnswering(record) })
-			concurrent.Map(choosePartners(d.nodeID, peers), partnerCount, func(nodeID uint64) error {
-				partner, _ := d.FindMember(nodeID)
-				_, err := d.callGossip(ctx, partner.Record, &wire.GossipRequest{RestoredAddress: address})
-				return err
-			})
+			d.reportRestore(ctx, address)
 			d.config.OnExcluded(fmt.Errorf("the node at %s and its peers were restored to a time before this node joined or last ran: "+
 				"empty its data directory, and it joins as a new node", address))
 			return
 		}
 	}
+}
+
+// reportRestore makes the partners probe address. Only the ring predecessor of a node does so by itself, so the others would serve until their turn.
+func (d *Directory) reportRestore(ctx context.Context, address string) {
+	peers := slices.DeleteFunc(d.listRing(), func(record *wire.NodeRecord) bool { return !isAnswering(record) })
+	concurrent.Map(choosePartners(d.nodeID, peers), partnerCount, func(nodeID uint64) error {
+		partner, _ := d.FindMember(nodeID)
+		_, err := d.callGossip(ctx, partner.Record, &wire.GossipRequest{RestoredAddress: address})
+		return err
+	})
 }
 
 // offerAddress fills a channel of capacity 1 without blocking.

@@ -11,8 +11,12 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// partnerCount includes the ring successor.
-const partnerCount = 3
+const (
+	// partnerCount includes the ring successor.
+	partnerCount = 3
+	// maxProbeCount bounds the probes that a node starts in one idleInterval.
+	maxProbeCount = 16
+)
 
 // listRing returns the records of the other nodes in ring order, beginning with the successor of this one.
 func (d *Directory) listRing() []*wire.NodeRecord {
@@ -89,12 +93,16 @@ func (d *Directory) runPartners(ctx context.Context) {
 	}
 }
 
-// runProbes contacts one node that is not a partner in each interval. An
-// answer carries a fresh record, which makes that node eligible as a partner again.
+// runProbes contacts nodes that are not partners. An answer carries a fresh record, which makes that node eligible as a partner again.
+// The probes overlap, or silent addresses would hide an old copy until it has discarded this node's history.
 func (d *Directory) runProbes(ctx context.Context) {
-	for round := 0; ; round++ {
-		if targets := d.listProbeTargets(); len(targets) > 0 {
-			d.probeNode(ctx, targets[round%len(targets)])
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for firstIndex := 0; ; firstIndex += maxProbeCount {
+		targets := d.listProbeTargets()
+		for offset := range min(len(targets), maxProbeCount) {
+			target := targets[(firstIndex+offset)%len(targets)]
+			probes.Go(func() { d.probeNode(ctx, target) })
 		}
 		if !clock.Sleep(ctx, idleInterval) {
 			return

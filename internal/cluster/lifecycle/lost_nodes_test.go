@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
@@ -28,15 +30,29 @@ func (f *fixture) restartOnlyLostNodes() *kvclient.Client {
 }
 
 func TestClientThatHasSeenTheRecoveryStopsTheLostNodes(t *testing.T) {
-	runWithConfig(t, testcluster.Config{}, func(t *testing.T, f *fixture) {
-		nodeID := f.GetNode(1).GetID()
-		for _, client := range []*kvclient.Client{f.restartOnlyLostNodes(), f.NewClient()} {
-			_, err := client.Get(t.Context(), testGroup, []byte("key"))
-			require.ErrorIs(t, err, kvclient.ErrUnavailable)
+	runWithConfig(t, testcluster.Config{}, checkClientStopsLostNodes)
+}
+
+func TestClientThatHasSeenTheRecoveryStopsLostNodesThatWereMovedBeforeIt(t *testing.T) {
+	runWithConfig(t, testcluster.Config{UsesRealDirectories: true}, func(t *testing.T, f *fixture) {
+		for _, index := range []int{1, 2} {
+			f.StopNode(index)
+			f.RestoreDisk(index, f.CopyDisk(index))
+			f.RestartNode(index)
 		}
-		f.RestartNode(0)
-		f.WaitUntil("a lost node has a new ID", func() bool { return f.GetNode(1).GetID() != nodeID })
+		time.Sleep(20 * time.Second)
+		checkClientStopsLostNodes(t, f)
 	})
+}
+
+func checkClientStopsLostNodes(t *testing.T, f *fixture) {
+	nodeID := f.GetNode(1).GetID()
+	for _, client := range []*kvclient.Client{f.restartOnlyLostNodes(), f.NewClient()} {
+		_, err := client.Get(t.Context(), testGroup, []byte("key"))
+		require.ErrorIs(t, err, kvclient.ErrUnavailable)
+	}
+	f.RestartNode(0)
+	f.WaitUntil("a lost node has a new ID", func() bool { return f.GetNode(1).GetID() != nodeID })
 }
 
 func TestClientThatHasSeenARecoveryStopsNoClusterThatWasRestoredFromBeforeIt(t *testing.T) {
@@ -75,22 +91,46 @@ func TestLostNodesThatReachOnlyEachOther(t *testing.T) {
 	})
 }
 
+// outdateBackupOfSoleVoter returns a backup of node 0 as the only survivor. Nodes 3 and 4 have since joined and stored "new", and node 0 is stopped.
+func (f *fixture) outdateBackupOfSoleVoter() *testcluster.Disk {
+	f.CrashNode(1, 2)
+	f.recoverInSteps(1, 2)
+	f.putKey(f.NewClient(), testGroup, "old")
+	f.StopNode(0)
+	backup := f.CopyDisk(0)
+	f.RestartNode(0)
+	f.AddNode()
+	f.AddNode()
+	f.waitUntilReplicated()
+	f.putKey(f.NewClient(), testGroup, "new")
+	f.StopNode(0)
+	return backup
+}
+
+func TestOldCopyOfTheOnlySurvivorDoesNotRetireItsOriginal(t *testing.T) {
+	runWithConfig(t, testcluster.Config{UsesRealDirectories: true, RunsPlacement: true}, func(t *testing.T, f *fixture) {
+		nodeID, backup := f.GetNode(0).GetID(), f.outdateBackupOfSoleVoter()
+		copied, err := node.Start(node.Config{
+			DataDirectory: backup.Directory, FS: backup.FS, ListenAddress: "copy", Network: f.Network.NewEndpoint("copy"),
+			CacheBytes: engine.MinCacheBytes, Logger: f.GetLogger(), JoinAddresses: f.ListAddresses(),
+		})
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		require.ErrorContains(t, copied.Close(), "is an old copy of node")
+		f.RestartNode(0)
+		time.Sleep(detectionDelay)
+		require.Equal(t, nodeID, f.GetNode(0).GetID())
+		f.CrashNode(3)
+		f.assertKey(f.NewClient(), testGroup, "new")
+	})
+}
+
 func TestBackupOfTheOnlySurvivorYieldsToItsLaterPeers(t *testing.T) {
 	for name, arePeersDown := range map[string]bool{"running": false, "down at first": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithConfig(t, testcluster.Config{UsesRealDirectories: true, RunsPlacement: true}, func(t *testing.T, f *fixture) {
 				nodeID := f.GetNode(0).GetID()
-				f.CrashNode(1, 2)
-				f.recoverInSteps(1, 2)
-				f.putKey(f.NewClient(), testGroup, "old")
-				f.StopNode(0)
-				backup := f.CopyDisk(0)
-				f.RestartNode(0)
-				f.AddNode()
-				f.AddNode()
-				f.waitUntilReplicated()
-				f.putKey(f.NewClient(), testGroup, "new")
-				f.StopNode(0)
+				backup := f.outdateBackupOfSoleVoter()
 				f.RestoreDisk(0, backup)
 				if arePeersDown {
 					f.CrashNode(3, 4)

@@ -29,7 +29,7 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 	health, statistics := m.store.GetHost().GetNodeHealth(), m.store.GetPayloadServer().GetStatistics()
 	response := &wire.ConditionResponse{
 		NodeId:                 m.nodeID,
-		IsWaitingForPeers:      !m.store.GetHost().IsVoting(),
+		IsWaitingForPeers:      !m.store.GetHost().IsVoting() || m.directory.CheckRestore() != nil,
 		RelayedPeerCount:       uint32(len(i.client.ListRelayedAddresses())),
 		SeesMajority:           hasLiveMajority(m.directory.ListMembers()),
 		ClockOffsetNanoseconds: int64(health.ClockOffset),

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/payload"
 	"github.com/nereidfs/nereid/internal/storage/wal"
 )
@@ -25,6 +27,9 @@ const (
 	// copyWarningInterval is the period of the warning that a copied directory is unconfirmed.
 	copyWarningInterval = 10 * time.Second
 )
+
+// epochFileName is beside the external marker.
+const epochFileName = "epoch"
 
 // copyDetector tells whether the store may be a copy, and so older than writes that the node has acknowledged.
 //
@@ -120,6 +125,23 @@ func (d *copyDetector) activateMarkers() error {
 		}
 	}
 	return d.internal.activate(d.getDurableEnd())
+}
+
+// readEpochNumber returns the last argument of writeEpochNumber, or 0. It outlasts a restore, which must skip the discarded epochs even with a wrong clock.
+func (d *copyDetector) readEpochNumber() (number uint64) {
+	if external := d.external.Load(); external != nil {
+		content, _ := engine.ReadFile(d.config.FS, d.config.FS.PathJoin(external.directory, epochFileName))
+		number, _ = strconv.ParseUint(string(content), 10, 63)
+	}
+	return number
+}
+
+func (d *copyDetector) writeEpochNumber(number uint64) {
+	if external := d.external.Load(); external != nil {
+		if err := engine.ReplaceFile(d.config.FS, d.config.FS.PathJoin(external.directory, epochFileName), strconv.AppendUint(nil, number, 10)); err != nil {
+			external.logError(err)
+		}
+	}
 }
 
 // runMarkers returns when ctx has ended. A stalled disk under one marker does not delay the other.

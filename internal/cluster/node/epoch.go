@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,9 +15,26 @@ import (
 
 const (
 	epochCheckInterval = 100 * time.Millisecond
-	// confirmationDelay lets a running cluster find a copy that knows none of its nodes. Each node probes one silent address per second.
+	// confirmationDelay lets a running cluster find a copy that knows none of its nodes. Each node probes 16 silent addresses per second.
 	confirmationDelay = 10 * time.Second
 )
+
+// deriveEpochs gives a store of disk format 2 the write counters as its epoch numbers. Like those, they
+// only rise, and are durable before a peer sees them. They are far below any number that is a time.
+func (i *instance) deriveEpochs(membership *wire.ClusterMembership) error {
+	if i.identity.Manifest == nil || i.identity.Epoch != nil || len(membership.History.GetEpochs()) > 0 {
+		return nil
+	}
+	ownValue, peerCounters, err := replication.ReadWriteCounters(i.engine)
+	if err != nil {
+		return err
+	}
+	i.identity.Epoch, membership.History = &wire.NodeEpoch{NodeId: i.self.NodeId, Number: ownValue}, &wire.History{}
+	for _, nodeID := range slices.Sorted(maps.Keys(peerCounters)) {
+		membership.History.Epochs = append(membership.History.Epochs, &wire.NodeEpoch{NodeId: nodeID, Number: peerCounters[nodeID].Value})
+	}
+	return nil
+}
 
 // markUnconfirmed durably records a start on a copy, or at another address, where a cloned disk has its original markers.
 func (i *instance) markUnconfirmed() error {
@@ -65,7 +83,7 @@ func (i *instance) releaseSoleVoter(m *member) error {
 
 // advanceEpoch also confirms the node and its address, unless isStart.
 func (i *instance) advanceEpoch(history *gossip.History, isStart bool) error {
-	next := history.BuildNextEpoch(isStart)
+	next := history.BuildNextEpoch(isStart, max(uint64(time.Unix(0, i.config.Clock.ReadWall()).UnixMicro()), i.copyDetector.readEpochNumber()+1))
 	if i.identity.IsUnconfirmed && !isStart {
 		i.identity.Address = i.self.Address
 		i.hasNewAddress.Store(false)
@@ -75,6 +93,7 @@ func (i *instance) advanceEpoch(history *gossip.History, isStart bool) error {
 		return fmt.Errorf("begin epoch %d: %w", next.Number, err)
 	}
 	history.PublishEpoch(next)
+	i.copyDetector.writeEpochNumber(next.Number)
 	return nil
 }
 
@@ -91,9 +110,14 @@ func (i *instance) runEpochs(m *member, isUnconfirmed bool, nodeCount int) {
 			isUnconfirmed, isAwaiting, nodeCount = false, false, currentCount
 			if err := i.advanceEpoch(m.history, false); err != nil {
 				i.fail(err)
+				return
 			}
+			m.directory.AcceptHistory()
 		}
 		m.isAwaitingProbes.Store(isAwaiting)
+		if !time.Now().Before(confirmationTime) {
+			m.directory.AcceptHistory()
+		}
 	}
 }
 

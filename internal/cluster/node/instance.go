@@ -140,14 +140,17 @@ func (i *instance) open() (err error) {
 	if err := i.checkFormerAddress(); err != nil {
 		return err
 	}
-	if err := i.markUnconfirmed(); err != nil {
-		return err
-	}
-
 	membership, err := i.recoverMembership()
 	if err != nil {
 		return err
 	}
+	if err := i.deriveEpochs(membership); err != nil {
+		return err
+	}
+	if err := i.markUnconfirmed(); err != nil {
+		return err
+	}
+
 	if membership != nil {
 		if err := i.installMembership(membership); err != nil {
 			return err

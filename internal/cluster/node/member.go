@@ -136,6 +136,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		Peers:          slices.Concat(membership.Peers, m.manifest.Nodes),
 		FormerNodeIDs:  formerNodeIDs,
 		IsFirstStart:   i.isFirstStart,
+		IsProvisional:  i.identity.IsUnconfirmed,
 		History:        m.history,
 		OnLaterHistory: m.queueLaterHistory,
 		OnExcluded:     i.failOnExclusion,
@@ -181,6 +182,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		FindReportedUsage: m.directory.FindReportedUsage,
 		HasLiveMajority:   m.directory.HasLiveMajority,
 		GetClusterSpace:   m.directory.GetSpace,
+		CheckRestore:      m.directory.CheckRestore,
 	})
 	if err != nil {
 		m.revoker.Close()

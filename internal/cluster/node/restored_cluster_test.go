@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -111,28 +112,33 @@ func startDiscardedHistory(t *testing.T, cluster *testcluster.Cluster) (addedNod
 		t.Cleanup(func() { _ = added.Close() })
 		addedNodes = append(addedNodes, added)
 	}, 3, 4, 5, 6)
-	return addedNodes, func() string {
-		connections := rpc.NewClient(rpc.ClientConfig{Network: cluster.Network.NewEndpoint("reader"), Logger: cluster.GetLogger()})
-		defer connections.Close()
-		client := kvclient.New(kvclient.Config{RPC: connections, SeedAddresses: []string{cluster.GetNodeName(3)}, Logger: cluster.GetLogger()})
-		defer client.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-		defer cancel()
-		value, _ := client.Get(ctx, testGroup, []byte("key"))
-		return string(value.GetData())
-	}
+	return addedNodes, func() string { return readThroughNode(t, cluster, 3, 20*time.Second) }
 }
 
-func TestMajorityThatJoinedAfterTheBackupStopsOnceTheRestoreIsComplete(t *testing.T) {
+// readThroughNode reads the test key with a new client that knows only the node index. It returns "" after timeout.
+func readThroughNode(t *testing.T, cluster *testcluster.Cluster, index int, timeout time.Duration) string {
+	connections := rpc.NewClient(rpc.ClientConfig{Network: cluster.Network.NewEndpoint("reader"), Logger: cluster.GetLogger()})
+	defer connections.Close()
+	client := kvclient.New(kvclient.Config{RPC: connections, SeedAddresses: []string{cluster.GetNodeName(index)}, Logger: cluster.GetLogger()})
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	value, _ := client.Get(ctx, testGroup, []byte("key"))
+	return string(value.GetData())
+}
+
+func TestMajorityThatJoinedAfterTheBackupServesNothingBesideARestoredNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true})
 		requireSameStores := recordNodeIDs(t, cluster)
 		addedNodes, readValue := startDiscardedHistory(t, cluster)
 		cluster.RestartNode(0)
-		time.Sleep(30 * time.Second)
-		assert.Equal(t, "discarded", readValue(), "one restored node must not stop a majority")
+		time.Sleep(3 * time.Second)
+		assert.Empty(t, readValue())
+		cluster.StopNode(0)
+		assert.Equal(t, "discarded", readValue(), "an abandoned restore must not stop a majority")
 
-		visitIndexes(cluster.RestartNode, 1, 2)
+		visitIndexes(cluster.RestartNode, 0, 1, 2)
 		time.Sleep(30 * time.Second)
 		for _, added := range addedNodes {
 			require.ErrorContains(t, added.Close(), "restored to a time before this node joined")
@@ -409,20 +415,32 @@ func TestBackupOfALostNodeJoinsAtAnotherAddress(t *testing.T) {
 	})
 }
 
+// restoreDecommissionedNodes leaves nodes 0 to 2 stopped on their backups, while nodes 3 to 5 have replaced them and serve the value "saved".
+func restoreDecommissionedNodes(t *testing.T, cluster *testcluster.Cluster) (requireSuccessorsServe func()) {
+	restoreNodes := backUpNodes(cluster)
+	var formerIDs []uint64
+	visitIndexes(func(index int) {
+		replaceReplicas(cluster, index)
+		formerIDs = append(formerIDs, cluster.GetNode(index).GetID())
+		cluster.GetNode(3).GetDirectory().MergeMode(formerIDs[index], &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED, Version: 1})
+	}, 0, 1, 2)
+	putValue(t, cluster.NewClient(), "saved")
+	time.Sleep(5 * time.Second)
+	restoreNodes()
+	time.Sleep(10 * time.Second)
+	return func() {
+		time.Sleep(30 * time.Second)
+		visitIndexes(func(index int) { require.NoError(t, cluster.GetNode(index).GetFailure()) }, 3, 4, 5)
+		visitIndexes(func(index int) { assert.NotEqual(t, formerIDs[index], cluster.GetNode(index).GetID()) }, 0, 1, 2)
+		assert.Equal(t, "saved", getValue(t, cluster.NewClient()))
+	}
+}
+
 func TestBackupsOfDecommissionedNodesJoinTheirRunningSuccessors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true})
-		restoreNodes := backUpNodes(cluster)
-		var formerIDs []uint64
-		visitIndexes(func(index int) {
-			replaceReplicas(cluster, index)
-			formerIDs = append(formerIDs, cluster.GetNode(index).GetID())
-			cluster.GetNode(3).GetDirectory().MergeMode(formerIDs[index], &wire.NodeMode{Value: wire.NodeMode_DECOMMISSIONED, Version: 1})
-		}, 0, 1, 2)
-		putValue(t, cluster.NewClient(), "saved")
-		time.Sleep(5 * time.Second)
-		restoreNodes()
-		time.Sleep(10 * time.Second)
+		putValue(t, cluster.NewClient(), "outdated")
+		requireSuccessorsServe := restoreDecommissionedNodes(t, cluster)
 
 		// The copies elect leaders before they meet a successor.
 		visitIndexes(func(index int) {
@@ -432,12 +450,33 @@ func TestBackupsOfDecommissionedNodesJoinTheirRunningSuccessors(t *testing.T) {
 		cluster.WaitUntil("the copies have leaders", func() bool {
 			return !slices.ContainsFunc(cluster.GetNode(0).GetDirectory().ListRoutes(), func(route *wire.Route) bool { return route.LeaderNodeId == 0 })
 		})
-		time.Sleep(200 * time.Millisecond)
+		assert.Empty(t, readThroughNode(t, cluster, 0, 200*time.Millisecond), "copies that may still yield must not serve")
 		cluster.Heal()
-		time.Sleep(30 * time.Second)
-		visitIndexes(func(index int) { require.NoError(t, cluster.GetNode(index).GetFailure()) }, 3, 4, 5)
-		visitIndexes(func(index int) { assert.NotEqual(t, formerIDs[index], cluster.GetNode(index).GetID()) }, 0, 1, 2)
-		assert.Equal(t, "saved", getValue(t, cluster.NewClient()))
+		requireSuccessorsServe()
+	})
+}
+
+func TestSilentAddressesDoNotHideTheBackupsFromTheirSuccessors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var silentAddresses []string
+		for index := range 40 {
+			silentAddresses = append(silentAddresses, fmt.Sprint("silent", index))
+		}
+		cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true, ConfigureNode: func(index int, config *node.Config) {
+			if index >= 3 {
+				config.JoinAddresses = slices.Concat(config.JoinAddresses, silentAddresses)
+			} else {
+				config.JoinAddresses = nil
+			}
+		}})
+		for _, address := range silentAddresses {
+			listener, err := cluster.Network.NewEndpoint(address).Listen(address)
+			require.NoError(t, err)
+			defer listener.Close()
+		}
+		requireSuccessorsServe := restoreDecommissionedNodes(t, cluster)
+		visitIndexes(cluster.RestartNode, 0, 1, 2)
+		requireSuccessorsServe()
 	})
 }
 

@@ -73,6 +73,9 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 		}
 		return nil, nil
 	}
+	if err := s.checkRestore(); err != nil {
+		return nil, err
+	}
 	group := request.Group
 	replica := s.host.FindReplica(group)
 	if replica == nil {

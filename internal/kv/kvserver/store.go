@@ -49,6 +49,8 @@ type Config struct {
 	HasLiveMajority func(*wire.RangeDescriptor) bool
 	// GetClusterSpace returns the sum over the live nodes.
 	GetClusterSpace func() *wire.SpaceResponse
+	// CheckRestore returns an error while a restore may discard what the node serves. It does not block.
+	CheckRestore func() error
 }
 
 // Store serves the replicas of one node.
@@ -66,6 +68,7 @@ type Store struct {
 	findReportedUsage func(nodeID uint64) (payload.Usage, bool)
 	hasLiveMajority   func(*wire.RangeDescriptor) bool
 	getClusterSpace   func() *wire.SpaceResponse
+	checkRestore      func() error
 	clock             *nodeClock
 	attempts          attemptSet
 	leases            *readlease.Table
@@ -96,6 +99,7 @@ func Open(config Config) (*Store, error) {
 		space:             spaceAccount{checkpointLock: make(chan struct{}, 1)},
 		hasLiveMajority:   config.HasLiveMajority,
 		getClusterSpace:   config.GetClusterSpace,
+		checkRestore:      config.CheckRestore,
 		clock:             &nodeClock{source: config.Replication.Clock, wall: support.NewWallClock(config.Replication.Clock)},
 		leases:            readlease.NewTable(config.Replication.Clock),
 		revocations:       newRevocationSet(config.RevokeDelegation),

@@ -70,15 +70,7 @@ func beginIncarnation(db *engine.Engine, records map[uint64]*storedReplica) (*wr
 	if err != nil {
 		return nil, err
 	}
-	last := &wire.WriteCounter{}
-	for _, counter := range previous {
-		if counter.Value > last.Value {
-			last = counter
-		}
-	}
-	for _, stored := range records {
-		last.Value = max(last.Value, stored.hardState.WriteCounter, stored.tombstone.WriteCounter)
-	}
+	last := findLastCounter(previous, records)
 	history := &writeHistory{previous: previous, first: &wire.WriteCounter{Incarnation: generateID(), Value: last.Value + 1}}
 	return history, db.WriteBatch(engine.Sync, func(batch *engine.Batch) error {
 		for _, counter := range []*wire.WriteCounter{last, history.first} {
@@ -91,6 +83,33 @@ func beginIncarnation(db *engine.Engine, records map[uint64]*storedReplica) (*wr
 		}
 		return nil
 	})
+}
+
+func findLastCounter(previous map[uint64]*wire.WriteCounter, records map[uint64]*storedReplica) *wire.WriteCounter {
+	last := &wire.WriteCounter{}
+	for _, counter := range previous {
+		if counter.Value > last.Value {
+			last = counter
+		}
+	}
+	for _, stored := range records {
+		last.Value = max(last.Value, stored.hardState.WriteCounter, stored.tombstone.WriteCounter)
+	}
+	return last
+}
+
+// ReadWriteCounters returns the highest value of the node's own counter, and the stored counters of its peers by node ID. No Host may use db.
+func ReadWriteCounters(db *engine.Engine) (ownValue uint64, peerCounters map[uint64]*wire.WriteCounter, err error) {
+	previous, err := readCounters(db, incarnationKeyPrefix)
+	if err != nil {
+		return 0, nil, err
+	}
+	records, err := readReplicaRecords(db)
+	if err != nil {
+		return 0, nil, err
+	}
+	peerCounters, err = readCounters(db, peerKeyPrefix)
+	return findLastCounter(previous, records).Value, peerCounters, err
 }
 
 func (w *writeHistory) hasPreviousIncarnation() bool {

@@ -433,7 +433,7 @@ type GossipRequest struct {
 	// history_digest is the digest of the sender's History. Unless the receiver has the same, it requires history.
 	HistoryDigest uint64         `protobuf:"fixed64,6,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
 	History       *HistoryReport `protobuf:"bytes,7,opt,name=history,proto3" json:"history,omitempty"`
-	// restored_address, if not empty, is where the sender has found a node that has discarded its history.
+	// restored_address, if not empty, is where the sender has found a node that has discarded its history, or is about to.
 	RestoredAddress string `protobuf:"bytes,8,opt,name=restored_address,json=restoredAddress,proto3" json:"restored_address,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -532,7 +532,9 @@ type GossipResponse struct {
 	Cursor  *GossipCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	HasMore bool          `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// history is present unless the receiver's History has the request's history_digest.
-	History       *HistoryReport `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
+	History *HistoryReport `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
+	// is_provisional says that the receiver runs on a copy, and may still give it up for a later history.
+	IsProvisional bool `protobuf:"varint,5,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +597,13 @@ func (x *GossipResponse) GetHistory() *HistoryReport {
 	return nil
 }
 
+func (x *GossipResponse) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
+}
+
 // NodeEpoch identifies a state of one node's data directory. The node makes it durable before it publishes it.
 type NodeEpoch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -606,7 +615,10 @@ type NodeEpoch struct {
 	// last_start has the numbers that the latest start on an original directory has skipped.
 	LastStart *NodeEpoch_Interval `protobuf:"bytes,4,opt,name=last_start,json=lastStart,proto3" json:"last_start,omitempty"`
 	// Any node that held a number of last_start sets is_rolled_back.
-	IsRolledBack  bool `protobuf:"varint,5,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	IsRolledBack bool `protobuf:"varint,5,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// original accompanies is_rolled_back. It is the epoch that the rolled-back directory lacks, and the directory
+	// that has it may start again. It is itself rolled back if peers disagree about it, and has no original.
+	Original      *NodeEpoch `protobuf:"bytes,6,opt,name=original,proto3" json:"original,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +688,13 @@ func (x *NodeEpoch) GetIsRolledBack() bool {
 	return false
 }
 
+func (x *NodeEpoch) GetOriginal() *NodeEpoch {
+	if x != nil {
+		return x.Original
+	}
+	return nil
+}
+
 // History has the latest known epoch of each node, in order of node ID.
 type History struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -729,8 +748,10 @@ type HistoryReport struct {
 	// is_unconfirmed is that of NodeIdentity.
 	IsUnconfirmed bool     `protobuf:"varint,3,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	History       *History `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// witness_node_ids accompanies is_unconfirmed. It has the other nodes of the ranges of the copy.
+	WitnessNodeIds []uint64 `protobuf:"fixed64,5,rep,packed,name=witness_node_ids,json=witnessNodeIds,proto3" json:"witness_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HistoryReport) Reset() {
@@ -787,6 +808,13 @@ func (x *HistoryReport) GetIsUnconfirmed() bool {
 func (x *HistoryReport) GetHistory() *History {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *HistoryReport) GetWitnessNodeIds() []uint64 {
+	if x != nil {
+		return x.WitnessNodeIds
 	}
 	return nil
 }
@@ -896,29 +924,32 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"pullCursor\x12%\n" +
 	"\x0ehistory_digest\x18\x06 \x01(\x06R\rhistoryDigest\x124\n" +
 	"\ahistory\x18\a \x01(\v2\x1a.nereid.wire.HistoryReportR\ahistory\x12)\n" +
-	"\x10restored_address\x18\b \x01(\tR\x0frestoredAddress\"\xca\x01\n" +
+	"\x10restored_address\x18\b \x01(\tR\x0frestoredAddress\"\xf1\x01\n" +
 	"\x0eGossipResponse\x124\n" +
 	"\achanges\x18\x01 \x01(\v2\x1a.nereid.wire.GossipChangesR\achanges\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.nereid.wire.GossipCursorR\x06cursor\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x124\n" +
-	"\ahistory\x18\x04 \x01(\v2\x1a.nereid.wire.HistoryReportR\ahistory\"\x91\x02\n" +
+	"\ahistory\x18\x04 \x01(\v2\x1a.nereid.wire.HistoryReportR\ahistory\x12%\n" +
+	"\x0eis_provisional\x18\x05 \x01(\bR\risProvisional\"\xc5\x02\n" +
 	"\tNodeEpoch\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x129\n" +
 	"\askipped\x18\x03 \x03(\v2\x1f.nereid.wire.NodeEpoch.IntervalR\askipped\x12>\n" +
 	"\n" +
 	"last_start\x18\x04 \x01(\v2\x1f.nereid.wire.NodeEpoch.IntervalR\tlastStart\x12$\n" +
-	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\x1a2\n" +
+	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\x122\n" +
+	"\boriginal\x18\x06 \x01(\v2\x16.nereid.wire.NodeEpochR\boriginal\x1a2\n" +
 	"\bInterval\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"9\n" +
 	"\aHistory\x12.\n" +
-	"\x06epochs\x18\x01 \x03(\v2\x16.nereid.wire.NodeEpochR\x06epochs\"\x99\x01\n" +
+	"\x06epochs\x18\x01 \x03(\v2\x16.nereid.wire.NodeEpochR\x06epochs\"\xc3\x01\n" +
 	"\rHistoryReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
 	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\x12.\n" +
-	"\ahistory\x18\x04 \x01(\v2\x14.nereid.wire.HistoryR\ahistoryB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\ahistory\x18\x04 \x01(\v2\x14.nereid.wire.HistoryR\ahistory\x12(\n" +
+	"\x10witness_node_ids\x18\x05 \x03(\x06R\x0ewitnessNodeIdsB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_gossip_proto_rawDescOnce sync.Once
@@ -961,13 +992,14 @@ var file_internal_net_wire_gossip_proto_depIdxs = []int32{
 	9,  // 9: nereid.wire.GossipResponse.history:type_name -> nereid.wire.HistoryReport
 	10, // 10: nereid.wire.NodeEpoch.skipped:type_name -> nereid.wire.NodeEpoch.Interval
 	10, // 11: nereid.wire.NodeEpoch.last_start:type_name -> nereid.wire.NodeEpoch.Interval
-	7,  // 12: nereid.wire.History.epochs:type_name -> nereid.wire.NodeEpoch
-	8,  // 13: nereid.wire.HistoryReport.history:type_name -> nereid.wire.History
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 12: nereid.wire.NodeEpoch.original:type_name -> nereid.wire.NodeEpoch
+	7,  // 13: nereid.wire.History.epochs:type_name -> nereid.wire.NodeEpoch
+	8,  // 14: nereid.wire.HistoryReport.history:type_name -> nereid.wire.History
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_gossip_proto_init() }
