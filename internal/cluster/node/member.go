@@ -53,6 +53,14 @@ func (m *member) buildMembership(peers []*wire.NodeRecord) *wire.ClusterMembersh
 	return &wire.ClusterMembership{Manifest: m.manifest, Peers: peers, History: m.history.BuildReport().History}
 }
 
+func (m *member) checkRestore(request *wire.RangeRequest) error {
+	// The maintenance of that node would delete the chunks that are garbage only in its own history.
+	if request.ReceiverEpoch != 0 && m.history.LacksEpoch(request.ReceiverEpoch) {
+		return fmt.Errorf("the sender has seen epoch %d of this node, which a restore has discarded", request.ReceiverEpoch)
+	}
+	return m.directory.CheckRestore()
+}
+
 func (m *member) close() {
 	m.revoker.Close()
 	m.router.Close()
@@ -152,7 +160,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		Server: i.server,
 		Logger: config.Logger,
 	})
-	m.router = kvclient.New(kvclient.Config{RPC: i.client, SeedAddresses: []string{i.self.Address}, Logger: config.Logger})
+	m.router = kvclient.New(kvclient.Config{RPC: i.client, SeedAddresses: []string{i.self.Address}, GetEpoch: m.history.GetEpoch, Logger: config.Logger})
 	m.revoker = delegation.NewRevoker(m.router)
 	isCopy, replacedIDs := i.copyDetector.isCopy(), i.identity.ReplacedNodeIds
 	m.store, err = kvserver.Open(kvserver.Config{
@@ -182,7 +190,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		FindReportedUsage: m.directory.FindReportedUsage,
 		HasLiveMajority:   m.directory.HasLiveMajority,
 		GetClusterSpace:   m.directory.GetSpace,
-		CheckRestore:      m.directory.CheckRestore,
+		CheckRestore:      m.checkRestore,
 	})
 	if err != nil {
 		m.revoker.Close()

@@ -49,8 +49,8 @@ type Config struct {
 	HasLiveMajority func(*wire.RangeDescriptor) bool
 	// GetClusterSpace returns the sum over the live nodes.
 	GetClusterSpace func() *wire.SpaceResponse
-	// CheckRestore returns an error while a restore may discard what the node serves. It does not block.
-	CheckRestore func() error
+	// CheckRestore returns an error while a restore may discard what the node serves, or if one has discarded the history of the sender. It does not block.
+	CheckRestore func(*wire.RangeRequest) error
 }
 
 // Store serves the replicas of one node.
@@ -68,7 +68,7 @@ type Store struct {
 	findReportedUsage func(nodeID uint64) (payload.Usage, bool)
 	hasLiveMajority   func(*wire.RangeDescriptor) bool
 	getClusterSpace   func() *wire.SpaceResponse
-	checkRestore      func() error
+	checkRestore      func(*wire.RangeRequest) error
 	clock             *nodeClock
 	attempts          attemptSet
 	leases            *readlease.Table
