@@ -14,4 +14,4 @@ A mount without handles first reached the former parent by its path, which anoth
 
 **What remains.** A mount that [cannot reach its own root](t42-zeros-without-own-call.md). Failing every request there would break each job whose directory is moved.
 
-**Tests.** `TestLastComponentIsNeverTheFormerParent`, `TestUninspectableCallerNeverReachesFormerParent`, `TestUninspectableCallerNeverReachesMovedFormerParent`, `TestUninspectableCallerNeverReachesLockedFormerParent`, `TestIndirectPathsNeverReachFormerParent`.
+**Tests.** `TestLastComponentIsNeverTheFormerParent`, `TestUninspectableCallerNeverReachesFormerParent`, `TestUninspectableCallerNeverReachesMovedFormerParent`, `TestUninspectableCallerNeverReachesLockedFormerParent`, `TestIndirectPathsNeverReachFormerParent`. `TestUninspectableCallerNeverReachesFormerParentWithoutMountPoint` is the expected failure.

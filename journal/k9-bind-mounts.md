@@ -8,15 +8,16 @@
 
 **A second fix** covers other namespaces, such as those of containers, whose changes nothing reports. When a cached directory vanishes or appears under another name, the mount reads the table of each namespace in `/proc`. It spends at most a quarter of its time on that.
 
+**A third fix** covers several changes before the first lookup. If the new path needs a name that the kernel still has for another directory with mounts (`mv b c; mv a b`, or an exchange), that one first goes to a [placeholder](k16-former-parent.md), and then to its own path. If the old parent has been removed, its surviving subdirectories move. A failed search for the new path gives `EINTR` instead of detaching. So does a [late revalidation](n41-getcwd-after-local-rename.md); by the source of 6.12 that detaches the mounts, but the test on 7.3 did not show it.
+
 **A failed attempt.** That first lookup was answered with `ESTALE`, so that the kernel would repeat the call. It detaches the entry, on Linux 7.3 too. `fuse_dentry_revalidate` spares it only for `EINTR`, `ENOMEM` and success, which would resolve a name that has gone.
 
 **What remains.**
 
 - A mount on a file that is itself renamed. `d_splice_alias` moves only directories, so no fix is possible.
-- A revalidation of the old name that arrives after the move, as in [N41](n41-getcwd-after-local-rename.md).
-- Several changes before the first lookup: the new path passes a name that the kernel still has for a directory with mounts (`mv b c; mv a b`), or the old parent has been removed. The mount moves one directory at a time.
+- A late revalidation that the mount cannot recognize.
 - Mounts in a namespace without an inspectable process, as for a sidecar, or made since a search that has just ended. No request shows them. Moving every directory would give `EINTR` after each remote rename.
 
 **Cost.** That `EINTR`, which has no effect, and a listing of each ancestor. The first lookup of any directory makes one `poll` call. With 600 processes on an overloaded machine, the first `stat` of a remotely renamed directory took 14 to 27 ms instead of 3.5 ms, and that of 500 took 1.1 to 2.3 times as long.
 
-**Tests.** `TestBindMountSurvivesRemoteRename`, `TestBindMountInOtherNamespaceSurvivesRemoteRename`. `TestBindMountOnFileSurvivesRemoteRename` is the expected failure.
+**Tests.** `TestBindMountsSurviveSeveralRemoteChanges`, `TestLateRevalidationKeepsBindMountOfRemotelyRenamedDirectory`, `TestBindMountSurvivesRemoteRename`, `TestBindMountInOtherNamespaceSurvivesRemoteRename`. `TestBindMountOnFileSurvivesRemoteRename` is the expected failure.

@@ -6,8 +6,10 @@
 
 **Fix.** Without its mount point, the mount attaches its connection again for the call, in no namespace (`ownroot.go`). A lasting descriptor of the root would keep `umount` from ending it. Without handles, it first walked the node's path, which an unlinked file lacks. It now uses [an alias](t52-write-refused-after-fstat.md).
 
-**What remains.** A mount through `fusermount3` that has lost its mount point, if the caller is uninspectable too. `fsopen` needs `CAP_SYS_ADMIN`, and no path leads to a covered or detached mount. Following a renamed one in `mountinfo` was not tried.
+A mount through `fusermount3` finds a renamed mount point, or a bind mount of its root, in `mountinfo`.
+
+**What remains.** Such a mount that has been covered or detached, if the caller is uninspectable too. `fsopen` needs `CAP_SYS_ADMIN`, and no path leads to a covered or detached mount. A descriptor of the root that lasts only while files are open would make `umount` fail just after a `close`, because RELEASE is asynchronous.
 
 **Cost.** A second thread for such a call.
 
-**Tests.** `TestMountLowersTheCachedSizeWithoutItsMountPoint`, `TestUnprivilegedMountLowersTheCachedSizeForUninspectableCaller`, `TestUnprivilegedMountLowersTheCachedSizeOfUnlinkedFile`. `TestUnprivilegedMountLowersTheCachedSizeWithoutItsMountPoint` is the expected failure.
+**Tests.** `TestUnprivilegedMountLowersTheCachedSizeBelowRenamedDirectory`, `TestMountLowersTheCachedSizeWithoutItsMountPoint`, `TestUnprivilegedMountLowersTheCachedSizeForUninspectableCaller`, `TestUnprivilegedMountLowersTheCachedSizeOfUnlinkedFile`. `TestUnprivilegedMountLowersTheCachedSizeWithoutItsMountPoint` is the expected failure.

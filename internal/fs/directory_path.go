@@ -10,7 +10,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// FindDirectoryPath returns the path of a directory from the root. It lists each ancestor, and a concurrent rename can fail it or outdate the result.
+// FindDirectoryPath returns the path of a directory from the root. It lists each ancestor, and a concurrent rename can fail it with EAGAIN or outdate the result.
 func (f *FileSystem) FindDirectoryPath(ctx context.Context, inode uint64) (directoryPath string, _ error) {
 	for inode != RootInode {
 		access, _, err := f.readWithAccess(ctx, inode)
@@ -30,7 +30,7 @@ func (f *FileSystem) FindDirectoryPath(ctx context.Context, inode uint64) (direc
 		}); err != nil {
 			return "", err
 		} else if name == "" {
-			return "", fmt.Errorf("directory %#x has left directory %#x: %w", inode, access.parent, syscall.ESTALE)
+			return "", fmt.Errorf("directory %#x has left directory %#x: %w", inode, access.parent, syscall.EAGAIN)
 		}
 		directoryPath, inode = path.Join(name, directoryPath), access.parent
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
@@ -41,6 +42,10 @@ type connection struct {
 	heldPageSlots *semaphore.Weighted
 	// replyCallbacks maps the ID of a SETATTR request to a func() that follows the write of its reply.
 	replyCallbacks sync.Map
+	// lacksMountPrivilege reports that the kernel has refused another mount of the connection.
+	lacksMountPrivilege atomic.Bool
+	// movedMountPoint is nil, or the last other path at which openRoot has found the root.
+	movedMountPoint atomic.Pointer[string]
 	// disabledCapabilities must be set before serve.
 	disabledCapabilities uint64
 }

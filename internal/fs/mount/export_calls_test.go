@@ -58,7 +58,7 @@ func ExpireCachesOf(handler fuse.RawFileSystem) {
 	}
 }
 
-// DisableOwnRootOf makes handler, which must not be serving yet, work as a mount through fusermount3 whose mount point has been renamed.
+// DisableOwnRootOf makes handler, which must not be serving yet, work as a mount through fusermount3 whose mount point has been covered.
 func DisableOwnRootOf(handler fuse.RawFileSystem) {
 	DisableHandlesOf(handler)
 	handler.(*server).aliases.name = "\x00"
@@ -126,3 +126,9 @@ func NewInterceptedStart(intercept func(fuse.RawFileSystem) fuse.RawFileSystem) 
 
 // MaxBackgroundRequestCount is the number of background slots.
 const MaxBackgroundRequestCount = maxBackgroundRequestCount
+
+// DisablePrivilegesOf makes handler work as a mount through fusermount3.
+func DisablePrivilegesOf(handler fuse.RawFileSystem) {
+	DisableHandlesOf(handler)
+	handler.(*server).connection.lacksMountPrivilege.Store(true)
+}

@@ -84,25 +84,9 @@ func TestBindMountOnFileSurvivesRemoteRename(t *testing.T) {
 	})
 }
 
-func TestLateRevalidationKeepsRenamedDirectoryAttached(t *testing.T) {
-	requireFUSE(t)
-	scheduler := &moveScheduler{beforeRename: func() {}}
-	mountPoint := mount.StartIntercepted(t, openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})), func(handler fuse.RawFileSystem) fuse.RawFileSystem {
-		scheduler.RawFileSystem = handler
-		return scheduler
-	})
-	require.NoError(t, os.Mkdir(mountPoint+"/old", 0o755))
-	directory := openFile(t, mountPoint+"/old", unix.O_DIRECTORY)
-	scheduler.beforeLookup.Store(new(func() { assert.NoError(t, unix.Rename(mountPoint+"/old", mountPoint+"/new")) }))
-	require.ErrorIs(t, unix.Access(mountPoint+"/old", unix.F_OK), unix.ENOENT)
-	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", directory))
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "N41", func() error {
-		if path != mountPoint+"/new" {
-			return fmt.Errorf("the directory has the path %q", path)
-		}
-		return nil
-	})
+func TestLateRevalidationOfUninspectableCallerKeepsRenamedDirectoryAttached(t *testing.T) {
+	err := checkLateRevalidation(t, true)
+	knownbug.ExpectFailure(t, "N41", func() error { return err })
 }
 
 func TestWriteIsWholeOrFailsIfItsMountEnds(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
@@ -60,6 +61,16 @@ func (l *lastLookups) mayRepeatCall(threadID uint32) bool {
 	}
 	slot.repetitionTime = time.Now()
 	return true
+}
+
+// answerWithMovedDirectory fills the reply to such a LOOKUP of threadID in parent.
+func (s *server) answerWithMovedDirectory(threadID uint32, parent, moved *node, out *fuse.EntryOut) {
+	s.pathWalks.recordLookup(threadID, parent, nil, nil)
+	if s.lastLookups.mayRepeatCall(threadID) {
+		s.formerParents.Store(threadID, moved)
+	}
+	s.nodes.addReference(moved)
+	fillEntry(out, moved, moved.directoryAttributes.Load())
 }
 
 // waitForMove reports whether move has succeeded. It then also waits for the kernel, so that the next lookup of the caller cannot overlap it.

@@ -25,11 +25,15 @@ type moveScheduler struct {
 	fuse.RawFileSystem
 	beforeLookup atomic.Pointer[func()]
 	beforeRename func()
+	hidesCallers atomic.Bool
 }
 
 func (s *moveScheduler) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if hook := s.beforeLookup.Swap(nil); hook != nil {
 		(*hook)()
+	}
+	if s.hidesCallers.Load() {
+		header.Pid = 0
 	}
 	return s.RawFileSystem.Lookup(cancel, header, name, out)
 }
@@ -95,4 +99,41 @@ func TestPathsStayValidDuringLocalExchanges(t *testing.T) {
 			require.NoError(t, unix.Access(current+"/child", unix.F_OK))
 		}
 	})
+}
+
+// startScheduledPair is startMountPair with a moveScheduler on the first mount.
+func startScheduledPair(t *testing.T) (mountPair, *moveScheduler) {
+	scheduler := &moveScheduler{beforeRename: func() {}}
+	return startInterceptedPair(t, func(handler fuse.RawFileSystem) fuse.RawFileSystem {
+		scheduler.RawFileSystem = handler
+		return scheduler
+	}), scheduler
+}
+
+func requireKernelStacks(t *testing.T) {
+	if _, err := os.ReadFile("/proc/self/stack"); err != nil {
+		t.Skipf("needs kernel stacks: %v", err)
+	}
+}
+
+// checkLateRevalidation returns an error if a LOOKUP that is served after the rename of its directory detaches that.
+func checkLateRevalidation(t *testing.T, hidesCallers bool) error {
+	mounts, scheduler := startScheduledPair(t)
+	oldPath, newPath := mounts[0]+"/old", mounts[0]+"/new"
+	scheduler.hidesCallers.Store(hidesCallers)
+	require.NoError(t, os.Mkdir(oldPath, 0o755))
+	directory := openFile(t, oldPath, unix.O_DIRECTORY)
+	scheduler.beforeLookup.Store(new(func() { assert.NoError(t, unix.Rename(oldPath, newPath)) }))
+	require.ErrorIs(t, unix.Access(oldPath, unix.F_OK), unix.ENOENT)
+	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", directory))
+	require.NoError(t, err)
+	if path != newPath {
+		return fmt.Errorf("the directory has the path %q", path)
+	}
+	return nil
+}
+
+func TestLateRevalidationKeepsRenamedDirectoryAttached(t *testing.T) {
+	requireKernelStacks(t)
+	require.NoError(t, checkLateRevalidation(t, false))
 }

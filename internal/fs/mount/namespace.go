@@ -3,11 +3,13 @@ package mount
 import (
 	"cmp"
 	"context"
+	"errors"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs"
 )
 
@@ -19,53 +21,77 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 		return fuse.OK
 	}
 	return s.serveNode(header, func(ctx context.Context, parent *node) error {
-		bound := s.nodes.findBinding(nodeName{parent.id, name})
-		move := bound.findMove(nodeName{parent.id, name})
-		attributes, err := s.lookUpName(ctx, header.Pid, parent, name, bound)
-		s.formerParents.Delete(header.Pid)
-		if move = cmp.Or(move, bound.findMove(nodeName{parent.id, name})); move != nil && s.waitForMove(ctx, parent, move) {
-			s.pathWalks.recordLookup(header.Pid, parent, nil, nil)
-			if s.lastLookups.mayRepeatCall(header.Pid) {
-				s.formerParents.Store(header.Pid, bound)
+		for {
+			if err := s.attemptLookup(ctx, header, parent, name, out); !errors.Is(err, errRebound) {
+				return err
 			}
-			s.nodes.addReference(bound)
-			fillEntry(out, bound, bound.directoryAttributes.Load())
-			return nil
-		}
-		if err == nil || fs.GetErrno(err) == syscall.ENOENT {
-			err = cmp.Or(s.keepSubmounts(ctx, header, nodeName{parent.id, name}, bound, attributes), err)
-		}
-		if err != nil {
-			s.pathWalks.recordLookup(header.Pid, parent, nil, nil)
-			return err
-		}
-		s.lastLookups.record(header.Pid, nodeName{parent.id, name}, attributes)
-		var appenderThreadID uint32
-		switch attributes.Mode & unix.S_IFMT {
-		case unix.S_IFREG:
-			// An unbound name gets a new node regardless, so a scan inspects nobody. Among
-			// appenders a name is often unbound, because the kernel forgets replaced nodes.
-			if (bound != nil || parent.hasAppenders.Load()) && s.isOpeningForAppend(header.Pid) {
-				parent.hasAppenders.Store(true)
-				appenderThreadID = header.Pid
-			}
-		case unix.S_IFDIR:
-			if bound != nil {
-				s.prefetchChangedNames(ctx, header.Pid, bound, name)
+			if !clock.Sleep(ctx, retryInterval) {
+				return ctx.Err()
 			}
 		}
-		found := s.nodes.lookUp(nodeName{parent.id, name}, attributes.Inode, attributes.IsRegular(), appenderThreadID)
-		s.retainFIFO(found, attributes)
-		s.pathWalks.recordLookup(header.Pid, parent, found, attributes)
-		if attributes, err = s.getCache(found).prepareLookupReply(ctx, attributes); err == nil {
-			fillEntry(out, found, attributes)
-			err = s.syncPermissions(ctx, header, found)
-		}
-		if err != nil {
-			s.nodes.forget(found.id, 1)
-		}
-		return err
 	})
+}
+
+// errRebound means that a lookup has overlapped a change of its name. Its result must not replace the node that others have opened.
+var errRebound = errors.New("the name has been bound to another node")
+
+func (s *server) attemptLookup(ctx context.Context, header *fuse.InHeader, parent *node, name string, out *fuse.EntryOut) error {
+	bound, last := s.nodes.findLastBinding(nodeName{parent.id, name})
+	move := bound.findMove(nodeName{parent.id, name})
+	attributes, err := s.lookUpName(ctx, header.Pid, parent, name, bound)
+	s.formerParents.Delete(header.Pid)
+	if move = cmp.Or(move, bound.findMove(nodeName{parent.id, name})); move != nil && s.waitForMove(ctx, parent, move) {
+		s.answerWithMovedDirectory(header.Pid, parent, bound, out)
+		return nil
+	}
+	if err == nil || fs.GetErrno(err) == syscall.ENOENT {
+		err = cmp.Or(s.keepSubmounts(ctx, header, parent, name, bound, attributes), err)
+	}
+	if last != nil && (attributes == nil || attributes.Inode != last.inode) {
+		if move, isLate := s.isLateRevalidation(header.Pid, nodeName{parent.id, name}, last); move != nil && s.waitForMove(ctx, parent, move) {
+			s.answerWithMovedDirectory(header.Pid, parent, last, out)
+			return nil
+		} else if isLate {
+			err = errInterrupted
+		}
+	}
+	if err != nil {
+		s.pathWalks.recordLookup(header.Pid, parent, nil, nil)
+		return err
+	}
+	s.lastLookups.record(header.Pid, nodeName{parent.id, name}, attributes)
+	var appenderThreadID uint32
+	switch attributes.Mode & unix.S_IFMT {
+	case unix.S_IFREG:
+		// An unbound name gets a new node regardless, so a scan inspects nobody. Among
+		// appenders a name is often unbound, because the kernel forgets replaced nodes.
+		if (bound != nil || parent.hasAppenders.Load()) && s.isOpeningForAppend(header.Pid) {
+			parent.hasAppenders.Store(true)
+			appenderThreadID = header.Pid
+		}
+	case unix.S_IFDIR:
+		if bound != nil {
+			s.prefetchChangedNames(ctx, header.Pid, bound, name)
+		}
+	}
+	found := s.nodes.lookUp(nodeName{parent.id, name}, bound, attributes.Inode, attributes.IsRegular(), appenderThreadID)
+	if found != nil && appenderThreadID != 0 && s.replacesMountPoint(nodeName{parent.id, name}, found) {
+		s.nodes.forget(found.id, 1)
+		found = s.nodes.lookUp(nodeName{parent.id, name}, bound, attributes.Inode, true, 0)
+	}
+	if found == nil {
+		return errRebound
+	}
+	s.retainFIFO(found, attributes)
+	s.pathWalks.recordLookup(header.Pid, parent, found, attributes)
+	if attributes, err = s.getCache(found).prepareLookupReply(ctx, attributes); err == nil {
+		fillEntry(out, found, attributes)
+		err = s.syncPermissions(ctx, header, found)
+	}
+	if err != nil {
+		s.nodes.forget(found.id, 1)
+	}
+	return err
 }
 
 func (s *server) isOpeningForAppend(threadID uint32) bool {
@@ -180,11 +206,15 @@ func (s *server) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newNam
 		if newParent == nil {
 			return syscall.ESTALE
 		}
-		moved := s.nodes.findBinding(nodeName{oldParent.id, oldName})
-		credentials, endChange := beginEntryChange(&input.InHeader, []*node{moved, s.nodes.findBinding(nodeName{newParent.id, newName})}, oldParent, newParent)
+		moved, displaced := s.nodes.findBinding(nodeName{oldParent.id, oldName}), s.nodes.findBinding(nodeName{newParent.id, newName})
+		credentials, endChange := beginEntryChange(&input.InHeader, []*node{moved, displaced}, oldParent, newParent)
 		defer endChange()
 		if moved != nil {
 			endMove := moved.beginMove(nodeName{oldParent.id, oldName}, input.Flags&unix.RENAME_EXCHANGE != 0)
+			defer func() { endMove(err == nil) }()
+		}
+		if displaced != nil && input.Flags&unix.RENAME_EXCHANGE != 0 {
+			endMove := displaced.beginMove(nodeName{newParent.id, newName}, true)
 			defer func() { endMove(err == nil) }()
 		}
 		victim := s.lastLookups.findDirectory(input.Pid, nodeName{newParent.id, newName})

@@ -26,7 +26,8 @@ type node struct {
 	// These fields are guarded by nodeTable.mutex.
 
 	// name is where the node was last bound. The binding may have been replaced since.
-	name nodeName
+	name          nodeName
+	formerBinding formerBinding
 	// lookupCount is the kernel's reference count.
 	lookupCount uint64
 	// appenderThreadID is the thread that is opening the node with O_APPEND, or 0.
@@ -40,7 +41,7 @@ type node struct {
 	lastChangeTime atomic.Pointer[time.Time]
 	// move is set while this mount is moving the node, so that name may lag behind the store.
 	move atomic.Pointer[localMove]
-	// isInPlaceholder never becomes false again. See placeholder.go.
+	// isInPlaceholder is cleared only by startMove. See placeholder.go.
 	isInPlaceholder atomic.Bool
 	// hasAlias reports that the kernel may have an entry for the node in the aliasDirectory.
 	hasAlias atomic.Bool
@@ -69,6 +70,8 @@ type nodeTable struct {
 	nodes map[uint64]*node
 	// bindings[name].name == name.
 	bindings map[nodeName]*node
+	// formerBindings[name].formerBinding.name == name, and name has not been bound since.
+	formerBindings map[nodeName]*node
 	// nodeCounts counts the nodes of each inode that is not a regular file.
 	nodeCounts map[uint64]int
 	lastID     uint64
@@ -76,10 +79,11 @@ type nodeTable struct {
 
 func newNodeTable(rootInode uint64) *nodeTable {
 	return &nodeTable{
-		nodes:      map[uint64]*node{fuse.FUSE_ROOT_ID: {id: fuse.FUSE_ROOT_ID, inode: rootInode}},
-		bindings:   make(map[nodeName]*node),
-		nodeCounts: make(map[uint64]int),
-		lastID:     fuse.FUSE_ROOT_ID,
+		nodes:          map[uint64]*node{fuse.FUSE_ROOT_ID: {id: fuse.FUSE_ROOT_ID, inode: rootInode}},
+		bindings:       make(map[nodeName]*node),
+		formerBindings: make(map[nodeName]*node),
+		nodeCounts:     make(map[uint64]int),
+		lastID:         fuse.FUSE_ROOT_ID,
 	}
 }
 
@@ -97,6 +101,13 @@ func (t *nodeTable) findParent(n *node) *node {
 	return t.nodes[n.name.parentID]
 }
 
+// getName returns the name to which n was last bound.
+func (t *nodeTable) getName(n *node) nodeName {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return n.name
+}
+
 // findBinding returns the node that name was last bound to, or nil.
 func (t *nodeTable) findBinding(name nodeName) *node {
 	t.mutex.Lock()
@@ -109,10 +120,15 @@ func (t *nodeTable) findBinding(name nodeName) *node {
 // appenderThreadID is not 0 if that thread is opening the name with O_WRONLY and O_APPEND.
 // The kernel serializes the appends to one of its inodes, so such a thread gets a node of its own
 // if the bound one has another appender. The name stays bound, so that all its mappings share their pages.
-func (t *nodeTable) lookUp(name nodeName, inode uint64, isRegular bool, appenderThreadID uint32) *node {
+//
+// previous was bound to name before the store gave inode. The result is nil if inode may be outdated, or if a rename is about to bind the name.
+func (t *nodeTable) lookUp(name nodeName, previous *node, inode uint64, isRegular bool, appenderThreadID uint32) *node {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	bound := t.bindings[name]
+	if bound != nil && bound.inode != inode && (bound != previous || bound.move.Load() != nil) {
+		return nil
+	}
 	found := bound
 	if bound == nil || bound.inode != inode {
 		found = t.addLocked(name, inode, isRegular)
@@ -195,6 +211,7 @@ func (t *nodeTable) bindLocked(name nodeName, n *node) {
 	}
 	n.name = name
 	t.bindings[name] = n
+	delete(t.formerBindings, name)
 }
 
 // unbind records that this mount has removed name.
@@ -237,6 +254,9 @@ func (t *nodeTable) rename(oldName, newName nodeName, isExchange bool) {
 	moved, displaced := t.bindings[oldName], t.bindings[newName]
 	if !isExchange {
 		displaced = nil
+		if move := moved.findMove(oldName); move != nil {
+			t.recordFormerBindingLocked(moved, move)
+		}
 	}
 	t.bindLocked(oldName, displaced)
 	t.bindLocked(newName, moved)
@@ -255,6 +275,7 @@ func (t *nodeTable) forget(id, lookupCount uint64) {
 		return
 	}
 	forgotten.releaseInodeLocked()
+	t.deleteFormerBindingLocked(forgotten)
 	delete(t.nodes, id)
 	if t.nodeCounts[forgotten.inode]--; t.nodeCounts[forgotten.inode] <= 0 {
 		delete(t.nodeCounts, forgotten.inode)
@@ -294,10 +315,11 @@ func (t *nodeTable) getPath(n *node) string {
 func (t *nodeTable) rebind(n *node, name nodeName, recordFormerName func(nodeName)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.nodes[n.id] != n || slices.Contains(t.listAncestryLocked(name.parentID), n) {
+	if t.nodes[n.id] != n || t.bindings[name] == n || slices.Contains(t.listAncestryLocked(name.parentID), n) {
 		return
 	}
 	if t.bindings[n.name] == n {
+		t.recordFormerBindingLocked(n, nil)
 		delete(t.bindings, n.name)
 	}
 	recordFormerName(n.name)

@@ -15,38 +15,38 @@ var (
 
 func TestNodeTableAssignsOneIDPerName(t *testing.T) {
 	table := newNodeTable(1)
-	first := table.lookUp(firstName, 10, true, 0)
-	require.Same(t, first, table.lookUp(firstName, 10, true, 0))
-	require.NotSame(t, first, table.lookUp(secondName, 10, true, 0), "same inode under another name")
-	require.NotSame(t, first, table.lookUp(firstName, 11, true, 0), "another inode under the same name")
+	first := table.lookUpCurrent(firstName, 10, true, 0)
+	require.Same(t, first, table.lookUpCurrent(firstName, 10, true, 0))
+	require.NotSame(t, first, table.lookUpCurrent(secondName, 10, true, 0), "same inode under another name")
+	require.NotSame(t, first, table.lookUpCurrent(firstName, 11, true, 0), "another inode under the same name")
 	require.Same(t, first, table.findNode(first.id), "the kernel still references the replaced node")
 }
 
 func TestNodeTableFollowsLocalRename(t *testing.T) {
 	table := newNodeTable(1)
-	first, second := table.lookUp(firstName, 10, true, 0), table.lookUp(secondName, 11, true, 0)
+	first, second := table.lookUpCurrent(firstName, 10, true, 0), table.lookUpCurrent(secondName, 11, true, 0)
 	table.rename(firstName, secondName, true)
-	require.Same(t, second, table.lookUp(firstName, 11, true, 0))
-	require.Same(t, first, table.lookUp(secondName, 10, true, 0))
+	require.Same(t, second, table.lookUpCurrent(firstName, 11, true, 0))
+	require.Same(t, first, table.lookUpCurrent(secondName, 10, true, 0))
 
 	table.rename(firstName, secondName, false)
 	table.forget(first.id, 2)
-	require.Same(t, second, table.lookUp(secondName, 11, true, 0))
+	require.Same(t, second, table.lookUpCurrent(secondName, 11, true, 0))
 	require.NotContains(t, table.bindings, firstName)
 }
 
 func TestNodeTableSeparatesAppenders(t *testing.T) {
 	table := newNodeTable(1)
-	shared := table.lookUp(firstName, 10, true, 0)
-	require.Same(t, shared, table.lookUp(firstName, 10, true, 100), "a single appender keeps the node")
-	require.Same(t, shared, table.lookUp(firstName, 10, true, 100))
-	second := table.lookUp(firstName, 10, true, 101)
+	shared := table.lookUpCurrent(firstName, 10, true, 0)
+	require.Same(t, shared, table.lookUpCurrent(firstName, 10, true, 100), "a single appender keeps the node")
+	require.Same(t, shared, table.lookUpCurrent(firstName, 10, true, 100))
+	second := table.lookUpCurrent(firstName, 10, true, 101)
 	require.NotSame(t, shared, second, "the first appender is still opening")
 	table.addAppender(second)
-	require.Same(t, shared, table.lookUp(firstName, 10, true, 0), "the mappings of the name share one node")
-	require.NotSame(t, second, table.lookUp(firstName, 10, true, 101))
+	require.Same(t, shared, table.lookUpCurrent(firstName, 10, true, 0), "the mappings of the name share one node")
+	require.NotSame(t, second, table.lookUpCurrent(firstName, 10, true, 101))
 	table.addAppender(shared)
-	require.NotSame(t, shared, table.lookUp(firstName, 10, true, 100), "the first appender is open")
+	require.NotSame(t, shared, table.lookUpCurrent(firstName, 10, true, 100), "the first appender is open")
 }
 
 func TestNodeTableIsEmptyAfterForget(t *testing.T) {
@@ -57,7 +57,7 @@ func TestNodeTableIsEmptyAfterForget(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"lookUp": func(t *rapid.T) {
 				inode, threadID := rapid.Uint64Range(10, 12).Draw(t, "inode"), rapid.Uint32Max(2).Draw(t, "threadID")
-				found := table.lookUp(names.Draw(t, "name"), inode, true, threadID)
+				found := table.lookUpCurrent(names.Draw(t, "name"), inode, true, threadID)
 				require.Equal(t, inode, found.inode)
 				lookupCounts[found.id]++
 			},
@@ -75,4 +75,23 @@ func TestNodeTableIsEmptyAfterForget(t *testing.T) {
 		require.Len(t, table.nodes, 1)
 		require.Empty(t, table.bindings)
 	})
+}
+
+// lookUpCurrent is lookUp for a lookup that has overlapped no change of name.
+func (t *nodeTable) lookUpCurrent(name nodeName, inode uint64, isRegular bool, appenderThreadID uint32) *node { //nolint:unparam // The arguments are those of lookUp.
+	return t.lookUp(name, t.findBinding(name), inode, isRegular, appenderThreadID)
+}
+
+func TestOutdatedLookupKeepsTheNodeOfItsName(t *testing.T) {
+	table := newNodeTable(1)
+	previous := table.lookUpCurrent(firstName, 10, true, 0)
+	current := table.create(secondName, 11, true)
+	table.rename(secondName, firstName, false)
+	require.Nil(t, table.lookUp(firstName, previous, 10, true, 0))
+	require.Same(t, current, table.lookUpCurrent(firstName, 11, true, 0))
+
+	endMove := current.beginMove(firstName, true)
+	require.Nil(t, table.lookUpCurrent(firstName, 12, true, 0), "an exchange has committed, and has yet to bind its names")
+	endMove(false)
+	require.Equal(t, uint64(12), table.lookUpCurrent(firstName, 12, true, 0).inode)
 }

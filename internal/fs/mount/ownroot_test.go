@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -78,4 +79,27 @@ func TestUnprivilegedMountLowersTheCachedSizeOfUnlinkedFile(t *testing.T) {
 
 func TestUnprivilegedMountLowersTheCachedSizeWithoutItsMountPoint(t *testing.T) {
 	knownbug.ExpectFailure(t, "T42", func() error { return checkSizeAfterRemoteTruncation(t, mount.DisableOwnRootOf, func(string) {}) })
+}
+
+func TestUnprivilegedMountLowersTheCachedSizeBelowRenamedDirectory(t *testing.T) {
+	require.NoError(t, checkSizeAfterRemoteTruncation(t, mount.DisablePrivilegesOf, func(mountPoint string) {
+		parent := filepath.Dir(mountPoint)
+		require.NoError(t, unix.Rename(parent, parent+" renamed"))
+		t.Cleanup(func() { assert.NoError(t, unix.Rename(parent+" renamed", parent)) })
+	}))
+}
+
+func TestUninspectableCallerNeverReachesFormerParentWithoutMountPoint(t *testing.T) {
+	mounts, _ := startSidecarPair(t, mount.DisablePrivilegesOf)
+	_, moved := openMovedDirectory(t, mounts, "parent")
+	require.NoError(t, unix.Mount("cover", mounts[0], "tmpfs", 0, ""))
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(mounts[0], unix.MNT_DETACH)) })
+	knownbug.ExpectFailure(t, "K16", func() (err error) {
+		runAsUser(t, hiddenUserID, nil, func() {
+			if unix.Fstatat(moved, "../sibling", new(unix.Stat_t), 0) == nil {
+				err = errors.New("the path has led to the former parent")
+			}
+		})
+		return err
+	})
 }

@@ -29,21 +29,22 @@ func appendZeros(t *testing.T, descriptor, length int) {
 	require.Equal(t, length, writtenLength)
 }
 
-// startMountPairWithHandler is startMountPair, and also returns the handler of the first mount.
-func startMountPairWithHandler(t *testing.T) (mounts mountPair, handler fuse.RawFileSystem) {
+// startInterceptedPair is startMountPair with the handler that intercept returns on the first mount.
+func startInterceptedPair(t *testing.T, intercept func(fuse.RawFileSystem) fuse.RawFileSystem) mountPair {
 	requireFUSE(t)
 	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
-	mounts = mountPair{mount.StartIntercepted(t, openFileSystem(t, cluster), func(started fuse.RawFileSystem) fuse.RawFileSystem {
-		handler = started
-		return started
-	}), createMountPoint(t)}
+	mounts := mountPair{mount.StartIntercepted(t, openFileSystem(t, cluster), intercept), createMountPoint(t)}
 	startMount(t, openFileSystem(t, cluster), mounts[1])
-	return mounts, handler
+	return mounts
 }
 
 func TestFileSizeLimitOfAppenderFollowsRemoteTruncation(t *testing.T) {
 	const flags, sizeLimit = unix.O_WRONLY | unix.O_APPEND, 1 << 40 // No file of the cluster reaches this limit.
-	mounts, handler := startMountPairWithHandler(t)
+	var handler fuse.RawFileSystem
+	mounts := startInterceptedPair(t, func(started fuse.RawFileSystem) fuse.RawFileSystem {
+		handler = started
+		return started
+	})
 	openWithSize := func(size int64) (descriptor int, remotePath string) {
 		localPath, remotePath := mounts.getPaths(rand.Text())
 		writeFile(t, remotePath, nil)

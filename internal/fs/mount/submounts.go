@@ -8,6 +8,8 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -32,20 +34,24 @@ type submountTable struct {
 	nextScanTime time.Time
 	// directories holds, by inode, each directory on the path to one of them.
 	directories map[uint64]*node
+	// files is the set of the regular files that have a mount on them.
+	files map[*node]struct{}
 	// formerNames maps the nodeName from which one of those has been rebound to its *node. The kernel may have yet to move it.
 	formerNames sync.Map
 	// movingNodes is the set of those for which startMove has a call in progress.
 	movingNodes sync.Map
+	// moveMutex serializes the attempts of those calls, each of which can move another directory out of its path.
+	moveMutex sync.Mutex
 }
 
 func openSubmountTable() *submountTable {
 	descriptor, _ := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	return &submountTable{descriptor: descriptor, directories: map[uint64]*node{}}
+	return &submountTable{descriptor: descriptor, directories: map[uint64]*node{}, files: map[*node]struct{}{}}
 }
 
 func (t *submountTable) close() { _ = unix.Close(t.descriptor) }
 
-// listSubmountEntries returns the kernel's entries of the directories that have a mount on them or below them.
+// listSubmountEntries returns the kernel's entries of the directories and regular files that have a mount on them or below them.
 func (s *server) listSubmountEntries() map[nodeName]*node {
 	entries := map[nodeName]*node{}
 	for _, path := range caller.ListSubmountPaths(s.connection.device) {
@@ -56,7 +62,7 @@ func (s *server) listSubmountEntries() map[nodeName]*node {
 			if former, isFormer := s.submounts.formerNames.Load(name); isFormer && bound == nil {
 				bound = former.(*node)
 			}
-			if bound == nil || bound.directoryAttributes.Load() == nil {
+			if bound == nil || !bound.isRegular && bound.directoryAttributes.Load() == nil {
 				break
 			}
 			entries[name], parentID = bound, bound.id
@@ -82,34 +88,66 @@ func (s *server) findDepartedDirectory(name nodeName, bound *node) *node {
 }
 
 // findSubmountDirectory returns the node of inode if there is a mount on it or below it, and otherwise nil.
-// Nothing reports the changes of other namespaces, so it looks for those only with mayHaveMoved.
 func (s *server) findSubmountDirectory(inode uint64, mayHaveMoved bool) *node {
-	t := s.submounts
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	startTime := time.Now()
-	if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(t.descriptor), Events: unix.POLLPRI}}, 0); count > 0 || mayHaveMoved && startTime.After(t.nextScanTime) {
-		// No binding leads into a placeholder.
-		maps.DeleteFunc(t.directories, func(_ uint64, directory *node) bool { return !directory.isInPlaceholder.Load() })
-		for _, directory := range s.listSubmountEntries() {
-			t.directories[directory.inode] = directory
-		}
-		if mayHaveMoved {
-			t.nextScanTime = startTime.Add(submountScanFactor * time.Since(startTime))
-		}
-	}
-	return t.directories[inode]
+	s.submounts.mutex.Lock()
+	defer s.submounts.mutex.Unlock()
+	s.updateSubmountsLocked(mayHaveMoved)
+	return s.submounts.directories[inode]
 }
 
-// keepSubmounts precedes the reply to a LOOKUP of name, which had the node bound, and has found attributes or, if those are nil, no entry.
-func (s *server) keepSubmounts(ctx context.Context, header *fuse.InHeader, name nodeName, bound *node, attributes *fs.Attributes) error {
+// replacesMountPoint reports whether the separate node of an appender would detach a mount on name.
+func (s *server) replacesMountPoint(name nodeName, appenderNode *node) bool {
+	bound := s.nodes.findBinding(name)
+	if bound == nil || bound == appenderNode {
+		return false
+	}
+	s.submounts.mutex.Lock()
+	defer s.submounts.mutex.Unlock()
+	s.updateSubmountsLocked(true)
+	_, hasMount := s.submounts.files[bound]
+	return hasMount
+}
+
+// updateSubmountsLocked follows the changes of this namespace. Nothing reports those of others, so it looks for them only with mayDetach.
+func (s *server) updateSubmountsLocked(mayDetach bool) {
+	t, startTime := s.submounts, time.Now()
+	if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(t.descriptor), Events: unix.POLLPRI}}, 0); count <= 0 && (!mayDetach || startTime.Before(t.nextScanTime)) {
+		return
+	}
+	// During a move, the mount tables and the bindings can disagree. No binding leads into a placeholder.
+	if t.moveMutex.TryLock() {
+		defer t.moveMutex.Unlock()
+		maps.DeleteFunc(t.directories, func(_ uint64, directory *node) bool { return !s.isBelowPlaceholder(directory) })
+		maps.DeleteFunc(t.files, func(file *node, _ struct{}) bool { return !s.isBelowPlaceholder(file) })
+	}
+	for _, entry := range s.listSubmountEntries() {
+		if entry.isRegular {
+			t.files[entry] = struct{}{}
+		} else {
+			t.directories[entry.inode] = entry
+		}
+	}
+	if mayDetach {
+		t.nextScanTime = startTime.Add(submountScanFactor * time.Since(startTime))
+	}
+}
+
+func (s *server) isBelowPlaceholder(n *node) bool {
+	return slices.ContainsFunc(s.nodes.listAncestry(n), func(ancestor *node) bool { return ancestor.isInPlaceholder.Load() })
+}
+
+// keepSubmounts precedes the reply to a LOOKUP of entryName, which had the node bound, and has found attributes or, if those are nil, no entry.
+func (s *server) keepSubmounts(ctx context.Context, header *fuse.InHeader, parent *node, entryName string, bound *node, attributes *fs.Attributes) error {
 	if bound != nil && attributes != nil && bound.inode == attributes.Inode {
 		return nil
 	}
-	if departed := s.findDepartedDirectory(name, bound); departed != nil && (attributes == nil || attributes.Inode != departed.inode) &&
-		!s.isOwnThread(header) && s.lookUpCurrentPath(ctx, departed, name) {
-		// Any other reply would detach the entry that the kernel is revalidating, or resolve the old name.
-		return errInterrupted
+	name := nodeName{parent.id, entryName}
+	if departed := s.findDepartedDirectory(name, bound); departed != nil && (attributes == nil || attributes.Inode != departed.inode) {
+		paths, err := s.findCurrentPaths(ctx, departed)
+		if isMove := s.isOwnThread(header); err != nil || isMove && s.vacateName(parent, paths) || !isMove && s.moveDirectories(ctx, paths) {
+			// Any other reply would detach the entry that the kernel is revalidating, or resolve the old name.
+			return errInterrupted
+		}
 	}
 	if attributes != nil && attributes.IsDirectory() {
 		if moved := s.findSubmountDirectory(attributes.Inode, s.nodes.hasNode(attributes.Inode)); moved != nil && moved.move.Load() == nil {
@@ -122,44 +160,116 @@ func (s *server) keepSubmounts(ctx context.Context, header *fuse.InHeader, name 
 	return nil
 }
 
-// lookUpCurrentPath reports false if the kernel's entry of directory will not move from formerName.
-func (s *server) lookUpCurrentPath(ctx context.Context, directory *node, formerName nodeName) bool {
+// findCurrentPaths returns the path of directory or, if that has been removed, those of its former subdirectories that lead to a mount.
+func (s *server) findCurrentPaths(ctx context.Context, directory *node) (map[*node]string, error) {
+	path, err := s.fileSystem.FindDirectoryPath(ctx, directory.inode)
+	if errno := fs.GetErrno(err); errno != unix.ENOENT && errno != unix.ESTALE {
+		return map[*node]string{directory: path}, err
+	}
+	paths := map[*node]string{}
+	for name, child := range s.listSubmountEntries() {
+		if name.parentID != directory.id || child.isRegular {
+			continue
+		}
+		childPaths, err := s.findCurrentPaths(ctx, child)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(paths, childPaths)
+	}
+	return paths, nil
+}
+
+// vacateName serves a move whose path needs the name in parent under which the kernel still has the directories of paths.
+// Their own paths can need the name that it leaves, so they go to a placeholder first. It reports false if that is impossible.
+func (s *server) vacateName(parent *node, paths map[*node]string) (mustRepeat bool) {
+	for directory, path := range paths {
+		s.submounts.formerNames.Store(s.nodes.getName(directory), directory)
+		s.nodes.recordFormerBinding(directory)
+		if err := s.insertPlaceholder(parent, directory); err == nil && directory.isInPlaceholder.Load() {
+			mustRepeat = true
+			s.startMove(directory, path)
+		} else {
+			mustRepeat = mustRepeat || err != nil
+			s.nodes.deleteFormerBinding(directory)
+		}
+	}
+	return mustRepeat
+}
+
+// moveDirectories reports false if the kernel will move none of the directories of paths.
+func (s *server) moveDirectories(ctx context.Context, paths map[*node]string) (willMove bool) {
+	for directory, path := range paths {
+		willMove = s.moveDirectory(ctx, directory, path) || willMove
+	}
+	return willMove
+}
+
+func (s *server) moveDirectory(ctx context.Context, directory *node, path string) (willMove bool) {
 	// A caller that repeats its call must not keep the lock that the move needs.
 	if _, isMoving := s.submounts.movingNodes.Load(directory); isMoving {
 		return true
 	}
-	path, err := s.fileSystem.FindDirectoryPath(ctx, directory.inode)
-	if err != nil {
-		return false
-	}
 	select {
-	case err := <-s.startMove(directory, path):
-		return err == nil && s.findDepartedDirectory(formerName, directory) == nil
+	case hasMoved := <-s.startMove(directory, path):
+		if hasMoved && s.hasEntryAtBoundName(directory) {
+			return true
+		}
+		s.nodes.deleteFormerBinding(directory)
+		currentPath, _ := s.fileSystem.FindDirectoryPath(ctx, directory.inode)
+		return currentPath != path
 	case <-time.After(inodeLockTimeout): // The caller may hold the lock of a parent.
 		return true
 	}
 }
 
-// startMove looks up path until the kernel has moved its entry of directory there, and returns the channel for the result.
-func (s *server) startMove(directory *node, path string) <-chan error {
-	result := make(chan error, 1)
+// hasEntryAtBoundName reports whether no mount table shows directory under another name.
+func (s *server) hasEntryAtBoundName(directory *node) bool {
+	for name, entry := range s.listSubmountEntries() {
+		if entry == directory && name != s.nodes.getName(directory) {
+			return false
+		}
+	}
+	return true
+}
+
+// startMove looks up path until the kernel has moved its entry of directory there, and returns the channel that reports its success.
+func (s *server) startMove(directory *node, path string) <-chan bool {
+	result := make(chan bool, 1)
 	s.submounts.movingNodes.Store(directory, nil)
 	s.cacheTasks.StartTask(func() {
 		defer s.submounts.movingNodes.Delete(directory)
 		ctx, cancel := context.WithTimeout(s.ctx, s.getRequestTimeout(0))
 		defer cancel()
-		result <- s.runAsOwnCall(&ownCall{}, func() error {
+		err := s.runAsOwnCall(&ownCall{}, func() error {
 			for {
-				descriptor, err := s.connection.resolvePath(path)
-				if err == nil {
-					return unix.Close(descriptor)
-				}
 				// The kernel only tries the locks of a rename, and gives ESTALE if one is held.
-				if !errors.Is(err, unix.ESTALE) || !clock.Sleep(ctx, kernelPollInterval) {
+				if err := s.attemptMove(directory, path); !errors.Is(err, unix.ESTALE) && !errors.Is(err, unix.EINTR) || !clock.Sleep(ctx, kernelPollInterval) {
 					return err
 				}
 			}
 		})
+		if err != nil {
+			s.nodes.deleteFormerBinding(directory)
+		}
+		result <- err == nil
 	})
 	return result
+}
+
+// attemptMove must be called within runIsolated.
+func (s *server) attemptMove(directory *node, path string) error {
+	s.submounts.moveMutex.Lock()
+	defer s.submounts.moveMutex.Unlock()
+	descriptor, err := s.connection.resolvePath(path)
+	if err != nil {
+		return err
+	}
+	_ = unix.Close(descriptor)
+	// The path can have led into another mount, or to another directory.
+	if filepath.Clean(s.nodes.getPath(directory)) != filepath.Clean(path) || s.nodes.findBinding(s.nodes.getName(directory)) != directory {
+		return unix.ENOENT
+	}
+	directory.isInPlaceholder.Store(false)
+	return nil
 }

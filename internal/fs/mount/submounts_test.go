@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -87,4 +89,72 @@ func TestBindMountInOtherNamespaceSurvivesRemoteRename(t *testing.T) {
 			require.NoError(t, unix.Access(rootPath+volumePath+"/new/scratch/marker", unix.F_OK))
 		})
 	}
+}
+
+// bindMarker mounts a directory on path whose file "marker" has content.
+func bindMarker(t *testing.T, path, content string) {
+	source := t.TempDir()
+	writeFile(t, source+"/marker", []byte(content))
+	require.NoError(t, os.MkdirAll(path, 0o755))
+	require.NoError(t, unix.Mount(source, path, "", unix.MS_BIND, ""))
+}
+
+func TestBindMountsSurviveSeveralRemoteChanges(t *testing.T) {
+	for _, lacksHandles := range []bool{false, true} {
+		mounts := startHiddenUserPair(t, lacksHandles)
+		for name, form := range map[string]struct {
+			// changes holds the old and the new path of each rename, or the path of an rmdir.
+			changes [][]string
+			// newPaths is keyed by the old path of each mount.
+			newPaths map[string]string
+		}{
+			"chain":           {[][]string{{"c", "d"}, {"b", "c"}, {"a", "b"}}, map[string]string{"a/m": "b/m", "b/m": "c/m", "c": "d"}},
+			"exchange":        {[][]string{{"a", "c"}, {"b", "a"}, {"c", "b"}}, map[string]string{"a/m": "b/m", "b": "a"}},
+			"removed parent":  {[][]string{{"p/q/a", "a"}, {"p/b", "b"}, {"p/q"}, {"p"}}, map[string]string{"p/q/a/m": "a/m", "p/b": "b"}},
+			"replaced parent": {[][]string{{"p/a", "a"}, {"p"}, {"a", "p"}}, map[string]string{"p/a/m": "p/m"}},
+			"inversion":       {[][]string{{"a/b", "b"}, {"a", "b/a"}}, map[string]string{"a/m": "b/a/m", "a/b/m": "b/m"}},
+		} {
+			for index, firstPath := range slices.AppendSeq(slices.Collect(maps.Keys(form.newPaths)), maps.Values(form.newPaths)) {
+				localPath, remotePath := mounts.getPaths(fmt.Sprint(name, index))
+				for oldPath := range form.newPaths {
+					bindMarker(t, localPath+"/"+oldPath, oldPath)
+				}
+				for _, paths := range form.changes {
+					if len(paths) == 1 {
+						require.NoError(t, unix.Rmdir(remotePath+"/"+paths[0]))
+					} else {
+						require.NoError(t, unix.Rename(remotePath+"/"+paths[0], remotePath+"/"+paths[1]))
+					}
+				}
+				_ = repeatCall(t, func() error { return unix.Access(localPath+"/"+firstPath, unix.F_OK) })
+				for oldPath, newPath := range form.newPaths {
+					content, err := os.ReadFile(localPath + "/" + newPath + "/marker") // It repeats after EINTR.
+					assert.Equal(t, oldPath, string(content), "%s, after a lookup of %s: %v", name, firstPath, err)
+				}
+			}
+		}
+	}
+}
+
+func TestLateRevalidationKeepsBindMountOfRemotelyRenamedDirectory(t *testing.T) {
+	requireKernelStacks(t)
+	mounts, scheduler := startScheduledPair(t)
+	bindMarker(t, mounts[0]+"/old/child", "content")
+	require.NoError(t, unix.Rename(mounts[1]+"/old", mounts[1]+"/new"))
+	scheduler.beforeLookup.Store(new(func() { assert.NoError(t, unix.Access(mounts[0]+"/new/child/marker", unix.F_OK)) }))
+	require.ErrorIs(t, unix.Access(mounts[0]+"/old", unix.F_OK), unix.EINTR, "any other error lets the kernel detach the entry")
+	require.ErrorIs(t, repeatCall(t, func() error { return unix.Access(mounts[0]+"/old", unix.F_OK) }), unix.ENOENT)
+	requireContent(t, mounts[0]+"/new/child/marker", []byte("content"))
+}
+
+func TestBindMountOnFileSurvivesSeveralAppenders(t *testing.T) {
+	path, source := startMountPair(t)[0]+"/file", t.TempDir()+"/source"
+	writeFile(t, path, nil)
+	writeFile(t, source, nil)
+	require.NoError(t, unix.Mount(source, path, "", unix.MS_BIND, ""))
+	for range 3 {
+		// Each call has a new thread.
+		runAsUser(t, 0, nil, func() { appendZeros(t, openFile(t, path, unix.O_WRONLY|unix.O_APPEND), 1) })
+	}
+	requireContent(t, source, make([]byte, 3))
 }

@@ -1,0 +1,68 @@
+package mount
+
+// A revalidation that the kernel has begun before it moves a directory can reach the mount afterwards. If it
+// fails, the kernel detaches the entry at its new name. So the table remembers the last former name of each directory.
+
+// formerBinding is the name that a directory has left.
+type formerBinding struct {
+	name nodeName
+	// move is nil unless this mount has renamed the directory.
+	move *localMove
+}
+
+// recordFormerBindingLocked precedes the move of the directory n.
+func (t *nodeTable) recordFormerBindingLocked(n *node, move *localMove) {
+	t.deleteFormerBindingLocked(n)
+	n.formerBinding, t.formerBindings[n.name] = formerBinding{n.name, move}, n
+}
+
+// recordFormerBinding precedes the move of n to a placeholder.
+func (t *nodeTable) recordFormerBinding(n *node) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.recordFormerBindingLocked(n, nil)
+}
+
+func (t *nodeTable) deleteFormerBindingLocked(n *node) {
+	if t.formerBindings[n.formerBinding.name] == n {
+		delete(t.formerBindings, n.formerBinding.name)
+	}
+	n.formerBinding = formerBinding{}
+}
+
+// deleteFormerBinding records that the kernel has not moved its entry of n, so that a revalidation must detach it.
+func (t *nodeTable) deleteFormerBinding(n *node) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.deleteFormerBindingLocked(n)
+}
+
+// findLastBinding returns the result of findBinding, and that or the directory that has left name. Both may be nil.
+func (t *nodeTable) findLastBinding(name nodeName) (bound, last *node) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if bound = t.bindings[name]; bound != nil {
+		return bound, bound
+	}
+	return nil, t.formerBindings[name]
+}
+
+// findFormerBinding reports whether name is the last that n has left. n may be nil.
+func (t *nodeTable) findFormerBinding(n *node, name nodeName) (_ formerBinding, hasLeft bool) {
+	if n == nil {
+		return formerBinding{}, false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return n.formerBinding, n.formerBinding.name == name && t.bindings[name] != n
+}
+
+// isLateRevalidation reports whether the LOOKUP of threadID is for the entry of last, which has left name.
+// move is nil if another client has renamed it.
+func (s *server) isLateRevalidation(threadID uint32, name nodeName, last *node) (move *localMove, isLate bool) {
+	former, hasLeft := s.nodes.findFormerBinding(last, name)
+	if !hasLeft || !s.inspector.IsRevalidating(threadID) {
+		return nil, false
+	}
+	return former.move, true
+}
