@@ -12,11 +12,13 @@ import (
 
 // asyncRequest is one asynchronous read or write. flags are those of pwritev2.
 type asyncRequest struct {
-	descriptor int
-	data       []byte
-	offset     int64
-	isWrite    bool
-	flags      uint32
+	// editSubmission, if set, can change the io_uring entry, and the unused ones after it.
+	editSubmission func(_ *ringSubmission, laterEntries []byte)
+	descriptor     int
+	data           []byte
+	offset         int64
+	isWrite        bool
+	flags          uint32
 	// staleLength, if positive, is the length of an earlier use of data whose entry is still in the ring.
 	staleLength int
 	// isRegistered passes descriptor to io_uring as a registered file.
@@ -136,6 +138,9 @@ func runIOURing(t *testing.T, request asyncRequest) int {
 	}
 	if request.isWrite {
 		submission.Opcode = opcodeWrite
+	}
+	if request.editSubmission != nil {
+		request.editSubmission(&submission, submissions[binary.Size(submission):])
 	}
 	if request.isRegistered {
 		const registerFiles, fixedFileFlag = 2, 1

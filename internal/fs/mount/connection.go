@@ -40,7 +40,7 @@ type connection struct {
 	backgroundSlots backgroundSlots
 	// heldPageSlots bounds the pages of all held writebacks, each of which takes a thread.
 	heldPageSlots *semaphore.Weighted
-	// replyCallbacks maps the ID of a SETATTR request to a func() that follows the write of its reply.
+	// replyCallbacks maps the ID of a SETATTR, READ or WRITE request to a func() that follows the write of its reply.
 	replyCallbacks sync.Map
 	// lacksMountPrivilege reports that the kernel has refused another mount of the connection.
 	lacksMountPrivilege atomic.Bool

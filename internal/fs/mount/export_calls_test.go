@@ -132,3 +132,8 @@ func DisablePrivilegesOf(handler fuse.RawFileSystem) {
 	DisableHandlesOf(handler)
 	handler.(*server).connection.lacksMountPrivilege.Store(true)
 }
+
+// BeginCallUseOf acts as an asynchronous request of threadID that handler is inspecting, until endUse is called.
+func BeginCallUseOf(handler fuse.RawFileSystem, threadID uint32) (endUse func()) {
+	return handler.(*server).beginCallUse(threadID)
+}

@@ -3,9 +3,11 @@ package mount_test
 import (
 	"encoding/binary"
 	"math"
+	"sync/atomic"
 	"testing"
 	"unsafe"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -74,4 +76,47 @@ func TestRingEntryOfOtherRegisteredFileFailsNoRead(t *testing.T) {
 			require.Equal(t, len(request.data), runAIO(t, request))
 		}
 	})
+}
+
+func TestRingWriteAtFilePositionIsNotHiddenByCompletedEntry(t *testing.T) {
+	runOnMounts(t, func(mounts mountPair) {
+		descriptor, expected := openFile(t, mounts[0]+"/file", unix.O_WRONLY|unix.O_CREAT|unix.O_DIRECT), ""
+		writeAt(t, descriptor, []byte("0123456789"), 0)
+		addCompletedEntry := func(submission *ringSubmission, laterEntries []byte) {
+			completed := *submission
+			completed.Offset = 0
+			require.NoError(t, getError(binary.Encode(laterEntries, binary.NativeEndian, completed)))
+		}
+		for _, data := range []string{"first", "later"} {
+			if runIOURing(t, asyncRequest{descriptor: descriptor, data: []byte(data), offset: -1, isWrite: true, editSubmission: addCompletedEntry}) != -int(unix.EOPNOTSUPP) {
+				expected += data
+			}
+		}
+		require.NotEmpty(t, expected)
+		requireContent(t, mounts[1]+"/file", []byte(expected+"0123456789"[len(expected):]))
+	})
+}
+
+func TestRingWriteAtFilePositionIsNotHiddenByReusedVector(t *testing.T) {
+	const opcodeWriteVector = 2
+	file, expected := startOutcomeFile(t), ""
+	descriptor := openFile(t, file.path, unix.O_WRONLY|unix.O_DIRECT)
+	writeAt(t, descriptor, []byte("0123456789"), 0)
+	vector := (*[2]atomic.Uintptr)(unsafe.Pointer(&mapFile(t, -1, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)[0]))
+	file.setHook(func(*fuse.WriteIn) fuse.Status {
+		vector[1].Store(1)
+		return fuse.OK
+	})
+	useVector := func(submission *ringSubmission, _ []byte) {
+		vector[0].Store(uintptr(submission.Address))
+		vector[1].Store(uintptr(submission.Length))
+		submission.Opcode, submission.Address, submission.Length = opcodeWriteVector, uint64(uintptr(unsafe.Pointer(vector))), 1
+	}
+	for _, data := range []string{"first", "later"} {
+		if runIOURing(t, asyncRequest{descriptor: descriptor, data: []byte(data), offset: -1, isWrite: true, editSubmission: useVector}) != -int(unix.EOPNOTSUPP) {
+			expected += data
+		}
+	}
+	require.NotEmpty(t, expected)
+	file.requireContent(t, []byte(expected+"0123456789"[len(expected):]))
 }

@@ -36,7 +36,7 @@ func TestLargeReadsInProgressAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const admittedCount = maxReplyBytes / maxRequestLength
 		handler := &blockingReadHandler{RawFileSystem: fuse.NewDefaultRawFileSystem(), completions: make(chan struct{})}
-		served := &transport{descriptor: -1, protocol: fuse.NewProtocolServer(handler, &fuse.MountOptions{}), metrics: &requestMetrics{}, ended: make(chan struct{})}
+		served := &transport{replyCallbacks: new(sync.Map), descriptor: -1, protocol: fuse.NewProtocolServer(handler, &fuse.MountOptions{}), metrics: &requestMetrics{}, ended: make(chan struct{})}
 		served.readGate.budget = semaphore.NewWeighted(maxReplyBytes)
 		// No worker starts a reader or remains as a spare.
 		served.readerCount.Store(1000)

@@ -40,6 +40,7 @@ type splitCallTable struct {
 	calls  map[uint32]*splitCall
 	fills  bufferFills
 	writes writeClaims
+	gates  callGates
 }
 
 // put stores the call of a thread, and closes an abandoned call that it replaces.

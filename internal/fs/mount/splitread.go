@@ -21,8 +21,7 @@ const maxSnapshotCount = 3
 
 // bufferFills holds the last call of each thread whose buffer a request has begun to fill.
 //
-// An asynchronous read can be mistaken for the first request of a call. Its stores are
-// safe only while that call is blocked, so the true first request waits for them.
+// An asynchronous read can be mistaken for any request of a call. The true request then repeats its part of the buffer.
 type bufferFills struct {
 	mutex sync.Mutex
 	fills map[uint32]*bufferFill
@@ -31,6 +30,31 @@ type bufferFills struct {
 type bufferFill struct {
 	call  caller.Call
 	ended chan struct{}
+	// The other fields are set before ended is closed, and only if the buffer has the whole snapshot.
+	inode                uint64
+	offset, filledLength int64
+	// threadStartTime tells the thread from a later one with its ID and its number of completed calls.
+	threadStartTime string
+}
+
+// readFilledBuffer serves a request within a call in progress whose buffer has been filled. beginCallUse must precede it.
+func (s *server) readFilledBuffer(request caller.Request, destination []byte) (length int, isServed bool) {
+	fills := &s.splitCalls.fills
+	fills.mutex.Lock()
+	fill := fills.fills[request.ThreadID]
+	fills.mutex.Unlock()
+	if fill == nil || !fill.hasEnded() || fill.inode != request.Inode {
+		return 0, false
+	}
+	position := request.Offset - fill.offset
+	if position < 0 || position > fill.filledLength || position+int64(request.Length) > fill.call.Length {
+		return 0, false
+	}
+	if isInProgress, _ := s.inspector.IsInProgress(&fill.call); !isInProgress || caller.ReadStartTime(request.ThreadID) != fill.threadStartTime {
+		return 0, false
+	}
+	length, err := fill.call.ReadAt(destination[:min(int64(request.Length), fill.filledLength-position)], position)
+	return length, err == nil
 }
 
 // beginFill returns a fill whose channel the caller must close, or nil once an earlier fill of call has ended.
@@ -81,7 +105,7 @@ func (f *bufferFills) sweepFills(inspector *caller.Inspector) {
 	}
 }
 
-// beginSplitRead serves request, the first of call, into destination. The caller owns the result.
+// beginSplitRead serves request, the first of call, into destination. The caller owns the result, which may be nil.
 func (s *server) beginSplitRead(input *fuse.ReadIn, handle *fileHandle, request caller.Request, call caller.Call, destination []byte) (*splitCall, int, error) {
 	ctx := s.beginRequest(call.Length)
 	ctx.header = &input.InHeader
@@ -90,6 +114,8 @@ func (s *server) beginSplitRead(input *fuse.ReadIn, handle *fileHandle, request 
 	fill := s.splitCalls.fills.beginFill(request.ThreadID, call)
 	if fill != nil {
 		defer close(fill.ended)
+	} else if length, isServed := s.readFilledBuffer(request, destination); isServed {
+		return nil, length, nil
 	}
 	mayFill := sync.OnceValue(func() bool {
 		current, err := s.inspector.FindCall(request)
@@ -98,6 +124,9 @@ func (s *server) beginSplitRead(input *fuse.ReadIn, handle *fileHandle, request 
 	for snapshotCount := 1; ; snapshotCount++ {
 		split := &splitCall{call: call, handleID: input.Fh, isRead: true, offset: request.Offset, endOffset: request.Offset + call.Length}
 		length, err := split.readSnapshot(ctx, handle.file, destination, mayFill)
+		if err == nil && split.isFilled {
+			fill.inode, fill.offset, fill.filledLength, fill.threadStartTime = request.Inode, split.offset, split.filledLength, caller.ReadStartTime(request.ThreadID)
+		}
 		if err == nil {
 			return split, length, nil
 		}

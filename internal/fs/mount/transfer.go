@@ -28,9 +28,7 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 			prepareInspection(input.Flags)
 			s.transferCount.Add(1)
 			defer s.transferCount.Add(-1)
-			if length, err = s.readDirectly(ctx, input, handle, destination); err == nil {
-				err = s.deliverRead(input, handle, destination[:length])
-			}
+			length, err = s.readDirectly(ctx, input, handle, destination)
 		} else {
 			caller.RecordPageRead()
 			length, err = s.readPages(ctx, input.Pid, handle, destination, int64(input.Offset))
@@ -46,28 +44,62 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 // readDirectly serves every request of one read call from one snapshot.
 func (s *server) readDirectly(ctx context.Context, input *fuse.ReadIn, handle *fileHandle, destination []byte) (int, error) {
 	request := s.newRequest(&input.InHeader, handle, input.Offset, len(destination))
+	length, err := s.readForCall(ctx, input, handle, request, destination)
+	if errors.Is(err, errNoCall) {
+		release, err := s.admitRead(ctx, input, handle.file, int64(request.Length))
+		if err != nil {
+			return 0, err
+		}
+		defer release()
+		if length, err = s.readWithoutCall(ctx, input, handle, request, destination); err == nil && length > 0 {
+			s.showDirectRead(handle, request.Offset+int64(length))
+		}
+		return length, err
+	}
+	if err == nil {
+		endUse := s.beginCallUse(request.ThreadID)
+		err = s.deliverRead(input, handle, destination[:length])
+		endUse()
+	}
+	s.waitForCallUses(&input.InHeader)
+	return length, err
+}
+
+// errNoCall means that no blocked read call explains a request.
+var errNoCall = errors.New("the request is no part of a known call")
+
+// readForCall serves a request that may be part of a synchronous call, and otherwise returns errNoCall.
+func (s *server) readForCall(ctx context.Context, input *fuse.ReadIn, handle *fileHandle, request caller.Request, destination []byte) (int, error) {
+	endUse := s.beginCallUse(request.ThreadID)
+	defer endUse()
 	split := s.resumeSplitCall(input.Fh, request)
 	if split == nil {
+		if length, isServed := s.readFilledBuffer(request, destination); isServed {
+			return length, nil
+		}
 		call, err := s.inspector.FindCall(request)
 		if errors.Is(err, caller.ErrNotInspectable) {
 			s.countUninspected(request, err)
+			return 0, errNoCall
 		} else if err != nil {
 			return 0, err
 		}
-		hasCall := err == nil && request.Length >= caller.MinFragmentLength
+		if call.Length == int64(request.Length) {
+			endUse()
+		}
 		release, err := s.admitRead(ctx, input, handle.file, call.Length)
 		if err != nil {
 			return 0, err
 		}
 		defer release()
-		if !hasCall {
+		if request.Length < caller.MinFragmentLength {
 			return s.readWithoutCall(ctx, input, handle, request, destination)
 		}
 		if call.Length == int64(request.Length) {
 			return handle.file.ReadAt(ctx, destination, request.Offset)
 		}
 		split, length, err := s.beginSplitRead(input, handle, request, call, destination)
-		if err == nil {
+		if split != nil {
 			s.suspendSplitCall(split, request, length)
 		}
 		return length, err
@@ -176,6 +208,9 @@ func (w *directWrite) end() {
 	if w.hasInodeLock {
 		w.cache.lockedRequests.endRequest()
 	}
+	if w.isSynchronous {
+		w.server.waitForCallUses(&w.input.InHeader)
+	}
 }
 
 func (w *directWrite) getSpan() span {
@@ -217,6 +252,8 @@ func (w *directWrite) serve(ctx context.Context) error {
 		}
 	}
 	request.DropsData = length >= minDroppedLength && s.heldWriteBytes.Load()+length > maxHeldWriteBytes
+	endUse := s.beginCallUse(request.ThreadID)
+	defer endUse()
 	call, err := s.inspector.FindCall(request)
 	if err == nil && call.IsAppend && !w.mayBeAppend() {
 		call, err = caller.NewSingleCall(request), fmt.Errorf("%w: no append begins at offset %d", caller.ErrNotInspectable, request.Offset)
@@ -237,12 +274,14 @@ func (w *directWrite) serve(ctx context.Context) error {
 		discardPages(request.Data)
 	}
 	if errors.Is(err, caller.ErrNotInspectable) {
+		endUse()
 		return w.serveWithoutCall(ctx, &call, err)
 	} else if err != nil {
 		return err
 	}
 	w.recordSynchronousCall()
-	if err = w.commitCall(&call); err == nil {
+	err = w.commitCall(&call)
+	if endUse(); err == nil {
 		err = w.completeChange()
 	}
 	if claim.endClaim(err == nil); err != nil {

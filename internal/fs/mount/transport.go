@@ -190,7 +190,7 @@ func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool 
 		// A write fails only if the request or the connection no longer exists.
 		_, _ = unix.Write(t.descriptor, reply[:length])
 	}
-	if header.Opcode == opcodeSetAttr {
+	if header.Opcode == opcodeSetAttr || header.Opcode == opcodeRead || header.Opcode == opcodeWrite {
 		if callback, hasCallback := t.replyCallbacks.LoadAndDelete(header.Unique); hasCallback {
 			callback.(func())()
 		}

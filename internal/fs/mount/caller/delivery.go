@@ -125,6 +125,9 @@ func (i *Inspector) DeliverRead(request Request, data []byte) error {
 	if err != nil || position < 0 || position+int64(request.Length) > sumLengths(arguments.segments) {
 		return ignoreNotInspectable(err)
 	}
+	if request.Length < MinFragmentLength && position+int64(request.Length) < sumLengths(arguments.segments) {
+		return nil // Only the last request of a call is that short, so this one is asynchronous.
+	}
 	return runWithoutDescriptors(func() error {
 		return storeSegments(request.ThreadID, sliceSegments(arguments.segments, position, len(data)), data)
 	})

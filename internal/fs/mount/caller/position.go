@@ -31,6 +31,7 @@ func (i *Inspector) FindPositionUse(request Request) (use PositionUse, _ error) 
 		return err == nil && (blockedCall.isRingWorker || blockedCall.number == unix.SYS_IO_URING_ENTER)
 	})
 	var others []submission
+	var hasMatchingWrite bool
 	for _, candidate := range submissions {
 		switch {
 		case candidate.isTruncation || candidate.isRead == request.IsWrite:
@@ -39,11 +40,18 @@ func (i *Inspector) FindPositionUse(request Request) (use PositionUse, _ error) 
 		case candidate.isRead && candidate.hasFixedFile && !isInRing():
 			// Only its length is evidence for such an entry, which may be of any file.
 		default:
-			use = max(use, candidate.findUse(request))
+			candidateUse := candidate.findUse(request)
+			if candidateUse != PositionUnused && request.IsWrite && !candidate.hasFixedFile {
+				// Its position and its bytes fit. An entry with an explicit offset that fits too may have completed.
+				hasMatchingWrite = true
+			} else if candidateUse == PositionUnused && candidate.mayHaveUnknownBuffer(request) {
+				candidateUse = PositionUsedOnce
+			}
+			use = max(use, candidateUse)
 		}
 	}
 	for _, candidate := range others {
-		if use != PositionUnused && candidate.findUse(request) != PositionUnused {
+		if use != PositionUnused && (!hasMatchingWrite || isAppendWith(request, candidate.flags)) && candidate.findUse(request) != PositionUnused {
 			return PositionUnused, nil
 		}
 	}
@@ -58,6 +66,16 @@ func (i *Inspector) isBlockedInRead(request Request) bool {
 	}
 	arguments, err := decodeTransfer(request.ThreadID, blockedCall)
 	return blockedCall.number == unix.SYS_EXECVE || err == nil && !arguments.isWrite && sumLengths(arguments.segments) == int64(request.Length)
+}
+
+// mayHaveUnknownBuffer reports whether s, which uses the file position, begins at request, and its entry may not show its buffer.
+// The program can reuse a vector after the submission, and IOSQE_BUFFER_SELECT needs no length.
+func (s submission) mayHaveUnknownBuffer(request Request) bool {
+	if s.hasFixedFile || !s.isVector && (!s.isRead || s.length > 0) || verifyFile(request, s.descriptor) != nil {
+		return false
+	}
+	position, err := transfer{descriptor: s.descriptor, offset: currentPosition}.readOffset(request.ThreadID)
+	return err == nil && position == request.Offset
 }
 
 // findUse returns PositionUnused unless s can contain request. The length and the bytes are the only

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,6 +19,9 @@ const (
 	entryLength = 64
 	// maxEntryCount is the default of fs.aio-max-nr, and also covers the largest ring.
 	maxEntryCount = 65536
+
+	// maxTruncationWaitCount is the timeout of FindTruncationSource, in multiples of blockedAccessDelay.
+	maxTruncationWaitCount = 6
 
 	aioWrite       = 1
 	aioWriteVector = 8
@@ -151,11 +155,35 @@ func (i *Inspector) FindTruncationSource(threadID uint32, size int64) (Truncatio
 	if err != nil {
 		return TruncatedByEither, ignoreNotInspectable(err)
 	}
+	switch blockedCall.number {
+	case unix.SYS_FTRUNCATE:
+		return TruncatedByCaller, nil
+	case unix.SYS_IO_SUBMIT:
+		return TruncatedByKernel, nil
+	}
+	result := make(chan func() (TruncationSource, error), 1)
+	go func() {
+		source, err := searchTruncation(threadID, blockedCall, size)
+		result <- func() (TruncationSource, error) { return source, err }
+	}()
+	// The search needs mmap_lock, whose holder can be waiting for a writeback that the truncation holds back.
+	// Counting the waits omits a pause of this process.
+	for range maxTruncationWaitCount {
+		select {
+		case getResult := <-result:
+			return getResult()
+		case <-time.After(blockedAccessDelay):
+		}
+	}
+	return TruncatedByEither, nil
+}
+
+func searchTruncation(threadID uint32, blockedCall systemCall, size int64) (TruncationSource, error) {
 	submissions, usesRing, err := listSubmissions(threadID, blockedCall)
 	switch {
 	case err != nil || slices.ContainsFunc(submissions, func(s submission) bool { return s.isTruncation && s.offset == size }):
 		return TruncatedByEither, ignoreNotInspectable(err)
-	case usesRing || blockedCall.number == unix.SYS_IO_SUBMIT:
+	case usesRing:
 		return TruncatedByKernel, nil
 	}
 	return TruncatedByCaller, nil
