@@ -9,6 +9,8 @@
 | K19 | Only each request is atomic for AIO, io_uring, splices and uninspectable callers | No fix is possible in general: no request is marked as the last, and the arguments can be gone. An uninspectable `writev` ends a request after 256 segments, which the request does not show, so a short vectored append can be interleaved (T5). Ending a long asynchronous append with a short count instead of an error was tried, and `fuse_get_res_by_io` turns that into `EIO`. |
 | K20 | False errors without effect under remote changes | See below. A first review called all of them impossible to fix, which was wrong. |
 
+For K8, `vfs_write` can fail in `access_ok` or `rw_verify_area` before it calls the filesystem, and `fuse_direct_write_iter` only locks and unlocks the inode if `generic_write_checks` fails. The requests then equal those of a program that has made no such call, whose commit must succeed. The thread's `syscw` names no descriptor and no result, and omits the first two failures.
+
 K18 has no workaround by refusal either: the descriptor of a lock is that of every listing.
 
 ## K19, case by case

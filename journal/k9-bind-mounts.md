@@ -10,14 +10,16 @@
 
 **A third fix** covers several changes before the first lookup. If the new path needs a name that the kernel still has for another directory with mounts (`mv b c; mv a b`, or an exchange), that one first goes to a [placeholder](k16-former-parent.md), and then to its own path. If the old parent has been removed, its surviving subdirectories move. A failed search for the new path gives `EINTR` instead of detaching. So does a [late revalidation](n41-getcwd-after-local-rename.md); by the source of 6.12 that detaches the mounts, but the test on 7.3 did not show it.
 
+**A fourth fix** (`filemove.go`) covers a mount on a file, which this entry once called impossible. `d_splice_alias` moves only directories, but `vfs_rename` moves any entry with its mounts. So the mount renames the file itself, and answers that request without a commit. For a mount in its own namespace the kernel gives `EBUSY`, so the temporary thread repeats the call in an empty private namespace. With three processes polling, 300 of 300 renames lost the mount before, and none of 1,500 afterwards. That load also lost a directory's mount about once in 300, before and after the third fix. A search that overlaps a move now removes nothing from the table, and 900 renames then lost none.
+
 **A failed attempt.** That first lookup was answered with `ESTALE`, so that the kernel would repeat the call. It detaches the entry, on Linux 7.3 too. `fuse_dentry_revalidate` spares it only for `EINTR`, `ENOMEM` and success, which would resolve a name that has gone.
 
 **What remains.**
 
-- A mount on a file that is itself renamed. `d_splice_alias` moves only directories, so no fix is possible.
+- A mount on a file with several links, or whose old directory has been removed, or that is not regular. One that another namespace has made within the last second. Without `CAP_SYS_ADMIN` one in the mount's own namespace, and any on a read-only mount.
 - A late revalidation that the mount cannot recognize.
 - Mounts in a namespace without an inspectable process, as for a sidecar, or made since a search that has just ended. No request shows them. Moving every directory would give `EINTR` after each remote rename.
 
-**Cost.** That `EINTR`, which has no effect, and a listing of each ancestor. The first lookup of any directory makes one `poll` call. With 600 processes on an overloaded machine, the first `stat` of a remotely renamed directory took 14 to 27 ms instead of 3.5 ms, and that of 500 took 1.1 to 2.3 times as long.
+**Cost.** A renamed file with a mount gives `EINTR` at its new name too, and lookups of renamed files cause one search a second. That `EINTR`, which has no effect, and a listing of each ancestor. The first lookup of any directory makes one `poll` call. With 600 processes on an overloaded machine, the first `stat` of a remotely renamed directory took 14 to 27 ms instead of 3.5 ms, and that of 500 took 1.1 to 2.3 times as long.
 
-**Tests.** `TestBindMountsSurviveSeveralRemoteChanges`, `TestLateRevalidationKeepsBindMountOfRemotelyRenamedDirectory`, `TestBindMountSurvivesRemoteRename`, `TestBindMountInOtherNamespaceSurvivesRemoteRename`. `TestBindMountOnFileSurvivesRemoteRename` is the expected failure.
+**Tests.** `TestBindMountsOnFilesSurviveRemoteRenames`, `TestBindMountsSurviveSeveralRemoteChanges`, `TestLateRevalidationKeepsBindMountOfRemotelyRenamedDirectory`, `TestBindMountSurvivesRemoteRename`, `TestBindMountInOtherNamespaceSurvivesRemoteRename`. `TestBindMountOnHardLinkSurvivesRemoteRename` is the expected failure.

@@ -11,3 +11,10 @@
 **Tests.** `TestLostLockFencesEveryKindOfChange`, `TestLostLockOfReadOnlyFileFencesNoWriteback`.
 
 **Open.** That cost is the expected failure `TestLostLockFailsNoStoreOfAnotherProcess`. If the holder has mapped the file, no fix is possible: `fuse_page_mkwrite` sends no request, so its stores are identical to anyone's. A holder without a mapping could be exempted by reading its `maps`. That was not built: `munmap` removes the entry (`vma_iter_clear_gfp`) before it writes the pages back (`fuse_vma_close`), so the holder's own stores could pass.
+
+Two more options were examined and not built, because each can turn this `EIO` into a silent loss:
+
+| Option | Why it is unsafe |
+|---|---|
+| Also require that no thread of the holder is in `munmap` | On Linux 6.12, `fuse_writepages_send` ends a writeback once it has copied the pages. The holder can have returned before the mount reads the request. |
+| Give later opens another kernel inode, with its own fence | Once the holder has closed the file, two mappings of one name would not be shared memory, as in [T96](t96-name-with-two-inodes.md). |

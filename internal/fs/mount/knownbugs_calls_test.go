@@ -69,11 +69,12 @@ func TestRenameMovesFormerParentIntoItsFormerChild(t *testing.T) {
 	knownbug.ExpectFailure(t, "K20", func() error { return unix.Renameat(unix.AT_FDCWD, mounts[0]+"/parent", moved, "parent") })
 }
 
-func TestBindMountOnFileSurvivesRemoteRename(t *testing.T) {
+func TestBindMountOnHardLinkSurvivesRemoteRename(t *testing.T) {
 	localPath, remotePath := startMountPair(t).getPaths("file")
 	source := t.TempDir() + "/source"
 	writeFile(t, localPath, nil)
 	writeFile(t, source, nil)
+	require.NoError(t, unix.Link(localPath, localPath+"-link"))
 	require.NoError(t, unix.Mount(source, localPath, "", unix.MS_BIND, ""))
 	require.NoError(t, unix.Rename(remotePath, remotePath+"-new"))
 	knownbug.ExpectFailure(t, "K9", func() error {

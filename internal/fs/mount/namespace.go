@@ -21,6 +21,9 @@ func (s *server) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, o
 		return fuse.OK
 	}
 	return s.serveNode(header, func(ctx context.Context, parent *node) error {
+		if move := s.findFileMove(header); move != nil && (move.oldName == nodeName{parent.id, name} || move.newName == nodeName{parent.id, name}) {
+			return s.answerMoveLookup(ctx, move, parent, name, out)
+		}
 		for {
 			if err := s.attemptLookup(ctx, header, parent, name, out); !errors.Is(err, errRebound) {
 				return err
@@ -46,6 +49,9 @@ func (s *server) attemptLookup(ctx context.Context, header *fuse.InHeader, paren
 	}
 	if err == nil || fs.GetErrno(err) == syscall.ENOENT {
 		err = cmp.Or(s.keepSubmounts(ctx, header, parent, name, bound, attributes), err)
+	}
+	if (err == nil || fs.GetErrno(err) == syscall.ENOENT) && (bound == nil || attributes == nil || bound.inode != attributes.Inode) {
+		err = cmp.Or(s.keepFileMounts(ctx, nodeName{parent.id, name}, last, attributes), err)
 	}
 	if last != nil && (attributes == nil || attributes.Inode != last.inode) {
 		if move, isLate := s.isLateRevalidation(header.Pid, nodeName{parent.id, name}, last); move != nil && s.waitForMove(ctx, parent, move) {
@@ -201,6 +207,10 @@ func (s *server) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fu
 // Rename passes names, not the nodes that the kernel looked up: another mount
 // may have replaced either entry since, and fs checks both in its transaction.
 func (s *server) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newName string) fuse.Status {
+	if move := s.findFileMove(&input.InHeader); move != nil {
+		s.nodes.rebind(move.file, move.newName, func(nodeName) {})
+		return fuse.OK
+	}
 	return s.serveNode(&input.InHeader, func(ctx context.Context, oldParent *node) (err error) {
 		newParent := s.nodes.findNode(input.Newdir)
 		if newParent == nil {

@@ -43,6 +43,8 @@ type node struct {
 	move atomic.Pointer[localMove]
 	// isInPlaceholder is cleared only by startMove. See placeholder.go.
 	isInPlaceholder atomic.Bool
+	// hasFailedMove is set by startFileMove.
+	hasFailedMove atomic.Bool
 	// hasAlias reports that the kernel may have an entry for the node in the aliasDirectory.
 	hasAlias atomic.Bool
 	// isUnchecked is set from the creation of the inode to its first GETATTR.
@@ -72,7 +74,7 @@ type nodeTable struct {
 	bindings map[nodeName]*node
 	// formerBindings[name].formerBinding.name == name, and name has not been bound since.
 	formerBindings map[nodeName]*node
-	// nodeCounts counts the nodes of each inode that is not a regular file.
+	// nodeCounts counts the nodes of each inode.
 	nodeCounts map[uint64]int
 	lastID     uint64
 }
@@ -190,17 +192,17 @@ func (t *nodeTable) addLocked(name nodeName, inode uint64, isRegular bool) *node
 }
 
 func (t *nodeTable) insertLocked(n *node) {
-	if t.nodes[n.id] == nil && !n.isRegular {
+	if t.nodes[n.id] == nil {
 		t.nodeCounts[n.inode]++
 	}
 	t.nodes[n.id] = n
 }
 
-// hasNode reports whether the kernel has an inode for directory.
-func (t *nodeTable) hasNode(directory uint64) bool {
+// hasNode reports whether the kernel has a node of inode.
+func (t *nodeTable) hasNode(inode uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.nodeCounts[directory] > 0
+	return t.nodeCounts[inode] > 0
 }
 
 // bindLocked binds name to n, or unbinds it if n is nil.
@@ -311,7 +313,7 @@ func (t *nodeTable) getPath(n *node) string {
 	return strings.Join(names, "/")
 }
 
-// rebind moves the directory n to name, unless the kernel has forgotten it or has name below it.
+// rebind moves n to name, unless the kernel has forgotten it or has name below it.
 func (t *nodeTable) rebind(n *node, name nodeName, recordFormerName func(nodeName)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -27,6 +27,8 @@ type ownCall struct {
 	maySeek func() bool
 	// placeholder is set in the call of insertPlaceholder.
 	placeholder *placeholder
+	// fileMove is set in the call of startFileMove.
+	fileMove *fileMove
 	// barrierSize is set in the call of queueRelease.
 	barrierSize *ambiguousSize
 	// resolvesAlias is set in the call of resolveAlias.

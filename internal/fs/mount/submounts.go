@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -40,6 +41,8 @@ type submountTable struct {
 	formerNames sync.Map
 	// movingNodes is the set of those for which startMove has a call in progress.
 	movingNodes sync.Map
+	// These count those calls, and those of startFileMove.
+	startedMoveCount, endedMoveCount atomic.Uint64
 	// moveMutex serializes the attempts of those calls, each of which can move another directory out of its path.
 	moveMutex sync.Mutex
 }
@@ -114,13 +117,14 @@ func (s *server) updateSubmountsLocked(mayDetach bool) {
 	if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(t.descriptor), Events: unix.POLLPRI}}, 0); count <= 0 && (!mayDetach || startTime.Before(t.nextScanTime)) {
 		return
 	}
+	endedMoveCount := t.endedMoveCount.Load()
+	entries := s.listSubmountEntries()
 	// During a move, the mount tables and the bindings can disagree. No binding leads into a placeholder.
-	if t.moveMutex.TryLock() {
-		defer t.moveMutex.Unlock()
+	if t.startedMoveCount.Load() == endedMoveCount {
 		maps.DeleteFunc(t.directories, func(_ uint64, directory *node) bool { return !s.isBelowPlaceholder(directory) })
 		maps.DeleteFunc(t.files, func(file *node, _ struct{}) bool { return !s.isBelowPlaceholder(file) })
 	}
-	for _, entry := range s.listSubmountEntries() {
+	for _, entry := range entries {
 		if entry.isRegular {
 			t.files[entry] = struct{}{}
 		} else {
@@ -237,7 +241,9 @@ func (s *server) hasEntryAtBoundName(directory *node) bool {
 func (s *server) startMove(directory *node, path string) <-chan bool {
 	result := make(chan bool, 1)
 	s.submounts.movingNodes.Store(directory, nil)
+	s.submounts.startedMoveCount.Add(1)
 	s.cacheTasks.StartTask(func() {
+		defer s.submounts.endedMoveCount.Add(1)
 		defer s.submounts.movingNodes.Delete(directory)
 		ctx, cancel := context.WithTimeout(s.ctx, s.getRequestTimeout(0))
 		defer cancel()

@@ -158,3 +158,26 @@ func TestBindMountOnFileSurvivesSeveralAppenders(t *testing.T) {
 	}
 	requireContent(t, source, make([]byte, 3))
 }
+
+func TestBindMountsOnFilesSurviveRemoteRenames(t *testing.T) {
+	mounts := startMountPair(t)
+	for index, firstName := range []string{"a", "b", "directory/c"} {
+		localPath, remotePath := mounts.getPaths(fmt.Sprint(index))
+		require.NoError(t, os.MkdirAll(localPath+"/directory", 0o755))
+		for _, name := range []string{"/a", "/b"} {
+			source := t.TempDir() + name
+			writeFile(t, source, []byte(name))
+			writeFile(t, localPath+name, []byte("beneath"))
+			require.NoError(t, unix.Mount(source, localPath+name, "", unix.MS_BIND, ""))
+		}
+		require.NoError(t, errors.Join(unix.Rename(remotePath+"/b", remotePath+"/directory/c"), unix.Rename(remotePath+"/a", remotePath+"/b")))
+		_ = repeatCall(t, func() error { return unix.Access(localPath+"/"+firstName, unix.F_OK) })
+		requireContent(t, localPath+"/b", []byte("/a"))
+		requireContent(t, localPath+"/directory/c", []byte("/b"))
+		require.ErrorIs(t, repeatCall(t, func() error { return unix.Access(localPath+"/a", unix.F_OK) }), unix.ENOENT)
+		requireContent(t, remotePath+"/b", []byte("beneath"))
+
+		require.NoError(t, unix.Unlink(remotePath+"/b"))
+		require.ErrorIs(t, repeatCall(t, func() error { return unix.Access(localPath+"/b", unix.F_OK) }), unix.ENOENT)
+	}
+}
