@@ -10,6 +10,6 @@ Failing the first page fault instead was rejected: it would end SQLite's second 
 
 **Cost.** That refusal also meets a process that would never have mapped the file.
 
-**What remains.** Two mounts that both lock before either maps, and never lock again, are not detected. LMDB and SQLite exclude that with an exclusive lock.
+**What remains.** Two mounts that both lock before either maps, and never lock again, are not detected. SQLite locks again, and [T118](t118-lmdb-without-claim.md) covers LMDB.
 
 **Test.** `TestSharedLockOfWritableMappingRefusesDescriptorThatCanBeMapped`.

@@ -199,7 +199,7 @@ func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock, 
 					table, isPermitted = table.ClaimMapping(request.Owner.SessionID, lock.MappingID)
 				}
 				if !isPermitted {
-					return nil, fmt.Errorf("inode %#x is locked and mapped for writing elsewhere: %w", file.GetInode(), syscall.ENOLCK)
+					return nil, file.newMappingConflict()
 				}
 			}
 			if table = table.SetLock(request); len(table) > MaxLockCount {
@@ -221,6 +221,34 @@ func (file *File) applyLockRequest(ctx context.Context, request locktable.Lock, 
 		err = fmt.Errorf("another owner has a lock on inode %#x: %w", file.GetInode(), syscall.EAGAIN)
 	}
 	return timestamp, err
+}
+
+func (file *File) newMappingConflict() error {
+	return fmt.Errorf("inode %#x is locked and mapped for writing elsewhere: %w", file.GetInode(), syscall.ENOLCK)
+}
+
+// ClaimMapping reports that the pending mapping of a granted lock now exists.
+// It fails with ENOLCK if the users of another copy share that lock.
+func (file *File) ClaimMapping(ctx context.Context, lock Lock) error {
+	request := lock.makeRequest(file.getLockSession())
+	if request.Owner.SessionID == 0 {
+		return nil
+	}
+	ctx, cancel := detachFromCall(ctx)
+	defer cancel()
+	return file.open.runExclusively(ctx, func(ctx context.Context) error {
+		_, _, err := file.fileSystem.updateOwnLocks(ctx, file.open, request.Owner.SessionID, func(table locktable.Table) (locktable.Table, error) {
+			if !table.HasOwner(request.Owner) {
+				return table, nil
+			}
+			if table.SharesLockWithOtherMapping(request, lock.MappingID) {
+				return nil, file.newMappingConflict()
+			}
+			table, _ = table.ClaimMapping(request.Owner.SessionID, lock.MappingID)
+			return table, nil
+		})
+		return err
+	})
 }
 
 // ReleaseLocks releases the record locks of owner on the file's inode, as

@@ -28,6 +28,7 @@ type fileHandle struct {
 	transaction transactionState
 	async       asyncState
 	position    positionState
+	attachment  attachmentState
 }
 
 func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {

@@ -53,8 +53,10 @@ func (s *server) setLock(ctx context.Context, threadID uint32, handle *fileHandl
 		// mmap sends no request, and a page fault can only fail with SIGBUS.
 		lock.MappingID, lock.IsMappingPending = handle.node.id, true
 	}
+	err := handle.file.SetLock(ctx, lock, waits)
+	handle.attachment.recordLockCall(lock, err)
 	// The stores are lost whether or not the lock stays, and most programs ignore the result of an unlock.
-	return errors.Join(storeError, handle.file.SetLock(ctx, lock, waits))
+	return errors.Join(storeError, err)
 }
 
 // fenceByProcess returns the file for a change by threadID whose request names no lock owner.

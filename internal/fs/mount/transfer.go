@@ -31,7 +31,9 @@ func (s *server) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte)
 			length, err = s.readDirectly(ctx, input, handle, destination)
 		} else {
 			caller.RecordPageRead()
-			length, err = s.readPages(ctx, input.Pid, handle, destination, int64(input.Offset))
+			if err = s.claimAttachedMapping(ctx, input.Pid, handle); err == nil {
+				length, err = s.readPages(ctx, input.Pid, handle, destination, int64(input.Offset))
+			}
 		}
 		return err
 	})

@@ -1,0 +1,46 @@
+package mount_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// Both descriptors find another user and take their shared lock, as LMDB does, before either maps the file.
+func TestFirstFaultAfterASharedLockClaimsTheMapping(t *testing.T) {
+	requireWritableMappings(t)
+	runOnMounts(t, func(mounts mountPair) {
+		firstPath, secondPath := mounts.getPaths("file")
+		writeFile(t, firstPath, []byte{0})
+		require.NoError(t, setRecordLock(openFile(t, firstPath, unix.O_RDONLY), unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
+		lockShared := func(path string) (int, error) {
+			descriptor := openFile(t, path, unix.O_RDWR)
+			require.ErrorIs(t, setRecordLock(descriptor, unix.F_OFD_SETLK, unix.F_WRLCK, 0, 1), unix.EAGAIN)
+			return descriptor, setRecordLock(descriptor, unix.F_OFD_SETLKW, unix.F_RDLCK, 0, 1)
+		}
+		output := openFile(t, t.TempDir()+"/output", unix.O_WRONLY|unix.O_CREAT)
+		readMapping := func(descriptor, protection int) error {
+			mapping, err := unix.Mmap(descriptor, 0, 1, protection, unix.MAP_SHARED)
+			require.NoError(t, err)
+			defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+			_, err = unix.Write(output, mapping)
+			return err
+		}
+		first, err := lockShared(firstPath)
+		require.NoError(t, err)
+		second, err := lockShared(secondPath)
+		require.NoError(t, err)
+
+		require.NoError(t, readMapping(second, unix.PROT_READ))
+		require.NoError(t, readMapping(first, unix.PROT_READ|unix.PROT_WRITE))
+		_, err = lockShared(secondPath)
+		require.ErrorIs(t, err, unix.ENOLCK)
+		require.ErrorIs(t, readMapping(second, unix.PROT_READ|unix.PROT_WRITE), unix.EFAULT)
+		require.NoError(t, readMapping(second, unix.PROT_READ))
+
+		local, err := lockShared(firstPath)
+		require.NoError(t, err)
+		require.NoError(t, readMapping(local, unix.PROT_READ|unix.PROT_WRITE))
+	})
+}
