@@ -34,6 +34,6 @@ Found by an independent test of the operator's procedures.
 
 A cluster of copies serves 10 s later. One restored node suspends the cluster if every other node of its backup is down and one of its peers was never removed, because that is exactly how a whole restore begins. [T54](t54-restored-node-stops-cluster.md) differs: there the peers were replaced. Each request takes one more read lock, which was not measured.
 
-**Limits.** Later nodes that have never reached the restored cluster serve the discarded history. Their disks and messages are exactly those of an outage of the others, in which a majority must serve. A restore that the nodes cannot notice ([K5](k5-machine-snapshots.md)) skips no epoch. The write counters then decide, as before.
+**Limits.** Later nodes that have never reached the restored cluster serve the discarded history. Their disks and messages are exactly those of an outage of the others, in which a majority must serve. A restore that the nodes cannot notice ([K5](k5-machine-snapshots.md)) is [T107](t107-later-node-retires-rolled-back-cluster.md).
 
 **Tests.** `internal/cluster/node/restored_cluster_test.go`, with an expected failure for the first limit. [T106](t106-epochs-miss-discarded-starts.md) covers disk format 2 and wrong clocks.

@@ -29,7 +29,12 @@ func (d *Directory) mergeHistory(report *wire.HistoryReport) historyRelation {
 		return historyShared
 	}
 	previousDigest := d.config.History.getDigest()
-	relation := d.config.History.mergeReport(report)
+	var relation historyRelation
+	if d.isRolledBackByUnknownNode(report) {
+		relation = d.assessRollback(report)
+	} else {
+		relation = d.config.History.mergeReport(report)
+	}
 	if d.config.History.getDigest() != previousDigest {
 		signal(d.addressSignal)
 	}

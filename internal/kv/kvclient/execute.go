@@ -227,7 +227,8 @@ func (c *Client) sendAttempt(
 	}
 	request.ObservedTimestamp = c.observedTimestamp.Load()
 	if c.getEpoch != nil {
-		request.ReceiverEpoch = c.getEpoch(nodeID).GetNumber()
+		epoch := c.getEpoch(nodeID)
+		request.ReceiverEpoch = cmp.Or(epoch.GetOriginal(), epoch).GetNumber()
 	}
 	if err := c.history.prepareRequest(request); err != nil {
 		return nil, nil, err
