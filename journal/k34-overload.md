@@ -64,7 +64,9 @@ Seeds 33 and 35 ran for 20 minutes at 48617d3, on 8 cores that were 1 to 4% idle
 | 150 of `mkdir`, `open`, `access`, `stat` and `mknod` | In the examples that were traced, no single request took that long. They queue behind the kernel's lock of a directory, mostly the root. In a traced run on 6 shared cores, `mkdir` and `rmdir` alone held that lock for 42% of the time, because each of their two replications took about 25 ms. A failover holds it for 0.9 s, and the queue then drains slowly. |
 | 6 writes, commits and truncations | The three that were traced waited up to 1.6 s for a dead mount, after 0.4 to 1.1 s of staging and commit. |
 
-Of seed 35's calls, 115 fell in five minutes in which the hypervisor took up to 34% of those cores, and 6 in a second in which an unrelated `fdatasync` took 160 ms. Most others had neither. A mount's CPU profile showed no dominant cost. No fix was made: the lock is the kernel's, and a shorter hold needs a faster commit across ranges.
+Of seed 35's calls, 115 fell in five minutes in which the hypervisor took up to 34% of those cores, and 6 in a second in which an unrelated `fdatasync` took 160 ms. Most others had neither. A young mount's CPU profile showed no dominant cost.
+
+Later runs of both seeds had 7 such calls each, of up to 2.3 s. They had two causes beside the load: [old mounts collected garbage without pause](t111-old-mounts-collect-garbage.md), and [lookups scanned `/proc` under that lock](t112-lookups-scan-proc.md).
 
 ## Tests
 

@@ -39,10 +39,18 @@ func configureGC(targetBytes int64) {
 // updateMemoryLimit runs after each cycle. It keeps the limit well above the live
 // memory, because near a fixed limit the collector would run without pause.
 func updateMemoryLimit(targetBytes int64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/total:bytes"},
+	}
 	metrics.Read(samples)
 	liveBytes := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
-	debug.SetMemoryLimit(max(targetBytes-buffer.GetArenaBytes(), liveBytes*3/2))
+	// The limit also covers the runtime's metadata and the free slots of partly used spans. Those can exceed half of liveBytes.
+	overheadBytes := int64(samples[len(samples)-1].Value.Uint64())
+	for _, sample := range samples[1 : len(samples)-1] {
+		overheadBytes -= int64(sample.Value.Uint64())
+	}
+	debug.SetMemoryLimit(max(targetBytes-buffer.GetArenaBytes(), liveBytes*3/2, overheadBytes+liveBytes*5/4))
 	// The next cycle frees this object. It holds a pointer so that it shares no allocation.
 	runtime.AddCleanup(new(*byte), updateMemoryLimit, targetBytes)
 }

@@ -83,7 +83,7 @@ func (s *server) findDepartedDirectory(name nodeName, bound *node) *node {
 	if departed == nil || departed.directoryAttributes.Load() == nil {
 		return nil
 	}
-	if departed.move.Load() != nil || s.findSubmountDirectory(departed.inode, true) != departed || s.listSubmountEntries()[name] != departed {
+	if departed.move.Load() != nil || s.findSubmountDirectory(departed.inode) != departed || s.listSubmountEntries()[name] != departed {
 		s.submounts.formerNames.Delete(name)
 		return nil
 	}
@@ -91,10 +91,10 @@ func (s *server) findDepartedDirectory(name nodeName, bound *node) *node {
 }
 
 // findSubmountDirectory returns the node of inode if there is a mount on it or below it, and otherwise nil.
-func (s *server) findSubmountDirectory(inode uint64, mayHaveMoved bool) *node {
+func (s *server) findSubmountDirectory(inode uint64) *node {
 	s.submounts.mutex.Lock()
 	defer s.submounts.mutex.Unlock()
-	s.updateSubmountsLocked(mayHaveMoved)
+	s.updateSubmountsLocked(true)
 	return s.submounts.directories[inode]
 }
 
@@ -114,7 +114,10 @@ func (s *server) replacesMountPoint(name nodeName, appenderNode *node) bool {
 // updateSubmountsLocked follows the changes of this namespace. Nothing reports those of others, so it looks for them only with mayDetach.
 func (s *server) updateSubmountsLocked(mayDetach bool) {
 	t, startTime := s.submounts, time.Now()
-	if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(t.descriptor), Events: unix.POLLPRI}}, 0); count <= 0 && (!mayDetach || startTime.Before(t.nextScanTime)) {
+	count, _ := unix.Poll([]unix.PollFd{{Fd: int32(t.descriptor), Events: unix.POLLPRI}}, 0)
+	isScanDue := mayDetach && !startTime.Before(t.nextScanTime)
+	// Most changes of this namespace concern other filesystems.
+	if !isScanDue && (count <= 0 || len(t.directories)+len(t.files) == 0 && !caller.HasOwnSubmount(s.connection.device)) {
 		return
 	}
 	endedMoveCount := t.endedMoveCount.Load()
@@ -153,8 +156,9 @@ func (s *server) keepSubmounts(ctx context.Context, header *fuse.InHeader, paren
 			return errInterrupted
 		}
 	}
-	if attributes != nil && attributes.IsDirectory() {
-		if moved := s.findSubmountDirectory(attributes.Inode, s.nodes.hasNode(attributes.Inode)); moved != nil && moved.move.Load() == nil {
+	// A directory without a node has no mount. Its lookup holds the lock of the parent, and must not wait for a scan.
+	if attributes != nil && attributes.IsDirectory() && s.nodes.hasNode(attributes.Inode) {
+		if moved := s.findSubmountDirectory(attributes.Inode); moved != nil && moved.move.Load() == nil {
 			s.nodes.rebind(moved, name, func(formerName nodeName) { s.submounts.formerNames.Store(formerName, moved) })
 			if !s.isOwnThread(header) {
 				s.startMove(moved, s.nodes.getPath(moved)) // The caller may itself hold the locks of a rename.

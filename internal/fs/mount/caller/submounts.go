@@ -12,9 +12,16 @@ import (
 )
 
 // ListSubmountPaths returns the paths, from the root of the filesystem of device, that have a mount in the namespace of an inspectable process.
-func ListSubmountPaths(device uint64) (paths []string) {
+func ListSubmountPaths(device uint64) []string {
+	return listSubmountPaths(device, listNumericNames("/proc"))
+}
+
+// HasOwnSubmount reports whether the filesystem of device has a mount on it in the namespace of this process.
+func HasOwnSubmount(device uint64) bool { return len(listSubmountPaths(device, nil)) > 0 }
+
+func listSubmountPaths(device uint64, otherProcessIDs []uint32) (paths []string) {
 	isVisited := map[string]bool{}
-	for _, processID := range append([]uint32{uint32(os.Getpid())}, listNumericNames("/proc")...) {
+	for _, processID := range append([]uint32{uint32(os.Getpid())}, otherProcessIDs...) {
 		namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", processID))
 		if err != nil || isVisited[namespace] {
 			continue
