@@ -109,7 +109,7 @@ func (s *service) fetchReports(ctx context.Context, method rpc.Method, request *
 	defer cancel()
 	responses := concurrent.Map(slices.Collect(maps.Keys(peerIDs)), concurrent.Unlimited, func(nodeID uint64) *wire.PeerReport {
 		member, isKnown := s.Directory.FindMember(nodeID)
-		if !isKnown || member.Liveness != gossip.Live {
+		if !isKnown || member.Liveness == gossip.Lost { // Gossip lags behind the return of a node.
 			return nil
 		}
 		report := &wire.PeerReport{}

@@ -18,6 +18,8 @@ import (
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
@@ -120,6 +122,17 @@ func TestRollingRestartDelaysNoCall(t *testing.T) {
 			assert.Equal(t, wire.NodeMode_SERVING, f.GetNode(index).GetDirectory().GetOwnMode())
 		}
 		stopAndVerify()
+	})
+}
+
+func TestDrainCountsAReturnedNodeThatGossipListsAsUnreachable(t *testing.T) {
+	runWithCluster(t, 3, func(t *testing.T, f *fixture) {
+		f.StopNode(1)
+		time.Sleep(detectionDelay)
+		f.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(_, _ string, method rpc.Method) bool { return method.Name == "gossip" }})
+		f.RestartNode(1)
+		time.Sleep(2 * time.Second)
+		require.NoError(t, f.drain(2))
 	})
 }
 
