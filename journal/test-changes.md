@@ -270,3 +270,13 @@ After this review, `TestNodeWithCorruptEngineRejoins` failed in CI and in 1 of 4
 `TestDescriptorCacheIsBounded` inspected each thread before it had certainly blocked, and failed once in the emulator on a loaded host. It now repeats that inspection, and checks the same bound. Nobody else has reviewed that. The failure suggests that a virtual machine whose stolen time counts as a thread's own can take a synchronous caller for an asynchronous one, which has not been reproduced on a mount.
 
 `TestMajorityThatJoinedAfterTheBackupServesNothingBesideARestoredNode` has its first assertion again, and also checks that an abandoned restore ends the refusal. `TestCopiedDirectoryWithEveryWriteKeepsItsID` crashed the copy up to 100 ms before its acceptance, and failed 1 of 400 runs. It now waits for that, and failed none of 400.
+
+# Repetition of single tests
+
+After CI failed on [T117](t117-torn-append-on-local-filesystem.md), each of about 1,200 tests outside `internal/verify` was repeated for 8 to 15 s on a loaded machine.
+
+| Test | Failures | Cause and change |
+|---|---|---|
+| `TestBytesOfALostExtentAreUnreadable` | About 1 in 20 | `countMarks` asked only leaders, so its wait ended during a transfer of leadership. It now reads every node's engine. 300 runs pass. |
+| `TestCopiedDirectoryWithEveryWriteKeepsItsID` | About 1 in 80 | It crashed the node before the copy was accepted, and now waits for that. |
+| `TestIsolatedMountWithBlockedPageReadInflatesItsSize` | One hang | The test's process is also the mount. The kernel repeats a fault with `mmap_lock` held, which the Go runtime needs to allocate. With a thread that calls `mmap` continually, 14 of about 400 runs hung. It and two similar tests now fault in another process, and no test hung in 1,700 such runs. |

@@ -63,6 +63,7 @@ func TestIsolatedMountDropsDirtyPagesAndKeepsTheirStores(t *testing.T) {
 func TestIsolatedMountWithBlockedPageReadInflatesItsSize(t *testing.T) {
 	file, data := startRemoteFile(t), generateBytes(4*mebibyte)
 	file.write(t, data, 0)
+	readBytes := startMappedReader(t, file.path, 1)
 	descriptor := openFile(t, file.path, unix.O_RDONLY)
 	mapping := mapFile(t, descriptor, len(data), unix.PROT_READ, unix.MAP_PRIVATE)
 	tail := mapping[len(data)-os.Getpagesize():]
@@ -72,7 +73,7 @@ func TestIsolatedMountWithBlockedPageReadInflatesItsSize(t *testing.T) {
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	defer file.cluster.Heal()
-	reader.Go(func() { requireMapped(t, data[:1], mapping[:1]) })
+	reader.Go(func() { assert.Equal(t, data[:1], readBytes()) })
 	file.write(t, []byte("new"), int64(len(data)))
 	waitUntil(t, "the size is inflated", func() bool { return getCachedSize(t, descriptor) > int64(len(data)) })
 	require.Zero(t, countResidentPages(t, tail))

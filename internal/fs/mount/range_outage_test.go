@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -16,6 +17,7 @@ import (
 func TestBlockedPageReadFailsNoWriteOfAnotherClient(t *testing.T) {
 	file, data := startRemoteFile(t), generateBytes(mebibyte)
 	file.write(t, data, 0)
+	readBytes := startMappedReader(t, file.path, len("new"))
 	mapping := mapFile(t, openFile(t, file.path, unix.O_RDONLY), len(data), unix.PROT_READ, unix.MAP_PRIVATE)
 	fetch := newEvent()
 	file.cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
@@ -28,7 +30,7 @@ func TestBlockedPageReadFailsNoWriteOfAnotherClient(t *testing.T) {
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	defer file.cluster.Network.SetMessageFaults(memnet.MessageFaults{})
-	reader.Go(func() { requireMapped(t, []byte("new"), mapping[:len("new")]) })
+	reader.Go(func() { assert.Equal(t, "new", string(readBytes())) })
 	fetch.wait(t, "fetch of the page")
 	file.write(t, []byte("new"), 0)
 	require.Zero(t, countResidentPages(t, mapping[len(data)-os.Getpagesize():]))

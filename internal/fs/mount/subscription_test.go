@@ -63,8 +63,10 @@ func requireMapped(t *testing.T, expected, mapping []byte) {
 func TestIsolatedMountStopsUsingItsKernelCache(t *testing.T) {
 	file, data := startRemoteFile(t), generateBytes(mebibyte)
 	file.write(t, data, 0)
+	readBytes := startMappedReader(t, file.path, mebibyte)
 	descriptor := openFile(t, file.path, unix.O_RDONLY)
 	mapping := mapFile(t, descriptor, mebibyte, unix.PROT_READ, unix.MAP_PRIVATE)
+	require.True(t, bytes.Equal(data, readBytes()))
 	requireMapped(t, data, mapping)
 
 	file.cluster.Network.Isolate(file.mountClient.Name)
@@ -76,7 +78,7 @@ func TestIsolatedMountStopsUsingItsKernelCache(t *testing.T) {
 	appended := make([]byte, 100)
 	require.Equal(t, len(appended), runAIO(t, asyncRequest{descriptor: descriptor, data: appended, offset: mebibyte}))
 	require.Equal(t, data[mebibyte:][:len(appended)], appended)
-	requireMapped(t, data[:mebibyte], mapping)
+	require.True(t, bytes.Equal(data[:mebibyte], readBytes()))
 }
 
 func TestIsolatedMountReportsNoOutdatedEndOfFile(t *testing.T) {
