@@ -69,7 +69,9 @@ func (d *copyDetector) observeSync(end wal.Position) {
 	}
 	isRenamed := make(chan struct{})
 	go func() {
-		external.advanceTo(end)
+		if external.advanceTo(end) != 0 {
+			external.syncName()
+		}
 		d.isExternalRenaming.Store(false)
 		close(isRenamed)
 	}()

@@ -186,6 +186,12 @@ func (m *marker) advanceTo(position wal.Position) wal.Position {
 	return m.current.position
 }
 
+func (m *marker) syncName() {
+	if err := engine.SyncDirectory(m.fileSystem, m.directory); err != nil {
+		m.logError(err)
+	}
+}
+
 func (m *marker) logError(err error) {
 	m.errorRate.Do(func() {
 		m.logger.Error("the marker cannot be written, so it would not reveal a restore of this node", "directory", m.directory, "error", err)
@@ -198,9 +204,7 @@ func (m *marker) followLog(ctx context.Context, interval time.Duration, getPosit
 	for isLast := false; !isLast; {
 		isLast = !clock.Sleep(ctx, interval)
 		if position := m.advanceTo(getPosition()); position != syncedPosition {
-			if err := engine.SyncDirectory(m.fileSystem, m.directory); err != nil {
-				m.logError(err)
-			}
+			m.syncName()
 			syncedPosition = position
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/storage/vfs"
 	"github.com/nereidfs/nereid/internal/storage/wal"
 )
 
@@ -48,4 +49,20 @@ func testMarkerLag(t *testing.T) {
 			require.Equal(t, end, append(originals, copies...)[0].position, m.directory)
 		}
 	}
+}
+
+func TestRollbackOfTheLastSyncBeforeAPowerLossIsDetected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		config := Config{FS: disk, DataDirectory: "/data", MarkerDirectory: "/markers"}.applyDefaults()
+		detector := newCopyDetector(config)
+		require.NoError(t, detector.examineStore(1, 0))
+		detector.observeSync(1)
+		detector.observeSync(2)
+
+		config.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+		restarted := newCopyDetector(config)
+		require.NoError(t, restarted.examineStore(1, 1))
+		require.Equal(t, "its write-ahead log ends before a marker", restarted.evidence)
+	})
 }
