@@ -12,6 +12,8 @@
 
 **A third fix.** A raise that has timed out on the lock gets that barrier too, and a pause of the mount no longer counts toward the timeout. A barrier waits up to 1 s for one of the 128 threads. A `stat` waits for the pending barriers, because its caller's write could otherwise get the lock first. After a refusal, it also waits for the end of an ambiguity that has no barrier. Each wait ends after 1 s, because a permission check can hold the lock.
 
+**A related refusal**, found by an independent test of the mount: after one `RWF_APPEND` and an `ftruncate`, 216 of 300 io_uring overwrites with reused entries gave `ESTALE`. Every size of the last second counted as the start of a possible append. One that a SETATTR has replaced no longer does (`TestRingOverwriteWithReusedEntrySucceedsAfterOwnExtension`).
+
 **What remains.** One refusal where there is no barrier: the mount cannot open the file for reading, or the expiry preceded any sign of such a writer. The refusal protects other mounts' appends, and stays.
 
 **Cost.** An uninspectable caller's write at the end of a file now reads the cached size on these mounts too. The median of 4 KiB rose from 3.4 to 4.9 ms, in three alternating runs on an overloaded machine. If the kernel has evicted the directory, and the holder of the root's lock waits for the call, that gives up after 5 s.

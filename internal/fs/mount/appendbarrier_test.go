@@ -2,8 +2,10 @@ package mount_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
@@ -91,4 +93,21 @@ func TestRefusedWriteSucceedsAfterFstatWithoutBarrier(t *testing.T) {
 	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
 	writeAt(t, descriptor, []byte("RE"), 3)
 	requireContent(t, mounts[1]+"/file", []byte("oldREmote"))
+}
+
+func TestRingOverwriteWithReusedEntrySucceedsAfterOwnExtension(t *testing.T) {
+	file, appended := startOutcomeFile(t), []byte("old")
+	descriptor := openFile(t, file.path, unix.O_WRONLY|unix.O_DIRECT)
+	require.Equal(t, len(appended), runIOURing(t, asyncRequest{descriptor: descriptor, data: appended, flags: unix.RWF_APPEND, isWrite: true}))
+	require.NoError(t, unix.Ftruncate(descriptor, 6))
+	// No entry then explains the request.
+	word := (*atomic.Uint32)(unsafe.Pointer(&mapFile(t, -1, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)[0]))
+	data := unsafe.Slice((*byte)(unsafe.Pointer(word)), len("new"))
+	copy(data, "new")
+	file.setHook(func(*fuse.WriteIn) fuse.Status {
+		word.Store(0)
+		return fuse.OK
+	})
+	require.Equal(t, len(data), runIOURing(t, asyncRequest{descriptor: descriptor, data: data, offset: 3, isWrite: true}))
+	file.requireContent(t, []byte("oldnew"))
 }

@@ -74,6 +74,12 @@ func (s *appendState) recordUpdateReply() {
 	s.lastUpdateTime = time.Now()
 }
 
+func (s *appendState) getLastUpdateTime() time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastUpdateTime
+}
+
 func (c *kernelCache) recordUpdateArrival(userID uint32, requestID uint64) updateArrival {
 	arrival := updateArrival{offsets: c.appends.getOffsets().selectForRequest(requestID)}
 	c.appends.mutex.Lock()

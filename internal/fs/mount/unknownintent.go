@@ -41,7 +41,8 @@ func (w *directWrite) serveUnknownIntent(ctx context.Context, single *caller.Cal
 	w.cache.appends.hasUnknownWriter.Store(true)
 	starts := w.listAppendStarts()
 	if mayAppend {
-		starts = append(starts, w.offsets.listRecentSizes()...)
+		// An append holds the inode lock, so only one at an ambiguous size can outlast a SETATTR.
+		starts = append(starts, w.offsets.selectSince(w.cache.appends.getLastUpdateTime()).listRecentSizes()...)
 	}
 	// With O_APPEND, the estimates and the kernel must both exclude an append.
 	isPositional := w.request.Offset < slices.Min(starts) && (!w.request.IsAppend || w.request.Offset < w.offsets.lowest && w.isCachedSizeExact)
