@@ -14,4 +14,4 @@ A first version subscribed only to growth, which is the default. Its test passed
 
 **Tests.** `TestFileSizeLimitOfAppenderFollowsRemoteTruncation`. `TestFirstAppendUnderNewFileSizeLimitFollowsRemoteTruncation` is the expected failure.
 
-The first test once repeated any attempt that had taken 250 ms. Without that, it failed in 1 of 30 runs whose process was stopped for up to 1.2 s at a time. A new subscription lasts only for the rest of the leader's lease, and a stopped mount cannot act on its end (K15). The test now makes one attempt, and refreshes a node itself only if its subscription has lapsed.
+The first test once repeated any attempt that had taken 250 ms. Without that, it failed in 1 of 30 runs whose process was stopped for up to 1.2 s at a time. A new subscription lasts only for the rest of the leader's lease, and a stopped mount cannot act on its end (K15). The test now makes one attempt, and refreshes a node itself only if its subscription has lapsed. Its first form truncated to a size above 0, and so passed with a subscription to growth alone. It now fails with one.

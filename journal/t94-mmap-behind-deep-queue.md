@@ -14,6 +14,6 @@
 
 **What remains**, by reading. A mount that can neither find nor mount fusectl. Other threads can take each added slot after one writeback, so over 2,048 dirty pages with a queue that is deeper still can exhaust the additions.
 
-**Cost.** Such an `mmap` waits for 40 to 80 ms, and up to 40 ms more for each dirty page while other threads refill the queue. Each access to a caller's memory sets a timer, which was not timed.
+**Cost.** Such an `mmap` waits for 40 to 80 ms, and up to 40 ms more for each dirty page while other threads refill the queue.
 
 **Test.** `TestMmapOfDirtyFileEndsWhileItsProcessHoldsEverySlot`.

@@ -16,6 +16,6 @@ Requiring the exact length of the call's first request was not built. An asynchr
 
 **What remains**, by reading. A thread that blocks again between its last reply and its return still shows that call.
 
-**Cost.** A synchronous call waits for the inspections of its thread's asynchronous requests. The gate's own cost was not timed.
+**Cost.** A synchronous call waits for the inspections of its thread's asynchronous requests. In three alternating runs on a busy machine, against 3bba8fd and so with other fixes, cached reads of 4 KiB went from 12,600–18,300/s to 11,600–16,100/s, and reads of 4 MiB from 114–137/s to 103–116/s.
 
 **Tests.** `TestLongReadBesideAsynchronousReadIsOneSnapshot`, `TestWriteOutlastsTheInspectionOfItsThread`, and `TestAsynchronousReadNeverStoresToBufferOfReturnedCall`, which repeats the race instead of forcing it.

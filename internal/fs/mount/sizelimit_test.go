@@ -45,20 +45,21 @@ func TestFileSizeLimitOfAppenderFollowsRemoteTruncation(t *testing.T) {
 		handler = started
 		return started
 	})
-	openWithSize := func(size int64) (descriptor int, remotePath string) {
+	// openFilled returns a new file that ends with an append at size.
+	openFilled := func(size int64) (descriptor int, remotePath string) {
 		localPath, remotePath := mounts.getPaths(rand.Text())
-		writeFile(t, remotePath, nil)
-		require.NoError(t, os.Truncate(remotePath, size))
-		return openFile(t, localPath, flags), remotePath
+		descriptor = openFile(t, localPath, flags|unix.O_CREAT)
+		require.NoError(t, unix.Ftruncate(descriptor, size-fileSizeLimit))
+		appendZeros(t, descriptor, fileSizeLimit)
+		return descriptor, remotePath
 	}
 	// A writer does not wait for a mount that has stalled until the end of its subscription (K15).
-	truncateRemotely := func(remotePath string) {
-		require.NoError(t, os.Truncate(remotePath, sizeLimit-fileSizeLimit))
+	truncateRemotely := func(remotePath string, size int64) {
+		require.NoError(t, os.Truncate(remotePath, size))
 		mount.RefreshLapsedCachesOf(t, handler)
 	}
-	descriptor, remotePath := openWithSize(sizeLimit - fileSizeLimit)
-	appendZeros(t, descriptor, fileSizeLimit-10)
-	truncateRemotely(remotePath)
+	descriptor, remotePath := openFilled(sizeLimit - 10)
+	truncateRemotely(remotePath, sizeLimit-fileSizeLimit)
 	var formerLimit unix.Rlimit
 	require.NoError(t, unix.Prlimit(0, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: sizeLimit, Max: unix.RLIM_INFINITY}, &formerLimit))
 	defer func() { require.NoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &formerLimit)) }()
@@ -67,15 +68,19 @@ func TestFileSizeLimitOfAppenderFollowsRemoteTruncation(t *testing.T) {
 	appendZeros(t, descriptor, fileSizeLimit-10)
 
 	for range 10 {
-		descriptor, remotePath = openWithSize(sizeLimit - fileSizeLimit)
-		appendZeros(t, descriptor, fileSizeLimit)
-		truncateRemotely(remotePath)
+		descriptor, remotePath = openFilled(sizeLimit)
+		truncateRemotely(remotePath, 0) // A subscription to growth alone would report any other size of a new file.
 		appendZeros(t, descriptor, 1)
 	}
-	appendZeros(t, descriptor, fileSizeLimit-1)
+	descriptor, remotePath = openFilled(sizeLimit)
+	truncateRemotely(remotePath, sizeLimit-fileSizeLimit)
+	appendZeros(t, descriptor, fileSizeLimit)
 
-	unwritten, remotePath := openWithSize(sizeLimit)
-	truncateRemotely(remotePath)
+	localPath, remotePath := mounts.getPaths("unwritten")
+	writeFile(t, remotePath, nil)
+	require.NoError(t, os.Truncate(remotePath, sizeLimit))
+	unwritten := openFile(t, localPath, flags)
+	truncateRemotely(remotePath, 0)
 	appendZeros(t, unwritten, 1)
 	require.ErrorIs(t, getError(unix.Write(descriptor, []byte{0})), unix.EFBIG)
 }
