@@ -38,7 +38,7 @@ type connection struct {
 	descriptor      int
 	metrics         requestMetrics
 	backgroundSlots backgroundSlots
-	// heldPageSlots bounds the pages of all held writebacks, each of which takes a thread.
+	// heldPageSlots bounds the pages of all held writebacks, each of which takes two threads.
 	heldPageSlots *semaphore.Weighted
 	// replyCallbacks maps the ID of a SETATTR, READ or WRITE request to a func() that follows the write of its reply.
 	replyCallbacks sync.Map

@@ -9,6 +9,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
@@ -39,6 +40,8 @@ type expiryState struct {
 	heldWriteback *pageInterval
 	// lockedPages counts the invalidations of single pages that have not returned, by offset. See lockedpages.go.
 	lockedPages map[int64]int
+	// unmappingCount counts those of them whose page can still be mapped.
+	unmappingCount atomic.Int32
 	// spliceBarrierCount counts the barriers that keep splices from those pages. See splicebarrier.go.
 	spliceBarrierCount int
 	// cancelTruncation is nil, or ends the truncation in service.
@@ -64,6 +67,7 @@ func (c nodeCache) Expire() {
 		return
 	}
 	defer s.cacheTasks.EndTask()
+	defer pollKernel(s.ctx, func() bool { return c.unmappingCount.Load() == 0 })
 	// A lowering that the expiry interrupts keeps its size in use until the next refresh.
 	for startTime := time.Now(); c.loweringCount.Load() > 0 && time.Since(startTime) < blockedExpiryDelay; {
 		time.Sleep(kernelPollInterval)

@@ -8,13 +8,19 @@ import (
 	"context"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
-// maxLockedPageCount bounds those invalidations in the process, each of which takes a thread.
+// maxLockedPageCount bounds those pages in the process, each of which takes two threads.
 const maxLockedPageCount = 2048
 
 var lockedPageSlots = semaphore.NewWeighted(maxLockedPageCount)
@@ -67,9 +73,10 @@ func (c nodeCache) lockPage(page pageInterval) bool {
 
 // startInvalidationLocked counts page as locked until its invalidation has returned, and then calls onEnd.
 func (c nodeCache) startInvalidationLocked(page pageInterval, onEnd func()) {
+	c.unmappingCount.Add(1)
 	isStarted := c.server.cacheTasks.StartTask(func() {
 		defer onEnd()
-		c.server.connection.invalidateInterval(c.node.id, page)
+		c.invalidateAndUnmap(page)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if c.lockedPages[page.offset]--; c.lockedPages[page.offset] == 0 {
@@ -77,6 +84,7 @@ func (c nodeCache) startInvalidationLocked(page pageInterval, onEnd func()) {
 		}
 	})
 	if !isStarted {
+		c.unmappingCount.Add(-1)
 		onEnd()
 		return
 	}
@@ -84,6 +92,28 @@ func (c nodeCache) startInvalidationLocked(page pageInterval, onEnd func()) {
 		c.lockedPages = map[int64]int{}
 	}
 	c.lockedPages[page.offset]++
+}
+
+// invalidateAndUnmap drops page, and lowers unmappingCount once no mapping has it. An invalidation unmaps a page before
+// it takes the lock, and a fault in between maps it again. So one that blocks is followed by another.
+func (c nodeCache) invalidateAndUnmap(page pageInterval) {
+	var invalidations sync.WaitGroup
+	defer invalidations.Wait()
+	defer c.unmappingCount.Add(-1)
+	var isDropped atomic.Bool
+	for count := 0; count < 2 && !isDropped.Load(); count++ {
+		threadIDs := make(chan uint32, 1)
+		invalidations.Go(func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			threadIDs <- uint32(unix.Gettid())
+			c.server.connection.invalidateInterval(c.node.id, page)
+			isDropped.Store(true)
+		})
+		threadID := <-threadIDs
+		time.Sleep(retryInterval) // A shorter wait can be for that fault.
+		pollKernel(c.server.ctx, func() bool { return isDropped.Load() || caller.IsUninterruptible(threadID) })
+	}
 }
 
 // countLockedPages counts those that end beyond size. It omits a page whose read has reached the mount only

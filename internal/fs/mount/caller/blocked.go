@@ -39,14 +39,19 @@ func (c BlockedCall) IsReadingXattr() bool {
 func ListUninterruptibleThreads() (threadIDs []uint32) {
 	for _, processID := range listNumericNames("/proc") {
 		for _, threadID := range listNumericNames("/proc/" + strconv.FormatUint(uint64(processID), 10) + "/task") {
-			// Unlike stat, this file is readable while its thread closes a file in execve.
-			status, _ := readFile(threadFile{threadID, "status"})
-			if bytes.Contains(status, []byte("\nState:\tD")) {
+			if IsUninterruptible(threadID) {
 				threadIDs = append(threadIDs, threadID)
 			}
 		}
 	}
 	return threadIDs
+}
+
+// IsUninterruptible reports whether threadID is in that state.
+func IsUninterruptible(threadID uint32) bool {
+	// Unlike stat, this file is readable while its thread closes a file in execve.
+	status, _ := readFile(threadFile{threadID, "status"})
+	return bytes.Contains(status, []byte("\nState:\tD"))
 }
 
 func listNumericNames(path string) (numbers []uint32) {
