@@ -8,6 +8,15 @@
 
 **Attempt.** Without that early reply, the script did not end within 100 s.
 
-If both mounts have stored to one page, no complete fix exists: `invalidate_inode_pages2_range` drops a page only after its writeback, so the other page is still cached at the first reply, and a splice takes it without a lock. For different pages, a refresh could skip those that the change has not touched. It learns only the version and the size, and a change of that protocol is left to try.
+If both mounts have stored to one page, no complete fix exists: `invalidate_inode_pages2_range` drops a page only after its writeback, so the other page is still cached at the first reply, and a splice takes it without a lock. A [barrier](t82-reconnection-shortens-file.md) could stand in for the drop, but then every ordinary change would rely on [the timing of a second unmap](t89-polled-page-stays-mapped.md), so that was not built.
+
+**Second attempt.** A waiting writeback compared its whole pages with the file. If they were equal, the refresh kept them and the writeback went on waiting, for up to 250 ms. It passed the script, but not its variants, and added a read to each such writeback, so it was discarded. Stale calls in one run each:
+
+| Stores of the two mounts | Before | Attempt |
+|---|---|---|
+| Two whole pages | 103 of 600 | 0 |
+| The second page ends the file | 89 of 600 | 54 |
+| One page | 41 of 600 | 12 |
+| 8 MiB each | 33 of 60 | 5 |
 
 **Test.** `munmap_leaves_remote_mapping_stale` in `make known-bugs`.

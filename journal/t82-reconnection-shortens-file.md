@@ -21,6 +21,6 @@ With the first two fixes, the script showed 2 events in 16 partitions. With all 
 
 **Cost.** Each read and splice passes a fanotify mark that ignores it, which was not measured. A barrier takes a thread and a group. A call behind it starts its own timeout only afterwards.
 
-**What remains.** A lowering that waits for a page read throughout an outage keeps its size until the refresh after it. Its `stat` cannot be ended, and zeroes the rest of the page whenever it gets that. Failing the read does not help, because the kernel repeats it once, and the same thread takes the page lock again before the `stat`. A splice that waits for its destination has passed the barrier. If its next page is the locked last one, the inflation now shows it zeros, where it formerly got the old end. Finding such calls needs a scan of all threads, for which an expiry has no time.
+**What remains.** A lowering that waits for a page read throughout an outage keeps its size until the refresh after it. Its `stat` cannot be ended, and zeroes the rest of the page whenever it gets that. Failing the read does not help, because the kernel repeats it once, and the same thread takes the page lock again before the `stat`. A splice that waits for its destination has passed the barrier. The first version showed it zeros if its next page was the locked last one. The expiry now looks for such a call in the processes that have opened the file, and keeps the old size meanwhile. It misses an uninspectable caller, io_uring and an inherited descriptor, because it has no time to scan all threads.
 
-**Tests.** `TestPageReadRenewsTheSubscriptionBeforeEachLowering`, `TestDelayedRefreshKeepsAppendsOfAnOutage` and `TestNoChangeIsAcknowledgedByExpiryDuringALowering` force the first three causes, `TestIsolatedMountWithDirtyLastPageInflatesItsSizeAndBlocksSplices` and `TestSpliceThatPrecedesTheBarrierDoesNotEndInZeros` the fourth, and `TestRaiseWaitsForTheHeldWritebackOfAnUnstablePage` the fifth. `TestLoweringThatOutlastsAnOutageHidesNoAppend` is the expected failure.
+**Tests.** `TestPageReadRenewsTheSubscriptionBeforeEachLowering`, `TestDelayedRefreshKeepsAppendsOfAnOutage` and `TestNoChangeIsAcknowledgedByExpiryDuringALowering` force the first three causes, `TestIsolatedMountWithDirtyLastPageInflatesItsSizeAndBlocksSplices`, `TestSpliceThatWaitsForItsPipeDoesNotEndInZeros` and `TestSpliceThatPrecedesTheBarrierDoesNotEndInZeros` the fourth, and `TestRaiseWaitsForTheHeldWritebackOfAnUnstablePage` the fifth. `TestLoweringThatOutlastsAnOutageHidesNoAppend` is the expected failure.

@@ -8,4 +8,4 @@
 
 **Cost.** Two threads for each locked page instead of one.
 
-**Test.** `TestExpiryUnmapsPolledPagesThatAreUnderWriteback`. It cannot force the fault, but failed in 2 of 2 runs without the fix.
+**Test.** `TestExpiryUnmapsPolledPagesThatAreUnderWriteback`. It cannot force the fault, but failed in 1 of 2 runs without the fix.

@@ -143,12 +143,13 @@ func (c nodeCache) dropExpiredPages(hasPages bool, shortReadThreadIDs []uint32) 
 		c.dropPagesAroundReads(0, true)
 		s.expirySlots.Release(1)
 	}
-	isBlocked := c.blockSplices()
-	c.mutex.Lock()
-	if !isBlocked {
-		// An inflation would expose the zeros that a locked page has beyond the cached size.
-		c.waitForLockedPagesLocked(func() int64 { return c.stableSize })
+	// An inflation would expose the zeros that a locked page has beyond the cached size.
+	if c.blockSplices() {
+		c.waitForEarlierSplices()
+	} else {
+		c.waitForLastPage()
 	}
+	c.mutex.Lock()
 	c.droppingCount--
 	c.mutex.Unlock()
 	c.waitForSplices(shortReadThreadIDs)

@@ -97,3 +97,15 @@ func GetSubscription(cache any) *fs.CacheSet { return cache.(nodeCache).subscrib
 
 // CountExpiries returns the number of those that have begun for cache.
 func CountExpiries(cache any) int { return cache.(nodeCache).getExpiryCount() }
+
+// ForgetUsers hides from an expiry which processes use the file of cache.
+func ForgetUsers(cache any) {
+	c := cache.(nodeCache)
+	c.lastCallerID.Store(0)
+	state := c.server.inodes.findState(c.node.inode)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	for handle := range state.handles {
+		handle.openerID = 0
+	}
+}

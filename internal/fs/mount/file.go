@@ -22,6 +22,8 @@ type fileHandle struct {
 	inode *inodeState
 	// flags are those of the open.
 	flags uint32
+	// openerID is the thread of the open.
+	openerID uint32
 	// isBuffered reports that reads use the page cache. See bufferedread.go.
 	isBuffered bool
 	// transaction receives the writes and truncations between the begin ioctl and the commit or abort ioctl.
@@ -102,6 +104,7 @@ func (s *server) addFile(
 	}
 	cache := s.getCache(handle.node)
 	handle.file.SetWritebackObserver(&handle.node.cache)
+	handle.openerID = threadID
 	s.inodes.addHandle(handle)
 	cache.countHandle(handle.flags, 1)
 	if handle.flags&unix.O_APPEND != 0 {

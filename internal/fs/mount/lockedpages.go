@@ -135,11 +135,14 @@ func (c *kernelCache) countLockedPagesLocked(size int64) (count int) {
 	return count
 }
 
-// waitForLockedPagesLocked returns once no locked page ends beyond the result of getSize. The mutex is released meanwhile.
-func (c nodeCache) waitForLockedPagesLocked(getSize func() int64) {
-	for c.server.ctx.Err() == nil && c.countLockedPagesLocked(getSize()) > 0 {
-		c.mutex.Unlock()
+func (c *kernelCache) hasLockedLastPage() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.countLockedPagesLocked(c.stableSize) > 0
+}
+
+func (c nodeCache) waitForLastPage() {
+	for c.server.ctx.Err() == nil && c.hasLockedLastPage() {
 		time.Sleep(outagePollInterval)
-		c.mutex.Lock()
 	}
 }

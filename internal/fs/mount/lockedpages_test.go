@@ -65,7 +65,7 @@ func TestExpiryUnmapsPolledPagesThatAreUnderWriteback(t *testing.T) {
 	require.NoError(t, getError(fmt.Fprintln(input, file.path)))
 
 	residentSize := regexp.MustCompile(regexp.QuoteMeta(file.path) + `\n(?s:.*?)Rss: +(\d+)`)
-	for roundIndex := 0; roundIndex < 50 && !t.Failed(); roundIndex++ {
+	for roundIndex := 0; roundIndex < 100 && !t.Failed(); roundIndex++ {
 		require.NoError(t, getError(fmt.Fprintln(input)))
 		require.True(t, answers.Scan())
 		_, release := blockNextCall(t, &file.afterWrite)

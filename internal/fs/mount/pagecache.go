@@ -39,7 +39,9 @@ type pageState struct {
 	shortReadThreadIDs []uint32
 	// readCounts counts the page reads that may still wait for the cluster.
 	readCounts map[pageInterval]int
-	// blockedReadCount counts those of them whose first attempt has lasted for blockedReadDuration.
+	// readingThreads holds the IDs of their threads.
+	readingThreads sync.Map
+	// blockedReadCount counts the reads whose first attempt has lasted for blockedReadDuration.
 	blockedReadCount int
 }
 
@@ -111,6 +113,8 @@ func (s *server) readPages(ctx context.Context, threadID uint32, handle *fileHan
 	cache, interval := s.getCache(handle.node), pageInterval{offset, roundUpToPage(offset + int64(len(destination)))}
 	cache.beginPageRead(interval)
 	cache.lastCallerID.Store(threadID)
+	cache.readingThreads.Store(threadID, nil)
+	defer cache.readingThreads.Delete(threadID)
 	for stopWatching, loweringTime := cache.watchPageRead(), new(time.Time); ; {
 		expiryCount := cache.getExpiryCount()
 		handle.inode.waitForCommits()

@@ -8,10 +8,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
 // maxSpliceBarrierCount leaves half of the default fs.fanotify.max_user_groups to other processes.
@@ -82,13 +86,17 @@ func (c *kernelCache) hasSpliceBarrier() bool {
 	return c.spliceBarrierCount > 0
 }
 
-// holdSpliceBarrier counts a barrier, calls onCounted, and returns once the node has no locked page.
+// holdSpliceBarrier counts a barrier, calls onCounted, and returns once the node has no locked page and no expiry.
 func (c nodeCache) holdSpliceBarrier(onCounted func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.spliceBarrierCount++
 	onCounted()
-	c.waitForLockedPagesLocked(func() int64 { return 0 })
+	for c.server.ctx.Err() == nil && (c.countLockedPagesLocked(0) > 0 || c.runningExpiryCount > 0) {
+		c.mutex.Unlock()
+		time.Sleep(outagePollInterval)
+		c.mutex.Lock()
+	}
 	c.spliceBarrierCount--
 }
 
@@ -100,4 +108,41 @@ func (c nodeCache) waitForSpliceBarrier(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// waitForEarlierSplices returns once the last page is not locked, or no such splice waits for its destination.
+func (c nodeCache) waitForEarlierSplices() {
+	var threadIDs []uint32
+	for c.hasLockedLastPage() {
+		previousIDs := threadIDs
+		threadIDs = c.listEarlierSplices()
+		c.waitForSplices(previousIDs) // A thread that has been woken is not listed.
+		if len(threadIDs)+len(previousIDs) == 0 || !clock.Sleep(c.server.ctx, blockedExpiryDelay) {
+			return
+		}
+	}
+}
+
+// listEarlierSplices returns their threads, in the processes that are known to use the file.
+func (c nodeCache) listEarlierSplices() (threadIDs []uint32) {
+	state, userIDs := c.server.inodes.findState(c.node.inode), map[uint32]struct{}{c.lastCallerID.Load(): {}}
+	state.mutex.Lock()
+	for handle := range state.handles {
+		userIDs[handle.openerID] = struct{}{}
+	}
+	state.mutex.Unlock()
+	isVisited := map[uint32]bool{0: true}
+	for userID := range userIDs {
+		processID := caller.FindProcessID(userID)
+		if isVisited[processID] {
+			continue
+		}
+		isVisited[processID] = true
+		for _, threadID := range caller.ListSplicingThreads(processID, c.server.connection.device, c.node.inode) {
+			if _, isReading := c.readingThreads.Load(threadID); !isReading {
+				threadIDs = append(threadIDs, threadID)
+			}
+		}
+	}
+	return threadIDs
 }

@@ -2,8 +2,12 @@ package mount_test
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"os"
+	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -106,6 +110,7 @@ func TestSpliceThatPrecedesTheBarrierDoesNotEndInZeros(t *testing.T) {
 	case <-pageRead.occurred:
 	case <-writeback.occurred: // An overloaded machine has let the subscription expire, so the barrier can precede the splice.
 	}
+	mount.ForgetUsers(file.getCache()) // The mount has not seen the read, and would take it for a wait for the destination.
 	file.getCache().Expire()
 	releaseRead()
 	time.Sleep(unblockedCallDelay)
@@ -128,4 +133,48 @@ func TestRaiseWaitsForTheHeldWritebackOfAnUnstablePage(t *testing.T) {
 	defer time.AfterFunc(unblockedCallDelay, file.cluster.Heal).Stop()
 	mount.DropUnstablePages(cache)
 	require.Zero(t, countResidentPages(t, mapping))
+}
+
+// The splice has passed the barrier, and takes the locked page once its pipe has room.
+func TestSpliceThatWaitsForItsPipeDoesNotEndInZeros(t *testing.T) {
+	requireSpliceBarriers(t)
+	file := startRemoteFile(t)
+	file.write(t, []byte("old"), 0)
+	var pipe [2]int
+	require.NoError(t, unix.Pipe2(pipe[:], unix.O_CLOEXEC))
+	pipeReader := os.NewFile(uintptr(pipe[0]), "pipe")
+	defer pipeReader.Close()
+	defer unix.Close(pipe[1])
+	capacity, err := unix.FcntlInt(uintptr(pipe[1]), unix.F_GETPIPE_SZ, 0)
+	require.NoError(t, err)
+	require.NoError(t, getError(unix.Write(pipe[1], make([]byte, capacity))))
+	runtime.LockOSThread() // The mount finds this process by the thread of the open.
+	defer runtime.UnlockOSThread()
+	descriptor, mapping := mapForWriting(t, file.path, len("old"))
+	cache := file.mount.GetFileSystem().ListCaches(file.writer.GetInode())[0]
+
+	threadIDs, lengths := make(chan int, 1), make(chan int, 1)
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		threadIDs <- unix.Gettid()
+		length, _ := unix.Sendfile(pipe[1], descriptor, new(int64), capacity)
+		lengths <- length
+	}()
+	waitChannelPath := fmt.Sprintf("/proc/self/task/%d/wchan", <-threadIDs)
+	waitUntil(t, "the splice waits for its pipe", func() bool {
+		function, _ := os.ReadFile(waitChannelPath)
+		return strings.Contains(string(function), "pipe")
+	})
+	copyInKernel(t, mapping, []byte("new"))
+	file.cluster.Network.Isolate(file.mountClient.Name)
+	defer file.cluster.Heal()
+	waitUntil(t, "the page is held or dropped", func() bool { return mount.HasHeldWriteback(cache) || countResidentPages(t, mapping) == 0 })
+	for range unblockedCallDelay / time.Millisecond { // A stall of the machine takes only one step.
+		time.Sleep(time.Millisecond)
+	}
+	require.NoError(t, getError(io.ReadFull(pipeReader, make([]byte, capacity))))
+	time.Sleep(unblockedCallDelay)
+	file.cluster.Heal()
+	require.Equal(t, len("new"), <-lengths)
 }
