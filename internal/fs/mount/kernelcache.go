@@ -293,6 +293,14 @@ func (c nodeCache) admitChange(threadID uint32, endOffset int64) {
 	c.refreshLock.lock()
 	defer c.refreshLock.unlock()
 	c.appends.recordGrowth(endOffset)
-	c.correctCache(endOffset)
+	resizeSequence := c.getTruncationState().resizeSequence
+	version := c.correctCache(endOffset)
+	c.mutex.Lock()
+	hasOutdatedOffset := c.readerCount > 0 && min(endOffset, c.maxSize) > version.Length && !c.isInflated && !c.needsInflationLocked()
+	c.mutex.Unlock()
+	if hasOutdatedOffset {
+		// The kernel drops the written pages before its raise. A readahead of those would delay that until the short page was cached.
+		c.setExactSize(version, resizeSequence)
+	}
 	c.admitWriteEnd(threadID, endOffset)
 }

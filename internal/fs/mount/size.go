@@ -165,6 +165,7 @@ func (c nodeCache) setExactSize(version fs.ContentVersion, resizeSequence uint64
 	if c.isWritablyOpen() {
 		c.raiseSize(size) // A page read may have lowered the size further, and a raise by the stat would show unstable pages.
 	}
+	c.waitForReplies(size, resizeSequence)
 	c.storeSize(size, func() {
 		stat := &ownCall{size: size, resizeSequence: resizeSequence}
 		file := c.openOwnFile(stat)
@@ -196,7 +197,7 @@ func (c nodeCache) prepareStat(cachedSize int64, version fs.ContentVersion, resi
 	}
 	c.setStableSizeLocked(min(c.stableSize, size))
 	if cachedSize == size {
-		c.isInflated, c.maxSize = false, size
+		c.isInflated, c.maxSize = false, max(size, c.getRaisedSizeLocked())
 	} else if cachedSize > size && c.hasPages {
 		c.loweredSize = size
 		c.dropPagesLocked(0)
@@ -249,7 +250,7 @@ func (c nodeCache) lowerSize(ctx context.Context, size int64, version fs.Content
 	case !isLowered:
 		return fmt.Errorf("%w of inode %#x to %d within %s", errSizeUnstable, c.node.inode, size, kernelTimeout)
 	}
-	c.maxSize = size
+	c.maxSize = max(size, c.getRaisedSizeLocked())
 	return nil
 }
 

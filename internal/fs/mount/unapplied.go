@@ -242,6 +242,20 @@ func (c nodeCache) waitForUpdateWhile(isRelevant func(*attributeUpdate) bool) {
 	}
 }
 
+// waitForReplies is waitForRaises before storeSize, which can delay the reply that it would wait for.
+func (c nodeCache) waitForReplies(size int64, resizeSequence uint64) {
+	c.mutex.Lock()
+	isRaising := c.getRaisedSizeLocked() > size
+	c.mutex.Unlock()
+	if !isRaising || c.lockedRequests.count.Load() == 0 {
+		return
+	}
+	if file := c.openOwnFile(&ownCall{}); file != nil {
+		defer file.close()
+		c.waitForRaises(c.server.ctx, file, size, resizeSequence)
+	}
+}
+
 // waitForRaises returns once nothing that admitSize has admitted can still raise the cached size of file above size,
 // or size, which was read at resizeSequence, is outdated.
 func (c nodeCache) waitForRaises(ctx context.Context, file *ownFile, size int64, resizeSequence uint64) {
@@ -258,18 +272,28 @@ func (c nodeCache) waitForRaises(ctx context.Context, file *ownFile, size int64,
 			}
 		})
 	}
-	startTime := getActiveTime()
+	startTime, hasCallerApplied := getActiveTime(), caller.WatchReply(raise.threadID)
 	pollKernel(ctx, func() bool {
-		cachedSize := file.getCachedSize()
+		// A reply and a notification can give the same size, so the cached size alone proves neither.
+		cachedSize, mayBeApplied := file.getCachedSize(), isRaising && hasCallerApplied()
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		// A call that has raised the size then waits for the pages that this one is reading.
 		hasReached := func(raisedSize int64) bool {
 			return cachedSize == raisedSize && getActiveDuration(startTime) > blockedRaiseDelay
 		}
-		if hasReached(c.raise.size) {
+		if mayBeApplied && c.raise == raise && hasReached(raise.size) {
 			c.raise = sizeRaise{}
 		}
-		return !c.mayLowerLocked(resizeSequence) || (isApplied || c.getRaisedSizeLocked() <= size) && (c.storedSize <= size || hasReached(c.storedSize))
+		isStored := c.storedSize <= size
+		for read := range c.readCounts {
+			isStored = isStored || read.endOffset >= c.storedSize && hasReached(c.storedSize)
+		}
+		return !c.mayLowerLocked(resizeSequence) || (isApplied || c.getRaisedSizeLocked() <= size) && isStored
 	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isRaising && c.raise == raise {
+		c.raise.replyTime = getActiveTime() // A write can be waiting for a page before its raise, so the next lowering must wait too.
+	}
 }

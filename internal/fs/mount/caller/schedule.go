@@ -2,7 +2,9 @@ package caller
 
 import (
 	"bytes"
+	"cmp"
 	"os"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
@@ -28,6 +30,21 @@ func WatchWakeup(threadID uint32) (hasRun func() bool) {
 			hasChanged = !bytes.Equal(current, initial)
 		}
 		return hasChanged
+	}
+}
+
+// WatchReply returns a function that reports whether threadID has had the time to apply the reply to its
+// request, or cannot be inspected. That function is not safe for concurrent use.
+func WatchReply(threadID uint32) (hasApplied func() bool) {
+	const minRunTime = uint64(time.Millisecond)
+	var startTime uint64
+	return func() bool {
+		if function, _ := readFile(threadFile{threadID, "wchan"}); bytes.Contains(function, []byte("request")) {
+			return false // This is request_wait_answer, or a caller in which it is inlined.
+		}
+		runTime, isRunnable := getRunTime(threadID)
+		startTime = cmp.Or(startTime, runTime)
+		return !isRunnable || runTime-startTime >= minRunTime
 	}
 }
 
