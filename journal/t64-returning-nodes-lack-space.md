@@ -10,8 +10,21 @@ Found by an independent test of the operator's procedures.
 
 The first two attempts still staged each part in the new store, to decode the others from it. Copies for ranges without a member took the space that placement needs to add one. With those skipped, concurrent copies left no space for any decoded part in one run of 30. The parts are now decoded from memory.
 
-**Cost.** On such a disk a retired fragment is freed before its chunk has a spare one again. A returning node still needs the available space for one range and 16 MiB, like any node that receives a replica.
+**Cost.** On such a disk a retired fragment is freed before its chunk has a spare one again.
 
-**What remains.** An independent test of the fix found no progress with 12 MiB available on disks of 400 MiB, and a transfer that stopped with 22 MiB. Placement does not count the retired store as reclaimable, and so adds no member. One empty node let the transfer end.
+## Nearly full disks
 
-**Tests.** `TestFullNodesThatReturnAfterARecoveryRestoreChunks` in `internal/cluster/lifecycle`, and `full_nodes_hand_over_nothing` in `make known-bugs`.
+An independent test of that fix found no progress with 12 MiB available on disks of 400 MiB, and a transfer that stopped with 22 MiB.
+
+| Cause | Fix |
+|---|---|
+| Placement gave a returning node no replica, for lack of space. | Nodes report the size of their retired stores. A range of file bytes that lacks voters counts it, if no node has the space otherwise. |
+| A recovered range has one voter, and the other survivors did not rejoin either, although they retain their fragments. | A former member needs no space. The range waits while it is busy, so that no other node takes its slot. |
+| As the new store grew past 55% of the disk, the node stopped freeing parts. | It frees them while less is available than the retired store takes. |
+| Parts for learners took the reserve, and freed nothing. | Only those for voters may use it, and a part is freed in the pass that has stored it. |
+
+With the first and the third fix alone, 301 of 330 chunks were still unreadable after 80 s. With all four, none was after 50 s, and the retired stores were gone (one run each).
+
+**Limits.** A returning node needs half of its reserve. Metadata ranges regain their replicas only on nodes with 16 MiB available, as on any full cluster.
+
+**Tests.** `TestFullNodesThatReturnAfterARecoveryRestoreChunks` in `internal/cluster/lifecycle`, `TestFullSurvivorsRejoinRecoveredRangesBeforeOtherNodes` in `internal/cluster/placement`.

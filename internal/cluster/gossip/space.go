@@ -132,7 +132,7 @@ func (d *Directory) publishUsage(usage payload.Usage, replicas replicaBytes) {
 		return getDistance(self.AvailableBytes, usage.AvailableBytes) > usage.AvailableBytes/divisor ||
 			getDistance(self.EngineAvailableBytes, usage.EngineAvailableBytes) > usage.EngineAvailableBytes/divisor
 	}
-	usedChange := max(getDistance(self.UsedBytes, usage.UsedBytes), getDistance(self.CodedBytes, replicas.codedBytes),
+	usedChange := max(getDistance(self.UsedBytes, usage.UsedBytes), getDistance(self.CodedBytes, replicas.codedBytes), getDistance(self.RetiredBytes, usage.RetiredBytes),
 		getDistance(self.LostCodedBytes, replicas.lostCodedBytes), getDistance(self.LostReplicatedBytes, replicas.lostReplicatedBytes))
 	hasChanged := usedChange >= usageThresholdBytes || hasAvailableChange(availableThresholdDivisor)
 	isDue := time.Since(d.members[d.nodeID].changeTime) > usageInterval*time.Duration(len(d.members)/nodesPerUsageInterval)
@@ -148,13 +148,15 @@ func (d *Directory) publishUsage(usage payload.Usage, replicas replicaBytes) {
 func getDistance(a, b uint64) uint64 { return max(a, b) - min(a, b) }
 
 func setUsage(record *wire.NodeRecord, usage payload.Usage) {
-	record.CapacityBytes, record.UsedBytes, record.AvailableBytes = usage.CapacityBytes, usage.UsedBytes, usage.AvailableBytes
+	record.CapacityBytes, record.UsedBytes, record.AvailableBytes, record.RetiredBytes = usage.CapacityBytes, usage.UsedBytes, usage.AvailableBytes, usage.RetiredBytes
 	record.EngineCapacityBytes, record.EngineAvailableBytes, record.IsExhausted = usage.EngineCapacityBytes, usage.EngineAvailableBytes, usage.IsExhausted
+	record.UsedReserveBytes = usage.UsedReserveBytes
 }
 
 func getUsage(record *wire.NodeRecord) payload.Usage {
 	return payload.Usage{
-		CapacityBytes: record.CapacityBytes, UsedBytes: record.UsedBytes, AvailableBytes: record.AvailableBytes,
+		CapacityBytes: record.CapacityBytes, UsedBytes: record.UsedBytes, AvailableBytes: record.AvailableBytes, RetiredBytes: record.RetiredBytes,
 		EngineCapacityBytes: record.EngineCapacityBytes, EngineAvailableBytes: record.EngineAvailableBytes, IsExhausted: record.IsExhausted,
+		UsedReserveBytes: record.UsedReserveBytes,
 	}
 }

@@ -41,6 +41,11 @@ func (d payloadDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestFullNodesThatReturnAfterARecoveryRestoreChunks(t *testing.T) {
+	t.Run("four fragments fit outside the reserve", func(t *testing.T) { checkReturnOfFullNodes(t, payloadScale*chunkFileBytes) })
+	t.Run("only the reserve is free", func(t *testing.T) { checkReturnOfFullNodes(t, 0) })
+}
+
+func checkReturnOfFullNodes(t *testing.T, availableBytes int64) {
 	var disks [6]payloadDisk
 	var usableBytes [len(disks)]atomic.Int64
 	config := testcluster.Config{NodeCount: len(disks), CodedRangeCount: 1, RunsPlacement: true, RunsMaintenance: true, ConfigureNode: func(index int, config *node.Config) {
@@ -57,8 +62,7 @@ func TestFullNodesThatReturnAfterARecoveryRestoreChunks(t *testing.T) {
 		f.recoverInSteps(lostIndexes...)
 		f.WaitUntil("every chunk is unreadable", func() bool { return int(f.GetStatus().Chunks.UnreadableCount) == len(files) })
 		for _, index := range lostIndexes {
-			// Four fragments fit outside the reserve.
-			usableBytes[index].Store(disks[index].measurePayloads() + payloadDiskBytes/8 + payloadScale*chunkFileBytes)
+			usableBytes[index].Store(disks[index].measurePayloads() + payloadDiskBytes/8 + availableBytes)
 			f.RestartNode(index)
 		}
 		f.WaitUntil("no chunk is unreadable", func() bool {

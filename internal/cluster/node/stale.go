@@ -93,20 +93,22 @@ func (i *instance) deleteStaleStores(m *member) {
 			return
 		}
 		routes, startTime := m.directory.ListRoutes(), time.Now()
+		var retiredBytes uint64
 		for _, nodeID := range nodeIDs {
 			hasReplica := slices.ContainsFunc(routes, func(route *wire.Route) bool { return route.Range.FindReplica(nodeID) != nil })
 			if countGaps(routes) > 0 || hasReplica && i.hasRefillSpace() {
 				continue
 			}
 			isRedundant := !hasReplica || i.confirmRedundancy(m, nodeID)
-			if cause := i.offerStaleParts(m, nodeID); cause != nil {
+			if usedBytes, cause := i.offerStaleParts(m, nodeID); cause != nil {
+				retiredBytes += usedBytes
 				i.config.Logger.Warn("keeping a stale store, because the cluster may need its bytes", "node", ID(nodeID), "cause", cause)
 			} else if isRedundant {
 				i.config.Logger.Info("deleting a stale store", "node", ID(nodeID))
 				err = errors.Join(err, removeStore(i.config, getStaleDirectory(i.config, nodeID)))
 			}
 		}
-		if err != nil {
+		if i.payloads.SetRetiredBytes(retiredBytes); err != nil {
 			i.config.Logger.Error("deleting the stale stores failed", "error", err)
 		}
 		delay = staleCheckInterval + time.Since(startTime)
@@ -130,9 +132,10 @@ func (i *instance) confirmRedundancy(m *member, nodeID uint64) bool {
 }
 
 // offerStaleParts returns nil once the cluster needs no copy or fragment in the retired store of nodeID.
-func (i *instance) offerStaleParts(m *member, nodeID uint64) (err error) {
+// Until then it also returns the size of that store, or 0 if it cannot be opened.
+func (i *instance) offerStaleParts(m *member, nodeID uint64) (usedBytes uint64, err error) {
 	if former, _ := m.directory.FindMember(nodeID); !gossip.IsDeclaredLost(former.Record) {
-		return nil
+		return 0, nil
 	}
 	directory := getStaleDirectory(i.config, nodeID)
 	engineConfig := buildEngineConfig(i.config)
@@ -143,15 +146,17 @@ func (i *instance) offerStaleParts(m *member, nodeID uint64) (err error) {
 			err = errors.Join(err, engine.Repair(engineConfig, err))
 		}
 	}()
-	retired := payloadserver.RetiredStore{GetValue: m.router.Get, FreesParts: !i.hasRefillSpace() || i.payloads.GetUsage().AvailableBytes == 0}
+	retired := payloadserver.RetiredStore{GetValue: m.router.Get}
 	if retired.Engine, err = engine.Open(engineConfig); err != nil {
-		return err
+		return 0, err
 	}
 	defer func() { err = errors.Join(err, retired.Engine.Close()) }()
 	if retired.Store, err = openPayloads(i.config, retired.Engine, directory, time.Time{}, nil); err != nil {
-		return err
+		return 0, err
 	}
-	return errors.Join(m.store.GetPayloadServer().OfferRetiredParts(i.lifetime, retired), retired.Store.CollectAndClose(i.lifetime))
+	retired.FreesParts = !i.hasRefillSpace() || i.payloads.GetUsage().AvailableBytes <= retired.Store.GetUsage().UsedBytes
+	err = errors.Join(m.store.GetPayloadServer().OfferRetiredParts(i.lifetime, retired), retired.Store.CollectAndClose(i.lifetime))
+	return retired.Store.GetUsage().UsedBytes, err
 }
 
 // countGaps returns the number of intervals of groups that routes, which are in order, do not cover.

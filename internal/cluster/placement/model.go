@@ -52,6 +52,8 @@ type nodeModel struct {
 	liveness       gossip.Liveness
 	mode           wire.NodeMode_Value
 	availableBytes int64
+	// retiredBytes becomes available as the ranges of file bytes regain their voters.
+	retiredBytes int64
 	// usableBytes is the used and the available space. replicaBytes is the size of the ranges with a voter here.
 	usableBytes, replicaBytes int64
 	// sharesDisk is true if another node uses the same filesystem.
@@ -151,6 +153,7 @@ func buildModel(view View) *model {
 	for _, member := range view.Members {
 		node := m.getNode(member.Record.NodeId)
 		node.domain, node.liveness, node.availableBytes = gossip.GetFailureDomain(member.Record), member.Liveness, int64(member.Record.AvailableBytes)
+		node.retiredBytes = int64(member.Record.RetiredBytes)
 		if node.mode = member.GetMode(); node.isServing() {
 			m.servingNodes, servingRecords = append(m.servingNodes, node), append(servingRecords, member.Record)
 		}

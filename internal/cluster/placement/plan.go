@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -60,7 +62,19 @@ func (m *model) addAction(r *rangeModel, kind wire.PlacementAction_Kind, sourceN
 
 // canHold reports whether node is eligible for a new voter of r, regardless of failure domains and throttling.
 func (n *nodeModel) canHold(r *rangeModel) bool {
-	return n.isServing() && !r.hasVoter(n) && HasSpaceForReplica(n.availableBytes, r.sizeBytes)
+	return n.isServing() && !r.hasVoter(n) && (HasSpaceForReplica(n.availableBytes, r.sizeBytes) || n.availableBytes > 0 && r.hasFormerReplica(n))
+}
+
+// hasFormerReplica reports whether a recovery has taken r from node, which then retains its payloads.
+func (r *rangeModel) hasFormerReplica(node *nodeModel) bool {
+	return slices.ContainsFunc(r.descriptor.FormerReplicas, func(former *wire.ReplicaDescriptor) bool { return former.NodeId == node.id })
+}
+
+// canHoldWithRetiredSpace is canHold for a full node that retains the payloads of r, or frees its retired store as it receives them.
+// It needs no margin, because it only regains what it had. Rows must fit at once, since the retired ones stay until the end.
+func (n *nodeModel) canHoldWithRetiredSpace(r *rangeModel) bool {
+	return n.isServing() && !r.hasVoter(n) && r.space.holdsPayloads() &&
+		(r.hasFormerReplica(n) || n.retiredBytes > 0 && n.availableBytes+n.retiredBytes >= r.sizeBytes)
 }
 
 // HasSpaceForReplica reports whether a node with availableBytes may receive a replica of sizeBytes.

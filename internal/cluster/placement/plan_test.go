@@ -217,3 +217,25 @@ func simulateLargeCluster(tb testing.TB, metadataRangeCount, dataRangeCount, max
 	// Random placement would have one copyset for each range.
 	assert.Less(tb, s.countCopysets(), maxCopysetGrowth*initialCopysetCount)
 }
+
+func TestFullSurvivorsRejoinRecoveredRangesBeforeOtherNodes(t *testing.T) {
+	for _, availableBytes := range []uint64{0, reservedBytes} {
+		s := newFilledSimulation(t, makeDefaultDomains(3))
+		var recovered []*wire.RangeDescriptor
+		for _, route := range s.Routes {
+			if descriptor := route.Range; getSpace(descriptor) == dataSpace {
+				descriptor.Replicas, descriptor.FormerReplicas = descriptor.Replicas[:1:1], descriptor.Replicas[1:]
+				route.LeaderNodeId, recovered = descriptor.Replicas[0].NodeId, append(recovered, descriptor)
+			}
+		}
+		s.addNodes(makeDefaultDomains(1))[0].RetiredBytes = 1 << 40
+		for _, member := range s.Members {
+			member.Record.AvailableBytes = availableBytes
+		}
+		s.runUntilStable()
+		for _, descriptor := range recovered {
+			require.Len(t, descriptor.Replicas, 3)
+			require.Nil(t, descriptor.FindReplica(s.getNodeID(3)))
+		}
+	}
+}

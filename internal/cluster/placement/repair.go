@@ -120,9 +120,13 @@ func (r *rangeModel) countDomains() int {
 // may be nil. It returns nil if the suitable nodes are busy: of those that can
 // hold the range, only the ones whose domain has the fewest of its voters are suitable.
 func (m *model) chooseRepairTarget(r *rangeModel, source *nodeModel) *nodeModel {
+	canHold := (*nodeModel).canHold
+	if r.countLiveVoters() < m.getExpectedVoterCount(r) && !slices.ContainsFunc(m.servingNodes, func(node *nodeModel) bool { return node.canHold(r) }) {
+		canHold = (*nodeModel).canHoldWithRetiredSpace
+	}
 	minVoterCount := len(r.voters)
 	for _, node := range m.servingNodes {
-		if minVoterCount > 0 && node.canHold(r) {
+		if minVoterCount > 0 && canHold(node, r) {
 			minVoterCount = min(minVoterCount, r.countDomainVoters(node, source))
 		}
 	}
@@ -131,13 +135,20 @@ func (m *model) chooseRepairTarget(r *rangeModel, source *nodeModel) *nodeModel 
 		remainingCopyset ^= source.id
 	}
 
+	isSuitable := func(node *nodeModel) bool { return canHold(node, r) && r.countDomainVoters(node, source) <= minVoterCount }
+	// A former member has retained its bytes. Another node could take its slot, so the range waits while it is busy.
+	for _, former := range r.descriptor.FormerReplicas {
+		if node := m.nodes[former.NodeId]; node != nil && isSuitable(node) {
+			if !node.canReceiveCopy() {
+				return nil
+			}
+			return node
+		}
+	}
 	var leastLoaded *nodeModel
 	for _, node := range m.servingNodes {
-		if !node.canReceiveCopy() || !node.canHold(r) || r.countDomainVoters(node, source) > minVoterCount {
+		if !node.canReceiveCopy() || !isSuitable(node) {
 			continue
-		}
-		if slices.ContainsFunc(r.descriptor.FormerReplicas, func(former *wire.ReplicaDescriptor) bool { return former.NodeId == node.id }) {
-			return node // It has retained its bytes.
 		}
 		if m.copysets[remainingCopyset^node.id] && node.getExcessWeight(r.space)+r.weight <= node.getMinTolerance(r.space) {
 			return node

@@ -176,6 +176,7 @@ func (s *Server) offerPart(ctx context.Context, retired RetiredStore, descriptor
 	// The voters' own parts are decoded from memory. A staged copy would take the space that they need.
 	localParts := map[int]*buffer.Buffer{part.index: retiredData}
 	peerSources := part.sources
+	var storedSources []payloadclient.Source
 	part.sources = append(slices.Clip(peerSources), payloadclient.Source{Address: ownAddress, Index: part.index})
 	for _, member := range descriptor.Replicas {
 		target := s.getSource(member, part)
@@ -185,15 +186,23 @@ func (s *Server) offerPart(ctx context.Context, retired RetiredStore, descriptor
 		data, err := payloadclient.RestoreWithLocalParts(ctx, s.config.Client, part.reference, peerSources, target.Index, localParts)
 		if err == nil {
 			// A member's other parts can wait for its backfill, and must leave it the space for those of its own retired store.
+			// So must those of a learner, which let no retired store free anything.
 			method := payloadclient.MethodStore
-			if member.NodeId == s.config.NodeID || target.Index == part.index {
+			if member.Role != wire.ReplicaDescriptor_LEARNER && (member.NodeId == s.config.NodeID || target.Index == part.index) {
 				method = methodStoreRetired
 			}
 			_, err = s.config.Client.Call(ctx, target.Address, method, newStoreRequest(descriptor, member, part), &wire.StorePayloadResponse{}, data)
 			data.Release()
 		}
 		// A member that is down or has a corrupt part must not keep the others from getting theirs.
-		failure = errors.Join(failure, err)
+		if failure = errors.Join(failure, err); err == nil {
+			storedSources = append(storedSources, target)
+		}
+	}
+	// On a full disk the next part needs the space of this one.
+	if part.sources = slices.Concat(peerSources, storedSources); retired.FreesParts && len(storedSources) > 0 &&
+		retired.isRedundant(s.findVoterSources(ctx, retired, descriptor, part)) {
+		return retired.freePart(part)
 	}
 	return failure
 }

@@ -106,8 +106,12 @@ type NodeRecord struct {
 	// These are the node's share of the copies and the fragments that lost nodes held in its ranges, and that are not rebuilt.
 	LostReplicatedBytes uint64 `protobuf:"varint,15,opt,name=lost_replicated_bytes,json=lostReplicatedBytes,proto3" json:"lost_replicated_bytes,omitempty"`
 	LostCodedBytes      uint64 `protobuf:"varint,16,opt,name=lost_coded_bytes,json=lostCodedBytes,proto3" json:"lost_coded_bytes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// retired_bytes is the space of the stores that the node had before a recovery. It frees them as their ranges regain members.
+	RetiredBytes uint64 `protobuf:"varint,17,opt,name=retired_bytes,json=retiredBytes,proto3" json:"retired_bytes,omitempty"`
+	// used_reserve_bytes is the used or withheld part of the reserve of the engine's device. Its changes alone are not gossiped.
+	UsedReserveBytes uint64 `protobuf:"varint,18,opt,name=used_reserve_bytes,json=usedReserveBytes,proto3" json:"used_reserve_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -255,6 +259,20 @@ func (x *NodeRecord) GetLostReplicatedBytes() uint64 {
 func (x *NodeRecord) GetLostCodedBytes() uint64 {
 	if x != nil {
 		return x.LostCodedBytes
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetRetiredBytes() uint64 {
+	if x != nil {
+		return x.RetiredBytes
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetUsedReserveBytes() uint64 {
+	if x != nil {
+		return x.UsedReserveBytes
 	}
 	return 0
 }
@@ -894,7 +912,7 @@ var File_internal_net_wire_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\x88\x05\n" +
+	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xdb\x05\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
@@ -917,7 +935,9 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\x16engine_available_bytes\x18\r \x01(\x04R\x14engineAvailableBytes\x12!\n" +
 	"\fis_exhausted\x18\x0e \x01(\bR\visExhausted\x122\n" +
 	"\x15lost_replicated_bytes\x18\x0f \x01(\x04R\x13lostReplicatedBytes\x12(\n" +
-	"\x10lost_coded_bytes\x18\x10 \x01(\x04R\x0elostCodedBytesJ\x04\b\x15\x10\x16\"\x8e\x01\n" +
+	"\x10lost_coded_bytes\x18\x10 \x01(\x04R\x0elostCodedBytes\x12#\n" +
+	"\rretired_bytes\x18\x11 \x01(\x04R\fretiredBytes\x12,\n" +
+	"\x12used_reserve_bytes\x18\x12 \x01(\x04R\x10usedReserveBytesJ\x04\b\x15\x10\x16\"\x8e\x01\n" +
 	"\bNodeMode\x121\n" +
 	"\x05value\x18\x01 \x01(\x0e2\x1b.nereid.wire.NodeMode.ValueR\x05value\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"5\n" +

@@ -42,6 +42,8 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.IsExhausted = m.IsExhausted
 	r.LostReplicatedBytes = m.LostReplicatedBytes
 	r.LostCodedBytes = m.LostCodedBytes
+	r.RetiredBytes = m.RetiredBytes
+	r.UsedReserveBytes = m.UsedReserveBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -301,6 +303,20 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.UsedReserveBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedReserveBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.RetiredBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetiredBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.LostCodedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostCodedBytes))
@@ -1054,6 +1070,12 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.LostCodedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostCodedBytes))
 	}
+	if m.RetiredBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetiredBytes))
+	}
+	if m.UsedReserveBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UsedReserveBytes))
+	}
 	if m.IsReplaced {
 		n += 3
 	}
@@ -1644,6 +1666,44 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostCodedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredBytes", wireType)
+			}
+			m.RetiredBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetiredBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsedReserveBytes", wireType)
+			}
+			m.UsedReserveBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsedReserveBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

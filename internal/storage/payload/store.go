@@ -71,7 +71,7 @@ type Store struct {
 	versionFile versionFile
 	readBudget  *semaphore.Weighted
 
-	engineBytes, promisedBytes atomic.Int64
+	engineBytes, promisedBytes, retiredBytes atomic.Int64
 	// writingBytes counts the payloads that are admitted, and that the free space of the disk may not show yet.
 	writingBytes atomic.Int64
 	// refusalTime is that of the last ErrNoSpace, or nil.

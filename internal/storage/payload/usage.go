@@ -29,6 +29,10 @@ type Usage struct {
 	EngineCapacityBytes, EngineAvailableBytes uint64
 	// IsExhausted reports that the engine's device has under half of its reserve, which only deletions may use.
 	IsExhausted bool
+	// UsedReserveBytes is the part of that reserve that is used or promised.
+	UsedReserveBytes uint64
+	// RetiredBytes is the argument of SetRetiredBytes.
+	RetiredBytes uint64
 }
 
 // GetRowBytes returns the space that is available for keys and inline extents.
@@ -89,6 +93,9 @@ func (s space) isNearlyFull() bool { return s.getAvailableBytes(admitNew) < s.ge
 // SetPromisedBytes withholds byteCount bytes of the engine's device from new data.
 func (s *Store) SetPromisedBytes(byteCount int64) { s.promisedBytes.Store(byteCount) }
 
+// SetRetiredBytes records the size of the retired stores on the same disk that are handing over their payloads.
+func (s *Store) SetRetiredBytes(byteCount uint64) { s.retiredBytes.Store(int64(byteCount)) }
+
 // measureSpace asks the filesystem on every call, because other nodes may fill
 // the same disk at gigabytes per second.
 func (s *Store) measureSpace() space {
@@ -128,11 +135,13 @@ func (s *Store) GetUsage() Usage {
 		CapacityBytes:  uint64(measured.capacityBytes),
 		UsedBytes:      uint64(measured.usedBytes),
 		AvailableBytes: uint64(max(0, measured.getAvailableBytes(admitNew))),
+		RetiredBytes:   uint64(s.retiredBytes.Load()),
 	}
 	if engineSpace, isSeparate := s.measureEngineSpace(); isSeparate {
 		usage.EngineCapacityBytes, usage.EngineAvailableBytes = uint64(engineSpace.capacityBytes), uint64(max(0, engineSpace.getAvailableBytes(admitNew)))
 		usage.AvailableBytes, measured = min(usage.AvailableBytes, usage.EngineAvailableBytes*payloadBytesPerEngineByte), engineSpace
 	}
+	usage.UsedReserveBytes = uint64(max(0, -measured.getAvailableBytes(admitNew)))
 	// Exceeding Config.CapacityBytes stops no write to the disk.
 	usage.IsExhausted = usage.AvailableBytes == 0 && s.engine.GetFreeBytes() < measured.getReserveBytes()/2
 	return usage
