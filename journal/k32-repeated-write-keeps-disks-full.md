@@ -28,6 +28,27 @@ Found by the developers' own fault tests.
 
 **Test.** `TestMassDeletionStaysWithinTheReserve` in `internal/fs`.
 
-**Open.** An independent test of this fix overran the reserve in two further ways: `rm -r` of inline files during `fsck` (3 of 3 runs, on 128 and 768 MiB), and 32 processes that truncate such files (2 of 2). By the code, the pacer counts transactions, but these write a whole inline extent at apply. A hold copies each deleted row to the history, and a truncation stores the remainder again.
+## Rows that a deletion or a truncation writes again
 
-No fix was attempted. The pacer would have to charge the bytes that each apply writes, and a hold would have to end once its history takes a part of the reserve. `rewritten_rows_overrun_reserve.py` is the intermittent expected failure; one further run did not show the bug.
+Found by an independent test of the pacer.
+
+**Symptom.** `rm -r` of inline files during `fsck`, or 32 processes that shortened such files, left three disks of 128 MiB without space. No node answered.
+
+**Cause.** The pacer counts transactions, but these write a whole inline extent at apply. A hold copies each deleted row to the history, and a truncation stores the remainder again.
+
+| Attempt, on three disks of 128 MiB with a reserve of 16 MiB, one run each | Result |
+|---|---|
+| Before | Both triggers left nodes with under 0.4 MiB for good. |
+| Pace by the copied bytes, and stop at half of the reserve | Both passed. With 256 processes and files of 120 kB, one node stayed at 6 MiB: its compaction needed more than that. |
+| Stop at an eighth | No node stuck, but 530 truncations gave `ENOSPC` in 120 s. The garbage stayed below the 2% of the tables at which a compaction began. |
+| The fix: also compact at 1/32 of the free space | 3,475 truncations in 42 s without an error, and never under 7 MiB free. `fsck` finished beside `rm -r`, with at least 2.9 MiB. |
+
+Charging the bytes after their apply was not built: the reclaimer has 128 deletions in flight, which exceed a small reserve before the first is charged.
+
+**Fix.** While a replica has under four times its reserve available, the leader reads what each mutation would write again (`mvcc/copy_size.go`). It paces those bytes, limits those in flight, and admits them into an eighth of the reserve of every live replica. Beyond that it ends the holds so that the deletion proceeds, or refuses the split. With half of the reserve used, any change ends a hold over several groups. A listing's hold never ends, and a read of many extents takes a new one.
+
+**Cost.** On those full disks, about 80 truncations of 30 kB per second. A truncation or a hole that splits an inline extent can give `ENOSPC`, and `fsck` can end unfinished. A nearly full node compacts more often, and its leaders read each changed key once more; neither was measured.
+
+**Limits.** A directory that stays open in the middle of a long listing still keeps about one small row for each change of it. The repetition of the read has no test.
+
+**Tests.** `internal/fs/row_copies_test.go`, `TestCompactDeletionsFreesLittleGarbageOnAFullDisk`.

@@ -53,7 +53,11 @@ func (v *View) readSnapshot(ctx context.Context, readahead *wire.ExtentScan) (_ 
 	}
 	state := &snapshot{header: results[0].Value, extents: results[0].Extents, timestamp: results[0].Timestamp}
 	if results[0].IsTruncated {
-		if state, err = v.store.readPagedSnapshot(ctx, v.inode, scan); err != nil {
+		// A full range ends the hold rather than keep what a concurrent truncation removes.
+		for err = kvclient.ErrSnapshotExpired; errors.Is(err, kvclient.ErrSnapshotExpired); {
+			state, err = v.store.readPagedSnapshot(ctx, v.inode, scan)
+		}
+		if err != nil {
 			return nil, nil, err
 		}
 	}

@@ -2,6 +2,7 @@ package fsck
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -56,7 +57,12 @@ func Check(ctx context.Context, config Config) (*Report, error) {
 }
 
 // runCheck calls finish after the check, while the snapshot is still held.
-func runCheck(ctx context.Context, config Config, finish func(context.Context, *checker) error) (*Report, error) {
+func runCheck(ctx context.Context, config Config, finish func(context.Context, *checker) error) (_ *Report, err error) {
+	defer func() {
+		if errors.Is(err, kvclient.ErrSnapshotExpired) {
+			err = fmt.Errorf("%w (a snapshot ends after a minute without contact, or when deletions need its space on a full node)", err)
+		}
+	}()
 	snapshot, err := config.KV.Hold(ctx, 0, math.MaxUint64)
 	if err != nil {
 		return nil, fmt.Errorf("take a snapshot: %w", err)

@@ -27,6 +27,10 @@ func (r *rangeServer) changeHold(ctx context.Context, firstGroup uint64, request
 	return result.Outcome, result.LastGroup, err
 }
 
+func newReleaseCommand(group, holdID uint64) *wire.Command {
+	return &wire.Command{Group: group, Body: &wire.Command_Hold{Hold: &wire.HoldRequest{Action: wire.HoldRequest_RELEASE, HoldId: holdID}}}
+}
+
 // waitForOlderLocks returns the range's timestamp once the locks from before a hold are resolved,
 // and its delegations revoked. It covers every write that was acknowledged before the hold, and every
 // increment that was applied out of timestamp order.

@@ -2,6 +2,7 @@ package kvserver
 
 import (
 	"context"
+	"iter"
 	"math"
 	"sync"
 	"time"
@@ -57,22 +58,33 @@ func computeTransactionRate(usage payload.Usage) float64 {
 	}
 }
 
-// paceTransactions waits until the fullest live replica of descriptor can take transactionCount transactions.
-// Sessions must not expire meanwhile, and the deletion of a chunk frees more than it writes, so only metadata waits.
-func (s *Store) paceTransactions(ctx context.Context, descriptor *wire.RangeDescriptor, transactionCount float64) error {
-	if wire.GetSpace(descriptor.FirstGroup) != wire.SpaceMetadata {
-		return nil
+// listLowUsages yields the usage of each live replica of descriptor that has under four times its reserve available.
+// Sessions must not expire, and the deletion of a chunk frees more than it writes, so only metadata ranges have any.
+func (s *Store) listLowUsages(descriptor *wire.RangeDescriptor) iter.Seq[payload.Usage] {
+	return func(yield func(payload.Usage) bool) {
+		if wire.GetSpace(descriptor.FirstGroup) != wire.SpaceMetadata {
+			return
+		}
+		for _, replica := range descriptor.Replicas {
+			usage, isKnown := s.findReportedUsage(replica.NodeId)
+			// A measurement is a system call, which a disk with ample space does not need.
+			if !isKnown || usage.GetRowBytes() >= 4*usage.GetRowReserveBytes() {
+				continue
+			}
+			if replica.NodeId == s.nodeID {
+				usage = s.payloads.GetUsage()
+			}
+			if !yield(usage) {
+				return
+			}
+		}
 	}
+}
+
+// paceTransactions waits until the fullest live replica of descriptor can take transactionCount transactions.
+func (s *Store) paceTransactions(ctx context.Context, descriptor *wire.RangeDescriptor, transactionCount float64) error {
 	rate := math.Inf(1)
-	for _, replica := range descriptor.Replicas {
-		usage, isKnown := s.findReportedUsage(replica.NodeId)
-		if !isKnown {
-			continue
-		}
-		// A measurement is a system call, which a disk with ample space does not need.
-		if replica.NodeId == s.nodeID && usage.GetRowBytes() < 4*usage.GetRowReserveBytes() {
-			usage = s.payloads.GetUsage()
-		}
+	for usage := range s.listLowUsages(descriptor) {
 		rate = min(rate, computeTransactionRate(usage))
 	}
 	if math.IsInf(rate, 1) {

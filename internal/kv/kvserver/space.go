@@ -23,6 +23,7 @@ import (
 //	adds data                        while each replica has space outside its reserve
 //	asks for a delegation            with the grant only if each replica can withhold its space
 //	checkpoint of a delegation       into that withheld space, and otherwise into half of the reserve
+//	copies stored rows               into an eighth of the reserve, and otherwise if ending holds avoids the copies
 //	any other, such as a deletion    always, at the rate of reservePacer
 const (
 	// recordSpaceFactor is the space that each replica of an inode withholds for a byte that its holder may buffer. Those
@@ -65,6 +66,8 @@ type spaceAccount struct {
 	grantClientIDs []uint64
 	// inlineBytes is the data of the transactions that the node has admitted and not yet applied.
 	inlineBytes atomic.Int64
+	// copiedBytes is the same for the stored data that transactions without any write again.
+	copiedBytes atomic.Int64
 	// checkpointLock is held by the one checkpoint that is using a reserve.
 	checkpointLock chan struct{}
 	pacer          reservePacer
@@ -102,10 +105,25 @@ func (s *Store) findLeastRowBytes(ctx context.Context, descriptor *wire.RangeDes
 // admitTransaction returns payload.ErrNoSpace, or a function that must be called once transaction has applied or failed.
 func (r *rangeServer) admitTransaction(ctx context.Context, descriptor *wire.RangeDescriptor, transaction *wire.Transaction) (release func(), err error) {
 	s := r.store
-	if !slices.ContainsFunc(transaction.Operations, needsSpace) {
-		return func() {}, s.paceTransactions(ctx, descriptor, 1)
+	addsData := slices.ContainsFunc(transaction.Operations, needsSpace)
+	// This wait precedes the estimate, because a hold may begin meanwhile.
+	if !addsData {
+		if err := s.paceTransactions(ctx, descriptor, 1); err != nil {
+			return nil, err
+		}
 	}
-	var byteCount int64
+	copies, err := r.estimateCopies(descriptor, transaction)
+	if err != nil {
+		return nil, err
+	}
+	isCheckpoint := wire.FindCheckpoint(transaction.Operations) != nil
+	if !addsData {
+		if isCheckpoint {
+			copies.splitBytes = 0 // Its bytes are acknowledged, so it is never refused.
+		}
+		return r.admitCopies(ctx, descriptor, copies)
+	}
+	byteCount := copies.totalBytes
 	for _, operation := range transaction.Operations {
 		byteCount += int64(len(operation.GetWriteExtent().GetExtent().GetData()))
 	}
@@ -119,7 +137,7 @@ func (r *rangeServer) admitTransaction(ctx context.Context, descriptor *wire.Ran
 		}
 		return releaseBytes, nil
 	}
-	if releaseBytes(); wire.FindCheckpoint(transaction.Operations) != nil {
+	if releaseBytes(); isCheckpoint {
 		return r.admitCheckpoint(ctx, descriptor)
 	}
 	return nil, fmt.Errorf("group %#x on node %016x: %w", transaction.AnchorGroup, nodeID, payload.ErrNoSpace)

@@ -140,8 +140,7 @@ func (r *rangeServer) planRecovery(firstGroup uint64, limits sweepLimits) []swee
 	}
 	for _, hold := range r.GetState().Holds {
 		if hold.RenewalTimestamp < limits.holdTimestamp {
-			release := &wire.HoldRequest{Action: wire.HoldRequest_RELEASE, HoldId: hold.HoldId}
-			propose(&wire.Command{Group: firstGroup, Body: &wire.Command_Hold{Hold: release}})
+			propose(newReleaseCommand(firstGroup, hold.HoldId))
 		}
 	}
 	for record := range r.ListCommitRecords() {

@@ -17,6 +17,8 @@ import (
 const (
 	// minGarbageDivisor spares a pass that would free less than the tables' size divided by it.
 	minGarbageDivisor = 50
+	// That can exceed the whole reserve, so garbage of the free space divided by freeGarbageDivisor suffices too.
+	freeGarbageDivisor = 32
 	// Pebble has no event for the statistics of a new table, so a pass polls for them.
 	statisticsPollInterval = 50 * time.Millisecond
 	statisticsTimeout      = 5 * time.Second
@@ -72,6 +74,7 @@ func (e *Engine) CompactDeletions(ctx context.Context) error {
 // hasEnoughGarbage waits for the statistics that it needs. Pebble computes them in the
 // background after each flush and compaction, and until then a table appears to have no garbage.
 func (e *Engine) hasEnoughGarbage(ctx context.Context) (bool, error) {
+	maxGarbageBytes := uint64(max(e.GetFreeBytes()/freeGarbageDivisor, e.options.TargetFileSizes[0]))
 	for deadline := time.Now().Add(statisticsTimeout); time.Now().Before(deadline); {
 		levels, err := e.db.SSTables()
 		if err != nil {
@@ -84,7 +87,7 @@ func (e *Engine) hasEnoughGarbage(ctx context.Context) (bool, error) {
 			tableBytes += table.Size
 			isComplete = isComplete && table.TableStats != pebble.SSTableInfo{}.TableStats
 		}
-		if isEnough := garbageBytes > tableBytes/minGarbageDivisor; isEnough || isComplete || !clock.Sleep(ctx, statisticsPollInterval) {
+		if isEnough := garbageBytes > min(tableBytes/minGarbageDivisor, maxGarbageBytes); isEnough || isComplete || !clock.Sleep(ctx, statisticsPollInterval) {
 			return isEnough, nil
 		}
 	}

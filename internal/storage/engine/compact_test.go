@@ -2,11 +2,13 @@ package engine
 
 import (
 	"context"
+	"crypto/rand"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
@@ -94,5 +96,27 @@ func TestCompactDeletionsAcceptsTheEmptyReplacementOfALostTable(t *testing.T) {
 		engine := openEngine(t, newTestConfig(f.disk))
 		defer engine.Close()
 		require.NoError(t, engine.CompactDeletions(t.Context()))
+	})
+}
+
+func TestCompactDeletionsFreesLittleGarbageOnAFullDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount, deletedCount, valueBytes = 400, 4, 30_000
+		disk := vfs.NewMem()
+		disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 32 << 20, AvailBytes: 1 << 20})
+		engine := openEngine(t, newTestConfig(disk))
+		defer engine.Close()
+		value := make([]byte, valueBytes)
+		for group := range uint64(rowCount) {
+			_, _ = rand.Read(value)
+			require.NoError(t, engine.Set(EncodeKey(TableLatest, group, nil), value, NoSync))
+		}
+		require.NoError(t, engine.Compact(t.Context(), GetPrefixSpan([]byte{byte(TableLatest)})))
+		initialBytes := engine.Metrics().Table.Local.LiveSize
+		for group := range uint64(deletedCount) {
+			require.NoError(t, engine.Delete(EncodeKey(TableLatest, group, nil), NoSync))
+		}
+		require.NoError(t, engine.CompactDeletions(t.Context()))
+		require.Less(t, engine.Metrics().Table.Local.LiveSize, initialBytes-deletedCount/2*valueBytes)
 	})
 }

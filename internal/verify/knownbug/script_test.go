@@ -20,9 +20,7 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts in testdata, whic
 // bugIDs has the scripts that show an open bug on real processes. Each exits with 1 if the
 // bug showed, 0 if it did not, and 2 if its set-up failed. With --control it omits the trigger.
 var bugIDs = map[string]string{
-	"rewritten_rows_overrun_reserve":     "K32",
 	"munmap_leaves_remote_mapping_stale": "T57",
-	"full_nodes_hand_over_nothing":       "T64",
 	"k1_append_flags_unreadable":         "K1",
 	"stopped_mount_stale_mapping":        "K15",
 	"sidecar_vectored_append_torn":       "T5",
