@@ -82,6 +82,11 @@ var nodeChecks = []nodeCheck{
 		func(m node.MemberStatus) bool { return m.IsDisconnected },
 	},
 	{
+		"replicas_lack_space", SeverityError, "with replicas that lack the space to catch up",
+		"They count toward no majority. Delete files, free space on its disk, or add a node, and stop no other node.",
+		func(m node.MemberStatus) bool { return m.LacksReplicaSpace },
+	},
+	{
 		"node_full", SeverityError, "full",
 		"Large writes to its ranges fail with ENOSPC. Delete files, free space on its disk, or add a node.",
 		func(m node.MemberStatus) bool {

@@ -25,7 +25,7 @@ func findUnderReplicatedRanges(status *Status) []Problem {
 		}
 		// No repair begins for a live node, whose own problem says what to do.
 		if countVoters(r, members, node.MemberStatus.IsLive) == len(r.Voters) &&
-			countVoters(r, members, func(m node.MemberStatus) bool { return m.IsWaitingForPeers || m.IsDisconnected }) > 0 {
+			countVoters(r, members, func(m node.MemberStatus) bool { return m.IsWaitingForPeers || m.IsDisconnected || m.LacksReplicaSpace }) > 0 {
 			continue
 		}
 		rangeCount++

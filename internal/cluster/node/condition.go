@@ -52,6 +52,7 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 	if request.IncludesRangeSizes {
 		response.RangeSizeBytes, response.Backlogs = placement.ListLeaderSizes(m.store), m.listDegradedChunks()
 		response.DisconnectedNodeIds = m.listDisconnectedVoters()
+		response.RangeIdsWithoutSpace = m.store.GetHost().ListRangesWithoutSpace()
 	}
 	return response, nil, nil
 }

@@ -94,6 +94,8 @@ type MemberStatus struct {
 	RelayedPeerCount  uint32 `json:"relayed_peer_count"`
 	// IsDisconnected says that the leader of one of its ranges gets no heartbeats from the node, although it is live.
 	IsDisconnected bool `json:"is_disconnected"`
+	// LacksReplicaSpace says that one of its voters cannot store the writes that it has missed.
+	LacksReplicaSpace bool `json:"lacks_replica_space"`
 }
 
 // IsLive reports whether the other nodes reach the node.
@@ -196,7 +198,7 @@ func (r *StatusReader) buildStatus(response *wire.ClusterStatusResponse, conditi
 
 	for _, route := range response.Routes {
 		rangeStatus := buildRangeStatus(route, sizeBytes[route.Range.RangeId])
-		leaderID, condition := r.assessRoute(route, members)
+		leaderID, condition := r.assessRoute(route, members, conditions)
 		for _, nodeID := range rangeStatus.Voters {
 			if member := members[nodeID]; member != nil {
 				member.ReplicaCount++

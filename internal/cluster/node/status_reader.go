@@ -64,8 +64,8 @@ func (r *StatusReader) recordLeadership(condition *wire.ConditionResponse) {
 
 // assessRoute judges a range by the reports of its members. Gossip passes through third nodes, and
 // keeps the last leader of a range that has none, so it speaks only for a leader that did not answer.
-// It also marks the voters that have answered, and that the leader does not reach.
-func (r *StatusReader) assessRoute(route *wire.Route, members map[ID]*MemberStatus) (leaderID uint64, _ rangeCondition) {
+// It also marks the voters that have answered, and that the leader does not reach or that lack space.
+func (r *StatusReader) assessRoute(route *wire.Route, members map[ID]*MemberStatus, conditions map[uint64]*wire.ConditionResponse) (leaderID uint64, _ rangeCondition) {
 	leaderID = r.leaderIDs[route.Range.RangeId]
 	if routed := members[ID(route.LeaderNodeId)]; leaderID == 0 && routed != nil && !routed.HasAnswered {
 		leaderID = route.LeaderNodeId
@@ -79,6 +79,9 @@ func (r *StatusReader) assessRoute(route *wire.Route, members map[ID]*MemberStat
 		}
 		isDisconnected := member.HasAnswered && slices.Contains(r.disconnectedIDs[leaderID], replica.NodeId)
 		isLive[replica.NodeId], member.IsDisconnected = !isDisconnected, member.IsDisconnected || isDisconnected
+		if replica.Role != wire.ReplicaDescriptor_LEARNER && slices.Contains(conditions[replica.NodeId].GetRangeIdsWithoutSpace(), route.Range.RangeId) {
+			isLive[replica.NodeId], member.LacksReplicaSpace = false, true
+		}
 	}
 	return leaderID, assessRange(&wire.Route{Range: route.Range, LeaderNodeId: leaderID}, isLive)
 }

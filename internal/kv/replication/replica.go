@@ -59,6 +59,8 @@ type Replica struct {
 	// gate holds the appends that wait for admission, in arrival order.
 	gate         []*gatedAppend
 	spaceRefusal spaceRefusal
+	// unstorableIndex is the last committed index that the replica has refused for lack of space.
+	unstorableIndex atomic.Uint64
 	// leader is nil unless the replica leads.
 	leader   *leaderState
 	follower followerState

@@ -28,6 +28,9 @@ func (s *snapshotReceiver) stageSnapshot(ctx context.Context, offer *wire.RaftSn
 		// An installation cannot be refused, and writes each staged row again before a compaction frees it.
 		if err := s.host.checkSpace(offer.Message.Range, int(stagedBytes)); err != nil && *byteCount > maxReserveWriteBytes {
 			s.refusalTime.Store(new(time.Now()))
+			if r, _ := s.host.replicas.find(offer.Message.RangeId, offer.Message.ToReplicaId); r != nil {
+				r.unstorableIndex.Store(offer.Message.Index)
+			}
 			return err
 		}
 		if err := s.stagePage(ctx, offer.Message, page); err != nil || len(page.NextKey) == 0 {

@@ -38,6 +38,16 @@ func (h *Host) checkSpace(descriptor *wire.RangeDescriptor, length int) error {
 	return err
 }
 
+// ListRangesWithoutSpace returns the IDs of the ranges whose local replicas are behind for lack of space, and so acknowledge nothing.
+func (h *Host) ListRangesWithoutSpace() (rangeIDs []uint64) {
+	for _, r := range h.replicas.listAll() {
+		if index := r.unstorableIndex.Load(); index != 0 && r.GetStatus().CommitIndex < index {
+			rangeIDs = append(rangeIDs, r.rangeID)
+		}
+	}
+	return rangeIDs
+}
+
 // refuseForSpace reports whether to drop an append that would use the last half of the reserve.
 //
 // A leader stops its writers only once gossip has told it of a full follower, and
@@ -51,6 +61,7 @@ func (r *Replica) refuseForSpace(message *wire.RaftMessage) bool {
 	}
 	index, now := message.Index+1+uint64(position), r.host.readClock()
 	if index <= message.Commit {
+		r.unstorableIndex.Store(index)
 		return true
 	}
 	// Later entries of the same burst do not restart the timeout.

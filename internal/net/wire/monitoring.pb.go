@@ -101,8 +101,10 @@ type ConditionResponse struct {
 	IsDriveStalled bool `protobuf:"varint,44,opt,name=is_drive_stalled,json=isDriveStalled,proto3" json:"is_drive_stalled,omitempty"`
 	// has_refused_write says that a write has just failed for lack of space.
 	HasRefusedWrite bool `protobuf:"varint,45,opt,name=has_refused_write,json=hasRefusedWrite,proto3" json:"has_refused_write,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// range_ids_without_space names the replicas that cannot store what they have missed. It comes with range_size_bytes.
+	RangeIdsWithoutSpace []uint64 `protobuf:"fixed64,50,rep,packed,name=range_ids_without_space,json=rangeIdsWithoutSpace,proto3" json:"range_ids_without_space,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ConditionResponse) Reset() {
@@ -266,6 +268,13 @@ func (x *ConditionResponse) GetHasRefusedWrite() bool {
 		return x.HasRefusedWrite
 	}
 	return false
+}
+
+func (x *ConditionResponse) GetRangeIdsWithoutSpace() []uint64 {
+	if x != nil {
+		return x.RangeIdsWithoutSpace
+	}
+	return nil
 }
 
 // ActivityRequest makes a node measure its work for a duration, and then answer.
@@ -612,7 +621,7 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\x1a\x1finternal/net/wire/payload.proto\"D\n" +
 	"\x10ConditionRequest\x120\n" +
-	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xd8\b\n" +
+	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\x8f\t\n" +
 	"\x11ConditionResponse\x12#\n" +
 	"\rsees_majority\x18\x01 \x01(\bR\fseesMajority\x128\n" +
 	"\x18clock_offset_nanoseconds\x18\x02 \x01(\x03R\x16clockOffsetNanoseconds\x128\n" +
@@ -634,7 +643,8 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\x15disconnected_node_ids\x18* \x03(\x06R\x13disconnectedNodeIds\x12,\n" +
 	"\x12relayed_peer_count\x18+ \x01(\rR\x10relayedPeerCount\x12(\n" +
 	"\x10is_drive_stalled\x18, \x01(\bR\x0eisDriveStalled\x12*\n" +
-	"\x11has_refused_write\x18- \x01(\bR\x0fhasRefusedWrite\x1aA\n" +
+	"\x11has_refused_write\x18- \x01(\bR\x0fhasRefusedWrite\x125\n" +
+	"\x17range_ids_without_space\x182 \x03(\x06R\x14rangeIdsWithoutSpace\x1aA\n" +
 	"\x13RangeSizeBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aX\n" +

@@ -77,6 +77,11 @@ func (m *ConditionResponse) CloneVT() *ConditionResponse {
 		copy(tmpContainer, rhs)
 		r.DisconnectedNodeIds = tmpContainer
 	}
+	if rhs := m.RangeIdsWithoutSpace; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RangeIdsWithoutSpace = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -281,6 +286,17 @@ func (m *ConditionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RangeIdsWithoutSpace) > 0 {
+		for iNdEx := len(m.RangeIdsWithoutSpace) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RangeIdsWithoutSpace[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RangeIdsWithoutSpace)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.HasRefusedWrite {
 		i--
@@ -858,6 +874,9 @@ func (m *ConditionResponse) SizeVT() (n int) {
 	}
 	if m.HasRefusedWrite {
 		n += 3
+	}
+	if len(m.RangeIdsWithoutSpace) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RangeIdsWithoutSpace)*8)) + len(m.RangeIdsWithoutSpace)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1648,6 +1667,58 @@ func (m *ConditionResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRefusedWrite = bool(v != 0)
+		case 50:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RangeIdsWithoutSpace = append(m.RangeIdsWithoutSpace, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RangeIdsWithoutSpace) == 0 {
+					m.RangeIdsWithoutSpace = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RangeIdsWithoutSpace = append(m.RangeIdsWithoutSpace, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeIdsWithoutSpace", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
