@@ -27,4 +27,4 @@ With the first and the third fix alone, 301 of 330 chunks were still unreadable 
 
 **Limits.** A returning node needs half of its reserve. Metadata ranges regain their replicas only on nodes with 16 MiB available, as on any full cluster.
 
-**Tests.** `TestFullNodesThatReturnAfterARecoveryRestoreChunks` in `internal/cluster/lifecycle`, `TestFullSurvivorsRejoinRecoveredRangesBeforeOtherNodes` in `internal/cluster/placement`.
+**Tests.** `TestFullNodesThatReturnAfterARecoveryRestoreChunks` and `TestNodesThatReturnWithOnlyTheirReserveRestoreChunks` in `internal/cluster/lifecycle`, `TestFullSurvivorsRejoinRecoveredRangesBeforeOtherNodes` in `internal/cluster/placement`.

@@ -41,8 +41,11 @@ func (d payloadDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestFullNodesThatReturnAfterARecoveryRestoreChunks(t *testing.T) {
-	t.Run("four fragments fit outside the reserve", func(t *testing.T) { checkReturnOfFullNodes(t, payloadScale*chunkFileBytes) })
-	t.Run("only the reserve is free", func(t *testing.T) { checkReturnOfFullNodes(t, 0) })
+	checkReturnOfFullNodes(t, payloadScale*chunkFileBytes) // Four fragments fit outside the reserve.
+}
+
+func TestNodesThatReturnWithOnlyTheirReserveRestoreChunks(t *testing.T) {
+	checkReturnOfFullNodes(t, 0)
 }
 
 func checkReturnOfFullNodes(t *testing.T, availableBytes int64) {

@@ -135,7 +135,9 @@ func (m *model) chooseRepairTarget(r *rangeModel, source *nodeModel) *nodeModel 
 		remainingCopyset ^= source.id
 	}
 
-	isSuitable := func(node *nodeModel) bool { return canHold(node, r) && r.countDomainVoters(node, source) <= minVoterCount }
+	isSuitable := func(node *nodeModel) bool {
+		return canHold(node, r) && r.countDomainVoters(node, source) <= minVoterCount
+	}
 	// A former member has retained its bytes. Another node could take its slot, so the range waits while it is busy.
 	for _, former := range r.descriptor.FormerReplicas {
 		if node := m.nodes[former.NodeId]; node != nil && isSuitable(node) {
