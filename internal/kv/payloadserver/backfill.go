@@ -44,7 +44,12 @@ func (s *Server) runBackfill(ctx context.Context) {
 		isAnnounced := s.arrivals.dropOverdueParts() || s.needsBackfill.Swap(false) || corruptCount != previousCorruptCount
 		if isAnnounced || wasAnnounced || time.Since(scanTime) >= fullScanInterval {
 			scanTime = time.Now()
-			s.backlogs.listEntries(s.host)
+			// Only a pass corrects the summary that a catch-up has left.
+			for replica, entry := range s.backlogs.listEntries(s.host) {
+				if entry.summary.Load().missingCount > 0 {
+					s.schedulePasses(replica)
+				}
+			}
 			for _, replica := range s.listIncompleteReplicas() {
 				s.schedulePasses(replica)
 			}

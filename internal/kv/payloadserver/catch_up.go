@@ -36,6 +36,7 @@ func (s *Server) handleCatchUp(ctx context.Context, request *wire.CatchUpPayload
 	if own := replica.GetDescriptor().FindReplica(request.NodeId); own.GetReplicaId() != request.Range.FindReplica(request.NodeId).GetReplicaId() {
 		return nil, nil, fmt.Errorf("node %016x has the member {%v} of range %016x, which is not the requested one", request.NodeId, own, request.Range.RangeId)
 	}
+	defer s.needsBackfill.Store(true)
 	for {
 		switch err := s.backfillRange(ctx, replica, true); {
 		case err == nil:

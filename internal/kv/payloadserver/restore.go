@@ -7,8 +7,11 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
@@ -16,6 +19,8 @@ import (
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/payload"
 )
+
+const applyPollInterval = 10 * time.Millisecond
 
 var errTooFewSources = errors.New("too few members have the payload")
 
@@ -26,6 +31,8 @@ type missingPart struct {
 	reference *wire.PayloadReference
 	index     int
 	sources   []payloadclient.Source
+	// wasMarked reports that the key was marked before the survey, so its write may have been in progress.
+	wasMarked bool
 }
 
 // getSpareCount returns how many of the sources may fail before the payload is lost. It is negative if there are too few.
@@ -46,7 +53,12 @@ func (p *missingPart) hasDirectSource() bool {
 
 // restoreParts adds the parts that remain missing to summary. It returns an error if one of them may be restorable.
 func (s *Server) restoreParts(ctx context.Context, descriptor *wire.RangeDescriptor, parts []*missingPart, summary *passSummary) (err error) {
-	isConclusive := s.surveyPeers(ctx, descriptor, parts)
+	for _, part := range parts {
+		part.wasMarked = s.readHolder(part).GetIsMarked()
+	}
+	isConclusive, commitIndex := s.surveyPeers(ctx, descriptor, parts)
+	// The peers free a part when they apply the deletion of its key.
+	isCurrent := sync.OnceValue(func() bool { return s.waitUntilApplied(ctx, descriptor, commitIndex) })
 	slices.SortStableFunc(parts, func(a, b *missingPart) int { return cmp.Compare(a.getSpareCount(), b.getSpareCount()) })
 	failures := concurrent.Map(parts, idleRestoreCount, func(part *missingPart) error { return s.restorePart(ctx, descriptor, part) })
 	for index, part := range parts {
@@ -55,7 +67,12 @@ func (s *Server) restoreParts(ctx context.Context, descriptor *wire.RangeDescrip
 		case !isConclusive || !errors.Is(failure, errTooFewSources):
 			err = cmp.Or(err, failure)
 			summary.missingCount, summary.minSpareCount = summary.missingCount+1, min(summary.minSpareCount, max(part.getSpareCount(), 0))
-		case s.mayBeAbandoned(descriptor, part):
+		case part.wasMarked && !s.hasArrived(descriptor, part):
+			summary.abandonedCount++
+		case s.isStored(descriptor, part):
+		case !isCurrent():
+			summary.missingCount, summary.minSpareCount = summary.missingCount+1, min(summary.minSpareCount, 0)
+		case s.readHolder(part) == nil:
 			summary.abandonedCount++
 		default:
 			summary.missingCount, summary.lostCount, summary.minSpareCount = summary.missingCount+1, summary.lostCount+1, -1
@@ -64,11 +81,32 @@ func (s *Server) restoreParts(ctx context.Context, descriptor *wire.RangeDescrip
 	return err
 }
 
-// mayBeAbandoned reports whether the key of part has been deleted since its listing, or is marked and its bytes never arrived here.
-func (s *Server) mayBeAbandoned(descriptor *wire.RangeDescriptor, part *missingPart) bool {
-	value := mvcc.NewReader(s.config.Engine, 0).Get(engine.DecodeKey(part.holder))
+func (s *Server) readHolder(part *missingPart) *wire.Value {
+	return mvcc.NewReader(s.config.Engine, 0).Get(engine.DecodeKey(part.holder))
+}
+
+// hasArrived reports whether this member has ever stored part, which may since have become corrupt.
+func (s *Server) hasArrived(descriptor *wire.RangeDescriptor, part *missingPart) bool {
 	stored, _ := s.store.FindReference(s.getOwnPart(descriptor, part.reference).GetID()) // The engine reports its own errors.
-	return value == nil || value.IsMarked && stored == nil
+	return stored != nil
+}
+
+func (s *Server) isStored(descriptor *wire.RangeDescriptor, part *missingPart) bool {
+	isStored, _ := s.store.ConfirmStored(s.getOwnPart(descriptor, part.reference), part.holder) // The engine reports its own errors.
+	return isStored
+}
+
+// waitUntilApplied reports whether the replica of descriptor applies index within surveyTimeout.
+func (s *Server) waitUntilApplied(ctx context.Context, descriptor *wire.RangeDescriptor, index uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	replica, err := s.findReplica(descriptor)
+	for err == nil && replica.GetStatus().AppliedIndex < index {
+		if !clock.Sleep(ctx, applyPollInterval) {
+			return false
+		}
+	}
+	return err == nil
 }
 
 func (s *Server) restorePart(ctx context.Context, descriptor *wire.RangeDescriptor, part *missingPart) error {

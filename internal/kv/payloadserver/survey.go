@@ -25,7 +25,9 @@ func (s *Server) handleSurvey(ctx context.Context, request *wire.SurveyPayloadsR
 		return nil, nil, err
 	}
 	response := &wire.SurveyPayloadsResponse{IsStored: make([]bool, len(request.Parts))}
-	if replica := s.host.FindReplica(request.Group); request.Group != 0 && replica != nil {
+	replica := s.host.FindReplica(request.Group)
+	hasReplica := request.Group != 0 && replica != nil
+	if hasReplica {
 		response.Generation = replica.GetDescriptor().Generation
 		// A crash must not take the replica back to a generation under which it could still acknowledge.
 		if err := s.config.Engine.Sync(); err != nil {
@@ -42,12 +44,16 @@ func (s *Server) handleSurvey(ctx context.Context, request *wire.SurveyPayloadsR
 			return nil, nil, err
 		}
 	}
+	if hasReplica {
+		response.CommitIndex = replica.GetStatus().CommitIndex
+	}
 	return response, nil, nil
 }
 
 // surveyPeers sets the sources of parts. It reports whether these include all that a majority,
 // this member included if it votes, will ever acknowledge under a generation below that of descriptor.
-func (s *Server) surveyPeers(ctx context.Context, descriptor *wire.RangeDescriptor, parts []*missingPart) (isConclusive bool) {
+// commitIndex is the highest one among the members that answered.
+func (s *Server) surveyPeers(ctx context.Context, descriptor *wire.RangeDescriptor, parts []*missingPart) (isConclusive bool, commitIndex uint64) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	self := descriptor.FindReplica(s.config.NodeID)
@@ -61,6 +67,9 @@ func (s *Server) surveyPeers(ctx context.Context, descriptor *wire.RangeDescript
 	})
 	for peerIndex, peer := range peers {
 		address, _ := s.config.ResolveAddress(peer.NodeId)
+		if slices.Contains(descriptor.Replicas, peer) {
+			commitIndex = max(commitIndex, responses[peerIndex].GetCommitIndex())
+		}
 		for index, isStored := range responses[peerIndex].GetIsStored() {
 			if part := parts[index]; isStored {
 				part.sources = append(part.sources, payloadclient.Source{Address: address, Index: part.reference.GetFragmentIndex(peer.Slot)})
@@ -69,5 +78,5 @@ func (s *Server) surveyPeers(ctx context.Context, descriptor *wire.RangeDescript
 	}
 	return replication.HasQuorum(descriptor, func(member *wire.ReplicaDescriptor) bool {
 		return member == self || responses[slices.Index(peers, member)].GetGeneration() >= max(descriptor.Generation, 1)
-	})
+	}), commitIndex
 }

@@ -135,6 +135,7 @@ func (m *SurveyPayloadsResponse) CloneVT() *SurveyPayloadsResponse {
 	}
 	r := new(SurveyPayloadsResponse)
 	r.Generation = m.Generation
+	r.CommitIndex = m.CommitIndex
 	if rhs := m.IsStored; rhs != nil {
 		tmpContainer := make([]bool, len(rhs))
 		copy(tmpContainer, rhs)
@@ -522,6 +523,11 @@ func (m *SurveyPayloadsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.HasKey) > 0 {
 		for iNdEx := len(m.HasKey) - 1; iNdEx >= 0; iNdEx-- {
 			i--
@@ -782,6 +788,9 @@ func (m *SurveyPayloadsResponse) SizeVT() (n int) {
 	}
 	if len(m.HasKey) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.HasKey))) + len(m.HasKey)*1
+	}
+	if m.CommitIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1680,6 +1689,25 @@ func (m *SurveyPayloadsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasKey", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

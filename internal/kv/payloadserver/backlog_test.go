@@ -1,0 +1,72 @@
+package payloadserver_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/payloadclient"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+func (f *fixture) getBacklog(index int) *wire.PayloadBacklog {
+	return f.getServer(index).GetBacklog()[f.getReplica(0).GetDescriptor().RangeId]
+}
+
+// catchUpDuringWrite makes node 2 survey a key whose bytes arrive 0.5 s later. Each of its fetches takes 1 s.
+func (f *fixture) catchUpDuringWrite(isMarked bool) {
+	f.Network.SetMessageFaults(memnet.MessageFaults{DelayProbability: 1, MinDelay: time.Second, MaxDelay: time.Second, Matches: func(_, _ string, method rpc.Method) bool {
+		return method == payloadclient.MethodStore || method == payloadclient.MethodFetch
+	}})
+	data := buffer.Allocate(5000)
+	defer data.Release()
+	var writer errgroup.Group
+	writer.Go(func() error {
+		return f.client.KV.CommitPayload(f.t.Context(), kvclient.Put(f.group, []byte("key"), &wire.Value{IsMarked: isMarked}), data)
+	})
+	time.Sleep(500 * time.Millisecond)
+	require.NoError(f.t, f.getServer(0).WaitForMember(f.t.Context(), f.getReplica(0).GetDescriptor(), f.GetNode(2).GetID()))
+	require.NoError(f.t, writer.Wait())
+}
+
+func TestPartThatArrivesDuringAPassIsNotReportedAsLost(t *testing.T) {
+	runFixture(t, nil, func(t *testing.T, f *fixture) {
+		f.dropCalls("node2", payloadclient.MethodStore)
+		f.writePayloads(5000)
+		f.catchUpDuringWrite(true)
+		require.Nil(t, f.getBacklog(2))
+	})
+}
+
+func TestBacklogOfACatchUpEndsWhenTheBytesArrive(t *testing.T) {
+	runFixture(t, nil, func(_ *testing.T, f *fixture) {
+		f.catchUpDuringWrite(false)
+		f.WaitUntil("the backlog has ended", func() bool { return f.getBacklog(2) == nil })
+	})
+}
+
+func TestLaggingMemberReportsNoDeletedPayloadAsLost(t *testing.T) {
+	runFixture(t, nil, func(t *testing.T, f *fixture) {
+		f.dropCalls("node2", payloadclient.MethodStore)
+		f.writePayloads(5000)
+		time.Sleep(500 * time.Millisecond)
+		f.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(_, address string, method rpc.Method) bool {
+			return method == payloadclient.MethodFetch || address == "node2" && method.Class != rpc.ClassControl
+		}})
+		require.NoError(t, f.client.KV.CommitByGroup(t.Context(), []*wire.Operation{kvclient.Delete(f.group, f.payloads[0].getKey())}))
+		f.waitForParts(0, 0)
+		f.waitForParts(1, 0)
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 1, f.getBacklog(2).GetMissingCount())
+		require.Zero(t, f.getBacklog(2).GetLostCount())
+
+		f.dropCalls("")
+		f.WaitUntil("the backlog has ended", func() bool { return f.getBacklog(2) == nil })
+	})
+}
