@@ -39,6 +39,8 @@ An independent test added 0.3 s to each direction of every link. Six of eight fi
 
 **Fix** (`kvclient/subscription_extension.go`). After three renewals of 0.35 s or more, or one in a known overload, a subscriber stores three times that duration, at most 5 s, in its registration. The leader adds it to each grant, and its successors to their wait. Three fast renewals end it. A grant is used only until 8 s after the session's last heartbeat began, because the key ends with the session. A subscriber that can use none acknowledges changes by its expiry, or its renewals would block the writers for good.
 
+That test's script then had no error in one run each at 0.3, 0.4, 0.5 and 0.7 s. First writes took 7, 14, 16 and 21 s, and to open and read a file took 17 to 65 s. From about 1 s, a heartbeat takes too long for any grant.
+
 Answering without a subscription was rejected by reasoning: page reads, `lseek` and `SETATTR` need one.
 
 **Cost.** A writer waits up to 6.7 s for a mount that fails while it is that slow, or seconds afterwards. For 6.15 s after a failover, instead of 1.15 s, each write scans its file's registrations. That was not timed. While a truncation waits for over 1.85 s, a splice on its own mount can end in zeros, as it could behind a slow live subscriber.
@@ -67,6 +69,8 @@ Seeds 33 and 35 ran for 20 minutes at 48617d3, on 8 cores that were 1 to 4% idle
 Of seed 35's calls, 115 fell in five minutes in which the hypervisor took up to 34% of those cores, and 6 in a second in which an unrelated `fdatasync` took 160 ms. Most others had neither. A young mount's CPU profile showed no dominant cost.
 
 Later runs of both seeds had 7 such calls each, of up to 2.3 s. They had two causes beside the load: [old mounts collected garbage without pause](t111-old-mounts-collect-garbage.md), and [lookups scanned `/proc` under that lock](t112-lookups-scan-proc.md).
+
+Two tests of buffered reads gave `EIO` in an emulated Linux 6.1 guest on an overloaded host. That was not reproduced. Late grants would explain it, and so would two timeouts that are still fixed: `pageReadCycleDelay` and `kernelTimeout`.
 
 ## Tests
 
