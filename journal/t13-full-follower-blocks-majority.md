@@ -21,6 +21,6 @@ The argument in full: A and B have acknowledged writes that C cannot hold, and t
 | After deleting its copies of chunks | Those chunks have one live copy while B is down, and none if only B and C had them. A disk that rows have filled gains nothing. |
 | Because A and B had refused what C could not hold | One absent node stops the writes of a live majority, and another program can still take C's space meanwhile. |
 
-One run on real processes agrees. C had a disk of 64 MiB and missed 96 MB of small files in eight directories. After B was killed, reads failed in two of them and deletions in four. When C's disk grew, all worked again within 7 s, without a restart or a wrong byte. That run also found T100.
+Runs on real processes agree. C had a disk of 64 MiB and missed 96 MB of small files in eight directories. After B was killed, reads failed in two of them and deletions in four. When C's disk grew, all worked again within 7 s, without a restart or a wrong byte. That run also found T100. In a second run five ranges were unavailable and the calls failed in all eight directories, until 9 s after the disk grew.
 
 **Tests.** `TestFullFollowerCatchesUpWhenTheMajorityNeedsIt`, `TestSnapshotNeedsTheSpaceForItsInstallation`, `TestSnapshotsThatFitOnlyAloneAllComplete`, `TestBackfillLeavesSpaceForLogEntries`.
