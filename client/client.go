@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	iofs "io/fs"
 	"log/slog"
@@ -119,6 +120,9 @@ func Wait(ctx context.Context, clientConfig Config, paths ...string) error {
 func convertError(err error) error {
 	if errno := fs.GetErrno(err); errno != syscall.EIO {
 		return errno
+	}
+	if errors.Is(err, rpc.ErrClosed) {
+		err = iofs.ErrClosed
 	}
 	return fmt.Errorf("%w: %w", syscall.EIO, err)
 }

@@ -69,7 +69,7 @@ func (f *File) Name() string { return f.path }
 func (f *File) runCall(operation string, call func() error) error {
 	f.closeMutex.RLock()
 	defer f.closeMutex.RUnlock()
-	if f.isClosed {
+	if f.isClosed || f.client.lifetime.Err() != nil {
 		return &iofs.PathError{Op: operation, Path: f.path, Err: iofs.ErrClosed}
 	}
 	if err := f.ctx.Err(); err != nil {

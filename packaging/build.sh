@@ -15,7 +15,7 @@ ln -s ../bin/nereid "$root/usr/sbin/mount.nereid"
 install -D -m 644 -t "$root/usr/lib/systemd/system" "$source"/*.service
 install -D -m 644 "$source/logrotate" "$root/etc/logrotate.d/nereid"
 install -D -m 644 -t "$root/usr/share/doc/nereid" "$source"/../*.md
-cp -r --no-preserve=mode "$source/../docs" "$root/usr/share/doc/nereid"
+cp -r --no-preserve=mode "$source/../docs" "$source/../examples" "$root/usr/share/doc/nereid"
 "$program" completion bash | install -D -m 644 /dev/stdin "$root/usr/share/bash-completion/completions/nereid"
 "$program" completion zsh | install -D -m 644 /dev/stdin "$root/usr/share/zsh/vendor-completions/_nereid"
 "$program" completion fish | install -D -m 644 /dev/stdin "$root/usr/share/fish/vendor_completions.d/nereid.fish"

@@ -56,13 +56,13 @@ groups:
   - name: nereid-nodes
     rules:
       - alert: NereidNodeFull
-        expr: nereid_disk_available_bytes < 16 * 2^20
+        expr: nereid_disk_available_bytes < 16 * 2^20 or (nereid_disk_engine_available_bytes < 16 * 2^20 and nereid_disk_engine_capacity_bytes > 0)
         labels: {severity: critical}
         annotations:
           summary: "Node {{ $labels.instance }} is full, so large writes to its ranges fail with ENOSPC."
           action: Delete files, free space on its disk, or add a node.
       - alert: NereidNodeNearlyFull
-        expr: nereid_disk_available_bytes / nereid_disk_capacity_bytes < 0.1
+        expr: nereid_disk_available_bytes / nereid_disk_capacity_bytes < 0.1 or nereid_disk_engine_available_bytes / nereid_disk_engine_capacity_bytes < 0.1
         for: 10m
         labels: {severity: warning}
         annotations:

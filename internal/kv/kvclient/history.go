@@ -19,7 +19,7 @@ var ErrStateLost = errors.New("the cluster has been restored to an earlier state
 
 // isPermanent reports an error with which every later call fails too.
 func isPermanent(err error) bool {
-	return errors.Is(err, rpc.ErrRevoked) || errors.Is(err, ErrStateLost)
+	return errors.Is(err, rpc.ErrRevoked) || errors.Is(err, rpc.ErrClosed) || errors.Is(err, ErrStateLost)
 }
 
 // observedHistory holds the last command that the client has seen of each interval of groups. A nil one records nothing.

@@ -86,7 +86,7 @@ func (c *Client) SettleInBackground(transaction *wire.Transaction) {
 	})
 }
 
-// WaitUntilSettled is a Settle that outlasts any outage. It fails only when ctx ends, the credential is revoked, or with ErrStateLost.
+// WaitUntilSettled is a Settle that outlasts any outage. It fails only when ctx ends, the client is closed or revoked, or with ErrStateLost.
 func (c *Client) WaitUntilSettled(ctx context.Context, anchorGroup uint64, id *wire.RequestID) (*wire.Outcome, error) {
 	for retry := (retryState{}); ; {
 		if err := retry.wait(ctx); err != nil {

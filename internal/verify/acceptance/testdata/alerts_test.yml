@@ -30,3 +30,14 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing", severity="critical"})', eval_time: 10m, exp_samples: [{labels: "{}", value: 1}]}
       - {expr: 'count(ALERTS{alertstate="firing", severity="critical"})', eval_time: 40m, exp_samples: [{labels: "{}", value: 1}]}
+  # Only the second node has its engine on a separate device, which is full.
+  - interval: 1m
+    input_series:
+      - {series: 'nereid_disk_engine_available_bytes{instance="first"}', values: 0x20}
+      - {series: 'nereid_disk_engine_capacity_bytes{instance="first"}', values: 0x20}
+      - {series: 'nereid_disk_engine_available_bytes{instance="second"}', values: 0x20}
+      - {series: 'nereid_disk_engine_capacity_bytes{instance="second"}', values: 1000000000x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing", alertname=~".*Full"})
+        eval_time: 15m
+        exp_samples: [{labels: '{instance="second"}', value: 2}]
