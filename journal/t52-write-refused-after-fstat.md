@@ -10,7 +10,7 @@
 
 **A second fix** (`appendbarrier.go`). The inflation of a cut-off mount cannot wait for the lock, so another test saw a file's only writer fail after an outage of 2 s. The former size is now unambiguous if one request held the lock throughout. Otherwise the mount takes the lock afterwards and queues a RELEASE, and later requests are unambiguous. The ID of its own LSEEK would not do: `flush_bg_queue` numbers an asynchronous write only when that gets a slot.
 
-**A third fix.** A raise that has timed out on the lock gets that barrier too, and a pause of the mount no longer counts toward the timeout. A barrier waits up to 1 s for one of the 128 threads. A `stat` waits for the pending barriers, because its caller's write could otherwise get the lock first. After a refusal, it also waits for the end of an ambiguity that has no barrier. Each wait ends after 1 s, because a permission check can hold the lock.
+**A third fix.** A raise that has timed out on the lock gets that barrier too, and a pause of the mount no longer counts toward the timeout. A barrier waits up to 1 s for one of the 128 threads. A `stat` waits for the pending barriers, because its caller's write could otherwise get the lock first. After a refusal, it also waits for the end of an ambiguity that has no barrier. Each wait ends after 1 s, because a permission check can hold the lock. An independent test saw `setxattr` wait so for the barrier of its own raise, so a request skips those that have timed out since its arrival.
 
 **A related refusal**, found by an independent test of the mount: after one `RWF_APPEND` and an `ftruncate`, 216 of 300 io_uring overwrites with reused entries gave `ESTALE`. Every size of the last second counted as the start of a possible append. One that a SETATTR has replaced no longer does (`TestRingOverwriteWithReusedEntrySucceedsAfterOwnExtension`).
 

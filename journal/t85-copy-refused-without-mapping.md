@@ -13,6 +13,8 @@
 | A count of 0 for the second request | Not built. A `write` that is mistaken for it would seem to succeed. |
 | `EINTR` for the second request | Chosen. A `write` gets it only if a signal has ended the copy in between, or if it races with the copy on the same descriptor and offset. |
 
+An independent test found that a store to a mapping of the source made the first request pass as a `write`, so that the copy mixed versions. A source that may be dirty now counts as changed (`TestUninspectableCopyOfDirtySourceTakesOneCommit`).
+
 **What remains.** `EINVAL` if the copied bytes change during the call. The request can then mix versions, and the mount cannot replace its data, because it may be a `write`.
 
 **Cost.** Such a copy moves 64 KiB in each call, and reads its source three times. That was not timed.

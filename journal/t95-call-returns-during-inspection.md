@@ -12,6 +12,10 @@
 
 **Fix** (`callgate.go`). From before it inspects a thread until it has used the buffer, a request excludes the replies that can end a call of that thread. A reply counts until it has been written, because only that wakes the thread. Any read request within a call whose buffer has been filled repeats its part of that buffer.
 
+With the gate alone, the test of the first symptom failed once in 60 runs. By the kernel's source, `task_current_syscall` still shows the call of a thread in `TASK_WAKING`. So a request that would use a buffer waits until `status` shows the thread asleep, and inspects it again.
+
+An independent test found that the repetition gave an AIO read wrong bytes if the segments of a `preadv` overlap. Such a buffer is no longer repeated (`TestAsynchronousReadGetsNoBytesOfOverlappingSegments`), so that call can still mix versions.
+
 Requiring the exact length of the call's first request was not built. An asynchronous request can have that too.
 
 **What remains**, by reading. A thread that blocks again between its last reply and its return still shows that call.

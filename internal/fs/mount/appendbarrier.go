@@ -59,8 +59,11 @@ func (c nodeCache) queueRelease(ambiguous *ambiguousSize) {
 }
 
 // waitForAppendBarriers precedes the reply to a stat. A permission check can hold the inode lock that they need, so each times out once.
-func (c nodeCache) waitForAppendBarriers() {
-	earlierSizes := c.appends.getOffsets().ambiguous
+// A raise that has timed out since arrival was read may have been waiting for this request, and so would its barrier.
+func (c nodeCache) waitForAppendBarriers(arrival appendOffsets) {
+	earlierSizes := slices.DeleteFunc(slices.Clone(c.appends.getOffsets().ambiguous), func(a *ambiguousSize) bool {
+		return a.followsTimeout.Load() && !slices.Contains(arrival.ambiguous, a)
+	})
 	isAwaited := func(a *ambiguousSize) bool {
 		return a.delaysStats.Load() && a.barrierID.Load() == 0 && slices.Contains(earlierSizes, a)
 	}

@@ -50,6 +50,8 @@ type ambiguousSize struct {
 	barrierID atomic.Uint64
 	// delaysStats reports that waitForAppendBarriers waits for the barrier or the expiry.
 	delaysStats atomic.Bool
+	// followsTimeout reports that the raise has waited for the inode lock in vain.
+	followsTimeout atomic.Bool
 }
 
 // selectForRequest omits the ambiguous sizes that cannot be those of the request with requestID.

@@ -84,6 +84,7 @@ func (c nodeCache) runBetweenAppends(raise func()) {
 		}
 	}
 	ambiguous = c.appends.recordUnlockedRaise(c.appends.hasUnknownWriter.Load())
+	ambiguous.followsTimeout.Store(true)
 	raise()
 	c.server.cacheTasks.StartTask(func() {
 		select {

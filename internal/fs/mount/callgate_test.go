@@ -105,3 +105,30 @@ func TestLongReadBesideAsynchronousReadIsOneSnapshot(t *testing.T) {
 		assert.True(t, bytes.HasPrefix(data[asynchronousOffset:], asynchronousData))
 	}
 }
+
+func TestAsynchronousReadGetsNoBytesOfOverlappingSegments(t *testing.T) {
+	const asynchronousLength = 4096
+	firstServed, asynchronousServed := newEvent(), newEvent()
+	schedule := func(input *fuse.ReadIn, serve func()) {
+		if input.Offset == asynchronousLength {
+			firstServed.wait(t, "first request of preadv")
+			defer asynchronousServed.signal()
+		} else if input.Offset > 0 {
+			firstServed.signal()
+			asynchronousServed.wait(t, "asynchronous request")
+		}
+		serve()
+	}
+	mounts := startInterceptedPair(t, func(handler fuse.RawFileSystem) fuse.RawFileSystem { return readScheduler{handler, schedule} })
+	data, asynchronousData, segment := generateBytes(3*mebibyte), make([]byte, asynchronousLength), make([]byte, mebibyte)
+	writeFile(t, mounts[1]+"/file", data)
+	descriptor := openFile(t, mounts[0]+"/file", unix.O_RDONLY|unix.O_DIRECT)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	contextID, destroyContext := createAIOContext(t)
+	defer destroyContext()
+	collectResults := submitAIO(t, contextID, asyncRequest{descriptor: descriptor, data: asynchronousData, offset: asynchronousLength})
+	assert.Equal(t, len(data), getLength(t)(unix.Preadv(descriptor, [][]byte{segment, segment, segment}, 0)))
+	require.Equal(t, []int{asynchronousLength}, collectResults())
+	require.True(t, bytes.HasPrefix(data[asynchronousLength:], asynchronousData))
+}

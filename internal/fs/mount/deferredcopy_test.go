@@ -272,3 +272,12 @@ func TestUninspectableWriteContinuesShortCopy(t *testing.T) {
 	}))
 	requireContent(t, c.path, append([]byte{0}, sourceContent[:length+10]...))
 }
+
+func TestUninspectableCopyOfDirtySourceTakesOneCommit(t *testing.T) {
+	c, sourceContent := prepareLongUninspectableCopy(t)
+	_, sourceMapping := mapForWriting(t, c.path+".source", 1)
+	c.afterCopy.Store(new(func() { copyInKernel(t, sourceMapping, []byte{^sourceContent[0]}) }))
+	length, _ := unix.CopyFileRange(c.source, new(int64), c.destination, new(int64(1)), len(sourceContent), 0)
+	require.LessOrEqual(t, length, mount.PipePageCount*os.Getpagesize())
+	require.Equal(t, int64(max(8, length+1)), getStatus(t, c.path).Size)
+}

@@ -135,13 +135,9 @@ func (s *server) findFileMove(header *fuse.InHeader) *fileMove {
 func (s *server) answerMoveLookup(ctx context.Context, move *fileMove, parent *node, name string, out *fuse.EntryOut) error {
 	file := move.file
 	if move.oldName == (nodeName{parent.id, name}) {
-		// The kernel must discard the attributes, which it cannot if they create its inode.
-		if s.nodes.findBinding(move.oldName) != file || !s.connection.invalidateNode(file.id, -1, 0) {
+		if s.nodes.findBinding(move.oldName) != file || !s.answerWithCachedFile(file, out) {
 			return unix.ENOMEM // It fails the move, and detaches no entry.
 		}
-		s.nodes.addReference(file)
-		out.NodeId = file.id
-		encodeAttributes(&out.Attr, file, file.lastAttributes.Load())
 		return nil
 	}
 	if name != getTemporaryName(file) {
@@ -150,4 +146,15 @@ func (s *server) answerMoveLookup(ctx context.Context, move *fileMove, parent *n
 		}
 	}
 	return unix.ENOENT
+}
+
+// answerWithCachedFile reports false if the kernel has no inode for file, and so could not discard the attributes.
+func (s *server) answerWithCachedFile(file *node, out *fuse.EntryOut) bool {
+	if !s.connection.invalidateNode(file.id, -1, 0) {
+		return false
+	}
+	s.nodes.addReference(file)
+	out.NodeId = file.id
+	encodeAttributes(&out.Attr, file, file.lastAttributes.Load())
+	return true
 }

@@ -43,6 +43,10 @@ func (s *server) attemptLookup(ctx context.Context, header *fuse.InHeader, paren
 	move := bound.findMove(nodeName{parent.id, name})
 	attributes, err := s.lookUpName(ctx, header.Pid, parent, name, bound)
 	s.formerParents.Delete(header.Pid)
+	// df finds a temporary name in the mount table.
+	if bound != nil && bound.isRegular && fs.GetErrno(err) == syscall.ENOENT && name == getTemporaryName(bound) && s.answerWithCachedFile(bound, out) {
+		return nil
+	}
 	if move = cmp.Or(move, bound.findMove(nodeName{parent.id, name})); move != nil && s.waitForMove(ctx, parent, move) {
 		s.answerWithMovedDirectory(header.Pid, parent, bound, out)
 		return nil

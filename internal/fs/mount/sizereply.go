@@ -71,7 +71,7 @@ func (s *server) readAttributes(ctx context.Context, threadID uint32, target *no
 	case isSeek:
 		return cache.prepareSeekReply(ctx, attributes)
 	default:
-		defer cache.waitForAppendBarriers()
+		defer cache.waitForAppendBarriers(cache.appends.getOffsets())
 		return attributes, cache.prepareStatReply(ctx, attributes)
 	}
 }

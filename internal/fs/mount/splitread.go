@@ -124,7 +124,7 @@ func (s *server) beginSplitRead(input *fuse.ReadIn, handle *fileHandle, request 
 	for snapshotCount := 1; ; snapshotCount++ {
 		split := &splitCall{call: call, handleID: input.Fh, isRead: true, offset: request.Offset, endOffset: request.Offset + call.Length}
 		length, err := split.readSnapshot(ctx, handle.file, destination, mayFill)
-		if err == nil && split.isFilled {
+		if err == nil && split.isFilled && !call.HasOverlappingSegments() {
 			fill.inode, fill.offset, fill.filledLength, fill.threadStartTime = request.Inode, split.offset, split.filledLength, caller.ReadStartTime(request.ThreadID)
 		}
 		if err == nil {

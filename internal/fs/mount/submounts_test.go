@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -172,6 +173,11 @@ func TestBindMountsOnFilesSurviveRemoteRenames(t *testing.T) {
 		}
 		require.NoError(t, errors.Join(unix.Rename(remotePath+"/b", remotePath+"/directory/c"), unix.Rename(remotePath+"/a", remotePath+"/b")))
 		_ = repeatCall(t, func() error { return unix.Access(localPath+"/"+firstName, unix.F_OK) })
+		listed, err := mountinfo.GetMounts(mountinfo.PrefixFilter(localPath))
+		require.NoError(t, err)
+		for _, submount := range listed {
+			_ = unix.Statfs(submount.Mountpoint, new(unix.Statfs_t)) // As df does.
+		}
 		requireContent(t, localPath+"/b", []byte("/a"))
 		requireContent(t, localPath+"/directory/c", []byte("/b"))
 		require.ErrorIs(t, repeatCall(t, func() error { return unix.Access(localPath+"/a", unix.F_OK) }), unix.ENOENT)

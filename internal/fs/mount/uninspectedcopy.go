@@ -48,7 +48,8 @@ func (w *directWrite) checkUninspectedCopy() error {
 	ctx.header = &w.input.InHeader
 	defer s.endRequest(ctx, ctx.header)
 	isEqual, version, err := w.compareWithSource(ctx, &deferred, source.file)
-	if err == nil && !isEqual && version == deferred.sourceVersion {
+	// The kernel also splices the stores to a mapping of the source that have no version yet.
+	if err == nil && !isEqual && version == deferred.sourceVersion && !source.node.cache.mayHaveDirtyPages() {
 		return nil
 	}
 	w.cache.deferredCopies.Delete(destination)

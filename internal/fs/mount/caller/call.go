@@ -85,6 +85,11 @@ func (i *Inspector) FindCall(request Request) (Call, error) {
 		return single, nil
 	}
 	call, err := i.inspectCall(request, single)
+	if err == nil && call.segments != nil {
+		if err = i.waitUntilAsleep(request.ThreadID); err == nil {
+			call, err = i.inspectCall(request, single)
+		}
+	}
 	if errors.Is(err, ErrNotInspectable) {
 		return single, err
 	}

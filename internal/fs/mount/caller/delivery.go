@@ -104,6 +104,11 @@ func hasMappedSegment(threadID uint32, segments []unix.RemoteIovec) (bool, error
 // DeliverRead stores data, the reply to request, in the buffer of the blocked read call that has made
 // request, if that buffer is a shared mapping. It can block in a page fault on a file of the mount.
 func (i *Inspector) DeliverRead(request Request, data []byte) error {
+	return i.deliverToCall(request, data, false)
+}
+
+// deliverToCall inspects the thread again before it stores anything, unless it follows waitUntilAsleep.
+func (i *Inspector) deliverToCall(request Request, data []byte, wasAsleep bool) error {
 	blockedCall, err := i.readSystemCall(request.ThreadID)
 	if err != nil {
 		return ignoreNotInspectable(err)
@@ -116,6 +121,12 @@ func (i *Inspector) DeliverRead(request Request, data []byte) error {
 		return ignoreNotInspectable(classifyError("the mappings of a reader", err))
 	} else if !isMapped {
 		return nil
+	}
+	if !wasAsleep {
+		if err := i.waitUntilAsleep(request.ThreadID); err != nil {
+			return ignoreNotInspectable(err)
+		}
+		return i.deliverToCall(request, data, true)
 	}
 	offset, err := arguments.readOffset(request.ThreadID)
 	if err == nil {

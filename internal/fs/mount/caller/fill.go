@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,18 @@ import (
 func (c *Call) IsSameCall(other *Call) bool {
 	return c.threadID == other.threadID && c.isWrite == other.isWrite &&
 		c.completedCallCount == other.completedCallCount && slices.Equal(c.segments, other.segments)
+}
+
+// HasOverlappingSegments reports whether the buffer of c has one address at several positions.
+func (c *Call) HasOverlappingSegments() bool {
+	var endAddress uintptr
+	for _, segment := range slices.SortedFunc(slices.Values(c.segments), func(a, b unix.RemoteIovec) int { return cmp.Compare(a.Base, b.Base) }) {
+		if segment.Len > 0 && segment.Base < endAddress {
+			return true
+		}
+		endAddress = max(endAddress, segment.Base+uintptr(segment.Len))
+	}
+	return false
 }
 
 // StoreAt copies data to position in the buffer of a read call, which must not return meanwhile.

@@ -2,6 +2,7 @@ package caller
 
 import (
 	"math"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -31,7 +32,7 @@ func (i *Inspector) FindPositionUse(request Request) (use PositionUse, _ error) 
 		return err == nil && (blockedCall.isRingWorker || blockedCall.number == unix.SYS_IO_URING_ENTER)
 	})
 	var others []submission
-	var hasMatchingWrite bool
+	var matchingWrites []submission
 	for _, candidate := range submissions {
 		switch {
 		case candidate.isTruncation || candidate.isRead == request.IsWrite:
@@ -43,19 +44,29 @@ func (i *Inspector) FindPositionUse(request Request) (use PositionUse, _ error) 
 			candidateUse := candidate.findUse(request)
 			if candidateUse != PositionUnused && request.IsWrite && !candidate.hasFixedFile {
 				// Its position and its bytes fit. An entry with an explicit offset that fits too may have completed.
-				hasMatchingWrite = true
-			} else if candidateUse == PositionUnused && candidate.mayHaveUnknownBuffer(request) {
+				matchingWrites = append(matchingWrites, candidate)
+			} else if candidateUse == PositionUnused && candidate.mayHaveUnknownBuffer(request) && !i.isBlockedInAIO(request.ThreadID) {
 				candidateUse = PositionUsedOnce
 			}
 			use = max(use, candidateUse)
 		}
 	}
 	for _, candidate := range others {
-		if use != PositionUnused && (!hasMatchingWrite || isAppendWith(request, candidate.flags)) && candidate.findUse(request) != PositionUnused {
+		if use != PositionUnused && (!slices.ContainsFunc(matchingWrites, candidate.isLikelyBefore) || isAppendWith(request, candidate.flags)) && candidate.findUse(request) != PositionUnused {
 			return PositionUnused, nil
 		}
 	}
 	return use, ignoreNotInspectable(err)
+}
+
+// isLikelyBefore reports whether other is within half a ring after s. Programs fill the entries in circular order.
+func (s submission) isLikelyBefore(other submission) bool {
+	return (other.index-s.index+s.entryCount)%s.entryCount <= s.entryCount/2
+}
+
+func (i *Inspector) isBlockedInAIO(threadID uint32) bool {
+	blockedCall, err := i.readSystemCall(threadID)
+	return err == nil && slices.Contains([]int64{unix.SYS_IO_SUBMIT, unix.SYS_IO_GETEVENTS, unix.SYS_IO_PGETEVENTS}, blockedCall.number)
 }
 
 // isBlockedInRead applies the test of FindCall, which does not inspect a short read.

@@ -51,6 +51,8 @@ type submission struct {
 	// offset is the size of a truncation.
 	offset int64
 	flags  uint32
+	// index is that of the entry in a ring whose mapping has entryCount of them.
+	index, entryCount int
 }
 
 // listSubmissions returns those that a thread in blockedCall may be running. usesRing
@@ -113,7 +115,8 @@ func listRingSubmissions(threadID uint32) (submissions []submission, hasRing boo
 
 func decodeRingEntries(entries []byte) (submissions []submission) {
 	order := binary.NativeEndian
-	for entry := range slices.Chunk(entries, entryLength) {
+	for index := range len(entries) / entryLength {
+		entry := entries[index*entryLength:]
 		switch opcode := entry[0]; opcode {
 		case ringRead, ringReadFixed, ringReadVector, ringWrite, ringWriteFixed, ringWriteVector, ringWriteVectorFixed, ringTruncate:
 			submissions = append(submissions, submission{
@@ -121,6 +124,7 @@ func decodeRingEntries(entries []byte) (submissions []submission) {
 				address: order.Uint64(entry[16:]), length: uint64(order.Uint32(entry[24:])), flags: order.Uint32(entry[28:]),
 				isVector: opcode == ringReadVector || opcode == ringWriteVector || opcode == ringWriteVectorFixed,
 				isRead:   opcode == ringRead || opcode == ringReadFixed || opcode == ringReadVector, isTruncation: opcode == ringTruncate,
+				index: index, entryCount: len(entries) / entryLength,
 			})
 		}
 	}

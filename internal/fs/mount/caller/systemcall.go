@@ -73,6 +73,21 @@ func (i *Inspector) readSystemCall(threadID uint32) (systemCall, error) {
 	}
 }
 
+// waitUntilAsleep must precede an inspection whose result is used to reach the buffer of a call.
+// A thread that a reply has woken shows its former call until a processor has queued it (TASK_WAKING).
+func (i *Inspector) waitUntilAsleep(threadID uint32) error {
+	for deadline := time.Now().Add(blockTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		var buffer [256]byte // The state is on the third line.
+		if status, err := i.readCachedFile(threadFile{threadID, "status"}, buffer[:]); err != nil || !bytes.Contains(status, []byte("\nState:\tR")) {
+			return err
+		}
+		if _, err := i.readSystemCall(threadID); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("thread %d did not sleep within %s", threadID, blockTimeout)
+}
+
 func parseSystemCall(content []byte) (systemCall, error) {
 	// An io_uring worker has no stack pointer or program counter, and shows the registers of the thread that started it.
 	if bytes.HasSuffix(content, []byte(" 0x0 0x0\n")) {
