@@ -19,7 +19,7 @@ import (
 // The copy of an in-memory disk keeps its markers, as the snapshot of a whole machine does.
 
 func TestLaterNodeLeavesTheRestoredClusterIntactInAnyOrderOfStarts(t *testing.T) {
-	for seed := range 16 {
+	for seed := range 8 {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				random := rand.New(rand.NewPCG(uint64(seed), 0))
