@@ -19,8 +19,12 @@ With the first two fixes, the script showed 2 events in 16 partitions. With all 
 
 **Rejected**, by reasoning. Without an inflation, nothing would need a lowering after an outage, but a fault beyond the cached size gives `SIGBUS` without any request or event. Answering the held writeback lets `munmap` return before the commit. Holding one of the mount's own, far beyond the end, needs the inflated size first.
 
-**Cost.** Each read and splice passes a fanotify mark that ignores it, which was not measured. A barrier takes a thread and a group. A call behind it starts its own timeout only afterwards.
+**Cost.** Each read and splice passes a fanotify mark that ignores it, which was not measured. A barrier takes a thread and a group. A call behind it starts its own timeout only afterwards: in a lasting outage, `sendfile` failed after 72 s.
 
 **What remains.** A lowering that waits for a page read throughout an outage keeps its size until the refresh after it. Its `stat` cannot be ended, and zeroes the rest of the page whenever it gets that. Failing the read does not help, because the kernel repeats it once, and the same thread takes the page lock again before the `stat`. A splice that waits for its destination has passed the barrier. The first version showed it zeros if its next page was the locked last one. The expiry now looks for such a call in the processes that have opened the file, and keeps the old size meanwhile. It misses an uninspectable caller, io_uring and an inherited descriptor, because it has no time to scan all threads.
+
+A mount that is killed behind a barrier releases the waiting splices at the inflated size, so they can end in zeros. Keeping the group until the exit of the last thread was tried. The page outlasted the process in 1 of 4 runs, and 2 hung in `fsnotify_destroy_group`, because the group of the filesystem's mark waits for the calls that the barrier blocks. No thread may therefore hold both groups.
+
+With the barrier, 1 of 21 runs of the script loaded a single zero, at a load average above 200. Its cause was not found.
 
 **Tests.** `TestPageReadRenewsTheSubscriptionBeforeEachLowering`, `TestDelayedRefreshKeepsAppendsOfAnOutage` and `TestNoChangeIsAcknowledgedByExpiryDuringALowering` force the first three causes, `TestIsolatedMountWithDirtyLastPageInflatesItsSizeAndBlocksSplices`, `TestSpliceThatWaitsForItsPipeDoesNotEndInZeros` and `TestSpliceThatPrecedesTheBarrierDoesNotEndInZeros` the fourth, and `TestRaiseWaitsForTheHeldWritebackOfAnUnstablePage` the fifth. `TestLoweringThatOutlastsAnOutageHidesNoAppend` is the expected failure.

@@ -78,8 +78,9 @@ type server struct {
 	lacksHandles atomic.Bool
 	// transferCount counts the direct READ and WRITE requests in service.
 	transferCount atomic.Int32
-	// hasSpliceBarriers is set by enableSpliceBarriers.
+	// hasSpliceBarriers is set by enableSpliceBarriers, after filesystemGroup, the descriptor of its fanotify group.
 	hasSpliceBarriers atomic.Bool
+	filesystemGroup   int
 
 	heldWriteBytes          atomic.Int64
 	uninspectedRequestCount atomic.Uint64

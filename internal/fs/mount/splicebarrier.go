@@ -40,6 +40,7 @@ func (s *server) enableSpliceBarriers() {
 	if err != nil {
 		return
 	}
+	s.filesystemGroup = group
 	context.AfterFunc(s.ctx, func() { _ = unix.Close(group) })
 	cache := s.getCache(s.nodes.findNode(fuse.FUSE_ROOT_ID))
 	s.hasSpliceBarriers.Store(cache.callOwnMount(&ownCall{readsAttributes: true}, unix.O_RDONLY, func(root int) error {
@@ -68,6 +69,11 @@ func (c nodeCache) blockSplices() bool {
 		defer spliceBarrierSlots.Release(1)
 		// No other thread may have the group, which lasts until its last descriptor is closed.
 		c.callOwnMount(&ownCall{}, unix.O_RDONLY, func(descriptor int) error {
+			// The end of that group waits for the blocked calls (fsnotify_destroy_group), so a killed thread must not hold both.
+			if s.ctx.Err() != nil {
+				return s.ctx.Err() // Another file may have its number.
+			}
+			_ = unix.Close(s.filesystemGroup)
 			group, err := openPermissionGroup()
 			if err != nil {
 				return fmt.Errorf("create a fanotify group: %w", err)
