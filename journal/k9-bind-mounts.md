@@ -18,6 +18,7 @@
 
 - A mount on a file with several links, or whose old directory has been removed, or that is not regular. One that another namespace has made within the last second. Without `CAP_SYS_ADMIN` one in the mount's own namespace, and any on a read-only mount.
 - A local `rmdir` or replacement of the former parent before either name is looked up, and a mount on a file whose directory is itself a bind mount. An independent test found both, and no fix has been tried. It also found that `df` detached a mount at its temporary name, which now resolves.
+- Several renames in a row while processes poll their names: 8 of 397 batches in an independent test, for a cause that is not established. That test also lost the mount on a file in 2 of 964 single renames, with `EEXIST` from the own rename. A move to the current name is now skipped, which has no forced test.
 - A late revalidation that the mount cannot recognize.
 - Mounts in a namespace without an inspectable process, as for a sidecar, or made since a search that has just ended. No request shows them. Moving every directory would give `EINTR` after each remote rename.
 

@@ -74,6 +74,10 @@ func (s *server) startFileMove(file *node, newName nodeName) {
 		return
 	}
 	move := &fileMove{file, s.nodes.getName(file), newName}
+	if move.oldName == newName { // Another move has just ended.
+		s.submounts.movingNodes.Delete(file)
+		return
+	}
 	s.submounts.startedMoveCount.Add(1)
 	s.cacheTasks.StartTask(func() {
 		defer s.submounts.endedMoveCount.Add(1)
