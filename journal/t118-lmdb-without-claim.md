@@ -6,7 +6,7 @@
 
 **Fix.** The first page read of such a descriptor claims the mapping, if its process has mapped the file for writing. Later lock calls on other mounts get `ENOLCK`. If another mapping took the claim between the lock and the fault, the fault fails: `fuse_file_mmap` sends no request, so nothing earlier can.
 
-It applies only to a descriptor whose only lock so far is a shared one after a conflict of an exclusive one. The first version also failed a program that had since released that lock, as an independent test showed. Applying it to every shared lock was rejected: SQLite locks again and gets an error there, and programs that store to different bytes under a shared lock are correct on several mounts.
+It applies only to a descriptor whose first lock is a shared one after a conflict of an exclusive one. The claim checks the locks that its owner holds at the fault: an independent test broke a version that checked that first lock, and one that forgot it at the next. Applying it to every shared lock was rejected: SQLite locks again and gets an error there, and programs that store to different bytes under a shared lock are correct on several mounts.
 
 **Cost.** One inspection and one transaction at that first fault, not timed. A descriptor with that sequence and a read-only mapping is inspected at each page read. An uninspectable one is presumed to map for writing.
 

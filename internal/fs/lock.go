@@ -241,8 +241,10 @@ func (file *File) ClaimMapping(ctx context.Context, lock Lock) error {
 			if !table.HasOwner(request.Owner) {
 				return table, nil
 			}
-			if table.SharesLockWithOtherMapping(request, lock.MappingID) {
-				return nil, file.newMappingConflict()
+			for _, held := range table {
+				if held.Owner == request.Owner && table.SharesLockWithOtherMapping(held, lock.MappingID) {
+					return nil, file.newMappingConflict()
+				}
 			}
 			table, _ = table.ClaimMapping(request.Owner.SessionID, lock.MappingID)
 			return table, nil

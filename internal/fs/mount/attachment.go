@@ -20,7 +20,7 @@ const mappingInspectionTimeout = time.Second
 // attachmentState recognizes that sequence in the record lock calls of a descriptor.
 type attachmentState struct {
 	hasFoundConflict, hasLocked atomic.Bool
-	// sharedLock is set from the grant of the shared lock until the claim or the next lock call.
+	// sharedLock is set from the grant of the shared lock until the claim.
 	sharedLock atomic.Pointer[fs.Lock]
 }
 
@@ -28,9 +28,7 @@ func (a *attachmentState) recordLockCall(lock fs.Lock, err error) {
 	switch {
 	case lock.IsFlock:
 	case err == nil:
-		if a.hasLocked.Swap(true) {
-			a.sharedLock.Store(nil)
-		} else if a.hasFoundConflict.Load() && lock.Type == fs.LockRead && lock.IsMappingPending {
+		if !a.hasLocked.Swap(true) && a.hasFoundConflict.Load() && lock.Type == fs.LockRead && lock.IsMappingPending {
 			a.sharedLock.Store(&lock)
 		}
 	case lock.Type == fs.LockWrite && fs.GetErrno(err) == unix.EAGAIN:

@@ -37,8 +37,9 @@ func TestFirstFaultAfterASharedLockClaimsTheMapping(t *testing.T) {
 		_, err = lockShared(secondPath)
 		require.ErrorIs(t, err, unix.ENOLCK)
 		require.ErrorIs(t, readMapping(second, unix.PROT_READ|unix.PROT_WRITE), unix.EFAULT)
-		require.NoError(t, readMapping(second, unix.PROT_READ))
 		require.NoError(t, setRecordLock(second, unix.F_OFD_SETLK, unix.F_RDLCK, 1, 1))
+		require.ErrorIs(t, readMapping(second, unix.PROT_READ|unix.PROT_WRITE), unix.EFAULT)
+		require.NoError(t, readMapping(second, unix.PROT_READ))
 		require.NoError(t, setRecordLock(second, unix.F_OFD_SETLK, unix.F_UNLCK, 0, 1))
 		require.NoError(t, readMapping(second, unix.PROT_READ|unix.PROT_WRITE), "the shared lock has been released")
 
