@@ -25,6 +25,8 @@ With the first two fixes, the script showed 2 events in 16 partitions. With all 
 
 A mount that is killed behind a barrier releases the waiting splices at the inflated size, so they can end in zeros. Keeping the group until the exit of the last thread was tried. The page outlasted the process in 1 of 4 runs, and 2 hung in `fsnotify_destroy_group`, because the group of the filesystem's mark waits for the calls that the barrier blocks. No thread may therefore hold both groups.
 
+An independent test found three more gaps, whose fixes have no test of their own. A file that was opened before the mark of the filesystem ignored the barrier, so its node now keeps its size. The barrier now precedes the locking of pages, which can take 0.24 s too long for 1,000 of them, and it outlasts an unmount until the pages are gone.
+
 With the barrier, 1 of 21 runs of the script loaded a single zero, at a load average above 200. Its cause was not found.
 
 **Tests.** `TestPageReadRenewsTheSubscriptionBeforeEachLowering`, `TestDelayedRefreshKeepsAppendsOfAnOutage` and `TestNoChangeIsAcknowledgedByExpiryDuringALowering` force the first three causes, `TestIsolatedMountWithDirtyLastPageInflatesItsSizeAndBlocksSplices`, `TestSpliceThatWaitsForItsPipeDoesNotEndInZeros` and `TestSpliceThatPrecedesTheBarrierDoesNotEndInZeros` the fourth, and `TestRaiseWaitsForTheHeldWritebackOfAnUnstablePage` the fifth. `TestLoweringThatOutlastsAnOutageHidesNoAppend` is the expected failure.

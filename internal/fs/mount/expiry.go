@@ -42,6 +42,8 @@ type expiryState struct {
 	lockedPages map[int64]int
 	// unmappingCount counts those of them whose page can still be mapped.
 	unmappingCount atomic.Int32
+	// hasUnmarkedOpen reports an open before enableSpliceBarriers, whose file may ignore a barrier.
+	hasUnmarkedOpen atomic.Bool
 	// spliceBarrierCount counts the barriers that keep splices from those pages. See splicebarrier.go.
 	spliceBarrierCount int
 	// cancelTruncation is nil, or ends the truncation in service.
@@ -195,6 +197,7 @@ func (c nodeCache) dropPagesAroundReads(offset int64, mayLock bool) {
 			if !mayLock || !isStalled() {
 				return false
 			}
+			c.startSpliceBarrier() // Locking hundreds of pages can outlast the wait of the writers.
 			isLocked := c.lockPages(interval)
 			if !isLocked {
 				c.cancelCutOffTruncation()

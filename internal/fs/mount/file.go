@@ -39,6 +39,7 @@ func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) 
 		return fuse.OK
 	}
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
+		target.cache.hasUnmarkedOpen.CompareAndSwap(false, !s.hasSpliceBarriers.Load())
 		// The kernel has checked O_NOATIME, which has no other effect.
 		flags := int(input.Flags &^ (kernelExecuteFlag | unix.O_NOATIME))
 		if input.Flags&kernelExecuteFlag != 0 {

@@ -53,8 +53,13 @@ func (s *server) enableSpliceBarriers() {
 
 // blockSplices reports whether each later read or splice of the node waits until it has no locked page.
 func (c nodeCache) blockSplices() bool {
+	return (c.countLockedPages(0) == 0 || c.startSpliceBarrier()) && !c.hasUnmarkedOpen.Load()
+}
+
+// startSpliceBarrier reports whether the node has a barrier.
+func (c nodeCache) startSpliceBarrier() bool {
 	s := c.server
-	if c.hasSpliceBarrier() || c.countLockedPages(0) == 0 {
+	if c.hasSpliceBarrier() {
 		return true
 	}
 	if !s.hasSpliceBarriers.Load() {
@@ -98,7 +103,7 @@ func (c nodeCache) holdSpliceBarrier(onCounted func()) {
 	defer c.mutex.Unlock()
 	c.spliceBarrierCount++
 	onCounted()
-	for c.server.ctx.Err() == nil && (c.countLockedPagesLocked(0) > 0 || c.runningExpiryCount > 0) {
+	for c.countLockedPagesLocked(0) > 0 || c.runningExpiryCount > 0 { // The end of the connection ends both.
 		c.mutex.Unlock()
 		time.Sleep(outagePollInterval)
 		c.mutex.Lock()
