@@ -12,16 +12,20 @@
 
 **A fourth fix** (`filemove.go`) covers a mount on a file, which this entry once called impossible. `d_splice_alias` moves only directories, but `vfs_rename` moves any entry with its mounts. So the mount renames the file itself, and answers that request without a commit. For a mount in its own namespace the kernel gives `EBUSY`, so the temporary thread repeats the call in an empty private namespace. With three processes polling, 300 of 300 renames lost the mount before, and none of 1,500 afterwards. That load also lost a directory's mount about once in 300, before and after the third fix. A search that overlaps a move now removes nothing from the table, and 900 renames then lost none.
 
+**A fifth fix** (`formerparent.go`) covers a local `rmdir` or replacement of the former parent before either name is looked up, which an independent test found. That request starts the move and gives `EINTR`, because its caller holds the lock that the move needs. Removals of directories now cause one search a second too.
+
 **A failed attempt.** That first lookup was answered with `ESTALE`, so that the kernel would repeat the call. It detaches the entry, on Linux 7.3 too. `fuse_dentry_revalidate` spares it only for `EINTR`, `ENOMEM` and success, which would resolve a name that has gone.
 
 **What remains.**
 
 - A mount on a file with several links, or whose old directory has been removed, or that is not regular. One that another namespace has made within the last second. Without `CAP_SYS_ADMIN` one in the mount's own namespace, and any on a read-only mount.
-- A local `rmdir` or replacement of the former parent before either name is looked up, and a mount on a file whose directory is itself a bind mount. An independent test found both, and no fix has been tried. It also found that `df` detached a mount at its temporary name, which now resolves.
+- A local removal of the former parent, for a mount that another namespace has made within the last second.
+- T142: the new path gives `ESTALE` while the former parent is locked. `d_splice_alias` only tries that lock, and the kernel repeats a call once. `TestMovedMountPointResolvesWhileFormerParentIsLocked` is its expected failure.
+- A mount on a file whose directory is itself a bind mount. An independent test found this and T142, and no fix has been tried. It also found that `df` detached a mount at its temporary name, which now resolves.
 - Several renames in a row while processes poll their names: 8 of 397 batches in an independent test, for a cause that is not established. That test also lost the mount on a file in 2 of 964 single renames, with `EEXIST` from the own rename. A move to the current name is now skipped, which has no forced test.
 - A late revalidation that the mount cannot recognize.
 - Mounts in a namespace without an inspectable process, as for a sidecar, or made since a search that has just ended. No request shows them. Moving every directory would give `EINTR` after each remote rename.
 
 **Cost.** A renamed file with a mount gives `EINTR` at its new name too, and lookups of renamed files cause one search a second. That `EINTR`, which has no effect, and a listing of each ancestor. The first lookup of any directory makes one `poll` call. With 600 processes on an overloaded machine, the first `stat` of a remotely renamed directory took 14 to 27 ms instead of 3.5 ms, and that of 500 took 1.1 to 2.3 times as long.
 
-**Tests.** `TestBindMountsOnFilesSurviveRemoteRenames`, `TestBindMountsSurviveSeveralRemoteChanges`, `TestLateRevalidationKeepsBindMountOfRemotelyRenamedDirectory`, `TestBindMountSurvivesRemoteRename`, `TestBindMountInOtherNamespaceSurvivesRemoteRename`. `TestBindMountOnHardLinkSurvivesRemoteRename` is the expected failure.
+**Tests.** `TestBindMountSurvivesLocalRemovalOfFormerParent`, `TestBindMountsOnFilesSurviveRemoteRenames`, `TestBindMountsSurviveSeveralRemoteChanges`, `TestLateRevalidationKeepsBindMountOfRemotelyRenamedDirectory`, `TestBindMountSurvivesRemoteRename`, `TestBindMountInOtherNamespaceSurvivesRemoteRename`. `TestBindMountOnHardLinkSurvivesRemoteRename` is the expected failure.

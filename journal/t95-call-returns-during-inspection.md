@@ -14,7 +14,7 @@
 
 With the gate alone, the test of the first symptom failed once in 60 runs. By the kernel's source, `task_current_syscall` still shows the call of a thread in `TASK_WAKING`. So a request that would use a buffer waits until `status` shows the thread asleep, and inspects it again.
 
-An independent test found that the repetition gave an AIO read wrong bytes if the segments of a `preadv` overlap. Such a buffer is no longer repeated (`TestAsynchronousReadGetsNoBytesOfOverlappingSegments`), so that call can still mix versions.
+An independent test found that the repetition gave an AIO read wrong bytes if the segments of a `preadv` overlap. See [T140](t140-overlapping-segments.md).
 
 Requiring the exact length of the call's first request was not built. An asynchronous request can have that too.
 
@@ -22,4 +22,4 @@ Requiring the exact length of the call's first request was not built. An asynchr
 
 **Cost.** A synchronous call waits for the inspections of its thread's asynchronous requests. In three alternating runs on a busy machine, against 3bba8fd and so with other fixes, cached reads of 4 KiB went from 12,600–18,300/s to 11,600–16,100/s, and reads of 4 MiB from 114–137/s to 103–116/s.
 
-**Tests.** `TestLongReadBesideAsynchronousReadIsOneSnapshot`, `TestWriteOutlastsTheInspectionOfItsThread`, and `TestAsynchronousReadNeverStoresToBufferOfReturnedCall`, which repeats the race instead of forcing it.
+**Tests.** `TestLongReadBesideAsynchronousReadIsOneSnapshot`, `TestWriteOutlastsTheInspectionOfItsThread`, `TestReadOutlastsAsynchronousReadThatHasFoundItsBuffer`. `TestAsynchronousReadNeverStoresToBufferOfReturnedCall` repeats the race, because `TASK_WAKING` cannot be forced.

@@ -4,10 +4,12 @@
 
 **Cause.** The mount did not recognize the entry if the program had reused its vector, or if it selected a buffer and had no length. A completed write of the same buffer with an explicit offset also hid it.
 
-**Fix** (`caller/position.go`). The first two kinds count if their file has the position of the request. A write whose position and bytes fit is no longer excused by an entry with an explicit offset in the half of the ring before it. At first no such entry excused it, and an independent test showed that a retry with an explicit offset then failed too (`TestRingWriteWithOffsetSucceedsAfterEntryAtFilePosition`).
+**Fix** (`caller/position.go`). The first two kinds count if their file has the position of the request. A write whose position and bytes fit is no longer excused by an entry with an explicit offset, unless that is a later one of its ring. At first no such entry excused it, and an independent test showed that a retry with an explicit offset then failed too (`TestRingWriteWithOffsetSucceedsAfterEntryAtFilePosition`).
 
-**What remains.** The same cases on a registered file, whose position `/proc` does not show. That order is a guess, because the mount does not read the ring's tail: `TestRingWriteAtFilePositionIsNotHiddenByDistantEntry` is the expected failure. `SqTail` in the ring's `fdinfo` is the next thing to try.
+Next, the half of the ring before an entry counted as earlier. An independent test showed that this refused explicit offsets after half a ring of other calls. The mount now reads the ring's tail from its mapping (`caller/ringorder.go`).
+
+**What remains.** The same cases on a registered file, whose position `/proc` does not show. `TestRingWriteToRegisteredFileIsNotHiddenByCompletedEntry` is the expected failure. The order is wrong for a program that does not fill its entries circularly.
 
 **Cost.** While such an entry stays in the ring, another asynchronous call at that position can give `EOPNOTSUPP`.
 
-**Tests.** `TestRingWriteAtFilePositionIsNotHiddenByCompletedEntry`, `TestRingWriteAtFilePositionIsNotHiddenByReusedVector`. Only the tester's script has covered a selected buffer.
+**Tests.** `TestRingWriteWithOffsetSucceedsAfterDistantEntryAtFilePosition`, `TestRingWriteAtFilePositionIsNotHiddenByDistantEntry`, `TestRingWriteAtFilePositionIsNotHiddenByCompletedEntry`, `TestRingWriteAtFilePositionIsNotHiddenByReusedVector`. Only the tester's script has covered a selected buffer.

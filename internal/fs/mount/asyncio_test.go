@@ -120,7 +120,7 @@ func runIOURing(t *testing.T, request asyncRequest) int {
 	require.NoError(t, unix.PthreadSigmask(unix.SIG_BLOCK, &preemptionSignal, nil))
 	defer func() { _ = unix.PthreadSigmask(unix.SIG_UNBLOCK, &preemptionSignal, nil) }()
 	var parameters ringParameters
-	descriptor, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&parameters)), 0)
+	descriptor, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, mappedLength/unsafe.Sizeof(ringSubmission{}), uintptr(unsafe.Pointer(&parameters)), 0)
 	require.Zero(t, errno)
 	defer unix.Close(int(descriptor))
 	ring, err := unix.Mmap(int(descriptor), 0, mappedLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)

@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"errors"
 	"runtime"
 	"sync/atomic"
 	"testing"
@@ -12,8 +13,53 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
+// The AIO request is taken for the first of the pread, and then waits for its admission until the true one has been served.
+func TestReadOutlastsAsynchronousReadThatHasFoundItsBuffer(t *testing.T) {
+	const asynchronousLength = 4096
+	var handler fuse.RawFileSystem
+	callBlocked := newEvent()
+	schedule := func(input *fuse.ReadIn, serve func()) {
+		if input.Size == asynchronousLength {
+			callBlocked.wait(t, "request of pread")
+			input.ReadFlags |= mount.ReadFlagStalled
+			serve()
+			return
+		}
+		releaseBudget, served := mount.HoldStalledReadBudget(t, handler), make(chan struct{}, 1)
+		callBlocked.signal()
+		waitUntilRunning(t, "admitRead")
+		go func() {
+			serve()
+			served <- struct{}{}
+		}()
+		waitUntil(t, "pread has its bytes", func() bool { return len(served) > 0 || isFunctionRunning("waitForCallUses") })
+		assert.Empty(t, served, "pread can return while the asynchronous request has its buffer")
+		releaseBudget()
+		<-served
+	}
+	mounts := startInterceptedPair(t, func(started fuse.RawFileSystem) fuse.RawFileSystem {
+		handler = started
+		return readScheduler{handler, schedule}
+	})
+	data, buffer := generateBytes(mebibyte/2), make([]byte, mebibyte/2)
+	writeFile(t, mounts[1]+"/file", data)
+	descriptor := openFile(t, mounts[0]+"/file", unix.O_RDONLY|unix.O_DIRECT)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	contextID, destroyContext := createAIOContext(t)
+	defer destroyContext()
+	collectResults := submitAIO(t, contextID, asyncRequest{descriptor: descriptor, data: make([]byte, asynchronousLength)})
+	assert.Equal(t, len(data), getLength(t)(unix.Pread(descriptor, buffer, 0)))
+	assert.True(t, bytes.Equal(data, buffer))
+	clear(buffer)
+	require.Equal(t, []int{asynchronousLength}, collectResults())
+	require.True(t, isUniform(buffer), "the buffer has changed after its call")
+}
+
+// This repeats its race, because nothing can hold a thread in TASK_WAKING.
 func TestAsynchronousReadNeverStoresToBufferOfReturnedCall(t *testing.T) {
 	runOnMounts(t, func(mounts mountPair) {
 		data := generateBytes(mebibyte / 2)
@@ -68,67 +114,69 @@ func (s readScheduler) Read(cancel <-chan struct{}, input *fuse.ReadIn, destinat
 	return result, status
 }
 
-func TestLongReadBesideAsynchronousReadIsOneSnapshot(t *testing.T) {
+// readBesideAsynchronousRead fills segments, which have 3 MiB, with one preadv. After its first request, an AIO read of its
+// thread at asynchronousOffset is served and checked, and the file is zeroed. It returns the file's former content.
+func readBesideAsynchronousRead(t *testing.T, segments [][]byte, asynchronousOffset int64) []byte {
 	const asynchronousLength = 4096
-	for _, asynchronousOffset := range []int64{0, mebibyte} {
-		var writer atomic.Int64
-		firstServed, asynchronousServed := newEvent(), newEvent()
-		schedule := func(input *fuse.ReadIn, serve func()) {
-			switch {
-			case input.Size == asynchronousLength:
-				firstServed.wait(t, "first request of pread")
-				serve()
-				assert.NoError(t, getError(unix.Pwrite(int(writer.Load()), make([]byte, 3*mebibyte), 0)))
-				asynchronousServed.signal()
-			case input.Offset == 0:
-				serve()
-			default:
-				firstServed.signal()
-				asynchronousServed.wait(t, "asynchronous request")
-				serve()
-			}
-		}
-		mounts := startInterceptedPair(t, func(handler fuse.RawFileSystem) fuse.RawFileSystem { return readScheduler{handler, schedule} })
-		data, asynchronousData := generateBytes(3*mebibyte), make([]byte, asynchronousLength)
-		writeFile(t, mounts[1]+"/file", data)
-		writer.Store(int64(openFile(t, mounts[1]+"/file", unix.O_WRONLY)))
-		descriptor := openFile(t, mounts[0]+"/file", unix.O_RDONLY|unix.O_DIRECT)
-		buffer := mapFile(t, -1, len(data), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-		runtime.LockOSThread()
-		contextID, destroyContext := createAIOContext(t)
-		collectResults := submitAIO(t, contextID, asyncRequest{descriptor: descriptor, data: asynchronousData, offset: asynchronousOffset})
-		assert.Equal(t, len(data), getLength(t)(unix.Pread(descriptor, buffer, 0)))
-		assert.Equal(t, []int{asynchronousLength}, collectResults())
-		destroyContext()
-		runtime.UnlockOSThread()
-		assert.True(t, bytes.Equal(data, buffer), "pread beside an asynchronous read at offset %d", asynchronousOffset)
-		assert.True(t, bytes.HasPrefix(data[asynchronousOffset:], asynchronousData))
-	}
-}
-
-func TestAsynchronousReadGetsNoBytesOfOverlappingSegments(t *testing.T) {
-	const asynchronousLength = 4096
+	var writer atomic.Int64
 	firstServed, asynchronousServed := newEvent(), newEvent()
 	schedule := func(input *fuse.ReadIn, serve func()) {
-		if input.Offset == asynchronousLength {
+		switch {
+		case input.Size == asynchronousLength:
 			firstServed.wait(t, "first request of preadv")
-			defer asynchronousServed.signal()
-		} else if input.Offset > 0 {
+			serve()
+			assert.NoError(t, getError(unix.Pwrite(int(writer.Load()), make([]byte, 3*mebibyte), 0)))
+			asynchronousServed.signal()
+		case input.Offset == 0:
+			serve()
+		default:
 			firstServed.signal()
 			asynchronousServed.wait(t, "asynchronous request")
+			serve()
 		}
-		serve()
 	}
 	mounts := startInterceptedPair(t, func(handler fuse.RawFileSystem) fuse.RawFileSystem { return readScheduler{handler, schedule} })
-	data, asynchronousData, segment := generateBytes(3*mebibyte), make([]byte, asynchronousLength), make([]byte, mebibyte)
+	data, asynchronousData := generateBytes(3*mebibyte), make([]byte, asynchronousLength)
 	writeFile(t, mounts[1]+"/file", data)
+	writer.Store(int64(openFile(t, mounts[1]+"/file", unix.O_WRONLY)))
 	descriptor := openFile(t, mounts[0]+"/file", unix.O_RDONLY|unix.O_DIRECT)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	contextID, destroyContext := createAIOContext(t)
 	defer destroyContext()
-	collectResults := submitAIO(t, contextID, asyncRequest{descriptor: descriptor, data: asynchronousData, offset: asynchronousLength})
-	assert.Equal(t, len(data), getLength(t)(unix.Preadv(descriptor, [][]byte{segment, segment, segment}, 0)))
-	require.Equal(t, []int{asynchronousLength}, collectResults())
-	require.True(t, bytes.HasPrefix(data[asynchronousLength:], asynchronousData))
+	collectResults := submitAIO(t, contextID, asyncRequest{descriptor: descriptor, data: asynchronousData, offset: asynchronousOffset})
+	assert.Equal(t, len(data), getLength(t)(unix.Preadv(descriptor, segments, 0)))
+	assert.Equal(t, []int{asynchronousLength}, collectResults())
+	assert.True(t, bytes.HasPrefix(data[asynchronousOffset:], asynchronousData), "asynchronous read at offset %d", asynchronousOffset)
+	return data
+}
+
+func allocateAlignedBuffer(t *testing.T, length int) []byte {
+	return mapFile(t, -1, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+}
+
+func TestLongReadBesideAsynchronousReadIsOneSnapshot(t *testing.T) {
+	for _, asynchronousOffset := range []int64{0, mebibyte} {
+		buffer := allocateAlignedBuffer(t, 3*mebibyte)
+		data := readBesideAsynchronousRead(t, [][]byte{buffer}, asynchronousOffset)
+		assert.True(t, bytes.Equal(data, buffer), "preadv beside an asynchronous read at offset %d", asynchronousOffset)
+	}
+}
+
+func TestAsynchronousReadGetsNoBytesOfOverlappingSegments(t *testing.T) {
+	for _, asynchronousOffset := range []int64{0, 4096, mebibyte} {
+		segment := allocateAlignedBuffer(t, mebibyte)
+		readBesideAsynchronousRead(t, [][]byte{segment, segment, segment}, asynchronousOffset)
+	}
+}
+
+func TestReadOfOverlappingSegmentsBesideAsynchronousReadIsOneSnapshot(t *testing.T) {
+	first, repeated := allocateAlignedBuffer(t, mebibyte), allocateAlignedBuffer(t, mebibyte)
+	readBesideAsynchronousRead(t, [][]byte{first, repeated, repeated}, mebibyte)
+	knownbug.ExpectFailure(t, "T141", func() error {
+		if isUniform(first) != isUniform(repeated) {
+			return errors.New("the segments have different versions of the file")
+		}
+		return nil
+	})
 }

@@ -44,10 +44,12 @@ func (s *moveScheduler) Rename(cancel <-chan struct{}, input *fuse.RenameIn, old
 }
 
 func waitUntilRunning(t *testing.T, functionName string) {
-	waitUntil(t, "a goroutine is in "+functionName, func() bool {
-		var stacks bytes.Buffer
-		return pprof.Lookup("goroutine").WriteTo(&stacks, 1) == nil && bytes.Contains(stacks.Bytes(), []byte(functionName))
-	})
+	waitUntil(t, "a goroutine is in "+functionName, func() bool { return isFunctionRunning(functionName) })
+}
+
+func isFunctionRunning(functionName string) bool {
+	var stacks bytes.Buffer
+	return pprof.Lookup("goroutine").WriteTo(&stacks, 1) == nil && bytes.Contains(stacks.Bytes(), []byte(functionName))
 }
 
 func TestLookupDuringLocalRenameKeepsDirectoryAttached(t *testing.T) {

@@ -203,6 +203,9 @@ func (s *server) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) f
 
 func (s *server) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return s.removeEntry(header, name, func(ctx context.Context, credentials fs.Credentials, parentInode uint64, name string) error {
+		if err := s.keepFormerChildMounts(ctx, s.nodes.findBinding(nodeName{header.NodeId, name})); err != nil {
+			return err
+		}
 		victim := s.lastLookups.findDirectory(header.Pid, nodeName{header.NodeId, name})
 		return s.fileSystem.RemoveDirectoryExpecting(ctx, credentials, parentInode, name, victim)
 	})
@@ -223,6 +226,11 @@ func (s *server) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newNam
 		moved, displaced := s.nodes.findBinding(nodeName{oldParent.id, oldName}), s.nodes.findBinding(nodeName{newParent.id, newName})
 		credentials, endChange := beginEntryChange(&input.InHeader, []*node{moved, displaced}, oldParent, newParent)
 		defer endChange()
+		if input.Flags&unix.RENAME_EXCHANGE == 0 {
+			if err := s.keepFormerChildMounts(ctx, displaced); err != nil {
+				return err
+			}
+		}
 		if moved != nil {
 			endMove := moved.beginMove(nodeName{oldParent.id, oldName}, input.Flags&unix.RENAME_EXCHANGE != 0)
 			defer func() { endMove(err == nil) }()

@@ -83,7 +83,7 @@ func TestRingEntryOfOtherRegisteredFileFailsNoRead(t *testing.T) {
 
 // writeBesideCompletedEntry makes two io_uring writes at offset, from the first entry of a ring whose entry at
 // completedIndex differs only by completedOffset. It returns the bytes that were accepted, and as many of the file.
-func writeBesideCompletedEntry(t *testing.T, offset, completedOffset int64, completedIndex int) (accepted, content string) {
+func writeBesideCompletedEntry(t *testing.T, offset, completedOffset int64, completedIndex int, isRegistered bool) (accepted, content string) {
 	descriptor := openFile(t, startOutcomeFile(t).path, unix.O_RDWR|unix.O_DIRECT)
 	writeAt(t, descriptor, []byte("0123456789"), 0)
 	addCompletedEntry := func(submission *ringSubmission, laterEntries []byte) {
@@ -92,7 +92,7 @@ func writeBesideCompletedEntry(t *testing.T, offset, completedOffset int64, comp
 		require.NoError(t, getError(binary.Encode(laterEntries[(completedIndex-1)*binary.Size(completed):], binary.NativeEndian, completed)))
 	}
 	for _, data := range []string{"first", "later"} {
-		if runIOURing(t, asyncRequest{descriptor: descriptor, data: []byte(data), offset: offset, isWrite: true, editSubmission: addCompletedEntry}) == len(data) {
+		if runIOURing(t, asyncRequest{descriptor: descriptor, data: []byte(data), offset: offset, isWrite: true, isRegistered: isRegistered, editSubmission: addCompletedEntry}) == len(data) {
 			accepted += data
 		}
 	}
@@ -101,23 +101,23 @@ func writeBesideCompletedEntry(t *testing.T, offset, completedOffset int64, comp
 }
 
 func TestRingWriteAtFilePositionIsNotHiddenByCompletedEntry(t *testing.T) {
-	accepted, content := writeBesideCompletedEntry(t, -1, 0, 63)
+	accepted, content := writeBesideCompletedEntry(t, -1, 0, 63, false)
 	require.Equal(t, accepted, content)
 }
 
 func TestRingWriteWithOffsetSucceedsAfterEntryAtFilePosition(t *testing.T) {
-	accepted, _ := writeBesideCompletedEntry(t, 0, -1, 63)
+	accepted, _ := writeBesideCompletedEntry(t, 0, -1, 63, false)
 	require.Equal(t, "firstlater", accepted)
 }
 
 func TestRingWriteAtFilePositionIsNotHiddenByDistantEntry(t *testing.T) {
-	accepted, content := writeBesideCompletedEntry(t, -1, 0, 1)
-	knownbug.ExpectIntermittentFailure(t, "T98", func() error {
-		if accepted != content {
-			return fmt.Errorf("the writes of %q have left %q", accepted, content)
-		}
-		return nil
-	})
+	accepted, content := writeBesideCompletedEntry(t, -1, 0, 1, false)
+	require.Equal(t, accepted, content)
+}
+
+func TestRingWriteWithOffsetSucceedsAfterDistantEntryAtFilePosition(t *testing.T) {
+	accepted, _ := writeBesideCompletedEntry(t, 0, -1, 1, false)
+	require.Equal(t, "firstlater", accepted)
 }
 
 func TestRingWriteAtFilePositionIsNotHiddenByReusedVector(t *testing.T) {
@@ -142,4 +142,14 @@ func TestRingWriteAtFilePositionIsNotHiddenByReusedVector(t *testing.T) {
 	}
 	require.NotEmpty(t, expected)
 	file.requireContent(t, []byte(expected+"0123456789"[len(expected):]))
+}
+
+func TestRingWriteToRegisteredFileIsNotHiddenByCompletedEntry(t *testing.T) {
+	accepted, content := writeBesideCompletedEntry(t, -1, 0, 63, true)
+	knownbug.ExpectIntermittentFailure(t, "T98", func() error {
+		if accepted != content {
+			return fmt.Errorf("the writes of %q have left %q", accepted, content)
+		}
+		return nil
+	})
 }

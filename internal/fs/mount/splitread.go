@@ -119,12 +119,12 @@ func (s *server) beginSplitRead(input *fuse.ReadIn, handle *fileHandle, request 
 	}
 	mayFill := sync.OnceValue(func() bool {
 		current, err := s.inspector.FindCall(request)
-		return fill != nil && err == nil && current.IsSameCall(&call)
+		return fill != nil && err == nil && current.IsSameCall(&call) && call.CanRepeatBuffer()
 	})
 	for snapshotCount := 1; ; snapshotCount++ {
 		split := &splitCall{call: call, handleID: input.Fh, isRead: true, offset: request.Offset, endOffset: request.Offset + call.Length}
 		length, err := split.readSnapshot(ctx, handle.file, destination, mayFill)
-		if err == nil && split.isFilled && !call.HasOverlappingSegments() {
+		if err == nil && split.isFilled {
 			fill.inode, fill.offset, fill.filledLength, fill.threadStartTime = request.Inode, split.offset, split.filledLength, caller.ReadStartTime(request.ThreadID)
 		}
 		if err == nil {

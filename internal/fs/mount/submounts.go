@@ -174,6 +174,11 @@ func (s *server) findCurrentPaths(ctx context.Context, directory *node) (map[*no
 	if errno := fs.GetErrno(err); errno != unix.ENOENT && errno != unix.ESTALE {
 		return map[*node]string{directory: path}, err
 	}
+	return s.findChildPaths(ctx, directory)
+}
+
+// findChildPaths applies findCurrentPaths to each directory that the kernel has in directory and that leads to a mount.
+func (s *server) findChildPaths(ctx context.Context, directory *node) (map[*node]string, error) {
 	paths := map[*node]string{}
 	for name, child := range s.listSubmountEntries() {
 		if name.parentID != directory.id || child.isRegular {

@@ -24,6 +24,7 @@ var bugIDs = map[string]string{
 	"k1_append_flags_unreadable":         "K1",
 	"stopped_mount_stale_mapping":        "K15",
 	"sidecar_vectored_append_torn":       "T5",
+	"mmap_hangs_without_fusectl":         "T94",
 }
 
 func TestScriptsShowOpenBugs(t *testing.T) {

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -15,8 +17,20 @@ func (c *Call) IsSameCall(other *Call) bool {
 		c.completedCallCount == other.completedCallCount && slices.Equal(c.segments, other.segments)
 }
 
-// HasOverlappingSegments reports whether the buffer of c has one address at several positions.
-func (c *Call) HasOverlappingSegments() bool {
+// CanRepeatBuffer reports whether each request that is taken for a part of the read c can be served from its filled buffer.
+// Overlapping segments keep only their last bytes. That suits c, but not an asynchronous read of its thread.
+func (c *Call) CanRepeatBuffer() bool {
+	if !c.hasOverlappingSegments() {
+		return true
+	}
+	mappings, err := listMappings(c.threadID)
+	return err == nil && !slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool {
+		return strings.HasPrefix(mapping.Pathname, "/[aio]") || mapping.Pathname == ringPathname
+	})
+}
+
+// hasOverlappingSegments reports whether the buffer of c has one address at several positions.
+func (c *Call) hasOverlappingSegments() bool {
 	var endAddress uintptr
 	for _, segment := range slices.SortedFunc(slices.Values(c.segments), func(a, b unix.RemoteIovec) int { return cmp.Compare(a.Base, b.Base) }) {
 		if segment.Len > 0 && segment.Base < endAddress {

@@ -52,16 +52,16 @@ func (i *Inspector) FindPositionUse(request Request) (use PositionUse, _ error) 
 		}
 	}
 	for _, candidate := range others {
-		if use != PositionUnused && (!slices.ContainsFunc(matchingWrites, candidate.isLikelyBefore) || isAppendWith(request, candidate.flags)) && candidate.findUse(request) != PositionUnused {
+		if use != PositionUnused && (!slices.ContainsFunc(matchingWrites, candidate.mayPrecede) || isAppendWith(request, candidate.flags)) && candidate.findUse(request) != PositionUnused {
 			return PositionUnused, nil
 		}
 	}
 	return use, ignoreNotInspectable(err)
 }
 
-// isLikelyBefore reports whether other is within half a ring after s. Programs fill the entries in circular order.
-func (s submission) isLikelyBefore(other submission) bool {
-	return (other.index-s.index+s.entryCount)%s.entryCount <= s.entryCount/2
+// mayPrecede reports false if s has been submitted after other.
+func (s submission) mayPrecede(other submission) bool {
+	return s.ringInode != other.ringInode || s.laterEntryCount >= other.laterEntryCount
 }
 
 func (i *Inspector) isBlockedInAIO(threadID uint32) bool {

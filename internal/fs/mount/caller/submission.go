@@ -37,6 +37,7 @@ const (
 	// ringFixedFile is IOSQE_FIXED_FILE, and ringEntriesOffset is IORING_OFF_SQES.
 	ringFixedFile     = 1
 	ringEntriesOffset = 0x10000000
+	ringPathname      = "anon_inode:[io_uring]"
 )
 
 // submission is an asynchronous read, write or truncation, which may have completed or not yet begun.
@@ -51,8 +52,9 @@ type submission struct {
 	// offset is the size of a truncation.
 	offset int64
 	flags  uint32
-	// index is that of the entry in a ring whose mapping has entryCount of them.
-	index, entryCount int
+	// laterEntryCount is the number of entries that have been submitted since to the ring with ringInode.
+	laterEntryCount uint32
+	ringInode       uint64
 }
 
 // listSubmissions returns those that a thread in blockedCall may be running. usesRing
@@ -99,13 +101,15 @@ func listRingSubmissions(threadID uint32) (submissions []submission, hasRing boo
 		return nil, false, classifyError("mappings", err)
 	}
 	for _, mapping := range mappings {
-		if mapping.Pathname != "anon_inode:[io_uring]" || mapping.Offset != ringEntriesOffset {
+		if mapping.Pathname != ringPathname || mapping.Offset != ringEntriesOffset {
 			continue
 		}
 		hasRing = true
+		// An entry that is written after this read counts as the oldest.
+		order := readRingOrder(threadID, mappings, mapping.Inode)
 		entries := make([]byte, min(mapping.EndAddr-mapping.StartAddr, maxEntryCount*entryLength))
 		if err := readMemory(threadID, uint64(mapping.StartAddr), entries); err == nil {
-			submissions = append(submissions, decodeRingEntries(entries)...)
+			submissions = append(submissions, decodeRingEntries(entries, order)...)
 		} else if !errors.Is(err, ErrBadAddress) {
 			return nil, true, err
 		}
@@ -113,7 +117,7 @@ func listRingSubmissions(threadID uint32) (submissions []submission, hasRing boo
 	return submissions, hasRing, nil
 }
 
-func decodeRingEntries(entries []byte) (submissions []submission) {
+func decodeRingEntries(entries []byte, ring ringOrder) (submissions []submission) {
 	order := binary.NativeEndian
 	for index := range len(entries) / entryLength {
 		entry := entries[index*entryLength:]
@@ -124,7 +128,7 @@ func decodeRingEntries(entries []byte) (submissions []submission) {
 				address: order.Uint64(entry[16:]), length: uint64(order.Uint32(entry[24:])), flags: order.Uint32(entry[28:]),
 				isVector: opcode == ringReadVector || opcode == ringWriteVector || opcode == ringWriteVectorFixed,
 				isRead:   opcode == ringRead || opcode == ringReadFixed || opcode == ringReadVector, isTruncation: opcode == ringTruncate,
-				index: index, entryCount: len(entries) / entryLength,
+				laterEntryCount: ring.countLaterEntries(index*entryLength, len(entries)), ringInode: ring.inode,
 			})
 		}
 	}
