@@ -148,3 +148,26 @@ func TestBackupOfTheOnlySurvivorYieldsToItsLaterPeers(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveryOnACopiedSurvivorNamesTheFlagThatItNeeds(t *testing.T) {
+	trustsCopy := false
+	configureNode := func(_ int, config *node.Config) { config.TrustsCopiedDirectory = trustsCopy }
+	runWithConfig(t, testcluster.Config{UsesRealDirectories: true, ConfigureNode: configureNode}, func(t *testing.T, f *fixture) {
+		f.putKey(f.NewClient(), testGroup, "saved")
+		time.Sleep(time.Second)
+		f.CrashNode(0, 1, 2)
+		f.RestoreDisk(0, f.CopyDisk(0))
+		f.RestartNode(0)
+		time.Sleep(15 * time.Second)
+		operator, plan, err := f.planRecovery(1, 2)
+		require.NoError(t, err)
+		require.ErrorContains(t, operator.Recover(t.Context(), plan), "--trust-copied-directory")
+
+		f.StopNode(0)
+		trustsCopy = true
+		f.RestartNode(0)
+		time.Sleep(15 * time.Second)
+		f.recoverInSteps(1, 2)
+		f.assertKey(f.NewClient(), testGroup, "saved")
+	})
+}

@@ -68,6 +68,11 @@ func (s *service) handleRecover(ctx context.Context, step *wire.RecoveryStep, _ 
 	if err := s.checkStep(step); err != nil {
 		return nil, nil, err
 	}
+	select {
+	case <-s.Host.DiskConfirmed():
+	default:
+		return nil, nil, fmt.Errorf("node %016x waits for its peers to confirm its disk; if its data directory is a copy, first restart it with --trust-copied-directory", s.NodeID)
+	}
 	if step.SalvagesKeys && step.Source != nil {
 		if err := s.SalvageKeys(ctx, step.Source); err != nil {
 			return nil, nil, err
