@@ -12,4 +12,4 @@ Found by a review of the limits of [T31](t31-added-node-retires-restored-cluster
 
 **Limit.** With a wrong clock, lost marker directories and a later node that was down during the restore, that node is only ignored. If the restored nodes start again after their clocks have passed its number, they count as rolled back when they meet it.
 
-**Tests.** `internal/cluster/node/restored_epoch_test.go`.
+**Tests.** `internal/cluster/node/restored_epoch_test.go`, with an expected failure for the limit.

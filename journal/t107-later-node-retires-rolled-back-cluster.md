@@ -1,15 +1,20 @@
 # T107: a later node destroyed a cluster that was rolled back unnoticed
 
-Found by an independent test of the operator's procedures. Narrowed, and still open.
+Found by an independent test of the operator's procedures. Open: its fix was undone.
 
 **Symptom.** All nodes returned from snapshots that included their markers, or from a backup that the previous release had run on. A node that had joined later then started. Every restored node gave up its store, as in [T31](t31-added-node-retires-restored-cluster.md).
 
 **Cause.** No node knew that it was a copy, and one peer's epochs or write counters retired any number of stores.
 
-**Fix.** A node does not adopt evidence of its rollback from a node that it does not know (`gossip/rollback.go`), unless it is a sole voter or that node's cluster serves every range without the rolled-back nodes. If the same report shows the rollback of every peer of its ranges, the later node exits. Otherwise it serves nothing until all those peers answer, and one that has continued retires it as before.
+**Failed attempt.** A node adopted no evidence of its rollback from a node that it did not know, unless that node's cluster served every range. If the report showed the rollback of all its peers, the later node exited. Otherwise it refused requests until those peers answered. Both triggers passed, but an independent test of the change found four defects:
 
-**Cost.** A rolled-back node whose peers are down stays instead of joining as new. Not measured.
+- A node whose rollback had been detected voted, and writes were lost ([T150](t150-detected-rollback-votes.md)).
+- Old snapshots excluded the current cluster while that started ([T151](t151-snapshots-exclude-starting-successors.md)).
+- A brief start of a later node suspended a majority indefinitely ([T153](t153-later-node-suspends-rolled-back-majority.md)).
+- A node without a visible rollback, such as an emptied one or one that had been down, passed the evidence on, and the stores were retired as before.
 
-**Limits.** An epoch names only what its last start has skipped. After a second start, or a snapshot with memory, the later node's counters decide as before. A list of earlier starts would only move that bound, at 20 bytes per start and node in each report. It was not built. Later nodes that serve every range win, because that is also the return of [decommissioned nodes](t69-restored-founders-stop-successors.md).
+**Invariant.** A node that learns of a state which its disk has lost, and that has not published a restore, gives up its ID durably, whoever tells it. Only a published restore excludes other nodes.
 
-**Tests.** `internal/cluster/node/rolled_back_cluster_test.go`, with seeded orders of starts, and an expected failure for the second start.
+The first node of a rolled-back cluster receives the same messages as a single rolled-back node whose peers are down. Keeping its store needs a durable state without votes, and one decision for both histories that no start order changes. That was not built. The attempt was undone because it lost acknowledged writes, whereas this bug needs an omitted step of the manual and only renames the stores. `docs/operations.md` says how to reinstate them, which restored a write from after the rollback in one run of each trigger with real processes. `node recover` deletes them.
+
+**Tests.** `TestLaterNodeLeavesARolledBackClusterIntact`, an expected failure, and `TestReinstatedStoresOfARolledBackClusterKeepTheirWrites` in `internal/cluster/node`.

@@ -271,6 +271,8 @@ After this review, `TestNodeWithCorruptEngineRejoins` failed in CI and in 1 of 4
 
 `TestMajorityThatJoinedAfterTheBackupServesNothingBesideARestoredNode` has its first assertion again, and also checks that an abandoned restore ends the refusal. `TestCopiedDirectoryWithEveryWriteKeepsItsID` crashed the copy up to 100 ms before its acceptance, and failed 1 of 400 runs. It now waits for that, and failed none of 400.
 
+When the fix of [T107](t107-later-node-retires-rolled-back-cluster.md) was undone, `TestLaterNodeLeavesTheRestoredClusterIntactInAnyOrderOfStarts` lost its six seeds with an unnoticed rollback. The expected failure of T107 now covers the first start instead of the second. `TestDetectedRollbackFormsNoMajorityWithAnOutdatedNode` replaces the test of the removed wait.
+
 # Repetition of single tests
 
 After CI failed on [T117](t117-torn-append-on-local-filesystem.md), each of about 1,200 tests outside `internal/verify` was repeated for 8 to 15 s on a loaded machine.

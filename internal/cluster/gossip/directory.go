@@ -77,8 +77,6 @@ type Directory struct {
 	historyWarningRate                   rate.Sometimes
 	// isProvisional begins as Config.IsProvisional. isDiscarded is set before restoredAddresses receives an address.
 	isProvisional, isDiscarded atomic.Bool
-	// awaitedWitnessIDs is set by assessRollback, and cleared by updateAwaitedWitnesses.
-	awaitedWitnessIDs atomic.Pointer[[]uint64]
 	// pendingRestore is the latest report of an old copy that may discard this node's history, or nil. restoreSignal fires when it ceases to be nil.
 	pendingRestore atomic.Pointer[wire.HistoryReport]
 	restoreSignal  chan struct{}

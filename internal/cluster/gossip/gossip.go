@@ -130,12 +130,11 @@ func (d *Directory) callGossip(ctx context.Context, target *wire.NodeRecord, req
 		switch relation := d.mergeHistory(response.History); {
 		case relation == historyShared && response.Cursor != nil:
 			d.mergeChanges(response.Changes, response.Cursor.SessionId)
-			d.updateAwaitedWitnesses()
 			if !response.IsProvisional {
 				d.AcceptHistory()
 			}
 			return response, nil
-		case relation == historyRestored || response.HasDiscardedSender:
+		case relation == historyRestored:
 			d.isDiscarded.Store(true)
 			offerAddress(d.restoredAddresses, target.Address)
 		case relation == historyForeign && d.mayDiscardHistory(response.History):
@@ -145,7 +144,6 @@ func (d *Directory) callGossip(ctx context.Context, target *wire.NodeRecord, req
 			}
 		}
 		request.History = d.buildHistoryReport()
-		request.History.ServesEveryRange = d.config.History.GetEpoch(response.History.GetNodeId()).GetIsRolledBack() && d.servesEveryRange()
 	}
 	return nil, fmt.Errorf("a restore has separated the node at %s from this one", target.Address)
 }
@@ -157,11 +155,8 @@ func (d *Directory) handleGossip(_ context.Context, request *wire.GossipRequest,
 	if request.ReceiverNodeId != 0 && request.ReceiverNodeId != d.nodeID {
 		return nil, nil, fmt.Errorf("this is node %016x, not node %016x", d.nodeID, request.ReceiverNodeId)
 	}
-	if request.History == nil && request.HistoryDigest != d.config.History.getDigest() {
+	if request.History == nil && request.HistoryDigest != d.config.History.getDigest() || d.mergeHistory(request.History) != historyShared {
 		return &wire.GossipResponse{History: d.buildHistoryReport()}, nil, nil
-	}
-	if relation := d.mergeHistory(request.History); relation != historyShared {
-		return &wire.GossipResponse{History: d.buildHistoryReport(), HasDiscardedSender: relation == historyDiscarded}, nil, nil
 	}
 	if request.RestoredAddress != "" {
 		offerAddress(d.reportedAddresses, request.RestoredAddress)

@@ -39,8 +39,6 @@ const (
 	historyLater
 	// historyRestored has discarded that of this node.
 	historyRestored
-	// historyDiscarded has continued after the snapshots to which this node and all its peers were rolled back.
-	historyDiscarded
 	// historyForeign differs in another way, which this node need not act on.
 	historyForeign
 )
@@ -98,11 +96,6 @@ func (h *History) LacksEpoch(number uint64) bool {
 	own := h.epochs[h.nodeID]
 	// A discarded number exceeds the confirmed one if a clock was wrong.
 	return (h.isUnconfirmed || len(own.Skipped) > 0) && number > own.Number || hasSkipped(own, number)
-}
-
-// HasSkippedAtStart is LacksEpoch for a rollback that the node has not noticed.
-func (h *History) HasSkippedAtStart(number uint64) bool {
-	return containsNumber(h.GetEpoch(h.nodeID).LastStart, number)
 }
 
 // BuildReport returns the current content.

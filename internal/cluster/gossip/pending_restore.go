@@ -19,8 +19,6 @@ func (d *Directory) CheckRestore() error {
 	switch report := d.pendingRestore.Load(); {
 	case d.isProvisional.Load():
 		return errors.New("the data directory is a copy, and nodes with a later state may not have found it yet")
-	case d.awaitedWitnessIDs.Load() != nil:
-		return errors.New("the node was rolled back, and a peer that is down may have later writes")
 	case d.isDiscarded.Load() || d.config.History.GetEpoch(d.nodeID).GetIsRolledBack():
 		return errors.New("a restore has separated this node from the cluster")
 	case report != nil && !d.isAnyNodeOfCopyAnswering(report):
@@ -59,13 +57,14 @@ func (d *Directory) mayDiscardHistory(report *wire.HistoryReport) bool {
 
 // isAnyNodeOfCopyAnswering reports whether a node that the copy knows runs in this history, so that the restore is not that of the whole cluster.
 func (d *Directory) isAnyNodeOfCopyAnswering(report *wire.HistoryReport) bool {
-	return slices.ContainsFunc(report.WitnessNodeIds, d.isNodeAnswering) ||
-		slices.ContainsFunc(report.History.GetEpochs(), func(epoch *wire.NodeEpoch) bool { return d.isNodeAnswering(epoch.NodeId) })
-}
-
-func (d *Directory) isNodeAnswering(nodeID uint64) bool {
-	member, isKnown := d.FindMember(nodeID)
-	return isKnown && isAnswering(member.Record)
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	isNodeAnswering := func(nodeID uint64) bool {
+		entry, isKnown := d.members[nodeID]
+		return isKnown && isAnswering(entry.record)
+	}
+	return slices.ContainsFunc(report.WitnessNodeIds, isNodeAnswering) ||
+		slices.ContainsFunc(report.History.GetEpochs(), func(epoch *wire.NodeEpoch) bool { return isNodeAnswering(epoch.NodeId) })
 }
 
 // runPendingRestoreChecks clears pendingRestore when a probe of its address no longer replaces it.

@@ -29,12 +29,7 @@ func (d *Directory) mergeHistory(report *wire.HistoryReport) historyRelation {
 		return historyShared
 	}
 	previousDigest := d.config.History.getDigest()
-	var relation historyRelation
-	if d.isRolledBackByUnknownNode(report) {
-		relation = d.assessRollback(report)
-	} else {
-		relation = d.config.History.mergeReport(report)
-	}
+	relation := d.config.History.mergeReport(report)
 	if d.config.History.getDigest() != previousDigest {
 		signal(d.addressSignal)
 	}

@@ -72,7 +72,10 @@ func (i *instance) openHistory(saved *wire.History) (*gossip.History, error) {
 
 // releaseSoleVoter begins an ordinary epoch on a copy that would otherwise confirm itself. Any peer that has seen more then retires it.
 func (i *instance) releaseSoleVoter(m *member) error {
-	if !i.identity.IsUnconfirmed || !m.directory.IsSoleVoter() {
+	isSoleVoter := func(replica *replication.Replica) bool {
+		return replication.HasQuorum(replica.GetDescriptor(), func(peer *wire.ReplicaDescriptor) bool { return peer.NodeId == m.nodeID })
+	}
+	if !i.identity.IsUnconfirmed || !slices.ContainsFunc(m.store.GetHost().ListReplicas(), isSoleVoter) {
 		return nil
 	}
 	return i.advanceEpoch(m.history, true)

@@ -53,10 +53,10 @@ func (m *member) buildMembership(peers []*wire.NodeRecord) *wire.ClusterMembersh
 	return &wire.ClusterMembership{Manifest: m.manifest, Peers: peers, History: m.history.BuildReport().History}
 }
 
-func (m *member) checkRestore(request *wire.RangeRequest) error {
+func (m *member) checkRestore(receiverEpoch uint64) error {
 	// The maintenance of that node would delete the chunks that are garbage only in its own history.
-	if request.ReceiverEpoch != 0 && (m.history.LacksEpoch(request.ReceiverEpoch) || m.history.HasSkippedAtStart(request.ReceiverEpoch)) {
-		return fmt.Errorf("the sender has seen epoch %d of this node, which a restore has discarded", request.ReceiverEpoch)
+	if receiverEpoch != 0 && m.history.LacksEpoch(receiverEpoch) {
+		return fmt.Errorf("the sender has seen epoch %d of this node, which a restore has discarded", receiverEpoch)
 	}
 	return m.directory.CheckRestore()
 }
@@ -197,12 +197,12 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		m.router.Close()
 		return err
 	}
-	for _, replica := range m.store.GetHost().ListReplicas() {
-		m.directory.InsertRoute(replica.GetRoute())
-	}
 	if err := i.releaseSoleVoter(m); err != nil {
 		m.close()
 		return err
+	}
+	for _, replica := range m.store.GetHost().ListReplicas() {
+		m.directory.InsertRoute(replica.GetRoute())
 	}
 	m.placementMetrics = placement.RegisterHandlers(i.server, i.client, m.store, m.directory)
 	lifecycle.RegisterHandlers(i.server, lifecycle.ServiceConfig{

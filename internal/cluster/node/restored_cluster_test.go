@@ -152,6 +152,31 @@ func TestMajorityThatJoinedAfterTheBackupServesNothingBesideARestoredNode(t *tes
 	})
 }
 
+func TestMajorityThatJoinedAfterTheBackupAcknowledgesNoLogRecordBesideARestoredNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true})
+		startDiscardedHistory(t, cluster)
+		time.Sleep(10 * time.Second)
+		client := cluster.NewClient()
+		delegationID, err := client.NewRequestID(t.Context())
+		require.NoError(t, err)
+		descriptor, err := client.OpenLog(t.Context(), testGroup, delegationID)
+		require.NoError(t, err)
+		writer := client.NewLogWriter(descriptor)
+		defer writer.Close()
+		appendRecord := func(sequence uint64) error {
+			data := []byte("record")
+			writer.Append(&wire.LogRecord{Sequence: sequence, Timestamp: time.Now().UnixNano(), Data: data, Checksum: wire.ComputeChecksum(data)})
+			return writer.Wait(t.Context(), sequence)
+		}
+		require.NoError(t, appendRecord(1))
+
+		cluster.RestartNode(0)
+		time.Sleep(3 * time.Second)
+		require.ErrorIs(t, appendRecord(2), kvclient.ErrLogUnavailable)
+	})
+}
+
 func TestMajorityThatJoinedAfterTheBackupServesNothingWhileTheRestoredNodesAreDown(t *testing.T) {
 	var value string
 	synctest.Test(t, func(t *testing.T) {

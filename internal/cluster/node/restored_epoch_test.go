@@ -47,6 +47,23 @@ func TestUpgradeFromDiskFormat2AfterCrashesRetiresNoStore(t *testing.T) {
 	})
 }
 
+// restoreAfterClockStep leaves nodes 0 to 2 stopped on their backups. The stopped node 3 has seen them start with clockOffset.
+func restoreAfterClockStep(t *testing.T, cluster *testcluster.Cluster, clockOffset time.Duration) {
+	stepClocks := func(offset time.Duration) {
+		visitIndexes(func(index int) { cluster.GetClock(index).StepWall(offset) }, 0, 1, 2)
+	}
+	putValue(t, cluster.NewClient(), "restored")
+	restoreNodes := backUpNodes(cluster)
+	replaceReplicas(cluster, 2)
+	visitIndexes(cluster.StopNode, 0, 1, 2)
+	stepClocks(clockOffset)
+	visitIndexes(cluster.RestartNode, 0, 1, 2)
+	time.Sleep(5 * time.Second)
+	cluster.StopNode(3)
+	restoreNodes()
+	stepClocks(-clockOffset)
+}
+
 func TestDiscardedStartWithAClockAheadLeavesTheRestoredClusterIntact(t *testing.T) {
 	for name, test := range map[string]struct{ hasMarkers, isLaterNodeRunning bool }{
 		"on the same machines":    {hasMarkers: true},
@@ -61,20 +78,8 @@ func TestDiscardedStartWithAClockAheadLeavesTheRestoredClusterIntact(t *testing.
 						config.MarkerDirectory = markerDirectory
 					}
 				}})
-				stepClocks := func(offset time.Duration) {
-					visitIndexes(func(index int) { cluster.GetClock(index).StepWall(offset) }, 0, 1, 2)
-				}
-				putValue(t, cluster.NewClient(), "restored")
-				requireSameStores, restoreNodes := recordNodeIDs(t, cluster), backUpNodes(cluster)
-				replaceReplicas(cluster, 2)
-				visitIndexes(cluster.StopNode, 0, 1, 2)
-				stepClocks(time.Hour)
-				visitIndexes(cluster.RestartNode, 0, 1, 2)
-				time.Sleep(5 * time.Second)
-				cluster.StopNode(3)
-				restoreNodes()
-				stepClocks(-time.Hour)
-
+				requireSameStores := recordNodeIDs(t, cluster)
+				restoreAfterClockStep(t, cluster, time.Hour)
 				visitIndexes(cluster.RestartNode, 0, 1, 2)
 				if !test.isLaterNodeRunning {
 					time.Sleep(20 * time.Second)
@@ -89,4 +94,17 @@ func TestDiscardedStartWithAClockAheadLeavesTheRestoredClusterIntact(t *testing.
 			})
 		})
 	}
+}
+
+func TestDiscardedStartWithAClockAheadLeavesTheRestoredClusterIntactAfterItsSecondStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clockOffset = 40 * time.Second
+		cluster := testcluster.Start(t, testcluster.Config{UsesRealDirectories: true})
+		restoreAfterClockStep(t, cluster, clockOffset)
+		visitIndexes(cluster.RestartNode, 0, 1, 2)
+		time.Sleep(clockOffset)
+		visitIndexes(cluster.StopNode, 0, 1, 2)
+		visitIndexes(cluster.RestartNode, 0, 1, 2)
+		expectRetiredStore(t, cluster, "T106")
+	})
 }

@@ -227,8 +227,7 @@ func (c *Client) sendAttempt(
 	}
 	request.ObservedTimestamp = c.observedTimestamp.Load()
 	if c.getEpoch != nil {
-		epoch := c.getEpoch(nodeID)
-		request.ReceiverEpoch = cmp.Or(epoch.GetOriginal(), epoch).GetNumber()
+		request.ReceiverEpoch = c.getEpoch(nodeID).GetNumber()
 	}
 	if err := c.history.prepareRequest(request); err != nil {
 		return nil, nil, err

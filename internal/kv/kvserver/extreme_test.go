@@ -117,7 +117,7 @@ func (g requestGenerator) generateRequest() (rpc.Method, rpc.Message) {
 	}
 	g.fillMessage(drawn.request.ProtoReflect(), 0)
 	if request, isRangeRequest := drawn.request.(*wire.RangeRequest); isRangeRequest {
-		request.ObservedCommand, request.ReceiverEpoch = nil, 0 // The node would refuse the request for those alone.
+		request.ObservedCommand = nil // The node would refuse the request for that alone.
 	}
 	return drawn.method, drawn.request
 }

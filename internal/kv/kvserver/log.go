@@ -127,6 +127,9 @@ func (s *Store) handleAppendLogs(_ context.Context, request *wire.AppendLogsRequ
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", errInvalidRequest, err)
 	}
+	if err := s.checkRestore(0); err != nil {
+		return nil, nil, err
+	}
 	if err := s.beginLogRequest(request.NodeId); err != nil {
 		return nil, nil, err
 	}

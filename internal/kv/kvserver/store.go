@@ -50,7 +50,8 @@ type Config struct {
 	// GetClusterSpace returns the sum over the live nodes.
 	GetClusterSpace func() *wire.SpaceResponse
 	// CheckRestore returns an error while a restore may discard what the node serves, or if one has discarded the history of the sender. It does not block.
-	CheckRestore func(*wire.RangeRequest) error
+	// receiverEpoch is that of wire.RangeRequest, or 0 for a client.
+	CheckRestore func(receiverEpoch uint64) error
 }
 
 // Store serves the replicas of one node.
@@ -68,7 +69,7 @@ type Store struct {
 	findReportedUsage func(nodeID uint64) (payload.Usage, bool)
 	hasLiveMajority   func(*wire.RangeDescriptor) bool
 	getClusterSpace   func() *wire.SpaceResponse
-	checkRestore      func(*wire.RangeRequest) error
+	checkRestore      func(receiverEpoch uint64) error
 	clock             *nodeClock
 	attempts          attemptSet
 	leases            *readlease.Table

@@ -236,9 +236,6 @@ func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 		return // The sender's counter may be from a history that a restore of the cluster has discarded.
 	}
 	if counter := heartbeat.ReceiverCounter; !h.history.contains(counter) {
-		if h.config.History != nil && h.config.History.GetEpoch(heartbeat.FromNodeId) == nil && !h.getPeer(heartbeat.FromNodeId).sharesRanges() {
-			return // Gossip introduces the sender, unless the whole cluster was rolled back to before it joined.
-		}
 		h.stop(fmt.Errorf("%w: node %x has seen write counter %d of incarnation %x, and the disk has %d",
 			ErrStaleDisk, heartbeat.FromNodeId, counter.Value, counter.Incarnation, h.history.previous[counter.Incarnation].GetValue()))
 		return

@@ -553,10 +553,8 @@ type GossipResponse struct {
 	History *HistoryReport `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
 	// is_provisional says that the receiver runs on a copy, and may still give it up for a later history.
 	IsProvisional bool `protobuf:"varint,5,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
-	// has_discarded_sender says that the receiver and all its peers were rolled back to a time before the sender joined.
-	HasDiscardedSender bool `protobuf:"varint,6,opt,name=has_discarded_sender,json=hasDiscardedSender,proto3" json:"has_discarded_sender,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GossipResponse) Reset() {
@@ -620,13 +618,6 @@ func (x *GossipResponse) GetHistory() *HistoryReport {
 func (x *GossipResponse) GetIsProvisional() bool {
 	if x != nil {
 		return x.IsProvisional
-	}
-	return false
-}
-
-func (x *GossipResponse) GetHasDiscardedSender() bool {
-	if x != nil {
-		return x.HasDiscardedSender
 	}
 	return false
 }
@@ -777,10 +768,8 @@ type HistoryReport struct {
 	History       *History `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
 	// witness_node_ids accompanies is_unconfirmed. It has the other nodes of the ranges of the copy.
 	WitnessNodeIds []uint64 `protobuf:"fixed64,5,rep,packed,name=witness_node_ids,json=witnessNodeIds,proto3" json:"witness_node_ids,omitempty"`
-	// serves_every_range is set only in a call to a rolled-back node. It says that the caller's cluster needs no such node.
-	ServesEveryRange bool `protobuf:"varint,6,opt,name=serves_every_range,json=servesEveryRange,proto3" json:"serves_every_range,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HistoryReport) Reset() {
@@ -846,13 +835,6 @@ func (x *HistoryReport) GetWitnessNodeIds() []uint64 {
 		return x.WitnessNodeIds
 	}
 	return nil
-}
-
-func (x *HistoryReport) GetServesEveryRange() bool {
-	if x != nil {
-		return x.ServesEveryRange
-	}
-	return false
 }
 
 // Interval excludes both bounds.
@@ -962,14 +944,13 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"pullCursor\x12%\n" +
 	"\x0ehistory_digest\x18\x06 \x01(\x06R\rhistoryDigest\x124\n" +
 	"\ahistory\x18\a \x01(\v2\x1a.nereid.wire.HistoryReportR\ahistory\x12)\n" +
-	"\x10restored_address\x18\b \x01(\tR\x0frestoredAddress\"\xa3\x02\n" +
+	"\x10restored_address\x18\b \x01(\tR\x0frestoredAddress\"\xf7\x01\n" +
 	"\x0eGossipResponse\x124\n" +
 	"\achanges\x18\x01 \x01(\v2\x1a.nereid.wire.GossipChangesR\achanges\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.nereid.wire.GossipCursorR\x06cursor\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x124\n" +
 	"\ahistory\x18\x04 \x01(\v2\x1a.nereid.wire.HistoryReportR\ahistory\x12%\n" +
-	"\x0eis_provisional\x18\x05 \x01(\bR\risProvisional\x120\n" +
-	"\x14has_discarded_sender\x18\x06 \x01(\bR\x12hasDiscardedSender\"\xc5\x02\n" +
+	"\x0eis_provisional\x18\x05 \x01(\bR\risProvisionalJ\x04\b\x06\x10\a\"\xc5\x02\n" +
 	"\tNodeEpoch\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x129\n" +
@@ -982,14 +963,13 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"9\n" +
 	"\aHistory\x12.\n" +
-	"\x06epochs\x18\x01 \x03(\v2\x16.nereid.wire.NodeEpochR\x06epochs\"\xf1\x01\n" +
+	"\x06epochs\x18\x01 \x03(\v2\x16.nereid.wire.NodeEpochR\x06epochs\"\xc9\x01\n" +
 	"\rHistoryReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
 	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\x12.\n" +
 	"\ahistory\x18\x04 \x01(\v2\x14.nereid.wire.HistoryR\ahistory\x12(\n" +
-	"\x10witness_node_ids\x18\x05 \x03(\x06R\x0ewitnessNodeIds\x12,\n" +
-	"\x12serves_every_range\x18\x06 \x01(\bR\x10servesEveryRangeB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\x10witness_node_ids\x18\x05 \x03(\x06R\x0ewitnessNodeIdsJ\x04\b\x06\x10\aB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_gossip_proto_rawDescOnce sync.Once

@@ -155,7 +155,6 @@ func (m *GossipResponse) CloneVT() *GossipResponse {
 	r.HasMore = m.HasMore
 	r.History = m.History.CloneVT()
 	r.IsProvisional = m.IsProvisional
-	r.HasDiscardedSender = m.HasDiscardedSender
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -245,7 +244,6 @@ func (m *HistoryReport) CloneVT() *HistoryReport {
 	r.Address = m.Address
 	r.IsUnconfirmed = m.IsUnconfirmed
 	r.History = m.History.CloneVT()
-	r.ServesEveryRange = m.ServesEveryRange
 	if rhs := m.WitnessNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -691,16 +689,6 @@ func (m *GossipResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasDiscardedSender {
-		i--
-		if m.HasDiscardedSender {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.IsProvisional {
 		i--
 		if m.IsProvisional {
@@ -958,16 +946,6 @@ func (m *HistoryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ServesEveryRange {
-		i--
-		if m.ServesEveryRange {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
 	if len(m.WitnessNodeIds) > 0 {
 		for iNdEx := len(m.WitnessNodeIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1199,9 +1177,6 @@ func (m *GossipResponse) SizeVT() (n int) {
 	if m.IsProvisional {
 		n += 2
 	}
-	if m.HasDiscardedSender {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1293,9 +1268,6 @@ func (m *HistoryReport) SizeVT() (n int) {
 	}
 	if len(m.WitnessNodeIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.WitnessNodeIds)*8)) + len(m.WitnessNodeIds)*8
-	}
-	if m.ServesEveryRange {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2446,26 +2418,6 @@ func (m *GossipResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsProvisional = bool(v != 0)
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasDiscardedSender", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasDiscardedSender = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3047,26 +2999,6 @@ func (m *HistoryReport) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WitnessNodeIds", wireType)
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ServesEveryRange", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ServesEveryRange = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -167,7 +167,7 @@ type RangeRequest struct {
 	ObservedCommand *AppliedCommand `protobuf:"bytes,60,opt,name=observed_command,json=observedCommand,proto3" json:"observed_command,omitempty"`
 	// reader_id is the read-only credential that has sent a transaction. The first node sets it.
 	ReaderId uint64 `protobuf:"fixed64,61,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
-	// receiver_epoch is set by a node. It is the NodeEpoch.number that it holds for the receiver, or for its original.
+	// receiver_epoch is set by a node. It is the NodeEpoch.number that it holds for the receiver.
 	ReceiverEpoch uint64 `protobuf:"varint,62,opt,name=receiver_epoch,json=receiverEpoch,proto3" json:"receiver_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
