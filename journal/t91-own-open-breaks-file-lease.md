@@ -6,4 +6,4 @@
 
 **Cause**, by reading. `callOwnMount` opens the file with `O_RDONLY`, and waits in `break_lease`.
 
-**Test.** None yet.
+**Test.** The script `own_open_breaks_lease`, an expected failure of `make known-bugs`.

@@ -21,6 +21,8 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts in testdata, whic
 // bug showed, 0 if it did not, and 2 if its set-up failed. With --control it omits the trigger.
 var bugIDs = map[string]string{
 	"munmap_leaves_remote_mapping_stale": "T57",
+	"outage_shortens_mapped_file":        "T82",
+	"own_open_breaks_lease":              "T91",
 	"k1_append_flags_unreadable":         "K1",
 	"stopped_mount_stale_mapping":        "K15",
 	"sidecar_vectored_append_torn":       "T5",
