@@ -10,6 +10,6 @@ Next, the half of the ring before an entry counted as earlier. An independent te
 
 **What remains.** The same cases on a registered file, whose position `/proc` does not show. `TestRingWriteToRegisteredFileIsNotHiddenByCompletedEntry` is the expected failure. The order is wrong for a program that does not fill its entries circularly.
 
-**Cost.** While such an entry stays in the ring, another asynchronous call at that position can give `EOPNOTSUPP`.
+**Cost.** While such an entry stays in the ring, another asynchronous call at that position can give `EOPNOTSUPP`. Nothing orders the entries of two rings, so there the mount prefers that error to a lost write (T143). Its expected failure is `TestRingWriteWithOffsetSucceedsAfterEntryInOtherRing`.
 
 **Tests.** `TestRingWriteWithOffsetSucceedsAfterDistantEntryAtFilePosition`, `TestRingWriteAtFilePositionIsNotHiddenByDistantEntry`, `TestRingWriteAtFilePositionIsNotHiddenByCompletedEntry`, `TestRingWriteAtFilePositionIsNotHiddenByReusedVector`. Only the tester's script has covered a selected buffer.

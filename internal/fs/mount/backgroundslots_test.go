@@ -46,13 +46,14 @@ func TestAsynchronousWritesLeaveASlotForWriteback(t *testing.T) {
 }
 
 // mapRingEntries makes the inspection of each asynchronous request read the memory of this process.
-func mapRingEntries(t *testing.T) {
+func mapRingEntries(t *testing.T) []byte {
 	const submissionsOffset = 0x10000000
 	descriptor, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(new(ringParameters))), 0)
 	require.Zero(t, errno)
 	entries, err := unix.Mmap(int(descriptor), submissionsOffset, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	require.NoError(t, err)
 	t.Cleanup(func() { _, _ = unix.Munmap(entries), unix.Close(int(descriptor)) })
+	return entries
 }
 
 // mmap holds the mmap_lock, which the inspection of each write needs, and waits for writebacks that need a slot.

@@ -153,3 +153,20 @@ func TestRingWriteToRegisteredFileIsNotHiddenByCompletedEntry(t *testing.T) {
 		return nil
 	})
 }
+
+func TestRingWriteWithOffsetSucceedsAfterEntryInOtherRing(t *testing.T) {
+	descriptor, otherEntries := openFile(t, startOutcomeFile(t).path, unix.O_RDWR|unix.O_DIRECT), mapRingEntries(t)
+	writeAt(t, descriptor, []byte("0123456789"), 0)
+	request := asyncRequest{descriptor: descriptor, data: []byte("first"), isWrite: true, editSubmission: func(submission *ringSubmission, _ []byte) {
+		completed := *submission
+		completed.Offset = math.MaxUint64
+		require.NoError(t, getError(binary.Encode(otherEntries, binary.NativeEndian, completed)))
+	}}
+	require.Equal(t, 5, runIOURing(t, request))
+	knownbug.ExpectIntermittentFailure(t, "T143", func() error {
+		if result := runIOURing(t, request); result < 0 {
+			return unix.Errno(-result)
+		}
+		return nil
+	})
+}
