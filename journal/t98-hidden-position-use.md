@@ -13,3 +13,5 @@ Next, the half of the ring before an entry counted as earlier. An independent te
 **Cost.** While such an entry stays in the ring, another asynchronous call at that position can give `EOPNOTSUPP`. Nothing orders the entries of two rings, so there the mount prefers that error to a lost write (T143). Its expected failure is `TestRingWriteWithOffsetSucceedsAfterEntryInOtherRing`.
 
 **Tests.** `TestRingWriteWithOffsetSucceedsAfterDistantEntryAtFilePosition`, `TestRingWriteAtFilePositionIsNotHiddenByDistantEntry`, `TestRingWriteAtFilePositionIsNotHiddenByCompletedEntry`, `TestRingWriteAtFilePositionIsNotHiddenByReusedVector`. Only the tester's script has covered a selected buffer.
+
+An independent test then showed a wrong order in a ring of up to 32 entries with `IORING_SETUP_SQE128`, whose mapping is one page either way. The used bytes of that page now give the length of an entry. `TestEntriesOfWrappedRingAreOrderedByItsTail` has those sizes; only the tester's script was seen to fail before.

@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"bytes"
 	"encoding/binary"
 	"os"
 
@@ -15,6 +16,8 @@ const maxRingFieldStride = 256
 type ringOrder struct {
 	inode      uint64
 	tail, mask uint32
+	// hasLongEntries reports IORING_SETUP_SQE128.
+	hasLongEntries bool
 }
 
 // readRingOrder reads struct io_rings, because fdinfo would need a search of all descriptors.
@@ -32,17 +35,28 @@ func decodeRingOrder(header []byte, inode uint64) ringOrder {
 	order := binary.NativeEndian
 	for _, stride := range []int{4, 64, 128, maxRingFieldStride} {
 		if mask, entryCount := order.Uint32(header[4*stride:]), order.Uint32(header[4*stride+8:]); entryCount != 0 && entryCount == mask+1 {
-			return ringOrder{inode, order.Uint32(header[stride:]), mask}
+			return ringOrder{inode: inode, tail: order.Uint32(header[stride:]), mask: mask}
 		}
 	}
 	return ringOrder{inode: inode}
 }
 
-// countLaterEntries takes the offset of an entry in its mapping of mappedLength bytes.
-func (r ringOrder) countLaterEntries(offset, mappedLength int) uint32 {
+// detectEntryLength takes the mapping of the entries. One page can hold a small ring of either length. Long entries
+// then reach beyond the short ones once half are used, and before that the second half of the first is unused.
+func (r *ringOrder) detectEntryLength(entries []byte) {
+	usedLength := len(entries)
+	if usedLength <= os.Getpagesize() {
+		usedLength = len(bytes.TrimRight(entries, "\x00"))
+		r.hasLongEntries = usedLength > 2*entryLength && r.tail <= (r.mask+1)/2 && [entryLength]byte(entries[entryLength:]) == [entryLength]byte{}
+	}
+	r.hasLongEntries = r.hasLongEntries || usedLength > int(r.mask+1)*entryLength
+}
+
+// countLaterEntries takes the offset of an entry in its mapping.
+func (r *ringOrder) countLaterEntries(offset int) uint32 {
 	index := offset / entryLength
-	if mappedLength > os.Getpagesize() && mappedLength > int(r.mask+1)*entryLength {
-		index /= 2 // IORING_SETUP_SQE128
+	if r.hasLongEntries {
+		index /= 2
 	}
 	return (r.tail - 1 - uint32(index)) & r.mask
 }

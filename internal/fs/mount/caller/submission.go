@@ -118,6 +118,7 @@ func listRingSubmissions(threadID uint32) (submissions []submission, hasRing boo
 }
 
 func decodeRingEntries(entries []byte, ring ringOrder) (submissions []submission) {
+	ring.detectEntryLength(entries)
 	order := binary.NativeEndian
 	for index := range len(entries) / entryLength {
 		entry := entries[index*entryLength:]
@@ -128,7 +129,7 @@ func decodeRingEntries(entries []byte, ring ringOrder) (submissions []submission
 				address: order.Uint64(entry[16:]), length: uint64(order.Uint32(entry[24:])), flags: order.Uint32(entry[28:]),
 				isVector: opcode == ringReadVector || opcode == ringWriteVector || opcode == ringWriteVectorFixed,
 				isRead:   opcode == ringRead || opcode == ringReadFixed || opcode == ringReadVector, isTruncation: opcode == ringTruncate,
-				laterEntryCount: ring.countLaterEntries(index*entryLength, len(entries)), ringInode: ring.inode,
+				laterEntryCount: ring.countLaterEntries(index * entryLength), ringInode: ring.inode,
 			})
 		}
 	}
