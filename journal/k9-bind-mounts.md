@@ -12,7 +12,7 @@
 
 **A fourth fix** (`filemove.go`) covers a mount on a file, which this entry once called impossible. `d_splice_alias` moves only directories, but `vfs_rename` moves any entry with its mounts. So the mount renames the file itself, and answers that request without a commit. For a mount in its own namespace the kernel gives `EBUSY`, so the temporary thread repeats the call in an empty private namespace. With three processes polling, 300 of 300 renames lost the mount before, and none of 1,500 afterwards. That load also lost a directory's mount about once in 300, before and after the third fix. A search that overlaps a move now removes nothing from the table, and 900 renames then lost none.
 
-**A fifth fix** (`formerparent.go`) covers a local `rmdir` or replacement of the former parent before either name is looked up, which an independent test found. That request starts the move and gives `EINTR`, because its caller holds the lock that the move needs. Removals of directories now cause one search a second too.
+**A fifth fix** (`formerparent.go`) covers a local `rmdir` or replacement of the former parent before either name is looked up, which an independent test found. That request starts the move and gives `ESTALE`, which the kernel retries once, because its caller holds the lock that the move needs. With `EINTR`, `fuse_rmdir` detached the mount itself on Linux 6.1, in 9 of 9 runs. Removals of directories now cause one search a second too.
 
 **A failed attempt.** That first lookup was answered with `ESTALE`, so that the kernel would repeat the call. It detaches the entry, on Linux 7.3 too. `fuse_dentry_revalidate` spares it only for `EINTR`, `ENOMEM` and success, which would resolve a name that has gone.
 

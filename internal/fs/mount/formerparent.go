@@ -30,7 +30,7 @@ func (s *server) keepFormerChildMounts(ctx context.Context, victim *node) error 
 		return strings.HasPrefix(filepath.Clean(path), filepath.Clean(victimPath)+"/")
 	})
 	if err == nil && s.moveDirectories(ctx, paths) {
-		return errInterrupted
+		return unix.ESTALE // The kernel repeats the call once. After EINTR, fuse_rmdir would detach the mounts itself.
 	}
 	return err
 }

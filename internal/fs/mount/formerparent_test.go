@@ -21,7 +21,12 @@ func TestBindMountSurvivesLocalRemovalOfFormerParent(t *testing.T) {
 		require.NoError(t, errors.Join(os.Mkdir(localPath+"/empty", 0o755), os.MkdirAll(localPath+"/other/empty", 0o755)))
 		require.ErrorIs(t, removeParent(localPath), unix.ENOTEMPTY, name)
 		require.NoError(t, unix.Rename(remotePath+"/parent/old", remotePath+"/other/new"))
-		require.NoError(t, repeatCall(t, func() error { return removeParent(localPath) }), name)
+		var err error
+		waitUntil(t, "the call has a result", func() bool {
+			err = removeParent(localPath)
+			return !errors.Is(err, unix.ESTALE)
+		})
+		require.NoError(t, err, name)
 		requireContent(t, localPath+"/other/new/marker", []byte(name))
 	}
 }
