@@ -13,8 +13,9 @@ import (
 )
 
 type nodeRecoverOptions struct {
-	connection      connectionOptions
-	acceptsDataLoss bool
+	connection            connectionOptions
+	acceptsDataLoss       bool
+	discardsRetiredStores bool
 }
 
 func newNodeRecoverCommand() *cobra.Command {
@@ -38,6 +39,7 @@ of which every replica has lost rows.`,
 		}),
 	}
 	command.Flags().BoolVar(&options.acceptsDataLoss, "accept-data-loss", false, "carry out the plan, which cannot be undone")
+	command.Flags().BoolVar(&options.discardsRetiredStores, "discard-retired-stores", false, "recover although stale-ID stores, which are then deleted, may hold the only replicas of a range")
 	options.connection.addFlags(command.Flags())
 	return command
 }
@@ -50,6 +52,10 @@ func runNodeRecover(ctx context.Context, operator *lifecycle.Operator, options n
 	if len(plan.Steps) == 0 {
 		fmt.Println("Every range has a majority, so there is nothing to recover.")
 		return nil
+	}
+	plan.DiscardsRetiredStores = options.discardsRetiredStores
+	if err := plan.CheckRetiredStores(); err != nil {
+		return err
 	}
 	if err := printRecoveryPlan(plan); err != nil {
 		return err

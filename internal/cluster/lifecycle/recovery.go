@@ -23,6 +23,19 @@ type RecoveryPlan struct {
 	// Survivors holds the nodes that answered, by ID.
 	Survivors map[uint64]*wire.NodeRecord
 	Steps     []*wire.RecoveryStep
+	// DiscardsRetiredStores disables CheckRetiredStores.
+	DiscardsRetiredStores bool
+
+	needsRetiredStores bool
+}
+
+// CheckRetiredStores refuses a plan after which the nodes would delete the only replicas of a range.
+func (p *RecoveryPlan) CheckRetiredStores() error {
+	if !p.needsRetiredStores || p.DiscardsRetiredStores {
+		return nil
+	}
+	return fmt.Errorf("%w: a recovery would create ranges empty and delete their data. %s If the stores cannot be reinstated, copy them and add --discard-retired-stores",
+		ErrRefused, RetiredStoreAdvice)
 }
 
 // replicaInventory is the state of the nodes that answer.
@@ -44,10 +57,13 @@ func (o *Operator) PlanRecovery(ctx context.Context, lostNames []string) (*Recov
 	}
 	survivorIDs := slices.Sorted(maps.Keys(s.inventories))
 	var replicas []*wire.ReplicaPosition
+	var retiredIDs []uint64
 	for _, nodeID := range survivorIDs {
 		plan.Survivors[nodeID] = s.nodes[nodeID]
 		replicas = append(replicas, s.inventories[nodeID].Replicas...)
+		retiredIDs = append(retiredIDs, s.inventories[nodeID].RetiredNodeIds...)
 	}
+	plan.needsRetiredStores = NeedsRetiredStores(listDescriptors(replicas, s.routes), survivorIDs, retiredIDs)
 	if plan.Steps, err = planSteps(replicas, s.routes, survivorIDs); err != nil || len(plan.Steps) == 0 {
 		return plan, err
 	}
@@ -58,6 +74,9 @@ func (o *Operator) PlanRecovery(ctx context.Context, lostNames []string) (*Recov
 func (o *Operator) Recover(ctx context.Context, plan *RecoveryPlan) error {
 	if len(plan.Steps) == 0 {
 		return nil
+	}
+	if err := plan.CheckRetiredStores(); err != nil {
+		return err
 	}
 	declaration := &wire.DeclareLostRequest{}
 	for _, node := range plan.LostNodes {

@@ -118,14 +118,18 @@ func assignMergedReplicas(sourceSteps []*wire.RecoveryStep, replicas []*wire.Rep
 	}
 }
 
-// planSteps returns the steps after which every group is in a range with a majority on
-// survivorIDs. A prefix of them leaves a state from which it plans the remainder.
-func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor, survivorIDs []uint64) ([]*wire.RecoveryStep, error) {
+func listDescriptors(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor) []*wire.RangeDescriptor {
 	descriptors := slices.Clone(routes)
 	for _, replica := range replicas {
 		descriptors = append(descriptors, replica.Range)
 	}
-	intervals := divideGroups(descriptors)
+	return descriptors
+}
+
+// planSteps returns the steps after which every group is in a range with a majority on
+// survivorIDs. A prefix of them leaves a state from which it plans the remainder.
+func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor, survivorIDs []uint64) ([]*wire.RecoveryStep, error) {
+	intervals := divideGroups(listDescriptors(replicas, routes))
 	for _, replica := range replicas {
 		covered := intervals.findWithin(replica.Range)
 		for index := range covered {

@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 )
 
@@ -215,7 +216,9 @@ func findUnavailableRanges(status *Status) []Problem {
 	}
 	addresses := listAddresses(status, func(m node.MemberStatus) bool { return isNeeded[m.ID] })
 	action := "An election takes a few seconds. If this persists, check the network between the nodes, and their logs."
-	if len(addresses) > 0 {
+	if holders := listAddresses(status, func(m node.MemberStatus) bool { return m.HasNeededRetiredStore }); len(holders) > 0 {
+		action, addresses = lifecycle.RetiredStoreAdvice, slices.Compact(slices.Sorted(slices.Values(append(addresses, holders...))))
+	} else if len(addresses) > 0 {
 		action = fmt.Sprintf("Start or reconnect %s. Keep their data directories. If their data is lost for good, 'nereid node recover NODE...' shows the last resort.", formatNames(addresses))
 	}
 	summary := FormatCount(status.UnavailableRangeCount, "range") + " without a leader or a majority: calls that need them fail with EIO"

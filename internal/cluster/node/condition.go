@@ -43,6 +43,7 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 		SessionCount:           m.maintenanceMetrics.GetSessionCount(),
 		Version:                i.config.Version,
 		RepairDelayNanoseconds: int64(i.config.RepairDelay),
+		RetiredNodeIds:         m.listRetiredNodeIDs(),
 	}
 	for _, replica := range m.store.GetHost().ListReplicas() {
 		if replica.LacksRows() {

@@ -27,6 +27,9 @@ var ErrForeignCluster = errors.New("node belongs to another cluster")
 
 // member holds the services of a node that belongs to a cluster.
 type member struct {
+	// staleNodeIDs is the latest result of listStaleNodeIDs, so that a report does not wait for the disk.
+	staleNodeIDs atomic.Pointer[[]uint64]
+
 	nodeID    uint64
 	manifest  *wire.ClusterManifest
 	directory *gossip.Directory
@@ -135,6 +138,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		return err
 	}
 	m := &member{nodeID: i.self.NodeId, manifest: membership.Manifest, laterHistories: make(chan *wire.HistoryReport, laterHistoryQueueLength)}
+	m.staleNodeIDs.Store(&formerNodeIDs)
 	if m.history, err = i.openHistory(membership.History); err != nil {
 		return err
 	}
@@ -217,6 +221,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		SalvageKeys: func(ctx context.Context, descriptor *wire.RangeDescriptor) error {
 			return m.store.GetPayloadServer().SalvageKeys(ctx, m.router, descriptor)
 		},
+		ListRetiredNodeIDs: m.listRetiredNodeIDs,
 	})
 	i.member.Store(m)
 	i.startBackgroundTasks(m)

@@ -132,25 +132,35 @@ func TestReinstatedStoresOfARolledBackClusterKeepTheirWrites(t *testing.T) {
 		cluster := startRolledBackCluster(t)
 		putValue(t, cluster.NewClient(), "after the rollback")
 		requireSameStores := recordNodeIDs(t, cluster)
-		var nodeIDs [3]uint64
-		visitIndexes(func(index int) { nodeIDs[index] = cluster.GetNode(index).GetID() }, 0, 1, 2)
-		cluster.RestartNode(3)
-		for index, nodeID := range nodeIDs {
-			cluster.WaitUntil("the node has a new ID", func() bool { return cluster.GetNode(index).GetID() != nodeID })
-		}
-		visitIndexes(cluster.StopNode, 0, 1, 2, 3)
-
-		cluster.WipeDisk(3)
-		for index, nodeID := range nodeIDs {
-			disk := cluster.GetDisk(index)
-			storeDirectory := disk.FS.PathJoin(disk.Directory, "store")
-			require.NoError(t, disk.FS.RemoveAll(storeDirectory))
-			require.NoError(t, disk.FS.Rename(disk.FS.PathJoin(disk.Directory, "stale-"+node.ID(nodeID).String()), storeDirectory))
-			require.NoError(t, disk.FS.Remove(disk.FS.PathJoin(storeDirectory, "membership")))
-		}
-		visitIndexes(cluster.RestartNode, 0, 1, 2, 3)
-		time.Sleep(15 * time.Second)
+		reinstateStores(t, cluster, retireRolledBackStores(cluster))
 		requireSameStores()
 		assert.Equal(t, "after the rollback", getValue(t, cluster.NewClient()))
 	})
+}
+
+// retireRolledBackStores starts node 3, and returns the former IDs of nodes 0 to 2.
+func retireRolledBackStores(cluster *testcluster.Cluster) [3]uint64 {
+	var nodeIDs [3]uint64
+	visitIndexes(func(index int) { nodeIDs[index] = cluster.GetNode(index).GetID() }, 0, 1, 2)
+	cluster.RestartNode(3)
+	for index, nodeID := range nodeIDs {
+		cluster.WaitUntil("the node has a new ID", func() bool { return cluster.GetNode(index).GetID() != nodeID })
+	}
+	return nodeIDs
+}
+
+// reinstateStores follows the procedure in docs/operations.md.
+func reinstateStores(t *testing.T, cluster *testcluster.Cluster, nodeIDs [3]uint64) {
+	visitIndexes(cluster.StopNode, 0, 1, 2, 3)
+
+	cluster.WipeDisk(3)
+	for index, nodeID := range nodeIDs {
+		disk := cluster.GetDisk(index)
+		storeDirectory := disk.FS.PathJoin(disk.Directory, "store")
+		require.NoError(t, disk.FS.RemoveAll(storeDirectory))
+		require.NoError(t, disk.FS.Rename(disk.FS.PathJoin(disk.Directory, "stale-"+node.ID(nodeID).String()), storeDirectory))
+		require.NoError(t, disk.FS.Remove(disk.FS.PathJoin(storeDirectory, "membership")))
+	}
+	visitIndexes(cluster.RestartNode, 0, 1, 2, 3)
+	time.Sleep(15 * time.Second)
 }

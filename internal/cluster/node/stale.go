@@ -73,6 +73,16 @@ func listStaleNodeIDs(config Config) ([]uint64, error) {
 	return nodeIDs, nil
 }
 
+// listRetiredNodeIDs returns wire.Inventory.RetiredNodeIds.
+func (m *member) listRetiredNodeIDs() []uint64 {
+	return slices.DeleteFunc(slices.Clone(*m.staleNodeIDs.Load()), m.isDeclaredLost)
+}
+
+func (m *member) isDeclaredLost(nodeID uint64) bool {
+	former, _ := m.directory.FindMember(nodeID)
+	return gossip.IsDeclaredLost(former.Record)
+}
+
 // loadStaleMembership returns the membership in a retired store, or nil. A node
 // therefore finds its cluster even if it crashed during replaceStore.
 func loadStaleMembership(config Config) (*wire.ClusterMembership, error) {
@@ -89,6 +99,9 @@ func loadStaleMembership(config Config) (*wire.ClusterMembership, error) {
 func (i *instance) deleteStaleStores(m *member) {
 	for delay := staleCheckInterval; ; {
 		nodeIDs, err := listStaleNodeIDs(i.config)
+		if err == nil {
+			m.staleNodeIDs.Store(&nodeIDs)
+		}
 		if err == nil && len(nodeIDs) == 0 || !clock.Sleep(i.lifetime, delay) {
 			return
 		}
@@ -134,7 +147,7 @@ func (i *instance) confirmRedundancy(m *member, nodeID uint64) bool {
 // offerStaleParts returns nil once the cluster needs no copy or fragment in the retired store of nodeID.
 // Until then it also returns the size of that store, or 0 if it cannot be opened.
 func (i *instance) offerStaleParts(m *member, nodeID uint64) (usedBytes uint64, err error) {
-	if former, _ := m.directory.FindMember(nodeID); !gossip.IsDeclaredLost(former.Record) {
+	if !m.isDeclaredLost(nodeID) {
 		return 0, nil
 	}
 	directory := getStaleDirectory(i.config, nodeID)

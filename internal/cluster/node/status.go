@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -96,6 +97,8 @@ type MemberStatus struct {
 	IsDisconnected bool `json:"is_disconnected"`
 	// LacksReplicaSpace says that one of its voters cannot store the writes that it has missed.
 	LacksReplicaSpace bool `json:"lacks_replica_space"`
+	// HasNeededRetiredStore says that it has a retired store while lifecycle.NeedsRetiredStores is true.
+	HasNeededRetiredStore bool `json:"has_needed_retired_store,omitempty"`
 }
 
 // IsLive reports whether the other nodes reach the node.
@@ -224,8 +227,25 @@ func (r *StatusReader) buildStatus(response *wire.ClusterStatusResponse, conditi
 	if len(status.Ranges) > 0 && status.Ranges[0].Leader != 0 {
 		status.SessionCount = &sessionCount
 	}
+	markNeededRetiredStores(response.Routes, members, conditions)
 	status.addMembers(response.Members, members)
 	return status
+}
+
+func markNeededRetiredStores(routes []*wire.Route, members map[ID]*MemberStatus, conditions map[uint64]*wire.ConditionResponse) {
+	var descriptors []*wire.RangeDescriptor
+	for _, route := range routes {
+		descriptors = append(descriptors, route.Range)
+	}
+	var retiredIDs []uint64
+	for _, condition := range conditions {
+		retiredIDs = append(retiredIDs, condition.GetRetiredNodeIds()...)
+	}
+	if lifecycle.NeedsRetiredStores(descriptors, slices.Collect(maps.Keys(conditions)), retiredIDs) {
+		for nodeID, member := range members {
+			member.HasNeededRetiredStore = len(conditions[uint64(nodeID)].GetRetiredNodeIds()) > 0
+		}
+	}
 }
 
 func (s *Status) addMembers(encodedMembers []*wire.ClusterStatusResponse_Member, members map[ID]*MemberStatus) {

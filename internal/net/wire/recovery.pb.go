@@ -67,14 +67,16 @@ func (x *InventoryRequest) GetIncludesRoutes() bool {
 
 // Inventory lists the replicas of one node, and what its directory knows.
 type Inventory struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Replicas      []*ReplicaPosition     `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Nodes         []*NodeRecord          `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	LiveNodeIds   []uint64               `protobuf:"fixed64,4,rep,packed,name=live_node_ids,json=liveNodeIds,proto3" json:"live_node_ids,omitempty"`
-	Routes        []*RangeDescriptor     `protobuf:"bytes,5,rep,name=routes,proto3" json:"routes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	NodeId      uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Replicas    []*ReplicaPosition     `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Nodes       []*NodeRecord          `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	LiveNodeIds []uint64               `protobuf:"fixed64,4,rep,packed,name=live_node_ids,json=liveNodeIds,proto3" json:"live_node_ids,omitempty"`
+	Routes      []*RangeDescriptor     `protobuf:"bytes,5,rep,name=routes,proto3" json:"routes,omitempty"`
+	// retired_node_ids names the retired stores in the data directory, except those of nodes that are declared lost.
+	RetiredNodeIds []uint64 `protobuf:"fixed64,6,rep,packed,name=retired_node_ids,json=retiredNodeIds,proto3" json:"retired_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Inventory) Reset() {
@@ -138,6 +140,13 @@ func (x *Inventory) GetLiveNodeIds() []uint64 {
 func (x *Inventory) GetRoutes() []*RangeDescriptor {
 	if x != nil {
 		return x.Routes
+	}
+	return nil
+}
+
+func (x *Inventory) GetRetiredNodeIds() []uint64 {
+	if x != nil {
+		return x.RetiredNodeIds
 	}
 	return nil
 }
@@ -566,13 +575,14 @@ const file_internal_net_wire_recovery_proto_rawDesc = "" +
 	"\n" +
 	" internal/net/wire/recovery.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\";\n" +
 	"\x10InventoryRequest\x12'\n" +
-	"\x0fincludes_routes\x18\x01 \x01(\bR\x0eincludesRoutes\"\xe7\x01\n" +
+	"\x0fincludes_routes\x18\x01 \x01(\bR\x0eincludesRoutes\"\x91\x02\n" +
 	"\tInventory\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x128\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1c.nereid.wire.ReplicaPositionR\breplicas\x12-\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\x12\"\n" +
 	"\rlive_node_ids\x18\x04 \x03(\x06R\vliveNodeIds\x124\n" +
-	"\x06routes\x18\x05 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06routes\"\xe2\x02\n" +
+	"\x06routes\x18\x05 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06routes\x12(\n" +
+	"\x10retired_node_ids\x18\x06 \x03(\x06R\x0eretiredNodeIds\"\xe2\x02\n" +
 	"\x0fReplicaPosition\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12\x1b\n" +
