@@ -7,7 +7,6 @@ package mount
 import (
 	"fmt"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
@@ -36,7 +35,7 @@ func (s *server) claimPosition(handle *fileHandle, request caller.Request, fileF
 	if use == caller.PositionUsedOnce && handle.position.usedPosition.Swap(request.Offset+1) != request.Offset+1 {
 		return true, nil
 	}
-	err = fmt.Errorf("the kernel would not advance the file position past offset %d: %w", request.Offset, syscall.EOPNOTSUPP)
+	err = fmt.Errorf("the kernel would not advance the file position past offset %d: %w", request.Offset, getRingRefusal())
 	s.countAndLog(&s.refusedRequestCount, "refused an io_uring call at offset -1", err)
 	return false, err
 }

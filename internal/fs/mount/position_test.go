@@ -15,6 +15,14 @@ import (
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
+// getRefusedRingResult returns the result of an io_uring call that would repeat a file position.
+func getRefusedRingResult() int {
+	if isKernelAtLeast(7, 3) {
+		return -int(unix.EOPNOTSUPP)
+	}
+	return -int(unix.EINVAL)
+}
+
 func TestRingCallAtFilePositionAdvancesOrFails(t *testing.T) {
 	checkRingCallsAtPosition(t, false)
 }
@@ -28,14 +36,14 @@ func checkRingCallsAtPosition(t *testing.T, isRegistered bool) {
 		writerPath, readerPath := mounts.getPaths("file")
 		writer, expected := openFile(t, writerPath, unix.O_WRONLY|unix.O_CREAT), "first"
 		require.Equal(t, 5, runIOURing(t, asyncRequest{descriptor: writer, data: []byte("first"), offset: -1, isRegistered: isRegistered, isWrite: true}))
-		if result := runIOURing(t, asyncRequest{descriptor: writer, data: []byte("later"), offset: -1, isRegistered: isRegistered, isWrite: true}); result != -int(unix.EOPNOTSUPP) {
+		if result := runIOURing(t, asyncRequest{descriptor: writer, data: []byte("later"), offset: -1, isRegistered: isRegistered, isWrite: true}); result != getRefusedRingResult() {
 			expected += "later"
 		}
 		requireContent(t, readerPath, []byte(expected))
 
 		read := asyncRequest{descriptor: openFile(t, readerPath, unix.O_RDWR), data: make([]byte, 2), offset: -1, isRegistered: isRegistered}
 		require.Equal(t, 2, runIOURing(t, read))
-		if result := runIOURing(t, read); result != -int(unix.EOPNOTSUPP) {
+		if result := runIOURing(t, read); result != getRefusedRingResult() {
 			require.Equal(t, "rs", string(read.data))
 		}
 		read.offset = 0
@@ -50,7 +58,7 @@ func TestRingWriteAtFilePositionOverwritesNothingAfterOtherCalls(t *testing.T) {
 		require.Empty(t, readAt(t, descriptor, 1, 0))
 		var expected []byte
 		for _, data := range [][]byte{[]byte("aaa"), []byte("bbb"), generateBytes(3 * mebibyte)} {
-			if result := runIOURing(t, asyncRequest{descriptor: descriptor, data: data, offset: -1, isWrite: true}); result != -int(unix.EOPNOTSUPP) {
+			if result := runIOURing(t, asyncRequest{descriptor: descriptor, data: data, offset: -1, isWrite: true}); result != getRefusedRingResult() {
 				expected = append(expected, data...)
 			}
 			require.Equal(t, "a", string(readAt(t, descriptor, 1, 1)))
@@ -136,7 +144,7 @@ func TestRingWriteAtFilePositionIsNotHiddenByReusedVector(t *testing.T) {
 		submission.Opcode, submission.Address, submission.Length = opcodeWriteVector, uint64(uintptr(unsafe.Pointer(vector))), 1
 	}
 	for _, data := range []string{"first", "later"} {
-		if runIOURing(t, asyncRequest{descriptor: descriptor, data: []byte(data), offset: -1, isWrite: true, editSubmission: useVector}) != -int(unix.EOPNOTSUPP) {
+		if runIOURing(t, asyncRequest{descriptor: descriptor, data: []byte(data), offset: -1, isWrite: true, editSubmission: useVector}) != getRefusedRingResult() {
 			expected += data
 		}
 	}
