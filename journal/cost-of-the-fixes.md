@@ -1,5 +1,38 @@
 # What the bug fixes cost
 
+## At 1272543
+
+`SIZE_DIVISOR=2 scripts/bench.sh` ran three times each on e840ad4 and 1272543, alternately, on a virtual machine with 32 AMD EPYC cores. No call failed. The ratio is of the medians. Its host was noisy: the virtual processors waited 2, 60 and 26 s in the runs of e840ad4, and 247, 63 and 10 s in the others, which overstates the cost.
+
+| Case | e840ad4 | 1272543 | Ratio |
+|---|---|---|---|
+| 4 KiB write, p50, ms | 0.95, 1.09, 0.94 | 1.57, 1.32, 1.74 | 1.66 |
+| 128 KiB write, p50, ms | 1.51, 1.71, 1.59 | 2.28, 2.01, 2.41 | 1.44 |
+| Appends/s, 64 appenders | 21,630, 21,480, 23,250 | 15,280, 18,650, 14,180 | 0.71 |
+| Small files/s, separate directories | 2,591, 1,692, 2,690 | 414, 1,987, 1,602 | 0.62 |
+| Small files/s, one directory | 692, 725, 784 | 340, 466, 546 | 0.64 |
+| First `stat`, calls/s | 20,500, 14,170, 21,370 | 20,180, 8,110, 18,320 | 0.89 |
+| `ls -l` of 5,000 entries, s | 1.41, 1.55, 1.20 | 2.67, 1.67, 1.53 | 1.19 |
+| Sequential read, MB/s | 499, 319, 542 | 94.2, 147, 158 | 0.29 |
+| Zipf reads/s | 34,470, 14,820, 38,540 | 11,480, 17,220, 23,890 | 0.50 |
+| Unaligned writes, 1 writer, MB/s | 131, 81.8, 133 | 90.2, 88.5, 90.4 | 0.69 |
+| Reading that file, MB/s | 607, 710, 745 | 296, 423, 436 | 0.60 |
+| Unaligned writes, 16 writers in one file, MB/s | 629, 397, 650 | 101, 229, 243 | 0.36 |
+| Reading that file, MB/s | 880, 585, 858 | 298, 510, 485 | 0.56 |
+| 64 KiB writes with 6 tailing readers, MB/s | 16.8, 20.0, 21.7 | 8.47, 13.3, 14.2 | 0.67 |
+| Go client, write, MB/s | 1,066, 1,321, 1,090 | 638, 1,070, 1,108 | 0.98 |
+| Go client, read, MB/s | 2,177, 2,612, 1,675 | 1,231, 1,750, 2,210 | 0.80 |
+| `nereid cp` in, MB/s | 1,027, 1,297, 860 | 528, 879, 1,004 | 0.86 |
+| `nereid cp` out, MB/s | 1,152, 1,417, 964 | 852, 929, 1,211 | 0.81 |
+| Handoff, 1 worker, 4 MiB writes, MB/s | 268, 264, 188 | 104, 142, 177 | 0.54 |
+| Handoff, 8 workers, 4 MiB writes, MB/s | 717, 825, 713 | 448, 637, 608 | 0.85 |
+| Handoff, 1 worker, 16 KiB writes, MB/s | 13.3, 15.4, 9.62 | 3.73, 7.84, 7.92 | 0.59 |
+| Handoff, 64 workers, 16 KiB writes, MB/s | 181, 196, 103 | 48.0, 65.8, 122 | 0.36 |
+
+Writes have become slower since 0c7ca11. The sync of the marker ([K5](k5-machine-snapshots.md)) alone adds 48 to 72% to a 4 KiB write.
+
+## At 0c7ca11
+
 `SIZE_DIVISOR=2 scripts/bench.sh` ran three times each on e840ad4 and 0c7ca11, alternately, on a virtual machine with 32 AMD EPYC cores that ran nothing else. No call failed. The figures were cut off after two decimals, which lost that of one worker with 16 KiB writes; its ratio at 86e27ad was 0.88. The ratio is of the medians. No figure was traced to a commit.
 
 | Case | e840ad4 | 0c7ca11 | Ratio |
