@@ -51,4 +51,4 @@ Charging the bytes after their apply was not built: the reclaimer has 128 deleti
 
 **Limits.** A directory that stays open in the middle of a long listing still keeps about one small row for each change of it. The repetition of the read has no test.
 
-**Tests.** `internal/fs/row_copies_test.go`, `TestCompactDeletionsFreesLittleGarbageOnAFullDisk`.
+**Tests.** `internal/fs/row_copies_test.go`, `TestCompactDeletionsFreesLittleGarbageOnAFullDisk`, and `rewritten_rows_overrun_reserve` in `make known-bugs`.

@@ -29,25 +29,47 @@ var bugIDs = map[string]string{
 	"mmap_hangs_without_fusectl":         "T94",
 }
 
+// fixedBugIDs has the scripts of the same kind whose bug, or whose part of it, is fixed.
+var fixedBugIDs = map[string]string{
+	"rewritten_rows_overrun_reserve":                  "K32",
+	"rewritten_rows_overrun_reserve TRIGGER=truncate": "K32",
+	"delay_fails_first_write":                         "K34",
+	"full_nodes_hand_over_nothing":                    "T64",
+	"full_nodes_hand_over_nothing RETURN_COUNT=2":     "T64",
+}
+
 func TestScriptsShowOpenBugs(t *testing.T) {
+	runScripts(t, bugIDs, func(t *testing.T, bugID string, err error) {
+		knownbug.ExpectIntermittentFailure(t, bugID, func() error { return err })
+	})
+}
+
+func TestScriptsOfFixedBugsPass(t *testing.T) {
+	runScripts(t, fixedBugIDs, func(t *testing.T, bugID string, err error) {
+		require.NoError(t, err, "fixed bug %s shows again", bugID)
+	})
+}
+
+// runScripts calls checkResult for each script, with its output as the error if its bug showed.
+// A key of scriptBugIDs is the name of a script, optionally followed by environment variables.
+func runScripts(t *testing.T, scriptBugIDs map[string]string, checkResult func(t *testing.T, bugID string, err error)) {
 	if !*runsScripts {
 		t.Skip("run 'make known-bugs'")
 	}
 	binaryPath, err := clusterdriver.BuildBinary(t.TempDir())
 	require.NoError(t, err)
-	for name, bugID := range bugIDs {
+	for name, bugID := range scriptBugIDs {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			command := exec.Command("timeout", "--kill-after=1m", "10m", "python3", filepath.Join("testdata", name+".py"), binaryPath)
-			command.Env = append(os.Environ(), "PYTHONDONTWRITEBYTECODE=1")
+			fields := strings.Fields(name)
+			command := exec.Command("timeout", "--kill-after=1m", "10m", "python3", filepath.Join("testdata", fields[0]+".py"), binaryPath)
+			command.Env = append(append(os.Environ(), "PYTHONDONTWRITEBYTECODE=1"), fields[1:]...)
 			output, err := command.CombinedOutput()
 			require.Contains(t, []int{0, 1}, command.ProcessState.ExitCode(), "the set-up failed: %s", output)
-			knownbug.ExpectIntermittentFailure(t, bugID, func() error {
-				if err == nil {
-					return nil
-				}
-				return errors.New(strings.TrimSpace(string(output)))
-			})
+			if err != nil {
+				err = errors.New(strings.TrimSpace(string(output)))
+			}
+			checkResult(t, bugID, err)
 		})
 	}
 }
