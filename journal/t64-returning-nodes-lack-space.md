@@ -25,6 +25,16 @@ An independent test of that fix found no progress with 12 MiB available on disks
 
 With the first and the third fix alone, 301 of 330 chunks were still unreadable after 80 s. With all four, none was after 50 s, and the retired stores were gone (one run each).
 
-**Limits.** A returning node needs half of its reserve. Metadata ranges regain their replicas only on nodes with 16 MiB available, as on any full cluster.
+## A transfer that stopped halfway
 
-**Tests.** `TestFullNodesThatReturnAfterARecoveryRestoreChunks` and `TestNodesThatReturnWithOnlyTheirReserveRestoreChunks` in `internal/cluster/lifecycle`, `TestFullSurvivorsRejoinRecoveredRangesBeforeOtherNodes` in `internal/cluster/placement`.
+Another independent test found 43 to 152 chunks unreadable for good on those disks: in 1 of 2 runs with one returning node, 2 of 2 with two, and 1 of 9 with three.
+
+**Cause.** Once the new store could use 55% of the disk, the node waited for the replacement of all its former replicas before it offered another part. No node had the space for those of the metadata ranges.
+
+**Fix.** Only the deletion of the retired store waits for that. With one, two and three returning nodes, every chunk was readable after about a minute (one run each).
+
+**Cost.** Until its former replicas are replaced, a node with ample space also repeats its check of the retired parts, for under half of the time. That was not measured.
+
+**Limits.** A returning node needs half of its reserve. Metadata ranges regain their replicas only on nodes with 16 MiB available, as on any full cluster ([T101](t101-full-nodes-take-no-replica.md)).
+
+**Tests.** `TestFullNodesThatReturnAfterARecoveryRestoreChunks`, `TestReturningNodesRestoreChunksWhileTheirFormerIDsAreVoters` and `TestNodesThatReturnWithOnlyTheirReserveRestoreChunks` in `internal/cluster/lifecycle`, `TestFullSurvivorsRejoinRecoveredRangesBeforeOtherNodes` in `internal/cluster/placement`, and `full_nodes_hand_over_nothing` in `make known-bugs`.

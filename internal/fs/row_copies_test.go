@@ -19,6 +19,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -138,6 +139,20 @@ func TestDeletionEndsASnapshotOnlyIfItsHistoryDoesNotFit(t *testing.T) {
 		_, err = listing.Read(t.Context(), kvclient.ReadKey(fs.RootInode, schema.StatKey()))
 		require.NoError(t, err)
 	})
+}
+
+func TestSnapshotOutlastsADeletionOnFullDisks(t *testing.T) {
+	var readErr error
+	runWithInlineFiles(t, 1, func(t *testing.T, f *inlineFiles) {
+		client := f.NewClient()
+		snapshot, err := client.Hold(t.Context(), 0, math.MaxUint64)
+		require.NoError(t, err)
+		defer snapshot.Release()
+		f.setFreeBytes(scaledReserveBytes * 3 / 4)
+		f.deleteFile(client, 0)
+		_, readErr = snapshot.Read(t.Context(), kvclient.ReadKey(f.inodes[0], schema.StatKey()))
+	})
+	knownbug.ExpectFailure(t, "T102", func() error { return readErr })
 }
 
 func TestChangeOnExhaustedDisksEndsASnapshotButNoListing(t *testing.T) {

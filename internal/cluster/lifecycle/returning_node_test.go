@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -58,20 +60,68 @@ func checkReturnOfFullNodes(t *testing.T, availableBytes int64) {
 		config.FS, config.SegmentBytes = disks[index], chunkFileBytes/4
 	}}
 	runWithConfig(t, config, func(t *testing.T, f *fixture) {
-		files := f.createChunkFiles(32)
-		time.Sleep(10 * time.Second)
-		lostIndexes := slices.DeleteFunc(f.ListReplicaNodes(wire.FirstCodedGroup), func(index int) bool { return index == f.ListReplicaNodes(fs.RootInode)[0] })[:3]
-		f.CrashNode(lostIndexes...)
-		f.recoverInSteps(lostIndexes...)
-		f.WaitUntil("every chunk is unreadable", func() bool { return int(f.GetStatus().Chunks.UnreadableCount) == len(files) })
-		for _, index := range lostIndexes {
+		checkReturnOfLostNodes(t, f, f.createChunkFiles(32), func(index int) {
 			usableBytes[index].Store(disks[index].measurePayloads() + payloadDiskBytes/8 + availableBytes)
-			f.RestartNode(index)
-		}
-		f.WaitUntil("no chunk is unreadable", func() bool {
-			time.Sleep(time.Second)
-			return f.GetStatus().Chunks.UnreadableCount == 0 &&
-				!slices.ContainsFunc(files, func(file *chunkFile) bool { return file.verifyContent(t.Context()) != nil })
 		})
+	})
+}
+
+// checkReturnOfLostNodes declares three nodes lost, restarts them, and waits until files are readable.
+func checkReturnOfLostNodes(t *testing.T, f *fixture, files []*chunkFile, prepareRestart func(index int)) {
+	time.Sleep(10 * time.Second)
+	lostIndexes := slices.DeleteFunc(f.ListReplicaNodes(wire.FirstCodedGroup), func(index int) bool { return index == f.ListReplicaNodes(fs.RootInode)[0] })[:3]
+	f.CrashNode(lostIndexes...)
+	f.recoverInSteps(lostIndexes...)
+	f.WaitUntil("every chunk is unreadable", func() bool { return int(f.GetStatus().Chunks.UnreadableCount) == len(files) })
+	for _, index := range lostIndexes {
+		prepareRestart(index)
+		f.RestartNode(index)
+	}
+	f.WaitUntil("no chunk is unreadable", func() bool {
+		time.Sleep(time.Second)
+		return f.GetStatus().Chunks.UnreadableCount == 0 &&
+			!slices.ContainsFunc(files, func(file *chunkFile) bool { return file.verifyContent(t.Context()) != nil })
+	})
+}
+
+// emptyDisk reports totalBytes as its size and as its free space.
+type emptyDisk struct {
+	vfs.FS
+	totalBytes *atomic.Uint64
+}
+
+func (d emptyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	totalBytes := d.totalBytes.Load()
+	return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: totalBytes}, nil
+}
+
+func TestReturningNodesRestoreChunksWhileTheirFormerIDsAreVoters(t *testing.T) {
+	runAfterReturnToSmallDisks(t, func(*fixture) {})
+}
+
+func TestNearlyFullNodesRegainTheirMetadataReplicas(t *testing.T) {
+	var err error
+	runAfterReturnToSmallDisks(t, func(f *fixture) {
+		time.Sleep(time.Minute)
+		if rangeCount := f.GetStatus().UnderReplicatedRangeCount; rangeCount > 0 {
+			err = fmt.Errorf("%d ranges are under-replicated", rangeCount)
+		}
+	})
+	knownbug.ExpectIntermittentFailure(t, "T101", func() error { return err })
+}
+
+// runAfterReturnToSmallDisks calls test after checkReturnOfLostNodes. Both stores fit on each disk,
+// but no node has the 16 MiB that the replacement of a metadata replica needs.
+func runAfterReturnToSmallDisks(t *testing.T, test func(*fixture)) {
+	var totalBytes atomic.Uint64
+	totalBytes.Store(payloadDiskBytes)
+	config := testcluster.Config{NodeCount: 6, CodedRangeCount: 1, RunsPlacement: true, RunsMaintenance: true, ConfigureNode: func(_ int, config *node.Config) {
+		config.FS = emptyDisk{config.FS, &totalBytes}
+	}}
+	runWithConfig(t, config, func(t *testing.T, f *fixture) {
+		files := f.createChunkFiles(4)
+		totalBytes.Store(16 << 20)
+		checkReturnOfLostNodes(t, f, files, func(int) {})
+		test(f)
 	})
 }

@@ -109,10 +109,11 @@ func (i *instance) deleteStaleStores(m *member) {
 		var retiredBytes uint64
 		for _, nodeID := range nodeIDs {
 			hasReplica := slices.ContainsFunc(routes, func(route *wire.Route) bool { return route.Range.FindReplica(nodeID) != nil })
-			if countGaps(routes) > 0 || hasReplica && i.hasRefillSpace() {
+			if countGaps(routes) > 0 {
 				continue
 			}
-			isRedundant := !hasReplica || i.confirmRedundancy(m, nodeID)
+			isRedundant := !hasReplica || !i.hasRefillSpace() && i.confirmRedundancy(m, nodeID)
+			// The offer must not wait for the replacement of the replicas of nodeID, for which no node may have space.
 			if usedBytes, cause := i.offerStaleParts(m, nodeID); cause != nil {
 				retiredBytes += usedBytes
 				i.config.Logger.Warn("keeping a stale store, because the cluster may need its bytes", "node", ID(nodeID), "cause", cause)
