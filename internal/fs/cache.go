@@ -41,6 +41,8 @@ type Cache interface {
 type BlockableCache interface {
 	// IsBlocked reports whether the cluster is late with one of those. Other clients then wait only for Expire.
 	IsBlocked() bool
+	// IsExpiryIncomplete reports whether one of those may keep an old size in use, although Expire has returned.
+	IsExpiryIncomplete() bool
 }
 
 // CacheSet holds this client's caches of one file, and the subscription that keeps them
@@ -127,10 +129,17 @@ func (s *CacheSet) Expire() {
 }
 
 // IsBlocked implements kvclient.Subscriber.
-func (s *CacheSet) IsBlocked() bool {
+func (s *CacheSet) IsBlocked() bool { return s.hasBlockableCache(BlockableCache.IsBlocked) }
+
+// IsExpiryIncomplete implements kvclient.Subscriber.
+func (s *CacheSet) IsExpiryIncomplete() bool {
+	return s.hasBlockableCache(BlockableCache.IsExpiryIncomplete)
+}
+
+func (s *CacheSet) hasBlockableCache(isMatch func(BlockableCache) bool) bool {
 	return slices.ContainsFunc(*s.caches.Load(), func(cache Cache) bool {
 		blockable, isBlockable := cache.(BlockableCache)
-		return isBlockable && blockable.IsBlocked()
+		return isBlockable && isMatch(blockable)
 	})
 }
 

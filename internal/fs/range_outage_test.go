@@ -156,6 +156,8 @@ type blockedCache struct {
 
 func (c *blockedCache) IsBlocked() bool { return c.isBlocked.Load() }
 
+func (*blockedCache) IsExpiryIncomplete() bool { return false }
+
 func (c *blockedCache) Refresh(ctx context.Context, version fs.ContentVersion) error {
 	for c.isBlocked.Load() {
 		time.Sleep(refreshDuration)

@@ -53,6 +53,13 @@ func (c *kernelCache) endSizingStat(call *ownCall) {
 	c.loweringCount.Add(-1)
 }
 
+// IsExpiryIncomplete implements fs.BlockableCache. A page read restores the size of an interrupted lowering.
+func (c *kernelCache) IsExpiryIncomplete() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getShowableSizeLocked() != noLimit
+}
+
 // getShowableSizeLocked returns the highest cached size at which a page read may be answered.
 // An expiry resets loweredSize without waiting for a stat, which can be waiting for the page of that read.
 func (c *kernelCache) getShowableSizeLocked() int64 {

@@ -234,6 +234,8 @@ func TestNoChangeIsAcknowledgedByExpiryDuringALowering(t *testing.T) {
 	}
 	defer mount.AddBlockedRead(cache)()
 	require.False(t, cache.IsBlocked() && mount.IsLowering(cache))
+	file.getCache().Expire()
+	require.True(t, cache.IsExpiryIncomplete() || !mount.IsLowering(cache))
 }
 
 // No refresh lowers the size of a node without readers, so the reply to a stat must.
