@@ -109,3 +109,17 @@ func ForgetUsers(cache any) {
 		handle.openerID = 0
 	}
 }
+
+// PrepareLowering returns the step that gives the kernel the present size of cache, and a function that reports whether it has begun.
+// The caller must have called BlockRefreshes.
+func PrepareLowering(cache any) (lowerSize func(), hasBegun func() bool) {
+	c := cache.(nodeCache)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	version, resizeSequence := c.version, c.resizeSequence
+	return func() { c.setExactSize(version, resizeSequence) }, func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return c.loweredSize == version.Length
+	}
+}

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -68,8 +69,50 @@ func TestAppendAtAnOutdatedSizeLowersItBeforeTheReply(t *testing.T) {
 	})
 	reply.wait(t, "reply to the append")
 	cachedSize, cache := getCachedSize(t, file.descriptor), file.getCache()
-	if mount.CountExpiries(cache) > 0 || mount.GetSubscription(cache).HasExpired() || mount.GetSubscription(cache).CountLapses() > 1 {
+	skipAfterLapse(t, cache, 0)
+	require.EqualValues(t, len("oldnew"), cachedSize, "a readahead can reach the pages of the append")
+}
+
+// Each of its stats would wait for a page read that waits for it, and then restore the size from before the truncation.
+func TestPageReadCancelsAnOutdatedLowering(t *testing.T) {
+	const outdatedSize = 10000
+	for name, hasPages := range map[string]bool{"before its stat": true, "during its stat": false} {
+		t.Run(name, func(t *testing.T) {
+			sink := openFile(t, os.DevNull, unix.O_WRONLY)
+			file := startGrowingFile(t)
+			if hasPages {
+				startSplice(t, file.descriptor)()
+			}
+			file.write(t, []byte("."), outdatedSize-1)
+			cache := file.getCache()
+			defer mount.BlockRefreshes(cache)()
+			cache.Expire()
+			lowerSize, hasBegun := mount.PrepareLowering(cache)
+			truncateRemotely(t, file.fileSystem, file.writer.GetInode(), int64(len("old")))
+			pageRead, release := blockNextCall(t, &file.beforeRead)
+			var spliceErr error
+			file.calls.Go(func() { _, spliceErr = unix.Sendfile(sink, file.descriptor, new(int64), 1) })
+			pageRead.wait(t, "page read")
+			var hasEnded atomic.Bool
+			file.calls.Go(func() {
+				lowerSize()
+				hasEnded.Store(true)
+			})
+			waitUntil(t, "the lowering has begun", func() bool {
+				return hasPages && hasBegun() || getCachedSize(t, file.descriptor) == outdatedSize || hasEnded.Load() || mount.CountExpiries(cache) > 1
+			})
+			release()
+			file.calls.Wait()
+			cachedSize := getCachedSize(t, file.descriptor)
+			skipAfterLapse(t, cache, 1)
+			require.NoError(t, spliceErr)
+			require.EqualValues(t, len("old"), cachedSize)
+		})
+	}
+}
+
+func skipAfterLapse(t *testing.T, cache any, expectedExpiryCount int) {
+	if mount.CountExpiries(cache) > expectedExpiryCount || mount.GetSubscription(cache).HasExpired() || mount.GetSubscription(cache).CountLapses() > 1 {
 		t.Skip("a stall of the machine has let the subscription expire")
 	}
-	require.EqualValues(t, len("oldnew"), cachedSize, "a readahead can reach the pages of the append")
 }

@@ -36,6 +36,9 @@ type sizeState struct {
 	minSize, maxSize int64
 	// storedSize is the size that the holder of refreshLock is giving to the kernel, or 0.
 	storedSize int64
+	// storingStat is nil, or the call by which setExactSize gives that size, which is the one of storedVersion.
+	storingStat   *ownCall
+	storedVersion fs.ContentVersion
 	// loweredSize is the lowest size that the mount has begun to set since the last raise, or noLimit. The kernel
 	// zeroes the rest of the page at that size, even in a pipe, so no page read may expose more meanwhile.
 	loweredSize int64
@@ -105,7 +108,7 @@ func (c nodeCache) storeSize(size int64, store func()) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.storedSize = 0
+	c.storedSize, c.storingStat = 0, nil
 }
 
 // raiseSize makes the cached size at least size, which is that of an admitted version, and keeps older
@@ -176,6 +179,9 @@ func (c nodeCache) setExactSize(version fs.ContentVersion, resizeSequence uint64
 			return
 		}
 		stat.setsSize.Store(true)
+		c.mutex.Lock()
+		c.storingStat, c.storedVersion = stat, version
+		c.mutex.Unlock()
 		defer file.close()
 		c.waitForRaises(c.server.ctx, file, size, resizeSequence)
 		c.server.connection.invalidateAttributes(c.node.id)
@@ -192,7 +198,7 @@ func (c nodeCache) prepareStat(cachedSize int64, version fs.ContentVersion, resi
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	size := version.Length
-	if !c.mayLowerLocked(resizeSequence) || c.isBelowShownSizeLocked(version) {
+	if !c.storingStat.setsSize.Load() || !c.mayLowerLocked(resizeSequence) || c.isBelowShownSizeLocked(version) {
 		return false
 	}
 	c.setStableSizeLocked(min(c.stableSize, size))
@@ -205,6 +211,17 @@ func (c nodeCache) prepareStat(cachedSize int64, version fs.ContentVersion, resi
 		c.loweredSize = size
 	}
 	return cachedSize != size
+}
+
+// cancelOutdatedStatLocked stops setExactSize, which waits for every page read, if one has found a later version
+// that ends at the lower size. It reports whether it has done so, and whether a stat has already been given the old size.
+func (c *kernelCache) cancelOutdatedStatLocked(size int64) (isCanceled, isAnswered bool) {
+	if c.storingStat == nil || c.storedSize <= size || c.newestPageVersion.Length != size || !c.newestPageVersion.IsAfter(c.storedVersion) {
+		return false, false
+	}
+	c.storingStat.setsSize.Store(false)
+	_, isAnswered = c.answeredStats[c.storingStat]
+	return true, isAnswered
 }
 
 // lowerSize makes the cached size at most size, for a page read that ends there. The kernel would

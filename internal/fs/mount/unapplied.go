@@ -285,7 +285,8 @@ func (c nodeCache) waitForRaises(ctx context.Context, file *ownFile, size int64,
 		if mayBeApplied && c.raise == raise && hasReached(raise.size) {
 			c.raise = sizeRaise{}
 		}
-		isStored := c.storedSize <= size
+		isCanceled, isAnswered := c.cancelOutdatedStatLocked(size)
+		isStored := c.storedSize <= size || isCanceled && (!isAnswered || hasReached(c.storedSize))
 		for read := range c.readCounts {
 			isStored = isStored || read.endOffset >= c.storedSize && hasReached(c.storedSize)
 		}
