@@ -127,7 +127,7 @@ func TestAsynchronousWriteWithNoAppendFlagNeverAppends(t *testing.T) {
 			request := asyncRequest{descriptor: openFile(t, localPath, form.openFlags), data: []byte("12"), isWrite: true, flags: unix.RWF_NOAPPEND}
 			for _, request.offset = range []int64{0, 5, 8} {
 				result := form.run(t, request)
-				if result == getRefusedRingResult() {
+				if result == -int(unix.EOPNOTSUPP) {
 					return // Before Linux 6.9 the flag does not exist.
 				}
 				require.Equal(t, len(request.data), result, form.name)

@@ -92,7 +92,8 @@ func TestRingEntryOfOtherRegisteredFileFailsNoRead(t *testing.T) {
 // writeBesideCompletedEntry makes two io_uring writes at offset, from the first entry of a ring whose entry at
 // completedIndex differs only by completedOffset. It returns the bytes that were accepted, and as many of the file.
 func writeBesideCompletedEntry(t *testing.T, offset, completedOffset int64, completedIndex int, isRegistered bool) (accepted, content string) {
-	descriptor := openFile(t, startOutcomeFile(t).path, unix.O_RDWR|unix.O_DIRECT)
+	file := startOutcomeFile(t)
+	descriptor := openFile(t, file.path, unix.O_RDWR|unix.O_DIRECT)
 	writeAt(t, descriptor, []byte("0123456789"), 0)
 	addCompletedEntry := func(submission *ringSubmission, laterEntries []byte) {
 		completed := *submission
@@ -100,12 +101,16 @@ func writeBesideCompletedEntry(t *testing.T, offset, completedOffset int64, comp
 		require.NoError(t, getError(binary.Encode(laterEntries[(completedIndex-1)*binary.Size(completed):], binary.NativeEndian, completed)))
 	}
 	for _, data := range []string{"first", "later"} {
-		if runIOURing(t, asyncRequest{descriptor: descriptor, data: []byte(data), offset: offset, isWrite: true, isRegistered: isRegistered, editSubmission: addCompletedEntry}) == len(data) {
+		result := runIOURing(t, asyncRequest{descriptor: descriptor, data: []byte(data), offset: offset, isWrite: true, isRegistered: isRegistered, editSubmission: addCompletedEntry})
+		if result != getRefusedRingResult() {
+			require.Equal(t, len(data), result)
 			accepted += data
 		}
 	}
 	require.NotEmpty(t, accepted)
-	return accepted, string(readAt(t, descriptor, len(accepted), 0))
+	content = string(readAt(t, descriptor, len(accepted), 0))
+	file.requireContent(t, []byte(content+"0123456789"[len(accepted):]))
+	return accepted, content
 }
 
 func TestRingWriteAtFilePositionIsNotHiddenByCompletedEntry(t *testing.T) {
