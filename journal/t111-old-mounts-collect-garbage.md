@@ -11,3 +11,5 @@ In one sample of a later soak, a mount of 9 minutes used 0.87 cores, and two you
 **Cost.** Memory: that mount had 232 MiB resident, and the younger ones 206 MiB.
 
 **Test.** `TestMemoryLimitLeavesHeadroomInAFragmentedHeap`.
+
+**Soaks.** On 8 cores, seeds 33 and 35 each had seven calls of over 2 s in 20 minutes before this fix and that of T112. After them both pass, with longest calls of 1.86 and 1.79 s. Seeds 32 and 34 pass their 6 minutes.

@@ -282,3 +282,18 @@ After CI failed on [T117](t117-torn-append-on-local-filesystem.md), each of abou
 | `TestBytesOfALostExtentAreUnreadable` | About 1 in 20 | `countMarks` asked only leaders, so its wait ended during a transfer of leadership. It now reads every node's engine. 300 runs pass. |
 | `TestCopiedDirectoryWithEveryWriteKeepsItsID` | About 1 in 80 | It crashed the node before the copy was accepted, and now waits for that. |
 | `TestIsolatedMountWithBlockedPageReadInflatesItsSize` | One hang | The test's process is also the mount. The kernel repeats a fault with `mmap_lock` held, which the Go runtime needs to allocate. With a thread that calls `mmap` continually, 14 of about 400 runs hung. It and two similar tests now fault in another process, and no test hung in 1,700 such runs. |
+
+# Eighth review: the commits after 3bba8fd
+
+Models that wrote none of these changes read them. Changes that are not listed were as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| The scripts of K32, K34, T64, T82 and T85 were deleted with their fixes | **Weaker, and restored.** T64's still failed. |
+| `writeBesideCompletedEntry` accepted any error, and read only a prefix | **Weaker, and restored** |
+| The test of `RWF_NOAPPEND` expected the mount's errno instead of the kernel's | **Wrong, and restored** |
+| The tests of T44 and T52 no longer retry | Stricter. But T44's is **partly weaker**: it refreshes a lapsed cache itself, and runs without maintenance. |
+| The test of simultaneous truncations | Stricter, because it must pass. It forces one round. It and three new tests of the page cache skip a check after a stall of the machine. |
+| `TestMajorityThatJoinedAfterTheBackup...` | As strict as its first version. One restored node now stops such a majority again. |
+| `TestCopiedDirectoryWithEveryWriteKeepsItsID` | The same assertions. It no longer crashes the node before the acceptance. |
+| `make test-kernel` | Its former 30 minutes and 6 GiB are restored. |

@@ -112,6 +112,10 @@ func (c nodeCache) invalidateAndUnmap(page pageInterval) {
 		})
 		threadID := <-threadIDs
 		time.Sleep(retryInterval) // A shorter wait can be for that fault.
+		// The first invalidations of other files are more urgent, and their expiries queue for these slots.
+		if slots := c.server.expirySlots; count == 0 && !isDropped.Load() && slots.Acquire(c.server.ctx, 1) == nil {
+			slots.Release(1)
+		}
 		pollKernel(c.server.ctx, func() bool { return isDropped.Load() || caller.IsUninterruptible(threadID) })
 	}
 }

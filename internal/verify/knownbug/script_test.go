@@ -23,6 +23,7 @@ var bugIDs = map[string]string{
 	"munmap_leaves_remote_mapping_stale": "T57",
 	"outage_shortens_mapped_file":        "T82",
 	"own_open_breaks_lease":              "T91",
+	"many_dirty_files_stay_stale":        "T138",
 	"k1_append_flags_unreadable":         "K1",
 	"stopped_mount_stale_mapping":        "K15",
 	"sidecar_vectored_append_torn":       "T5",
@@ -33,6 +34,7 @@ var bugIDs = map[string]string{
 var fixedBugIDs = map[string]string{
 	"rewritten_rows_overrun_reserve":                  "K32",
 	"rewritten_rows_overrun_reserve TRIGGER=truncate": "K32",
+	"sidecar_copy_refused":                            "T85",
 	"delay_fails_first_write":                         "K34",
 	"full_nodes_hand_over_nothing":                    "T64",
 	"full_nodes_hand_over_nothing RETURN_COUNT=2":     "T64",

@@ -9,17 +9,17 @@ import os
 import signal
 
 from call_support import map_shared
-from cluster_harness import run_check
+from cluster_harness import Cluster, run_check
 
 FILE_SIZE = 10000
 
 
-def check_lease(cluster, is_control):
+def check_lease(cluster: Cluster, is_control: bool) -> tuple[bool, str]:
     descriptor = os.open(cluster.mounts[0] / "file", os.O_RDWR | os.O_CREAT)
     os.write(descriptor, b"o" * FILE_SIZE)
     signal_numbers = []
 
-    def release_lease(signal_number, _frame):
+    def release_lease(signal_number: int, _frame: object) -> None:
         signal_numbers.append(signal_number)
         fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
 
