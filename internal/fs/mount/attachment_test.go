@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // Both descriptors find another user and take their shared lock, as LMDB does, before either maps the file.
@@ -37,6 +39,9 @@ func TestFirstFaultAfterASharedLockClaimsTheMapping(t *testing.T) {
 		_, err = lockShared(secondPath)
 		require.ErrorIs(t, err, unix.ENOLCK)
 		require.ErrorIs(t, readMapping(second, unix.PROT_READ|unix.PROT_WRITE), unix.EFAULT)
+		t.Run("a granted lock permits the mapping", func(t *testing.T) {
+			knownbug.ExpectFailure(t, "T118", func() error { return readMapping(second, unix.PROT_READ|unix.PROT_WRITE) })
+		})
 		require.NoError(t, setRecordLock(second, unix.F_OFD_SETLK, unix.F_RDLCK, 1, 1))
 		require.ErrorIs(t, readMapping(second, unix.PROT_READ|unix.PROT_WRITE), unix.EFAULT)
 		require.NoError(t, readMapping(second, unix.PROT_READ))
