@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -162,6 +163,9 @@ func TestRecoveryOnACopiedSurvivorNamesTheFlagThatItNeeds(t *testing.T) {
 		operator, plan, err := f.planRecovery(1, 2)
 		require.NoError(t, err)
 		require.ErrorContains(t, operator.Recover(t.Context(), plan), "--trust-copied-directory")
+		for _, member := range f.GetNode(0).GetDirectory().ListMembers() {
+			require.False(t, gossip.IsDeclaredLost(member.Record), "the refused recovery has declared a node lost")
+		}
 
 		f.StopNode(0)
 		trustsCopy = true

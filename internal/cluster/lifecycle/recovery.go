@@ -27,6 +27,7 @@ type RecoveryPlan struct {
 	DiscardsRetiredStores bool
 
 	needsRetiredStores bool
+	inventories        map[uint64]*wire.Inventory
 }
 
 // CheckRetiredStores refuses a plan after which the nodes would delete the only replicas of a range.
@@ -51,7 +52,7 @@ func (o *Operator) PlanRecovery(ctx context.Context, lostNames []string) (*Recov
 	if err != nil {
 		return nil, err
 	}
-	plan := &RecoveryPlan{Survivors: map[uint64]*wire.NodeRecord{}}
+	plan := &RecoveryPlan{Survivors: map[uint64]*wire.NodeRecord{}, inventories: s.inventories}
 	if plan.LostNodes, err = s.selectLostNodes(lostNames); err != nil {
 		return nil, err
 	}
@@ -77,6 +78,11 @@ func (o *Operator) Recover(ctx context.Context, plan *RecoveryPlan) error {
 	}
 	if err := plan.CheckRetiredStores(); err != nil {
 		return err
+	}
+	for _, step := range plan.Steps {
+		if plan.inventories[step.NodeId].GetIsDiskUnconfirmed() {
+			return newUnconfirmedDiskError(step.NodeId)
+		}
 	}
 	declaration := &wire.DeclareLostRequest{}
 	for _, node := range plan.LostNodes {

@@ -21,7 +21,7 @@ var (
 )
 
 func (s *service) handleGetInventory(_ context.Context, request *wire.InventoryRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	inventory := &wire.Inventory{NodeId: s.NodeID, RetiredNodeIds: s.ListRetiredNodeIDs()}
+	inventory := &wire.Inventory{NodeId: s.NodeID, RetiredNodeIds: s.ListRetiredNodeIDs(), IsDiskUnconfirmed: !s.isDiskConfirmed()}
 	for _, replica := range s.Host.ListReplicas() {
 		inventory.Replicas = append(inventory.Replicas, s.describeReplica(replica))
 	}
@@ -68,10 +68,8 @@ func (s *service) handleRecover(ctx context.Context, step *wire.RecoveryStep, _ 
 	if err := s.checkStep(step); err != nil {
 		return nil, nil, err
 	}
-	select {
-	case <-s.Host.DiskConfirmed():
-	default:
-		return nil, nil, fmt.Errorf("node %016x waits for its peers to confirm its disk; if its data directory is a copy, first restart it with --trust-copied-directory", s.NodeID)
+	if !s.isDiskConfirmed() {
+		return nil, nil, newUnconfirmedDiskError(s.NodeID)
 	}
 	if step.SalvagesKeys && step.Source != nil {
 		if err := s.SalvageKeys(ctx, step.Source); err != nil {
@@ -125,4 +123,17 @@ func (s *service) checkStep(step *wire.RecoveryStep) error {
 		}
 	}
 	return nil
+}
+
+func (s *service) isDiskConfirmed() bool {
+	select {
+	case <-s.Host.DiskConfirmed():
+		return true
+	default:
+		return false
+	}
+}
+
+func newUnconfirmedDiskError(nodeID uint64) error {
+	return fmt.Errorf("node %016x waits for its peers to confirm its disk; if its data directory is a copy, first restart it with --trust-copied-directory", nodeID)
 }

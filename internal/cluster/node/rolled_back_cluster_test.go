@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
@@ -134,6 +135,22 @@ func TestReinstatedStoresOfARolledBackClusterKeepTheirWrites(t *testing.T) {
 		requireSameStores := recordNodeIDs(t, cluster)
 		reinstateStores(t, cluster, retireRolledBackStores(cluster))
 		requireSameStores()
+		assert.Equal(t, "after the rollback", getValue(t, cluster.NewClient()))
+	})
+}
+
+func TestRetiredStoresOutlastSuccessorsWithoutAMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{})
+		restoreDecommissionedNodes(t, cluster)
+		visitIndexes(cluster.StopNode, 3, 4, 5)
+		visitIndexes(cluster.RestartNode, 0, 1, 2)
+		putValue(t, cluster.NewClient(), "after the rollback")
+		// The two histories exchange Raft messages without a pause until the retirement. Without a delay, virtual time would not advance.
+		cluster.Network.SetMessageFaults(memnet.MessageFaults{DelayProbability: 1, MinDelay: time.Millisecond, MaxDelay: time.Millisecond})
+		nodeIDs := retireRolledBackStores(cluster)
+		time.Sleep(time.Minute)
+		reinstateStores(t, cluster, nodeIDs)
 		assert.Equal(t, "after the rollback", getValue(t, cluster.NewClient()))
 	})
 }

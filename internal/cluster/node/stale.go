@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -94,7 +95,7 @@ func loadStaleMembership(config Config) (*wire.ClusterMembership, error) {
 	return saved.GetMembership(), err
 }
 
-// deleteStaleStores deletes each retired store once no range has a replica on its node ID, or needs its bytes.
+// deleteStaleStores deletes each retired store once the cluster serves without a replica on its node ID, and needs none of its bytes.
 // On a disk that cannot hold both stores, it does so as soon as the other replicas are complete.
 func (i *instance) deleteStaleStores(m *member) {
 	for delay := staleCheckInterval; ; {
@@ -112,7 +113,7 @@ func (i *instance) deleteStaleStores(m *member) {
 			if countGaps(routes) > 0 {
 				continue
 			}
-			isRedundant := !hasReplica || !i.hasRefillSpace() && i.confirmRedundancy(m, nodeID)
+			isRedundant := !hasReplica && m.isClusterServing(i.lifetime, routes) || hasReplica && !i.hasRefillSpace() && i.confirmRedundancy(m, nodeID)
 			// The offer must not wait for the replacement of the replicas of nodeID, for which no node may have space.
 			if usedBytes, cause := i.offerStaleParts(m, nodeID); cause != nil {
 				retiredBytes += usedBytes
@@ -127,6 +128,20 @@ func (i *instance) deleteStaleStores(m *member) {
 		}
 		delay = staleCheckInterval + time.Since(startTime)
 	}
+}
+
+// isClusterServing reports whether routes are those of a running cluster. One node of a discarded history can
+// also spread its routes, and until they are suspected, its stopped peers count as live.
+func (m *member) isClusterServing(ctx context.Context, routes []*wire.Route) bool {
+	isLive := func(replica *wire.ReplicaDescriptor) bool {
+		peer, isKnown := m.directory.FindMember(replica.NodeId)
+		return isKnown && peer.Liveness == gossip.Live
+	}
+	if slices.ContainsFunc(routes, func(route *wire.Route) bool { return !replication.HasQuorum(route.Range, isLive) }) {
+		return false
+	}
+	_, err := m.router.Get(ctx, wire.FirstMetadataGroup, nil)
+	return err == nil
 }
 
 // hasRefillSpace reports whether the replacements of the replicas of a retired store fit beside it.

@@ -75,8 +75,10 @@ type Inventory struct {
 	Routes      []*RangeDescriptor     `protobuf:"bytes,5,rep,name=routes,proto3" json:"routes,omitempty"`
 	// retired_node_ids names the retired stores in the data directory, except those of nodes that are declared lost.
 	RetiredNodeIds []uint64 `protobuf:"fixed64,6,rep,packed,name=retired_node_ids,json=retiredNodeIds,proto3" json:"retired_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// is_disk_unconfirmed is true while the node waits for its peers, and so refuses recovery steps.
+	IsDiskUnconfirmed bool `protobuf:"varint,7,opt,name=is_disk_unconfirmed,json=isDiskUnconfirmed,proto3" json:"is_disk_unconfirmed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Inventory) Reset() {
@@ -149,6 +151,13 @@ func (x *Inventory) GetRetiredNodeIds() []uint64 {
 		return x.RetiredNodeIds
 	}
 	return nil
+}
+
+func (x *Inventory) GetIsDiskUnconfirmed() bool {
+	if x != nil {
+		return x.IsDiskUnconfirmed
+	}
+	return false
 }
 
 // ReplicaPosition gives the applied descriptor of a replica and the last entry of its log.
@@ -575,14 +584,15 @@ const file_internal_net_wire_recovery_proto_rawDesc = "" +
 	"\n" +
 	" internal/net/wire/recovery.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\";\n" +
 	"\x10InventoryRequest\x12'\n" +
-	"\x0fincludes_routes\x18\x01 \x01(\bR\x0eincludesRoutes\"\x91\x02\n" +
+	"\x0fincludes_routes\x18\x01 \x01(\bR\x0eincludesRoutes\"\xc1\x02\n" +
 	"\tInventory\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x128\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1c.nereid.wire.ReplicaPositionR\breplicas\x12-\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\x12\"\n" +
 	"\rlive_node_ids\x18\x04 \x03(\x06R\vliveNodeIds\x124\n" +
 	"\x06routes\x18\x05 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06routes\x12(\n" +
-	"\x10retired_node_ids\x18\x06 \x03(\x06R\x0eretiredNodeIds\"\xe2\x02\n" +
+	"\x10retired_node_ids\x18\x06 \x03(\x06R\x0eretiredNodeIds\x12.\n" +
+	"\x13is_disk_unconfirmed\x18\a \x01(\bR\x11isDiskUnconfirmed\"\xe2\x02\n" +
 	"\x0fReplicaPosition\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12\x1b\n" +

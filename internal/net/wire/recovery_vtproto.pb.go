@@ -43,6 +43,7 @@ func (m *Inventory) CloneVT() *Inventory {
 	}
 	r := new(Inventory)
 	r.NodeId = m.NodeId
+	r.IsDiskUnconfirmed = m.IsDiskUnconfirmed
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaPosition, len(rhs))
 		for k, v := range rhs {
@@ -320,6 +321,16 @@ func (m *Inventory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskUnconfirmed {
+		i--
+		if m.IsDiskUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.RetiredNodeIds) > 0 {
 		for iNdEx := len(m.RetiredNodeIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -815,6 +826,9 @@ func (m *Inventory) SizeVT() (n int) {
 	if len(m.RetiredNodeIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RetiredNodeIds)*8)) + len(m.RetiredNodeIds)*8
 	}
+	if m.IsDiskUnconfirmed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1284,6 +1298,26 @@ func (m *Inventory) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetiredNodeIds", wireType)
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
