@@ -24,6 +24,7 @@ var bugIDs = map[string]string{
 	"outage_shortens_mapped_file":        "T82",
 	"own_open_breaks_lease":              "T91",
 	"many_dirty_files_stay_stale":        "T138",
+	"slow_reader_fails_appends":          "T139",
 	"k1_append_flags_unreadable":         "K1",
 	"stopped_mount_stale_mapping":        "K15",
 	"sidecar_vectored_append_torn":       "T5",
