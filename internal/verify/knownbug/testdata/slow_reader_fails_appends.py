@@ -1,6 +1,7 @@
 """A healthy mount appends to files that a mount with a delay of 1.2 s polls with sendfile. The control adds no delay."""
 import contextlib
 import os
+import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,9 +16,9 @@ stop_event = threading.Event()
 
 
 def count_failed_appends(path: Path) -> int:
-    error_count = 0
+    error_count, generator = 0, random.Random(int(path.name))
     with path.open("ab", buffering=0) as output:
-        while not stop_event.wait(0.1 + int(path.name) / 100):
+        while not stop_event.wait(generator.random() * (0.2, 1)[int(path.name) % 2]):
             try:
                 output.write(b"x" * 8)
             except OSError:
