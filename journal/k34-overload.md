@@ -43,7 +43,7 @@ That test's script then had no error in one run each at 0.3, 0.4, 0.5 and 0.7 s.
 
 Answering without a subscription was rejected by reasoning: page reads, `lseek` and `SETATTR` need one.
 
-**Cost.** A writer waits up to 6.7 s for a mount that fails while it is that slow, or seconds afterwards. For 6.15 s after a failover, instead of 1.15 s, each write scans its file's registrations. That was not timed. While a truncation waits for over 1.85 s, a splice on its own mount can end in zeros, as it could behind a slow live subscriber.
+**Cost.** A writer waits up to 6.7 s for a mount that fails while it is that slow, or seconds afterwards. For 6.15 s after a failover, instead of 1.15 s, each write scans its file's registrations. That was not timed. A splice beyond the new end of a file [waits for its truncation](t87-slow-truncation-exposes-zeros.md) for as long.
 
 ## Expiring subscriptions
 

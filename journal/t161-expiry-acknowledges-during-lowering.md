@@ -6,7 +6,7 @@
 
 **Fix.** After an expiry, the subscription asks whether such a size can still be in use, and then acknowledges nothing. The script had no wrong length in three cycles, and 5 in two cycles without the fix.
 
-**Cost.** Writers wait for that page read. The script's longest write took 17 s instead of 8.5 s. Under a lasting delay they fail ([T139](t139-slow-reader-fails-writers.md)).
+**Cost.** Writers wait for that page read. The script's longest write took 17 s instead of 8.5 s. Under a lasting delay they failed ([T139](t139-slow-reader-fails-writers.md)).
 
 **Tests.** `TestIncompleteExpiryAcknowledgesNoChange` fails without the fix. `TestNoChangeIsAcknowledgedByExpiryDuringALowering` checks the mount's answer.
 

@@ -43,6 +43,8 @@ type BlockableCache interface {
 	IsBlocked() bool
 	// IsExpiryIncomplete reports whether one of those may keep an old size in use, although Expire has returned.
 	IsExpiryIncomplete() bool
+	// CancelBlockingReads fails the reads that have done so for too long.
+	CancelBlockingReads()
 }
 
 // CacheSet holds this client's caches of one file, and the subscription that keeps them
@@ -134,6 +136,15 @@ func (s *CacheSet) IsBlocked() bool { return s.hasBlockableCache(BlockableCache.
 // IsExpiryIncomplete implements kvclient.Subscriber.
 func (s *CacheSet) IsExpiryIncomplete() bool {
 	return s.hasBlockableCache(BlockableCache.IsExpiryIncomplete)
+}
+
+// CancelBlockingReads implements kvclient.Subscriber.
+func (s *CacheSet) CancelBlockingReads() {
+	for _, cache := range *s.caches.Load() {
+		if blockable, isBlockable := cache.(BlockableCache); isBlockable {
+			blockable.CancelBlockingReads()
+		}
+	}
 }
 
 func (s *CacheSet) hasBlockableCache(isMatch func(BlockableCache) bool) bool {

@@ -158,6 +158,8 @@ func (c *blockedCache) IsBlocked() bool { return c.isBlocked.Load() }
 
 func (*blockedCache) IsExpiryIncomplete() bool { return false }
 
+func (*blockedCache) CancelBlockingReads() {}
+
 func (c *blockedCache) Refresh(ctx context.Context, version fs.ContentVersion) error {
 	for c.isBlocked.Load() {
 		time.Sleep(refreshDuration)

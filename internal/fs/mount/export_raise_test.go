@@ -123,3 +123,14 @@ func PrepareLowering(cache any) (lowerSize func(), hasBegun func() bool) {
 		return c.loweredSize == version.Length
 	}
 }
+
+// ExpireLowerings makes the stats that are lowering the cached size of cache overdue.
+func ExpireLowerings(cache any) {
+	c := cache.(nodeCache)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for call, stat := range c.answeredStats {
+		stat.replyTime = stat.replyTime.Add(-blockedLoweringTimeout)
+		c.answeredStats[call] = stat
+	}
+}

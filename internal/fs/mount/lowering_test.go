@@ -238,6 +238,29 @@ func TestNoChangeIsAcknowledgedByExpiryDuringALowering(t *testing.T) {
 	require.True(t, cache.IsExpiryIncomplete() || !mount.IsLowering(cache))
 }
 
+// Without a subscription, the page read and its repetition would each block the stat until they timed out.
+func TestCanceledReadsEndAnOverdueLowering(t *testing.T) {
+	sink := openFile(t, os.DevNull, unix.O_WRONLY)
+	file := startGrowingFile(t)
+	cache := file.getCache().(fs.BlockableCache)
+	releaseRead := file.blockLowering(t, func() {
+		// The repetition succeeds if the stat gets the page before it.
+		assert.Contains(t, []error{nil, unix.EIO}, getError(unix.Sendfile(sink, file.descriptor, new(int64), 1)))
+	})
+	file.cluster.Network.Isolate(file.mountClient.Name)
+	defer file.cluster.Heal()
+	file.write(t, []byte("new"), int64(len("old"))) // This returns once the mount's subscription has expired.
+	releaseRead()
+	waitUntil(t, "the expiry is complete", func() bool {
+		mount.ExpireLowerings(cache)
+		cache.CancelBlockingReads()
+		return !cache.IsExpiryIncomplete() && getCachedSize(t, file.descriptor) == fs.MaxFileSize
+	})
+	file.cluster.Heal()
+	file.calls.Wait()
+	require.Equal(t, "oldnew", string(startSplice(t, file.descriptor)()))
+}
+
 // No refresh lowers the size of a node without readers, so the reply to a stat must.
 func TestStatLowersTheSizeAfterTheLastReaderHasClosed(t *testing.T) {
 	file := startRemoteFile(t)

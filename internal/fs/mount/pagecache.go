@@ -115,11 +115,16 @@ func (s *server) readPages(ctx context.Context, threadID uint32, handle *fileHan
 	cache.lastCallerID.Store(threadID)
 	cache.readingThreads.Store(threadID, nil)
 	defer cache.readingThreads.Delete(threadID)
+	ctx, release := cache.withReadCancellation(ctx, interval)
+	defer release()
 	for stopWatching, loweringTime := cache.watchPageRead(), new(time.Time); ; {
 		expiryCount := cache.getExpiryCount()
 		handle.inode.waitForCommits()
 		cache.subscribe()
 		length, err = cache.readWithinCachedSize(ctx, threadID, handle.file, destination, offset, loweringTime)
+		if cause := context.Cause(ctx); errors.Is(cause, errBlocksWriters) {
+			err = cause // The cancellation can have ended the wait for a lowering.
+		}
 		if stopWatching(); cache.endPageRead(interval, expiryCount, destination, length, err != nil) {
 			break
 		}

@@ -12,12 +12,14 @@ import (
 // loweringSubscriber has incomplete expiries if isLowering is set.
 type loweringSubscriber struct {
 	Subscriber
-	isLowering, hasExpired bool
+	isLowering, isOverdue, hasExpired bool
 }
 
 func (s *loweringSubscriber) Expire() { s.hasExpired = true }
 
 func (s *loweringSubscriber) IsExpiryIncomplete() bool { return s.hasExpired && s.isLowering }
+
+func (s *loweringSubscriber) CancelBlockingReads() { s.isLowering = s.isLowering && !s.isOverdue }
 
 func TestIncompleteExpiryAcknowledgesNoChange(t *testing.T) {
 	latest := wire.HeaderVersion{Timestamp: 1, Length: 1}
@@ -27,5 +29,16 @@ func TestIncompleteExpiryAcknowledgesNoChange(t *testing.T) {
 		subscription.expire()
 		require.Equal(t, expected, subscription.acknowledged, "isLowering is %t", isLowering)
 		require.True(t, subscription.needsRefresh)
+	}
+}
+
+func TestExpiryCancelsOverdueReadsOnlyForAnUnacknowledgedChange(t *testing.T) {
+	for hasChange, latest := range map[bool]wire.HeaderVersion{true: {Timestamp: 1, Length: 1}, false: {}} {
+		subscriber := &loweringSubscriber{isLowering: true, isOverdue: true}
+		subscription := &Subscription{subscriber: subscriber, latest: latest, isRefreshing: true}
+		subscription.extension = time.Second
+		subscription.expire()
+		require.Equal(t, latest, subscription.acknowledged)
+		require.Equal(t, !hasChange, subscriber.isLowering, "hasChange is %t", hasChange)
 	}
 }

@@ -24,7 +24,6 @@ var bugIDs = map[string]string{
 	"outage_shortens_mapped_file":        "T82",
 	"own_open_breaks_lease":              "T91",
 	"many_dirty_files_stay_stale":        "T138",
-	"slow_reader_fails_appends":          "T139",
 	"k1_append_flags_unreadable":         "K1",
 	"stopped_mount_stale_mapping":        "K15",
 	"sidecar_vectored_append_torn":       "T5",
@@ -35,6 +34,7 @@ var bugIDs = map[string]string{
 var fixedBugIDs = map[string]string{
 	"rewritten_rows_overrun_reserve":                  "K32",
 	"rewritten_rows_overrun_reserve TRIGGER=truncate": "K32",
+	"slow_reader_fails_appends":                       "T139",
 	"sidecar_copy_refused":                            "T85",
 	"delay_fails_first_write":                         "K34",
 	"full_nodes_hand_over_nothing":                    "T64",
