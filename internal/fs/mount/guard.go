@@ -81,8 +81,12 @@ func openControlFile(device uint64, fileName string) (*os.File, error) {
 	return os.OpenFile(fmt.Sprintf("/proc/self/fd/%d/%s", root, name), os.O_WRONLY, 0)
 }
 
-// RunGuardIfRequested returns at once, unless StartGuard has started this process. It then never returns.
+// RunGuardIfRequested returns at once, unless StartGuard or exchangeMountPoints has started this process. It then never returns.
 func RunGuardIfRequested() {
+	// Only exchangeMountPoints gives it PID 1. In any other namespace it would detach the mounts of other processes.
+	if os.Args[0] == exchangerName && len(os.Args) == 3 && os.Getpid() == 1 {
+		runExchanger(os.Args[1], os.Args[2])
+	}
 	if os.Args[0] != guardName {
 		return
 	}

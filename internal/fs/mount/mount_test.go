@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -116,26 +117,52 @@ func dropCapability(t *testing.T, capability int) {
 	require.NoError(t, unix.Capset(&header, &sets[0]))
 }
 
-func TestUnprivilegedReplacementNeverExposesTheLocalDirectory(t *testing.T) {
-	requireFUSE(t)
+// checkUnprivilegedReplacement returns an error if the replacement of a stale mount exposes the directory mountPoint.
+func checkUnprivilegedReplacement(t *testing.T, mountPoint string) error {
 	if _, err := exec.LookPath("fusermount3"); err != nil {
 		t.Skip("needs fusermount3")
 	}
-	fileSystem, mountPoint := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})), t.TempDir()
-	localDevice := getStatus(t, mountPoint).Dev
+	fileSystem := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3}))
+	require.NoError(t, os.Mkdir(mountPoint, 0o755))
+	localStatus := getStatus(t, mountPoint)
 	addStaleMount(t, mountPoint)
-	exposureCount := countExposures(t, mountPoint, localDevice, func() {
+	var started *mount.Mount
+	exposureCount := countExposures(t, mountPoint, localStatus.Dev, func() {
 		runConcurrently(1, func(int) {
 			dropCapability(t, unix.CAP_SYS_ADMIN)
-			startMount(t, fileSystem, mountPoint)
+			started = startMount(t, fileSystem, mountPoint)
 		})
 	})
-	knownbug.ExpectIntermittentFailure(t, "T18", func() error {
-		if exposureCount > 0 {
-			return fmt.Errorf("%d calls reached the local directory", exposureCount)
-		}
-		return nil
-	})
+	writeFile(t, mountPoint+"/file", nil)
+	require.NoError(t, started.Unmount())
+	require.Equal(t, localStatus.Ino, getStatus(t, mountPoint).Ino)
+	require.NoError(t, unix.Rmdir(mountPoint), "a mount or a file remains")
+	require.NoError(t, unix.Rmdir(filepath.Dir(mountPoint)), "a temporary directory remains")
+	if exposureCount > 0 {
+		return fmt.Errorf("%d calls reached the local directory", exposureCount)
+	}
+	return nil
+}
+
+func TestUnprivilegedReplacementNeverExposesTheLocalDirectory(t *testing.T) {
+	requireFUSE(t)
+	if output, err := exec.Command("unshare", "--map-root-user", "--mount", "--pid", "--fork", "sh", "-c", "mount -t tmpfs root /proc && cd /proc && PATH=$PATH:/usr/sbin pivot_root . .").CombinedOutput(); err != nil {
+		t.Skipf("needs pivot_root in a user namespace: %v %s", err, output)
+	}
+	rootPath := t.TempDir()
+	require.NoError(t, unix.Mount("test", rootPath, "tmpfs", 0, ""))
+	defer func() { assert.NoError(t, unix.Unmount(rootPath, unix.MNT_DETACH)) }()
+	require.NoError(t, unix.Mount("", rootPath, "", unix.MS_SHARED, ""))
+	require.NoError(t, os.Mkdir(rootPath+"/parent", 0o755))
+	require.NoError(t, checkUnprivilegedReplacement(t, rootPath+"/parent/mount"))
+}
+
+func TestUnprivilegedReplacementInUnwritableParentNeverExposesTheLocalDirectory(t *testing.T) {
+	requireFUSE(t)
+	parentPath := t.TempDir()
+	require.NoError(t, errors.Join(os.Chmod(parentPath, 0o755), os.Chown(parentPath, testUserID, testUserID)))
+	err := checkUnprivilegedReplacement(t, parentPath+"/mount")
+	knownbug.ExpectIntermittentFailure(t, "T18", func() error { return err })
 }
 
 func TestStartNeedsInspectionUnlessSplitCallsAreAllowed(t *testing.T) {

@@ -25,6 +25,11 @@ func openAtMountPoint(path string, flags Flags, logger *slog.Logger) (*connectio
 		if canMountDirectly() {
 			return replaceStaleMount(mountPoint, flags)
 		}
+		temporaryPath, err := moveStaleMountPoint(mountPoint)
+		if err == nil {
+			return replaceMovedMount(mountPoint, temporaryPath, flags)
+		}
+		logger.Warn("the local directory will be exposed for an instant", "mount_point", mountPoint, "error", err)
 		if err := detachStaleMount(mountPoint); err != nil {
 			return nil, err
 		}
