@@ -8,9 +8,11 @@
 
 Next, the half of the ring before an entry counted as earlier. An independent test showed that this refused explicit offsets after half a ring of other calls. The mount now reads the ring's tail from its mapping (`caller/ringorder.go`).
 
-**What remains.** The same cases on a registered file, whose position `/proc` does not show. `TestRingWriteToRegisteredFileIsNotHiddenByCompletedEntry` is the expected failure. The order is wrong for a program that does not fill its entries circularly.
+A registered file has no position in `/proc`, and nothing orders two rings, so a completed entry still hid a write on the former, and failed one in the latter (T143). Each open file now records which entries have matched a write at which offset (`caller/ringhistory.go`), and an entry explains only one (`TestRingWriteToRegisteredFileIsNotHiddenByCompletedEntry`, `TestRingWriteWithOffsetSucceedsAfterEntryInOtherRing`).
 
-**Cost.** While such an entry stays in the ring, another asynchronous call at that position can give `EOPNOTSUPP`. Nothing orders the entries of two rings, so there the mount prefers that error to a lost write (T143). Its expected failure is `TestRingWriteWithOffsetSucceedsAfterEntryInOtherRing`.
+**What remains.** A reused vector on a registered file. Its entry equals that of a write to a registered socket, and `fdinfo` lists those files only while the ring's lock is free. `TestRingWriteToRegisteredFileIsNotHiddenByReusedVector` is the expected failure. The order is wrong for a program that does not fill its entries circularly.
+
+**Cost.** While such an entry stays in the ring, another asynchronous call at that position can give `EOPNOTSUPP`.
 
 **Tests.** `TestRingWriteWithOffsetSucceedsAfterDistantEntryAtFilePosition`, `TestRingWriteAtFilePositionIsNotHiddenByDistantEntry`, `TestRingWriteAtFilePositionIsNotHiddenByCompletedEntry`, `TestRingWriteAtFilePositionIsNotHiddenByReusedVector`. Only the tester's script has covered a selected buffer.
 

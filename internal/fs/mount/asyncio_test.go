@@ -93,8 +93,8 @@ func submitAIO(t *testing.T, contextID uintptr, requests ...asyncRequest) (colle
 // ringParameters is struct io_uring_params. Its other named fields are offsets in the ring.
 type ringParameters struct {
 	_                                      [10]uint32
-	_, submissionTail                      uint32
-	_                                      [8]uint32
+	_, submissionTail, _, _, _, _, array   uint32
+	_                                      [3]uint32
 	_, completionTail, _, _, _, completion uint32
 	_                                      [4]uint32
 }
@@ -109,9 +109,43 @@ type ringSubmission struct {
 	_                  [32]byte
 }
 
-// runIOURing runs request through io_uring, and returns its count or a negative errno.
+// testRing is an io_uring whose entries are filled circularly.
+type testRing struct {
+	descriptor        uintptr
+	parameters        ringParameters
+	queues, entries   []byte
+	hasRegisteredFile bool
+}
+
+// openRing returns a ring for up to 64 requests, which the caller must close.
+func openRing(t *testing.T) *testRing {
+	const submissionsOffset, mappedLength = 0x10000000, 4096
+	r := &testRing{}
+	var errno unix.Errno
+	r.descriptor, _, errno = unix.Syscall(unix.SYS_IO_URING_SETUP, mappedLength/unsafe.Sizeof(ringSubmission{}), uintptr(unsafe.Pointer(&r.parameters)), 0)
+	require.Zero(t, errno)
+	var err error
+	r.queues, err = unix.Mmap(int(r.descriptor), 0, mappedLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	r.entries, err = unix.Mmap(int(r.descriptor), submissionsOffset, mappedLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	return r
+}
+
+func (r *testRing) close() {
+	_, _, _ = unix.Munmap(r.queues), unix.Munmap(r.entries), unix.Close(int(r.descriptor))
+}
+
+// runIOURing runs request through a new io_uring, and returns its count or a negative errno.
 func runIOURing(t *testing.T, request asyncRequest) int {
-	const opcodeRead, opcodeWrite, submissionsOffset, enterGetEvents, resultOffset, mappedLength = 22, 23, 0x10000000, 1, 8, 4096
+	ring := openRing(t)
+	defer ring.close()
+	return ring.runRequest(t, request)
+}
+
+// runRequest returns the count of request or a negative errno. The ring registers only its first file.
+func (r *testRing) runRequest(t *testing.T, request asyncRequest) int {
+	const opcodeRead, opcodeWrite, enterGetEvents, resultOffset, completionLength = 22, 23, 1, 8, 16
 	// A signal interrupts the creation of the thread's io_uring worker. After
 	// four such attempts, the kernel fails the request with ECANCELED, without sending it.
 	runtime.LockOSThread()
@@ -119,15 +153,9 @@ func runIOURing(t *testing.T, request asyncRequest) int {
 	preemptionSignal := unix.Sigset_t{Val: [16]uint64{1 << (unix.SIGURG - 1)}}
 	require.NoError(t, unix.PthreadSigmask(unix.SIG_BLOCK, &preemptionSignal, nil))
 	defer func() { _ = unix.PthreadSigmask(unix.SIG_UNBLOCK, &preemptionSignal, nil) }()
-	var parameters ringParameters
-	descriptor, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, mappedLength/unsafe.Sizeof(ringSubmission{}), uintptr(unsafe.Pointer(&parameters)), 0)
-	require.Zero(t, errno)
-	defer unix.Close(int(descriptor))
-	ring, err := unix.Mmap(int(descriptor), 0, mappedLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	require.NoError(t, err)
-	submissions, err := unix.Mmap(int(descriptor), submissionsOffset, mappedLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	require.NoError(t, err)
-	defer func() { _, _ = unix.Munmap(ring), unix.Munmap(submissions) }()
+	descriptor, ring, parameters := r.descriptor, r.queues, &r.parameters
+	index := binary.NativeEndian.Uint32(ring[parameters.submissionTail:])
+	submissions := r.entries[int(index)*binary.Size(ringSubmission{}):]
 
 	var pinner runtime.Pinner
 	defer pinner.Unpin()
@@ -142,22 +170,26 @@ func runIOURing(t *testing.T, request asyncRequest) int {
 	if request.editSubmission != nil {
 		request.editSubmission(&submission, submissions[binary.Size(submission):])
 	}
-	if request.isRegistered {
-		const registerFiles, fixedFileFlag = 2, 1
-		_, _, errno = unix.Syscall6(unix.SYS_IO_URING_REGISTER, descriptor, registerFiles, uintptr(unsafe.Pointer(&submission.Descriptor)), 1, 0, 0)
+	const registerFiles, fixedFileFlag = 2, 1
+	if request.isRegistered && !r.hasRegisteredFile {
+		_, _, errno := unix.Syscall6(unix.SYS_IO_URING_REGISTER, descriptor, registerFiles, uintptr(unsafe.Pointer(&submission.Descriptor)), 1, 0, 0)
 		require.Zero(t, errno)
+		r.hasRegisteredFile = true
+	}
+	if request.isRegistered {
 		submission.EntryFlags, submission.Descriptor = fixedFileFlag, 0
 	}
-	_, err = binary.Encode(submissions, binary.NativeEndian, submission)
+	_, err := binary.Encode(submissions, binary.NativeEndian, submission)
 	require.NoError(t, err)
 	if submission.Length = uint32(request.staleLength); request.staleLength > 0 {
 		_, err = binary.Encode(submissions[binary.Size(submission):], binary.NativeEndian, submission)
 		require.NoError(t, err)
 	}
-	binary.NativeEndian.PutUint32(ring[parameters.submissionTail:], 1)
-	for submitCount := uintptr(1); binary.NativeEndian.Uint32(ring[parameters.completionTail:]) == 0; submitCount = 0 {
-		_, _, errno = unix.Syscall6(unix.SYS_IO_URING_ENTER, descriptor, submitCount, 1, enterGetEvents, 0, 0)
+	binary.NativeEndian.PutUint32(ring[parameters.array+4*index:], index)
+	binary.NativeEndian.PutUint32(ring[parameters.submissionTail:], index+1)
+	for submitCount := uintptr(1); binary.NativeEndian.Uint32(ring[parameters.completionTail:]) == index; submitCount = 0 {
+		_, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, descriptor, submitCount, 1, enterGetEvents, 0, 0)
 		require.Contains(t, []unix.Errno{0, unix.EINTR}, errno)
 	}
-	return int(int32(binary.NativeEndian.Uint32(ring[parameters.completion+resultOffset:])))
+	return int(int32(binary.NativeEndian.Uint32(ring[parameters.completion+index*completionLength+resultOffset:])))
 }

@@ -15,6 +15,7 @@ import (
 type positionState struct {
 	// usedPosition is one more than the offset of the last io_uring call at the file position, or 0.
 	usedPosition atomic.Int64
+	ringHistory  caller.RingHistory
 }
 
 // releasePosition follows a call at position that has moved no byte.
@@ -28,7 +29,7 @@ func (s *server) claimPosition(handle *fileHandle, request caller.Request, fileF
 	if !isAsynchronous(fileFlags) {
 		return false, nil
 	}
-	use, err := s.inspector.FindPositionUse(request)
+	use, err := s.inspector.FindPositionUse(request, &handle.position.ringHistory)
 	if err != nil || use == caller.PositionUnused {
 		return false, err
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"os"
 	"sync/atomic"
 	"testing"
 	"unsafe"
@@ -133,9 +134,11 @@ func TestRingWriteWithOffsetSucceedsAfterDistantEntryAtFilePosition(t *testing.T
 	require.Equal(t, "firstlater", accepted)
 }
 
-func TestRingWriteAtFilePositionIsNotHiddenByReusedVector(t *testing.T) {
+// writeWithReusedVector makes two io_uring writes at offset -1 whose vector changes before they are served.
+// It returns the content that the accepted ones must have left, and that of the file.
+func writeWithReusedVector(t *testing.T, isRegistered bool) (expected, content string) {
 	const opcodeWriteVector = 2
-	file, expected := startOutcomeFile(t), ""
+	file := startOutcomeFile(t)
 	descriptor := openFile(t, file.path, unix.O_WRONLY|unix.O_DIRECT)
 	writeAt(t, descriptor, []byte("0123456789"), 0)
 	vector := (*[2]atomic.Uintptr)(unsafe.Pointer(&mapFile(t, -1, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)[0]))
@@ -149,37 +152,67 @@ func TestRingWriteAtFilePositionIsNotHiddenByReusedVector(t *testing.T) {
 		submission.Opcode, submission.Address, submission.Length = opcodeWriteVector, uint64(uintptr(unsafe.Pointer(vector))), 1
 	}
 	for _, data := range []string{"first", "later"} {
-		if runIOURing(t, asyncRequest{descriptor: descriptor, data: []byte(data), offset: -1, isWrite: true, editSubmission: useVector}) != getRefusedRingResult() {
+		if runIOURing(t, asyncRequest{descriptor: descriptor, data: []byte(data), offset: -1, isWrite: true, isRegistered: isRegistered, editSubmission: useVector}) != getRefusedRingResult() {
 			expected += data
 		}
 	}
 	require.NotEmpty(t, expected)
-	file.requireContent(t, []byte(expected+"0123456789"[len(expected):]))
+	data, err := os.ReadFile(file.path)
+	require.NoError(t, err)
+	file.requireContent(t, data)
+	return expected + "0123456789"[len(expected):], string(data)
+}
+
+func TestRingWriteAtFilePositionIsNotHiddenByReusedVector(t *testing.T) {
+	expected, content := writeWithReusedVector(t, false)
+	require.Equal(t, expected, content)
+}
+
+func TestRingWriteToRegisteredFileIsNotHiddenByReusedVector(t *testing.T) {
+	expected, content := writeWithReusedVector(t, true)
+	knownbug.ExpectIntermittentFailure(t, "T98", func() error {
+		if expected != content {
+			return fmt.Errorf("the file has %q instead of %q", content, expected)
+		}
+		return nil
+	})
+}
+
+// prepareRingWrites returns a file of 10 bytes, and a function that writes 5 from one buffer through one of two rings, unless that is refused.
+func prepareRingWrites(t *testing.T, isRegistered bool) (descriptor int, attemptWrite func(ringIndex int, data string, offset int64) bool) {
+	descriptor = openFile(t, startOutcomeFile(t).path, unix.O_RDWR|unix.O_DIRECT)
+	writeAt(t, descriptor, []byte("0123456789"), 0)
+	rings, buffer := []*testRing{openRing(t), openRing(t)}, make([]byte, 5)
+	t.Cleanup(rings[0].close)
+	t.Cleanup(rings[1].close)
+	return descriptor, func(ringIndex int, data string, offset int64) bool {
+		copy(buffer, data)
+		result := rings[ringIndex].runRequest(t, asyncRequest{descriptor: descriptor, data: buffer, offset: offset, isWrite: true, isRegistered: isRegistered})
+		require.Contains(t, []int{len(buffer), getRefusedRingResult()}, result)
+		return result > 0
+	}
 }
 
 func TestRingWriteToRegisteredFileIsNotHiddenByCompletedEntry(t *testing.T) {
-	accepted, content := writeBesideCompletedEntry(t, -1, 0, 63, true)
-	knownbug.ExpectIntermittentFailure(t, "T98", func() error {
-		if accepted != content {
-			return fmt.Errorf("the writes of %q have left %q", accepted, content)
+	for ringIndex := range 2 {
+		descriptor, attemptWrite := prepareRingWrites(t, true)
+		require.True(t, attemptWrite(ringIndex, "early", 0))
+		require.True(t, attemptWrite(0, "first", -1))
+		expected := "first56789"
+		if attemptWrite(0, "later", -1) {
+			expected = "firstlater"
 		}
-		return nil
-	})
+		require.Equal(t, expected, string(readAt(t, descriptor, 10, 0)))
+	}
 }
 
 func TestRingWriteWithOffsetSucceedsAfterEntryInOtherRing(t *testing.T) {
-	descriptor, otherEntries := openFile(t, startOutcomeFile(t).path, unix.O_RDWR|unix.O_DIRECT), mapRingEntries(t)
-	writeAt(t, descriptor, []byte("0123456789"), 0)
-	request := asyncRequest{descriptor: descriptor, data: []byte("first"), isWrite: true, editSubmission: func(submission *ringSubmission, _ []byte) {
-		completed := *submission
-		completed.Offset = math.MaxUint64
-		require.NoError(t, getError(binary.Encode(otherEntries, binary.NativeEndian, completed)))
-	}}
-	require.Equal(t, 5, runIOURing(t, request))
-	knownbug.ExpectIntermittentFailure(t, "T143", func() error {
-		if result := runIOURing(t, request); result < 0 {
-			return unix.Errno(-result)
+	for _, isRegistered := range []bool{false, true} {
+		descriptor, attemptWrite := prepareRingWrites(t, isRegistered)
+		require.True(t, attemptWrite(1, "early", -1))
+		for _, data := range []string{"first", "later"} {
+			require.True(t, attemptWrite(0, data, 0))
+			require.Equal(t, data+"56789", string(readAt(t, descriptor, 10, 0)))
 		}
-		return nil
-	})
+	}
 }

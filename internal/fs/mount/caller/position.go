@@ -17,12 +17,14 @@ const (
 	PositionUnused PositionUse = iota
 	// PositionUsedOnce is a call of one request that is not full.
 	PositionUsedOnce
-	// PositionUsedByLongCall is any other call.
+	// PositionUsedByLongCall is a call that can have several requests.
 	PositionUsedByLongCall
+	// PositionUsedAgain is a write that follows one at the same offset, which may have used the position too.
+	PositionUsedAgain
 )
 
-// FindPositionUse searches the rings of a thread for the source of request.
-func (i *Inspector) FindPositionUse(request Request) (use PositionUse, _ error) {
+// FindPositionUse searches the rings of a thread for the source of request. history is that of its open file.
+func (i *Inspector) FindPositionUse(request Request, history *RingHistory) (use PositionUse, _ error) {
 	if request.ThreadID == 0 || !request.IsWrite && request.Length < MinFragmentLength && i.isBlockedInRead(request) {
 		return PositionUnused, nil
 	}
@@ -31,8 +33,7 @@ func (i *Inspector) FindPositionUse(request Request) (use PositionUse, _ error) 
 		blockedCall, err := i.readSystemCall(request.ThreadID)
 		return err == nil && (blockedCall.isRingWorker || blockedCall.number == unix.SYS_IO_URING_ENTER)
 	})
-	var others []submission
-	var matchingWrites []submission
+	var others, matches, matchingWrites []submission
 	for _, candidate := range submissions {
 		switch {
 		case candidate.isTruncation || candidate.isRead == request.IsWrite:
@@ -48,15 +49,30 @@ func (i *Inspector) FindPositionUse(request Request) (use PositionUse, _ error) 
 			} else if candidateUse == PositionUnused && candidate.mayHaveUnknownBuffer(request) && !i.isBlockedInAIO(request.ThreadID) {
 				candidateUse = PositionUsedOnce
 			}
-			use = max(use, candidateUse)
+			if use = max(use, candidateUse); candidateUse != PositionUnused {
+				matches = append(matches, candidate)
+			}
 		}
 	}
-	for _, candidate := range others {
-		if use != PositionUnused && (!slices.ContainsFunc(matchingWrites, candidate.mayPrecede) || isAppendWith(request, candidate.flags)) && candidate.findUse(request) != PositionUnused {
+	if use == PositionUnused {
+		return use, ignoreNotInspectable(err)
+	}
+	others = slices.DeleteFunc(others, func(other submission) bool { return other.findUse(request) == PositionUnused })
+	if slices.ContainsFunc(others, func(other submission) bool { return isAppendWith(request, other.flags) }) {
+		return PositionUnused, nil
+	}
+	if request.IsWrite {
+		hasNewMatch, hasNewOther := history.recordMatches(matches, request.Offset), history.recordMatches(others, request.Offset)
+		if hasNewOther && !hasNewMatch {
 			return PositionUnused, nil
+		} else if len(others) > 0 && !hasNewOther {
+			return PositionUsedAgain, nil
 		}
 	}
-	return use, ignoreNotInspectable(err)
+	if slices.ContainsFunc(others, func(other submission) bool { return !slices.ContainsFunc(matchingWrites, other.mayPrecede) }) {
+		return PositionUnused, nil
+	}
+	return use, nil
 }
 
 // mayPrecede reports false if s has been submitted after other.

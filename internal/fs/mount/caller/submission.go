@@ -55,6 +55,8 @@ type submission struct {
 	// laterEntryCount is the number of entries that have been submitted since to the ring with ringInode.
 	laterEntryCount uint32
 	ringInode       uint64
+	ringTail        uint32
+	entryIndex      int
 }
 
 // listSubmissions returns those that a thread in blockedCall may be running. usesRing
@@ -129,7 +131,7 @@ func decodeRingEntries(entries []byte, ring ringOrder) (submissions []submission
 				address: order.Uint64(entry[16:]), length: uint64(order.Uint32(entry[24:])), flags: order.Uint32(entry[28:]),
 				isVector: opcode == ringReadVector || opcode == ringWriteVector || opcode == ringWriteVectorFixed,
 				isRead:   opcode == ringRead || opcode == ringReadFixed || opcode == ringReadVector, isTruncation: opcode == ringTruncate,
-				laterEntryCount: ring.countLaterEntries(index * entryLength), ringInode: ring.inode,
+				laterEntryCount: ring.countLaterEntries(index * entryLength), ringInode: ring.inode, ringTail: ring.tail, entryIndex: index,
 			})
 		}
 	}
