@@ -92,7 +92,8 @@ func submitAIO(t *testing.T, contextID uintptr, requests ...asyncRequest) (colle
 
 // ringParameters is struct io_uring_params. Its other named fields are offsets in the ring.
 type ringParameters struct {
-	_                                      [10]uint32
+	_, _, flags                            uint32
+	_                                      [7]uint32
 	_, submissionTail, _, _, _, _, array   uint32
 	_                                      [3]uint32
 	_, completionTail, _, _, _, completion uint32
@@ -118,9 +119,11 @@ type testRing struct {
 }
 
 // openRing returns a ring for up to 64 requests, which the caller must close.
-func openRing(t *testing.T) *testRing {
+func openRing(t *testing.T) *testRing { return openRingWithFlags(t, 0) }
+
+func openRingWithFlags(t *testing.T, setupFlags uint32) *testRing {
 	const submissionsOffset, mappedLength = 0x10000000, 4096
-	r := &testRing{}
+	r := &testRing{parameters: ringParameters{flags: setupFlags}}
 	var errno unix.Errno
 	r.descriptor, _, errno = unix.Syscall(unix.SYS_IO_URING_SETUP, mappedLength/unsafe.Sizeof(ringSubmission{}), uintptr(unsafe.Pointer(&r.parameters)), 0)
 	require.Zero(t, errno)
@@ -145,14 +148,14 @@ func runIOURing(t *testing.T, request asyncRequest) int {
 
 // runRequest returns the count of request or a negative errno. The ring registers only its first file.
 func (r *testRing) runRequest(t *testing.T, request asyncRequest) int {
-	const opcodeRead, opcodeWrite, enterGetEvents, resultOffset, completionLength = 22, 23, 1, 8, 16
+	const opcodeRead, opcodeWrite, enterGetEvents, enterWakePoller, resultOffset, completionLength = 22, 23, 1, 2, 8, 16
 	// A signal interrupts the creation of the thread's io_uring worker. After
 	// four such attempts, the kernel fails the request with ECANCELED, without sending it.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	preemptionSignal := unix.Sigset_t{Val: [16]uint64{1 << (unix.SIGURG - 1)}}
-	require.NoError(t, unix.PthreadSigmask(unix.SIG_BLOCK, &preemptionSignal, nil))
-	defer func() { _ = unix.PthreadSigmask(unix.SIG_UNBLOCK, &preemptionSignal, nil) }()
+	var formerMask unix.Sigset_t
+	require.NoError(t, unix.PthreadSigmask(unix.SIG_BLOCK, &unix.Sigset_t{Val: [16]uint64{1<<(unix.SIGURG-1) | 1<<(unix.SIGCHLD-1)}}, &formerMask))
+	defer func() { _ = unix.PthreadSigmask(unix.SIG_SETMASK, &formerMask, nil) }()
 	descriptor, ring, parameters := r.descriptor, r.queues, &r.parameters
 	index := binary.NativeEndian.Uint32(ring[parameters.submissionTail:])
 	submissions := r.entries[int(index)*binary.Size(ringSubmission{}):]
@@ -188,7 +191,7 @@ func (r *testRing) runRequest(t *testing.T, request asyncRequest) int {
 	binary.NativeEndian.PutUint32(ring[parameters.array+4*index:], index)
 	binary.NativeEndian.PutUint32(ring[parameters.submissionTail:], index+1)
 	for submitCount := uintptr(1); binary.NativeEndian.Uint32(ring[parameters.completionTail:]) == index; submitCount = 0 {
-		_, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, descriptor, submitCount, 1, enterGetEvents, 0, 0)
+		_, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, descriptor, submitCount, 1, enterGetEvents|enterWakePoller, 0, 0)
 		require.Contains(t, []unix.Errno{0, unix.EINTR}, errno)
 	}
 	return int(int32(binary.NativeEndian.Uint32(ring[parameters.completion+index*completionLength+resultOffset:])))

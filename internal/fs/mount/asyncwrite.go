@@ -107,7 +107,8 @@ func (w *directWrite) serveWithoutCall(ctx context.Context, single *caller.Call,
 		return w.serveSplitAppend(split)
 	}
 	var err error
-	if w.usesPosition, err = w.server.claimPosition(w.handle, w.request, w.input.Flags); err != nil {
+	isExtension := func() bool { return w.getSpan().endOffset > w.getCachedSize() }
+	if w.usesPosition, err = w.server.claimPosition(w.handle, w.request, w.input.Flags, isExtension); err != nil {
 		return err
 	}
 	if errors.Is(inspectionError, caller.ErrSplice) {

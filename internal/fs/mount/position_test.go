@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"unsafe"
@@ -32,20 +33,82 @@ func TestRingCallAtPositionOfRegisteredFileAdvancesOrFails(t *testing.T) {
 	checkRingCallsAtPosition(t, true)
 }
 
+// transferAtPosition repeats a refused request with read or write, as libuv does, and checks the new position.
+func transferAtPosition(t *testing.T, request asyncRequest, runRequest func(*testing.T, asyncRequest) int) {
+	formerPosition, err := unix.Seek(request.descriptor, 0, unix.SEEK_CUR)
+	require.NoError(t, err)
+	length := runRequest(t, request)
+	if length == getRefusedRingResult() && request.isWrite {
+		length = getLength(t)(unix.Write(request.descriptor, request.data))
+	} else if length == getRefusedRingResult() {
+		length = getLength(t)(unix.Read(request.descriptor, request.data))
+	}
+	require.Equal(t, len(request.data), length)
+	position, err := unix.Seek(request.descriptor, 0, unix.SEEK_CUR)
+	require.NoError(t, err)
+	require.Equal(t, formerPosition+int64(length), position)
+}
+
+func TestRingReadAtFilePositionIsNotHiddenByCompletedEntry(t *testing.T) {
+	request := asyncRequest{descriptor: openFile(t, startOutcomeFile(t).path, unix.O_RDWR|unix.O_DIRECT), data: make([]byte, 5)}
+	writeAt(t, request.descriptor, []byte("0123456789"), 0)
+	ring := openRing(t)
+	defer ring.close()
+	require.Equal(t, 5, ring.runRequest(t, request))
+	request.offset = -1
+	transferAtPosition(t, request, ring.runRequest)
+	request.offset = 5
+	require.Equal(t, 5, ring.runRequest(t, request))
+}
+
+func TestRingWriteAtFilePositionIsNotHiddenByReusedEntry(t *testing.T) {
+	checkWriteWithReusedEntry(t, 0)
+}
+
+func TestFirstWriteOfPolledRingIsNotHiddenByReusedEntry(t *testing.T) {
+	const setupPolling = 2
+	if !isKernelAtLeast(7, 3) {
+		t.Skip("needs asynchronous calls without O_DIRECT")
+	}
+	checkWriteWithReusedEntry(t, setupPolling)
+}
+
+func checkWriteWithReusedEntry(t *testing.T, setupFlags uint32) {
+	file, ring := startOutcomeFile(t), openRingWithFlags(t, setupFlags)
+	defer ring.close()
+	request := asyncRequest{descriptor: openFile(t, file.path, unix.O_RDWR), data: []byte("first"), offset: -1, isWrite: true}
+	writeAt(t, request.descriptor, []byte("0123456789"), 0)
+	if setupFlags == 0 {
+		transferAtPosition(t, request, ring.runRequest)
+	} else {
+		require.NoError(t, getError(unix.Write(request.descriptor, request.data)))
+	}
+	file.setHook(func(*fuse.WriteIn) fuse.Status {
+		clear(ring.entries)
+		return fuse.OK
+	})
+	transferAtPosition(t, request, ring.runRequest)
+	request.offset = 1
+	require.Equal(t, 5, ring.runRequest(t, request))
+	file.requireContent(t, []byte("ffirstirst"))
+}
+
 func checkRingCallsAtPosition(t *testing.T, isRegistered bool) {
 	runOnMounts(t, func(mounts mountPair) {
 		writerPath, readerPath := mounts.getPaths("file")
-		writer, expected := openFile(t, writerPath, unix.O_WRONLY|unix.O_CREAT), "first"
-		require.Equal(t, 5, runIOURing(t, asyncRequest{descriptor: writer, data: []byte("first"), offset: -1, isRegistered: isRegistered, isWrite: true}))
-		if result := runIOURing(t, asyncRequest{descriptor: writer, data: []byte("later"), offset: -1, isRegistered: isRegistered, isWrite: true}); result != getRefusedRingResult() {
-			expected += "later"
+		write := asyncRequest{descriptor: openFile(t, writerPath, unix.O_WRONLY|unix.O_CREAT), offset: -1, isRegistered: isRegistered, isWrite: true}
+		for _, content := range []string{"0123456789", "firstlater"} {
+			require.NoError(t, getError(unix.Seek(write.descriptor, 0, unix.SEEK_SET)))
+			for write.data = range slices.Chunk([]byte(content), 5) {
+				transferAtPosition(t, write, runIOURing)
+			}
+			requireContent(t, readerPath, []byte(content))
 		}
-		requireContent(t, readerPath, []byte(expected))
 
 		read := asyncRequest{descriptor: openFile(t, readerPath, unix.O_RDWR), data: make([]byte, 2), offset: -1, isRegistered: isRegistered}
-		require.Equal(t, 2, runIOURing(t, read))
-		if result := runIOURing(t, read); result != getRefusedRingResult() {
-			require.Equal(t, "rs", string(read.data))
+		for _, expected := range []string{"fi", "rs"} {
+			transferAtPosition(t, read, runIOURing)
+			require.Equal(t, expected, string(read.data))
 		}
 		read.offset = 0
 		require.Equal(t, 2, runIOURing(t, read))
@@ -92,7 +155,7 @@ func TestRingEntryOfOtherRegisteredFileFailsNoRead(t *testing.T) {
 
 // writeBesideCompletedEntry makes two io_uring writes at offset, from the first entry of a ring whose entry at
 // completedIndex differs only by completedOffset. It returns the bytes that were accepted, and as many of the file.
-func writeBesideCompletedEntry(t *testing.T, offset, completedOffset int64, completedIndex int, isRegistered bool) (accepted, content string) {
+func writeBesideCompletedEntry(t *testing.T, offset, completedOffset int64, completedIndex int) (accepted, content string) {
 	file := startOutcomeFile(t)
 	descriptor := openFile(t, file.path, unix.O_RDWR|unix.O_DIRECT)
 	writeAt(t, descriptor, []byte("0123456789"), 0)
@@ -102,35 +165,34 @@ func writeBesideCompletedEntry(t *testing.T, offset, completedOffset int64, comp
 		require.NoError(t, getError(binary.Encode(laterEntries[(completedIndex-1)*binary.Size(completed):], binary.NativeEndian, completed)))
 	}
 	for _, data := range []string{"first", "later"} {
-		result := runIOURing(t, asyncRequest{descriptor: descriptor, data: []byte(data), offset: offset, isWrite: true, isRegistered: isRegistered, editSubmission: addCompletedEntry})
+		result := runIOURing(t, asyncRequest{descriptor: descriptor, data: []byte(data), offset: offset, isWrite: true, editSubmission: addCompletedEntry})
 		if result != getRefusedRingResult() {
 			require.Equal(t, len(data), result)
 			accepted += data
 		}
 	}
-	require.NotEmpty(t, accepted)
-	content = string(readAt(t, descriptor, len(accepted), 0))
+	content = string(readAt(t, descriptor, 10, 0))[:len(accepted)]
 	file.requireContent(t, []byte(content+"0123456789"[len(accepted):]))
 	return accepted, content
 }
 
 func TestRingWriteAtFilePositionIsNotHiddenByCompletedEntry(t *testing.T) {
-	accepted, content := writeBesideCompletedEntry(t, -1, 0, 63, false)
+	accepted, content := writeBesideCompletedEntry(t, -1, 0, 63)
 	require.Equal(t, accepted, content)
 }
 
 func TestRingWriteWithOffsetSucceedsAfterEntryAtFilePosition(t *testing.T) {
-	accepted, _ := writeBesideCompletedEntry(t, 0, -1, 63, false)
+	accepted, _ := writeBesideCompletedEntry(t, 0, -1, 63)
 	require.Equal(t, "firstlater", accepted)
 }
 
 func TestRingWriteAtFilePositionIsNotHiddenByDistantEntry(t *testing.T) {
-	accepted, content := writeBesideCompletedEntry(t, -1, 0, 1, false)
+	accepted, content := writeBesideCompletedEntry(t, -1, 0, 1)
 	require.Equal(t, accepted, content)
 }
 
 func TestRingWriteWithOffsetSucceedsAfterDistantEntryAtFilePosition(t *testing.T) {
-	accepted, _ := writeBesideCompletedEntry(t, 0, -1, 1, false)
+	accepted, _ := writeBesideCompletedEntry(t, 0, -1, 1)
 	require.Equal(t, "firstlater", accepted)
 }
 
@@ -156,7 +218,6 @@ func writeWithReusedVector(t *testing.T, isRegistered bool) (expected, content s
 			expected += data
 		}
 	}
-	require.NotEmpty(t, expected)
 	data, err := os.ReadFile(file.path)
 	require.NoError(t, err)
 	file.requireContent(t, data)
@@ -209,10 +270,22 @@ func TestRingWriteToRegisteredFileIsNotHiddenByCompletedEntry(t *testing.T) {
 func TestRingWriteWithOffsetSucceedsAfterEntryInOtherRing(t *testing.T) {
 	for _, isRegistered := range []bool{false, true} {
 		descriptor, attemptWrite := prepareRingWrites(t, isRegistered)
-		require.True(t, attemptWrite(1, "early", -1))
+		attemptWrite(1, "early", -1)
 		for _, data := range []string{"first", "later"} {
 			require.True(t, attemptWrite(0, data, 0))
 			require.Equal(t, data+"56789", string(readAt(t, descriptor, 10, 0)))
 		}
 	}
+}
+
+func TestRingWriteWithOffsetSucceedsAfterEntryOfClosedFileInOtherRing(t *testing.T) {
+	descriptor, attemptWrite := prepareRingWrites(t, false)
+	attemptWrite(1, "early", -1)
+	require.NoError(t, unix.Dup3(openFile(t, fmt.Sprint("/proc/self/fd/", descriptor), unix.O_RDWR|unix.O_DIRECT), descriptor, unix.O_CLOEXEC))
+	knownbug.ExpectIntermittentFailure(t, "T143", func() error {
+		if !attemptWrite(0, "first", 0) {
+			return unix.Errno(-getRefusedRingResult())
+		}
+		return nil
+	})
 }

@@ -116,7 +116,7 @@ func (s *server) readForCall(ctx context.Context, input *fuse.ReadIn, handle *fi
 }
 
 func (s *server) readWithoutCall(ctx context.Context, input *fuse.ReadIn, handle *fileHandle, request caller.Request, destination []byte) (int, error) {
-	usesPosition, err := s.claimPosition(handle, request, input.Flags)
+	usesPosition, err := s.claimPosition(handle, request, input.Flags, func() bool { return false })
 	if err != nil {
 		return 0, err
 	}

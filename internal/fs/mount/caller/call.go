@@ -205,16 +205,11 @@ func verifySource(request Request, arguments transfer, isAppend bool) error {
 
 // verifyFile checks that the file of request has descriptor in its caller.
 func verifyFile(request Request, descriptor int32) error {
-	// The device identifies the filesystem also through a bind mount, where the
-	// mount ID differs. AT_STATX_DONT_SYNC sends no request to the filesystem.
-	path := threadFile{request.ThreadID, "fd/" + strconv.Itoa(int(descriptor))}.getPath()
-	status, err := inspectUnlessExecuting(request.ThreadID, func() (status unix.Statx_t, err error) {
-		err = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
-		return status, err
-	})
+	status, err := readFileStatus(request.ThreadID, descriptor)
 	if err != nil {
-		return classifyError(path, err)
+		return err
 	}
+	// The device identifies the filesystem also through a bind mount, where the mount ID differs.
 	if status.Ino != request.Inode || unix.Mkdev(status.Dev_major, status.Dev_minor) != request.Device {
 		return newUnrelatedCallError(request, "file")
 	}
@@ -290,4 +285,17 @@ func (i *Inspector) IsInProgress(call *Call) (bool, error) {
 		return false, nil
 	}
 	return err == nil && completedCallCount == call.completedCallCount, err
+}
+
+// readFileStatus returns the inode and the device of a descriptor of a thread, without a request to its filesystem.
+func readFileStatus(threadID uint32, descriptor int32) (unix.Statx_t, error) {
+	path := threadFile{threadID, "fd/" + strconv.Itoa(int(descriptor))}.getPath()
+	status, err := inspectUnlessExecuting(threadID, func() (status unix.Statx_t, err error) {
+		err = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
+		return status, err
+	})
+	if err != nil {
+		return status, classifyError(path, err)
+	}
+	return status, nil
 }

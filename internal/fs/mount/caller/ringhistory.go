@@ -2,7 +2,7 @@ package caller
 
 import "sync"
 
-// RingHistory records, for one open file, which ring entries have matched a write request at which offset.
+// RingHistory records, for one open file, which ring entries have matched a request at which offset.
 // An entry stays in its ring after its completion, but makes at most one request at each offset.
 type RingHistory struct {
 	mutex   sync.Mutex

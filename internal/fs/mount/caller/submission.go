@@ -69,8 +69,8 @@ func listSubmissions(threadID uint32, blockedCall systemCall) (_ []submission, u
 		submissions, err := listAIOSubmissions(threadID, blockedCall)
 		return submissions, false, err
 	}
-	submissions, usesRing, err := listRingSubmissions(threadID)
-	return submissions, usesRing || blockedCall.isRingWorker || blockedCall.number == unix.SYS_IO_URING_ENTER, err
+	submissions, ringInodes, err := listRingSubmissions(threadID)
+	return submissions, len(ringInodes) > 0 || blockedCall.isRingWorker || blockedCall.number == unix.SYS_IO_URING_ENTER, err
 }
 
 func listAIOSubmissions(threadID uint32, call systemCall) (submissions []submission, _ error) {
@@ -97,26 +97,26 @@ func listAIOSubmissions(threadID uint32, call systemCall) (submissions []submiss
 	return submissions, nil
 }
 
-func listRingSubmissions(threadID uint32) (submissions []submission, hasRing bool, _ error) {
+func listRingSubmissions(threadID uint32) (submissions []submission, ringInodes []uint64, _ error) {
 	mappings, err := listMappings(threadID)
 	if err != nil {
-		return nil, false, classifyError("mappings", err)
+		return nil, nil, classifyError("mappings", err)
 	}
 	for _, mapping := range mappings {
 		if mapping.Pathname != ringPathname || mapping.Offset != ringEntriesOffset {
 			continue
 		}
-		hasRing = true
+		ringInodes = append(ringInodes, mapping.Inode)
 		// An entry that is written after this read counts as the oldest.
 		order := readRingOrder(threadID, mappings, mapping.Inode)
 		entries := make([]byte, min(mapping.EndAddr-mapping.StartAddr, maxEntryCount*entryLength))
 		if err := readMemory(threadID, uint64(mapping.StartAddr), entries); err == nil {
 			submissions = append(submissions, decodeRingEntries(entries, order)...)
 		} else if !errors.Is(err, ErrBadAddress) {
-			return nil, true, err
+			return nil, ringInodes, err
 		}
 	}
-	return submissions, hasRing, nil
+	return submissions, ringInodes, nil
 }
 
 func decodeRingEntries(entries []byte, ring ringOrder) (submissions []submission) {

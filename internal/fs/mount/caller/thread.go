@@ -44,6 +44,8 @@ func (f threadFile) getPath() string {
 
 // Inspector reads the state of blocked threads. It is safe for concurrent use.
 type Inspector struct {
+	positionRings positionRings
+
 	mutex sync.Mutex
 	// descriptors holds the open /proc files that no goroutine is reading.
 	descriptors map[threadFile]int
