@@ -8,4 +8,4 @@
 
 **Cost.** Such a store keeps its space while any range is unavailable.
 
-**Test.** `TestRetiredStoresOutlastSuccessorsWithoutAMajority`, which fails without the fix. Without a network delay it often made no progress in virtual time, with Raft messages in its stacks. Which messages repeat was not examined.
+**Test.** `TestRetiredStoresOutlastSuccessorsWithoutAMajority`, which fails without the fix. It also revealed [T194](t194-leadership-cycle.md).

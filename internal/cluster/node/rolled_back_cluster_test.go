@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
-	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
@@ -146,8 +145,6 @@ func TestRetiredStoresOutlastSuccessorsWithoutAMajority(t *testing.T) {
 		visitIndexes(cluster.StopNode, 3, 4, 5)
 		visitIndexes(cluster.RestartNode, 0, 1, 2)
 		putValue(t, cluster.NewClient(), "after the rollback")
-		// The two histories exchange Raft messages without a pause until the retirement. Without a delay, virtual time would not advance.
-		cluster.Network.SetMessageFaults(memnet.MessageFaults{DelayProbability: 1, MinDelay: time.Millisecond, MaxDelay: time.Millisecond})
 		nodeIDs := retireRolledBackStores(cluster)
 		time.Sleep(time.Minute)
 		reinstateStores(t, cluster, nodeIDs)

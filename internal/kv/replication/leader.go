@@ -79,7 +79,24 @@ func (r *Replica) beginLeadership() {
 	r.election.campaignState = campaignState{isPreferred: true}
 	r.lease.updateLeadership(func(next *leadership) { next.leaderID = r.replicaID })
 	r.clearGate()
+	r.announceAvoidance()
 	r.scheduleRound()
+}
+
+// announceAvoidance tells the members at once if this node avoids leadership. Voters that have
+// begun to avoid it since their last heartbeats would otherwise transfer it in a cycle until the next ones.
+func (r *Replica) announceAvoidance() {
+	if !r.host.avoidsLeadership.Load() {
+		return
+	}
+	for _, member := range r.GetDescriptor().GetReplicas() {
+		if member.ReplicaId != r.replicaID {
+			p := r.host.getPeer(member.NodeId)
+			p.mutex.Lock()
+			r.host.sendHeartbeat(p, r.host.readClock())
+			p.mutex.Unlock()
+		}
+	}
 }
 
 // endLeadership fails the requests of the term. It reports whether the replica led.
