@@ -4,7 +4,7 @@
 
 **Cause.** A retired store was deleted once no route named its node. Those routes came from a history that had no majority.
 
-**Fix.** Every range must then also have a live majority, and a read must succeed. If the later nodes do serve every range, the stores are still deleted.
+**Fix.** Every range must then also have a live majority, and a read must succeed. [T195](t195-diverged-stores-deleted.md) covers later nodes that do serve every range.
 
 **Cost.** Such a store keeps its space while any range is unavailable.
 

@@ -8,7 +8,7 @@ Found by an independent test of the operator's procedures.
 
 **Fix.** Nodes report the IDs of their retired stores, except those already declared lost. If a range has no surviving voter and a majority among them, the recovery is refused before it changes anything, and `status` advises reinstating them. Groups without a known route count too, because routes are lost with the stores. The detection of restores and the deletion of retired stores are unchanged.
 
-**Limits.** The stores are not opened. If they are corrupt, or do not hold the range whose route is unknown, the recovery needs `--discard-retired-stores`. If later nodes have a replica of every range, the recovery continues their history and the writes after the rollback are lost: by its ranges, that state equals two rolled-back nodes beside a current one, which needs the recovery. A stopped node reports no store.
+**Limits.** The stores are not opened. If they are corrupt, or do not hold the range whose route is unknown, the recovery needs `--discard-retired-stores`. [T195](t195-diverged-stores-deleted.md) covers later nodes that have a replica of every range. A stopped node reports no store.
 
 **Tests.** `TestRecoveryKeepsRetiredStoresThatHoldTheOnlyReplicas`, which fails without the check, `TestRecoveryDiscardsRetiredStoresOnRequest` and `TestRetiredMinorityDoesNotBlockTheRecoveryOfLostNodes` in `internal/cluster/node`. `TestRetiredStoresAreNeededOnlyAsAMajorityWithoutASurvivor` in `internal/cluster/lifecycle`.
 

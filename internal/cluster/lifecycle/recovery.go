@@ -30,12 +30,12 @@ type RecoveryPlan struct {
 	inventories        map[uint64]*wire.Inventory
 }
 
-// CheckRetiredStores refuses a plan after which the nodes would delete the only replicas of a range.
+// CheckRetiredStores refuses a plan after which the nodes would delete the only replicas of a range, or of its latest writes.
 func (p *RecoveryPlan) CheckRetiredStores() error {
 	if !p.needsRetiredStores || p.DiscardsRetiredStores {
 		return nil
 	}
-	return fmt.Errorf("%w: a recovery would create ranges empty and delete their data. %s If the stores cannot be reinstated, copy them and add --discard-retired-stores",
+	return fmt.Errorf("%w: a recovery would delete stores with data that no other node may have. %s To continue without those stores, copy them and add --discard-retired-stores",
 		ErrRefused, RetiredStoreAdvice)
 }
 
@@ -59,12 +59,15 @@ func (o *Operator) PlanRecovery(ctx context.Context, lostNames []string) (*Recov
 	survivorIDs := slices.Sorted(maps.Keys(s.inventories))
 	var replicas []*wire.ReplicaPosition
 	var retiredIDs []uint64
+	var retiredRanges []*wire.RangeDescriptor
 	for _, nodeID := range survivorIDs {
 		plan.Survivors[nodeID] = s.nodes[nodeID]
 		replicas = append(replicas, s.inventories[nodeID].Replicas...)
 		retiredIDs = append(retiredIDs, s.inventories[nodeID].RetiredNodeIds...)
+		retiredRanges = append(retiredRanges, s.inventories[nodeID].RetiredRanges...)
 	}
-	plan.needsRetiredStores = NeedsRetiredStores(listDescriptors(replicas, s.routes), survivorIDs, retiredIDs)
+	plan.needsRetiredStores = NeedsRetiredStores(listDescriptors(replicas, s.routes), survivorIDs, retiredIDs) ||
+		HasAnyMajority(retiredRanges, func(nodeID uint64) bool { return slices.Contains(retiredIDs, nodeID) })
 	if plan.Steps, err = planSteps(replicas, s.routes, survivorIDs); err != nil || len(plan.Steps) == 0 {
 		return plan, err
 	}

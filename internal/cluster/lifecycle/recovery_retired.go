@@ -21,3 +21,8 @@ func NeedsRetiredStores(descriptors []*wire.RangeDescriptor, survivorIDs, retire
 		return i.newest == nil || hasMajority(i.newest, isRetired) && !slices.ContainsFunc(i.newest.Replicas, isSurvivingVoter)
 	})
 }
+
+// HasAnyMajority reports whether the nodes for which isCounted is true are a majority of any of descriptors.
+func HasAnyMajority(descriptors []*wire.RangeDescriptor, isCounted func(nodeID uint64) bool) bool {
+	return slices.ContainsFunc(descriptors, func(descriptor *wire.RangeDescriptor) bool { return hasMajority(descriptor, isCounted) })
+}

@@ -152,6 +152,12 @@ var nodeChecks = []nodeCheck{
 		func(m node.MemberStatus) bool { return m.ChecksumFailureCount > 0 },
 	},
 	{
+		"stale_store_kept", SeverityWarning, "with a stale-ID store that may hold writes which the cluster lacks",
+		"Start any node that is down. If the whole cluster was restored, reinstate those stores: see 'Backups and disk snapshots' in docs/operations.md. " +
+			"If the cluster serves the files that you expect, delete them to free their space.",
+		func(m node.MemberStatus) bool { return m.HasDivergedStore },
+	},
+	{
 		"node_drained", SeverityWarning, "drained",
 		"After the maintenance, start the node if it is down and run 'nereid node resume ADDRESS'.",
 		// A lost node cannot be resumed if a new disk has replaced it, and its replicas are being rebuilt in any case.

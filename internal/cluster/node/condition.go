@@ -44,6 +44,7 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 		Version:                i.config.Version,
 		RepairDelayNanoseconds: int64(i.config.RepairDelay),
 		RetiredNodeIds:         m.listRetiredNodeIDs(),
+		HasDivergedStore:       m.hasDivergedStore.Load(),
 	}
 	for _, replica := range m.store.GetHost().ListReplicas() {
 		if replica.LacksRows() {

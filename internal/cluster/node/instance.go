@@ -18,12 +18,13 @@ import (
 
 // The entries of the data directory.
 const (
-	storeDirectoryName   = "store"
-	engineDirectoryName  = "engine"
-	payloadDirectoryName = "payload"
-	markerDirectoryName  = "marker"
-	membershipFileName   = "membership"
-	exclusionFileName    = "discarded"
+	storeDirectoryName    = "store"
+	engineDirectoryName   = "engine"
+	payloadDirectoryName  = "payload"
+	markerDirectoryName   = "marker"
+	membershipFileName    = "membership"
+	exclusionFileName     = "discarded"
+	retiredRangesFileName = "retired-ranges"
 )
 
 func getStoreDirectory(config Config) string {

@@ -108,7 +108,11 @@ func (i *instance) isDeclaredLostByPeer(ctx context.Context, m *member) bool {
 // closeAfterFailure returns the failure, unless that would make a copy at another address join the cluster of its original.
 func (i *instance) closeAfterFailure(ctx context.Context) error {
 	m, failure := i.member.Load(), context.Cause(i.lifetime)
-	isStaleClone := m != nil && errors.Is(failure, replication.ErrStaleDisk) && i.hasNewAddress.Load() &&
+	isStale := m != nil && errors.Is(failure, replication.ErrStaleDisk)
+	if isStale {
+		failure = errors.Join(failure, i.saveRetiredRanges(m))
+	}
+	isStaleClone := isStale && i.hasNewAddress.Load() &&
 		!gossip.IsDeclaredLost(m.directory.GetSelf().Record) && !i.isDeclaredLostByPeer(ctx, m)
 	if failure = errors.Join(failure, i.close()); !isStaleClone {
 		return failure

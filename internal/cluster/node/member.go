@@ -29,6 +29,8 @@ var ErrForeignCluster = errors.New("node belongs to another cluster")
 type member struct {
 	// staleNodeIDs is the latest result of listStaleNodeIDs, so that a report does not wait for the disk.
 	staleNodeIDs atomic.Pointer[[]uint64]
+	// hasDivergedStore is the latest result of mayHaveDiverged for any of them.
+	hasDivergedStore atomic.Bool
 
 	nodeID    uint64
 	manifest  *wire.ClusterManifest
@@ -222,6 +224,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 			return m.store.GetPayloadServer().SalvageKeys(ctx, m.router, descriptor)
 		},
 		ListRetiredNodeIDs: m.listRetiredNodeIDs,
+		ListRetiredRanges:  func() []*wire.RangeDescriptor { return i.listRetiredRanges(m) },
 	})
 	i.member.Store(m)
 	i.startBackgroundTasks(m)

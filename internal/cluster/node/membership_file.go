@@ -11,29 +11,39 @@ import (
 
 // writeMembershipFile records the node's ID, cluster and peers outside the
 // engine, so that a node whose engine is unreadable still finds its cluster.
-// The file is a wire.DescribeNodeResponse followed by its checksum.
 func (i *instance) writeMembershipFile(membership *wire.ClusterMembership) error {
-	content, err := (&wire.DescribeNodeResponse{Node: i.self, Membership: membership}).MarshalVT()
-	if err != nil {
-		return err
-	}
 	path := i.config.FS.PathJoin(getStoreDirectory(i.config), membershipFileName)
-	return engine.ReplaceFile(i.config.FS, path, binary.BigEndian.AppendUint32(content, wire.ComputeChecksum(content)))
+	return writeMessageFile(i.config, path, &wire.DescribeNodeResponse{Node: i.self, Membership: membership})
 }
 
 func readMembershipFile(config Config, storeDirectory string) (*wire.DescribeNodeResponse, error) {
-	path := config.FS.PathJoin(storeDirectory, membershipFileName)
+	saved := &wire.DescribeNodeResponse{}
+	if err := readMessageFile(config, config.FS.PathJoin(storeDirectory, membershipFileName), saved); err != nil {
+		return nil, err
+	}
+	return saved, nil
+}
+
+// writeMessageFile replaces path with message, followed by its checksum.
+func writeMessageFile(config Config, path string, message interface{ MarshalVT() ([]byte, error) }) error {
+	content, err := message.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return engine.ReplaceFile(config.FS, path, binary.BigEndian.AppendUint32(content, wire.ComputeChecksum(content)))
+}
+
+func readMessageFile(config Config, path string, message interface{ UnmarshalVT([]byte) error }) error {
 	content, err := engine.ReadFile(config.FS, path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	length := len(content) - crc32.Size
 	if length <= 0 || binary.BigEndian.Uint32(content[length:]) != wire.ComputeChecksum(content[:length]) {
-		return nil, fmt.Errorf("%s has an incorrect checksum", path)
+		return fmt.Errorf("%s has an incorrect checksum", path)
 	}
-	saved := &wire.DescribeNodeResponse{}
-	if err := saved.UnmarshalVT(content[:length]); err != nil {
-		return nil, fmt.Errorf("decode %s: %w", path, err)
+	if err := message.UnmarshalVT(content[:length]); err != nil {
+		return fmt.Errorf("decode %s: %w", path, err)
 	}
-	return saved, nil
+	return nil
 }

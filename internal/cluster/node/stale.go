@@ -96,8 +96,9 @@ func loadStaleMembership(config Config) (*wire.ClusterMembership, error) {
 }
 
 // deleteStaleStores deletes each retired store once the cluster serves without a replica on its node ID, and needs none of its bytes.
-// On a disk that cannot hold both stores, it does so as soon as the other replicas are complete.
+// On a disk that cannot hold both stores, it does so as soon as the other replicas are complete. It keeps one that may have diverged.
 func (i *instance) deleteStaleStores(m *member) {
+	defer m.hasDivergedStore.Store(false)
 	for delay := staleCheckInterval; ; {
 		nodeIDs, err := listStaleNodeIDs(i.config)
 		if err == nil {
@@ -108,7 +109,12 @@ func (i *instance) deleteStaleStores(m *member) {
 		}
 		routes, startTime := m.directory.ListRoutes(), time.Now()
 		var retiredBytes uint64
+		var divergedIDs []ID
 		for _, nodeID := range nodeIDs {
+			if i.mayHaveDiverged(m, nodeID) {
+				divergedIDs = append(divergedIDs, ID(nodeID))
+				continue
+			}
 			hasReplica := slices.ContainsFunc(routes, func(route *wire.Route) bool { return route.Range.FindReplica(nodeID) != nil })
 			if countGaps(routes) > 0 {
 				continue
@@ -122,6 +128,9 @@ func (i *instance) deleteStaleStores(m *member) {
 				i.config.Logger.Info("deleting a stale store", "node", ID(nodeID))
 				err = errors.Join(err, removeStore(i.config, getStaleDirectory(i.config, nodeID)))
 			}
+		}
+		if wasReported := m.hasDivergedStore.Swap(len(divergedIDs) > 0); len(divergedIDs) > 0 && !wasReported {
+			i.config.Logger.Warn("keeping stale stores that may hold writes which the cluster lacks", "nodes", divergedIDs)
 		}
 		if i.payloads.SetRetiredBytes(retiredBytes); err != nil {
 			i.config.Logger.Error("deleting the stale stores failed", "error", err)

@@ -99,6 +99,8 @@ type MemberStatus struct {
 	LacksReplicaSpace bool `json:"lacks_replica_space"`
 	// HasNeededRetiredStore says that it has a retired store while lifecycle.NeedsRetiredStores is true.
 	HasNeededRetiredStore bool `json:"has_needed_retired_store,omitempty"`
+	// HasDivergedStore is that of wire.ConditionResponse.
+	HasDivergedStore bool `json:"has_diverged_store,omitempty"`
 }
 
 // IsLive reports whether the other nodes reach the node.
@@ -296,6 +298,7 @@ func buildMemberStatus(member gossip.Member, condition *wire.ConditionResponse) 
 		IsWaitingForPeers:      condition.GetIsWaitingForPeers(),
 		RelayedPeerCount:       condition.GetRelayedPeerCount(),
 		IncompleteReplicaCount: condition.GetIncompleteReplicaCount(),
+		HasDivergedStore:       condition.GetHasDivergedStore(),
 	}
 }
 

@@ -105,8 +105,10 @@ type ConditionResponse struct {
 	RangeIdsWithoutSpace []uint64 `protobuf:"fixed64,50,rep,packed,name=range_ids_without_space,json=rangeIdsWithoutSpace,proto3" json:"range_ids_without_space,omitempty"`
 	// retired_node_ids is that of Inventory.
 	RetiredNodeIds []uint64 `protobuf:"fixed64,60,rep,packed,name=retired_node_ids,json=retiredNodeIds,proto3" json:"retired_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// has_diverged_store says that the node keeps a retired store which may hold committed writes that the cluster lacks.
+	HasDivergedStore bool `protobuf:"varint,61,opt,name=has_diverged_store,json=hasDivergedStore,proto3" json:"has_diverged_store,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConditionResponse) Reset() {
@@ -284,6 +286,13 @@ func (x *ConditionResponse) GetRetiredNodeIds() []uint64 {
 		return x.RetiredNodeIds
 	}
 	return nil
+}
+
+func (x *ConditionResponse) GetHasDivergedStore() bool {
+	if x != nil {
+		return x.HasDivergedStore
+	}
+	return false
 }
 
 // ActivityRequest makes a node measure its work for a duration, and then answer.
@@ -630,7 +639,7 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\x1a\x1finternal/net/wire/payload.proto\"D\n" +
 	"\x10ConditionRequest\x120\n" +
-	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xb9\t\n" +
+	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xe7\t\n" +
 	"\x11ConditionResponse\x12#\n" +
 	"\rsees_majority\x18\x01 \x01(\bR\fseesMajority\x128\n" +
 	"\x18clock_offset_nanoseconds\x18\x02 \x01(\x03R\x16clockOffsetNanoseconds\x128\n" +
@@ -654,7 +663,8 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\x10is_drive_stalled\x18, \x01(\bR\x0eisDriveStalled\x12*\n" +
 	"\x11has_refused_write\x18- \x01(\bR\x0fhasRefusedWrite\x125\n" +
 	"\x17range_ids_without_space\x182 \x03(\x06R\x14rangeIdsWithoutSpace\x12(\n" +
-	"\x10retired_node_ids\x18< \x03(\x06R\x0eretiredNodeIds\x1aA\n" +
+	"\x10retired_node_ids\x18< \x03(\x06R\x0eretiredNodeIds\x12,\n" +
+	"\x12has_diverged_store\x18= \x01(\bR\x10hasDivergedStore\x1aA\n" +
 	"\x13RangeSizeBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aX\n" +

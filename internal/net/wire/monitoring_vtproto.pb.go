@@ -58,6 +58,7 @@ func (m *ConditionResponse) CloneVT() *ConditionResponse {
 	r.RelayedPeerCount = m.RelayedPeerCount
 	r.IsDriveStalled = m.IsDriveStalled
 	r.HasRefusedWrite = m.HasRefusedWrite
+	r.HasDivergedStore = m.HasDivergedStore
 	if rhs := m.RangeSizeBytes; rhs != nil {
 		tmpContainer := make(map[uint64]int64, len(rhs))
 		for k, v := range rhs {
@@ -291,6 +292,18 @@ func (m *ConditionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasDivergedStore {
+		i--
+		if m.HasDivergedStore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.RetiredNodeIds) > 0 {
 		for iNdEx := len(m.RetiredNodeIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -896,6 +909,9 @@ func (m *ConditionResponse) SizeVT() (n int) {
 	}
 	if len(m.RetiredNodeIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RetiredNodeIds)*8)) + len(m.RetiredNodeIds)*8
+	}
+	if m.HasDivergedStore {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1790,6 +1806,26 @@ func (m *ConditionResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetiredNodeIds", wireType)
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDivergedStore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDivergedStore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -75,6 +75,13 @@ func (m *Inventory) CloneVT() *Inventory {
 		copy(tmpContainer, rhs)
 		r.RetiredNodeIds = tmpContainer
 	}
+	if rhs := m.RetiredRanges; rhs != nil {
+		tmpContainer := make([]*RangeDescriptor, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RetiredRanges = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -321,6 +328,20 @@ func (m *Inventory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RetiredRanges) > 0 {
+		for iNdEx := len(m.RetiredRanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RetiredRanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.IsDiskUnconfirmed {
 		i--
@@ -829,6 +850,12 @@ func (m *Inventory) SizeVT() (n int) {
 	if m.IsDiskUnconfirmed {
 		n += 2
 	}
+	if len(m.RetiredRanges) > 0 {
+		for _, e := range m.RetiredRanges {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1318,6 +1345,40 @@ func (m *Inventory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskUnconfirmed = bool(v != 0)
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredRanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetiredRanges = append(m.RetiredRanges, &RangeDescriptor{})
+			if err := m.RetiredRanges[len(m.RetiredRanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
