@@ -264,9 +264,25 @@ func (m *member) removeExcludedReplicas(ctx context.Context) {
 	for clock.Sleep(ctx, exclusionCheckInterval) {
 		for _, replica := range host.ListReplicas() {
 			local := replica.GetDescriptor()
-			if route := m.directory.FindRoute(local.FirstGroup); route != nil && route.Range.Generation > local.Generation {
+			if route := m.directory.FindRoute(local.FirstGroup); route != nil && route.Range.Generation > local.Generation && m.confirmDisk(route.Range) {
 				host.ObserveDescriptor(route.Range)
 			}
 		}
 	}
+}
+
+// confirmDisk reports whether a majority of descriptor, and each of its live members, has compared its write counter of this node with the disk.
+// It asks those that have not. On a rolled-back disk, a replica that descriptor excludes can hold writes that those members lack.
+func (m *member) confirmDisk(descriptor *wire.RangeDescriptor) bool {
+	hasConfirmed, isAwaitingMember := map[uint64]bool{}, false
+	for _, replica := range descriptor.Replicas {
+		hasConfirmed[replica.NodeId] = m.store.GetHost().RequestDiskConfirmation(replica.NodeId)
+		isAwaitingMember = isAwaitingMember || !hasConfirmed[replica.NodeId] && m.isNodeLive(replica.NodeId)
+	}
+	return !isAwaitingMember && replication.HasQuorum(descriptor, func(replica *wire.ReplicaDescriptor) bool { return hasConfirmed[replica.NodeId] })
+}
+
+func (m *member) isNodeLive(nodeID uint64) bool {
+	peer, isKnown := m.directory.FindMember(nodeID)
+	return isKnown && peer.Liveness == gossip.Live
 }

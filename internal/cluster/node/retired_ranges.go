@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 
-	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -48,7 +47,6 @@ func (i *instance) mayHaveDiverged(m *member, nodeID uint64) bool {
 	}
 	descriptors, err := readRetiredRanges(i.config, nodeID)
 	return err != nil || lifecycle.HasAnyMajority(descriptors, func(voterID uint64) bool {
-		voter, isKnown := m.directory.FindMember(voterID)
-		return voterID == nodeID || !isKnown || voter.Liveness != gossip.Live || m.history.GetEpoch(voterID).GetIsRolledBack()
+		return voterID == nodeID || !m.isNodeLive(voterID) || m.history.GetEpoch(voterID).GetIsRolledBack()
 	})
 }

@@ -142,10 +142,7 @@ func (i *instance) deleteStaleStores(m *member) {
 // isClusterServing reports whether routes are those of a running cluster. One node of a discarded history can
 // also spread its routes, and until they are suspected, its stopped peers count as live.
 func (m *member) isClusterServing(ctx context.Context, routes []*wire.Route) bool {
-	isLive := func(replica *wire.ReplicaDescriptor) bool {
-		peer, isKnown := m.directory.FindMember(replica.NodeId)
-		return isKnown && peer.Liveness == gossip.Live
-	}
+	isLive := func(replica *wire.ReplicaDescriptor) bool { return m.isNodeLive(replica.NodeId) }
 	if slices.ContainsFunc(routes, func(route *wire.Route) bool { return !replication.HasQuorum(route.Range, isLive) }) {
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
+	"github.com/nereidfs/nereid/internal/kv/replication/support"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
@@ -16,6 +17,22 @@ func (h *Host) ObserveDescriptor(descriptor *wire.RangeDescriptor) {
 	if r, _ := h.replicas.find(descriptor.RangeId, 0); r != nil && provesRemoval(descriptor, r.replicaID) {
 		r.post(func(inbox *inbox) { inbox.isRemoved = true })
 	}
+}
+
+// RequestDiskConfirmation reports whether the node nodeID has confirmed this disk. Otherwise it exchanges heartbeats with
+// that node for a moment, even if they share no range. The host then stops with ErrStaleDisk if the disk lacks a write that the node has seen.
+func (h *Host) RequestDiskConfirmation(nodeID uint64) bool {
+	if nodeID == h.config.NodeID {
+		return true
+	}
+	p := h.getPeer(nodeID)
+	if p.hasConfirmedDisk.Load() {
+		return true
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.requestExpiry = h.readClock() + support.Duration
+	return false
 }
 
 // announceRemoval tells the member replicaID that descriptor excludes it, and stops its snapshot.
