@@ -1,9 +1,26 @@
 # T113: a node with a slow link keeps its ranges
 
-**Found by** an independent test of the core, which reported calls of 9 to 19 s with one node limited to 100 to 200 kB/s, or delayed by 0.2 s. **It is open, and no fix was tried.**
+**Found by** an independent test of the core, which reported calls of 9 to 19 s with one node limited to 100 to 200 kB/s, or delayed by 0.2 s.
 
-**Cause.** A node gives up its leadership for a slow disk or a wrong clock, and loses it after a silence. A slow link is none of those, because heartbeats still arrive.
+**Cause.** A node gave up its leadership for a slow disk or a wrong clock, and lost it after a silence. A slow link is none of those, because heartbeats still arrive.
 
-**Next step.** Such a node finds most of its peers [overloaded](k34-overload.md), and they do not, so it could avoid leadership. But the nodes notice a general overload at different times, and would all transfer their ranges to the last one. The heartbeats must carry the round trips, as they do the latency of syncs.
+**Fix** (`replication/link_probe.go`, `support/slow_link.go`). Twice a second, a node times a call to up to three random peers and takes the median. The call shares the connection of the log messages, because heartbeats and pings bypass that queue. Heartbeats carry the slowest of the last four results. A node avoids leadership if the fastest of its own four takes 0.2 s, and eight times as long as that figure of a majority.
 
-**Test.** `TestLeaderWithASlowLinkStallsNoWrite` is the expected failure. In virtual time, 32 writes of 16 KiB take over 5 s, also after 20 s.
+- An overload moves nothing: one slow probe of the peers outweighs four of the node.
+- The link would look fast once its ranges had left. So after a round trip of 50 ms, probes carry 32 KiB each way, and soon follow only every 5 s. The state also lasts for 30 s after the last evidence.
+- It ends early if most nodes would otherwise avoid leadership, so that a drained node or one with a slow disk has a successor.
+- A transfer waits 10 s longer for its target's log, because the entries are queued on that link.
+
+Three real nodes and two mounts served 16 threads that wrote and read files of 16 KiB. Each cell is one run of 70 s on a shared machine.
+
+| One node's link | Longest call before, s | `EIO` before | Longest call after, s | ... of those that began after 10 s |
+|---|---|---|---|---|
+| 0.2 s each way | 7.3 | 0 | 3.6 | 0.04 |
+| 100 kB/s | 50 | 11 | 1.5 | 0.07 |
+| 200 kB/s | not run | | 14.6 | 0.09 |
+
+**Cost.** Each node makes up to six small calls a second, also while idle. From a round trip of 50 ms, it sends and receives up to 20 kB/s of padding.
+
+**What remains.** The calls in progress still wait for the detection and the transfer. By reasoning, a link that passes the padded probe, and is slow only under a leader's load, gets its ranges back after 30 s and gives them up again. `status` does not report the state; the log and `nereid_link_slow` do.
+
+**Tests.** `TestLeaderWithASlowLinkStallsNoWrite` fails without the fix, and also requires 90 s without oscillation. `TestOverloadOfAllNodesMovesNoLeadership` and `slow_link_test.go` check the limits. `TestIdleRangesSendAndWriteNothing` now counts the probes separately. `TestLinkThatBecomesSlowStallsNoWrite` is the expected failure of the first calls.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -121,26 +120,4 @@ func TestNewSubscriptionOutlastsAnOverload(t *testing.T) {
 		}
 	})
 	knownbug.ExpectFailure(t, "K34", func() error { return expiryErr })
-}
-
-func TestLeaderWithASlowLinkStallsNoWrite(t *testing.T) {
-	var stallErr error
-	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		file := cluster.openClient().openFile("file")
-		nodeName := cluster.GetNodeName(cluster.WaitForLeader(file.GetInode()))
-		cluster.Network.LimitBandwidth(nodeName, 100_000)
-		defer cluster.Network.LimitBandwidth(nodeName, 0)
-		var duration time.Duration
-		for range 5 {
-			startTime := time.Now()
-			runConcurrently(32, func(index int) {
-				assert.NoError(t, writeAt(t, file, makeRandomBytes(1, 16<<10), int64(index)<<14))
-			})
-			duration = time.Since(startTime)
-		}
-		if duration > 2*time.Second {
-			stallErr = fmt.Errorf("the last writes took %v, expected at most 2s", duration)
-		}
-	})
-	knownbug.ExpectIntermittentFailure(t, "T113", func() error { return stallErr })
 }

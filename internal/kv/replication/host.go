@@ -54,10 +54,11 @@ type Host struct {
 	logsCaughtUp chan struct{}
 	// firstVoteTime is when the promises of the previous incarnation have expired.
 	firstVoteTime time.Duration
-	// avoidsLeadership is true while the clock is skewed or the disk is slow.
+	// avoidsLeadership is true while the clock is skewed or the disk or the link is slow.
 	avoidsLeadership      atomic.Bool
 	isStalled             atomic.Bool
 	syncMonitor           support.SyncMonitor
+	linkMonitor           support.LinkMonitor
 	wonElectionCount      atomic.Uint64
 	failoverCampaignCount atomic.Uint64
 
@@ -112,7 +113,9 @@ func Open(config Config) (*Host, error) {
 	rpc.Handle(config.Server, methodOfferSnapshot, h.snapshotReceiver.handleSnapshotOffer)
 	rpc.Handle(config.Server, methodFetchSnapshotPage, h.snapshotSender.handleSnapshotPage)
 	rpc.Handle(config.Server, methodListPositions, h.handleListPositions)
+	rpc.Handle(config.Server, methodProbeLink, handleLinkProbe)
 	h.tasks.StartTask(h.runHeartbeats)
+	h.tasks.StartTask(h.runLinkProbes)
 	h.tasks.StartTask(h.runCounterWriter)
 	h.tasks.StartTask(h.runLogFloors)
 	h.tasks.StartTask(h.runRetention)

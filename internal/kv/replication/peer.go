@@ -26,6 +26,8 @@ type peer struct {
 	// hasReportedPositions is true once Host.logFloors includes the peer's logs.
 	hasReportedPositions atomic.Bool
 	avoidsLeadership     atomic.Bool
+	// roundTrip is the field of that name in the last heartbeat.
+	roundTrip atomic.Int64
 	// recoveryEndTime is recoveryDuration after the peer's last outage, and 0 before the first.
 	recoveryEndTime atomic.Int64
 	// storedCounter belongs to runCounterWriter.
@@ -163,12 +165,12 @@ func (h *Host) tickPeers() {
 	}
 	h.updateWallClock()
 	health := h.GetNodeHealth()
-	isUnhealthy := health.IsClockSkewed || health.IsDiskSlow
+	isUnhealthy := health.IsClockSkewed || health.IsDiskSlow || h.linkMonitor.IsSlow()
 	avoidsLeadership := isUnhealthy || h.config.IsDrained != nil && h.config.IsDrained()
 	if wasAvoiding := h.avoidsLeadership.Swap(avoidsLeadership); avoidsLeadership && !wasAvoiding {
 		if isUnhealthy {
-			h.logger.Warn("wall clock or sync latency is far from that of the peers; transferring leadership",
-				"clock_offset", health.ClockOffset, "sync_latency", health.SyncLatency)
+			h.logger.Warn("wall clock, sync latency or round trip is far from that of the peers; transferring leadership",
+				"clock_offset", health.ClockOffset, "sync_latency", health.SyncLatency, "round_trip", h.linkMonitor.GetRoundTrip())
 		}
 		for _, replica := range h.ListReplicas() {
 			replica.post(func(inbox *inbox) { inbox.hasPeerChange = true })
@@ -209,6 +211,7 @@ func (h *Host) sendHeartbeat(p *peer, now time.Duration) {
 		RequestsHeartbeats: len(p.replicas) > 0,
 		ReceiverCounter:    p.counter,
 		SyncLatency:        int64(h.syncMonitor.GetLatency(now)),
+		RoundTrip:          int64(h.linkMonitor.GetRoundTrip()),
 		WallTime:           h.config.Clock.ReadWall(),
 		TimestampOffset:    h.config.WallClock.GetTimestampOffset(),
 		AvoidsLeadership:   h.avoidsLeadership.Load(),
@@ -263,6 +266,7 @@ func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 		p.wallClock.RecordOrigin(h.config.WallClock.GetOrigin(heartbeat.WallTime), minReadTime, now)
 	}
 	p.syncLatency = time.Duration(heartbeat.SyncLatency)
+	p.roundTrip.Store(heartbeat.RoundTrip)
 	hasAvoidanceChanged := p.avoidsLeadership.Swap(heartbeat.AvoidsLeadership) != heartbeat.AvoidsLeadership
 	if heartbeat.RequestsHeartbeats {
 		p.requestExpiry = now + support.Duration

@@ -121,13 +121,15 @@ func TestIdleRangesSendAndWriteNothing(t *testing.T) {
 			c.writeValue(i*groupsPerRange, "value")
 		}
 		time.Sleep(2 * time.Second)
-		var raftMessageCount, heartbeatCount, unrelatedCount atomic.Int64
+		var raftMessageCount, heartbeatCount, probeCount, unrelatedCount atomic.Int64
 		c.dropMessages(func(source, destination string, method rpc.Method) bool {
 			switch {
 			case source == "node3" || destination == "node3":
 				unrelatedCount.Add(1)
 			case method == methodHeartbeat:
 				heartbeatCount.Add(1)
+			case method == methodProbeLink:
+				probeCount.Add(1)
 			default:
 				raftMessageCount.Add(1)
 			}
@@ -139,6 +141,7 @@ func TestIdleRangesSendAndWriteNothing(t *testing.T) {
 		assert.Zero(t, raftMessageCount.Load())
 		assert.Zero(t, unrelatedCount.Load())
 		assert.InDelta(t, 6*600, heartbeatCount.Load(), 6)
+		assert.LessOrEqual(t, probeCount.Load(), int64(6*121))
 		assert.Equal(t, walBytes, c.getProcess(0).config.Engine.Metrics().WAL.BytesIn)
 	})
 }

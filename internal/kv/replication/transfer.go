@@ -13,6 +13,10 @@ import (
 // transferTimeout limits each phase of a transfer, during which proposals wait.
 const transferTimeout = 500 * time.Millisecond
 
+// slowLinkCatchUpTimeout extends the wait for the target's log if the entries are queued on a slow link.
+// The proposals that it holds would have waited behind them.
+const slowLinkCatchUpTimeout = 10 * time.Second
+
 // transferState is a transfer of leadership. It waits for the end of the delegated
 // leases. It then holds new proposals until every entry is applied here and
 // appended at the target, so no proposal gets an unknown outcome. A node that
@@ -53,7 +57,7 @@ func (r *Replica) beginTransfer(nodeID uint64) error {
 	}
 	target := r.GetDescriptor().FindReplica(nodeID)
 	if !r.canLead(target) {
-		return fmt.Errorf("node %x is not a live voter of range %x with all its rows, a correct clock and a fast disk", nodeID, r.rangeID)
+		return fmt.Errorf("node %x is not a live voter of range %x with all its rows, a correct clock, and a fast disk and link", nodeID, r.rangeID)
 	}
 	if transfer := r.lease.getLeadership().transfer; transfer != nil {
 		return fmt.Errorf("range %x is already transferring leadership to replica %d", r.rangeID, transfer.targetID)
@@ -85,6 +89,9 @@ func (r *Replica) maintainTransfer(now time.Duration) {
 	}
 	if !transfer.holdsProposals && now >= r.lease.getDelegationExpiry() {
 		transfer.holdsProposals, transfer.deadline = true, now+r.getTransferTimeout()
+		if r.host.linkMonitor.IsSlow() {
+			transfer.deadline += slowLinkCatchUpTimeout
+		}
 	}
 	// Waiting for a target that has failed would add the timeouts to the failover of its own ranges.
 	target := findMember(r.GetDescriptor(), transfer.targetID)

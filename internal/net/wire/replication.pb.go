@@ -79,7 +79,7 @@ func (x RaftMessage_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RaftMessage_Kind.Descriptor instead.
 func (RaftMessage_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // WriteCounter identifies a durable state of a node's disk.
@@ -159,12 +159,14 @@ type NodeHeartbeat struct {
 	WallTime        int64         `protobuf:"varint,11,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// timestamp_offset is the highest Command.timestamp_offset that the sender knows.
 	TimestampOffset int64 `protobuf:"varint,70,opt,name=timestamp_offset,json=timestampOffset,proto3" json:"timestamp_offset,omitempty"`
-	// avoids_leadership is true while the sender has a skewed clock or a slow disk.
+	// avoids_leadership is true while the sender has a skewed clock, a slow disk or a slow link.
 	AvoidsLeadership bool `protobuf:"varint,12,opt,name=avoids_leadership,json=avoidsLeadership,proto3" json:"avoids_leadership,omitempty"`
 	// declines_support is true while the receiver's heartbeats are overdue at the sender.
 	DeclinesSupport bool `protobuf:"varint,13,opt,name=declines_support,json=declinesSupport,proto3" json:"declines_support,omitempty"`
 	// sync_latency is the longest recent sync of the sender's log, in nanoseconds.
 	SyncLatency int64 `protobuf:"varint,14,opt,name=sync_latency,json=syncLatency,proto3" json:"sync_latency,omitempty"`
+	// round_trip is the longest recent one of the sender's link probes, in nanoseconds, or 0.
+	RoundTrip int64 `protobuf:"varint,15,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	// receiver_epoch is the NodeEpoch.number that the sender knows for the receiver.
 	ReceiverEpoch uint64 `protobuf:"varint,30,opt,name=receiver_epoch,json=receiverEpoch,proto3" json:"receiver_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -306,11 +308,63 @@ func (x *NodeHeartbeat) GetSyncLatency() int64 {
 	return 0
 }
 
+func (x *NodeHeartbeat) GetRoundTrip() int64 {
+	if x != nil {
+		return x.RoundTrip
+	}
+	return 0
+}
+
 func (x *NodeHeartbeat) GetReceiverEpoch() uint64 {
 	if x != nil {
 		return x.ReceiverEpoch
 	}
 	return 0
+}
+
+// LinkProbe is the request and the response of a call that measures a round trip.
+type LinkProbe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Padding       []byte                 `protobuf:"bytes,1,opt,name=padding,proto3" json:"padding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkProbe) Reset() {
+	*x = LinkProbe{}
+	mi := &file_internal_net_wire_replication_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkProbe) ProtoMessage() {}
+
+func (x *LinkProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_replication_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkProbe.ProtoReflect.Descriptor instead.
+func (*LinkProbe) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LinkProbe) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 // RaftMessage is one message between two replicas of a range.
@@ -353,7 +407,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[2]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +419,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[2]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +432,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{2}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftMessage) GetKind() RaftMessage_Kind {
@@ -562,7 +616,7 @@ type LeaderHandover struct {
 
 func (x *LeaderHandover) Reset() {
 	*x = LeaderHandover{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[3]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +628,7 @@ func (x *LeaderHandover) String() string {
 func (*LeaderHandover) ProtoMessage() {}
 
 func (x *LeaderHandover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[3]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +641,7 @@ func (x *LeaderHandover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHandover.ProtoReflect.Descriptor instead.
 func (*LeaderHandover) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{3}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeaderHandover) GetRemainingNanoseconds() map[uint64]int64 {
@@ -618,7 +672,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[4]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +684,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[4]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +697,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{4}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -687,7 +741,7 @@ type RaftEntryHeader struct {
 
 func (x *RaftEntryHeader) Reset() {
 	*x = RaftEntryHeader{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +753,7 @@ func (x *RaftEntryHeader) String() string {
 func (*RaftEntryHeader) ProtoMessage() {}
 
 func (x *RaftEntryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +766,7 @@ func (x *RaftEntryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntryHeader.ProtoReflect.Descriptor instead.
 func (*RaftEntryHeader) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftEntryHeader) GetRange() *RangeDescriptor {
@@ -743,7 +797,7 @@ type RaftSnapshotOffer struct {
 
 func (x *RaftSnapshotOffer) Reset() {
 	*x = RaftSnapshotOffer{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +809,7 @@ func (x *RaftSnapshotOffer) String() string {
 func (*RaftSnapshotOffer) ProtoMessage() {}
 
 func (x *RaftSnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +822,7 @@ func (x *RaftSnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotOffer.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaftSnapshotOffer) GetMessage() *RaftMessage {
@@ -803,7 +857,7 @@ type RaftSnapshotPageRequest struct {
 
 func (x *RaftSnapshotPageRequest) Reset() {
 	*x = RaftSnapshotPageRequest{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +869,7 @@ func (x *RaftSnapshotPageRequest) String() string {
 func (*RaftSnapshotPageRequest) ProtoMessage() {}
 
 func (x *RaftSnapshotPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +882,7 @@ func (x *RaftSnapshotPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotPageRequest.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotPageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftSnapshotPageRequest) GetSnapshotId() uint64 {
@@ -858,7 +912,7 @@ type RaftSnapshotPage struct {
 
 func (x *RaftSnapshotPage) Reset() {
 	*x = RaftSnapshotPage{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +924,7 @@ func (x *RaftSnapshotPage) String() string {
 func (*RaftSnapshotPage) ProtoMessage() {}
 
 func (x *RaftSnapshotPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +937,7 @@ func (x *RaftSnapshotPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotPage.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotPage) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftSnapshotPage) GetKeys() [][]byte {
@@ -923,7 +977,7 @@ type RaftHardState struct {
 
 func (x *RaftHardState) Reset() {
 	*x = RaftHardState{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +989,7 @@ func (x *RaftHardState) String() string {
 func (*RaftHardState) ProtoMessage() {}
 
 func (x *RaftHardState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1002,7 @@ func (x *RaftHardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftHardState.ProtoReflect.Descriptor instead.
 func (*RaftHardState) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftHardState) GetReplicaId() uint64 {
@@ -999,7 +1053,7 @@ type RaftTombstone struct {
 
 func (x *RaftTombstone) Reset() {
 	*x = RaftTombstone{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1065,7 @@ func (x *RaftTombstone) String() string {
 func (*RaftTombstone) ProtoMessage() {}
 
 func (x *RaftTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1078,7 @@ func (x *RaftTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftTombstone.ProtoReflect.Descriptor instead.
 func (*RaftTombstone) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftTombstone) GetNextReplicaId() uint64 {
@@ -1052,7 +1106,7 @@ type RaftAppliedState struct {
 
 func (x *RaftAppliedState) Reset() {
 	*x = RaftAppliedState{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1118,7 @@ func (x *RaftAppliedState) String() string {
 func (*RaftAppliedState) ProtoMessage() {}
 
 func (x *RaftAppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1131,7 @@ func (x *RaftAppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftAppliedState.ProtoReflect.Descriptor instead.
 func (*RaftAppliedState) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaftAppliedState) GetIndex() uint64 {
@@ -1105,7 +1159,7 @@ type RaftTruncatedState struct {
 
 func (x *RaftTruncatedState) Reset() {
 	*x = RaftTruncatedState{}
-	mi := &file_internal_net_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1171,7 @@ func (x *RaftTruncatedState) String() string {
 func (*RaftTruncatedState) ProtoMessage() {}
 
 func (x *RaftTruncatedState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_net_wire_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1184,7 @@ func (x *RaftTruncatedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftTruncatedState.ProtoReflect.Descriptor instead.
 func (*RaftTruncatedState) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_net_wire_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaftTruncatedState) GetIndex() uint64 {
@@ -1154,7 +1208,7 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"#internal/net/wire/replication.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"F\n" +
 	"\fWriteCounter\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value\"\xa7\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\xc6\x05\n" +
 	"\rNodeHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x06R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -1173,8 +1227,12 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\x10timestamp_offset\x18F \x01(\x03R\x0ftimestampOffset\x12+\n" +
 	"\x11avoids_leadership\x18\f \x01(\bR\x10avoidsLeadership\x12)\n" +
 	"\x10declines_support\x18\r \x01(\bR\x0fdeclinesSupport\x12!\n" +
-	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\x12%\n" +
-	"\x0ereceiver_epoch\x18\x1e \x01(\x04R\rreceiverEpoch\"\xb5\a\n" +
+	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\x12\x1d\n" +
+	"\n" +
+	"round_trip\x18\x0f \x01(\x03R\troundTrip\x12%\n" +
+	"\x0ereceiver_epoch\x18\x1e \x01(\x04R\rreceiverEpoch\"%\n" +
+	"\tLinkProbe\x12\x18\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"\xb5\a\n" +
 	"\vRaftMessage\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.nereid.wire.RaftMessage.KindR\x04kind\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x06R\arangeId\x12 \n" +
@@ -1270,37 +1328,38 @@ func file_internal_net_wire_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_net_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_net_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_net_wire_replication_proto_goTypes = []any{
 	(RaftMessage_Kind)(0),           // 0: nereid.wire.RaftMessage.Kind
 	(*WriteCounter)(nil),            // 1: nereid.wire.WriteCounter
 	(*NodeHeartbeat)(nil),           // 2: nereid.wire.NodeHeartbeat
-	(*RaftMessage)(nil),             // 3: nereid.wire.RaftMessage
-	(*LeaderHandover)(nil),          // 4: nereid.wire.LeaderHandover
-	(*RaftEntry)(nil),               // 5: nereid.wire.RaftEntry
-	(*RaftEntryHeader)(nil),         // 6: nereid.wire.RaftEntryHeader
-	(*RaftSnapshotOffer)(nil),       // 7: nereid.wire.RaftSnapshotOffer
-	(*RaftSnapshotPageRequest)(nil), // 8: nereid.wire.RaftSnapshotPageRequest
-	(*RaftSnapshotPage)(nil),        // 9: nereid.wire.RaftSnapshotPage
-	(*RaftHardState)(nil),           // 10: nereid.wire.RaftHardState
-	(*RaftTombstone)(nil),           // 11: nereid.wire.RaftTombstone
-	(*RaftAppliedState)(nil),        // 12: nereid.wire.RaftAppliedState
-	(*RaftTruncatedState)(nil),      // 13: nereid.wire.RaftTruncatedState
-	nil,                             // 14: nereid.wire.LeaderHandover.RemainingNanosecondsEntry
-	(*RangeDescriptor)(nil),         // 15: nereid.wire.RangeDescriptor
+	(*LinkProbe)(nil),               // 3: nereid.wire.LinkProbe
+	(*RaftMessage)(nil),             // 4: nereid.wire.RaftMessage
+	(*LeaderHandover)(nil),          // 5: nereid.wire.LeaderHandover
+	(*RaftEntry)(nil),               // 6: nereid.wire.RaftEntry
+	(*RaftEntryHeader)(nil),         // 7: nereid.wire.RaftEntryHeader
+	(*RaftSnapshotOffer)(nil),       // 8: nereid.wire.RaftSnapshotOffer
+	(*RaftSnapshotPageRequest)(nil), // 9: nereid.wire.RaftSnapshotPageRequest
+	(*RaftSnapshotPage)(nil),        // 10: nereid.wire.RaftSnapshotPage
+	(*RaftHardState)(nil),           // 11: nereid.wire.RaftHardState
+	(*RaftTombstone)(nil),           // 12: nereid.wire.RaftTombstone
+	(*RaftAppliedState)(nil),        // 13: nereid.wire.RaftAppliedState
+	(*RaftTruncatedState)(nil),      // 14: nereid.wire.RaftTruncatedState
+	nil,                             // 15: nereid.wire.LeaderHandover.RemainingNanosecondsEntry
+	(*RangeDescriptor)(nil),         // 16: nereid.wire.RangeDescriptor
 }
 var file_internal_net_wire_replication_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.NodeHeartbeat.sender_counter:type_name -> nereid.wire.WriteCounter
 	1,  // 1: nereid.wire.NodeHeartbeat.receiver_counter:type_name -> nereid.wire.WriteCounter
 	0,  // 2: nereid.wire.RaftMessage.kind:type_name -> nereid.wire.RaftMessage.Kind
 	1,  // 3: nereid.wire.RaftMessage.sender_counter:type_name -> nereid.wire.WriteCounter
-	5,  // 4: nereid.wire.RaftMessage.entries:type_name -> nereid.wire.RaftEntry
-	15, // 5: nereid.wire.RaftMessage.range:type_name -> nereid.wire.RangeDescriptor
-	4,  // 6: nereid.wire.RaftMessage.handover:type_name -> nereid.wire.LeaderHandover
-	14, // 7: nereid.wire.LeaderHandover.remaining_nanoseconds:type_name -> nereid.wire.LeaderHandover.RemainingNanosecondsEntry
-	15, // 8: nereid.wire.RaftEntryHeader.range:type_name -> nereid.wire.RangeDescriptor
-	15, // 9: nereid.wire.RaftEntryHeader.right_range:type_name -> nereid.wire.RangeDescriptor
-	3,  // 10: nereid.wire.RaftSnapshotOffer.message:type_name -> nereid.wire.RaftMessage
+	6,  // 4: nereid.wire.RaftMessage.entries:type_name -> nereid.wire.RaftEntry
+	16, // 5: nereid.wire.RaftMessage.range:type_name -> nereid.wire.RangeDescriptor
+	5,  // 6: nereid.wire.RaftMessage.handover:type_name -> nereid.wire.LeaderHandover
+	15, // 7: nereid.wire.LeaderHandover.remaining_nanoseconds:type_name -> nereid.wire.LeaderHandover.RemainingNanosecondsEntry
+	16, // 8: nereid.wire.RaftEntryHeader.range:type_name -> nereid.wire.RangeDescriptor
+	16, // 9: nereid.wire.RaftEntryHeader.right_range:type_name -> nereid.wire.RangeDescriptor
+	4,  // 10: nereid.wire.RaftSnapshotOffer.message:type_name -> nereid.wire.RaftMessage
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -1320,7 +1379,7 @@ func file_internal_net_wire_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_replication_proto_rawDesc), len(file_internal_net_wire_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,20 +27,23 @@ type Network struct {
 	// packetLimits maps the name of an endpoint to the largest write that its links carry.
 	packetLimits map[string]int
 	// bandwidths maps the name of an endpoint to the bytes per second of each of its connections.
-	bandwidths    map[string]int
-	messageFaults MessageFaults
+	bandwidths map[string]int
+	// addedLatencies maps the name of an endpoint to the further delay of its links.
+	addedLatencies map[string]time.Duration
+	messageFaults  MessageFaults
 }
 
 // New returns a Network with no latency and no faults.
 func New(seed uint64) *Network {
 	network := &Network{
-		random:        rand.New(rand.NewPCG(seed, 0)),
-		listeners:     map[string]*listener{},
-		connections:   map[*connection]struct{}{},
-		blockedLinks:  map[link]bool{},
-		isolatedNames: map[string]bool{},
-		packetLimits:  map[string]int{},
-		bandwidths:    map[string]int{},
+		random:         rand.New(rand.NewPCG(seed, 0)),
+		listeners:      map[string]*listener{},
+		connections:    map[*connection]struct{}{},
+		blockedLinks:   map[link]bool{},
+		isolatedNames:  map[string]bool{},
+		packetLimits:   map[string]int{},
+		bandwidths:     map[string]int{},
+		addedLatencies: map[string]time.Duration{},
 	}
 	network.linksChanged = sync.NewCond(&network.mutex)
 	return network
@@ -51,6 +54,13 @@ func (n *Network) SetLatency(latency, jitter time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.latency, n.jitter = latency, jitter
+}
+
+// SetAddedLatency adds latency to each direction of each connection of the endpoint name.
+func (n *Network) SetAddedLatency(name string, latency time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.addedLatencies[name] = latency
 }
 
 // LimitBandwidth limits each direction of each connection of the endpoint name. 0 removes the limit.
@@ -134,7 +144,7 @@ func (n *Network) drawLatencyLocked(source, destination *Endpoint) time.Duration
 	if source.name == destination.name {
 		return 0
 	}
-	return n.latency + n.drawDurationLocked(n.jitter)
+	return n.latency + n.addedLatencies[source.name] + n.addedLatencies[destination.name] + n.drawDurationLocked(n.jitter)
 }
 
 // drawDurationLocked returns a duration in [0, limit), or 0 if limit is not positive.

@@ -1,0 +1,89 @@
+package replication
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// A probe takes the median of its peers, so that one slow peer does not count. It cannot tell that with a single one.
+	minProbedPeerCount = 2
+	maxProbedPeerCount = 3
+	// linkProbeTimeout is also the round trip of a probe that exceeds it.
+	linkProbeTimeout = time.Second
+)
+
+// methodProbeLink shares the connection of the log messages, whose queue the heartbeats bypass.
+var methodProbeLink = rpc.Method{ID: 21, Name: "replication.ProbeLink", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
+
+// probePadding makes a round trip slow below about 300 kB/s.
+var probePadding [32 << 10]byte
+
+func newLinkProbe(isPadded bool) *wire.LinkProbe {
+	if !isPadded {
+		return &wire.LinkProbe{}
+	}
+	return &wire.LinkProbe{Padding: probePadding[:]}
+}
+
+func handleLinkProbe(_ context.Context, probe *wire.LinkProbe, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	return newLinkProbe(len(probe.Padding) > 0), nil, nil
+}
+
+func (h *Host) runLinkProbes() {
+	for delay, isPadded := h.linkMonitor.PlanProbe(); clock.Sleep(h.ctx, delay); delay, isPadded = h.linkMonitor.PlanProbe() {
+		roundTrip := h.measureRoundTrip(isPadded)
+		var peerRoundTrips []time.Duration
+		for _, p := range h.listLivePeers() {
+			peerRoundTrip := time.Duration(p.roundTrip.Load())
+			if p.avoidsLeadership.Load() {
+				peerRoundTrip = 0
+			}
+			peerRoundTrips = append(peerRoundTrips, peerRoundTrip)
+		}
+		h.linkMonitor.RecordProbe(roundTrip, peerRoundTrips, h.readClock())
+	}
+}
+
+func (h *Host) listLivePeers() []*peer {
+	return slices.DeleteFunc(h.listPeers(), func(p *peer) bool { return !p.state.Load().IsLive() })
+}
+
+// measureRoundTrip returns the time within which half of some random live peers answer, or 0 if too few can be called.
+func (h *Host) measureRoundTrip(isPadded bool) time.Duration {
+	peers := h.listLivePeers()
+	if len(peers) < minProbedPeerCount {
+		return 0
+	}
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	peers = peers[:min(len(peers), maxProbedPeerCount)]
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	startTime, isSlowOrAnswered := time.Now(), make(chan bool, len(peers))
+	ctx, cancel := context.WithTimeout(h.ctx, linkProbeTimeout)
+	defer cancel()
+	for _, p := range peers {
+		calls.Go(func() {
+			isSlowOrAnswered <- h.callNode(ctx, p.nodeID, methodProbeLink, newLinkProbe(isPadded), nil) == nil || ctx.Err() != nil
+		})
+	}
+	resultCount := 0
+	for range peers {
+		if <-isSlowOrAnswered {
+			resultCount++
+		}
+		if 2*resultCount >= len(peers) {
+			return min(max(time.Since(startTime), time.Nanosecond), linkProbeTimeout)
+		}
+	}
+	return 0
+}
