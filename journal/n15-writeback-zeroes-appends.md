@@ -10,8 +10,10 @@ The first version dropped the page only after the raise, and did not delay direc
 
 The second version still lost stores to bytes that only the mapping had shown: 71 to 82 of 101. Such bytes are now supplied as zeros. That had been rejected because the raise would expose them to `sendfile`, but the page is dropped first, as one with the end of the file is.
 
-**What remains.** The zeros are right only if the cached size excludes those bytes. From a truncation until the next refresh, the mount has no exact bound of that size, and supplies the true bytes. This follows from the code, and no test has shown a loss.
+The zeros are right only if the cached size excludes those bytes. From a truncation until the next refresh, the mount has no exact bound of that size, and the third version supplied the true bytes. Forced tests lost their stores, both during a truncation and after it. Such a page read now asks the kernel for its cached size.
 
-**Cost.** Two notifications for each write that extends a file that is open with `O_RDWR`, and sometimes a second drop of the last page.
+**What remains.** The reply to a truncation can raise the size. `fuse_do_setattr` sets it, and only then zeroes the bytes beyond the former one, with no request in between or afterwards. A page that is read around that reply can show a change that has not returned, and a store to it is then zeroed. Delaying the read does not help, because the zeroing waits for its page, and the faulting thread can get that first. Supplying zeros was not built: if the zeroing is over, splices would return them.
 
-**Tests.** `TestWritebackKeepsRemoteAppends`, `TestStoresToBytesThatWereJustReadAreCommitted`, `TestConcurrentCallsLoseNoBytes`. `TestStoresToBytesThatOnlyTheMappingHasShownAreCommitted` polls the mapping and stores zeros.
+**Cost.** Two notifications for each write that extends a file that is open with `O_RDWR`, and sometimes a second drop of the last page. One `statx` for a page read with new bytes between a truncation and the next refresh, not timed.
+
+**Tests.** `TestWritebackKeepsRemoteAppends`, `TestStoresToBytesThatWereJustReadAreCommitted`, `TestConcurrentCallsLoseNoBytes`. `TestStoresToBytesThatOnlyTheMappingHasShownAreCommitted` polls the mapping and stores zeros. The two tests in `stablesize_test.go` force the truncations, and `TestGrowingTruncationKeepsStoresToAnUnreturnedAppend` is the expected failure.

@@ -48,6 +48,18 @@ func TestAsynchronousReadIntoMappingSurvivesTheDropOfItsPages(t *testing.T) {
 	})
 }
 
+// After the reply to a truncation that raises the size, the kernel zeroes the cached bytes beyond the former size.
+func TestGrowingTruncationKeepsStoresToAnUnreturnedAppend(t *testing.T) {
+	file := startGrowingFile(t)
+	err := file.checkStoreToUnreturnedAppend(t, func() func() {
+		reply, release := blockNextCall(t, &file.afterSetAttr)
+		file.calls.Go(func() { assert.NoError(t, unix.Ftruncate(file.descriptor, int64(len("oldnew")))) })
+		reply.wait(t, "reply to the truncation")
+		return release
+	})
+	knownbug.ExpectIntermittentFailure(t, "N15", func() error { return err })
+}
+
 // One call must return before the other mount has dropped its dirty page.
 func TestSimultaneousTruncationsWithoutBarriersAreVisibleAtOnce(t *testing.T) {
 	err := checkSimultaneousTruncations(t, false)

@@ -94,8 +94,9 @@ func (f *growingFile) startStat(t *testing.T) {
 func (f *growingFile) commitAppend(t *testing.T) {
 	f.calls.Go(func() { f.write(t, []byte("new"), int64(len("old"))) })
 	waitUntil(t, "the append has committed", func() bool {
-		length, _ := f.writer.ReadAt(t.Context(), make([]byte, 1), int64(len("old")))
-		return length > 0
+		data := make([]byte, 1)
+		length, _ := f.writer.ReadAt(t.Context(), data, int64(len("old")))
+		return length > 0 && data[0] != 0
 	})
 }
 

@@ -96,11 +96,11 @@ func (c nodeCache) endPageRead(interval pageInterval, expiryCount int, pages []b
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !hasFailed {
-		stableSize := c.waitForRaiseLocked(interval.offset + int64(length))
+		stableSize, isSizeBounded := c.findStableSizeLocked(interval.offset + int64(length))
 		if c.expiryCount != expiryCount {
 			return false
 		}
-		c.storeSuppliedPagesLocked(pages, interval.offset, length, stableSize)
+		c.storeSuppliedPagesLocked(pages, interval.offset, length, stableSize, isSizeBounded)
 	}
 	if c.readCounts[interval]--; c.readCounts[interval] == 0 {
 		delete(c.readCounts, interval)

@@ -65,6 +65,28 @@ func (c nodeCache) waitForRaiseLocked(endOffset int64) (stableSize int64) {
 	return c.stableSize
 }
 
+// findStableSizeLocked is waitForRaiseLocked, and also reports whether the cached size excludes the bytes beyond the stable size.
+// From a truncation until the next refresh, only the kernel can tell that.
+func (c nodeCache) findStableSizeLocked(endOffset int64) (stableSize int64, isSizeBounded bool) {
+	// The reply to a truncation in service can raise it too, but the kernel then drops the pages.
+	mayRise := func() bool {
+		return c.isInflated || c.runningExpiryCount > 0 || c.raisingSize != 0 || c.storingStat != nil || c.getRaisedSizeLocked() > c.stableSize
+	}
+	for {
+		stableSize = c.waitForRaiseLocked(endOffset)
+		if isSizeBounded = c.isSizeBoundedLocked(stableSize); isSizeBounded || !c.mayBeDirty || endOffset <= stableSize || mayRise() {
+			return stableSize, isSizeBounded
+		}
+		resizeSequence := c.resizeSequence
+		c.mutex.Unlock()
+		cachedSize, _ := c.readCachedSize(noLimit)
+		c.mutex.Lock()
+		if c.resizeSequence == resizeSequence && c.stableSize == stableSize && !mayRise() {
+			return stableSize, cachedSize <= stableSize
+		}
+	}
+}
+
 // hasRaisedSize reports whether the notification of size that began at notificationTime has taken effect.
 func (c nodeCache) hasRaisedSize(size int64, notificationTime time.Time) bool {
 	file := c.openOwnFile(&ownCall{})
@@ -76,11 +98,11 @@ func (c nodeCache) hasRaisedSize(size int64, notificationTime time.Time) bool {
 }
 
 // storeSuppliedPagesLocked copies the pages of a read at offset, of which length bytes are within the file.
-func (c nodeCache) storeSuppliedPagesLocked(pages []byte, offset int64, length int, stableSize int64) {
+func (c nodeCache) storeSuppliedPagesLocked(pages []byte, offset int64, length int, stableSize int64, isSizeBounded bool) {
 	if !c.mayBeDirty {
 		return
 	}
-	if offset+int64(length) > stableSize && c.isSizeBoundedLocked(stableSize) {
+	if offset+int64(length) > stableSize && isSizeBounded {
 		length, c.unstableOffset = int(max(0, stableSize-offset)), min(c.unstableOffset, stableSize)
 	}
 	clear(pages[length:])
