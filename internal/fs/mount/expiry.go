@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	blockedExpiryDelay = 20 * time.Millisecond
 	// outageReplyTimeout bounds the wait for a reply whose application the mount cannot observe.
 	outageReplyTimeout = 400 * time.Millisecond
+	// minSpliceTimeout is how long an expiry waits for a thread that may be splicing a cached page.
+	minSpliceTimeout = 10 * time.Millisecond
 	// maxLaunderedPageCount is the number of pages above which it pays to queue the dirty ones before an invalidation.
 	maxLaunderedPageCount = 32
 )
@@ -154,7 +157,15 @@ func (c nodeCache) dropExpiredPages(hasPages bool, shortReadThreadIDs []uint32) 
 	c.mutex.Lock()
 	c.droppingCount--
 	c.mutex.Unlock()
-	c.waitForSplices(shortReadThreadIDs)
+	waitForProgress(s.ctx, shortReadThreadIDs, c.getExpirySpliceTimeout(), caller.WatchProgress)
+}
+
+// getExpirySpliceTimeout bounds the equivalent of waitForSplices in an expiry. It counts from the last page read,
+// because a thread that has long left its read can be waiting for a processor, and the writers do not wait for that.
+func (c *kernelCache) getExpirySpliceTimeout() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return max(minSpliceTimeout, kernelTimeout-getActiveDuration(c.pageReplyTime))
 }
 
 // dropPagesAroundReads drops the pages from offset but those that are being read or, with mayLock, held, at which an invalidation

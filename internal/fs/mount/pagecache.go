@@ -37,6 +37,8 @@ type pageState struct {
 	shortReadEnd int64
 	// shortReadThreadIDs holds the threads that have requested those pages.
 	shortReadThreadIDs []uint32
+	// pageReplyTime is the active time at which the last page read has succeeded.
+	pageReplyTime time.Time
 	// readCounts counts the page reads that may still wait for the cluster.
 	readCounts map[pageInterval]int
 	// readingThreads holds the IDs of their threads.
@@ -101,6 +103,7 @@ func (c nodeCache) endPageRead(interval pageInterval, expiryCount int, pages []b
 			return false
 		}
 		c.storeSuppliedPagesLocked(pages, interval.offset, length, stableSize, isSizeBounded)
+		c.pageReplyTime = getActiveTime()
 	}
 	if c.readCounts[interval]--; c.readCounts[interval] == 0 {
 		delete(c.readCounts, interval)
@@ -231,9 +234,22 @@ func (c nodeCache) dropPagesLocked(offset int64) {
 
 // waitForSplices follows the drop of a page that threadIDs have read. A splice keeps its page, and only then looks at the cached size.
 func (c nodeCache) waitForSplices(threadIDs []uint32) {
+	waitForProgress(c.server.ctx, threadIDs, kernelTimeout, caller.WatchProgress)
+}
+
+// waitForProgress watches all of threadIDs at once, for a timeout of at most kernelTimeout.
+func waitForProgress(ctx context.Context, threadIDs []uint32, timeout time.Duration, watchProgress func(threadID uint32) func() bool) {
+	var pending []func() bool
 	for _, threadID := range threadIDs {
-		pollKernel(c.server.ctx, caller.WatchProgress(threadID))
+		pending = append(pending, watchProgress(threadID))
 	}
+	startTime := getActiveTime()
+	pollKernel(ctx, func() bool {
+		for len(pending) > 0 && pending[0]() {
+			pending = pending[1:]
+		}
+		return len(pending) == 0 || getActiveDuration(startTime) >= timeout
+	})
 }
 
 // dropOutdatedPages drops the cached pages if one may be older than version. The caller holds refreshLock.
