@@ -14,13 +14,15 @@
 
 **A fifth fix** (`formerparent.go`) covers a local `rmdir` or replacement of the former parent before either name is looked up, which an independent test found. That request starts the move and gives `ESTALE`, which the kernel retries once, because its caller holds the lock that the move needs. With `EINTR`, `fuse_rmdir` detached the mount itself on Linux 6.1, in 9 of 9 runs. Removals of directories now cause one search a second too.
 
+**A sixth fix** (T142) covers the `ESTALE` of that removal, and of the new path while the former parent is locked, which `d_splice_alias` only tries. The kernel repeats a call once, and did so before the move had ended. The first GETATTR of that repetition, which holds no lock, now waits for the move (`TestMovedMountPointResolvesWhileFormerParentIsLocked`, `TestRemovalOfFormerParentWaitsForMove`).
+
 **A failed attempt.** That first lookup was answered with `ESTALE`, so that the kernel would repeat the call. It detaches the entry, on Linux 7.3 too. `fuse_dentry_revalidate` spares it only for `EINTR`, `ENOMEM` and success, which would resolve a name that has gone.
 
 **What remains.**
 
 - A mount on a file with several links, or whose old directory has been removed, or that is not regular. One that another namespace has made within the last second. Without `CAP_SYS_ADMIN` one in the mount's own namespace, and any on a read-only mount.
 - A local removal of the former parent, for a mount that another namespace has made within the last second.
-- T142: the new path gives `ESTALE` while the former parent is locked. `d_splice_alias` only tries that lock, and the kernel repeats a call once. `TestMovedMountPointResolvesWhileFormerParentIsLocked` is its expected failure.
+- T142 after 5 s of that wait, and for callers with thread ID 0. `TestMovedMountPointResolvesWhileFormerParentStaysLocked` is its expected failure.
 - A mount on a file whose directory is itself a bind mount. An independent test found this and T142, and no fix has been tried. It also found that `df` detached a mount at its temporary name, which now resolves.
 - Several renames in a row while processes poll their names: 8 of 397 batches in an independent test, for a cause that is not established. That test also lost the mount on a file in 2 of 964 single renames, with `EEXIST` from the own rename. A move to the current name is now skipped, which has no forced test.
 - A late revalidation that the mount cannot recognize.

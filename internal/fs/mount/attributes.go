@@ -33,6 +33,7 @@ func (s *server) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.Att
 		return fuse.OK
 	}
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
+		s.waitBeforeRetry(ctx, input.Pid)
 		attributes, err := s.readNodeAttributes(ctx, input.Pid, target, input.Flags(), input.Fh())
 		if err != nil {
 			return err

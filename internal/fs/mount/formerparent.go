@@ -15,7 +15,7 @@ import (
 // keepFormerChildMounts precedes the removal or replacement of victim, which may be nil. The kernel can still have a directory
 // with mounts below it that another client has moved out. That entry cannot move while the caller holds the lock of victim,
 // so the request fails without effect. See submounts.go.
-func (s *server) keepFormerChildMounts(ctx context.Context, victim *node) error {
+func (s *server) keepFormerChildMounts(ctx context.Context, threadID uint32, victim *node) error {
 	if victim == nil || victim.directoryAttributes.Load() == nil || !s.hasKnownSubmount(victim) {
 		return nil
 	}
@@ -30,6 +30,7 @@ func (s *server) keepFormerChildMounts(ctx context.Context, victim *node) error 
 		return strings.HasPrefix(filepath.Clean(path), filepath.Clean(victimPath)+"/")
 	})
 	if err == nil && s.moveDirectories(ctx, paths) {
+		s.submounts.retryingThreads.Store(threadID, func() bool { return true })
 		return unix.ESTALE // The kernel repeats the call once. After EINTR, fuse_rmdir would detach the mounts itself.
 	}
 	return err

@@ -135,15 +135,7 @@ func TestUninspectableAppendAtInflatedSizeSucceeds(t *testing.T) {
 	knownbug.ExpectFailure(t, "T83", func() error { return getError(unix.Pwritev2(descriptor, [][]byte{{1}}, 0, unix.RWF_APPEND)) })
 }
 
-func TestMovedMountPointResolvesWhileFormerParentIsLocked(t *testing.T) {
-	mounts, scheduler := startScheduledPair(t)
-	bindMarker(t, mounts[0]+"/parent/old", "content")
-	writeFile(t, mounts[0]+"/parent/file", nil)
-	require.NoError(t, unix.Rename(mounts[1]+"/parent/old", mounts[1]+"/new"))
-	parent, results := openFile(t, mounts[0]+"/parent", unix.O_DIRECTORY), make(chan error, 1)
-	// unlink looks up its name under the lock of the directory.
-	scheduler.beforeLookup.Store(new(func() { results <- unix.Access(mounts[0]+"/new/marker", unix.F_OK) }))
-	require.NoError(t, unix.Unlinkat(parent, "file", 0))
-	waitUntil(t, "the new path leads to the mount", func() bool { return unix.Access(mounts[0]+"/new/marker", unix.F_OK) == nil })
-	knownbug.ExpectFailure(t, "T142", func() error { return <-results })
+func TestMovedMountPointResolvesWhileFormerParentStaysLocked(t *testing.T) {
+	err := callDuringLockOfFormerParent(t, accessMovedMarker, func() bool { return false })
+	knownbug.ExpectFailure(t, "T142", func() error { return err })
 }

@@ -203,7 +203,7 @@ func (s *server) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) f
 
 func (s *server) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return s.removeEntry(header, name, func(ctx context.Context, credentials fs.Credentials, parentInode uint64, name string) error {
-		if err := s.keepFormerChildMounts(ctx, s.nodes.findBinding(nodeName{header.NodeId, name})); err != nil {
+		if err := s.keepFormerChildMounts(ctx, header.Pid, s.nodes.findBinding(nodeName{header.NodeId, name})); err != nil {
 			return err
 		}
 		victim := s.lastLookups.findDirectory(header.Pid, nodeName{header.NodeId, name})
@@ -227,7 +227,7 @@ func (s *server) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newNam
 		credentials, endChange := beginEntryChange(&input.InHeader, []*node{moved, displaced}, oldParent, newParent)
 		defer endChange()
 		if input.Flags&unix.RENAME_EXCHANGE == 0 {
-			if err := s.keepFormerChildMounts(ctx, displaced); err != nil {
+			if err := s.keepFormerChildMounts(ctx, input.Pid, displaced); err != nil {
 				return err
 			}
 		}

@@ -43,6 +43,9 @@ type submountTable struct {
 	movingNodes sync.Map
 	// These count those calls, and those of startFileMove.
 	startedMoveCount, endedMoveCount atomic.Uint64
+	// retryingThreads has the ID of each thread whose call the kernel may repeat because a move has yet to end.
+	// The value is a func() bool that reports whether the call has failed.
+	retryingThreads sync.Map
 	// moveMutex serializes the attempts of those calls, each of which can move another directory out of its path.
 	moveMutex sync.Mutex
 }
@@ -162,10 +165,30 @@ func (s *server) keepSubmounts(ctx context.Context, header *fuse.InHeader, paren
 			s.nodes.rebind(moved, name, func(formerName nodeName) { s.submounts.formerNames.Store(formerName, moved) })
 			if !s.isOwnThread(header) {
 				s.startMove(moved, s.nodes.getPath(moved)) // The caller may itself hold the locks of a rename.
+				s.submounts.retryingThreads.Store(header.Pid, func() bool { return !s.hasEntryAtBoundName(moved) })
 			}
 		}
 	}
 	return nil
+}
+
+// waitBeforeRetry precedes each GETATTR. The kernel repeats a call only once after ESTALE. That begins with a permission
+// check, during which the thread holds no lock that a move needs. All uninspectable callers can have thread ID 0.
+func (s *server) waitBeforeRetry(ctx context.Context, threadID uint32) {
+	t := s.submounts
+	if hasFailed, isRecorded := t.retryingThreads.LoadAndDelete(threadID); isRecorded && threadID != 0 && hasFailed.(func() bool)() {
+		t.waitForSubmountMoves(ctx)
+	}
+}
+
+func (t *submountTable) waitForSubmountMoves(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, ownLookupTimeout)
+	defer cancel()
+	for t.endedMoveCount.Load() != t.startedMoveCount.Load() {
+		if !clock.Sleep(ctx, kernelPollInterval) {
+			return
+		}
+	}
 }
 
 // findCurrentPaths returns the path of directory or, if that has been removed, those of its former subdirectories that lead to a mount.
