@@ -4,8 +4,10 @@
 
 **Cause.** The first request of a long read [fills the caller's buffer](k13-short-read-in-outage.md), and each reply repeats its part. Overlapping segments keep only their last bytes, and an AIO read can be taken for any request of that call.
 
-**Fix** (`CanRepeatBuffer`). Such a buffer is not filled if its process has mapped an AIO context or a ring. Each request then reads the snapshot. A first fix covered only the requests that begin where none of the call does.
+**Fix** (`CanRepeatBuffer`). Such a buffer is not filled if its process has mapped an AIO context or a ring. A first fix covered only the requests that begin where none of the call does.
 
-**What remains** (T141). Without the fill, an outage can shorten that call, which is the cost of this fix. It can also mix versions if an asynchronous request consumes its snapshot. Keeping the overwritten bytes in the mount was not built, because they can be 2 GiB.
+**A second fix** (T141, `readbuffer.go`). Without the fill, an outage could shorten that call, and it mixed versions if an asynchronous request consumed its snapshot. The first request now fills an unlinked temporary file instead. Memory would not do, because the call can have 2 GiB.
 
-**Tests.** `TestAsynchronousReadGetsNoBytesOfOverlappingSegments`. `TestReadOfOverlappingSegmentsBesideAsynchronousReadIsOneSnapshot` is the expected failure.
+**Cost.** That file, for up to 5 s after the call, which gives `EIO` if `TMPDIR` has no space for it.
+
+**Tests.** `TestAsynchronousReadGetsNoBytesOfOverlappingSegments`, `TestReadOfOverlappingSegmentsBesideAsynchronousReadIsOneSnapshot`.

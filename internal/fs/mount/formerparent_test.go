@@ -54,7 +54,9 @@ func callDuringLockOfFormerParent(t *testing.T, runCall func(mountPoint string) 
 	return err
 }
 
-func accessMovedMarker(mountPoint string) error { return unix.Access(mountPoint+"/new/marker", unix.F_OK) }
+func accessMovedMarker(mountPoint string) error {
+	return unix.Access(mountPoint+"/new/marker", unix.F_OK)
+}
 
 func TestMovedMountPointResolvesWhileFormerParentIsLocked(t *testing.T) {
 	require.NoError(t, callDuringLockOfFormerParent(t, accessMovedMarker, func() bool { return isFunctionRunning("waitForSubmountMoves") }))

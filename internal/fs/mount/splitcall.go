@@ -21,6 +21,7 @@ type splitCall struct {
 	// The buffer of a read at offset has filledLength bytes of the snapshot. isFilled reports that those are all.
 	offset, filledLength int64
 	isFilled             bool
+	buffer               readBuffer
 	view                 *fs.View
 	// nextOffset is the offset of the next request, and endOffset the end of the
 	// last. For an append they are the kernel's offsets, not the file's.

@@ -30,6 +30,8 @@ type bufferFills struct {
 type bufferFill struct {
 	call  caller.Call
 	ended chan struct{}
+	// buffer is nil, or set before ended is closed.
+	buffer readBuffer
 	// The other fields are set before ended is closed, and only if the buffer has the whole snapshot.
 	inode                uint64
 	offset, filledLength int64
@@ -53,7 +55,7 @@ func (s *server) readFilledBuffer(request caller.Request, destination []byte) (l
 	if isInProgress, _ := s.inspector.IsInProgress(&fill.call); !isInProgress || caller.ReadStartTime(request.ThreadID) != fill.threadStartTime {
 		return 0, false
 	}
-	length, err := fill.call.ReadAt(destination[:min(int64(request.Length), fill.filledLength-position)], position)
+	length, err := fill.buffer.ReadAt(destination[:min(int64(request.Length), fill.filledLength-position)], position)
 	return length, err == nil
 }
 
@@ -66,6 +68,9 @@ func (f *bufferFills) beginFill(threadID uint32, call caller.Call) *bufferFill {
 			defer f.mutex.Unlock()
 			if f.fills == nil {
 				f.fills = make(map[uint32]*bufferFill)
+			}
+			if previous != nil {
+				previous.closeBuffer()
 			}
 			f.fills[threadID] = &bufferFill{call: call, ended: make(chan struct{})}
 			return f.fills[threadID]
@@ -102,6 +107,7 @@ func (f *bufferFills) sweepFills(inspector *caller.Inspector) {
 			delete(f.fills, threadID)
 		}
 		f.mutex.Unlock()
+		fill.closeBuffer()
 	}
 }
 
@@ -117,13 +123,17 @@ func (s *server) beginSplitRead(input *fuse.ReadIn, handle *fileHandle, request 
 	} else if length, isServed := s.readFilledBuffer(request, destination); isServed {
 		return nil, length, nil
 	}
-	mayFill := sync.OnceValue(func() bool {
-		current, err := s.inspector.FindCall(request)
-		return fill != nil && err == nil && current.IsSameCall(&call) && call.CanRepeatBuffer()
+	openBuffer := sync.OnceValues(func() (readBuffer, error) {
+		current, inspectionError := s.inspector.FindCall(request)
+		if mayFill := fill != nil && inspectionError == nil && current.IsSameCall(&call); !mayFill {
+			return nil, nil
+		}
+		err := fill.openBuffer()
+		return fill.buffer, err
 	})
 	for snapshotCount := 1; ; snapshotCount++ {
 		split := &splitCall{call: call, handleID: input.Fh, isRead: true, offset: request.Offset, endOffset: request.Offset + call.Length}
-		length, err := split.readSnapshot(ctx, handle.file, destination, mayFill)
+		length, err := split.readSnapshot(ctx, handle.file, destination, openBuffer)
 		if err == nil && split.isFilled {
 			fill.inode, fill.offset, fill.filledLength, fill.threadStartTime = request.Inode, split.offset, split.filledLength, caller.ReadStartTime(request.ThreadID)
 		}
@@ -139,12 +149,15 @@ func (s *server) beginSplitRead(input *fuse.ReadIn, handle *fileHandle, request 
 	}
 }
 
-// readSnapshot opens the view of c, and serves its first request into destination.
-func (c *splitCall) readSnapshot(ctx context.Context, file *fs.File, destination []byte, mayFill func() bool) (length int, err error) {
+// readSnapshot opens the view of c, and serves its first request into destination. openBuffer returns nil to forbid a fill.
+func (c *splitCall) readSnapshot(ctx context.Context, file *fs.File, destination []byte, openBuffer func() (readBuffer, error)) (length int, err error) {
 	if c.view, err = file.OpenView(ctx, c.offset, c.call.Length); err != nil {
 		return 0, err
 	}
-	if length, err = c.view.ReadAt(ctx, destination, c.offset); err != nil || length < len(destination) || !mayFill() {
+	if length, err = c.view.ReadAt(ctx, destination, c.offset); err != nil || length < len(destination) {
+		return length, err
+	}
+	if c.buffer, err = openBuffer(); err != nil || c.buffer == nil {
 		return length, err
 	}
 	piece, endOffset := destination, min(c.endOffset, c.view.GetSize())
@@ -153,7 +166,7 @@ func (c *splitCall) readSnapshot(ctx context.Context, file *fs.File, destination
 	}
 	for {
 		// The view serves the requests for a part of the buffer that the mount cannot write.
-		if err := c.call.StoreAt(piece[:length], c.filledLength); errors.Is(err, caller.ErrBadAddress) || errors.Is(err, caller.ErrNotInspectable) {
+		if err := c.buffer.StoreAt(piece[:length], c.filledLength); errors.Is(err, caller.ErrBadAddress) || errors.Is(err, caller.ErrNotInspectable) {
 			break
 		} else if err != nil {
 			return 0, err
@@ -173,7 +186,7 @@ func (c *splitCall) readSnapshot(ctx context.Context, file *fs.File, destination
 func (c *splitCall) readAt(ctx context.Context, destination []byte, offset int64) (int, error) {
 	position := offset - c.offset
 	if c.isFilled || position+int64(len(destination)) <= c.filledLength {
-		length, err := c.call.ReadAt(destination[:min(int64(len(destination)), c.filledLength-position)], position)
+		length, err := c.buffer.ReadAt(destination[:min(int64(len(destination)), c.filledLength-position)], position)
 		// A buffer with PROT_WRITE alone is not readable.
 		if !errors.Is(err, caller.ErrBadAddress) {
 			return length, err
