@@ -35,6 +35,6 @@ Another independent test found 43 to 152 chunks unreadable for good on those dis
 
 **Cost.** Until its former replicas are replaced, a node with ample space also repeats its check of the retired parts, for under half of the time. That was not measured.
 
-**Limits.** A returning node needs half of its reserve. Metadata ranges regain their replicas only on nodes with 16 MiB available, as on any full cluster ([T101](t101-full-nodes-take-no-replica.md)).
+**Limits.** A returning node needs half of its reserve.
 
 **Tests.** `TestFullNodesThatReturnAfterARecoveryRestoreChunks`, `TestReturningNodesRestoreChunksWhileTheirFormerIDsAreVoters` and `TestNodesThatReturnWithOnlyTheirReserveRestoreChunks` in `internal/cluster/lifecycle`, `TestFullSurvivorsRejoinRecoveredRangesBeforeOtherNodes` in `internal/cluster/placement`, and `full_nodes_hand_over_nothing` in `make known-bugs`.

@@ -1,17 +1,20 @@
 package lifecycle_test
 
 import (
-	"fmt"
+	"bytes"
 	"slices"
+	"strconv"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -95,24 +98,18 @@ func (d emptyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: totalBytes}, nil
 }
 
+// The metadata range is too large for a new replica.
 func TestReturningNodesRestoreChunksWhileTheirFormerIDsAreVoters(t *testing.T) {
-	runAfterReturnToSmallDisks(t, func(*fixture) {})
+	runAfterReturnToSmallDisks(t, 170, func(f *fixture) { require.Positive(f.t, f.GetStatus().UnderReplicatedRangeCount) })
 }
 
 func TestNearlyFullNodesRegainTheirMetadataReplicas(t *testing.T) {
-	var err error
-	runAfterReturnToSmallDisks(t, func(f *fixture) {
-		time.Sleep(time.Minute)
-		if rangeCount := f.GetStatus().UnderReplicatedRangeCount; rangeCount > 0 {
-			err = fmt.Errorf("%d ranges are under-replicated", rangeCount)
-		}
-	})
-	knownbug.ExpectIntermittentFailure(t, "T101", func() error { return err })
+	runAfterReturnToSmallDisks(t, 0, (*fixture).waitUntilReplicated)
 }
 
-// runAfterReturnToSmallDisks calls test after checkReturnOfLostNodes. Both stores fit on each disk,
-// but no node has the 16 MiB that the replacement of a metadata replica needs.
-func runAfterReturnToSmallDisks(t *testing.T, test func(*fixture)) {
+// runAfterReturnToSmallDisks calls test after checkReturnOfLostNodes. Both stores fit on each disk, but no node has 16 MiB available.
+func runAfterReturnToSmallDisks(t *testing.T, inlineFileCount int, test func(*fixture)) {
+	const inlineFileBytes = 30_000
 	var totalBytes atomic.Uint64
 	totalBytes.Store(payloadDiskBytes)
 	config := testcluster.Config{NodeCount: 6, CodedRangeCount: 1, RunsPlacement: true, RunsMaintenance: true, ConfigureNode: func(_ int, config *node.Config) {
@@ -120,6 +117,15 @@ func runAfterReturnToSmallDisks(t *testing.T, test func(*fixture)) {
 	}}
 	runWithConfig(t, config, func(t *testing.T, f *fixture) {
 		files := f.createChunkFiles(4)
+		fileSystem, err := fs.Open(t.Context(), fs.Config{KV: f.NewClient()})
+		require.NoError(t, err)
+		defer fileSystem.Close()
+		for index := range inlineFileCount {
+			file, _, err := fileSystem.Create(t.Context(), superuser, fs.RootInode, strconv.Itoa(index), syscall.O_WRONLY, 0o644)
+			require.NoError(t, err)
+			require.NoError(t, file.Write(t.Context(), superuser, bytes.NewReader(bytes.Repeat([]byte{1}, inlineFileBytes)), 0, inlineFileBytes))
+			require.NoError(t, file.Close(t.Context()))
+		}
 		totalBytes.Store(16 << 20)
 		checkReturnOfLostNodes(t, f, files, func(int) {})
 		test(f)

@@ -16,6 +16,8 @@ const (
 	minMetadataBaseWeight = 32 << 20
 	// reservedBytes must remain available on a node after it receives a replica.
 	reservedBytes = 16 << 20
+	// minReservedBytes replaces it for the repair of an empty range that no other node can take.
+	minReservedBytes = 64 << 10
 )
 
 // space is a set of ranges that is balanced by itself. The few system ranges would
@@ -84,8 +86,10 @@ type rangeModel struct {
 	descriptor *wire.RangeDescriptor
 	space      space
 	sizeBytes  int64
-	weight     int64
-	voters     []*nodeModel
+	// isSizeKnown is false until a leader has reported sizeBytes.
+	isSizeKnown bool
+	weight      int64
+	voters      []*nodeModel
 	// leader is nil unless it is a live voter.
 	leader *nodeModel
 	// isChangeable is false for a range that has an action, is deferred, is in
@@ -177,6 +181,7 @@ func buildModel(view View) *model {
 
 	for _, route := range view.Routes {
 		r := m.addRange(route, view.SizeBytes[route.Range.RangeId])
+		_, r.isSizeKnown = view.SizeBytes[route.Range.RangeId]
 		if action := view.RunningActions[route.Range.RangeId]; action != nil {
 			m.applyAction(r, action)
 		}

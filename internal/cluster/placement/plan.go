@@ -62,7 +62,7 @@ func (m *model) addAction(r *rangeModel, kind wire.PlacementAction_Kind, sourceN
 
 // canHold reports whether node is eligible for a new voter of r, regardless of failure domains and throttling.
 func (n *nodeModel) canHold(r *rangeModel) bool {
-	return n.isServing() && !r.hasVoter(n) && (HasSpaceForReplica(n.availableBytes, r.sizeBytes) || n.availableBytes > 0 && r.hasFormerReplica(n))
+	return n.isServing() && !r.hasVoter(n) && (n.availableBytes >= r.sizeBytes+reservedBytes || n.availableBytes > 0 && r.hasFormerReplica(n))
 }
 
 // hasFormerReplica reports whether a recovery has taken r from node, which then retains its payloads.
@@ -77,9 +77,15 @@ func (n *nodeModel) canHoldWithRetiredSpace(r *rangeModel) bool {
 		(r.hasFormerReplica(n) || n.retiredBytes > 0 && n.availableBytes+n.retiredBytes >= r.sizeBytes)
 }
 
-// HasSpaceForReplica reports whether a node with availableBytes may receive a replica of sizeBytes.
+// canHoldMissingVoter is canHold with the smaller margin of HasSpaceForReplica.
+func (n *nodeModel) canHoldMissingVoter(r *rangeModel) bool {
+	return n.isServing() && !r.hasVoter(n) && r.isSizeKnown && HasSpaceForReplica(n.availableBytes, r.sizeBytes)
+}
+
+// HasSpaceForReplica reports whether a node with availableBytes may receive a missing replica of sizeBytes, if no node has more.
+// The margin of a small replica covers the installation of its snapshot and the compaction of its rows.
 func HasSpaceForReplica(availableBytes, sizeBytes int64) bool {
-	return availableBytes >= sizeBytes+reservedBytes
+	return availableBytes >= sizeBytes+min(minReservedBytes+2*sizeBytes, reservedBytes)
 }
 
 func (n *nodeModel) canReceiveCopy() bool { return n.incomingCopyCount < maxCopiesPerNode }

@@ -239,3 +239,17 @@ func TestFullSurvivorsRejoinRecoveredRangesBeforeOtherNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestNearlyFullNodeReceivesOnlyMissingReplicasOfKnownSmallSize(t *testing.T) {
+	s := newFilledSimulation(t, makeDefaultDomains(3))
+	s.addNodes(makeDefaultDomains(1))[0].AvailableBytes = 8 << 20
+	small, large := s.Routes[1].Range, s.Routes[2].Range
+	s.SizeBytes[small.RangeId], s.SizeBytes[large.RangeId] = 1<<20, 4<<20
+	s.runUntilStable()
+	require.Zero(t, s.moveCount)
+
+	s.setLiveness(0, gossip.Lost)
+	s.runUntilStable()
+	assert.Equal(t, 1, s.moveCount)
+	assert.NotNil(t, small.FindReplica(s.getNodeID(3)))
+}

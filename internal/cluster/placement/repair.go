@@ -121,8 +121,10 @@ func (r *rangeModel) countDomains() int {
 // hold the range, only the ones whose domain has the fewest of its voters are suitable.
 func (m *model) chooseRepairTarget(r *rangeModel, source *nodeModel) *nodeModel {
 	canHold := (*nodeModel).canHold
-	if r.countLiveVoters() < m.getExpectedVoterCount(r) && !slices.ContainsFunc(m.servingNodes, func(node *nodeModel) bool { return node.canHold(r) }) {
-		canHold = (*nodeModel).canHoldWithRetiredSpace
+	for _, fallback := range []func(*nodeModel, *rangeModel) bool{(*nodeModel).canHoldWithRetiredSpace, (*nodeModel).canHoldMissingVoter} {
+		if r.countLiveVoters() < m.getExpectedVoterCount(r) && !slices.ContainsFunc(m.servingNodes, func(node *nodeModel) bool { return canHold(node, r) }) {
+			canHold = fallback
+		}
 	}
 	minVoterCount := len(r.voters)
 	for _, node := range m.servingNodes {
