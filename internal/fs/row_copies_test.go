@@ -17,6 +17,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/fsck"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
@@ -141,18 +142,38 @@ func TestDeletionEndsASnapshotOnlyIfItsHistoryDoesNotFit(t *testing.T) {
 	})
 }
 
-func TestSnapshotOutlastsADeletionOnFullDisks(t *testing.T) {
-	var readErr error
-	runWithInlineFiles(t, 1, func(t *testing.T, f *inlineFiles) {
-		client := f.NewClient()
-		snapshot, err := client.Hold(t.Context(), 0, math.MaxUint64)
-		require.NoError(t, err)
-		defer snapshot.Release()
+func TestCheckOutlastsADeletionOnFullDisks(t *testing.T) {
+	runWithInlineFiles(t, 2, func(t *testing.T, f *inlineFiles) {
+		checker, result := f.StartClient(), make(chan error, 1)
 		f.setFreeBytes(scaledReserveBytes * 3 / 4)
-		f.deleteFile(client, 0)
-		_, readErr = snapshot.Read(t.Context(), kvclient.ReadKey(f.inodes[0], schema.StatKey()))
+		f.Network.SetLatency(10*time.Millisecond, 0)
+		var report *fsck.Report
+		go func() {
+			var err error
+			report, err = fsck.Check(t.Context(), fsck.Config{KV: checker.KV})
+			result <- err
+		}()
+		for f.CountHolds(f.inodes[0]) == 0 {
+			require.Empty(t, result)
+			time.Sleep(time.Millisecond)
+		}
+		f.Network.Isolate(checker.Name)
+		f.deleteFile(f.NewClient(), 0)
+		require.Zero(t, f.CountHolds(f.inodes[0]))
+		f.Network.Heal()
+		require.NoError(t, <-result)
+		assert.Empty(t, report.Problems)
+		assert.EqualValues(t, 2, report.InodeCount)
 	})
-	knownbug.ExpectFailure(t, "T102", func() error { return readErr })
+}
+
+func TestTruncationSplitsAnExtentOnFullDisks(t *testing.T) {
+	var err error
+	runWithInlineFiles(t, 1, func(_ *testing.T, f *inlineFiles) {
+		f.setFreeBytes(scaledReserveBytes * 3 / 4)
+		err = f.truncateFile(0, inlineFileBytes-100)
+	})
+	knownbug.ExpectFailure(t, "T102", func() error { return err })
 }
 
 func TestChangeOnExhaustedDisksEndsASnapshotButNoListing(t *testing.T) {

@@ -6,14 +6,21 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"time"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// maxRangeConcurrency bounds the pages in memory, of up to 16 MiB each.
-const maxRangeConcurrency = 64
+const (
+	// maxRangeConcurrency bounds the pages in memory, of up to 16 MiB each.
+	maxRangeConcurrency = 64
+	// The delay before a new snapshot doubles from minRestartDelay. Up to maxRestartDelay, the sum exceeds
+	// the minute in which deletions return their space.
+	minRestartDelay, maxRestartDelay = time.Second, 64 * time.Second
+)
 
 // Config selects the cluster and the depth of a check.
 type Config struct {
@@ -56,13 +63,21 @@ func Check(ctx context.Context, config Config) (*Report, error) {
 	return runCheck(ctx, config, func(ctx context.Context, c *checker) error { return c.resolvePaths(ctx) })
 }
 
-// runCheck calls finish after the check, while the snapshot is still held.
-func runCheck(ctx context.Context, config Config, finish func(context.Context, *checker) error) (_ *Report, err error) {
-	defer func() {
-		if errors.Is(err, kvclient.ErrSnapshotExpired) {
-			err = fmt.Errorf("%w (a snapshot ends after a minute without contact, or when deletions need its space on a full node)", err)
+// runCheck repeats checkSnapshot if its snapshot expires. A full node ends a snapshot for a deletion, whose space the next one can use.
+func runCheck(ctx context.Context, config Config, finish func(context.Context, *checker) error) (*Report, error) {
+	for delay := minRestartDelay; ; delay *= 2 {
+		report, err := checkSnapshot(ctx, config, finish)
+		if !errors.Is(err, kvclient.ErrSnapshotExpired) {
+			return report, err
 		}
-	}()
+		if delay > maxRestartDelay || !clock.Sleep(ctx, delay) {
+			return report, fmt.Errorf("%w (a snapshot ends after a minute without contact, or when deletions need its space on a full node)", err)
+		}
+	}
+}
+
+// checkSnapshot calls finish after the check, while the snapshot is still held.
+func checkSnapshot(ctx context.Context, config Config, finish func(context.Context, *checker) error) (*Report, error) {
 	snapshot, err := config.KV.Hold(ctx, 0, math.MaxUint64)
 	if err != nil {
 		return nil, fmt.Errorf("take a snapshot: %w", err)
