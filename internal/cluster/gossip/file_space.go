@@ -128,10 +128,14 @@ func computeAvailableShares(nodes []*wire.NodeRecord) map[uint64]uint32 {
 
 // computeShortage returns the bytes by which the files on holders exceed the disks of nodes, in the best placement.
 func computeShortage(holders, nodes []*wire.NodeRecord, code *wire.ErasureCode) uint64 {
+	return computeExcessBytes(holders, nodes, ListUsableBytes(nodes), code)
+}
+
+// computeExcessBytes is computeShortage for nodes that may store usableBytes each.
+func computeExcessBytes(holders, nodes []*wire.NodeRecord, usableBytes []float64, code *wire.ErasureCode) uint64 {
 	if len(nodes) == 0 {
 		return 0
 	}
-	usableBytes := ListUsableBytes(nodes)
 	codedBytes, replicatedBytes := countFileBytes(holders, code)
 	codedExpansions := chooseRedundancy(nodes, code).computeExpansions(nodes, usableBytes)
 	var shortageBytes float64

@@ -59,7 +59,12 @@ func (d *Directory) listStorageNodes() (nodes, returningNodes []*wire.NodeRecord
 func (d *Directory) ComputeShortage(nodeID uint64) uint64 {
 	nodes, returningNodes := d.listStorageNodes()
 	remainingNodes := slices.DeleteFunc(append(nodes, returningNodes...), func(record *wire.NodeRecord) bool { return record.NodeId == nodeID })
-	return computeShortage(d.listHolders(), remainingNodes, d.config.Code)
+	holders := d.listHolders()
+	shortageBytes := computeShortage(holders, remainingNodes, d.config.Code)
+	if CanPlaceCode(remainingNodes, d.config.Code) {
+		return shortageBytes
+	}
+	return max(shortageBytes, computeCopyShortage(holders, remainingNodes, d.config.Code))
 }
 
 // GetSpace returns the space of the live nodes that are not decommissioned, which the caller must not modify.
@@ -72,6 +77,7 @@ func (d *Directory) GetSpace() *wire.SpaceResponse {
 	}
 	// A node that restarts keeps its part of the files, and must store its part of what is written meanwhile.
 	space := &wire.SpaceResponse{Files: ComputeFileSpace(holders, slices.Concat(returningNodes, nodes), d.config.Code), AvailableShares: computeAvailableShares(nodes)}
+	space.LacksSpaceForCopies = computeCopyShortage(holders, slices.Concat(returningNodes, nodes), d.config.Code) > 0
 	for _, indexes := range groupIndexes(nodes, getDiskID) {
 		space.CapacityBytes += nodes[indexes[0]].CapacityBytes
 		space.AvailableBytes += nodes[indexes[0]].AvailableBytes

@@ -2,8 +2,11 @@ package monitor
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // DescribeChunks returns one line about the redundancy of chunks.
@@ -45,6 +48,21 @@ func findSealedRanges(status *Status) []Problem {
 	if rangeCount == 0 {
 		return nil
 	}
+	if isRewriteBlocked(status) {
+		return []Problem{{"ranges_sealed", SeverityWarning, FormatCount(rangeCount, "coded range") + " waiting for the space to be rewritten as three copies",
+			"Too few nodes or failure domains remain for the erasure code. If this lasts for minutes, delete files, free space on the fullest disks, or add a node.", []string{}}}
+	}
 	return []Problem{{"ranges_sealed", SeverityWarning, FormatCount(rangeCount, "coded range") + " being rewritten as three copies",
 		"Too few nodes or failure domains remain for the erasure code, so large files will take about twice the space. Add a node to stop this.", []string{}}}
+}
+
+// isRewriteBlocked reports whether gossip.Directory.CanCopyChunks is false for any group.
+func isRewriteBlocked(status *Status) bool {
+	members := status.indexNodes()
+	lacksMargin := func(m node.MemberStatus) bool {
+		return m.IsLive() && m.CapacityBytes > 0 && m.AvailableBytes < gossip.GetCopyMarginBytes(m.CapacityBytes)
+	}
+	return status.LacksSpaceForCopies || slices.ContainsFunc(status.Ranges, func(r node.RangeStatus) bool {
+		return wire.GetSpace(uint64(r.FirstGroup)) == wire.SpaceReplicated && countVoters(r, members, lacksMargin) > 0
+	})
 }

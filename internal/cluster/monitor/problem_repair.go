@@ -18,6 +18,7 @@ func findUnderReplicatedRanges(status *Status) []Problem {
 	members := status.indexNodes()
 	targets := slices.DeleteFunc(slices.Clone(status.Nodes), func(m node.MemberStatus) bool { return !canReceiveReplica(m, 0) })
 	slices.SortFunc(targets, func(a, b node.MemberStatus) int { return cmp.Compare(b.AvailableBytes, a.AvailableBytes) })
+	lacksRewriteSpace := isRewriteBlocked(status)
 	var rangeCount, blockedCount, waitingCount int
 	for _, r := range status.Ranges {
 		if !r.IsUnderReplicated || r.Leader == 0 {
@@ -29,6 +30,9 @@ func findUnderReplicatedRanges(status *Status) []Problem {
 			continue
 		}
 		rangeCount++
+		if r.IsSealed && lacksRewriteSpace {
+			blockedCount++
+		}
 		// A range that already has its new member needs no further node, and no further space. A sealed one is rewritten instead.
 		if r.IsSealed || len(r.OutgoingVoters) > 0 || slices.ContainsFunc(r.Learners, func(learner node.ID) bool { return members[learner].IsLive() }) {
 			continue

@@ -251,7 +251,10 @@ func (i *instance) startBackgroundTasks(m *member) {
 		i.tasks.Go(func() { placement.RunCoordinator(i.lifetime, config) })
 	}
 	if !i.config.DisablesMaintenance {
-		config := maintenance.Config{KV: m.router, ScanMarks: m.store.ScanMarks, ListLedRanges: m.listLedRanges, Metrics: &m.maintenanceMetrics, Logger: i.config.Logger}
+		config := maintenance.Config{
+			KV: m.router, ScanMarks: m.store.ScanMarks, ListLedRanges: m.listLedRanges, CanCopyChunks: m.directory.CanCopyChunks,
+			Metrics: &m.maintenanceMetrics, Logger: i.config.Logger,
+		}
 		i.tasks.Go(func() { maintenance.Run(i.lifetime, config) })
 		i.tasks.Go(func() { i.payloads.RunScrub(i.lifetime, i.config.ScrubInterval) })
 	}

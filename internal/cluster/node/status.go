@@ -44,6 +44,8 @@ type Status struct {
 	UnavailableRangeCount int `json:"unavailable_range_count"`
 	// UnderReplicatedRangeCount counts the ranges with a voter that is not live, or too few voters.
 	UnderReplicatedRangeCount int `json:"under_replicated_range_count"`
+	// LacksSpaceForCopies is the field of wire.SpaceResponse.
+	LacksSpaceForCopies bool `json:"-"`
 	// SessionCount is the number of connected clients. It is nil while the system range is unavailable.
 	SessionCount *int64 `json:"session_count"`
 	// RepairDelaySeconds is the setting of the node that plans the repairs.
@@ -182,6 +184,7 @@ func (r *StatusReader) buildStatus(response *wire.ClusterStatusResponse, conditi
 		CapacityBytes:         response.Space.GetCapacityBytes(),
 		UsedBytes:             response.Space.GetUsedBytes(),
 		AvailableBytes:        response.Space.GetAvailableBytes(),
+		LacksSpaceForCopies:   response.Space.GetLacksSpaceForCopies(),
 		UnavailableRangeCount: countGaps(response.Routes),
 	}
 	sizeBytes, sessionCount := map[uint64]int64{}, int64(0)

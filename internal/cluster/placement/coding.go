@@ -39,10 +39,10 @@ const (
 
 // chooseCodingGoal starts only with enough serving nodes, and never stops for a node that is
 // drained or restarting. A lost failure domain is repaired within the others, as with three copies.
-func (m *model) chooseCodingGoal(members []gossip.Member) codingGoal {
+func (m *model) chooseCodingGoal(view View) codingGoal {
 	var servingNodes, retainedNodes []*wire.NodeRecord
 	survivorCount := 0
-	for _, member := range members {
+	for _, member := range view.Members {
 		if m.nodes[member.Record.NodeId].isServing() {
 			servingNodes = append(servingNodes, member.Record)
 		}
@@ -58,26 +58,11 @@ func (m *model) chooseCodingGoal(members []gossip.Member) codingGoal {
 		return keepCoding
 	case gossip.CanPlaceCode(servingNodes, m.coding.Code):
 		return startCoding
-	case (!gossip.CanPlaceCode(retainedNodes, m.coding.Code) || survivorCount < m.coding.Code.GetFragmentCount()) && m.hasSpaceForCopies():
+	case (!gossip.CanPlaceCode(retainedNodes, m.coding.Code) || survivorCount < m.coding.Code.GetFragmentCount()) && !view.LacksSpaceForCopies:
 		return stopCoding
 	default:
 		return keepCoding
 	}
-}
-
-// hasSpaceForCopies reports whether the serving nodes can store three copies in place of their fragments.
-// Otherwise the rewrite would fill the disks, and fail the writes of users.
-func (m *model) hasSpaceForCopies() bool {
-	var spareBytes int64
-	for _, node := range m.servingNodes {
-		spareBytes += node.availableBytes - reservedBytes
-	}
-	for _, r := range m.ranges {
-		if code := r.descriptor.Code; code != nil {
-			spareBytes -= r.sizeBytes * int64(gossip.ReplicaCount*int(code.DataFragmentCount)-r.countLiveVoters())
-		}
-	}
-	return spareBytes >= 0
 }
 
 func (m *model) getExpectedVoterCount(r *rangeModel) int {

@@ -67,25 +67,23 @@ func TestUnequalDrivesReceiveFragmentsByCapacity(t *testing.T) {
 
 func TestOnlyLossAndDecommissioningSeal(t *testing.T) {
 	for _, testCase := range []struct {
-		nodeCounts     []int
-		liveness       gossip.Liveness
-		mode           wire.NodeMode_Value
-		availableBytes uint64
-		seals          bool
+		nodeCounts []int
+		liveness   gossip.Liveness
+		mode       wire.NodeMode_Value
+		lacksSpace bool
+		seals      bool
 	}{
-		{[]int{2, 2, 2}, gossip.Unreachable, wire.NodeMode_SERVING, 1 << 40, false},
-		{[]int{2, 2, 2}, gossip.Live, wire.NodeMode_DRAINED, 1 << 40, false},
-		{[]int{2, 2, 2}, gossip.Lost, wire.NodeMode_SERVING, 1 << 40, true},
-		{[]int{2, 2, 2}, gossip.Lost, wire.NodeMode_SERVING, 50 << 30, false},
-		{[]int{2, 2, 2}, gossip.Live, wire.NodeMode_DECOMMISSIONED, 1 << 40, true},
-		{[]int{2, 4, 4}, gossip.Lost, wire.NodeMode_SERVING, 1 << 40, false},
-		{[]int{2, 4, 4}, gossip.Live, wire.NodeMode_DECOMMISSIONED, 1 << 40, true},
-		{[]int{3, 2, 2}, gossip.Live, wire.NodeMode_DECOMMISSIONED, 1 << 40, false},
+		{[]int{2, 2, 2}, gossip.Unreachable, wire.NodeMode_SERVING, false, false},
+		{[]int{2, 2, 2}, gossip.Live, wire.NodeMode_DRAINED, false, false},
+		{[]int{2, 2, 2}, gossip.Lost, wire.NodeMode_SERVING, false, true},
+		{[]int{2, 2, 2}, gossip.Lost, wire.NodeMode_SERVING, true, false},
+		{[]int{2, 2, 2}, gossip.Live, wire.NodeMode_DECOMMISSIONED, false, true},
+		{[]int{2, 4, 4}, gossip.Lost, wire.NodeMode_SERVING, false, false},
+		{[]int{2, 4, 4}, gossip.Live, wire.NodeMode_DECOMMISSIONED, false, true},
+		{[]int{3, 2, 2}, gossip.Live, wire.NodeMode_DECOMMISSIONED, false, false},
 	} {
 		s := newCodedSimulation(t, makeNamedDomains(testCase.nodeCounts...))
-		for _, member := range s.Members {
-			member.Record.AvailableBytes = testCase.availableBytes
-		}
+		s.LacksSpaceForCopies = testCase.lacksSpace
 		s.setLiveness(0, testCase.liveness)
 		s.Members[0].Record.Mode = &wire.NodeMode{Value: testCase.mode}
 		assert.Equal(t, testCase.seals, slices.ContainsFunc(Plan(s.View), func(a Assignment) bool { return a.Action.IsSealed }), fmt.Sprint(testCase))

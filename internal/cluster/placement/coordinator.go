@@ -121,6 +121,7 @@ func (c *coordinator) runRound(ctx context.Context) {
 	if hasUnderfilledNode(view.Members, view.Routes) {
 		c.growthEndTime = time.Now().Add(growthDuration)
 	}
+	view.LacksSpaceForCopies = c.Directory.GetSpace().LacksSpaceForCopies
 	view.ToleratesNoise = time.Now().After(c.growthEndTime)
 	maps.DeleteFunc(c.transferBackoffs, func(_ uint64, b backoff) bool { return time.Since(b.endTime) > maxTransferBackoff })
 	for nodeID, b := range c.transferBackoffs {

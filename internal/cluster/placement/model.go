@@ -192,7 +192,7 @@ func buildModel(view View) *model {
 		m.assignTolerances(s, view.ToleratesNoise)
 	}
 	m.assignUsableBytes(servingRecords)
-	m.codingGoal = m.chooseCodingGoal(view.Members)
+	m.codingGoal = m.chooseCodingGoal(view)
 	return m
 }
 

@@ -20,6 +20,8 @@ type View struct {
 	Routes    []*wire.Route
 	SizeBytes map[uint64]int64
 	Coding    Coding
+	// LacksSpaceForCopies keeps coded ranges from being sealed.
+	LacksSpaceForCopies bool
 	// ToleratesNoise accepts the imbalance of the data that hashing causes by chance.
 	ToleratesNoise bool
 	// RunningActions count as complete, and against the limits of their nodes.

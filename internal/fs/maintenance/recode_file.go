@@ -47,6 +47,9 @@ func (r *recoder) recodeWindow(ctx context.Context, inode uint64, offset int64, 
 			return err
 		}
 		spans := planEvacuation(inode, page.Extents, stripes)
+		if len(spans) > 0 && r.config.CanCopyChunks != nil && !r.config.CanCopyChunks(ctx, schema.GetDataGroup(inode, offset)) {
+			spans = nil // A later pass finds them again.
+		}
 		if err := r.store.RewriteSpans(ctx, inode, page, spans, sources); err != nil {
 			return err
 		}

@@ -30,6 +30,8 @@ type Config struct {
 	ScanMarks ScanMarksFunc
 	// ListLedRanges may be nil, which disables recoding.
 	ListLedRanges func() []LedRange
+	// CanCopyChunks reports whether the replicated group has space for a stripe from a sealed range. If it is nil, all have.
+	CanCopyChunks func(ctx context.Context, group uint64) bool
 	// Metrics and Logger may be nil.
 	Metrics *Metrics
 	Logger  *slog.Logger

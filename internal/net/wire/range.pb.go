@@ -622,8 +622,10 @@ type SpaceResponse struct {
 	// available_shares has, by node ID, the available millionths of each live node's capacity, and at least 1.
 	// It is empty unless one is below OverfillRatio times another.
 	AvailableShares map[uint64]uint32 `protobuf:"bytes,6,rep,name=available_shares,json=availableShares,proto3" json:"available_shares,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The coded chunks would not fit if they were rewritten: as three copies, if too few nodes remain for the code.
+	LacksSpaceForCopies bool `protobuf:"varint,7,opt,name=lacks_space_for_copies,json=lacksSpaceForCopies,proto3" json:"lacks_space_for_copies,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SpaceResponse) Reset() {
@@ -689,6 +691,13 @@ func (x *SpaceResponse) GetAvailableShares() map[uint64]uint32 {
 		return x.AvailableShares
 	}
 	return nil
+}
+
+func (x *SpaceResponse) GetLacksSpaceForCopies() bool {
+	if x != nil {
+		return x.LacksSpaceForCopies
+	}
+	return false
 }
 
 // FileSpace counts the bytes of files, each once whatever its redundancy.
@@ -896,14 +905,15 @@ const file_internal_net_wire_range_proto_rawDesc = "" +
 	"\x0eLocateResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.nereid.wire.RouteR\x06routes\x126\n" +
 	"\taddresses\x18\x02 \x03(\v2\x18.nereid.wire.NodeAddressR\taddresses\"\x0e\n" +
-	"\fSpaceRequest\"\xcc\x02\n" +
+	"\fSpaceRequest\"\x81\x03\n" +
 	"\rSpaceResponse\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x02 \x01(\x04R\tusedBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\x12,\n" +
 	"\x05files\x18\x05 \x01(\v2\x16.nereid.wire.FileSpaceR\x05files\x12Z\n" +
-	"\x10available_shares\x18\x06 \x03(\v2/.nereid.wire.SpaceResponse.AvailableSharesEntryR\x0favailableShares\x1aB\n" +
+	"\x10available_shares\x18\x06 \x03(\v2/.nereid.wire.SpaceResponse.AvailableSharesEntryR\x0favailableShares\x123\n" +
+	"\x16lacks_space_for_copies\x18\a \x01(\bR\x13lacksSpaceForCopies\x1aB\n" +
 	"\x14AvailableSharesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"z\n" +

@@ -209,6 +209,7 @@ func (m *SpaceResponse) CloneVT() *SpaceResponse {
 	r.UsedBytes = m.UsedBytes
 	r.AvailableBytes = m.AvailableBytes
 	r.Files = m.Files.CloneVT()
+	r.LacksSpaceForCopies = m.LacksSpaceForCopies
 	if rhs := m.AvailableShares; rhs != nil {
 		tmpContainer := make(map[uint64]uint32, len(rhs))
 		for k, v := range rhs {
@@ -768,6 +769,16 @@ func (m *SpaceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksSpaceForCopies {
+		i--
+		if m.LacksSpaceForCopies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.AvailableShares) > 0 {
 		for k := range m.AvailableShares {
 			v := m.AvailableShares[k]
@@ -1140,6 +1151,9 @@ func (m *SpaceResponse) SizeVT() (n int) {
 			mapEntrySize := 1 + 8 + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.LacksSpaceForCopies {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2408,6 +2422,26 @@ func (m *SpaceResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AvailableShares[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksSpaceForCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksSpaceForCopies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

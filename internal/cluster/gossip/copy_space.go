@@ -1,0 +1,46 @@
+package gossip
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/payload"
+)
+
+// stripeBytes is what a node rewrites at a time.
+const stripeBytes = 16 << 20
+
+// GetCopyMarginBytes returns the available space below which a node with capacityBytes receives no copy of a coded chunk.
+// Unless the disk is tiny, that is at least one stripe for the rewrite and one for users.
+func GetCopyMarginBytes(capacityBytes uint64) uint64 {
+	reserveBytes := payload.Usage{CapacityBytes: capacityBytes}.GetRowReserveBytes()
+	return max(stripeBytes, min(reserveBytes, 2*stripeBytes), reserveBytes/2)
+}
+
+// computeCopyShortage returns the bytes that nodes lack for three copies of the files on holders, and
+// for GetCopyMarginBytes on each disk. It is 0 if holders have no fragment to rewrite.
+func computeCopyShortage(holders, nodes []*wire.NodeRecord, code *wire.ErasureCode) uint64 {
+	if codedBytes, _ := countFileBytes(holders, code); codedBytes == 0 {
+		return 0
+	}
+	usableBytes := ListUsableBytes(nodes)
+	for _, indexes := range groupIndexes(nodes, getDiskID) {
+		for _, index := range indexes {
+			usableBytes[index] = max(1, usableBytes[index]-float64(GetCopyMarginBytes(nodes[index].CapacityBytes))/float64(len(indexes)))
+		}
+	}
+	return computeExcessBytes(holders, nodes, usableBytes, code)
+}
+
+// CanCopyChunks reports whether a stripe of coded chunks may now be rewritten into the replicated group.
+// Its fragments are freed only later, so the nodes of group can lack the space although all copies fit.
+func (d *Directory) CanCopyChunks(ctx context.Context, group uint64) bool {
+	return !d.GetSpace().LacksSpaceForCopies && !slices.ContainsFunc(d.FindRoute(group).GetRange().GetReplicas(), func(replica *wire.ReplicaDescriptor) bool {
+		usage, _ := d.FindReportedUsage(replica.NodeId)
+		marginBytes := GetCopyMarginBytes(usage.CapacityBytes)
+		// A report can omit the last second of the rewrite, so this always asks the node.
+		usage, isKnown := d.FindUsage(ctx, replica.NodeId, usage.CapacityBytes)
+		return isKnown && usage.AvailableBytes < marginBytes
+	})
+}
