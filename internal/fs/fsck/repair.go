@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/maintenance"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -31,7 +32,7 @@ type repairer struct {
 
 // Repair makes the tree consistent after ranges have lost entries. It removes the
 // entries of missing inodes, completes inodes that lack a key, breaks cycles, links nameless inodes
-// into /lost+found, and corrects counts and parents. It deletes no inode and no byte of one. Each repair is
+// into /lost+found, and corrects counts and parents. It deletes only unlinked inodes that no session has open. Each repair is
 // conditional on the values of the snapshot, so concurrent calls can only delay it.
 func Repair(ctx context.Context, client *kvclient.Client, onRepair func(description string)) error {
 	for range maxRepairPassCount {
@@ -92,7 +93,7 @@ func (r *repairer) repairInode(ctx context.Context, record *inodeRecord) error {
 	case record.number == schema.RootInode:
 		parent = schema.RootInode
 	case isNameless && record.linkCount <= 0 && record.hasOrphanRecord && record.subdirectoryCount == 0:
-		return nil
+		return r.resumeReclamation(ctx, record.number)
 	}
 	if !isNameless && record.linkCount == linkCount && (!record.isDirectory() || record.parent == parent) {
 		return nil
@@ -117,6 +118,16 @@ func (r *repairer) repairInode(ctx context.Context, record *inodeRecord) error {
 		operations = append(operations, setParent.WithConditions(kvclient.FieldEquals(schema.AccessFieldParent, int64(record.parent))))
 	}
 	return r.commitRepair(ctx, description, operations...)
+}
+
+// resumeReclamation repeats the decision on an orphan that every session has passed. A pinned one waits
+// for the release of its pin, which never comes if a recovery has lost the session.
+func (r *repairer) resumeReclamation(ctx context.Context, inode uint64) error {
+	orphan, err := r.config.KV.Get(ctx, inode, schema.OrphanKey())
+	if err != nil || orphan.GetField(schema.OrphanFieldIsPassed) != 1 {
+		return err
+	}
+	return kvclient.IgnoreConditionError(maintenance.NewReclaimer(r.config.KV).ReclaimOrphan(ctx, inode, orphan))
 }
 
 func buildEntry(directory uint64, name string, target *inodeRecord) []*wire.Operation {

@@ -183,3 +183,30 @@ func TestLostBytesAreReportedAtOnceAndOncePerFile(t *testing.T) {
 		require.Less(t, time.Since(startTime), time.Second)
 	})
 }
+
+func TestRepairFreesOnlyTheOrphansOfLostSessions(t *testing.T) {
+	runWithFixture(t, testcluster.Config{RunsMaintenance: true}, func(t *testing.T, f *fixture) {
+		const lostSessionID = 1
+		file, _, err := f.fileSystem.Create(t.Context(), superuser, fs.RootInode, "open", syscall.O_RDWR, 0o644)
+		require.NoError(t, err)
+		require.NoError(t, f.fileSystem.Unlink(t.Context(), superuser, fs.RootInode, "open"))
+		getValue := func(inode uint64, key []byte) *wire.Value {
+			value, err := f.kv.Get(t.Context(), inode, key)
+			require.NoError(t, err)
+			return value
+		}
+		f.cluster.WaitUntil("the open orphan is passed", func() bool {
+			return getValue(file.GetInode(), schema.OrphanKey()).GetField(schema.OrphanFieldIsPassed) == 1
+		})
+
+		// This is the state of a pinned orphan after a recovery has created the system range empty.
+		require.NoError(t, f.fileSystem.Unlink(t.Context(), superuser, fs.RootInode, "small"))
+		report := f.repairDamage(
+			kvclient.Put(f.small, schema.PinKey(lostSessionID), &wire.Value{}),
+			kvclient.Update(f.small, schema.OrphanKey(), kvclient.SetField(schema.OrphanFieldIsPassed, 1)).WithoutMark())
+		assert.Empty(t, report.Problems)
+		f.cluster.WaitUntil("the orphan of the lost session is deleted", func() bool { return getValue(f.small, schema.StatKey()) == nil })
+		assert.NotNil(t, getValue(file.GetInode(), schema.StatKey()))
+		require.NoError(t, file.Close(t.Context()))
+	})
+}
