@@ -23,6 +23,8 @@
 
 **Cost.** Small copies stall for up to 3.7 s while two mounts truncate their source, against 0.27 s before. A long copy into a mapped file takes up to three calls, each of which is atomic. A short one reads its source twice, and a signal can end it with `EINTR` and no effect, as on a local filesystem.
 
-**What remains.** A long copy into a file without pages keeps its full count, because nearly all such files are never mapped. If another process makes the file's first page fault during it, the second attempt applies, and a fault between the reply and the discard can lose its store. Delaying that fault does not help: `truncate_inode_pages_range` waits for the lock of its page, and after the reply either of them can get that first. An AIO write at the very offset of its own thread's copy is still taken for it if it has waited behind 128 other requests while the source has changed. `fuse_send_write` then fills both requests alike.
+**What remains.** A long copy into a file without pages keeps its full count, because nearly all such files are never mapped. If another process makes the file's first page fault during it, the second attempt applies, and a fault between the reply and the discard can lose its store. Delaying that fault does not help: `truncate_inode_pages_range` waits for the lock of its page, and after the reply either of them can get that first. A build that shortened every such copy into a file that is open with `O_RDWR` passed the expected failure. It was not kept: copies into files that nobody maps would take three commits instead of one, and a program that does not loop would lose their rest.
+
+**An AIO write behind 128 others** at the very offset of its own thread's copy was still taken for it if the source had changed. `fuse_send_write` fills both requests alike, so no reply can be right for both. Such a request now gives `EINVAL` without effect, if it has `O_DIRECT` and its process has mapped an AIO context or a ring. A ring with `IORING_SETUP_NO_MMAP` is not recognized. `TestAsynchronousWriteIsNotReplacedByTheCopyOfAChangedSource` fails without that.
 
 **Tests.** `TestCopyRangeKeepsStoresToItsFirstAndLastPage`, `TestInterruptedCopyKeepsStores`, `TestCopyKeepsTheFirstStoreToAFile`, `TestInterruptedCopyOfWholePagesKeepsStoresBeyondItsShortCount`, `TestAsynchronousWriteOfTheSameThreadIsNotTakenForItsCopy`, `TestCopyFromTruncatedSourceChangesOnlyTheBytesThatItCounts`, and the expected failure `TestLongCopyKeepsTheFirstStoreToAFile`. `TestCopyRangeIntoMappedFileIsAtomic` required one call, and now checks each of the three.

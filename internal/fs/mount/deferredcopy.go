@@ -127,6 +127,10 @@ func (w *directWrite) precedesCopy(ctx context.Context, deferred *deferredCopy, 
 	}
 	// A request that has waited for a background slot gets its ID later (flush_bg_queue), so only its data can tell.
 	isEqual, version, err := w.compareWithSource(ctx, deferred, source)
+	if err == nil && !isEqual && version != deferred.sourceVersion && caller.MayUseAsynchronousIO(w.request.ThreadID) {
+		// After this error, programs copy with read and write.
+		err = fmt.Errorf("a request to offset %d is either an asynchronous write or a copy whose source has changed: %w", w.request.Offset, syscall.EINVAL)
+	}
 	return !isEqual && version == deferred.sourceVersion, err
 }
 

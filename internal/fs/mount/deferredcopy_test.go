@@ -205,6 +205,24 @@ func TestAsynchronousWriteOfTheSameThreadIsNotTakenForItsCopy(t *testing.T) {
 	}
 }
 
+// The data of the write could also be what the kernel has read from the source for the copy.
+func TestAsynchronousWriteIsNotReplacedByTheCopyOfAChangedSource(t *testing.T) {
+	c := prepareCopy(t)
+	_, destroyContext := createAIOContext(t)
+	defer destroyContext()
+	writer, _, err := c.remote.OpenPath(t.Context(), fs.Credentials{}, "/file.source", unix.O_WRONLY, 0)
+	require.NoError(t, err)
+	c.beforeWrite.Store(new(func(input *fuse.WriteIn) {
+		assert.NoError(t, writer.Write(t.Context(), fs.Credentials{}, bytes.NewReader([]byte("!")), int64(len("source")), 1))
+		asynchronousInput := *input
+		asynchronousInput.Size, asynchronousInput.Flags = uint32(len("AIO")), input.Flags|unix.O_DIRECT
+		_, status := c.RawFileSystem.Write(nil, &asynchronousInput, []byte("AIO"))
+		assert.Equal(t, fuse.EINVAL, status)
+	}))
+	assert.Equal(t, len("source"), c.runCopy(t, func() {}))
+	requireContent(t, c.path, []byte("\x00source\x00"))
+}
+
 func TestUninspectableCopyIntoMappedPageNeverMixesVersions(t *testing.T) {
 	for _, isOverwritten := range []bool{false, true} {
 		c := prepareCopy(t)
