@@ -180,3 +180,20 @@ func TestSpliceOfDirtyPageWithoutBarrierIsNotStale(t *testing.T) {
 		return nil
 	})
 }
+
+// The kernel writes no dirty page back before a stat.
+func TestBlockCountIncludesStoresToAHole(t *testing.T) {
+	requireWritableMappings(t)
+	file := startRemoteFile(t)
+	descriptor, mapping := mapForWriting(t, file.path, mebibyte)
+	require.NoError(t, unix.Ftruncate(descriptor, mebibyte))
+	copyInKernel(t, mapping[:1], []byte("!"))
+	blockCount := getStatus(t, file.path).Blocks
+	require.NoError(t, unix.Fsync(descriptor))
+	knownbug.ExpectIntermittentFailure(t, "T165", func() error {
+		if blockCount == 0 {
+			return errors.New("st_blocks is 0 after a store")
+		}
+		return nil
+	})
+}

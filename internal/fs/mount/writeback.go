@@ -83,9 +83,19 @@ func (c *kernelCache) mayHaveDirtyPages() bool {
 }
 
 // startWriteback queues the dirty pages in large requests. An invalidation would write each in a commit of its own.
-func (c nodeCache) startWriteback() {
+func (c nodeCache) startWriteback() { c.syncFileRange(unix.SYNC_FILE_RANGE_WRITE) }
+
+// commitStores writes back the dirty pages of all nodes of state. It drops none, and takes no inode lock.
+func (s *server) commitStores(state *inodeState) {
+	for _, target := range state.listDirtyNodes() {
+		s.getCache(target).syncFileRange(unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	}
+	state.waitForCommits()
+}
+
+func (c nodeCache) syncFileRange(flags int) {
 	c.callOwnMount(&ownCall{}, unix.O_RDONLY, func(descriptor int) error {
-		return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+		return unix.SyncFileRange(descriptor, 0, 0, flags)
 	})
 }
 

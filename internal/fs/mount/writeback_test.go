@@ -104,3 +104,16 @@ func TestUnlockWritesBackStoresAfterLazyUnmount(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "new", string(data))
 }
+
+// The kernel writes dirty pages back before a read, but not before SEEK_DATA.
+func TestSeekFindsStoresToAHole(t *testing.T) {
+	requireWritableMappings(t)
+	file := startRemoteFile(t)
+	descriptor, mapping := mapForWriting(t, file.path, mebibyte)
+	require.NoError(t, unix.Ftruncate(descriptor, mebibyte))
+	copyInKernel(t, mapping[:1], []byte("!"))
+	offset, err := unix.Seek(descriptor, 0, unix.SEEK_DATA)
+	require.NoError(t, unix.Fsync(descriptor))
+	require.NoError(t, err)
+	require.Zero(t, offset)
+}
