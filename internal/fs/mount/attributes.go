@@ -186,6 +186,9 @@ func fillAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {
 		target.directoryAttributes.Store(attributes)
 	}
 	encodeAttributes(out, target, attributes)
+	if out.Blocks == 0 && out.Size > 0 && target.isRegular && target.cache.mayHaveDirtyPages() {
+		out.Blocks = 1 // tar takes a file without blocks for one hole, and does not call SEEK_DATA.
+	}
 }
 
 func encodeAttributes(out *fuse.Attr, target *node, attributes *fs.Attributes) {

@@ -182,13 +182,14 @@ func TestSpliceOfDirtyPageWithoutBarrierIsNotStale(t *testing.T) {
 }
 
 // The kernel writes no dirty page back before a stat.
-func TestBlockCountIncludesStoresToAHole(t *testing.T) {
+func TestBlockCountOfAnotherLinkIncludesStoresToAHole(t *testing.T) {
 	requireWritableMappings(t)
 	file := startRemoteFile(t)
 	descriptor, mapping := mapForWriting(t, file.path, mebibyte)
 	require.NoError(t, unix.Ftruncate(descriptor, mebibyte))
 	copyInKernel(t, mapping[:1], []byte("!"))
-	blockCount := getStatus(t, file.path).Blocks
+	require.NoError(t, os.Link(file.path, file.path+".link"))
+	blockCount := getStatus(t, file.path+".link").Blocks
 	require.NoError(t, unix.Fsync(descriptor))
 	knownbug.ExpectIntermittentFailure(t, "T165", func() error {
 		if blockCount == 0 {

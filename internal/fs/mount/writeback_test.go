@@ -112,8 +112,10 @@ func TestSeekFindsStoresToAHole(t *testing.T) {
 	descriptor, mapping := mapForWriting(t, file.path, mebibyte)
 	require.NoError(t, unix.Ftruncate(descriptor, mebibyte))
 	copyInKernel(t, mapping[:1], []byte("!"))
+	blockCount := getStatus(t, file.path).Blocks
 	offset, err := unix.Seek(descriptor, 0, unix.SEEK_DATA)
 	require.NoError(t, unix.Fsync(descriptor))
 	require.NoError(t, err)
 	require.Zero(t, offset)
+	require.NotZero(t, blockCount)
 }
