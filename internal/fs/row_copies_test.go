@@ -143,7 +143,8 @@ func TestDeletionEndsASnapshotOnlyIfItsHistoryDoesNotFit(t *testing.T) {
 }
 
 func TestCheckOutlastsADeletionOnFullDisks(t *testing.T) {
-	runWithInlineFiles(t, 2, func(t *testing.T, f *inlineFiles) {
+	const fileCount = 640 // Their check takes 40 round trips.
+	runWithInlineFiles(t, fileCount, func(t *testing.T, f *inlineFiles) {
 		checker, result := f.StartClient(), make(chan error, 1)
 		f.setFreeBytes(scaledReserveBytes * 3 / 4)
 		f.Network.SetLatency(10*time.Millisecond, 0)
@@ -157,13 +158,15 @@ func TestCheckOutlastsADeletionOnFullDisks(t *testing.T) {
 			require.Empty(t, result)
 			time.Sleep(time.Millisecond)
 		}
+		time.Sleep(600 * time.Millisecond) // The acquisition ends, so that no retry takes the hold again.
+		require.Empty(t, result)
 		f.Network.Isolate(checker.Name)
 		f.deleteFile(f.NewClient(), 0)
 		require.Zero(t, f.CountHolds(f.inodes[0]))
 		f.Network.Heal()
 		require.NoError(t, <-result)
 		assert.Empty(t, report.Problems)
-		assert.EqualValues(t, 2, report.InodeCount)
+		assert.EqualValues(t, fileCount, report.InodeCount)
 	})
 }
 
