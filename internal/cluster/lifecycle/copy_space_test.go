@@ -43,6 +43,7 @@ func TestOneLargeDiskDoesNotStartTheRewriteAsCopies(t *testing.T) {
 		f.CrashNode(5)
 		time.Sleep(40 * time.Second)
 		require.False(f.t, f.hasSealedRange())
+		require.Equal(f.t, 1, f.countCodedRanges())
 		require.EqualValues(f.t, len(files), f.GetStatus().Chunks.DegradedCount)
 	})
 }

@@ -69,14 +69,19 @@ func checkReturnOfFullNodes(t *testing.T, availableBytes int64) {
 	})
 }
 
-// checkReturnOfLostNodes declares three nodes lost, restarts them, and waits until files are readable.
+// checkReturnOfLostNodes is checkReturnOfNodes for three nodes that all return.
 func checkReturnOfLostNodes(t *testing.T, f *fixture, files []*chunkFile, prepareRestart func(index int)) {
 	time.Sleep(10 * time.Second)
 	lostIndexes := slices.DeleteFunc(f.ListReplicaNodes(wire.FirstCodedGroup), func(index int) bool { return index == f.ListReplicaNodes(fs.RootInode)[0] })[:3]
+	checkReturnOfNodes(t, f, files, lostIndexes, lostIndexes, prepareRestart)
+}
+
+// checkReturnOfNodes declares lostIndexes lost, restarts returningIndexes, and waits until files are readable.
+func checkReturnOfNodes(t *testing.T, f *fixture, files []*chunkFile, lostIndexes, returningIndexes []int, prepareRestart func(index int)) {
 	f.CrashNode(lostIndexes...)
 	f.recoverInSteps(lostIndexes...)
 	f.WaitUntil("every chunk is unreadable", func() bool { return int(f.GetStatus().Chunks.UnreadableCount) == len(files) })
-	for _, index := range lostIndexes {
+	for _, index := range returningIndexes {
 		prepareRestart(index)
 		f.RestartNode(index)
 	}
@@ -98,17 +103,25 @@ func (d emptyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: totalBytes}, nil
 }
 
-// The metadata range is too large for a new replica.
+// The only node that returns was a voter of a metadata range that is too large for a new replica.
 func TestReturningNodesRestoreChunksWhileTheirFormerIDsAreVoters(t *testing.T) {
-	runAfterReturnToSmallDisks(t, 170, func(*fixture) {})
+	runOnSmallDisks(t, 170, func(f *fixture, files []*chunkFile) {
+		time.Sleep(10 * time.Second)
+		voterIndexes := f.ListReplicaNodes(fs.RootInode)
+		otherIndexes := slices.DeleteFunc(f.ListReplicaNodes(wire.FirstCodedGroup), func(index int) bool { return slices.Contains(voterIndexes, index) })
+		checkReturnOfNodes(f.t, f, files, slices.Concat(voterIndexes[:1], otherIndexes[:2]), voterIndexes[:1], func(int) {})
+	})
 }
 
 func TestNearlyFullNodesRegainTheirMetadataReplicas(t *testing.T) {
-	runAfterReturnToSmallDisks(t, 0, (*fixture).waitUntilReplicated)
+	runOnSmallDisks(t, 0, func(f *fixture, files []*chunkFile) {
+		checkReturnOfLostNodes(f.t, f, files, func(int) {})
+		f.waitUntilReplicated()
+	})
 }
 
-// runAfterReturnToSmallDisks calls test after checkReturnOfLostNodes. Both stores fit on each disk, but no node has 16 MiB available.
-func runAfterReturnToSmallDisks(t *testing.T, inlineFileCount int, test func(*fixture)) {
+// runOnSmallDisks calls test with coded files. Two stores fit on each disk, but no node has 16 MiB available.
+func runOnSmallDisks(t *testing.T, inlineFileCount int, test func(*fixture, []*chunkFile)) {
 	const inlineFileBytes = 30_000
 	var totalBytes atomic.Uint64
 	totalBytes.Store(payloadDiskBytes)
@@ -127,7 +140,6 @@ func runAfterReturnToSmallDisks(t *testing.T, inlineFileCount int, test func(*fi
 			require.NoError(t, file.Close(t.Context()))
 		}
 		totalBytes.Store(16 << 20)
-		checkReturnOfLostNodes(t, f, files, func(int) {})
-		test(f)
+		test(f, files)
 	})
 }
