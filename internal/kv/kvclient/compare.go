@@ -76,8 +76,8 @@ func (s *Snapshot) fetchChecksum(ctx context.Context, request *wire.RangeRequest
 // replicaAttemptLimit gives a replica about two seconds to apply what its leader has.
 const replicaAttemptLimit = 60
 
-// compareRange adds the nodes that stay unreachable to unreachableNodes, and does not retry for
-// those that are already in it. A dead node would otherwise delay every range.
+// compareRange adds to unreachableNodes the nodes on which no attempt reaches a replica, and does not retry that
+// failure for those that are already in it. A dead node or a replaced disk would otherwise delay every range.
 func (s *Snapshot) compareRange(
 	ctx context.Context, request *wire.RangeRequest, expected *wire.RangeResponse, unreachableNodes *sync.Map,
 ) ([]ReplicaDifference, error) {
@@ -92,6 +92,7 @@ func (s *Snapshot) compareRange(
 			return nil, err
 		}
 		var failures []ReplicaDifference
+		var unreachedNodeIDs []uint64
 		for _, replica := range route.Range.Replicas {
 			if checkedNodes[replica.NodeId] || replica.Role == wire.ReplicaDescriptor_LEARNER {
 				continue
@@ -105,6 +106,9 @@ func (s *Snapshot) compareRange(
 			}
 			if difference.Err = err; err != nil {
 				failures = append(failures, difference)
+				if isReplicaUnreachable(response.GetError(), err) {
+					unreachedNodeIDs = append(unreachedNodeIDs, replica.NodeId)
+				}
 				continue
 			}
 			checkedNodes[replica.NodeId] = true
@@ -113,15 +117,20 @@ func (s *Snapshot) compareRange(
 			}
 		}
 		hasNewFailure := slices.ContainsFunc(failures, func(failure ReplicaDifference) bool {
-			isUnreachable, _ := unreachableNodes.Load(failure.NodeID)
-			return isUnreachable != true
+			_, wasUnreachable := unreachableNodes.Load(failure.NodeID)
+			return !wasUnreachable || !slices.Contains(unreachedNodeIDs, failure.NodeID)
 		})
 		if !hasNewFailure || retry.attemptCount == replicaAttemptLimit {
-			for _, failure := range failures {
-				unreachableNodes.Store(failure.NodeID, errors.Is(failure.Err, rpc.ErrNotSent))
+			for _, nodeID := range unreachedNodeIDs {
+				unreachableNodes.Store(nodeID, true)
 			}
 			return append(differences, failures...), nil
 		}
 		retry.record(s.client.refreshRoute(ctx, request.Group))
 	}
+}
+
+// isReplicaUnreachable reports whether a failed attempt was not sent, or its node has no replica of the range.
+func isReplicaUnreachable(refusal *wire.RangeError, err error) bool {
+	return errors.Is(err, rpc.ErrNotSent) || refusal.GetCode() == wire.RangeError_MISROUTED && refusal.GetRoute() == nil
 }

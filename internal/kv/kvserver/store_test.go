@@ -376,6 +376,26 @@ func TestCompareReplicasFindsDivergentRow(t *testing.T) {
 	})
 }
 
+func TestCompareReplicasWaitsOnceForAReplacedDisk(t *testing.T) {
+	const rangeCount = 16
+	runCluster(t, testcluster.Config{}, rangeCount, func(t *testing.T, cluster *testcluster.Cluster) {
+		cluster.CrashNode(1)
+		cluster.WipeDisk(1)
+		cluster.RestartNode(1)
+		snapshot, err := cluster.NewClient().Hold(t.Context(), getGroup(0), getGroup(rangeCount-1))
+		require.NoError(t, err)
+
+		startTime := time.Now()
+		differences, err := snapshot.CompareReplicas(t.Context(), 1)
+		require.NoError(t, err)
+		require.Len(t, differences, rangeCount)
+		for _, difference := range differences {
+			require.ErrorContains(t, difference.Err, "node has no replica of the range")
+		}
+		require.Less(t, time.Since(startTime), 10*time.Second, "virtual time; the retries for one range take about 2 s")
+	})
+}
+
 func TestCompareReplicasFailsInAnOutage(t *testing.T) {
 	runCluster(t, testcluster.Config{}, 1, func(t *testing.T, cluster *testcluster.Cluster) {
 		snapshot, err := cluster.NewClient().Hold(t.Context(), 0, math.MaxUint64)

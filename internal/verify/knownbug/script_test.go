@@ -36,6 +36,7 @@ var fixedBugIDs = map[string]string{
 	"rewritten_rows_overrun_reserve TRIGGER=truncate": "K32",
 	"slow_reader_fails_appends":                       "T139",
 	"starved_readers_delay_expiry":                    "T164",
+	"fsck_waits_for_replaced_disk":                    "T216",
 	"sidecar_copy_refused":                            "T85",
 	"delay_fails_first_write":                         "K34",
 	"full_nodes_hand_over_nothing":                    "T64",
