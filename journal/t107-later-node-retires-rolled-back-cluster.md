@@ -15,6 +15,6 @@ Found by an independent test of the operator's procedures. Open: its fix was und
 
 **Invariant.** A node that learns of a state which its disk has lost, and that has not published a restore, gives up its ID durably, whoever tells it. Only a published restore excludes other nodes.
 
-The first node of a rolled-back cluster receives the same messages as a single rolled-back node whose peers are down. Keeping its store needs a durable state without votes, and one decision for both histories that no start order changes. That was not built. The attempt was undone because it lost acknowledged writes, whereas this bug needs an omitted step of the manual and only renames the stores. `docs/operations.md` says how to reinstate them, which restored a write from after the rollback in one run of each trigger with real processes. `node recover` deleted them ([T160](t160-recovery-deletes-retired-stores.md)), and so could the nodes ([T146](t146-retired-stores-deleted.md)).
+The first node of a rolled-back cluster receives the same messages as a single rolled-back node whose peers are down. Keeping its store needs a durable state without votes, and one decision for both histories that no start order changes. That was not built. The attempt was undone because it lost acknowledged writes, whereas this bug needs an omitted step of the manual and only renames the stores. `docs/operations.md` says how to reinstate them, which restored a write from after the rollback in one run of each trigger with real processes. `node recover` deleted them ([T160](t160-recovery-deletes-retired-stores.md)), and so could the nodes ([T146](t146-retired-stores-deleted.md)). [T195](t195-diverged-stores-deleted.md) and [T196](t196-routes-delete-rolled-back-replicas.md) close further paths of deletion, and list those that remain.
 
 **Tests.** `TestLaterNodeLeavesARolledBackClusterIntact`, an expected failure, and `TestReinstatedStoresOfARolledBackClusterKeepTheirWrites` in `internal/cluster/node`.
