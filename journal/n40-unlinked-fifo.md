@@ -10,7 +10,7 @@ That left `ESTALE` for a change or a reopening. So a mount now keeps a FIFO's in
 
 **Cost.** A pin for each cached FIFO. One that another mount unlinks stays, without bytes, until this kernel drops the name.
 
-**What remains.** `O_PATH` of any other file (`TestPathDescriptorKeepsItsInode`). `do_dentry_open` returns before it calls the filesystem, so an open node equals a cached one. Pinning those would keep the space of every deleted file that any mount has looked up.
+**What remains.** `O_PATH` of any other file (`TestPathDescriptorKeepsItsInode`). `do_dentry_open` returns before it calls the filesystem, so an open node equals a cached one. Pinning those would keep the space of every deleted file that any mount has looked up. An independent test showed the same for the source of a bind mount. The mount tables show those, so a fix for them is left to try.
 
 **A related bug**: a mount that is paused after a CREATE can lose the file before the kernel's permission check. `ESTALE` made the kernel repeat the open, so that one `O_CREAT|O_EXCL` created its file twice. That check now gives `EIO`.
 

@@ -10,7 +10,7 @@ Next, the half of the ring before an entry counted as earlier. An independent te
 
 A registered file has no position in `/proc`, and nothing orders two rings, so a completed entry still hid a write on the former, and failed one in the latter (T143). Each open file now records which entries have matched a write at which offset (`caller/ringhistory.go`), and an entry explains only one (`TestRingWriteToRegisteredFileIsNotHiddenByCompletedEntry`, `TestRingWriteWithOffsetSucceedsAfterEntryInOtherRing`).
 
-**What remains.** A reused vector on a registered file. Its entry equals that of a write to a registered socket, and `fdinfo` lists those files only while the ring's lock is free. `TestRingWriteToRegisteredFileIsNotHiddenByReusedVector` is the expected failure. The order is wrong for a program that does not fill its entries circularly.
+**What remains.** A reused vector on a registered file. Its entry equals that of a write to a registered socket, and `fdinfo` lists those files only while the ring's lock is free. `TestRingWriteToRegisteredFileIsNotHiddenByReusedVector` is the expected failure. Each completed entry of any registered file with the same offset and bytes still hides one write on such a file, as the rings of an earlier test case did in 2 of 20 runs. The order is wrong for a program that does not fill its entries circularly.
 
 **Cost.** While such an entry stays in the ring, another asynchronous call at that position can give `EOPNOTSUPP`.
 

@@ -256,25 +256,30 @@ func prepareRingWrites(t *testing.T, isRegistered bool) (descriptor int, attempt
 
 func TestRingWriteToRegisteredFileIsNotHiddenByCompletedEntry(t *testing.T) {
 	for ringIndex := range 2 {
-		descriptor, attemptWrite := prepareRingWrites(t, true)
-		require.True(t, attemptWrite(ringIndex, "early", 0))
-		require.True(t, attemptWrite(0, "first", -1))
-		expected := "first56789"
-		if attemptWrite(0, "later", -1) {
-			expected = "firstlater"
-		}
-		require.Equal(t, expected, string(readAt(t, descriptor, 10, 0)))
+		// Each subtest closes its rings, whose entries would fit the writes of the next.
+		t.Run(fmt.Sprint(ringIndex), func(t *testing.T) {
+			descriptor, attemptWrite := prepareRingWrites(t, true)
+			require.True(t, attemptWrite(ringIndex, "early", 0))
+			require.True(t, attemptWrite(0, "first", -1))
+			expected := "first56789"
+			if attemptWrite(0, "later", -1) {
+				expected = "firstlater"
+			}
+			require.Equal(t, expected, string(readAt(t, descriptor, 10, 0)))
+		})
 	}
 }
 
 func TestRingWriteWithOffsetSucceedsAfterEntryInOtherRing(t *testing.T) {
 	for _, isRegistered := range []bool{false, true} {
-		descriptor, attemptWrite := prepareRingWrites(t, isRegistered)
-		attemptWrite(1, "early", -1)
-		for _, data := range []string{"first", "later"} {
-			require.True(t, attemptWrite(0, data, 0))
-			require.Equal(t, data+"56789", string(readAt(t, descriptor, 10, 0)))
-		}
+		t.Run(fmt.Sprint(isRegistered), func(t *testing.T) {
+			descriptor, attemptWrite := prepareRingWrites(t, isRegistered)
+			attemptWrite(1, "early", -1)
+			for _, data := range []string{"first", "later"} {
+				require.True(t, attemptWrite(0, data, 0))
+				require.Equal(t, data+"56789", string(readAt(t, descriptor, 10, 0)))
+			}
+		})
 	}
 }
 
