@@ -19,8 +19,10 @@ Three real nodes and two mounts served 16 threads that wrote and read files of 1
 | 100 kB/s | 50 | 11 | 1.5 | 0.07 |
 | 200 kB/s | not run | | 14.6 | 0.09 |
 
+In the run at 100 kB/s, the node recognized its slow link only after 17 s, so the fix does not explain the short first calls.
+
 **Cost.** Each node makes up to six small calls a second, also while idle. From a round trip of 50 ms, it sends and receives up to 20 kB/s of padding.
 
 **What remains.** The calls in progress still wait for the detection and the transfer. By reasoning, a link that passes the padded probe, and is slow only under a leader's load, gets its ranges back after 30 s and gives them up again. `status` does not report the state; the log and `nereid_link_slow` do.
 
-**Tests.** `TestLeaderWithASlowLinkStallsNoWrite` fails without the fix, and also requires 90 s without oscillation. `TestOverloadOfAllNodesMovesNoLeadership` and `slow_link_test.go` check the limits. `TestIdleRangesSendAndWriteNothing` now counts the probes separately. `TestLinkThatBecomesSlowStallsNoWrite` is the expected failure of the first calls.
+**Tests.** `TestLeaderWithASlowLinkStallsNoWrite` fails without the fix, and also requires 90 s without oscillation. `TestOverloadOfAllNodesMovesNoLeadership` and `slow_link_test.go` check the limits. `TestIdleRangesSendAndWriteNothing` now counts the probes separately. `TestLinkThatBecomesSlowStallsNoWrite` is the expected failure of the first calls. No test fails without the longer wait of a transfer.

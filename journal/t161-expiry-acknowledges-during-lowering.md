@@ -10,4 +10,6 @@
 
 **Tests.** `TestIncompleteExpiryAcknowledgesNoChange` fails without the fix. `TestNoChangeIsAcknowledgedByExpiryDuringALowering` checks the mount's answer.
 
-A first version of the former ran a cluster at a delay of 1.1 s, with a cache that ignored every expiry. The append returned too early in 2 of about 1,000 runs, and never with instrumentation. Either that mock skipped a refresh, or the leader stopped waiting for it, which is what remains of T82.
+A first version of the former ran a cluster at a delay of 1.1 s, with a cache that ignored every expiry. The append returned too early in 2 of about 1,000 runs, and never with instrumentation. The test was rebuilt from its log, and the mock was wrong. It skipped a refresh that ended after an expiry, and still reported success; the mount's refresh does not. Of 2,105 appends, 14 found it stale, each after such a skip. With a mock that always refreshes, none of 621 did.
+
+One suspicion remains from reading, and was not run. A leader confirms its leadership before it looks at a subscriber's expiry, and not afterwards. If it is paused in between together with the writer, the subscriber can renew at the successor, and the write can return during a slow refresh.
