@@ -10,6 +10,6 @@ A node also keeps its pages after its own writeback: the commit returns the vers
 
 **Cost.** Each read of 256 bytes or more opens the caller's `maps` for one `PROCMAP_QUERY`. A read into a shared mapping makes two more system calls per page. Shorter reads, and all reads before Linux 6.11, are checked only while this mount has supplied a page that can become dirty.
 
-**What remains.** The mount cannot find the buffer of an AIO or io_uring read or of an uninspectable caller, and takes no part in an `O_DIRECT` read of another filesystem. Those can still lose bytes if anything else drops the pages during the read: another change of the file, or an `mmap`. The latter sends no request, so the mount can neither delay nor notice it.
+**What remains.** The mount cannot find the buffer of an AIO or io_uring read or of an uninspectable caller, and takes no part in an `O_DIRECT` read of another filesystem. Those can still lose bytes if anything else drops the pages during the read: another change of the file, or an `mmap`. The latter sends no request, so the mount can neither delay nor notice it. For the read of another filesystem, no fix is possible with direct I/O: `invalidate_complete_folio2` ignores the references to a page, and the mount learns of neither the pin nor the end of that read.
 
 **Tests.** `TestReadIntoMappingSurvivesTheDropOfItsPages`, `TestOwnWritebackDropsNoPage`, `TestConcurrentCallsLoseNoBytes`.

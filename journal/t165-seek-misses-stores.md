@@ -4,10 +4,12 @@
 
 **Cause.** The kernel writes dirty pages back before a direct read, but not before `SEEK_DATA` or `stat`. The mount answered both from the committed extents.
 
-**Fix** (`writeback.go`). `SEEK_DATA` and `SEEK_HOLE` first write back the dirty pages of all names of the file. A name that may have dirty pages has at least one block, so that `tar` seeks.
+**Fix** (`writeback.go`). `SEEK_DATA` and `SEEK_HOLE` report no hole while any name of the file may have dirty pages. A name that may have dirty pages has at least one block, so that `tar` seeks.
 
-**Cost.** One call of the mount on itself for each such seek in a file that may be dirty, and its commits. It was not timed. The commit changes the times, so `tar` can report that the file has changed.
+The first version wrote those pages back instead. An independent test found that this [broke a write lease](t91-own-open-breaks-file-lease.md), and slowed `cp` while another process stored.
 
-**What remains.** `st_blocks` is still too low, and can be 0 for another link of the file. No fix was tried. Older kernels, such as 6.12, end a writeback before its request, so the seek can precede the commit.
+**Cost.** A copy of such a file also reads its holes. That was not timed.
+
+**What remains.** `st_blocks` is still too low, and can be 0 for another link of the file. No fix was tried.
 
 **Tests.** `TestSeekFindsStoresToAHole`, and the expected failure `TestBlockCountOfAnotherLinkIncludesStoresToAHole`.

@@ -201,8 +201,7 @@ func (s *server) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOu
 		return fuse.Status(syscall.ENXIO)
 	}
 	return s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
-		s.commitStores(handle.inode)
-		offset, err := handle.file.Seek(ctx, int64(input.Offset), int(input.Whence))
+		offset, err := s.seekWithStores(ctx, handle, int64(input.Offset), int(input.Whence))
 		out.Offset = uint64(offset)
 		return err
 	})

@@ -83,19 +83,9 @@ func (c *kernelCache) mayHaveDirtyPages() bool {
 }
 
 // startWriteback queues the dirty pages in large requests. An invalidation would write each in a commit of its own.
-func (c nodeCache) startWriteback() { c.syncFileRange(unix.SYNC_FILE_RANGE_WRITE) }
-
-// commitStores writes back the dirty pages of all nodes of state. It drops none, and takes no inode lock.
-func (s *server) commitStores(state *inodeState) {
-	for _, target := range state.listDirtyNodes() {
-		s.getCache(target).syncFileRange(unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-	}
-	state.waitForCommits()
-}
-
-func (c nodeCache) syncFileRange(flags int) {
+func (c nodeCache) startWriteback() {
 	c.callOwnMount(&ownCall{}, unix.O_RDONLY, func(descriptor int) error {
-		return unix.SyncFileRange(descriptor, 0, 0, flags)
+		return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE)
 	})
 }
 
@@ -143,4 +133,21 @@ func (s *server) syncStores(handle *fileHandle, isReported func(*lostStores) boo
 	s.flushOtherNodes(handle)
 	handle.inode.waitForPublications()
 	return handle.inode.reportFailure(handle, isReported)
+}
+
+// seekWithStores serves SEEK_DATA and SEEK_HOLE. A file that may have dirty pages has no hole, because the kernel writes none back first.
+func (s *server) seekWithStores(ctx context.Context, handle *fileHandle, offset int64, whence int) (int64, error) {
+	if len(handle.inode.listDirtyNodes()) == 0 {
+		return handle.file.Seek(ctx, offset, whence)
+	}
+	switch attributes, err := s.fileSystem.GetAttributes(ctx, handle.node.inode); {
+	case err != nil:
+		return 0, err
+	case offset >= attributes.Size:
+		return 0, unix.ENXIO
+	case whence == unix.SEEK_HOLE:
+		return attributes.Size, nil
+	default:
+		return offset, nil
+	}
 }
