@@ -21,6 +21,7 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts in testdata, whic
 // bug showed, 0 if it did not, and 2 if its set-up failed. With --control it omits the trigger.
 var bugIDs = map[string]string{
 	"munmap_leaves_remote_mapping_stale": "T57",
+	"truncation_zeroes_splice":           "K14",
 	"outage_shortens_mapped_file":        "T82",
 	"own_open_breaks_lease":              "T91",
 	"many_dirty_files_stay_stale":        "T138",
