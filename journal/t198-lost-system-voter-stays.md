@@ -4,6 +4,8 @@
 
 **Cause.** The range had four voters where three were expected. The repair could only replace a lost voter, and every live node was a voter already.
 
-**Open.** Removing a lost voter when the range has the expected number of live ones passed the tests and the finder's script, but was too late for an independent test.
+**Fix.** The system range removes a lost voter if it has the expected number of live ones.
 
-**Test.** `TestSystemRangeRemovesLostVotersThatNoNodeCanReplace` in `internal/cluster/placement`, an expected failure.
+**Cost.** If that node returns, it gets a new copy of the range. Not measured.
+
+**Test.** `TestSystemRangeRemovesLostVotersThatNoNodeCanReplace` in `internal/cluster/placement`.

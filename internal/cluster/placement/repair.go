@@ -34,6 +34,8 @@ func (m *model) planRepairs() {
 		lostIndex := slices.IndexFunc(r.voters, func(voter *nodeModel) bool { return voter.liveness == gossip.Lost })
 		switch {
 		case r.space == codedSpace && len(r.voters) > m.getExpectedVoterCount(r): // planCoding removes the voter.
+		case lostIndex >= 0 && r.space == systemSpace && r.countLiveVoters() >= m.getExpectedVoterCount(r):
+			m.addAction(r, wire.PlacementAction_REMOVE_VOTER, r.voters[lostIndex].id, 0)
 		case lostIndex >= 0:
 			m.planReplacement(r, r.voters[lostIndex])
 		case len(r.voters) < m.getExpectedVoterCount(r):

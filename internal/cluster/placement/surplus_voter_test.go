@@ -1,21 +1,26 @@
 package placement
 
 import (
-	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 func TestSystemRangeRemovesLostVotersThatNoNodeCanReplace(t *testing.T) {
 	s := newFilledSimulation(t, makeDefaultDomains(SystemReplicaCount))
-	s.setLiveness(4, gossip.Lost)
+	for _, index := range []int{4, 3} {
+		s.setLiveness(index, gossip.Unreachable)
+		s.runUntilStable()
+		require.Len(t, s.Routes[0].Range.Replicas, index+1)
+		s.setLiveness(index, gossip.Lost)
+		s.runUntilStable()
+		require.Len(t, s.Routes[0].Range.Replicas, index)
+		require.Nil(t, s.Routes[0].Range.FindReplica(s.getNodeID(index)))
+	}
+	s.setLiveness(3, gossip.Live)
+	s.setLiveness(4, gossip.Live)
 	s.runUntilStable()
-	knownbug.ExpectFailure(t, "T198", func() error {
-		if s.Routes[0].Range.FindReplica(s.getNodeID(4)) != nil {
-			return errors.New("the lost node is still a voter of the system range")
-		}
-		return nil
-	})
+	require.Len(t, s.Routes[0].Range.Replicas, SystemReplicaCount)
 }
