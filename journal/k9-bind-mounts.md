@@ -16,6 +16,8 @@
 
 **A sixth fix** (T142) covers the `ESTALE` of that removal, and of the new path while the former parent is locked, which `d_splice_alias` only tries. The kernel repeats a call once, and did so before the move had ended. The first GETATTR of that repetition, which holds no lock, now waits for the move (`TestMovedMountPointResolvesWhileFormerParentIsLocked`, `TestRemovalOfFormerParentWaitsForMove`).
 
+**A seventh fix** covers a file whose directory is itself a bind mount, which an independent test found. The own rename crossed that mount, and now uses a clone of the root without any (`TestBindMountOnFileInBoundDirectorySurvivesRemoteRename`). That test also found that `df` detached a mount at its temporary name, which now resolves.
+
 **A failed attempt.** That first lookup was answered with `ESTALE`, so that the kernel would repeat the call. It detaches the entry, on Linux 7.3 too. `fuse_dentry_revalidate` spares it only for `EINTR`, `ENOMEM` and success, which would resolve a name that has gone.
 
 **What remains.**
@@ -23,7 +25,7 @@
 - A mount on a file with several links, or whose old directory has been removed, or that is not regular. One that another namespace has made within the last second. Without `CAP_SYS_ADMIN` one in the mount's own namespace, and any on a read-only mount.
 - A local removal of the former parent, for a mount that another namespace has made within the last second.
 - T142 after 5 s of that wait, and for callers with thread ID 0. `TestMovedMountPointResolvesWhileFormerParentStaysLocked` is its expected failure.
-- A mount on a file whose directory is itself a bind mount. An independent test found this and T142, and no fix has been tried. It also found that `df` detached a mount at its temporary name, which now resolves.
+- A mount on a file that leaves a directory that is a bind mount, and returns. The first test of the seventh fix showed this, and its cause is not established.
 - Several renames in a row while processes poll their names: 8 of 397 batches in an independent test, for a cause that is not established. That test also lost the mount on a file in 2 of 964 single renames, with `EEXIST` from the own rename. A move to the current name is now skipped, which has no forced test.
 - A late revalidation that the mount cannot recognize.
 - Mounts in a namespace without an inspectable process, as for a sidecar, or made since a search that has just ended. No request shows them. Moving every directory would give `EINTR` after each remote rename.

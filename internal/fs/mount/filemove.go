@@ -93,13 +93,23 @@ func (s *server) startFileMove(file *node, newName nodeName) {
 
 // renameEntry must be called within runIsolated.
 func (s *server) renameEntry(move *fileMove) error {
+	root, err := s.connection.openRoot(unix.O_PATH)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(root)
+	// In a clone, no mount covers either parent. It needs CAP_SYS_ADMIN.
+	if clone, err := unix.OpenTree(root, "", unix.AT_EMPTY_PATH|unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC); err == nil {
+		defer unix.Close(clone)
+		root = clone
+	}
 	var parents []int
 	for _, name := range []nodeName{move.oldName, move.newName} {
 		parent := s.nodes.findNode(name.parentID)
 		if parent == nil {
 			return unix.ESTALE
 		}
-		descriptor, err := s.connection.resolvePath(s.nodes.getPath(parent))
+		descriptor, err := resolvePathAt(root, s.nodes.getPath(parent))
 		if err != nil {
 			return err
 		}

@@ -37,6 +37,10 @@ func (c *connection) resolvePath(path string) (int, error) {
 		return 0, err
 	}
 	defer unix.Close(root)
+	return resolvePathAt(root, path)
+}
+
+func resolvePathAt(root int, path string) (int, error) {
 	return unix.Openat2(root, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
 }
 

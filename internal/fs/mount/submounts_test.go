@@ -187,3 +187,16 @@ func TestBindMountsOnFilesSurviveRemoteRenames(t *testing.T) {
 		require.ErrorIs(t, repeatCall(t, func() error { return unix.Access(localPath+"/b", unix.F_OK) }), unix.ENOENT)
 	}
 }
+
+func TestBindMountOnFileInBoundDirectorySurvivesRemoteRename(t *testing.T) {
+	mounts, source := startMountPair(t), t.TempDir()+"/source"
+	localPath, remotePath := mounts.getPaths("directory")
+	require.NoError(t, os.Mkdir(localPath, 0o755))
+	writeFile(t, source, []byte("content"))
+	writeFile(t, localPath+"/old", []byte("beneath"))
+	require.NoError(t, unix.Mount(localPath, localPath, "", unix.MS_BIND, ""))
+	require.NoError(t, unix.Mount(source, localPath+"/old", "", unix.MS_BIND, ""))
+	require.NoError(t, unix.Mount("", localPath, "", unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+	require.NoError(t, unix.Rename(remotePath+"/old", remotePath+"/new"))
+	requireContent(t, localPath+"/new", []byte("content"))
+}
