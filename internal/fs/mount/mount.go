@@ -95,6 +95,7 @@ func startServing(server *server, handler fuse.RawFileSystem) *Mount {
 	}()
 	connection.disablePolling()
 	server.cacheAliasDirectory()
+	server.cacheTasks.StartTask(server.runPruning)
 	if server.kernel.mapsDirectFiles {
 		server.enableSpliceBarriers()
 	}

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -49,6 +50,21 @@ func (c *connection) invalidateEntry(parentID uint64, name string) {
 	message.header = fuse.OutHeader{Length: uint32(messageLength) + uint32(len(name)) + 1, Status: -fuse.NOTIFY_INVAL_ENTRY}
 	message.invalidation = fuse.NotifyInvalEntryOut{Parent: parentID, NameLen: uint32(len(name))}
 	_, _ = unix.Writev(c.descriptor, [][]byte{unsafe.Slice((*byte)(unsafe.Pointer(&message)), messageLength), []byte(name + "\x00")})
+}
+
+// pruneNodes makes the kernel forget those of nodeIDs that nothing uses, as memory pressure would. nodeIDs is not empty.
+// It takes no lock of a directory, and detaches no mount. It returns false if the kernel lacks the notification.
+func (c *connection) pruneNodes(nodeIDs []uint64) bool {
+	var message struct {
+		header fuse.OutHeader
+		prune  fuse.NotifyPruneOut
+	}
+	const messageLength = unsafe.Sizeof(message)
+	payload := unsafe.Slice((*byte)(unsafe.Pointer(&nodeIDs[0])), len(nodeIDs)*int(unsafe.Sizeof(nodeIDs[0])))
+	message.header = fuse.OutHeader{Length: uint32(messageLength) + uint32(len(payload)), Status: -fuse.NOTIFY_PRUNE}
+	message.prune.Count = uint32(len(nodeIDs))
+	_, err := unix.Writev(c.descriptor, [][]byte{unsafe.Slice((*byte)(unsafe.Pointer(&message)), messageLength), payload})
+	return !errors.Is(err, unix.EINVAL)
 }
 
 // raiseSize raises the kernel's cached size of nodeID to at least size, which is
