@@ -30,3 +30,5 @@ An independent test found three more gaps, whose fixes have no test of their own
 With the barrier, 1 of 21 runs of the script loaded a single zero, at a load average above 200. Its cause was not found.
 
 **Tests.** `TestPageReadRenewsTheSubscriptionBeforeEachLowering`, `TestDelayedRefreshKeepsAppendsOfAnOutage` and `TestNoChangeIsAcknowledgedByExpiryDuringALowering` force the first three causes, `TestIsolatedMountWithDirtyLastPageInflatesItsSizeAndBlocksSplices`, `TestSpliceThatWaitsForItsPipeDoesNotEndInZeros` and `TestSpliceThatPrecedesTheBarrierDoesNotEndInZeros` the fourth, and `TestRaiseWaitsForTheHeldWritebackOfAnUnstablePage` the fifth. `TestLoweringThatOutlastsAnOutageHidesNoAppend` is the expected failure, and the script `outage_shortens_mapped_file` runs the case on real processes.
+
+**Forced states.** `TestThreadOfSpliceBarrierClosesTheGroupOfTheFilesystem` checks the descriptors with which a killed mount hung, and `TestSpliceBarrierIsNotTrustedForAFileOpenedBeforeTheMark` an early open. No test forces the start of the barrier before the locking of pages, or its end at an unmount.
