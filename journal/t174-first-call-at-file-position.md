@@ -18,4 +18,6 @@ With 200 concurrent `stat` calls, Node.js still read wrong bytes in 2 of 2 runs,
 
 **Cost.** A program with one call at offset -1 and no fallback now fails. So can an explicit offset that equals the position (T143); `TestRingWriteWithOffsetSucceedsAfterEntryOfClosedFileInOtherRing` is the expected failure. The time was not measured.
 
+An independent test of this fix showed that this regression is wide. With 32 entries and 100 new descriptors, 61 to 68 calls at offset 0 failed, in a polled ring and in a plain one after an append at offset -1. `recordPositionRings` counts appends; omitting them is left to try. The fix stays, because the former bug lost data. That test also noted that three tests of positions would now pass if every write were refused.
+
 **Tests.** `TestRingCallAtFilePositionAdvancesOrFails`, `TestRingReadAtFilePositionIsNotHiddenByCompletedEntry`, `TestRingWriteAtFilePositionIsNotHiddenByReusedEntry`, `TestFirstWriteOfPolledRingIsNotHiddenByReusedEntry`.
