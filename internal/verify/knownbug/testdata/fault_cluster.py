@@ -2,8 +2,8 @@
 import contextlib, os, shutil, subprocess, sys, tempfile, time
 
 def enter_namespaces():
-    if not os.environ.get("UCORE_HAS_NAMESPACES"):
-        os.environ["UCORE_HAS_NAMESPACES"] = "1"
+    if not os.environ.get("NEREID_HAS_NAMESPACES"):
+        os.environ["NEREID_HAS_NAMESPACES"] = "1"
         os.execvp("unshare", ["unshare", "--net", "--mount", "--propagation", "private", sys.executable, "-u"] + sys.argv)
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Usage: ucore-2.py NEREID [--control]. Exits with 1 if an open transaction is aborted after its mount was cut off,
+"""Arguments: NEREID [--control]. Exits with 1 if an open transaction is aborted after its mount was cut off,
 or its `nereid write` process was stopped, for 23 s."""
 import fcntl, os, signal, subprocess, sys, time
 from fault_cluster import Cluster, enter_namespaces

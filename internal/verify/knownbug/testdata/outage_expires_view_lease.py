@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Usage: ucore-1.py NEREID [--control]. Exits with 1 if a snapshot read fails on a healthy cluster after a 40 s loss of the majority."""
+"""Arguments: NEREID [--control]. Exits with 1 if a snapshot read fails on a healthy cluster after a 40 s loss of the majority."""
 import os, signal, subprocess, sys, time
 from fault_cluster import Cluster, enter_namespaces
 

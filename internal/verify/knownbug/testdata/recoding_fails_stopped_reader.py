@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Usage: ucore-3.py NEREID [--control]. Exits with 1 if `cp` of an unchanged file fails after it was stopped for 45 s during a recoding."""
+"""Arguments: NEREID [--control]. Exits with 1 if `cp` of an unchanged file fails after it was stopped for 45 s during a recoding."""
 import os, signal, subprocess, sys, time
 from fault_cluster import Cluster, enter_namespaces
 
