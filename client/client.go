@@ -32,7 +32,7 @@ type Config struct {
 	// result is stale either way. Without it, every path reads the root directory at
 	// one node, which limits the calls of all clients together. It is off by default
 	// because a write waits up to 0.63 s for the lease of a process that has exited:
-	// set it in a long-lived process. See journal/metadata-scale.md.
+	// set it in a long-lived process. See journal/design/metadata-scale.md.
 	UsesLeases bool
 	// Logger may be nil.
 	Logger *slog.Logger

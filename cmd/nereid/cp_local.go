@@ -87,7 +87,7 @@ type temporaryFile struct {
 }
 
 // Write uses direct I/O for whole, aligned buffers. That avoids allocating page
-// cache and leaves the final sync no work; see journal/copy-direct-io.md.
+// cache and leaves the final sync no work; see journal/design/copy-direct-io.md.
 func (f *temporaryFile) Write(data []byte) (int, error) {
 	flags, address := 0, uintptr(unsafe.Pointer(unsafe.SliceData(data)))
 	if len(data) == copyBufferBytes && f.size%buffer.Alignment == 0 && address%buffer.Alignment == 0 {

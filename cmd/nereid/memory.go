@@ -11,7 +11,7 @@ import (
 )
 
 // The targets leave room for memory outside the Go runtime, so that a node fits
-// in 1 GiB and a mount in 256 MiB. See journal/garbage-collection.md.
+// in 1 GiB and a mount in 256 MiB. See journal/design/garbage-collection.md.
 const (
 	defaultNodeMemoryTarget  = 896 << 20
 	defaultMountMemoryTarget = 176 << 20

@@ -5,7 +5,7 @@ package fs
 //
 // A record can outlive its wait. The searcher therefore deletes those of a cycle, in a transaction that also
 // confirms the tables. Only a call that is still waiting stores its record again, so if all of them return,
-// the cycle existed at that commit. See journal/k35-deadlocks-of-record-locks.md.
+// the cycle existed at that commit. See journal/bugs/k35-deadlocks-of-record-locks.md.
 
 import (
 	"bytes"

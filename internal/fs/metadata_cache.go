@@ -14,7 +14,7 @@ const (
 )
 
 // metadataCache is all that a client knows of a key without a request. findValue
-// consults these sources in order. journal/entry-caches.md has the gain of each.
+// consults these sources in order. journal/design/entry-caches.md has the gain of each.
 //
 //	source                 holds                        its answer is current
 //	---------------------  ---------------------------  ----------------------------------

@@ -35,7 +35,7 @@ const (
 
 // prefetcher takes read leases on the entries and attributes of files whose
 // neighbors are being looked up. It only fills the cache of the store client, so
-// no result depends on it. See journal/metadata-paths.md.
+// no result depends on it. See journal/design/metadata-paths.md.
 type prefetcher struct {
 	kv       *kvclient.Client
 	lifetime context.Context

@@ -24,7 +24,7 @@ const (
 // so one read of it validates all entries, however old they are.
 //
 // A lease on each entry would make a directory near the root serve a request for most
-// calls of all clients. With this cache it serves one per client and lease. See journal/metadata-scale.md.
+// calls of all clients. With this cache it serves one per client and lease. See journal/design/metadata-scale.md.
 type subdirectoryCache struct {
 	mutex       sync.Mutex
 	directories map[uint64]*cachedDirectory

@@ -22,7 +22,7 @@ var sharedArena = newArena(arenaMemory[:])
 
 // arena holds the large buffers on huge pages. A direct transfer of 1 MiB is
 // then one segment of one disk request instead of 256 segments of two, and no
-// collection discards the pages. See journal/huge-page-buffers.md.
+// collection discards the pages. See journal/design/huge-page-buffers.md.
 //
 // It always assigns the lowest free address, so it uses no more memory than
 // the recent peak of the demand.

@@ -33,7 +33,7 @@ type Config struct {
 	Version string
 	// TrustsCopiedDirectory lets a node on a copy of its data directory serve before every
 	// peer has confirmed the copy. If the copy is old, acknowledged writes can be lost.
-	// It is for a copy that was taken from a stopped node while a peer is lost (journal/restored-disks.md).
+	// It is for a copy that was taken from a stopped node while a peer is lost (journal/design/restored-disks.md).
 	TrustsCopiedDirectory bool
 	// MarkerDirectory, if not empty, records how far the node has written. On another filesystem than
 	// DataDirectory, it reveals a rollback to a disk snapshot. Nodes may share it, and losing it is harmless.

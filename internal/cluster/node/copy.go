@@ -16,7 +16,7 @@ import (
 	"github.com/nereidfs/nereid/internal/storage/wal"
 )
 
-// See journal/restored-disks.md for what these intervals cost and leave open.
+// See journal/design/restored-disks.md for what these intervals cost and leave open.
 const (
 	// externalRenameTimeout is how long a sync of the log waits for the marker on a stalled system disk.
 	externalRenameTimeout = 100 * time.Millisecond

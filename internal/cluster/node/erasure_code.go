@@ -11,7 +11,7 @@ import (
 // ErasureCode names how a cluster stores large chunks. The empty name selects DefaultErasureCode.
 type ErasureCode string
 
-// The codes of a cluster. journal/coded-placement.md compares them.
+// The codes of a cluster. journal/design/coded-placement.md compares them.
 const (
 	// DefaultErasureCode survives any two lost disks.
 	DefaultErasureCode ErasureCode = "4+2"

@@ -12,7 +12,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// See journal/append-batching.md.
+// See journal/design/append-batching.md.
 const (
 	// maxSharedAppendLength keeps a batch from being limited by its bytes. Longer appends commit in parallel.
 	maxSharedAppendLength = 4 << 10

@@ -8,7 +8,7 @@ import (
 
 // maxSourceAllocationCount limits the writes that join into one extent. Each
 // join leaves an engine tombstone, which a read of that extent steps over until
-// it is compacted (journal/extent-tombstones.md).
+// it is compacted (journal/design/extent-tombstones.md).
 const maxSourceAllocationCount = 64
 
 // SourceAllocator continues one source while its offsets ascend, so that the

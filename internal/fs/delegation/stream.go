@@ -15,7 +15,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// See journal/write-delegations.md.
+// See journal/design/write-delegations.md.
 const (
 	// maxRecordLength is the longest write that goes to a log. Longer ones are staged directly.
 	maxRecordLength = wire.MaxLogRecordBytes

@@ -4,7 +4,7 @@ package mount
 // offset, and then to decide whether the submitter blocks. If the size rises in between,
 // the submitter continues, and an RWF_APPEND call is identical to an overwrite. Both
 // reads are under the inode lock, so the mount raises the size only while that lock
-// is held by itself, or by a request that it is serving. See journal/asynchronous-appends.md.
+// is held by itself, or by a request that it is serving. See journal/design/asynchronous-appends.md.
 
 import (
 	"sync"

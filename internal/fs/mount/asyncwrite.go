@@ -2,7 +2,7 @@ package mount
 
 // A WRITE request shows O_APPEND, but neither RWF_APPEND nor RWF_NOAPPEND, and the
 // requests of one asynchronous call arrive together. This file serves the requests
-// that no blocked read or write call explains. See journal/asynchronous-appends.md.
+// that no blocked read or write call explains. See journal/design/asynchronous-appends.md.
 
 import (
 	"context"

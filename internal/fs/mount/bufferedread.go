@@ -10,7 +10,7 @@ package mount
 //  1. Its pages come from the snapshot that beginBufferedRead has taken.
 //  2. Nothing gives the kernel the size of a later version. See waitForBufferedReads.
 //
-// See journal/older-kernels.md.
+// See journal/design/older-kernels.md.
 
 import (
 	"context"

@@ -2,7 +2,7 @@ package mount
 
 // An asynchronous request can be taken for a part of the synchronous call in which its thread is blocked. Its own reply
 // does not hold that call, which could return while the request reads its arguments or uses its buffer. So each such use
-// excludes the replies that can end a call of the thread. See journal/t95-call-returns-during-inspection.md.
+// excludes the replies that can end a call of the thread. See journal/bugs/t95-call-returns-during-inspection.md.
 
 import (
 	"slices"

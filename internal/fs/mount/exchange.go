@@ -3,7 +3,7 @@ package mount
 // mountHelper refuses a directory that holds a stale mount. So that directory is first exchanged with a temporary one that
 // holds another stale mount, gets its new mount under the temporary name, and is exchanged again. Mounts move with their
 // directories. The kernel refuses to rename only the mount points of the caller's own namespace, so a child
-// process without any makes both calls. See journal/t18-remount-exposes-local-directory.md.
+// process without any makes both calls. See journal/bugs/t18-remount-exposes-local-directory.md.
 
 import (
 	"errors"

@@ -12,7 +12,7 @@ package mount
 //
 // For the first two, the node is an fs.Cache, which the writers on other clients
 // wait for. A writer on this mount refreshes the file's nodes before it replies.
-// See size.go for the size, pagecache.go for the pages, and journal/page-cache.md.
+// See size.go for the size, pagecache.go for the pages, and journal/design/page-cache.md.
 
 import (
 	"context"

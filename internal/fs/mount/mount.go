@@ -24,7 +24,7 @@ type Config struct {
 	// be inspected, as in a container without CAP_SYS_PTRACE. It is off by default
 	// because such a mount makes a read or write atomic only in pieces of up to
 	// 1 MiB, appends included. See
-	// journal/whole-call-atomicity.md and journal/asynchronous-appends.md.
+	// journal/design/whole-call-atomicity.md and journal/design/asynchronous-appends.md.
 	AllowSplitCalls bool
 	// Logger may be nil.
 	Logger *slog.Logger

@@ -4,7 +4,7 @@ package mount
 // mode and owner, not the reply. It does not apply a reply to that cache if
 // anything else updated the inode meanwhile, such as a write or an older reply.
 // After a change on another mount, syncPermissions therefore corrects the cache
-// before the reply is sent. See journal/kernel-permissions.md.
+// before the reply is sent. See journal/design/kernel-permissions.md.
 
 import (
 	"context"

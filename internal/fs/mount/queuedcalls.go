@@ -3,7 +3,7 @@ package mount
 // The kernel serializes the changes of one file or directory, and the calls that share a file position. A call that waits
 // for such a lock has sent no request, so in an outage each timeout would begin only when the previous one has ended.
 // While a request is blocked, the mount therefore scans /proc for waiting threads, and counts their timeouts from
-// the scan that first found them. See journal/t23-k28-timeouts-add-up.md.
+// the scan that first found them. See journal/bugs/t23-k28-timeouts-add-up.md.
 
 import (
 	"context"

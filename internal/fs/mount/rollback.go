@@ -2,7 +2,7 @@ package mount
 
 // After a failed asynchronous write past its cached size, the kernel truncates the file to that size,
 // which would discard what others have appended. The request equals that of ftruncate, and the
-// kernel ignores its result. See journal/k3-rollback-truncates-appends.md.
+// kernel ignores its result. See journal/bugs/k3-rollback-truncates-appends.md.
 
 import (
 	"context"

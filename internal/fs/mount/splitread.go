@@ -2,7 +2,7 @@ package mount
 
 // If a later request of a read call fails, the kernel returns the length of the earlier ones, which programs
 // take for the end of the file. So the first request stores the whole snapshot in the caller's buffer, or
-// fails the call, and every reply repeats its part of that buffer. See journal/k13-short-read-in-outage.md.
+// fails the call, and every reply repeats its part of that buffer. See journal/bugs/k13-short-read-in-outage.md.
 
 import (
 	"context"

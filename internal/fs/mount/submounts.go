@@ -2,7 +2,7 @@ package mount
 
 // When a lookup shows that a name has gone, the kernel detaches every mount on it or below it (d_invalidate). If another
 // client has only renamed that directory, the mount first moves the kernel's entry, which takes those mounts along.
-// A LOOKUP reply that gives the new name the existing node does that (d_splice_alias). See journal/k9-bind-mounts.md.
+// A LOOKUP reply that gives the new name the existing node does that (d_splice_alias). See journal/bugs/k9-bind-mounts.md.
 
 import (
 	"context"

@@ -48,7 +48,7 @@ const (
 // get a request normally starts another, because its request may block. While
 // one thread makes all requests, one worker serves them without a second reader,
 // which saves a thread switch per request, and polls if its wakeups are slow.
-// The watchdog adds a reader if that worker blocks. See journal/fuse-transport.md.
+// The watchdog adds a reader if that worker blocks. See journal/design/fuse-transport.md.
 //
 // The number of workers follows the number of blocked callers, so a request that
 // waits delays no other. Their memory is bounded instead: see messageBuffer, readGate and maxHeldWriteBytes.

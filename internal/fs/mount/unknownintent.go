@@ -1,7 +1,7 @@
 package mount
 
 // A request whose arguments the mount cannot read may be an overwrite or any part of an append.
-// It is stored only where both mean the same. See journal/asynchronous-appends.md.
+// It is stored only where both mean the same. See journal/design/asynchronous-appends.md.
 
 import (
 	"context"

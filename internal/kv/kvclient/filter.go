@@ -23,7 +23,7 @@ const (
 
 // keyFilter proves that keys with one prefix are absent, such as the names of the
 // files that a program is about to create. The lease on the prefix is recalled
-// before another client writes any such key. See journal/writer-leases.md.
+// before another client writes any such key. See journal/design/writer-leases.md.
 //
 // A filter exists from the first absent key, and the next read that misses scans
 // the prefix. As with a cacheEntry, a recall deletes the filter, so a response

@@ -9,7 +9,7 @@ import (
 
 // A quorum needs two copies of a record. The third shortens the wait on an idle network, and
 // takes a third of a busy one. While the client is busy, each log therefore has a spare
-// member, which gets records only once a quorum is overdue. See journal/write-delegations.md.
+// member, which gets records only once a quorum is overdue. See journal/design/write-delegations.md.
 const (
 	// The client is busy for busyPeriod after a record has found busyPendingBytes of others without a quorum.
 	// One sequential writer thus always sends three copies, and a failed node does not delay it at all.

@@ -78,7 +78,7 @@ func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error 
 }
 
 // isAttemptFinished reports whether the prepare has arrived late, and is false if its anchor does not answer.
-// Such a prepare must abort no attempt, because each retry can cause another in every participant. See journal/late-prepares.md.
+// Such a prepare must abort no attempt, because each retry can cause another in every participant. See journal/design/late-prepares.md.
 func (w *lockWaiter) isAttemptFinished(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout+2*w.server.store.host.GetOverloadDelay())
 	defer cancel()

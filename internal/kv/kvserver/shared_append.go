@@ -12,7 +12,7 @@ import (
 )
 
 // maxRunningAppendCount is the number of commands in progress for one queue. Fewer make
-// larger batches, and make an append wait longer for the next. See journal/metadata-scale.md.
+// larger batches, and make an append wait longer for the next. See journal/design/metadata-scale.md.
 const maxRunningAppendCount = 3
 
 // appendKey identifies the appends that may share a command.

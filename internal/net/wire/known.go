@@ -20,7 +20,7 @@ var ErrUnknownContent = errors.New("unknown to this version of the program")
 // A reserved field passes, because this version has dropped it on purpose.
 //
 // It runs in every apply, and therefore walks the generated structs. Package
-// protorange allocates for each field (journal/unknown-content.md).
+// protorange allocates for each field (journal/design/unknown-content.md).
 func CheckKnown(message proto.Message) error {
 	return checkPointer(reflect.ValueOf(message))
 }

@@ -1,7 +1,7 @@
 package caller
 
 // A program can reuse a ring entry before the mount has read it. Its request then equals one with an explicit offset.
-// So the mount remembers the rings in which it has seen offset -1. See journal/t174-first-call-at-file-position.md.
+// So the mount remembers the rings in which it has seen offset -1. See journal/bugs/t174-first-call-at-file-position.md.
 
 import (
 	"bytes"

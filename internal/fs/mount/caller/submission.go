@@ -3,7 +3,7 @@ package caller
 // The arguments of an asynchronous write are in the submitter's memory. Those of
 // Linux AIO are there while the thread is in io_submit, which the kernel does not
 // leave during a write that extends the file. Those of io_uring stay in the ring
-// until the program reuses the entry. See journal/asynchronous-appends.md.
+// until the program reuses the entry. See journal/design/asynchronous-appends.md.
 
 import (
 	"encoding/binary"

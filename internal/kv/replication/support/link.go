@@ -8,7 +8,7 @@ import (
 
 const (
 	// Duration is the length of the support that one heartbeat earns, and so of a failover.
-	// It tolerates as long a silence as package rpc does. See journal/write-stalls.md.
+	// It tolerates as long a silence as package rpc does. See journal/design/write-stalls.md.
 	Duration = 700 * time.Millisecond
 	// GrantDuration is the part of Duration that the supported node relies on.
 	// Leases are safe while no clock runs over 11% faster than another.

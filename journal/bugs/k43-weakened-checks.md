@@ -1,6 +1,6 @@
 # K43: weakened checks
 
-Found by the reviews in [test-changes.md](test-changes.md). The CPU times below are from an overloaded machine.
+Found by the reviews in [test-changes.md](../design/test-changes.md). The CPU times below are from an overloaded machine.
 
 | Weakening | Now | Evidence |
 |---|---|---|

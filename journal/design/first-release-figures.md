@@ -1,6 +1,6 @@
 # The figures of the first release
 
-One machine, three copies, and no write delegations. [Performance](../docs/performance.md) has the current figures.
+One machine, three copies, and no write delegations. [Performance](../../docs/performance.md) has the current figures.
 
 ## Figures
 
@@ -38,7 +38,7 @@ Nereid makes every write durable, so the first two rows measure the same work tw
 | Stall when it is killed, s | 0.77 | 0.72 to 0.77 |
 | Stall when it is isolated, s | 0.69 | 0.65 to 0.73 |
 
-The stalls are under a light load. [Saturated machines stall longer](../docs/scaling.md), and [a mount's memory has reached 360 MiB](faults.md) under overload. The Go client and `nereid cp` ran after the handoffs, when `fio` wrote 3,100, 2,000 and 670 MB/s.
+The stalls are under a light load. [Saturated machines stall longer](../../docs/scaling.md), and [a mount's memory has reached 360 MiB](faults.md) under overload. The Go client and `nereid cp` ran after the handoffs, when `fio` wrote 3,100, 2,000 and 670 MB/s.
 
 No run had a failed call, a stale result, a torn read, a lost append or an incorrect byte. [The baseline](baseline.md) has those counts, every run and the targets, most of which are missed.
 
@@ -83,7 +83,7 @@ CephFS lost 8,227 of 10,994 acknowledged appends, GlusterFS 52 of 1,247, and Moo
 | Stall | 24 processes each write 32 KiB every 50 ms to their own files. After 3 s the leader of those files' range fails. The stall is the longest write of the next 20 s. |
 | Sequential read | One process reads and verifies a file of 512 MiB that was just written through another mount. |
 
-The harness's workers are processes, and those of `nereid bench` are goroutines. `make bench` uses larger files for the 16 KiB handoffs: 8 MiB for 64 workers and 128 MiB for one. [Commands](../docs/commands.md#bench-handoff) lists the flags.
+The harness's workers are processes, and those of `nereid bench` are goroutines. `make bench` uses larger files for the 16 KiB handoffs: 8 MiB for 64 workers and 128 MiB for one. [Commands](../../docs/commands.md#bench-handoff) lists the flags.
 
 ## Limits and bottlenecks
 

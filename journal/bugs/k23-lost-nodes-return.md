@@ -1,6 +1,6 @@
 # K23: lost nodes that reach only each other
 
-Known since [the first recovery](lost-majority.md). Narrowed, and still open.
+Known since [the first recovery](../design/lost-majority.md). Narrowed, and still open.
 
 **Symptom.** After `node recover`, two lost nodes of a range return, and reach each other but no survivor. They serve the old data.
 

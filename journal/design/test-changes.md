@@ -204,7 +204,7 @@ A model that wrote none of the changes read them. None is weaker.
 
 | Change | Verdict |
 |---|---|
-| The simulation lets `mtime` fall by over 2 s once two clocks have been stepped at the same time | **Not justified, and reverted in 5f24ad4.** It never applied, because one injector runs `stepClock` and undoes each step before the next. The seed that led to it had found [a bug of the product](n2-wrong-clock-stays.md). The check is again that of e840ad4. |
+| The simulation lets `mtime` fall by over 2 s once two clocks have been stepped at the same time | **Not justified, and reverted in 5f24ad4.** It never applied, because one injector runs `stepClock` and undoes each step before the next. The seed that led to it had found [a bug of the product](../bugs/n2-wrong-clock-stays.md). The check is again that of e840ad4. |
 | `resumeSuccessor` sets a replaced node to serving only after a decommission | Stricter than at 7cb3ec1. After a drain or a restart, `resumeNode` is again that of e840ad4. |
 | `FuzzExtremeRequests`, `TestCallsSucceedDespiteLinkFault`, `TestNodeTableSeparatesAppenders`, `TestTailingReaderKeepsTheExactSize` and `TestRestartDiscardsStagedSnapshot` | Stricter. Each has the check that this review asked for. |
 | `make race` runs the five omitted tests for a minute | Stricter. A race fails the step, because the detector's reports go to files that are read whatever the exit status. |
@@ -213,7 +213,7 @@ A model that wrote none of the changes read them. None is weaker.
 
 # Fifth review: 4c842ea and 39c4f11
 
-A model that wrote none of these changes checked them. The earlier weakenings are restored in [K43](k43-weakened-checks.md).
+A model that wrote none of these changes checked them. The earlier weakenings are restored in [K43](../bugs/k43-weakened-checks.md).
 
 | Change | Verdict |
 |---|---|
@@ -229,8 +229,8 @@ A model that wrote none of these changes read every changed or removed line of t
 
 | Change | Verdict |
 |---|---|
-| `TestCopyRangeIntoMappedFileIsAtomic` takes three calls instead of one | **Weaker, and tightened.** The short counts are the cost of [N21](n21-copy-range-loses-stores.md). But no concurrent read covered the third call, or two intervals at once. One read now covers all bytes, and must show a state between two calls. A copy into an unmapped file must still take one call. |
-| `TestIsolatedAppenderKeepsNoOutdatedSizeAndGetsExactPosition` | Stricter about `EINTR`, and **weaker about the position**, which directly after the append is an expected failure of [T25](t25-append-gives-eintr.md). This review extended that to the privileged mount. Only 2^62 plus the length is tolerated, and it must become exact. |
+| `TestCopyRangeIntoMappedFileIsAtomic` takes three calls instead of one | **Weaker, and tightened.** The short counts are the cost of [N21](../bugs/n21-copy-range-loses-stores.md). But no concurrent read covered the third call, or two intervals at once. One read now covers all bytes, and must show a state between two calls. A copy into an unmapped file must still take one call. |
+| `TestIsolatedAppenderKeepsNoOutdatedSizeAndGetsExactPosition` | Stricter about `EINTR`, and **weaker about the position**, which directly after the append is an expected failure of [T25](../bugs/t25-append-gives-eintr.md). This review extended that to the privileged mount. Only 2^62 plus the length is tolerated, and it must become exact. |
 | K9: `TestBindMountSurvivesRemoteRename` | Now strict, in six cases instead of one. The first lookup of the old name may give `EINTR` before `ENOENT`, which is the cost of the fix. A mount on a file has an expected failure. |
 | K30: `TestReadsStayBoundedInAnOutage` was removed | Justified. It required a gate that stays closed, and the bound is now behind the gate. One test requires that each read beyond the budget is marked, and another that a marked read takes no memory without the second budget. None measures the total. |
 | K35: `TestDeadlockOfRecordLocksIsDetected` | Stricter: exactly one wait fails, and no OFD lock does. It may take 30 s; the former 1 s only ended an expected failure. |
@@ -247,7 +247,7 @@ A model that wrote none of them checked the changes from 39c4f11 to 93c2b4c outs
 
 | Change | Verdict |
 |---|---|
-| K22's test has six nodes instead of seven | **Weaker, and restored.** In 24 runs each, six nodes always passed, and seven missed 85% four times, with 82 to 84.9%. Seven are an intermittent expected failure, and [K22](k22-early-enospc.md) is a known issue again. Unlike the former test, neither runs placement. |
+| K22's test has six nodes instead of seven | **Weaker, and restored.** In 24 runs each, six nodes always passed, and seven missed 85% four times, with 82 to 84.9%. Seven are an intermittent expected failure, and [K22](../bugs/k22-early-enospc.md) is a known issue again. Unlike the former test, neither runs placement. |
 | The quorum check after a corruption | Stricter after the fault, but **weaker before it, and tightened.** A corrupt part of the victim was exempt from the start of the run. Both exemptions now begin with the fault. Seeds 1 to 100 pass. |
 | `search.go` replaces Porcupine | As strict. It accepts only an order of all calls. A call joins it only if no remaining one ended before its start, and each known result is compared on the actual state. Pruning and hash collisions can only reject. |
 | The test of the limit on undecided seeds is gone | Stricter, because any undecided history fails its seed. No test reaches the limit of steps. |
@@ -271,11 +271,11 @@ After this review, `TestNodeWithCorruptEngineRejoins` failed in CI and in 1 of 4
 
 `TestMajorityThatJoinedAfterTheBackupServesNothingBesideARestoredNode` has its first assertion again, and also checks that an abandoned restore ends the refusal. `TestCopiedDirectoryWithEveryWriteKeepsItsID` crashed the copy up to 100 ms before its acceptance, and failed 1 of 400 runs. It now waits for that, and failed none of 400.
 
-When the fix of [T107](t107-later-node-retires-rolled-back-cluster.md) was undone, `TestLaterNodeLeavesTheRestoredClusterIntactInAnyOrderOfStarts` lost its six seeds with an unnoticed rollback. The expected failure of T107 now covers the first start instead of the second. `TestDetectedRollbackFormsNoMajorityWithAnOutdatedNode` replaces the test of the removed wait.
+When the fix of [T107](../bugs/t107-later-node-retires-rolled-back-cluster.md) was undone, `TestLaterNodeLeavesTheRestoredClusterIntactInAnyOrderOfStarts` lost its six seeds with an unnoticed rollback. The expected failure of T107 now covers the first start instead of the second. `TestDetectedRollbackFormsNoMajorityWithAnOutdatedNode` replaces the test of the removed wait.
 
 # Repetition of single tests
 
-After CI failed on [T117](t117-torn-append-on-local-filesystem.md), each of about 1,200 tests outside `internal/verify` was repeated for 8 to 15 s on a loaded machine.
+After CI failed on [T117](../bugs/t117-torn-append-on-local-filesystem.md), each of about 1,200 tests outside `internal/verify` was repeated for 8 to 15 s on a loaded machine.
 
 | Test | Failures | Cause and change |
 |---|---|---|

@@ -1,6 +1,6 @@
 # K5: a snapshot of a whole machine
 
-Known from the design of [the markers](restored-disks.md). Narrowed, and still open.
+Known from the design of [the markers](../design/restored-disks.md). Narrowed, and still open.
 
 **Symptom.** A node is rolled back without its markers noticing, while every peer that saw its later writes is down. It forms a majority that lacks them.
 

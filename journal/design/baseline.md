@@ -8,7 +8,7 @@ The second series, [beside the peers](#the-second-series-beside-the-peers), has 
 
 The baseline and **a137822** ran alternately, three times each, with the baseline first and no warm-up. The machine was an otherwise idle virtual machine: 32 AMD EPYC cores, 125 GiB, Linux 6.18, and one ext4 filesystem below all nodes. Both were built with `CGO_ENABLED=0`.
 
-Each run started a fresh `nereid cluster start DIR --nodes 6 --mounts 4` with default settings. An external harness then ran its cases through the mounts, in this order: write latency, staleness, small files, `stat`, `ls -l`, torn reads, sequential read, the handoffs with 4 MiB writes, and appends. `nereid bench handoff --write-size 16KiB` followed. [docs/performance.md](../docs/performance.md) defines the cases.
+Each run started a fresh `nereid cluster start DIR --nodes 6 --mounts 4` with default settings. An external harness then ran its cases through the mounts, in this order: write latency, staleness, small files, `stat`, `ls -l`, torn reads, sequential read, the handoffs with 4 MiB writes, and appends. `nereid bench handoff --write-size 16KiB` followed. [docs/performance.md](../../docs/performance.md) defines the cases.
 
 ## Figures
 

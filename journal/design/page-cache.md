@@ -130,7 +130,7 @@ unable to lower the size at once afterwards, which is harmless.
 
 ## A new leader waits for a dead subscriber again
 
-Strict soaks had writes of 2.0 to 3.0 s after one mount was killed or isolated, against the limit of 2 s. It was [fixed later](k27-leader-change-restarts-wait.md).
+Strict soaks had writes of 2.0 to 3.0 s after one mount was killed or isolated, against the limit of 2 s. It was [fixed later](../bugs/k27-leader-change-restarts-wait.md).
 A new leader does not know when a subscriber last renewed, so `inheritSubscribers` gives each one a whole 1.7 s. In virtual time,
 a transfer or split 0.5, 0.9 and 1.3 s after the crash made an append take 2.2, 2.6 and 3.0 s. That the soaks had this cause is
 inferred: each incident followed a node's fault by a few seconds, when leaders are being balanced.

@@ -6,6 +6,6 @@
 
 **Fix.** It stays subscribed. Only a cut-off mount inflates a size, where nothing else makes the kernel ask.
 
-**Cost.** Each append waits one round trip for the mounts that tail the file. [page-cache.md](page-cache.md) measured about half the appends per second for six such readers with `sendfile`.
+**Cost.** Each append waits one round trip for the mounts that tail the file. [page-cache.md](../design/page-cache.md) measured about half the appends per second for six such readers with `sendfile`.
 
 **Test.** `TestTailingReaderKeepsTheExactSize`. `TestIsolatedMountReportsTheExactReadableLength` is the expected failure for a cut-off mount. `FIONREAD` returns an `int`, so it gives 0 there at position 0. No fix is possible: `do_vfs_ioctl` answers it from `i_size_read` without calling the filesystem, and a cut-off mount does not know the size.

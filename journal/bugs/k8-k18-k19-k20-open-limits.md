@@ -28,5 +28,5 @@ K18 has no workaround by refusal either: the descriptor of a lock is that of eve
 | `rename`: `EINVAL`, `ENOTEMPTY` | `lock_rename` takes the ancestry from `d_parent` | From a descriptor or working directory that has moved, it lasts until the call uses the new path. A [placeholder](k16-former-parent.md) in the root would end it. Not built: it must precede the locks, so every rename in a moved directory would get one, and its `..` would stay broken if it moved back. A move after the path walk would still fail. An attempt moved the entry to its true path during the permission check of such a `rename`. The expected failure then passed, but the same call from a subdirectory still gave `EINVAL`, because the kernel sends no request for its moved ancestor. Every `rename` would have to read its whole ancestry, so this was not kept. |
 | `rename`: `ENOTDIR`, `EISDIR` | `may_delete` compares the types of two lookups | The second lookup could repeat the first, and give `ESTALE` if that has changed. Not built: it needs the system call of most lookups, and a second race gives the next row. |
 | `rename`, `rmdir`: `ESTALE` | After a success, `vfs_rmdir` and `vfs_rename` set `S_DEAD` on the directory that they looked up. `retry_estale` repeats a call once. | A success would make a live directory unusable. Only a lock on the name across the cluster, from the lookup to the request, would avoid both, and no request shows that the kernel has given up in between. |
-| `fchmod`, `fchown`, `futimens`, `linkat`: `EPERM` | `setattr_prepare` and `may_linkat` test the cached owner without a request | Each `chown` and `chmod` would have to wait for every mount that has the file open. Not built, and impossible for `O_PATH`. Without `default_permissions` the kernel skips the first test, but also [checks that the mount cannot make](kernel-permissions.md). |
+| `fchmod`, `fchown`, `futimens`, `linkat`: `EPERM` | `setattr_prepare` and `may_linkat` test the cached owner without a request | Each `chown` and `chmod` would have to wait for every mount that has the file open. Not built, and impossible for `O_PATH`. Without `default_permissions` the kernel skips the first test, but also [checks that the mount cannot make](../design/kernel-permissions.md). |
 | A lookup in an outage: `EINTR` | `fuse_dentry_revalidate` keeps the entry only for success, `EINTR` and `ENOMEM` | No fix is possible on 6.1 and 6.12. |

@@ -29,7 +29,7 @@
 | Handoff, 1 worker, 16 KiB writes, MB/s | 13.3, 15.4, 9.62 | 3.73, 7.84, 7.92 | 0.59 |
 | Handoff, 64 workers, 16 KiB writes, MB/s | 181, 196, 103 | 48.0, 65.8, 122 | 0.36 |
 
-Writes have become slower since 0c7ca11. The sync of the marker ([K5](k5-machine-snapshots.md)) alone adds 48 to 72% to a 4 KiB write.
+Writes have become slower since 0c7ca11. The sync of the marker ([K5](../bugs/k5-machine-snapshots.md)) alone adds 48 to 72% to a 4 KiB write.
 
 ## At 0c7ca11
 

@@ -13,7 +13,7 @@ A write kept a program's `security.capability`, because `fuse_direct_write_iter`
 | Caveat | Source | Outcome |
 |---|---|---|
 | `../name` in a directory that another mount has moved was a file of the former parent | `fs/namei.c`, `follow_dotdot`, takes `d_parent` and calls no filesystem | Now `ESTALE`: the permission checks reveal the step. Moving the kernel's entry instead needs the rename lock, which the caller may hold. |
-| The same for a final `..` with `O_PATH`, or in `chmod`, `chown` and `utimensat` | No permission request follows the step | Now `ESTALE`. See [k16-former-parent.md](k16-former-parent.md). |
+| The same for a final `..` with `O_PATH`, or in `chmod`, `chown` and `utimensat` | No permission request follows the step | Now `ESTALE`. See [k16-former-parent.md](../bugs/k16-former-parent.md). |
 | The same for a caller that is not inspectable | Its two requests equal those of two `fstat` calls, where `ESTALE` would be a false error | The same |
 | A bind mount on a remotely renamed name is detached, so later writes go beneath it | `fs/namei.c`, `lookup_fast`; `fs/dcache.c`, `d_invalidate`, calls `detach_mounts` | Stays. The only other reply says that the old name still exists. |
 | A transaction commits after a write that the kernel has refused or shortened | `fs/fuse/file.c` (upstream): `fuse_direct_write_iter` calls `generic_write_checks`, and `fuse_direct_io` calls `fuse_get_user_pages`, before the request | Stays. The caller got the true count. |

@@ -51,4 +51,4 @@ only to a file that is open for writing without `O_APPEND` and that grows elsewh
 
 ## What remains
 
-See [k1-unreadable-append-flags.md](k1-unreadable-append-flags.md), [k3-rollback-truncates-appends.md](k3-rollback-truncates-appends.md) and [n25-wrong-submission.md](n25-wrong-submission.md).
+See [k1-unreadable-append-flags.md](../bugs/k1-unreadable-append-flags.md), [k3-rollback-truncates-appends.md](../bugs/k3-rollback-truncates-appends.md) and [n25-wrong-submission.md](../bugs/n25-wrong-submission.md).

@@ -1,6 +1,6 @@
 # K7: a fence after an undetected rollback
 
-Known from the design of [delegation logs](delegation-log.md).
+Known from the design of [delegation logs](../design/delegation-log.md).
 
 **Symptom.** One of the two nodes with a record was rolled back unnoticed, and the other answered after more than 100 ms. The fence took the first and the third node, and the acknowledged record was lost.
 

@@ -56,4 +56,4 @@ The node waits 15 s, and gives up its store only after each of its ranges has an
 
 ## A panic in Pebble's compaction
 
-Seed 3689 at cfa091f was the only failure in 8,000. Pebble panics in `skipDueToSingleDeleteElision` if a compaction meets a corrupt block just after a single deletion, so the node exits instead of repairing the table. [The fix](k25-panic-after-single-delete.md) came later.
+Seed 3689 at cfa091f was the only failure in 8,000. Pebble panics in `skipDueToSingleDeleteElision` if a compaction meets a corrupt block just after a single deletion, so the node exits instead of repairing the table. [The fix](../bugs/k25-panic-after-single-delete.md) came later.

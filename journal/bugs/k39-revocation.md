@@ -11,5 +11,5 @@ The manual also calls a revocation permanent, but the restore of every data dire
 | Limit | Why it stays |
 |---|---|
 | A cut-off node accepts what was revoked meanwhile | It cannot tell that from being the only survivor, which must authenticate the administrator. `TestIsolatedNodeRefusesARevokedCredential` is an expected failure. |
-| A certificate renews for a year after its expiry | A worker that was off would be [stranded](access.md). `TestExpiredCertificateDoesNotRenew` is an expected failure. |
+| A certificate renews for a year after its expiry | A worker that was off would be [stranded](../design/access.md). `TestExpiredCertificateDoesNotRenew` is an expected failure. |
 | The CA key cannot be replaced | Every node issues certificates alone. `TestRevokedNodeCannotIssueACredential` is an expected failure. |

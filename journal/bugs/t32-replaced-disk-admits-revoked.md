@@ -12,6 +12,6 @@ Found by an independent test of the operator's procedures.
 
 **Cost.** Such a node serves no client while it reaches no peer with a registry.
 
-**Limit.** A peer that has itself missed a revocation passes on a registry without it ([K39](../README.md#known-issues)).
+**Limit.** A peer that has itself missed a revocation passes on a registry without it ([K39](../../README.md#known-issues)).
 
 **Tests.** `TestNodeWithoutARegistryAdmitsNoClientUntilAnExchange`, `TestNodesWithoutARegistryWaitForEveryMember` and `TestCallOfTheNodeRoleWaitsForTheRevocations`.

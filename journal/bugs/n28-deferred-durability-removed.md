@@ -10,6 +10,6 @@ N28, N29 and N39 were found by independent tests of delegations and of the mount
 
 **Fix.** The option and its code are gone. A mount that is given the flag refuses to start.
 
-**Cost.** One stream makes one write per round trip. [Measured earlier](write-delegations.md) across machines, `dd bs=16K` had 3.5 MB/s without the option and 52 MB/s with it. Larger writes or more streams recover that.
+**Cost.** One stream makes one write per round trip. [Measured earlier](../design/write-delegations.md) across machines, `dd bs=16K` had 3.5 MB/s without the option and 52 MB/s with it. Larger writes or more streams recover that.
 
 **Tests.** `TestWritesAfterARevocationAreVisibleInOrder` and `TestDelegatedWriteOfAnIsolatedClientFailsItself` replace the two tests of the option, with the same scenarios.

@@ -13,7 +13,7 @@
 **No fix keeps a cache.** Take two runs in which a machine has a valid lease. In the second it is frozen, its lease expires elsewhere, another client's write returns, and it resumes before any message arrives. Its memory and all its clocks are the same in both, so it answers a read alike, and one answer is stale. There are two ways out:
 
 - The writer waits until the frozen machine answers. A dead machine never does, so one failure would block writes for good.
-- Every read asks a majority. That removes all leases, so each path component would cost a round trip to a leader and one to its followers. It also cannot cover mappings, programs and `sendfile`, because the kernel uses a cached page without a request ([page-cache.md](page-cache.md#what-the-kernel-does-not-allow)).
+- Every read asks a majority. That removes all leases, so each path component would cost a round trip to a leader and one to its followers. It also cannot cover mappings, programs and `sendfile`, because the kernel uses a cached page without a request ([page-cache.md](../design/page-cache.md#what-the-kernel-does-not-allow)).
 
 The second was tried: every read used ReadIndex, and leaders lent no lease. The test of the frozen leader then passed. On real processes, in three alternating runs on a shared machine, these were the medians for a path of four components:
 

@@ -1,6 +1,6 @@
 # The first runs on 60 nodes
 
-Every run before the first release, with its commit. All stored three copies. [Scaling](../docs/scaling.md) has the current figures.
+Every run before the first release, with its commit. All stored three copies. [Scaling](../../docs/scaling.md) has the current figures.
 
 ## Metadata
 
@@ -16,7 +16,7 @@ No call failed, and no answer was incorrect.
 
 ### Method
 
-Each of 60 virtual machines (8 vCPUs, 32 GiB, one virtual disk) ran one node, five mounts and one participant of the [benchmark](../docs/commands.md#metadata-benchmarks), all with default settings. The code was commit dc2a340 with 0473204 applied. The machines' speeds vary by up to a factor of two, and their traffic passes through tunnels that use their own cores.
+Each of 60 virtual machines (8 vCPUs, 32 GiB, one virtual disk) ran one node, five mounts and one participant of the [benchmark](../../docs/commands.md#metadata-benchmarks), all with default settings. The code was commit dc2a340 with 0473204 applied. The machines' speeds vary by up to a factor of two, and their traffic passes through tunnels that use their own cores.
 
 That network sets most latencies below. On other machines of this type, a plain TCP echo took 1.7 to 3.0 ms per round trip. With 300 connections to one machine it took 4.5 ms, at 67,000 round trips per second.
 
@@ -88,7 +88,7 @@ The run of the mix just after it fell behind, because its snapshot serialized th
 
 ### One machine
 
-`scripts/scale-check.sh` starts 60 nodes and 300 mounts, and runs [`bench mixed`](../docs/load-checks.md#bench-mixed) with files of up to 256 MiB. It ran twice at commit 15ee42f, for 40 and 60 s, on 32 cores that other programs also used. The cluster was usable after 2 and 5 s. There was no violation, failed call, election or expired session, the slowest call took 0.74 s, and `fsck` passed.
+`scripts/scale-check.sh` starts 60 nodes and 300 mounts, and runs [`bench mixed`](../../docs/load-checks.md#bench-mixed) with files of up to 256 MiB. It ran twice at commit 15ee42f, for 40 and 60 s, on 32 cores that other programs also used. The cluster was usable after 2 and 5 s. There was no violation, failed call, election or expired session, the slowest call took 0.74 s, and `fsck` passed.
 
 ### A node with 10,000 replicas
 
@@ -130,7 +130,7 @@ At the end every node had every current route, and the worst node was 4.9% from 
 
 ### Hardware and method
 
-The rig has 60 storage nodes and 30 worker machines with 10 mounts each. Every machine is a virtual one with 2 AMD EPYC cores, 8 GiB and Linux 7.3, on shared hosts. Its traffic passes through a tunnel that uses those cores, so the network is slow and costs CPU time. TLS and three replicas are on. **Each figure is from one run** unless it says otherwise. GB and MB are decimal. [Checks across machines](../docs/load-checks.md) describes the commands.
+The rig has 60 storage nodes and 30 worker machines with 10 mounts each. Every machine is a virtual one with 2 AMD EPYC cores, 8 GiB and Linux 7.3, on shared hosts. Its traffic passes through a tunnel that uses those cores, so the network is slow and costs CPU time. TLS and three replicas are on. **Each figure is from one run** unless it says otherwise. GB and MB are decimal. [Checks across machines](../../docs/load-checks.md) describes the commands.
 
 | Limit of one machine, measured on all at once before the runs | Lowest | Mean | Highest |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # K36: `fsck --repair` leaves cycles and lost files' chunks
 
-Known since [the first recovery](lost-majority.md).
+Known since [the first recovery](../design/lost-majority.md).
 
 **Symptom.** Repeating the repair never ended a directory cycle, and the chunks of a lost inode were never freed. After a lost table, inodes without one of their keys and wrong entry counts stayed too.
 

@@ -1,6 +1,6 @@
 # K6: a restore on a filesystem without birth times
 
-Known from the review of [restored disks](restored-disks.md), and shown by an independent test of restores on `mkfs.ext4 -I 128`.
+Known from the review of [restored disks](../design/restored-disks.md), and shown by an independent test of restores on `mkfs.ext4 -I 128`.
 
 **Symptom.** A restored marker got its former inode number. The node voted at once, and a read returned the bytes from before an acknowledged write.
 
