@@ -26,5 +26,5 @@ func runCheck(t testing.TB, bugID string, check func() error, reportPass func(fo
 		t.Skipf("expected failure: known bug %s shows: %v", bugID, err)
 		return
 	}
-	reportPass("unexpected pass: known bug %s did not show; if it is fixed, remove this marker and its known issue in README.md", bugID)
+	reportPass("unexpected pass: known bug %s did not show; if it is fixed, remove this marker and its entry in docs/known-issues.md", bugID)
 }
