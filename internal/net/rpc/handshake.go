@@ -19,7 +19,7 @@ const (
 	refusalMagic    = "REFUSE"
 	revocationMagic = "REVOKE"
 	maxRefusalBytes = 1024
-	wireVersion     = 3
+	wireVersion     = 4
 )
 
 func encodePreface(version uint16) []byte {
