@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -85,10 +84,11 @@ func (d *Directory) FindMember(nodeID uint64) (Member, bool) {
 
 // HasLiveMajority reports whether enough voters of a range are live to elect a leader.
 func (d *Directory) HasLiveMajority(descriptor *wire.RangeDescriptor) bool {
-	return replication.HasQuorum(descriptor, func(replica *wire.ReplicaDescriptor) bool {
+	return descriptor.HasMajority(func(replica *wire.ReplicaDescriptor) bool {
 		member, isKnown := d.FindMember(replica.NodeId)
 		return isKnown && member.Liveness == Live
 	})
+
 }
 
 // ResolveAddress returns the last known address of the node nodeID.

@@ -9,7 +9,6 @@ import (
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
-	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -149,16 +148,16 @@ func assessRanges(subjectID uint64, ranges map[uint64]*wire.PeerReport_LedRange,
 				replica != nil && !replica.HasBacklog && replica.AppliedIndex >= r.CommitIndex && replica.Range.LastGroup >= r.Range.LastGroup
 			return hasBytes && slices.Contains(r.CurrentNodeIds, nodeID)
 		}
-		if !hasMajority(r.Range, answers) {
+		if !r.Range.HasNodeMajority(answers) {
 			assessment.UnavailableRangeCount++
 		}
-		if !hasMajority(r.Range, remains) {
+		if !r.Range.HasNodeMajority(remains) {
 			assessment.EndangeredRangeCount++
 			for _, replica := range r.Range.Replicas {
 				absentIDs[replica.NodeId] = replica.NodeId != subjectID && !remains(replica.NodeId)
 			}
 		}
-		if !hasMajority(r.Range, func(nodeID uint64) bool { return remains(nodeID) && isCurrent(nodeID) }) {
+		if !r.Range.HasNodeMajority(func(nodeID uint64) bool { return remains(nodeID) && isCurrent(nodeID) }) {
 			assessment.UnsettledRangeCount++
 		}
 		if !isCurrent(subjectID) {
@@ -172,8 +171,4 @@ func assessRanges(subjectID uint64, ranges map[uint64]*wire.PeerReport_LedRange,
 		}
 	}
 	return assessment, absentIDs
-}
-
-func hasMajority(descriptor *wire.RangeDescriptor, isCounted func(nodeID uint64) bool) bool {
-	return replication.HasQuorum(descriptor, func(member *wire.ReplicaDescriptor) bool { return isCounted(member.NodeId) })
 }

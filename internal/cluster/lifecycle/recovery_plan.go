@@ -143,7 +143,7 @@ func planSteps(replicas []*wire.ReplicaPosition, routes []*wire.RangeDescriptor,
 	for index := range intervals {
 		newest := intervals[index].newest
 		intervals[index].hasMajority = newest != nil && !intervals[index].isIncomplete &&
-			hasMajority(newest, func(nodeID uint64) bool { return slices.Contains(survivorIDs, nodeID) })
+			newest.HasNodeMajority(func(nodeID uint64) bool { return slices.Contains(survivorIDs, nodeID) })
 	}
 
 	rangesBySource := intervals.buildRanges()

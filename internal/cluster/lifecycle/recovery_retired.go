@@ -18,11 +18,11 @@ func NeedsRetiredStores(descriptors []*wire.RangeDescriptor, survivorIDs, retire
 		return replica.Role != wire.ReplicaDescriptor_LEARNER && slices.Contains(survivorIDs, replica.NodeId)
 	}
 	return len(retiredIDs) > 0 && slices.ContainsFunc(divideGroups(descriptors), func(i interval) bool {
-		return i.newest == nil || hasMajority(i.newest, isRetired) && !slices.ContainsFunc(i.newest.Replicas, isSurvivingVoter)
+		return i.newest == nil || i.newest.HasNodeMajority(isRetired) && !slices.ContainsFunc(i.newest.Replicas, isSurvivingVoter)
 	})
 }
 
 // HasAnyMajority reports whether the nodes for which isCounted is true are a majority of any of descriptors.
 func HasAnyMajority(descriptors []*wire.RangeDescriptor, isCounted func(nodeID uint64) bool) bool {
-	return slices.ContainsFunc(descriptors, func(descriptor *wire.RangeDescriptor) bool { return hasMajority(descriptor, isCounted) })
+	return slices.ContainsFunc(descriptors, func(descriptor *wire.RangeDescriptor) bool { return descriptor.HasNodeMajority(isCounted) })
 }

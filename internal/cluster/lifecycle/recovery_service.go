@@ -117,7 +117,7 @@ func (s *service) checkStep(step *wire.RecoveryStep) error {
 			return incomplete.RangeId == route.Range.RangeId && incomplete.Generation >= route.Range.Generation
 		})
 		for _, bounds := range step.Ranges {
-			if route.Range.OverlapsRange(bounds) && !isIncomplete && hasMajority(route.Range, mayReturn) {
+			if route.Range.OverlapsRange(bounds) && !isIncomplete && route.Range.HasNodeMajority(mayReturn) {
 				return fmt.Errorf("%w: range %016x has a majority on nodes that are not declared lost", ErrRefused, route.Range.RangeId)
 			}
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
-	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -49,7 +48,7 @@ func ConfirmRedundancy(ctx context.Context, client *rpc.Client, directory *gossi
 	for _, descriptor := range descriptors {
 		led := ledRanges[descriptor.RangeId]
 		// After a split that the routes do not show yet, the leader's report covers only a part.
-		if led == nil || led.Range.LastGroup != descriptor.LastGroup || !replication.HasQuorum(led.Range, func(member *wire.ReplicaDescriptor) bool {
+		if led == nil || led.Range.LastGroup != descriptor.LastGroup || !led.Range.HasMajority(func(member *wire.ReplicaDescriptor) bool {
 			replica := reports[member.NodeId].GetReplicas()[descriptor.RangeId]
 			return replica != nil && !replica.HasBacklog && replica.AppliedIndex >= led.CommitIndex
 		}) {

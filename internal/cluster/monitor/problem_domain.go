@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/nereidfs/nereid/internal/base/quorum"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 )
 
@@ -41,7 +42,7 @@ func findSharedDomains(status *Status) []Problem {
 		r.Voters = slices.DeleteFunc(slices.Clone(r.Voters), func(voter node.ID) bool { return slices.Contains(r.OutgoingVoters, voter) })
 		for _, voter := range r.Voters {
 			domain := members[voter].FailureDomain
-			if count := countVoters(r, members, func(m node.MemberStatus) bool { return m.FailureDomain == domain }); domain != "" && count > 1 && 2*count >= len(r.Voters) {
+			if count := countVoters(r, members, func(m node.MemberStatus) bool { return m.FailureDomain == domain }); domain != "" && count > 1 && count > quorum.GetToleratedFailureCount(len(r.Voters)) {
 				isCritical[domain] = true
 				rangeCount++
 				break

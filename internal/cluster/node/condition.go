@@ -10,6 +10,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/base/quorum"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/placement"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -85,7 +86,7 @@ func hasLiveMajority(members []gossip.Member) bool {
 			memberCount++
 		}
 	}
-	return 2*liveCount > memberCount
+	return quorum.IsMajority(liveCount, memberCount)
 }
 
 // chooseReportingNode returns the first of addresses that sees a majority of the nodes, or else

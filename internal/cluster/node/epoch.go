@@ -73,7 +73,7 @@ func (i *instance) openHistory(saved *wire.History) (*gossip.History, error) {
 // releaseSoleVoter begins an ordinary epoch on a copy that would otherwise confirm itself. Any peer that has seen more then retires it.
 func (i *instance) releaseSoleVoter(m *member) error {
 	isSoleVoter := func(replica *replication.Replica) bool {
-		return replication.HasQuorum(replica.GetDescriptor(), func(peer *wire.ReplicaDescriptor) bool { return peer.NodeId == m.nodeID })
+		return replica.GetDescriptor().HasMajority(func(peer *wire.ReplicaDescriptor) bool { return peer.NodeId == m.nodeID })
 	}
 	if !i.identity.IsUnconfirmed || !slices.ContainsFunc(m.store.GetHost().ListReplicas(), isSoleVoter) {
 		return nil

@@ -282,7 +282,7 @@ func (m *member) confirmDisk(descriptor *wire.RangeDescriptor) bool {
 		hasConfirmed[replica.NodeId] = m.store.GetHost().RequestDiskConfirmation(replica.NodeId)
 		isAwaitingMember = isAwaitingMember || !hasConfirmed[replica.NodeId] && m.isNodeLive(replica.NodeId)
 	}
-	return !isAwaitingMember && replication.HasQuorum(descriptor, func(replica *wire.ReplicaDescriptor) bool { return hasConfirmed[replica.NodeId] })
+	return !isAwaitingMember && descriptor.HasMajority(func(replica *wire.ReplicaDescriptor) bool { return hasConfirmed[replica.NodeId] })
 }
 
 func (m *member) isNodeLive(nodeID uint64) bool {

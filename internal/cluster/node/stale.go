@@ -143,7 +143,7 @@ func (i *instance) deleteStaleStores(m *member) {
 // also spread its routes, and until they are suspected, its stopped peers count as live.
 func (m *member) isClusterServing(ctx context.Context, routes []*wire.Route) bool {
 	isLive := func(replica *wire.ReplicaDescriptor) bool { return m.isNodeLive(replica.NodeId) }
-	if slices.ContainsFunc(routes, func(route *wire.Route) bool { return !replication.HasQuorum(route.Range, isLive) }) {
+	if slices.ContainsFunc(routes, func(route *wire.Route) bool { return !route.Range.HasMajority(isLive) }) {
 		return false
 	}
 	_, err := m.router.Get(ctx, wire.FirstMetadataGroup, nil)

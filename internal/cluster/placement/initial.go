@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/nereidfs/nereid/internal/base/quorum"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -101,7 +102,7 @@ func getSystemVoterCount(nodes []*wire.NodeRecord) int {
 	nodeCounts, placeableCount := map[string]int{}, 0
 	for _, node := range nodes {
 		domain := gossip.GetFailureDomain(node)
-		if nodeCounts[domain]++; nodeCounts[domain] <= SystemReplicaCount/2 {
+		if nodeCounts[domain]++; nodeCounts[domain] <= quorum.GetToleratedFailureCount(SystemReplicaCount) {
 			placeableCount++
 		}
 	}

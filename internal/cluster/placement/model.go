@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/nereidfs/nereid/internal/base/quorum"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -219,7 +220,7 @@ func (m *model) addRange(route *wire.Route, sizeBytes int64) *rangeModel {
 	if leader := m.nodes[route.LeaderNodeId]; r.hasVoter(leader) && leader.isLive() {
 		r.setLeader(leader)
 	}
-	r.isChangeable = !isJoint && r.leader != nil && r.countLiveVoters() > len(r.voters)/2
+	r.isChangeable = !isJoint && r.leader != nil && quorum.IsMajority(r.countLiveVoters(), len(r.voters))
 	m.copysets[r.getCopyset()] = true
 	m.ranges = append(m.ranges, r)
 	return r

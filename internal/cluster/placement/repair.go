@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/nereidfs/nereid/internal/base/quorum"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -48,7 +49,7 @@ func (m *model) planRepairs() {
 
 // countSpareVoters returns the number of live voters beyond a majority.
 func (r *rangeModel) countSpareVoters() int {
-	return r.countLiveVoters() - max(len(r.voters)/2+1, int(r.descriptor.Code.GetDataFragmentCount()))
+	return r.countLiveVoters() - max(quorum.GetMajorityCount(len(r.voters)), int(r.descriptor.Code.GetDataFragmentCount()))
 }
 
 // planDecommissions moves the voters of decommissioned nodes. Such a node gives up its leadership by itself.
@@ -93,7 +94,7 @@ func (m *model) planDomainSeparation() {
 			}
 		}
 		hasSurplusVoter := r.space == systemSpace && len(r.voters) > m.systemVoterCount
-		if hasSurplusVoter && 2*maxVoterCount >= len(r.voters) && r.countDomains() >= gossip.ReplicaCount && !r.hasDrainedVoter() {
+		if hasSurplusVoter && maxVoterCount > quorum.GetToleratedFailureCount(len(r.voters)) && r.countDomains() >= gossip.ReplicaCount && !r.hasDrainedVoter() {
 			m.addAction(r, wire.PlacementAction_REMOVE_VOTER, source.id, 0)
 			continue
 		}

@@ -142,10 +142,10 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 			c.coding.layouts.recordSlices(request.Group, request.GetReadBytes(), parts)
 			return data, nil
 		}
-		responseCount, voterCount := c.countRespondingVoters(route.Range, err)
+		hasMajorityResponded, haveAllResponded := c.assessVoterResponses(route.Range, err)
 		if retry.attemptCount > 1 && ctx.Err() == nil {
 			damageErr = nil
-			if 2*responseCount > voterCount {
+			if hasMajorityResponded {
 				damageErr = err
 			}
 		}
@@ -153,7 +153,7 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 		retry.record(refreshErr)
 		retry.record(err)
 		isRouteCurrent := refreshErr == nil && c.routes.Find(request.Group).GetRange().GetGeneration() == route.Range.Generation
-		if conclusiveCount++; damageErr == nil || responseCount < voterCount || !isRouteCurrent {
+		if conclusiveCount++; damageErr == nil || !haveAllResponded || !isRouteCurrent {
 			conclusiveCount = 0
 		}
 		if conclusiveCount == conclusiveAttemptCount && ctx.Value(skipsDamageRetriesKey{}) != nil {
@@ -162,22 +162,20 @@ func (c *Client) assembleBytes(ctx context.Context, request *wire.RangeRequest, 
 	}
 }
 
-// countRespondingVoters counts the voters of descriptor that responded to the fetches that ended with restoreErr.
-func (c *Client) countRespondingVoters(descriptor *wire.RangeDescriptor, restoreErr error) (responseCount, voterCount int) {
+// assessVoterResponses reports which voters answered during the attempt that ended with restoreErr.
+func (c *Client) assessVoterResponses(descriptor *wire.RangeDescriptor, restoreErr error) (hasMajorityResponded, haveAllResponded bool) {
 	var unreachableAddresses []string
 	if notRestorable, isNotRestorable := errors.AsType[*payloadclient.NotRestorableError](restoreErr); isNotRestorable {
 		unreachableAddresses = notRestorable.UnreachableAddresses
 	}
-	for _, member := range descriptor.Replicas {
-		if member.Role == wire.ReplicaDescriptor_LEARNER {
-			continue
-		}
-		voterCount++
-		if address, isKnown := c.getAddress(member.NodeId); isKnown && !slices.Contains(unreachableAddresses, address) {
-			responseCount++
-		}
+	hasResponded := func(member *wire.ReplicaDescriptor) bool {
+		address, isKnown := c.getAddress(member.NodeId)
+		return isKnown && !slices.Contains(unreachableAddresses, address)
 	}
-	return responseCount, voterCount
+	isSilentVoter := func(member *wire.ReplicaDescriptor) bool {
+		return member.Role != wire.ReplicaDescriptor_LEARNER && !hasResponded(member)
+	}
+	return descriptor.HasMajority(hasResponded), !slices.ContainsFunc(descriptor.Replicas, isSilentVoter)
 }
 
 func (c *Client) restoreSlice(ctx context.Context, members []*wire.ReplicaDescriptor, part *wire.PayloadSlice) (*buffer.Buffer, error) {

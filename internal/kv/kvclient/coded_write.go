@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/quorum"
 	"github.com/nereidfs/nereid/internal/net/erasure"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -123,7 +124,7 @@ func (w *payloadWrite) checkCodedProgress(descriptor *wire.RangeDescriptor) erro
 			}
 		}
 	}
-	if w.majorityTime.IsZero() && 2*len(pendingNodeIDs) < len(w.parts) {
+	if w.majorityTime.IsZero() && len(pendingNodeIDs) <= quorum.GetToleratedFailureCount(len(w.parts)) {
 		w.majorityTime = time.Now()
 	}
 	switch {

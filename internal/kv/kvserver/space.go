@@ -168,7 +168,7 @@ func (r *rangeServer) admitCheckpoint(ctx context.Context, descriptor *wire.Rang
 		}
 		release = func() { <-s.space.checkpointLock }
 		isAdmitted := !slices.ContainsFunc(descriptor.Replicas, isExhausted) ||
-			time.Since(startTime) >= minorityTimeout && replication.HasQuorum(descriptor, hasReserve)
+			time.Since(startTime) >= minorityTimeout && descriptor.HasMajority(hasReserve)
 		if isAdmitted && s.payloads.GetUsage().IsExhausted {
 			for _, replica := range descriptor.Replicas {
 				if hasReserve(replica) && r.replica.TransferLeadership(ctx, replica.NodeId) == nil {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
-	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -76,7 +75,9 @@ func (s *Server) surveyPeers(ctx context.Context, descriptor *wire.RangeDescript
 			}
 		}
 	}
-	return replication.HasQuorum(descriptor, func(member *wire.ReplicaDescriptor) bool {
-		return member == self || responses[slices.Index(peers, member)].GetGeneration() >= max(descriptor.Generation, 1)
-	}), commitIndex
+	return descriptor.HasMajority(func(member *wire.ReplicaDescriptor) bool {
+			return member == self || responses[slices.Index(peers, member)].GetGeneration() >= max(descriptor.Generation, 1)
+		}),
+
+		commitIndex
 }

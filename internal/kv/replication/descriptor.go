@@ -33,7 +33,7 @@ func validateDescriptor(descriptor *wire.RangeDescriptor) error {
 			return fmt.Errorf("range %x lists node %x or replica_id %d twice", descriptor.RangeId, member.NodeId, member.ReplicaId)
 		}
 	}
-	if !HasQuorum(descriptor, func(*wire.ReplicaDescriptor) bool { return true }) {
+	if !descriptor.HasMajority(func(*wire.ReplicaDescriptor) bool { return true }) {
 		return fmt.Errorf("range %x has no voter", descriptor.RangeId)
 	}
 	return nil
@@ -62,27 +62,6 @@ func isJoint(descriptor *wire.RangeDescriptor) bool {
 	return slices.ContainsFunc(descriptor.GetReplicas(), func(member *wire.ReplicaDescriptor) bool {
 		return member.Role == roleIncoming || member.Role == roleOutgoing
 	})
-}
-
-// HasQuorum reports whether isIncluded holds for a majority of the old voters and of the new voters.
-func HasQuorum(descriptor *wire.RangeDescriptor, isIncluded func(*wire.ReplicaDescriptor) bool) bool {
-	var oldMargin, newMargin int
-	for _, member := range descriptor.Replicas {
-		if !isVoter(member) {
-			continue
-		}
-		vote := -1
-		if isIncluded(member) {
-			vote = 1
-		}
-		if member.Role != roleIncoming {
-			oldMargin += vote
-		}
-		if member.Role != roleOutgoing {
-			newMargin += vote
-		}
-	}
-	return oldMargin > 0 && newMargin > 0
 }
 
 // buildConfState converts descriptor, which may be nil. An outgoing voter becomes a learner.

@@ -28,7 +28,7 @@ func TestQuorumMatchesRaftLibrary(t *testing.T) {
 			votes[member.ReplicaId] = rapid.Bool().Draw(t, "vote")
 		}
 		assert.Equal(t, config.Voters.VoteResult(votes) == quorum.VoteWon,
-			HasQuorum(descriptor, func(member *wire.ReplicaDescriptor) bool { return votes[member.ReplicaId] }))
+			descriptor.HasMajority(func(member *wire.ReplicaDescriptor) bool { return votes[member.ReplicaId] }))
 	})
 }
 

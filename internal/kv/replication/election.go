@@ -166,7 +166,7 @@ func (e *election) maintainElection(now time.Duration, hasPeerChange bool) (time
 	e.scheduledTime = now + electionTimeout<<min(e.attemptCount, maxBackoffCount) + e.computeCampaignDelay()
 	e.attemptCount++
 	nextTime := e.scheduledTime
-	if isVoter(findMember(descriptor, r.replicaID)) && HasQuorum(descriptor, r.host.isMemberLive) && now >= e.campaignBackoffEndTime &&
+	if isVoter(findMember(descriptor, r.replicaID)) && descriptor.HasMajority(r.host.isMemberLive) && now >= e.campaignBackoffEndTime &&
 		r.findUnreachedFloor() == nil {
 		if r.follower.lastLeaderID != raft.None {
 			r.host.failoverCampaignCount.Add(1)

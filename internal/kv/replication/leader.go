@@ -146,7 +146,7 @@ func (r *Replica) visitMembers(visit func(*wire.ReplicaDescriptor, *memberState,
 func (r *Replica) maintainLeader(now time.Duration, hasPeerChange bool) (time.Duration, error) {
 	l := r.leader
 	isTickDue := now >= l.nextTickTime || hasPeerChange || l.isProbed
-	if isTickDue && !HasQuorum(r.GetDescriptor(), r.host.isMemberLive) {
+	if isTickDue && !r.GetDescriptor().HasMajority(r.host.isMemberLive) {
 		r.stepDown()
 		return noDeadline, nil
 	}

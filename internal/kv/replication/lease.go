@@ -79,12 +79,13 @@ func (l *leadership) findPromise(replicaID uint64) memberPromise {
 
 // isLeaseValid reports whether a quorum is certainly still bound at now.
 func (l *leadership) isLeaseValid(now time.Duration) bool {
-	return l.hasLease() && HasQuorum(l.route.Range, func(member *wire.ReplicaDescriptor) bool {
+	return l.hasLease() && l.route.Range.HasMajority(func(member *wire.ReplicaDescriptor) bool {
 		if promise := l.findPromise(member.ReplicaId); promise.peer != nil {
 			return promise.peer.state.Load().Grant.Covers(promise.epoch, now)
 		}
 		return member.ReplicaId == l.leaderID
 	})
+
 }
 
 // computeLeaseExpiry returns the end of the lease, or now if it has ended. Only the lease of a sole voter is cut to GrantDuration.

@@ -134,7 +134,7 @@ func (r *Replica) validateMembers(next *wire.RangeDescriptor) error {
 	if err := validateDescriptor(next); err != nil {
 		return err
 	}
-	if !HasQuorum(next, r.host.isMemberLive) {
+	if !next.HasMajority(r.host.isMemberLive) {
 		return fmt.Errorf("range %x would have no live quorum with the members %v", r.rangeID, next.Replicas)
 	}
 	return nil

@@ -32,7 +32,7 @@ func (h *Host) checkSpace(descriptor *wire.RangeDescriptor, length int) error {
 	isOtherLive := func(member *wire.ReplicaDescriptor) bool {
 		return member.NodeId != h.config.NodeID && h.isMemberLive(member)
 	}
-	if !HasQuorum(descriptor, isOtherLive) && HasQuorum(descriptor, h.isMemberLive) && h.config.Engine.GetSurplusBytes() >= int64(length) {
+	if !descriptor.HasMajority(isOtherLive) && descriptor.HasMajority(h.isMemberLive) && h.config.Engine.GetSurplusBytes() >= int64(length) {
 		return nil
 	}
 	return err
@@ -92,7 +92,7 @@ func (r *Replica) receiveSpaceRefusal(refusal *wire.RaftMessage) {
 	isOtherLive := func(member *wire.ReplicaDescriptor) bool {
 		return member.ReplicaId != r.replicaID && r.host.isMemberLive(member)
 	}
-	if !HasQuorum(descriptor, mayAccept) && HasQuorum(descriptor, isOtherLive) && !r.host.config.IsFull() {
+	if !descriptor.HasMajority(mayAccept) && descriptor.HasMajority(isOtherLive) && !r.host.config.IsFull() {
 		r.stepDown()
 		r.election.campaignBackoffEndTime = r.host.readClock() + campaignBackoff
 	}

@@ -1,6 +1,10 @@
 package wire
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/nereidfs/nereid/internal/base/quorum"
+)
 
 const (
 	// MaxFragmentCount limits the data and parity fragments of a code together.
@@ -21,7 +25,7 @@ func (c *ErasureCode) HasShape(other *ErasureCode) bool {
 
 // Validate requires that every majority of the fragments restores a payload.
 func (c *ErasureCode) Validate() error {
-	if dataCount, count := int(c.GetDataFragmentCount()), c.GetFragmentCount(); dataCount < 2 || dataCount == count || dataCount > count/2+1 || count > MaxFragmentCount {
+	if dataCount, count := int(c.GetDataFragmentCount()), c.GetFragmentCount(); dataCount < 2 || dataCount == count || dataCount > quorum.GetMajorityCount(count) || count > MaxFragmentCount {
 		return fmt.Errorf("erasure code %d+%d is invalid: it needs at least 2 data fragments and 1 parity fragment, at most 2 more data than parity fragments, and at most %d in all",
 			dataCount, count-dataCount, MaxFragmentCount)
 	}
@@ -93,7 +97,7 @@ func (d *RangeDescriptor) HasWriteQuorum(isIncluded func(*ReplicaDescriptor) boo
 				includedCount++
 			}
 		}
-		return includedCount >= max(voterCount/2+1, d.Code.GetFragmentCount())
+		return includedCount >= max(quorum.GetMajorityCount(voterCount), d.Code.GetFragmentCount())
 	}
 	return hasQuorum(func(m *ReplicaDescriptor) bool {
 		return m.Role == ReplicaDescriptor_VOTER || m.Role == ReplicaDescriptor_OUTGOING_VOTER

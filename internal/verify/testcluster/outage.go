@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/base/quorum"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -16,13 +17,13 @@ func (c *Cluster) CrashMajorityOf(group uint64) (crashedIndexes []int) {
 	for index := range c.CountNodes() {
 		indexes = append(indexes, index)
 	}
-	survivorCount := len(indexes) - len(c.ListReplicaNodes(group))/2 - 1
+	survivorCount := len(indexes) - quorum.GetMajorityCount(len(c.ListReplicaNodes(group)))
 	for _, descriptor := range c.listDescriptors() {
 		voterCount := len(c.ListReplicaNodes(descriptor.FirstGroup))
 		if descriptor.ContainsGroup(group) {
 			c.moveVoters(group, indexes[len(indexes)-voterCount:])
 		} else {
-			require.Greater(c.t, 2*survivorCount, voterCount, "too few nodes remain for the range of group %#x", descriptor.FirstGroup)
+			require.True(c.t, quorum.IsMajority(survivorCount, voterCount), "too few nodes remain for the range of group %#x", descriptor.FirstGroup)
 			c.moveVoters(descriptor.FirstGroup, indexes[:voterCount])
 		}
 	}

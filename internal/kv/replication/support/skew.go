@@ -1,6 +1,10 @@
 package support
 
-import "time"
+import (
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/quorum"
+)
 
 // MaxClockOffset is the largest tolerated difference of wall clocks. It exceeds
 // Duration, because the delay of a heartbeat is part of the measured offset.
@@ -17,5 +21,5 @@ func IsClockSkewed(peerOffsets []time.Duration) bool {
 			behindCount++
 		}
 	}
-	return 2*max(aheadCount, behindCount) > len(peerOffsets)+1
+	return quorum.IsMajority(max(aheadCount, behindCount), len(peerOffsets)+1)
 }

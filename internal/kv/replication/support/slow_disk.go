@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/metrics"
+	"github.com/nereidfs/nereid/internal/base/quorum"
 )
 
 const (
@@ -27,7 +28,7 @@ func IsDiskSlow(latency time.Duration, peerLatencies []time.Duration) bool {
 			fastCount++
 		}
 	}
-	return latency >= minSlowLatency && 2*fastCount > len(peerLatencies)+1
+	return latency >= minSlowLatency && quorum.IsMajority(fastCount, len(peerLatencies)+1)
 }
 
 // SyncMonitor measures syncs that do not overlap. It is safe for concurrent use.

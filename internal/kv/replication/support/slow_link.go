@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/nereidfs/nereid/internal/base/quorum"
 )
 
 const (
@@ -54,9 +56,9 @@ func (m *LinkMonitor) RecordProbe(roundTrip time.Duration, peerRoundTrips []time
 		}
 	}
 	switch nodeCount := len(peerRoundTrips) + 1; {
-	case minRoundTrip >= minSlowRoundTrip && 2*fastCount > nodeCount:
+	case minRoundTrip >= minSlowRoundTrip && quorum.IsMajority(fastCount, nodeCount):
 		m.isSlow, m.holdEndTime = true, now+slowLinkHoldDuration
-	case now >= m.holdEndTime || 2*candidateCount <= nodeCount: // A drained or damaged peer may need this node as its successor.
+	case now >= m.holdEndTime || !quorum.IsMajority(candidateCount, nodeCount): // A drained or damaged peer may need this node as its successor.
 		m.isSlow = false
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/base/quorum"
 )
 
 // maxMajoritySpread is the distance from the median within which a clock supports it. Drift stays below it.
@@ -59,7 +60,7 @@ func (c *WallClock) SetOrigins(peers []Observation) {
 	}
 	slices.Sort(origins)
 	next := &agreement{origin: origins[(len(origins)-1)/2], maxOrigin: origins[len(origins)/2]}
-	next.hasHadMajority = 2*countNearOrigins(origins, next.origin) > len(origins)
+	next.hasHadMajority = quorum.IsMajority(countNearOrigins(origins, next.origin), len(origins))
 	if previous := c.agreement.Load(); previous != nil {
 		minOrigin, maxOrigin := next.origin, next.maxOrigin
 		if !next.hasHadMajority {
