@@ -43,11 +43,22 @@ type Member struct {
 	Liveness Liveness
 }
 
+// ApplyResponder returns the liveness of m, given that the node responderID has just answered at its address, or none if that is 0.
+// Gossip learns of a replaced disk a moment after its new node answers, so whoever acts on a liveness applies such an answer first.
+func (m Member) ApplyResponder(responderID uint64) Liveness {
+	if responderID != 0 && responderID != m.Record.NodeId {
+		return Lost
+	}
+	return m.Liveness
+}
+
 // memberEntry is the cached state of one node.
 type memberEntry struct {
 	record *wire.NodeRecord
 	// changeTime is when record arrived.
 	changeTime time.Time
+	// isSuspicionNew says that record follows an earlier gossiped one. The first may carry a suspicion of any age, which gets no suspicionTimeout.
+	isSuspicionNew bool
 }
 
 func isAnswering(record *wire.NodeRecord) bool {
@@ -106,7 +117,7 @@ func (d *Directory) getLivenessLocked(entry memberEntry) Liveness {
 	switch age := time.Since(entry.changeTime); {
 	case d.isReplacedLocked(entry.record):
 		return Lost
-	case entry.record.Version > 0 && age < suspicionTimeout:
+	case entry.isSuspicionNew && age < suspicionTimeout:
 		return Live
 	case age < d.config.LossTimeout, entry.record.Mode.GetValue() == wire.NodeMode_DRAINED && age < DrainedLossTimeout:
 		return Unreachable
@@ -172,7 +183,7 @@ func (d *Directory) storeRecordLocked(record *wire.NodeRecord, sourceSessionID u
 	if isAnswering(record) {
 		d.answeringCounts[record.Address]++
 	}
-	d.members[record.NodeId] = memberEntry{record: record, changeTime: time.Now()}
+	d.members[record.NodeId] = memberEntry{record: record, changeTime: time.Now(), isSuspicionNew: record.IsSuspected && previous.GetVersion() > 0}
 	d.appendChangeLocked(change{node: record, sourceSessionID: sourceSessionID})
 
 	if previous == nil || previous.Address != record.Address || previous.FailureDomain != record.FailureDomain ||

@@ -44,6 +44,8 @@ type replicaInventory struct {
 	nodes       map[uint64]*wire.NodeRecord
 	routes      []*wire.RangeDescriptor
 	inventories map[uint64]*wire.Inventory
+	// responderIDs maps an address to the node that answered there.
+	responderIDs map[string]uint64
 }
 
 // PlanRecovery changes nothing. lostNames must name every node that does not answer and may hold a replica.
@@ -114,7 +116,10 @@ func (o *Operator) collectInventory(ctx context.Context) (*replicaInventory, err
 	if err := o.callAnyNode(ctx, methodGetInventory, &wire.InventoryRequest{IncludesRoutes: true}, first); err != nil {
 		return nil, err
 	}
-	s := &replicaInventory{nodes: map[uint64]*wire.NodeRecord{}, routes: first.Routes, inventories: map[uint64]*wire.Inventory{first.NodeId: first}}
+	s := &replicaInventory{
+		nodes: map[uint64]*wire.NodeRecord{}, routes: first.Routes,
+		inventories: map[uint64]*wire.Inventory{first.NodeId: first}, responderIDs: map[string]uint64{},
+	}
 	for {
 		var unasked []*wire.NodeRecord
 		for _, inventory := range s.inventories {
@@ -134,9 +139,9 @@ func (o *Operator) collectInventory(ctx context.Context) (*replicaInventory, err
 			}
 			return inventory
 		})
-		for _, inventory := range inventories {
+		for index, inventory := range inventories {
 			if inventory != nil {
-				s.inventories[inventory.NodeId] = inventory
+				s.inventories[inventory.NodeId], s.responderIDs[unasked[index].Address] = inventory, inventory.NodeId
 			}
 		}
 	}
@@ -145,8 +150,15 @@ func (o *Operator) collectInventory(ctx context.Context) (*replicaInventory, err
 // isAnswering reports whether the node has answered the operator or any of its peers.
 func (s *replicaInventory) isAnswering(node *wire.NodeRecord) bool {
 	for _, inventory := range s.inventories {
-		if slices.Contains(inventory.LiveNodeIds, node.NodeId) {
-			return true
+		if !slices.Contains(inventory.LiveNodeIds, node.NodeId) {
+			continue
+		}
+		// The peer's own record counts, because the node may have moved to another address.
+		for _, record := range inventory.Nodes {
+			member := gossip.Member{Record: record, Liveness: gossip.Live}
+			if record.NodeId == node.NodeId && member.ApplyResponder(s.responderIDs[record.Address]) == gossip.Live {
+				return true
+			}
 		}
 	}
 	return false

@@ -54,14 +54,26 @@ func (s *service) describeReplica(replica *replication.Replica) *wire.ReplicaPos
 	return position
 }
 
-func (s *service) handleDeclareLost(_ context.Context, request *wire.DeclareLostRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+func (s *service) handleDeclareLost(ctx context.Context, request *wire.DeclareLostRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	for _, nodeID := range request.NodeIds {
-		if member, isKnown := s.Directory.FindMember(nodeID); isKnown && member.Liveness == gossip.Live {
+		if member, isKnown := s.Directory.FindMember(nodeID); isKnown && s.isAnswering(ctx, member) {
 			return nil, nil, newAnsweringError(member.Record)
 		}
 	}
 	s.Logger.Warn("an administrator has declared nodes lost", "node_ids", fmt.Sprintf("%016x", request.NodeIds))
 	return nil, nil, s.Directory.DeclareLost(request.NodeIds)
+}
+
+// isAnswering repeats the planner's check on this node's own gossip, which may be newer.
+func (s *service) isAnswering(ctx context.Context, member gossip.Member) bool {
+	if member.Liveness != gossip.Live {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	report := &wire.PeerReport{}
+	_, err := s.Client.Call(ctx, member.Record.Address, methodGetReport, &wire.NodeRequest{NodeId: member.Record.NodeId}, report, nil)
+	return err != nil || member.ApplyResponder(report.NodeId) == gossip.Live
 }
 
 func (s *service) handleRecover(ctx context.Context, step *wire.RecoveryStep, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -31,19 +30,18 @@ func (r *StatusReader) Read(ctx context.Context, client *rpc.Client, addresses [
 	}
 	liveNodes, liveAddresses := listLiveNodes(response)
 	request, conditions := &wire.ConditionRequest{IncludesRangeSizes: true}, map[uint64]*wire.ConditionResponse{}
-	isReplaced := map[uint64]bool{}
+	responderIDs := map[string]uint64{}
 	for index, condition := range callNodes[wire.ConditionResponse](ctx, client, liveAddresses, methodGetCondition, request, reportTimeout) {
+		if condition != nil {
+			responderIDs[liveAddresses[index]] = condition.NodeId
+		}
 		if nodeID := liveNodes[index].NodeId; condition.GetNodeId() == nodeID {
 			conditions[nodeID] = condition
 			r.recordLeadership(condition)
-		} else {
-			isReplaced[nodeID] = condition != nil
 		}
 	}
 	for _, member := range response.Members {
-		if isReplaced[member.Record.NodeId] {
-			member.Liveness = uint32(gossip.Lost)
-		}
+		member.Liveness = uint32(decodeMember(member).ApplyResponder(responderIDs[member.Record.Address]))
 	}
 	return r.buildStatus(response, conditions), nil
 }
