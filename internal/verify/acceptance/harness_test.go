@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	mebibyte = 1 << 20
+	mebibyte        = 1 << 20
+	printedLogBytes = 4 << 10
 
 	testTimeout      = 5 * time.Minute
 	conditionTimeout = 3 * time.Minute
@@ -142,7 +143,7 @@ func startCluster(t *testing.T, nodeCount, mountCount int) *cluster {
 	return c
 }
 
-// checkLogs fails the test if a process crashed, and prints the logs of a failed test.
+// checkLogs fails the test if a process crashed, and keeps the logs of a failed test.
 func (c *cluster) checkLogs() {
 	crashes, err := c.driver.FindCrashes()
 	require.NoError(c.t, err)
@@ -150,10 +151,19 @@ func (c *cluster) checkLogs() {
 		c.t.Error(crash)
 	}
 	if c.t.Failed() {
-		require.NoError(c.t, c.driver.VisitLogs(func(path string, content []byte) {
-			c.t.Logf("the end of %s:\n%s", filepath.Base(path), content[max(0, len(content)-1500):])
-		}))
+		c.keepLogs()
 	}
+}
+
+// keepLogs prints the end of each log, and copies the whole logs out of the test's temporary directory.
+func (c *cluster) keepLogs() {
+	outputDirectory, err := os.MkdirTemp("", "nereid-failed-test-logs") //nolint:usetesting // The copies must outlast the test.
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.driver.VisitLogs(func(path string, content []byte) {
+		c.t.Logf("the end of %s:\n%s", filepath.Base(path), content[max(0, len(content)-printedLogBytes):])
+		writeFile(c.t, filepath.Join(outputDirectory, filepath.Base(path)), content)
+	}))
+	c.t.Logf("the whole logs are in %s", outputDirectory)
 }
 
 func (c *cluster) getPath(elements ...string) string { return c.driver.GetPath(elements...) }
