@@ -48,6 +48,7 @@ func (s *Store) CommitExtents(ctx context.Context, commit ExtentCommit) (*Result
 			return nil, err
 		}
 		defer stage.end()
+		stage.isCheckpoint = true
 		staged, err := stage.stageRuns(ctx, commit, stagedSpans)
 		if err != nil {
 			return nil, err

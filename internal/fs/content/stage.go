@@ -31,6 +31,8 @@ type staging struct {
 	inode     uint64
 	id        *wire.RequestID
 	encodedID []byte
+	// isCheckpoint says that the staged bytes are those of a log's records.
+	isCheckpoint bool
 	// ctx ends with the first failure as its cause, and then the staging can only abort.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -193,7 +195,9 @@ func (s *staging) releaseMemory(payload *buffer.Buffer, memory reservation) {
 // buildIntent is guarded, so that a retry changes neither the timestamp nor the mark of the intent.
 func (s *staging) buildIntent(intent *wire.Extent) *wire.Operation {
 	key := wire.AppendOffset(schema.IntentPrefix(s.inode, intent.SourceId, intent.SourceOffset), intent.GetSourceEndOffset())
-	return kvclient.Put(schema.GetExtentGroup(s.inode, intent), key, &wire.Value{Data: s.encodedID}).WithGuards(kvclient.IsAbsent()).WithMark()
+	operation := kvclient.Put(schema.GetExtentGroup(s.inode, intent), key, &wire.Value{Data: s.encodedID}).WithGuards(kvclient.IsAbsent()).WithMark()
+	operation.RepeatsRecords = s.isCheckpoint
+	return operation
 }
 
 // waitForPieces returns nil only if every intent is acknowledged.

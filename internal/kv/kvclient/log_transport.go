@@ -92,7 +92,7 @@ func (c *logCall) addRecords(member *logMember) {
 		return
 	}
 	member.needsKeepalive = false
-	request := &wire.LogAppend{Log: member.writer.log, TruncatedSequence: member.writer.truncatedSequence}
+	request := &wire.LogAppend{Log: member.writer.log, TruncatedSequence: member.writer.truncatedSequence, PreviouslySentSequence: member.writer.sentSequence}
 	for ; len(records) > 0 && !c.isFull(); records = records[1:] {
 		record := records[0]
 		if c.hasOmittedRecord = c.dataBytes+len(record.data) > maxLogCallBytes; c.hasOmittedRecord {
@@ -101,6 +101,7 @@ func (c *logCall) addRecords(member *logMember) {
 		request.Headers, request.DataLengths = append(request.Headers, record.header), append(request.DataLengths, uint32(len(record.data)))
 		c.data, c.dataBytes, member.sentSequence = append(c.data, record.data), c.dataBytes+len(record.data), record.header.Sequence
 	}
+	member.writer.sentSequence = max(member.writer.sentSequence, member.sentSequence)
 	c.members, c.request.Appends = append(c.members, member), append(c.request.Appends, request)
 }
 

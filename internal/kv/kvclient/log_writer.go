@@ -29,6 +29,8 @@ type LogWriter struct {
 	records           []pendingRecord
 	lastSequence      uint64
 	truncatedSequence uint64
+	// sentSequence is the last record that has been sent to any member.
+	sentSequence uint64
 	// quorumSequence is the last record that a quorum has synced with all earlier ones.
 	quorumSequence uint64
 	// changed, if not nil, is closed when quorumSequence or err changes.

@@ -29,7 +29,7 @@ func (s *Store) loadLogs(config *replication.Config, isFirstStart bool) (err err
 }
 
 func (s *Store) serveLogs(server *rpc.Server) {
-	rpc.Handle(server, kvclient.MethodAppendLogs, s.handleAppendLogs)
+	rpc.Handle(server, kvclient.MethodAppendLogs, s.handleMeasuredAppends)
 	rpc.Handle(server, kvclient.MethodReadLogTails, s.handleReadLogTails)
 	rpc.Handle(server, kvclient.MethodFenceLog, s.handleFenceLog)
 	s.startTask(s.catchUpLogs)

@@ -11,7 +11,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// RequestKind classifies a wire.RangeRequest for the metrics.
+// RequestKind classifies a request for the metrics.
 type RequestKind int
 
 // The kinds of requests.
@@ -20,6 +20,8 @@ const (
 	KindCommit
 	KindReadChunk
 	KindWriteChunk
+	// KindWriteRecord is a write under a delegation.
+	KindWriteRecord
 	// KindCommitStep is a step of the commit protocol between ranges.
 	KindCommitStep
 	// KindWatch lasts until a key changes, so its duration is not a latency.
@@ -30,7 +32,7 @@ const (
 
 // String returns the value of the label "operation".
 func (k RequestKind) String() string {
-	return [...]string{"read", "commit", "read_chunk", "write_chunk", "commit_step", "watch", "other"}[k]
+	return [...]string{"read", "commit", "read_chunk", "write_chunk", "write_record", "commit_step", "watch", "other"}[k]
 }
 
 // RequestMetrics measures the requests that a node serves.
@@ -55,6 +57,32 @@ func (s *Store) handleMeasuredRequest(ctx context.Context, request *wire.RangeRe
 		s.requestMetrics.recordRequest(startTime, request, response, responseAttachment)
 	}
 	return message, responseAttachment, err
+}
+
+func (s *Store) handleMeasuredAppends(ctx context.Context, request *wire.AppendLogsRequest, attachment *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+	startTime := time.Now()
+	message, responseAttachment, err := s.handleAppendLogs(ctx, request, attachment)
+	if response, hasResponse := message.(*wire.AppendLogsResponse); hasResponse {
+		for index, reply := range response.Replies {
+			s.requestMetrics.recordAppend(startTime, request.Appends[index], reply)
+		}
+	}
+	return message, responseAttachment, err
+}
+
+// recordAppend counts each record as one request, at the node to which it was first sent.
+func (m *RequestMetrics) recordAppend(startTime time.Time, request *wire.LogAppend, reply *wire.LogReply) {
+	// After UNKNOWN, the holder sends the same record again. After a fence, it repeats the write as a commit.
+	isWritten := reply.Status == wire.LogReply_OPEN || reply.Status == wire.LogReply_UNKNOWN
+	for index, header := range request.Headers {
+		if header.Sequence <= request.PreviouslySentSequence {
+			continue
+		}
+		m.Operations[KindWriteRecord].RecordCall(startTime, reply.Status == wire.LogReply_REFUSED)
+		if isWritten {
+			m.WrittenBytes.Add(uint64(request.DataLengths[index]))
+		}
+	}
 }
 
 // isServedElsewhere reports whether another node will count the request. In a range
@@ -94,17 +122,28 @@ func classifyRequest(request *wire.RangeRequest) (kind RequestKind, writtenBytes
 	case *wire.RangeRequest_Prepare, *wire.RangeRequest_Resolve:
 		return KindCommitStep, 0
 	case *wire.RangeRequest_Transaction:
-		kind = KindCommit
-		for _, operation := range body.Transaction.GetOperations() {
-			writtenBytes += len(operation.GetWriteExtent().GetExtent().GetData())
-			if reference := operation.GetPut().GetPayload(); reference != nil {
-				kind, writtenBytes = KindWriteChunk, writtenBytes+int(reference.Length)
-			}
-		}
-		return kind, writtenBytes
+		return classifyTransaction(body.Transaction)
 	default:
 		return KindOther, 0
 	}
+}
+
+// classifyTransaction omits the bytes of a checkpoint, which recordAppend has counted.
+func classifyTransaction(transaction *wire.Transaction) (kind RequestKind, writtenBytes int) {
+	kind = KindCommit
+	for _, operation := range transaction.GetOperations() {
+		if operation.GetCheckpoint() != nil {
+			return KindCommit, 0
+		}
+		reference := operation.GetPut().GetPayload()
+		if reference != nil {
+			kind = KindWriteChunk
+		}
+		if !operation.GetRepeatsRecords() {
+			writtenBytes += len(operation.GetWriteExtent().GetExtent().GetData()) + int(reference.GetLength())
+		}
+	}
+	return kind, writtenBytes
 }
 
 // WriteMetrics writes the metrics of the requests.
@@ -117,5 +156,5 @@ func (s *Store) WriteMetrics(w metrics.Writer) {
 	w.WriteCounter("store_misrouted_requests_total", "Requests that were redirected or forwarded to another node.", float64(m.misroutedCount.Load()))
 	w.WriteCounter("store_read_keys_total", "Keys that the node has looked up or scanned to answer reads.", float64(m.readKeyCount.Load()))
 	w.WriteCounter("store_read_bytes_total", "File bytes that the node has returned.", float64(m.ReadBytes.Load()))
-	w.WriteCounter("store_written_bytes_total", "File bytes that the node has accepted as a leader.", float64(m.WrittenBytes.Load()))
+	w.WriteCounter("store_written_bytes_total", "File bytes that the node has accepted. Each write counts at one of its replicas.", float64(m.WrittenBytes.Load()))
 }

@@ -76,8 +76,6 @@ func (s *Server) surveyPeers(ctx context.Context, descriptor *wire.RangeDescript
 		}
 	}
 	return descriptor.HasMajority(func(member *wire.ReplicaDescriptor) bool {
-			return member == self || responses[slices.Index(peers, member)].GetGeneration() >= max(descriptor.Generation, 1)
-		}),
-
-		commitIndex
+		return member == self || responses[slices.Index(peers, member)].GetGeneration() >= max(descriptor.Generation, 1)
+	}), commitIndex
 }

@@ -304,10 +304,12 @@ type LogAppend struct {
 	// A committed checkpoint covers the records up to truncated_sequence.
 	TruncatedSequence uint64 `protobuf:"varint,2,opt,name=truncated_sequence,json=truncatedSequence,proto3" json:"truncated_sequence,omitempty"`
 	// headers are records without their data, whose lengths are in data_lengths.
-	Headers       []*LogRecord `protobuf:"bytes,3,rep,name=headers,proto3" json:"headers,omitempty"`
-	DataLengths   []uint32     `protobuf:"varint,4,rep,packed,name=data_lengths,json=dataLengths,proto3" json:"data_lengths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Headers     []*LogRecord `protobuf:"bytes,3,rep,name=headers,proto3" json:"headers,omitempty"`
+	DataLengths []uint32     `protobuf:"varint,4,rep,packed,name=data_lengths,json=dataLengths,proto3" json:"data_lengths,omitempty"`
+	// The records up to previously_sent_sequence have been sent before, to any node. Only the metrics use it, to count each record once.
+	PreviouslySentSequence uint64 `protobuf:"varint,20,opt,name=previously_sent_sequence,json=previouslySentSequence,proto3" json:"previously_sent_sequence,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *LogAppend) Reset() {
@@ -366,6 +368,13 @@ func (x *LogAppend) GetDataLengths() []uint32 {
 		return x.DataLengths
 	}
 	return nil
+}
+
+func (x *LogAppend) GetPreviouslySentSequence() uint64 {
+	if x != nil {
+		return x.PreviouslySentSequence
+	}
+	return 0
 }
 
 type AppendLogsResponse struct {
@@ -843,12 +852,13 @@ const file_internal_net_wire_log_proto_rawDesc = "" +
 	"\x05CLOSE\x10\x02\"^\n" +
 	"\x11AppendLogsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x120\n" +
-	"\aappends\x18\x02 \x03(\v2\x16.nereid.wire.LogAppendR\aappends\"\xbd\x01\n" +
+	"\aappends\x18\x02 \x03(\v2\x16.nereid.wire.LogAppendR\aappends\"\xf7\x01\n" +
 	"\tLogAppend\x12,\n" +
 	"\x03log\x18\x01 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03log\x12-\n" +
 	"\x12truncated_sequence\x18\x02 \x01(\x04R\x11truncatedSequence\x120\n" +
 	"\aheaders\x18\x03 \x03(\v2\x16.nereid.wire.LogRecordR\aheaders\x12!\n" +
-	"\fdata_lengths\x18\x04 \x03(\rR\vdataLengths\"\xa1\x01\n" +
+	"\fdata_lengths\x18\x04 \x03(\rR\vdataLengths\x128\n" +
+	"\x18previously_sent_sequence\x18\x14 \x01(\x04R\x16previouslySentSequence\"\xa1\x01\n" +
 	"\x12AppendLogsResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12/\n" +
 	"\areplies\x18\x02 \x03(\v2\x15.nereid.wire.LogReplyR\areplies\x12\x1b\n" +

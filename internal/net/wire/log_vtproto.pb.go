@@ -70,6 +70,7 @@ func (m *LogAppend) CloneVT() *LogAppend {
 	r := new(LogAppend)
 	r.Log = m.Log.CloneVT()
 	r.TruncatedSequence = m.TruncatedSequence
+	r.PreviouslySentSequence = m.PreviouslySentSequence
 	if rhs := m.Headers; rhs != nil {
 		tmpContainer := make([]*LogRecord, len(rhs))
 		for k, v := range rhs {
@@ -395,6 +396,13 @@ func (m *LogAppend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PreviouslySentSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviouslySentSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.DataLengths) > 0 {
 		var pksize2 int
@@ -934,6 +942,9 @@ func (m *LogAppend) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.PreviouslySentSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviouslySentSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1503,6 +1514,25 @@ func (m *LogAppend) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DataLengths", wireType)
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviouslySentSequence", wireType)
+			}
+			m.PreviouslySentSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviouslySentSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

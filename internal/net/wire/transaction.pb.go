@@ -570,9 +570,11 @@ type Operation struct {
 	ReturnsValue bool `protobuf:"varint,12,opt,name=returns_value,json=returnsValue,proto3" json:"returns_value,omitempty"`
 	// needs_space refuses the transaction while a replica of the anchor's range has
 	// a full disk. Payloads and inline extents imply it.
-	NeedsSpace    bool `protobuf:"varint,13,opt,name=needs_space,json=needsSpace,proto3" json:"needs_space,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsSpace bool `protobuf:"varint,13,opt,name=needs_space,json=needsSpace,proto3" json:"needs_space,omitempty"`
+	// repeats_records marks a payload whose bytes were already written as records of a log. Only the metrics use it.
+	RepeatsRecords bool `protobuf:"varint,20,opt,name=repeats_records,json=repeatsRecords,proto3" json:"repeats_records,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -729,6 +731,13 @@ func (x *Operation) GetReturnsValue() bool {
 func (x *Operation) GetNeedsSpace() bool {
 	if x != nil {
 		return x.NeedsSpace
+	}
+	return false
+}
+
+func (x *Operation) GetRepeatsRecords() bool {
+	if x != nil {
+		return x.RepeatsRecords
 	}
 	return false
 }
@@ -1767,7 +1776,7 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"operations\x18\x03 \x03(\v2\x16.nereid.wire.OperationR\n" +
 	"operations\x12*\n" +
 	"\x11may_share_command\x18\x05 \x01(\bR\x0fmayShareCommand\x12%\n" +
-	"\x0ereservation_id\x18\x0e \x01(\x06R\rreservationIdJ\x04\b\x04\x10\x05\"\x9e\x06\n" +
+	"\x0ereservation_id\x18\x0e \x01(\x06R\rreservationIdJ\x04\b\x04\x10\x05\"\xc7\x06\n" +
 	"\tOperation\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x126\n" +
@@ -1791,7 +1800,8 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"markChange\x12#\n" +
 	"\rreturns_value\x18\f \x01(\bR\freturnsValue\x12\x1f\n" +
 	"\vneeds_space\x18\r \x01(\bR\n" +
-	"needsSpace\"9\n" +
+	"needsSpace\x12'\n" +
+	"\x0frepeats_records\x18\x14 \x01(\bR\x0erepeatsRecords\"9\n" +
 	"\n" +
 	"MarkChange\x12\r\n" +
 	"\tKEEP_MARK\x10\x00\x12\f\n" +

@@ -104,6 +104,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.MarkChange = m.MarkChange
 	r.ReturnsValue = m.ReturnsValue
 	r.NeedsSpace = m.NeedsSpace
+	r.RepeatsRecords = m.RepeatsRecords
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -768,6 +769,18 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.RepeatsRecords {
+		i--
+		if m.RepeatsRecords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.NeedsSpace {
 		i--
@@ -1917,6 +1930,9 @@ func (m *Operation) SizeVT() (n int) {
 	}
 	if m.NeedsSpace {
 		n += 2
+	}
+	if m.RepeatsRecords {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3282,6 +3298,26 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsSpace = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RepeatsRecords = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Delegate", wireType)
