@@ -107,6 +107,8 @@ func printSummary(table io.Writer, status *monitor.Status) {
 		formatBytes(status.UsedBytes), formatBytes(status.AvailableBytes), formatBytes(status.CapacityBytes))
 	if status.SessionCount != nil {
 		fmt.Fprintf(table, "Clients:\t%d\n", *status.SessionCount)
+	} else {
+		fmt.Fprint(table, "Clients:\tunknown\n")
 	}
 }
 

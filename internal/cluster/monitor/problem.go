@@ -214,7 +214,7 @@ func findUnavailableRanges(status *Status) []Problem {
 	}
 	members, isNeeded := status.indexNodes(), map[node.ID]bool{}
 	for _, r := range status.Ranges {
-		if r.Leader == 0 && 2*countLiveVoters(r, members) <= len(r.Voters) {
+		if r.Leader == 0 && !r.HasMajority(func(voter node.ID) bool { return members[voter].IsVoting() }) {
 			for _, voter := range r.Voters {
 				isNeeded[voter] = !members[voter].IsVoting()
 			}

@@ -72,7 +72,7 @@ func (m *member) getLiveness() map[uint64]bool {
 	return isLive
 }
 
-// listDegradedChunks returns, by range ID, what this node lacks and what the absent voters of its ranges hold.
+// listDegradedChunks returns, by range ID, what this node lacks as a voter, and what the absent voters of its ranges hold.
 // Only the first live voter of a range reports the latter.
 func (m *member) listDegradedChunks() map[uint64]*wire.PayloadBacklog {
 	payloads, isLive := m.store.GetPayloadServer(), m.getLiveness()
@@ -82,6 +82,10 @@ func (m *member) listDegradedChunks() map[uint64]*wire.PayloadBacklog {
 	for _, local := range m.store.ListRanges() {
 		route := local.Replica.GetRoute()
 		descriptor, condition := route.Range, assessRange(route, isLive)
+		// The chunks that a learner has yet to copy are as safe as before its move began.
+		if descriptor.FindReplica(m.nodeID).GetRole() == wire.ReplicaDescriptor_LEARNER {
+			delete(backlogs, descriptor.RangeId)
+		}
 		if !wire.GetSpace(descriptor.FirstGroup).HoldsPayloads() || !condition.isUnderReplicated || condition.firstLiveVoterID != m.nodeID {
 			continue
 		}

@@ -111,7 +111,7 @@ func assessRange(route *wire.Route, isLive map[uint64]bool) (condition rangeCond
 			condition.firstLiveVoterID = cmp.Or(condition.firstLiveVoterID, replica.NodeId)
 		}
 	}
-	condition.hasMajority = condition.liveVoterCount > voterCount/2
+	condition.hasMajority = route.Range.HasNodeMajority(func(nodeID uint64) bool { return isLive[nodeID] })
 	condition.isAvailable = isLive[route.LeaderNodeId] && condition.hasMajority
 	condition.isUnderReplicated = condition.liveVoterCount < max(voterCount, gossip.ReplicaCount, route.Range.Code.GetFragmentCount())
 	return condition

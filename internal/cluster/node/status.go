@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/quorum"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -46,7 +47,7 @@ type Status struct {
 	UnderReplicatedRangeCount int `json:"under_replicated_range_count"`
 	// LacksSpaceForCopies is the field of wire.SpaceResponse.
 	LacksSpaceForCopies bool `json:"-"`
-	// SessionCount is the number of connected clients. It is nil while the system range is unavailable.
+	// SessionCount is the number of connected clients. It is nil while no answering node has counted them.
 	SessionCount *int64 `json:"session_count"`
 	// RepairDelaySeconds is the setting of the node that plans the repairs.
 	RepairDelaySeconds float64 `json:"repair_delay_seconds"`
@@ -125,6 +126,8 @@ type RangeStatus struct {
 	Learners []ID `json:"learners"`
 	// OutgoingVoters names those of Voters whose replacement has caught up and is already one of Voters.
 	OutgoingVoters []ID `json:"outgoing_voters,omitempty"`
+	// IncomingVoters names those replacements. While either list has a voter, the configuration is joint.
+	IncomingVoters []ID `json:"incoming_voters,omitempty"`
 	// SizeBytes is 0 if the leader did not answer.
 	SizeBytes         int64 `json:"size_bytes"`
 	IsUnderReplicated bool  `json:"is_under_replicated"`
@@ -135,12 +138,21 @@ type RangeStatus struct {
 	Chunks              ChunkStatus `json:"chunks,omitzero"`
 }
 
+// HasMajority reports whether the voters for which isIncluded is true can elect a leader and commit.
+func (r RangeStatus) HasMajority(isIncluded func(voter ID) bool) bool {
+	var tally quorum.Tally
+	for _, voter := range r.Voters {
+		tally.AddVoter(quorum.Voter{IsIncoming: slices.Contains(r.IncomingVoters, voter), IsOutgoing: slices.Contains(r.OutgoingVoters, voter)}, isIncluded(voter))
+	}
+	return tally.HasMajority()
+}
+
 // LiveNodes is the result of ListLiveNodes.
 type LiveNodes struct {
 	Records []*wire.NodeRecord
 	// Addresses has the order of Records.
 	Addresses []string
-	// HasRangeWithoutMajority says that they include at most half of the voters of some range.
+	// HasRangeWithoutMajority says that they are no majority of some range.
 	HasRangeWithoutMajority bool
 }
 
@@ -174,7 +186,7 @@ func listLiveNodes(response *wire.ClusterStatusResponse) (nodes []*wire.NodeReco
 	return nodes, addresses
 }
 
-// buildStatus takes conditions by node ID, with nil for a node that did not answer.
+// buildStatus takes conditions by node ID, of the nodes that answered.
 func (r *StatusReader) buildStatus(response *wire.ClusterStatusResponse, conditions map[uint64]*wire.ConditionResponse) *Status {
 	files := response.Space.GetFiles()
 	status := &Status{
@@ -187,14 +199,14 @@ func (r *StatusReader) buildStatus(response *wire.ClusterStatusResponse, conditi
 		LacksSpaceForCopies:   response.Space.GetLacksSpaceForCopies(),
 		UnavailableRangeCount: countGaps(response.Routes),
 	}
-	sizeBytes, sessionCount := map[uint64]int64{}, int64(0)
+	sizeBytes := map[uint64]int64{}
 	backlogs := map[uint64]*wire.PayloadBacklog{}
 	for _, condition := range conditions {
 		for rangeID, backlog := range condition.GetBacklogs() {
 			mergeBacklog(backlogs, rangeID, backlog)
 		}
 		maps.Copy(sizeBytes, condition.GetRangeSizeBytes())
-		sessionCount = max(sessionCount, condition.GetSessionCount())
+		status.SessionCount = cmp.Or(status.SessionCount, condition.SessionCount)
 	}
 	members := map[ID]*MemberStatus{}
 	for _, member := range response.Members {
@@ -229,8 +241,8 @@ func (r *StatusReader) buildStatus(response *wire.ClusterStatusResponse, conditi
 		status.Chunks.AddChunks(rangeStatus.Chunks)
 		status.Ranges = append(status.Ranges, rangeStatus)
 	}
-	if len(status.Ranges) > 0 && status.Ranges[0].Leader != 0 {
-		status.SessionCount = &sessionCount
+	if len(status.Ranges) == 0 || status.Ranges[0].Leader == 0 {
+		status.SessionCount = nil
 	}
 	markNeededRetiredStores(response.Routes, members, conditions)
 	status.addMembers(response.Members, members)
@@ -325,6 +337,9 @@ func buildRangeStatus(route *wire.Route, sizeBytes int64) RangeStatus {
 			status.Learners = append(status.Learners, ID(replica.NodeId))
 		} else {
 			status.Voters = append(status.Voters, ID(replica.NodeId))
+		}
+		if replica.Role == wire.ReplicaDescriptor_INCOMING_VOTER {
+			status.IncomingVoters = append(status.IncomingVoters, ID(replica.NodeId))
 		}
 		if replica.Role == wire.ReplicaDescriptor_OUTGOING_VOTER {
 			status.OutgoingVoters = append(status.OutgoingVoters, ID(replica.NodeId))

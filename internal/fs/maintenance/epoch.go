@@ -47,6 +47,8 @@ func NewSessionMonitor(client *kvclient.Client, metrics *Metrics, logger *slog.L
 
 // advanceEpoch costs one read of every heartbeat, whatever the number of nodes that reclaim.
 func (m *SessionMonitor) advanceEpoch(ctx context.Context, _ []*wire.Row) error {
+	var completeSessionCount *int64
+	defer func() { m.metrics.sessionCount.Store(completeSessionCount) }()
 	epoch, err := m.sessions.ReadEpoch(ctx)
 	if err != nil {
 		return err
@@ -81,7 +83,7 @@ func (m *SessionMonitor) advanceEpoch(ctx context.Context, _ []*wire.Row) error 
 	}
 	changes := append(slices.Clip(outages), kvclient.AddToField(schema.EpochFieldCurrent, 1))
 	if len(outages) == 0 {
-		m.metrics.sessionCount.Store(int64(sessionCount))
+		completeSessionCount = new(int64(sessionCount))
 		changes = append(changes, kvclient.RaiseField(schema.EpochFieldSafe, safeEpoch))
 	}
 	advance := kvclient.Update(schema.EpochGroup, schema.EpochKey(), changes...)

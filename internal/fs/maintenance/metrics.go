@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 
 	"github.com/nereidfs/nereid/internal/base/metrics"
@@ -23,8 +24,9 @@ var backlogKinds = [...]struct {
 // Metrics measures the background work of one node.
 type Metrics struct {
 	backlogLengths [len(backlogKinds)]atomic.Int64
-	// sessionCount is 0 unless the node advances the epoch.
-	sessionCount        atomic.Int64
+	leadsEpoch     atomic.Bool
+	// sessionCount is nil unless the node advances the epoch, and its last attempt has read every session group.
+	sessionCount        atomic.Pointer[int64]
 	expiredSessionCount atomic.Uint64
 	// encodedBytes were rewritten out of the replicated space, and evacuatedBytes out of sealed ranges.
 	encodedBytes, evacuatedBytes atomic.Int64
@@ -48,15 +50,27 @@ func (m *Metrics) measureBacklog(scanMarks ScanMarksFunc) ScanMarksFunc {
 		for index, length := range lengths {
 			m.backlogLengths[index].Store(length)
 		}
-		if !leadsEpoch {
-			m.sessionCount.Store(0)
+		if m.leadsEpoch.Store(leadsEpoch); !leadsEpoch {
+			m.sessionCount.Store(nil)
 		}
 		return err
 	}
 }
 
-// GetSessionCount returns the live sessions of the cluster on the node that advances the epoch, and 0 on the others.
-func (m *Metrics) GetSessionCount() int64 { return m.sessionCount.Load() }
+// GetSessionCount returns the live sessions of the cluster, or nil if this node has no current count.
+func (m *Metrics) GetSessionCount() *int64 { return m.sessionCount.Load() }
+
+// getSessionGauge returns a value whose sum over the nodes is the session count, or NaN while the count is unknown.
+func (m *Metrics) getSessionGauge() float64 {
+	switch count := m.GetSessionCount(); {
+	case count != nil:
+		return float64(*count)
+	case m.leadsEpoch.Load():
+		return math.NaN()
+	default:
+		return 0
+	}
+}
 
 // GetRecodedBytes returns the bytes that were rewritten out of the replicated space, and out of sealed ranges.
 func (m *Metrics) GetRecodedBytes() (encodedBytes, evacuatedBytes int64) {
@@ -71,6 +85,6 @@ func (m *Metrics) WriteMetrics(w metrics.Writer) {
 	const recodedHelp = "File bytes that the node rewrote to change their space."
 	w.WriteCounter("recoded_bytes_total", recodedHelp, float64(m.encodedBytes.Load()), "from", "replicated")
 	w.WriteCounter("recoded_bytes_total", recodedHelp, float64(m.evacuatedBytes.Load()), "from", "coded")
-	w.WriteGauge("sessions", "Live client sessions. One node reports them all, and the others report 0.", float64(m.GetSessionCount()))
+	w.WriteGauge("sessions", "Live client sessions. One node reports them all, and the others report 0.", m.getSessionGauge())
 	w.WriteCounter("sessions_expired_total", "Sessions that the node ended because their client was silent.", float64(m.expiredSessionCount.Load()))
 }

@@ -78,8 +78,8 @@ type ConditionResponse struct {
 	// checksum_failure_count and payload_repair_count count from the start of the node.
 	ChecksumFailureCount uint64 `protobuf:"varint,6,opt,name=checksum_failure_count,json=checksumFailureCount,proto3" json:"checksum_failure_count,omitempty"`
 	PayloadRepairCount   uint64 `protobuf:"varint,7,opt,name=payload_repair_count,json=payloadRepairCount,proto3" json:"payload_repair_count,omitempty"`
-	// session_count is that of the cluster on one node, and 0 on the others.
-	SessionCount int64 `protobuf:"varint,8,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	// session_count is that of the cluster on the node that has counted the sessions, and absent on the others.
+	SessionCount *int64 `protobuf:"varint,8,opt,name=session_count,json=sessionCount,proto3,oneof" json:"session_count,omitempty"`
 	// range_size_bytes maps the IDs of the ranges that the node leads to their sizes.
 	RangeSizeBytes map[uint64]int64 `protobuf:"bytes,9,rep,name=range_size_bytes,json=rangeSizeBytes,proto3" json:"range_size_bytes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// version is that of the running program.
@@ -191,8 +191,8 @@ func (x *ConditionResponse) GetPayloadRepairCount() uint64 {
 }
 
 func (x *ConditionResponse) GetSessionCount() int64 {
-	if x != nil {
-		return x.SessionCount
+	if x != nil && x.SessionCount != nil {
+		return *x.SessionCount
 	}
 	return 0
 }
@@ -639,7 +639,7 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\x1a\x1finternal/net/wire/payload.proto\"D\n" +
 	"\x10ConditionRequest\x120\n" +
-	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xe7\t\n" +
+	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xfe\t\n" +
 	"\x11ConditionResponse\x12#\n" +
 	"\rsees_majority\x18\x01 \x01(\bR\fseesMajority\x128\n" +
 	"\x18clock_offset_nanoseconds\x18\x02 \x01(\x03R\x16clockOffsetNanoseconds\x128\n" +
@@ -648,8 +648,8 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\fis_disk_slow\x18\x05 \x01(\bR\n" +
 	"isDiskSlow\x124\n" +
 	"\x16checksum_failure_count\x18\x06 \x01(\x04R\x14checksumFailureCount\x120\n" +
-	"\x14payload_repair_count\x18\a \x01(\x04R\x12payloadRepairCount\x12#\n" +
-	"\rsession_count\x18\b \x01(\x03R\fsessionCount\x12\\\n" +
+	"\x14payload_repair_count\x18\a \x01(\x04R\x12payloadRepairCount\x12(\n" +
+	"\rsession_count\x18\b \x01(\x03H\x00R\fsessionCount\x88\x01\x01\x12\\\n" +
 	"\x10range_size_bytes\x18\t \x03(\v22.nereid.wire.ConditionResponse.RangeSizeBytesEntryR\x0erangeSizeBytes\x12\x18\n" +
 	"\aversion\x18\n" +
 	" \x01(\tR\aversion\x128\n" +
@@ -670,7 +670,8 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aX\n" +
 	"\rBacklogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.nereid.wire.PayloadBacklogR\x05value:\x028\x01\"D\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.nereid.wire.PayloadBacklogR\x05value:\x028\x01B\x10\n" +
+	"\x0e_session_count\"D\n" +
 	"\x0fActivityRequest\x121\n" +
 	"\x14duration_nanoseconds\x18\x01 \x01(\x03R\x13durationNanoseconds\"\xf1\x05\n" +
 	"\x10ActivityResponse\x121\n" +
@@ -746,6 +747,7 @@ func file_internal_net_wire_monitoring_proto_init() {
 		return
 	}
 	file_internal_net_wire_payload_proto_init()
+	file_internal_net_wire_monitoring_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -49,7 +49,6 @@ func (m *ConditionResponse) CloneVT() *ConditionResponse {
 	r.IsDiskSlow = m.IsDiskSlow
 	r.ChecksumFailureCount = m.ChecksumFailureCount
 	r.PayloadRepairCount = m.PayloadRepairCount
-	r.SessionCount = m.SessionCount
 	r.Version = m.Version
 	r.RepairDelayNanoseconds = m.RepairDelayNanoseconds
 	r.IncompleteReplicaCount = m.IncompleteReplicaCount
@@ -59,6 +58,10 @@ func (m *ConditionResponse) CloneVT() *ConditionResponse {
 	r.IsDriveStalled = m.IsDriveStalled
 	r.HasRefusedWrite = m.HasRefusedWrite
 	r.HasDivergedStore = m.HasDivergedStore
+	if rhs := m.SessionCount; rhs != nil {
+		tmpVal := *rhs
+		r.SessionCount = &tmpVal
+	}
 	if rhs := m.RangeSizeBytes; rhs != nil {
 		tmpContainer := make(map[uint64]int64, len(rhs))
 		for k, v := range rhs {
@@ -449,8 +452,8 @@ func (m *ConditionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x4a
 		}
 	}
-	if m.SessionCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionCount))
+	if m.SessionCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SessionCount))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -852,8 +855,8 @@ func (m *ConditionResponse) SizeVT() (n int) {
 	if m.PayloadRepairCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PayloadRepairCount))
 	}
-	if m.SessionCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SessionCount))
+	if m.SessionCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SessionCount))
 	}
 	if len(m.RangeSizeBytes) > 0 {
 		for k, v := range m.RangeSizeBytes {
@@ -1280,7 +1283,7 @@ func (m *ConditionResponse) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SessionCount", wireType)
 			}
-			m.SessionCount = 0
+			var v int64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1290,11 +1293,12 @@ func (m *ConditionResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SessionCount |= int64(b&0x7F) << shift
+				v |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.SessionCount = &v
 		case 9:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RangeSizeBytes", wireType)
