@@ -2,8 +2,10 @@
 
 **Found by** an independent test of the core. `nereid cp` was stopped for 45 s while its unchanged file was recoded, and gave `EIO` in 2 of 2 runs.
 
-**Suspected cause.** Its view lease expires, so the former copies are freed. `View.replaceSnapshot` refuses a newer snapshot once bytes have been delivered.
+**Cause.** Its view lease expired, so the former copies were freed. `View.replaceSnapshot` refused a newer snapshot once bytes had been delivered.
 
-**Open.** A fix was begun and not finished. Accepting a snapshot with the same content is left to try.
+**Fix.** It accepts one with the same `ctime` and length. Rewrites keep both, and every other change sets `ctime`. `mtime` would also survive a `chmod`, but `utimes` can set it back after an overwrite.
 
-**Test.** The script `recoding_fails_stopped_reader`, an expected failure.
+**Limit.** A reader that is silent for 30 s still fails if its file is both rewritten and changed elsewhere, as by a `chmod` or an append. Telling that apart needs a second timestamp in every extent. Letting a rewrite keep the present one would break the rule that its covered bytes only fall.
+
+**Tests.** `TestViewWithExpiredLeaseContinuesAfterARecoding` and `TestViewWithExpiredLeaseRefusesAnOverwriteWithARestoredModifyTime`.

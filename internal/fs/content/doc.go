@@ -58,7 +58,7 @@
 //	garbage record   collect: after the retention time and after older views,
 //	                 delete the dead intents and rewrite the sparse ones
 //	header           compact: rewrite inline extents as intents
-//	view lease       delete it if it is no longer renewed
+//	view lease       count each 10 s without a renewal in it, and delete it at the third
 //
 // Settle never deletes a committed intent. It reads the record after the
 // outcome is final. If the record exists, the intent is older than it
@@ -97,8 +97,9 @@
 // leaseDelay (1 s) writes a lease into the inode's group and renews it, and
 // collect skips the garbage records that are newer than a lease's snapshot. A
 // View of any duration therefore survives overwrites, unless its client cannot
-// write the lease within 4 s or renew it within 30 s. It then moves to a newer
-// snapshot if it has delivered nothing, and fails otherwise.
+// write the lease within 4 s or renew it within 30 s, of which an outage takes at
+// most 10 s. It then moves to a newer snapshot if it has delivered nothing or the
+// file has only been rewritten since, and fails otherwise.
 //
 // # Lock order
 //

@@ -15,10 +15,12 @@ const (
 	RetentionTime = 5 * time.Second
 	// leaseDelay is the age at which a View writes its lease. The write has the
 	// rest of RetentionTime to commit.
-	leaseDelay = time.Second
-	// A lease that is not renewed for LeaseTimeout expires.
+	leaseDelay           = time.Second
 	leaseRenewalInterval = 5 * time.Second
-	LeaseTimeout         = 30 * time.Second
+	// A lease expires after LeasePeriodCount consecutive periods without a renewal.
+	LeasePeriod      = 10 * time.Second
+	LeasePeriodCount = 3
+	LeaseTimeout     = LeasePeriodCount * LeasePeriod
 )
 
 // viewLease keeps the bytes of one snapshot past RetentionTime. It costs one
@@ -49,6 +51,9 @@ func (l *viewLease) release() {
 // fail, and a leftover one expires.
 func (s *Store) renewLease(ctx context.Context, inode uint64, timestamp int64, released <-chan struct{}) {
 	key := schema.ViewLeaseKey(s.kv.NewID())
+	// A renewal that has timed out is repeated at once.
+	ticker := time.NewTicker(leaseRenewalInterval)
+	defer ticker.Stop()
 	for {
 		_, _ = s.kv.CommitIdempotent(ctx, kvclient.Put(inode, key, &wire.Value{Fields: []int64{schema.ViewLeaseFieldTimestamp: timestamp}}).WithMark())
 		select {
@@ -57,7 +62,7 @@ func (s *Store) renewLease(ctx context.Context, inode uint64, timestamp int64, r
 		case <-released:
 			_, _ = s.kv.CommitIdempotent(ctx, kvclient.Delete(inode, key))
 			return
-		case <-time.After(leaseRenewalInterval):
+		case <-ticker.C:
 		}
 	}
 }

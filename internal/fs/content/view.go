@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -19,7 +20,7 @@ type View struct {
 	offset, endOffset int64
 
 	mutex sync.Mutex
-	// snapshot may be replaced by a newer one until isDelivered is set.
+	// snapshot may be replaced by a newer one until isDelivered is set, and then only by one with the same bytes.
 	snapshot *snapshot
 	// isDelivered reports that the caller has seen bytes or the header.
 	isDelivered bool
@@ -34,6 +35,13 @@ type snapshot struct {
 	timestamp int64
 	// lease is nil if no extent has a source.
 	lease *viewLease
+}
+
+// hasSameBytes reports whether only rewrites separate s from other. Every other change sets ctime, which no call can set back.
+// Appends that share a command differ only in the length.
+func (s *snapshot) hasSameBytes(other *snapshot) bool {
+	return s.header.GetField(schema.StatFieldChangeTime) == other.header.GetField(schema.StatFieldChangeTime) &&
+		s.header.GetField(wire.ExtentFieldLength) == other.header.GetField(wire.ExtentFieldLength)
 }
 
 // readSnapshot reads the span. If readahead is not nil, it also returns that scan's result.
@@ -87,7 +95,7 @@ func (s *Store) readPagedSnapshot(ctx context.Context, inode uint64, scan *wire.
 }
 
 // GetHeader returns the stat value of the snapshot. A later ReadAt can no
-// longer move to a newer snapshot, so call it after the first ReadAt if possible.
+// longer move to newer bytes, so call it after the first ReadAt if possible.
 func (v *View) GetHeader() *wire.Value {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -155,7 +163,7 @@ func (v *View) markDelivered(state *snapshot) bool {
 }
 
 // replaceSnapshot moves the view past stale, whose bytes may have been freed. It
-// returns cause if the caller has seen stale, or if the bytes are still live.
+// returns cause if the caller has seen stale and the file has changed since, or if the bytes are still live.
 func (v *View) replaceSnapshot(ctx context.Context, stale *snapshot, cause error) error {
 	fresh, _, err := v.readSnapshot(ctx, nil)
 	if err != nil {
@@ -167,9 +175,11 @@ func (v *View) replaceSnapshot(ctx context.Context, stale *snapshot, cause error
 	case v.snapshot != stale:
 		fresh.lease.release()
 		return nil
-	case v.isDelivered || slices.EqualFunc(fresh.extents, stale.extents, (*wire.Extent).HasSameLocation):
+	case v.isDelivered && !fresh.hasSameBytes(stale), slices.EqualFunc(fresh.extents, stale.extents, (*wire.Extent).HasSameLocation):
 		fresh.lease.release()
 		return cause
+	case v.isDelivered:
+		fresh.header = stale.header
 	}
 	stale.lease.release()
 	v.snapshot = fresh

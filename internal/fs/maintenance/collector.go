@@ -38,7 +38,7 @@ func (c *Collector) listHandlers() []*handler {
 		{name: "classify released extents", matchRow: matchInodeKey(bytes.HasPrefix, wire.ReleasedExtentPrefix(schema.StatKey())), handleRows: c.classifyReleases},
 		{name: "resolve commits", matchRow: matchInodeKey(bytes.HasPrefix, schema.CommitRecordPrefix()), delay: resolveDelay, sharesDelay: true, handleRows: c.resolveCommits},
 		{name: "collect garbage", matchRow: matchInodeKey(bytes.HasPrefix, schema.GarbageRecordPrefix()), delay: content.RetentionTime, handleRows: c.collectGarbage},
-		{name: "expire view leases", matchRow: matchInodeKey(bytes.HasPrefix, schema.ViewLeasePrefix()), delay: content.LeaseTimeout, handleRows: c.deleteUnchangedRows},
+		{name: "expire view leases", matchRow: matchInodeKey(bytes.HasPrefix, schema.ViewLeasePrefix()), delay: content.LeasePeriod, handleRows: c.expireViewLeases},
 	}
 }
 

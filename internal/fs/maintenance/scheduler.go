@@ -13,6 +13,8 @@ import (
 const (
 	// A slow scan lengthens the pause after it to scanPauseFactor times its own duration.
 	scanPauseFactor = 4
+	// A scan that starts over maxScanLateness late follows a pause of the node.
+	maxScanLateness = 2 * time.Second
 	// taskRetryInterval is the least time between the starts of a failed task and of its repetition.
 	taskRetryInterval = time.Second
 
@@ -99,10 +101,10 @@ func (s *scheduler) run(ctx context.Context) {
 	for _, handler := range s.handlers {
 		handler.slots = make(chan struct{}, cmp.Or(handler.maxRunningCount, maxRunningTasks))
 	}
-	for pause := s.interval; clock.Sleep(ctx, pause); {
+	for dueTime := time.Now().Add(s.interval); clock.Sleep(ctx, time.Until(dueTime)); {
 		startTime := time.Now()
-		s.startDueTasks(ctx)
-		pause = max(s.interval, scanPauseFactor*time.Since(startTime))
+		s.startDueTasks(ctx, startTime.Sub(dueTime))
+		dueTime = time.Now().Add(max(s.interval, scanPauseFactor*time.Since(startTime)))
 	}
 }
 
@@ -116,8 +118,12 @@ func (s *scheduler) classifyRow(row *wire.Row) taskKey {
 	return taskKey{}
 }
 
-// startDueTasks scans the work index once.
-func (s *scheduler) startDueTasks(ctx context.Context) {
+// startDueTasks scans the work index once. lateness is the time since that scan was due.
+func (s *scheduler) startDueTasks(ctx context.Context, lateness time.Duration) {
+	// The delays give clients time to reach this node, so they restart after its pause, as they do at a new leader.
+	if lateness > maxScanLateness {
+		clear(s.waitingSince)
+	}
 	batches := map[taskKey][]*wire.Row{}
 	waitingSince := map[ageKey]time.Time{}
 	rowCount := 0

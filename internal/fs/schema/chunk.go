@@ -85,8 +85,13 @@ func GarbageRecordKey(recordID uint64) []byte {
 	return binary.BigEndian.AppendUint64(GarbageRecordPrefix(), recordID)
 }
 
-// ViewLeaseFieldTimestamp is the only field of a view lease: the timestamp of the view's snapshot.
-const ViewLeaseFieldTimestamp = 0
+// The fields of a view lease.
+const (
+	// ViewLeaseFieldTimestamp is the timestamp of the view's snapshot.
+	ViewLeaseFieldTimestamp = iota
+	// ViewLeaseFieldSilentPeriodCount is raised by maintenance, and cleared by a renewal.
+	ViewLeaseFieldSilentPeriodCount
+)
 
 // ViewLeasePrefix returns the prefix of an inode's view leases.
 func ViewLeasePrefix() []byte { return []byte{'v'} }

@@ -30,9 +30,7 @@ var bugIDs = map[string]string{
 	"sidecar_vectored_append_torn":           "T5",
 	"mmap_hangs_without_fusectl":             "T94",
 	"overlapping_read_needs_temporary_space": "T175",
-	"outage_expires_view_lease":              "T217",
 	"isolation_aborts_transaction":           "T218",
-	"recoding_fails_stopped_reader":          "T219",
 }
 
 // fixedBugIDs has the scripts of the same kind whose bug, or whose part of it, is fixed.
