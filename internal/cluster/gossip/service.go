@@ -38,7 +38,7 @@ func (d *Directory) locateRoutes(request *wire.LocateRequest) *wire.LocateRespon
 		for _, replica := range route.Range.Replicas {
 			if entry, isKnown := d.members[replica.NodeId]; isKnown && !isListed[replica.NodeId] {
 				isListed[replica.NodeId] = true
-				response.Addresses = append(response.Addresses, &wire.NodeAddress{NodeId: replica.NodeId, Address: entry.record.Address})
+				response.Addresses = append(response.Addresses, &wire.NodeAddress{NodeId: replica.NodeId, Address: entry.record.Address, Pressure: entry.record.Pressure})
 			}
 		}
 		return len(response.Routes) < routeLimit

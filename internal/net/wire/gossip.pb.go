@@ -110,8 +110,10 @@ type NodeRecord struct {
 	RetiredBytes uint64 `protobuf:"varint,17,opt,name=retired_bytes,json=retiredBytes,proto3" json:"retired_bytes,omitempty"`
 	// used_reserve_bytes is the used or withheld part of the reserve of the engine's device. Its changes alone are not gossiped.
 	UsedReserveBytes uint64 `protobuf:"varint,18,opt,name=used_reserve_bytes,json=usedReserveBytes,proto3" json:"used_reserve_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// pressure is absent unless the node is saturated. It is meaningless for a node that is not live.
+	Pressure      *Pressure `protobuf:"bytes,30,opt,name=pressure,proto3" json:"pressure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -275,6 +277,13 @@ func (x *NodeRecord) GetUsedReserveBytes() uint64 {
 		return x.UsedReserveBytes
 	}
 	return 0
+}
+
+func (x *NodeRecord) GetPressure() *Pressure {
+	if x != nil {
+		return x.Pressure
+	}
+	return nil
 }
 
 // NodeMode is what an administrator has decided for a node. Modes are ordered by (version, value).
@@ -894,7 +903,7 @@ var File_internal_net_wire_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xdb\x05\n" +
+	"\x1einternal/net/wire/gossip.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/credit.proto\x1a\x1dinternal/net/wire/range.proto\"\x8e\x06\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
@@ -919,7 +928,8 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\x15lost_replicated_bytes\x18\x0f \x01(\x04R\x13lostReplicatedBytes\x12(\n" +
 	"\x10lost_coded_bytes\x18\x10 \x01(\x04R\x0elostCodedBytes\x12#\n" +
 	"\rretired_bytes\x18\x11 \x01(\x04R\fretiredBytes\x12,\n" +
-	"\x12used_reserve_bytes\x18\x12 \x01(\x04R\x10usedReserveBytesJ\x04\b\x15\x10\x16\"\x8e\x01\n" +
+	"\x12used_reserve_bytes\x18\x12 \x01(\x04R\x10usedReserveBytes\x121\n" +
+	"\bpressure\x18\x1e \x01(\v2\x15.nereid.wire.PressureR\bpressureJ\x04\b\x15\x10\x16\"\x8e\x01\n" +
 	"\bNodeMode\x121\n" +
 	"\x05value\x18\x01 \x01(\x0e2\x1b.nereid.wire.NodeMode.ValueR\x05value\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"5\n" +
@@ -997,29 +1007,31 @@ var file_internal_net_wire_gossip_proto_goTypes = []any{
 	(*History)(nil),            // 8: nereid.wire.History
 	(*HistoryReport)(nil),      // 9: nereid.wire.HistoryReport
 	(*NodeEpoch_Interval)(nil), // 10: nereid.wire.NodeEpoch.Interval
-	(*Route)(nil),              // 11: nereid.wire.Route
+	(*Pressure)(nil),           // 11: nereid.wire.Pressure
+	(*Route)(nil),              // 12: nereid.wire.Route
 }
 var file_internal_net_wire_gossip_proto_depIdxs = []int32{
 	2,  // 0: nereid.wire.NodeRecord.mode:type_name -> nereid.wire.NodeMode
-	0,  // 1: nereid.wire.NodeMode.value:type_name -> nereid.wire.NodeMode.Value
-	1,  // 2: nereid.wire.GossipChanges.nodes:type_name -> nereid.wire.NodeRecord
-	11, // 3: nereid.wire.GossipChanges.routes:type_name -> nereid.wire.Route
-	4,  // 4: nereid.wire.GossipRequest.changes:type_name -> nereid.wire.GossipChanges
-	3,  // 5: nereid.wire.GossipRequest.pull_cursor:type_name -> nereid.wire.GossipCursor
-	9,  // 6: nereid.wire.GossipRequest.history:type_name -> nereid.wire.HistoryReport
-	4,  // 7: nereid.wire.GossipResponse.changes:type_name -> nereid.wire.GossipChanges
-	3,  // 8: nereid.wire.GossipResponse.cursor:type_name -> nereid.wire.GossipCursor
-	9,  // 9: nereid.wire.GossipResponse.history:type_name -> nereid.wire.HistoryReport
-	10, // 10: nereid.wire.NodeEpoch.skipped:type_name -> nereid.wire.NodeEpoch.Interval
-	10, // 11: nereid.wire.NodeEpoch.last_start:type_name -> nereid.wire.NodeEpoch.Interval
-	7,  // 12: nereid.wire.NodeEpoch.original:type_name -> nereid.wire.NodeEpoch
-	7,  // 13: nereid.wire.History.epochs:type_name -> nereid.wire.NodeEpoch
-	8,  // 14: nereid.wire.HistoryReport.history:type_name -> nereid.wire.History
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	11, // 1: nereid.wire.NodeRecord.pressure:type_name -> nereid.wire.Pressure
+	0,  // 2: nereid.wire.NodeMode.value:type_name -> nereid.wire.NodeMode.Value
+	1,  // 3: nereid.wire.GossipChanges.nodes:type_name -> nereid.wire.NodeRecord
+	12, // 4: nereid.wire.GossipChanges.routes:type_name -> nereid.wire.Route
+	4,  // 5: nereid.wire.GossipRequest.changes:type_name -> nereid.wire.GossipChanges
+	3,  // 6: nereid.wire.GossipRequest.pull_cursor:type_name -> nereid.wire.GossipCursor
+	9,  // 7: nereid.wire.GossipRequest.history:type_name -> nereid.wire.HistoryReport
+	4,  // 8: nereid.wire.GossipResponse.changes:type_name -> nereid.wire.GossipChanges
+	3,  // 9: nereid.wire.GossipResponse.cursor:type_name -> nereid.wire.GossipCursor
+	9,  // 10: nereid.wire.GossipResponse.history:type_name -> nereid.wire.HistoryReport
+	10, // 11: nereid.wire.NodeEpoch.skipped:type_name -> nereid.wire.NodeEpoch.Interval
+	10, // 12: nereid.wire.NodeEpoch.last_start:type_name -> nereid.wire.NodeEpoch.Interval
+	7,  // 13: nereid.wire.NodeEpoch.original:type_name -> nereid.wire.NodeEpoch
+	7,  // 14: nereid.wire.History.epochs:type_name -> nereid.wire.NodeEpoch
+	8,  // 15: nereid.wire.HistoryReport.history:type_name -> nereid.wire.History
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_gossip_proto_init() }
@@ -1027,6 +1039,7 @@ func file_internal_net_wire_gossip_proto_init() {
 	if File_internal_net_wire_gossip_proto != nil {
 		return
 	}
+	file_internal_net_wire_credit_proto_init()
 	file_internal_net_wire_range_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

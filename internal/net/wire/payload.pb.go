@@ -151,7 +151,9 @@ type StorePayloadRequest struct {
 	Key    []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	Part   *PayloadReference      `protobuf:"bytes,4,opt,name=part,proto3" json:"part,omitempty"`
 	// The member waits for a descriptor of at least this generation.
-	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// claim accompanies the bytes.
+	Claim         *CreditClaim `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,12 +223,21 @@ func (x *StorePayloadRequest) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *StorePayloadRequest) GetClaim() *CreditClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
 type StorePayloadResponse struct {
 	state      protoimpl.MessageState      `protogen:"open.v1"`
 	Status     StorePayloadResponse_Status `protobuf:"varint,1,opt,name=status,proto3,enum=nereid.wire.StorePayloadResponse_Status" json:"status,omitempty"`
 	Generation uint64                      `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// route is set if its generation is above the requested one.
-	Route         *Route `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
+	Route *Route `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
+	// receipt answers claim.
+	Receipt       *CreditReceipt `protobuf:"bytes,4,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +289,13 @@ func (x *StorePayloadResponse) GetGeneration() uint64 {
 func (x *StorePayloadResponse) GetRoute() *Route {
 	if x != nil {
 		return x.Route
+	}
+	return nil
+}
+
+func (x *StorePayloadResponse) GetReceipt() *CreditReceipt {
+	if x != nil {
+		return x.Receipt
 	}
 	return nil
 }
@@ -606,14 +624,14 @@ var File_internal_net_wire_payload_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_payload_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/payload.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"\xa4\x01\n" +
+	"\x1finternal/net/wire/payload.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/credit.proto\x1a\x1dinternal/net/wire/range.proto\"\xa4\x01\n" +
 	"\x0fPayloadLocation\x12;\n" +
 	"\treference\x18\x01 \x01(\v2\x1d.nereid.wire.PayloadReferenceR\treference\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x02 \x01(\x04R\tsegmentId\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x1d\n" +
 	"\n" +
-	"is_corrupt\x18\x04 \x01(\bR\tisCorrupt\"\xa9\x01\n" +
+	"is_corrupt\x18\x04 \x01(\bR\tisCorrupt\"\xd9\x01\n" +
 	"\x13StorePayloadRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x10\n" +
@@ -621,13 +639,15 @@ const file_internal_net_wire_payload_proto_rawDesc = "" +
 	"\x04part\x18\x04 \x01(\v2\x1d.nereid.wire.PayloadReferenceR\x04part\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"\xd7\x01\n" +
+	"generation\x12.\n" +
+	"\x05claim\x18\x06 \x01(\v2\x18.nereid.wire.CreditClaimR\x05claim\"\x8d\x02\n" +
 	"\x14StorePayloadResponse\x12@\n" +
 	"\x06status\x18\x01 \x01(\x0e2(.nereid.wire.StorePayloadResponse.StatusR\x06status\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12(\n" +
-	"\x05route\x18\x03 \x01(\v2\x12.nereid.wire.RouteR\x05route\"3\n" +
+	"\x05route\x18\x03 \x01(\v2\x12.nereid.wire.RouteR\x05route\x124\n" +
+	"\areceipt\x18\x04 \x01(\v2\x1a.nereid.wire.CreditReceiptR\areceipt\"3\n" +
 	"\x06Status\x12\x0e\n" +
 	"\n" +
 	"KEY_ABSENT\x10\x00\x12\v\n" +
@@ -683,22 +703,26 @@ var file_internal_net_wire_payload_proto_goTypes = []any{
 	(*CatchUpPayloadsRequest)(nil),   // 7: nereid.wire.CatchUpPayloadsRequest
 	(*PayloadBacklog)(nil),           // 8: nereid.wire.PayloadBacklog
 	(*PayloadReference)(nil),         // 9: nereid.wire.PayloadReference
-	(*Route)(nil),                    // 10: nereid.wire.Route
-	(*RangeDescriptor)(nil),          // 11: nereid.wire.RangeDescriptor
+	(*CreditClaim)(nil),              // 10: nereid.wire.CreditClaim
+	(*Route)(nil),                    // 11: nereid.wire.Route
+	(*CreditReceipt)(nil),            // 12: nereid.wire.CreditReceipt
+	(*RangeDescriptor)(nil),          // 13: nereid.wire.RangeDescriptor
 }
 var file_internal_net_wire_payload_proto_depIdxs = []int32{
 	9,  // 0: nereid.wire.PayloadLocation.reference:type_name -> nereid.wire.PayloadReference
 	9,  // 1: nereid.wire.StorePayloadRequest.part:type_name -> nereid.wire.PayloadReference
-	0,  // 2: nereid.wire.StorePayloadResponse.status:type_name -> nereid.wire.StorePayloadResponse.Status
-	10, // 3: nereid.wire.StorePayloadResponse.route:type_name -> nereid.wire.Route
-	9,  // 4: nereid.wire.FetchPayloadRequest.part:type_name -> nereid.wire.PayloadReference
-	9,  // 5: nereid.wire.SurveyPayloadsRequest.parts:type_name -> nereid.wire.PayloadReference
-	11, // 6: nereid.wire.CatchUpPayloadsRequest.range:type_name -> nereid.wire.RangeDescriptor
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	10, // 2: nereid.wire.StorePayloadRequest.claim:type_name -> nereid.wire.CreditClaim
+	0,  // 3: nereid.wire.StorePayloadResponse.status:type_name -> nereid.wire.StorePayloadResponse.Status
+	11, // 4: nereid.wire.StorePayloadResponse.route:type_name -> nereid.wire.Route
+	12, // 5: nereid.wire.StorePayloadResponse.receipt:type_name -> nereid.wire.CreditReceipt
+	9,  // 6: nereid.wire.FetchPayloadRequest.part:type_name -> nereid.wire.PayloadReference
+	9,  // 7: nereid.wire.SurveyPayloadsRequest.parts:type_name -> nereid.wire.PayloadReference
+	13, // 8: nereid.wire.CatchUpPayloadsRequest.range:type_name -> nereid.wire.RangeDescriptor
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_payload_proto_init() }
@@ -706,6 +730,7 @@ func file_internal_net_wire_payload_proto_init() {
 	if File_internal_net_wire_payload_proto != nil {
 		return
 	}
+	file_internal_net_wire_credit_proto_init()
 	file_internal_net_wire_range_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -411,6 +411,7 @@ type NodeAddress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Pressure      *Pressure              `protobuf:"bytes,3,opt,name=pressure,proto3" json:"pressure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +458,13 @@ func (x *NodeAddress) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *NodeAddress) GetPressure() *Pressure {
+	if x != nil {
+		return x.Pressure
+	}
+	return nil
 }
 
 // LocateRequest asks any node for the routes that it knows, in group order,
@@ -855,7 +863,7 @@ var File_internal_net_wire_range_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_range_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/net/wire/range.proto\x12\vnereid.wire\"\xa9\x03\n" +
+	"\x1dinternal/net/wire/range.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/credit.proto\"\xa9\x03\n" +
 	"\x0fRangeDescriptor\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1f\n" +
 	"\vfirst_group\x18\x02 \x01(\x06R\n" +
@@ -892,10 +900,11 @@ const file_internal_net_wire_range_proto_rawDesc = "" +
 	"\x05Route\x122\n" +
 	"\x05range\x18\x01 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"@\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"s\n" +
 	"\vNodeAddress\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x98\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x121\n" +
+	"\bpressure\x18\x03 \x01(\v2\x15.nereid.wire.PressureR\bpressure\"\x98\x01\n" +
 	"\rLocateRequest\x12\x1f\n" +
 	"\vfirst_group\x18\x01 \x01(\x06R\n" +
 	"firstGroup\x12\x1f\n" +
@@ -959,6 +968,7 @@ var file_internal_net_wire_range_proto_goTypes = []any{
 	(*FileSpace)(nil),           // 10: nereid.wire.FileSpace
 	(*PayloadReference)(nil),    // 11: nereid.wire.PayloadReference
 	nil,                         // 12: nereid.wire.SpaceResponse.AvailableSharesEntry
+	(*Pressure)(nil),            // 13: nereid.wire.Pressure
 }
 var file_internal_net_wire_range_proto_depIdxs = []int32{
 	3,  // 0: nereid.wire.RangeDescriptor.replicas:type_name -> nereid.wire.ReplicaDescriptor
@@ -966,17 +976,18 @@ var file_internal_net_wire_range_proto_depIdxs = []int32{
 	3,  // 2: nereid.wire.RangeDescriptor.former_replicas:type_name -> nereid.wire.ReplicaDescriptor
 	0,  // 3: nereid.wire.ReplicaDescriptor.role:type_name -> nereid.wire.ReplicaDescriptor.Role
 	1,  // 4: nereid.wire.Route.range:type_name -> nereid.wire.RangeDescriptor
-	1,  // 5: nereid.wire.LocateRequest.recovered_range:type_name -> nereid.wire.RangeDescriptor
-	4,  // 6: nereid.wire.LocateResponse.routes:type_name -> nereid.wire.Route
-	5,  // 7: nereid.wire.LocateResponse.addresses:type_name -> nereid.wire.NodeAddress
-	10, // 8: nereid.wire.SpaceResponse.files:type_name -> nereid.wire.FileSpace
-	12, // 9: nereid.wire.SpaceResponse.available_shares:type_name -> nereid.wire.SpaceResponse.AvailableSharesEntry
-	2,  // 10: nereid.wire.PayloadReference.code:type_name -> nereid.wire.ErasureCode
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 5: nereid.wire.NodeAddress.pressure:type_name -> nereid.wire.Pressure
+	1,  // 6: nereid.wire.LocateRequest.recovered_range:type_name -> nereid.wire.RangeDescriptor
+	4,  // 7: nereid.wire.LocateResponse.routes:type_name -> nereid.wire.Route
+	5,  // 8: nereid.wire.LocateResponse.addresses:type_name -> nereid.wire.NodeAddress
+	10, // 9: nereid.wire.SpaceResponse.files:type_name -> nereid.wire.FileSpace
+	12, // 10: nereid.wire.SpaceResponse.available_shares:type_name -> nereid.wire.SpaceResponse.AvailableSharesEntry
+	2,  // 11: nereid.wire.PayloadReference.code:type_name -> nereid.wire.ErasureCode
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_range_proto_init() }
@@ -984,6 +995,7 @@ func file_internal_net_wire_range_proto_init() {
 	if File_internal_net_wire_range_proto != nil {
 		return
 	}
+	file_internal_net_wire_credit_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
