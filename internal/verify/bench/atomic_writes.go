@@ -90,7 +90,7 @@ func RunAtomicWrites(ctx context.Context, config AtomicConfig) (total AtomicResu
 	if err := errors.Join(validateRange("writer count", config.WriterCount, maximumWorkerCount), validateRange("file size", config.FileSize, maximumFileSize)); err != nil {
 		return total, err
 	}
-	results, err := runParticipant(ctx, config.Participant, config.Mounts, "atomic", config.AtomicWorkload, func(shared *sharedRun) (AtomicResult, error) {
+	results, err := runParticipant(ctx, config.Participant, config.Mounts, "atomic", config.AtomicWorkload, func(ctx context.Context, shared *sharedRun) (AtomicResult, error) {
 		run := &atomicRun{AtomicConfig: config, sharedRun: shared}
 		err := run.execute(ctx)
 		return run.result, err

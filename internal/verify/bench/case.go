@@ -55,7 +55,7 @@ func RunCase(ctx context.Context, benchmark Case, mounts []string, participant P
 	if err != nil {
 		return nil, err
 	}
-	results, err := runParticipant(ctx, participant, mounts, "bench", string(workload), func(shared *sharedRun) (Metrics, error) {
+	results, err := runParticipant(ctx, participant, mounts, "bench", string(workload), func(ctx context.Context, shared *sharedRun) (Metrics, error) {
 		run := newCaseRun(shared, mounts)
 		if err := createRunDirectory(mounts, run.directories); err != nil {
 			return nil, err

@@ -71,7 +71,7 @@ func RunDeadClients(ctx context.Context, config DeadClientsConfig) (total DeadCl
 	if err := errors.Join(validateRange("client count", config.ClientCount, maximumWorkerCount/4), validateRange("file size", config.FileSize, maximumFileSize)); err != nil {
 		return total, err
 	}
-	results, err := runParticipant(ctx, config.Participant, config.Mounts, "dead-clients", config.DeadClientsWorkload, func(shared *sharedRun) (DeadClientsResult, error) {
+	results, err := runParticipant(ctx, config.Participant, config.Mounts, "dead-clients", config.DeadClientsWorkload, func(ctx context.Context, shared *sharedRun) (DeadClientsResult, error) {
 		run := &deadClientsRun{DeadClientsConfig: config, sharedRun: shared}
 		err := run.execute(ctx)
 		return run.result, err

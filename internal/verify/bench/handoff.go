@@ -68,7 +68,7 @@ func RunHandoff(ctx context.Context, config HandoffConfig) (Result, error) {
 	for index := range workers {
 		workers[index] = newWorker(run, index)
 	}
-	results, err := runParticipant(ctx, config.Participant, config.Mounts, "handoff", config.Workload, func(shared *sharedRun) (Result, error) {
+	results, err := runParticipant(ctx, config.Participant, config.Mounts, "handoff", config.Workload, func(ctx context.Context, shared *sharedRun) (Result, error) {
 		run.sharedRun = shared
 		startTime := time.Now()
 		results := make([]Result, len(workers))

@@ -47,7 +47,7 @@ func RunMixed(ctx context.Context, config MixedConfig) (soak.Summary, error) {
 	if err := config.validate(); err != nil {
 		return soak.Summary{}, err
 	}
-	summaries, err := runParticipant(ctx, config.Participant, config.Mounts, "mixed", config.MixedWorkload, func(run *sharedRun) (soak.Summary, error) {
+	summaries, err := runParticipant(ctx, config.Participant, config.Mounts, "mixed", config.MixedWorkload, func(ctx context.Context, run *sharedRun) (soak.Summary, error) {
 		return soak.RunMixed(ctx, soak.MixedConfig{
 			MixedWorkload:     config.MixedWorkload,
 			Directories:       run.directories,

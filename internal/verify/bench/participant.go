@@ -73,14 +73,20 @@ func (p Participant) publishMessage(directory, phase string, message any) error 
 	if _, err := os.Stat(path); err == nil {
 		return fmt.Errorf("%s exists: run name %q was already used with participant index %d", path, p.RunName, p.Index)
 	}
+	return p.writeMessage(path, message)
+}
+
+// writeMessage atomically creates or replaces path, also if another participant does so at once.
+func (p Participant) writeMessage(path string, message any) error {
 	encoded, err := json.Marshal(message)
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+partialSuffix, encoded, 0o666); err != nil {
+	temporaryPath := fmt.Sprintf("%s.%d%s", path, p.Index, partialSuffix)
+	if err := os.WriteFile(temporaryPath, encoded, 0o666); err != nil {
 		return err
 	}
-	return os.Rename(path+partialSuffix, path)
+	return os.Rename(temporaryPath, path)
 }
 
 // exchangeMessages is a barrier: it publishes message and returns the messages

@@ -35,7 +35,7 @@ func RunReferenceRead(ctx context.Context, config ReferenceConfig) (total Refere
 	if err := errors.Join(validateRange("file size", config.FileSize, maximumFileSize), validateRange("read size", config.ReadSize, maximumCallSize)); err != nil {
 		return total, err
 	}
-	results, err := runParticipant(ctx, config.Participant, config.Mounts, "reference", config.ReferenceWorkload, func(run *sharedRun) (result ReferenceResult, err error) {
+	results, err := runParticipant(ctx, config.Participant, config.Mounts, "reference", config.ReferenceWorkload, func(ctx context.Context, run *sharedRun) (result ReferenceResult, err error) {
 		content := workload.NewKeystream(run.seeds[0]).GetSpan(0, config.FileSize)
 		if run.participant.Index == 0 {
 			if err := writeSpanFile(ctx, run.getPath(0, dataFileName), content); err != nil {

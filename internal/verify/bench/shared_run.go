@@ -27,11 +27,13 @@ type announcement[Workload comparable] struct {
 
 // runParticipant joins the run in the directory benchmarkName-RunName, calls
 // execute, and returns the results of all participants, by index. They must agree
-// on workload. Both type parameters must survive encoding as JSON.
+// on workload. Both type parameters must survive encoding as JSON. An error of one
+// participant ends the context of execute in all others.
 //
 // The run directory is removed at the end, and after an error only if there is no other participant.
 func runParticipant[Workload comparable, Outcome any](
-	ctx context.Context, participant Participant, mounts []string, benchmarkName string, workload Workload, execute func(*sharedRun) (Outcome, error),
+	ctx context.Context, participant Participant, mounts []string, benchmarkName string, workload Workload,
+	execute func(context.Context, *sharedRun) (Outcome, error),
 ) (outcomes []Outcome, err error) {
 	if len(mounts) == 0 {
 		return nil, errors.New("at least one mount is required")
@@ -54,14 +56,18 @@ func runParticipant[Workload comparable, Outcome any](
 	if err := createRunDirectory(mounts, run.directories); err != nil {
 		return nil, err
 	}
-	if run.seeds, err = exchangeAnnouncements(ctx, run, workload); err != nil {
-		return nil, err
-	}
-	outcome, err := execute(run)
+	err = run.runWithSharedFailure(ctx, func(ctx context.Context) (err error) {
+		if run.seeds, err = exchangeAnnouncements(ctx, run, workload); err != nil {
+			return err
+		}
+		outcome, err := execute(ctx, run)
+		if err != nil {
+			return err
+		}
+		outcomes, err = exchangeMessages(ctx, participant, run.directories[0], "result", outcome)
+		return err
+	})
 	if err != nil {
-		return nil, err
-	}
-	if outcomes, err = exchangeMessages(ctx, participant, run.directories[0], "result", outcome); err != nil {
 		return nil, err
 	}
 	return outcomes, participant.leaveRun(ctx, run.directories[0])
