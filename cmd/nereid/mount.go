@@ -8,12 +8,13 @@ import (
 
 	"github.com/nereidfs/nereid/internal/cluster/connection"
 	"github.com/nereidfs/nereid/internal/fs/mount"
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
 
 type mountOptions struct {
 	daemon          daemonOptions
 	connection      connectionOptions
-	flags           mount.Flags
+	flags           fusedev.Flags
 	allowSplitCalls bool
 }
 
@@ -30,13 +31,16 @@ the process receives SIGINT or SIGTERM.`,
 	command.Flags().BoolVar(&options.flags.IsReadOnly, "read-only", false, "refuse every change through this mount")
 	command.Flags().BoolVar(&options.flags.ForbidsExecution, "no-exec", false, "refuse to execute programs from this mount")
 	command.Flags().BoolVar(&options.allowSplitCalls, "allow-split-calls", false,
-		"mount even if callers cannot be inspected; a read or write is then atomic only per kernel request (1 MiB at most)")
+		"serve callers that cannot be inspected, as in another PID namespace; their reads and writes are atomic only per kernel request")
 	options.connection.addFlags(command.Flags())
 	options.daemon.addFlags(command.Flags(), defaultMountMemoryTarget)
 	return command
 }
 
 func runMount(ctx context.Context, options mountOptions, mountPoint string) error {
+	if err := mount.CheckPrivileges(); err != nil {
+		return err
+	}
 	clientConfig, err := options.connection.loadConfig()
 	if err != nil {
 		return err
@@ -66,9 +70,6 @@ func runMount(ctx context.Context, options mountOptions, mountPoint string) erro
 	}
 	if err := leaveStartingSession(); err != nil {
 		return errors.Join(err, mounted.Unmount())
-	}
-	if err := mounted.StartGuard(); err != nil {
-		daemon.logger.Warn("cannot guard the FUSE connection: if this process is killed, its callers can hang until 'umount -f'", "error", err)
 	}
 	daemon.exportMetrics(mounted.WriteMetrics)
 	daemon.reportReady("mount_point", mountPoint)

@@ -132,6 +132,6 @@ func (s *server) answerAliasLookup(parentID uint64, name string, out *fuse.Entry
 // removeAlias follows the close of a handle. The kernel would keep the inode of a deleted file for its alias.
 func (c nodeCache) removeAlias() {
 	if !c.isOpen() && c.node.hasAlias.Swap(false) {
-		c.server.connection.invalidateEntry(c.server.aliases.id, strconv.FormatUint(c.node.id, 10))
+		c.server.connection.InvalidateEntry(c.server.aliases.id, strconv.FormatUint(c.node.id, 10))
 	}
 }

@@ -9,13 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
 
 // RecentSizeDuration is the time for which a replaced size stays ambiguous.
 const RecentSizeDuration = recentSizeDuration
 
 // ReadFlagStalled marks a READ that has passed a stalled gate.
-const ReadFlagStalled = readFlagStalled
+const ReadFlagStalled = fusedev.ReadFlagStalled
 
 // HoldStalledReadBudget takes the memory for such reads from the handler that StartIntercepted passes on.
 func HoldStalledReadBudget(t *testing.T, handler fuse.RawFileSystem) (release func()) {
@@ -115,12 +116,12 @@ func RefreshLapsedCachesOf(t *testing.T, handler fuse.RawFileSystem) {
 // NewInterceptedStart returns a replacement of Start that serves the mount through the handler that intercept returns.
 func NewInterceptedStart(intercept func(fuse.RawFileSystem) fuse.RawFileSystem) func(context.Context, Config) (*Mount, error) {
 	return func(_ context.Context, config Config) (*Mount, error) {
-		connection, err := openConnection(config.MountPoint, filesystemSubtype, config.Flags)
+		connection, err := openConnection(config.MountPoint, fusedev.FilesystemSubtype, config.Flags, config.Logger)
 		if err != nil {
 			return nil, err
 		}
 		server := newServer(config.FileSystem, connection, kernelBehavior{clampsSize: true, mapsDirectFiles: true}, config.Logger)
-		return startServing(server, intercept(server)), nil
+		return startServing(server, intercept(server))
 	}
 }
 
@@ -130,7 +131,6 @@ const MaxBackgroundRequestCount = maxBackgroundRequestCount
 // DisablePrivilegesOf makes handler work as a mount through fusermount3.
 func DisablePrivilegesOf(handler fuse.RawFileSystem) {
 	DisableHandlesOf(handler)
-	handler.(*server).connection.lacksMountPrivilege.Store(true)
 }
 
 // BeginCallUseOf acts as an asynchronous request of threadID that handler is inspecting, until endUse is called.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
 
 // MaxCacheTaskCount bounds the refreshes in progress.
@@ -18,10 +19,11 @@ const MaxCacheTaskCount = maxCacheTaskCount
 // StartIntercepted mounts fileSystem, with every size correction, behind the handler that intercept returns.
 func StartIntercepted(t *testing.T, fileSystem *fs.FileSystem, intercept func(fuse.RawFileSystem) fuse.RawFileSystem) string {
 	logger, mountPoint := slog.New(slog.NewTextHandler(t.Output(), nil)), t.TempDir()
-	connection, err := openConnection(mountPoint, filesystemSubtype, Flags{})
+	connection, err := openConnection(mountPoint, fusedev.FilesystemSubtype, fusedev.Flags{}, logger)
 	require.NoError(t, err)
 	server := newServer(fileSystem, connection, kernelBehavior{clampsSize: true, mapsDirectFiles: true}, logger)
-	started := startServing(server, intercept(server))
+	started, err := startServing(server, intercept(server))
+	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, started.Unmount()) })
 	return mountPoint
 }

@@ -22,7 +22,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount"
-	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -42,8 +41,8 @@ var clusterSemaphore = semaphore.NewWeighted(4)
 
 // requireFUSE skips the test only where it lacks the privileges to mount.
 func requireFUSE(t *testing.T) {
-	if _, err := os.Stat("/dev/fuse"); err != nil || os.Geteuid() != 0 || !caller.HasCapability(unix.CAP_SYS_ADMIN) {
-		t.Skip("needs root, CAP_SYS_ADMIN and /dev/fuse")
+	if err := mount.CheckPrivileges(); err != nil || os.Geteuid() != 0 {
+		t.Skip("needs root and the privileges of a mount: ", err)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
 
 // FileID identifies a file. BirthTime tells apart the files of two clusters that have the same inode number.
@@ -21,7 +23,7 @@ func IdentifyFile(path string) (_ FileID, isInMount bool, _ error) {
 		return FileID{}, false, fmt.Errorf("stat %q: %w", path, err)
 	}
 	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
-		return mount.FSType != "fuse."+filesystemSubtype || mount.Major != int(stat.Dev_major) || mount.Minor != int(stat.Dev_minor), false
+		return mount.FSType != "fuse."+fusedev.FilesystemSubtype || mount.Major != int(stat.Dev_major) || mount.Minor != int(stat.Dev_minor), false
 	})
 	fileID := FileID{Inode: stat.Ino}
 	// Kernels before 6.6 pass no birth time through FUSE.

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -67,11 +68,8 @@ func listThreadFiles(processID int, name string) (contents []string) {
 }
 
 // killDuringInvalidation kills a mount process, and passes check the channel for the result of a call that was in progress.
-func killDuringInvalidation(t *testing.T, hasGuard bool, check func(processID int, results chan error)) {
+func killDuringInvalidation(t *testing.T, killsGuard bool, check func(processID int, results chan error)) {
 	server, mountPoint := startMountProcess(t, func(cluster *testcluster.Cluster, started *mount.Mount) {
-		if hasGuard {
-			require.NoError(t, started.StartGuard())
-		}
 		// The invalidation waits for the lock of a page whose bytes never arrive.
 		invalidate := sync.OnceFunc(func() { go started.InvalidateOpenFiles() })
 		cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: 1, Matches: func(source, _ string, method rpc.Method) bool {
@@ -93,12 +91,17 @@ func killDuringInvalidation(t *testing.T, hasGuard bool, check func(processID in
 	waitUntil(t, "the invalidation waits for the page", func() bool {
 		return slices.ContainsFunc(listThreadFiles(server.Process.Pid, "wchan"), func(function string) bool { return strings.Contains(function, "folio") })
 	})
+	if killsGuard {
+		guardID, err := strconv.Atoi(strings.TrimSpace(strings.Join(listThreadFiles(server.Process.Pid, "children"), "")))
+		require.NoError(t, err)
+		require.NoError(t, unix.Kill(guardID, unix.SIGKILL))
+	}
 	require.NoError(t, server.Process.Kill())
 	check(server.Process.Pid, results)
 }
 
 func TestMountThatIsKilledInAnInvalidationExits(t *testing.T) {
-	killDuringInvalidation(t, true, func(processID int, results chan error) {
+	killDuringInvalidation(t, false, func(processID int, results chan error) {
 		waitUntil(t, "sendfile has returned", func() bool { return len(results) > 0 })
 		require.Error(t, <-results)
 		waitUntil(t, "the mount has exited", func() bool { return len(listThreadFiles(processID, "stat")) == 1 })
@@ -106,7 +109,7 @@ func TestMountThatIsKilledInAnInvalidationExits(t *testing.T) {
 }
 
 func TestMountWithoutGuardExits(t *testing.T) {
-	killDuringInvalidation(t, false, func(_ int, results chan error) {
+	killDuringInvalidation(t, true, func(_ int, results chan error) {
 		knownbug.ExpectIntermittentFailure(t, "T26", func() error {
 			select {
 			case err := <-results:

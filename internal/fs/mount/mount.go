@@ -10,6 +10,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
 
 // Config describes a mount.
@@ -19,12 +20,10 @@ type Config struct {
 	// MountPoint is an existing directory. A stale Nereid mount on it is replaced.
 	MountPoint string
 	// Flags are those of the kernel's mount. A read-only FileSystem implies IsReadOnly.
-	Flags Flags
-	// AllowSplitCalls permits a mount whose self-test shows that callers cannot
-	// be inspected, as in a container without CAP_SYS_PTRACE. It is off by default
-	// because such a mount makes a read or write atomic only in pieces of up to
-	// 1 MiB, appends included. See
-	// journal/design/whole-call-atomicity.md and journal/design/asynchronous-appends.md.
+	Flags fusedev.Flags
+	// AllowSplitCalls serves the callers that the mount cannot inspect, such as those outside its PID
+	// namespace. It is off by default because their reads and writes, appends included, are then
+	// atomic only per request. See journal/design/whole-call-atomicity.md.
 	AllowSplitCalls bool
 	// Logger may be nil.
 	Logger *slog.Logger
@@ -38,19 +37,28 @@ type Mount struct {
 }
 
 // Start mounts the filesystem and returns when it is usable. ctx bounds only the start.
+// The program must begin with RunGuardIfRequested.
 func Start(ctx context.Context, config Config) (*Mount, error) {
-	if err := checkKernel(); err != nil {
+	if err := errors.Join(checkKernel(), CheckPrivileges()); err != nil {
 		return nil, err
 	}
 	return startMount(ctx, config, runSelfTest)
 }
+
+// CheckPrivileges returns an error that names what this process lacks to serve a mount.
+func CheckPrivileges() error {
+	return errors.Join(fusedev.CheckPrivileges(), caller.CheckPtraceScope())
+}
+
+// RunGuardIfRequested returns at once, unless this process is the guard that a mount has started. It then never returns.
+func RunGuardIfRequested() { fusedev.RunGuardIfRequested(nil) }
 
 func startMount(ctx context.Context, config Config, runSelfTest func(*slog.Logger) (selfTestResult, error)) (*Mount, error) {
 	logger := config.Logger
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
-	if _, _, err := checkMountPoint(config.MountPoint); err != nil {
+	if err := fusedev.CheckMountPoint(config.MountPoint); err != nil {
 		return nil, err
 	}
 	if _, err := config.FileSystem.GetAttributes(ctx, fs.RootInode); err != nil {
@@ -60,49 +68,55 @@ func startMount(ctx context.Context, config Config, runSelfTest func(*slog.Logge
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(caller.CheckPrivileges(canMountDirectly()), result.inspectionError); err != nil {
-		if !config.AllowSplitCalls {
-			return nil, fmt.Errorf("cannot inspect callers, so a large read or write would not be atomic "+
-				"(run as root or grant the capability; --allow-split-calls mounts regardless): %w", err)
-		}
-		logger.Warn("cannot inspect callers: a read or write is atomic only in pieces of up to 1 MiB", "error", err)
+	if result.inspectionError != nil {
+		return nil, fmt.Errorf("cannot inspect callers, which needs the /proc of this PID namespace and process_vm_readv: %w", result.inspectionError)
 	}
 	if !result.canRaiseSize {
 		logger.Warn("this kernel ignores corrections of its cached file sizes: a size can be stale while calls on one file race")
 	}
 
 	config.Flags.IsReadOnly = config.Flags.IsReadOnly || config.FileSystem.IsReadOnly()
-	connection, err := openAtMountPoint(config.MountPoint, config.Flags, logger)
+	connection, err := openConnection(config.MountPoint, fusedev.FilesystemSubtype, config.Flags, logger)
 	if err != nil {
 		return nil, err
 	}
 	server := newServer(config.FileSystem, connection, result.kernelBehavior, logger)
 	server.allowsSplitCalls = config.AllowSplitCalls
-	return startServing(server, server), nil
+	return startServing(server, server)
 }
 
 // startServing passes the requests of the connection of server to handler.
-func startServing(server *server, handler fuse.RawFileSystem) *Mount {
+func startServing(server *server, handler fuse.RawFileSystem) (*Mount, error) {
 	connection := server.connection
 	if server.kernel.mapsDirectFiles {
 		// Each reply with a new modification time would drop the pages, and wait for their reads. Only buffered reads need its GETATTR.
 		connection.disabledCapabilities = fuse.CAP_AUTO_INVAL_DATA
 	}
 	mount := &Mount{server: server, done: make(chan struct{})}
+	stopGuard, guardError := fusedev.StartGuard([]*fusedev.Connection{connection.Connection}, nil)
 	go func() {
 		defer close(mount.done)
-		connection.serve(handler, server.logger, server.cancel, server.close)
+		connection.serve(handler, server.cancel, server.close)
+		if guardError == nil {
+			stopGuard()
+		}
 	}()
-	connection.disablePolling()
+	if guardError != nil {
+		return nil, errors.Join(guardError, mount.Unmount())
+	}
+	connection.DisablePolling()
 	server.cacheAliasDirectory()
 	server.cacheTasks.StartTask(server.runPruning)
 	if server.kernel.mapsDirectFiles {
 		server.enableSpliceBarriers()
 	}
-	server.logger.Info("mounted", "mount_point", connection.mountPoint, "kernel_clamps_size", server.kernel.clampsSize, "buffered_reads", !server.kernel.mapsDirectFiles,
+	server.logger.Info("mounted", "mount_point", connection.GetMountPoint(), "kernel_clamps_size", server.kernel.clampsSize, "buffered_reads", !server.kernel.mapsDirectFiles,
 		"splice_barriers", server.hasSpliceBarriers.Load())
-	return mount
+	return mount, nil
 }
+
+// Detach unmounts mountPoint, also if it is in use or its process has ended.
+func Detach(mountPoint string) error { return fusedev.Detach(mountPoint) }
 
 // Wait returns once the filesystem has been unmounted, by Unmount or externally.
 func (m *Mount) Wait() {
@@ -117,14 +131,12 @@ func (m *Mount) Unmount() error {
 		return nil
 	default:
 	}
-	// After an external unmount, the connection may have ended before done is closed.
-	if err := m.server.connection.unmount(); err != nil && m.server.ctx.Err() == nil && m.server.connection.isConnected() {
+	if err := m.server.connection.Unmount(); err != nil {
 		return err
 	}
 	m.server.cancel()
 	m.Wait()
-	// MNT_FORCE ends the connection before it detaches the mount, so serve may have found that still attached.
-	return m.server.connection.detachCoveredMount()
+	return nil
 }
 
 // GetUninspectedRequestCount returns the number of read and write requests that

@@ -1,10 +1,8 @@
 package mount_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"testing"
@@ -17,7 +15,6 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/kv/replication/support"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -117,68 +114,31 @@ func dropCapability(t *testing.T, capability int) {
 	require.NoError(t, unix.Capset(&header, &sets[0]))
 }
 
-// checkUnprivilegedReplacement returns an error if the replacement of a stale mount exposes the directory mountPoint.
-func checkUnprivilegedReplacement(t *testing.T, mountPoint string) error {
-	if _, err := exec.LookPath("fusermount3"); err != nil {
-		t.Skip("needs fusermount3")
-	}
+func TestStartWithoutCapabilityIsRefusedWithoutEffect(t *testing.T) {
+	requireFUSE(t)
 	fileSystem := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3}))
-	require.NoError(t, os.Mkdir(mountPoint, 0o755))
-	localStatus := getStatus(t, mountPoint)
-	addStaleMount(t, mountPoint)
-	var started *mount.Mount
-	exposureCount := countExposures(t, mountPoint, localStatus.Dev, func() {
+	config := mount.Config{FileSystem: fileSystem, MountPoint: t.TempDir(), AllowSplitCalls: true}
+	addStaleMount(t, config.MountPoint)
+	defer func() { assert.NoError(t, unix.Unmount(config.MountPoint, unix.MNT_FORCE|unix.MNT_DETACH)) }()
+	for name, capability := range map[string]int{
+		"CAP_SYS_ADMIN": unix.CAP_SYS_ADMIN, "CAP_SYS_PTRACE": unix.CAP_SYS_PTRACE, "CAP_DAC_READ_SEARCH": unix.CAP_DAC_READ_SEARCH,
+	} {
 		runConcurrently(1, func(int) {
-			dropCapability(t, unix.CAP_SYS_ADMIN)
-			started = startMount(t, fileSystem, mountPoint)
+			dropCapability(t, capability)
+			_, err := mount.Start(t.Context(), config)
+			assert.ErrorContains(t, err, "lacks "+name+":")
 		})
-	})
-	writeFile(t, mountPoint+"/file", nil)
-	require.NoError(t, started.Unmount())
-	require.Equal(t, localStatus.Ino, getStatus(t, mountPoint).Ino)
-	require.NoError(t, unix.Rmdir(mountPoint), "a mount or a file remains")
-	require.NoError(t, unix.Rmdir(filepath.Dir(mountPoint)), "a temporary directory remains")
-	if exposureCount > 0 {
-		return fmt.Errorf("%d calls reached the local directory", exposureCount)
+		require.ErrorIs(t, unix.Stat(config.MountPoint, new(unix.Stat_t)), unix.ENOTCONN, "the stale mount still covers the local directory")
 	}
-	return nil
 }
 
-func TestUnprivilegedReplacementNeverExposesTheLocalDirectory(t *testing.T) {
+func TestMountListsThatItUpdatesNoAccessTime(t *testing.T) {
 	requireFUSE(t)
-	if output, err := exec.Command("unshare", "--map-root-user", "--mount", "--pid", "--fork", "sh", "-c", "mount -t tmpfs root /proc && cd /proc && PATH=$PATH:/usr/sbin pivot_root . .").CombinedOutput(); err != nil {
-		t.Skipf("needs pivot_root in a user namespace: %v %s", err, output)
-	}
-	rootPath := t.TempDir()
-	require.NoError(t, unix.Mount("test", rootPath, "tmpfs", 0, ""))
-	defer func() { assert.NoError(t, unix.Unmount(rootPath, unix.MNT_DETACH)) }()
-	require.NoError(t, unix.Mount("", rootPath, "", unix.MS_SHARED, ""))
-	require.NoError(t, os.Mkdir(rootPath+"/parent", 0o755))
-	require.NoError(t, checkUnprivilegedReplacement(t, rootPath+"/parent/mount"))
-}
-
-func TestUnprivilegedReplacementInUnwritableParentNeverExposesTheLocalDirectory(t *testing.T) {
-	requireFUSE(t)
-	parentPath := t.TempDir()
-	require.NoError(t, errors.Join(os.Chmod(parentPath, 0o755), os.Chown(parentPath, testUserID, testUserID)))
-	err := checkUnprivilegedReplacement(t, parentPath+"/mount")
-	knownbug.ExpectIntermittentFailure(t, "T18", func() error { return err })
-}
-
-func TestStartNeedsInspectionUnlessSplitCallsAreAllowed(t *testing.T) {
-	requireFUSE(t)
-	fileSystem := openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3}))
-	config := mount.Config{FileSystem: fileSystem, MountPoint: t.TempDir()}
-	runConcurrently(1, func(int) {
-		dropCapability(t, unix.CAP_SYS_PTRACE)
-		_, err := mount.Start(t.Context(), config)
-		require.ErrorContains(t, err, "CAP_SYS_PTRACE")
-		require.ErrorContains(t, err, "--allow-split-calls")
-		config.AllowSplitCalls = true
-		started, err := mount.Start(t.Context(), config)
-		require.NoError(t, err)
-		require.NoError(t, started.Unmount())
-	})
+	mountPoint := t.TempDir()
+	startMount(t, openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})), mountPoint)
+	var status unix.Statfs_t
+	require.NoError(t, unix.Statfs(mountPoint, &status))
+	require.EqualValues(t, unix.ST_NOATIME, status.Flags&(unix.ST_NOATIME|unix.ST_RELATIME))
 }
 
 func TestUnmountEndsBusyMountAndReleasesLocks(t *testing.T) {

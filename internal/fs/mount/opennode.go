@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -13,7 +12,7 @@ import (
 // openNode opens the node's kernel inode with flags. It must be called within runIsolated.
 func (c nodeCache) openNode(call *ownCall, flags int) (int, error) {
 	if !c.server.lacksHandles.Load() {
-		descriptor, err := c.server.connection.openNode(c.node.id, flags)
+		descriptor, err := c.server.connection.OpenNode(c.node.id, flags)
 		if !errors.Is(err, unix.EPERM) {
 			return descriptor, err
 		}
@@ -28,16 +27,6 @@ func (c nodeCache) openNode(call *ownCall, flags int) (int, error) {
 		}
 	}
 	return c.openThroughCaller(flags)
-}
-
-// resolvePath returns an O_PATH descriptor of path, which begins at the root of the mount. It must be called within runIsolated.
-func (c *connection) resolvePath(path string) (int, error) {
-	root, err := c.openRoot(unix.O_PATH)
-	if err != nil {
-		return 0, err
-	}
-	defer unix.Close(root)
-	return resolvePathAt(root, path)
 }
 
 func resolvePathAt(root int, path string) (int, error) {
@@ -63,10 +52,5 @@ func (c nodeCache) openThroughCaller(flags int) (int, error) {
 }
 
 func (c nodeCache) isNodeDescriptor(descriptor int) bool {
-	handle, _, err := unix.NameToHandleAt(descriptor, "", unix.AT_EMPTY_PATH)
-	if err != nil || !bytes.Equal(handle.Bytes(), encodeNodeHandle(c.node.id)) {
-		return false
-	}
-	device, err := getDevice(descriptor, "")
-	return err == nil && device == c.server.connection.device
+	return c.server.connection.IsNodeDescriptor(descriptor, c.node.id)
 }

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs/mount"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -35,14 +34,11 @@ func (d sizeDiscarder) GetAttr(cancel <-chan struct{}, input *fuse.GetAttrIn, ou
 }
 
 // checkSizeAfterRemoteTruncation opens directory/file, calls prepare, and returns an error if sendfile or lseek then use a former size.
-func checkSizeAfterRemoteTruncation(t *testing.T, restrict func(fuse.RawFileSystem), prepare func(mountPoint string)) error {
+func checkSizeAfterRemoteTruncation(t *testing.T, prepare func(mountPoint string)) error {
 	requireFUSE(t)
 	cluster := testcluster.Start(t, testcluster.Config{NodeCount: 3})
 	remote := openFileSystem(t, cluster)
 	mountPoint := mount.StartIntercepted(t, openFileSystem(t, cluster), func(handler fuse.RawFileSystem) fuse.RawFileSystem {
-		if restrict != nil {
-			restrict(handler)
-		}
 		return sizeDiscarder{handler}
 	})
 	path := mountPoint + "/directory/file"
@@ -63,43 +59,24 @@ func checkSizeAfterRemoteTruncation(t *testing.T, restrict func(fuse.RawFileSyst
 }
 
 func TestMountLowersTheCachedSizeWithoutItsMountPoint(t *testing.T) {
-	require.NoError(t, checkSizeAfterRemoteTruncation(t, nil, func(mountPoint string) {
+	require.NoError(t, checkSizeAfterRemoteTruncation(t, func(mountPoint string) {
 		require.NoError(t, unix.Mount("cover", mountPoint, "tmpfs", 0, ""))
 		t.Cleanup(func() { assert.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
 	}))
 }
 
-func TestUnprivilegedMountLowersTheCachedSizeForUninspectableCaller(t *testing.T) {
-	require.NoError(t, checkSizeAfterRemoteTruncation(t, mount.DisableHandlesOf, func(string) {}))
+func TestMountLowersTheCachedSizeForUninspectableCaller(t *testing.T) {
+	require.NoError(t, checkSizeAfterRemoteTruncation(t, func(string) {}))
 }
 
-func TestUnprivilegedMountLowersTheCachedSizeOfUnlinkedFile(t *testing.T) {
-	require.NoError(t, checkSizeAfterRemoteTruncation(t, mount.DisableHandlesOf, func(mountPoint string) { require.NoError(t, unix.Unlink(mountPoint+"/directory/file")) }))
+func TestMountLowersTheCachedSizeOfUnlinkedFile(t *testing.T) {
+	require.NoError(t, checkSizeAfterRemoteTruncation(t, func(mountPoint string) { require.NoError(t, unix.Unlink(mountPoint+"/directory/file")) }))
 }
 
-func TestUnprivilegedMountLowersTheCachedSizeWithoutItsMountPoint(t *testing.T) {
-	knownbug.ExpectFailure(t, "T42", func() error { return checkSizeAfterRemoteTruncation(t, mount.DisableOwnRootOf, func(string) {}) })
-}
-
-func TestUnprivilegedMountLowersTheCachedSizeBelowRenamedDirectory(t *testing.T) {
-	require.NoError(t, checkSizeAfterRemoteTruncation(t, mount.DisablePrivilegesOf, func(mountPoint string) {
+func TestMountLowersTheCachedSizeBelowRenamedDirectory(t *testing.T) {
+	require.NoError(t, checkSizeAfterRemoteTruncation(t, func(mountPoint string) {
 		parent := filepath.Dir(mountPoint)
 		require.NoError(t, unix.Rename(parent, parent+" renamed"))
 		t.Cleanup(func() { assert.NoError(t, unix.Rename(parent+" renamed", parent)) })
 	}))
-}
-
-func TestUninspectableCallerNeverReachesFormerParentWithoutMountPoint(t *testing.T) {
-	mounts, _ := startSidecarPair(t, mount.DisablePrivilegesOf)
-	_, moved := openMovedDirectory(t, mounts, "parent")
-	require.NoError(t, unix.Mount("cover", mounts[0], "tmpfs", 0, ""))
-	t.Cleanup(func() { assert.NoError(t, unix.Unmount(mounts[0], unix.MNT_DETACH)) })
-	knownbug.ExpectFailure(t, "K16", func() (err error) {
-		runAsUser(t, hiddenUserID, nil, func() {
-			if unix.Fstatat(moved, "../sibling", new(unix.Stat_t), 0) == nil {
-				err = errors.New("the path has led to the former parent")
-			}
-		})
-		return err
-	})
 }

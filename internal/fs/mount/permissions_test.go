@@ -21,7 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -167,7 +167,7 @@ var permissionCalls = []struct {
 	{"chown to nothing", func(path string) error {
 		// The kernel checks nothing for this call, so neither its EPERM nor the capabilities
 		// of a caller outside the PID namespace are reproduced. See docs/semantics.md.
-		if unix.Geteuid() != 0 && !caller.HasCapability(unix.CAP_FOWNER) {
+		if unix.Geteuid() != 0 && !fusedev.HasCapability(unix.CAP_FOWNER) {
 			_ = unix.Lchown(path, -1, -1)
 		}
 		return nil

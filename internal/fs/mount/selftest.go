@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
 
 const (
@@ -73,7 +74,7 @@ func runSelfTest(logger *slog.Logger) (selfTestResult, error) {
 		return selfTestResult{}, fmt.Errorf("create a directory for the self-test: %w", err)
 	}
 	defer os.Remove(directory)
-	connection, err := openConnection(directory, filesystemSubtype+"-self-test", Flags{})
+	connection, err := openConnection(directory, fusedev.FilesystemSubtype+"-self-test", fusedev.Flags{}, logger)
 	if err != nil {
 		return selfTestResult{}, err
 	}
@@ -86,9 +87,9 @@ func runSelfTest(logger *slog.Logger) (selfTestResult, error) {
 	}
 	_, _ = rand.Read(test.data)
 	var serving sync.WaitGroup
-	serving.Go(func() { connection.serve(test, logger, func() {}, test.inspector.Close) })
+	serving.Go(func() { connection.serve(test, func() {}, test.inspector.Close) })
 	callError := connection.runIsolated(test.makeCalls)
-	if err := connection.unmount(); err != nil {
+	if err := connection.Unmount(); err != nil {
 		return selfTestResult{}, errors.Join(callError, err)
 	}
 	serving.Wait()

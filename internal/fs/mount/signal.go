@@ -9,6 +9,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
 
 // signalCheckInterval is the period in which a waiting request examines its caller. The kernel
@@ -17,12 +18,8 @@ const signalCheckInterval = 100 * time.Millisecond
 
 // isAbandonable reports whether a request of opcode changes nothing, and so may end with its caller.
 func isAbandonable(opcode uint32) bool {
-	const opcodeStatx = 52
-	if int(opcode) >= len(operationNames) {
-		return opcode == opcodeStatx
-	}
-	switch operationNames[opcode] {
-	case "lookup", "getattr", "readlink", "open", "read", "statfs", "getxattr", "listxattr", "opendir", "readdir", "getlk", "lseek":
+	switch fusedev.GetOperationName(opcode) {
+	case "lookup", "getattr", "readlink", "open", "read", "statfs", "getxattr", "listxattr", "opendir", "readdir", "getlk", "lseek", "statx":
 		return true
 	default:
 		return false

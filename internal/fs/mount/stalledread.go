@@ -1,6 +1,6 @@
 package mount
 
-// A read that has passed a stalled readGate may need the unavailable range that has stalled it, or only healthy ones.
+// A read that has passed a stalled read budget (package fusedev) may need the unavailable range that has stalled it, or only healthy ones.
 // It waits for its ranges with reads of single bytes, and only then takes memory, from a second budget.
 
 import (
@@ -9,18 +9,15 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
 
-const (
-	// readFlagStalled is set by the transport in the ReadFlags of such a request. The kernel does not use this bit.
-	readFlagStalled = 1 << 31
-	// maxStalledReplyBytes admits, with maxReplyBytes, an asynchronous read in every background slot.
-	maxStalledReplyBytes = maxBackgroundRequestCount*maxRequestLength - maxReplyBytes
-)
+// maxStalledReplyBytes bounds the replies to such reads.
+const maxStalledReplyBytes = 80 << 20
 
 // admitRead must precede the use of the reply buffer of input, whose call reads callLength bytes.
 func (s *server) admitRead(ctx context.Context, input *fuse.ReadIn, file *fs.File, callLength int64) (release func(), _ error) {
-	if input.ReadFlags&readFlagStalled == 0 {
+	if input.ReadFlags&fusedev.ReadFlagStalled == 0 {
 		return func() {}, nil
 	}
 	lastOffset := int64(input.Offset) + callLength - 1

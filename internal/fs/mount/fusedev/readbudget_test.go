@@ -1,6 +1,7 @@
-package mount
+package fusedev
 
 import (
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,8 +12,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/sys/unix"
 )
 
 // blockingReadHandler ends one read for each value that it receives from completions.
@@ -23,7 +22,7 @@ type blockingReadHandler struct {
 }
 
 func (h *blockingReadHandler) Read(_ <-chan struct{}, input *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
-	if input.ReadFlags&readFlagStalled != 0 {
+	if input.ReadFlags&ReadFlagStalled != 0 {
 		h.stalledCount.Add(1)
 	}
 	h.activeCount.Add(1)
@@ -34,10 +33,12 @@ func (h *blockingReadHandler) Read(_ <-chan struct{}, input *fuse.ReadIn, destin
 
 func TestLargeReadsInProgressAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const admittedCount = maxReplyBytes / maxRequestLength
+		const maxRequestLength = smallDataLength
+		const admittedCount = MinReadBudget / maxRequestLength
 		handler := &blockingReadHandler{RawFileSystem: fuse.NewDefaultRawFileSystem(), completions: make(chan struct{})}
-		served := &transport{replyCallbacks: new(sync.Map), descriptor: -1, protocol: fuse.NewProtocolServer(handler, &fuse.MountOptions{}), metrics: &requestMetrics{}, ended: make(chan struct{})}
-		served.readGate.budget = semaphore.NewWeighted(maxReplyBytes)
+		connection := &Connection{descriptor: -1, ended: make(chan struct{}), options: Options{MaxRequestLength: maxRequestLength, Logger: slog.Default()}}
+		served := newTransport(connection, handler, fuse.MountOptions{}, nil)
+		defer served.buffers.close()
 		// No worker starts a reader or remains as a spare.
 		served.readerCount.Store(1000)
 		close(served.ended)
@@ -45,12 +46,10 @@ func TestLargeReadsInProgressAreBounded(t *testing.T) {
 		defer workers.Wait()
 		defer close(handler.completions)
 		startRead := func(length, flags uint32) {
-			memory, err := unix.Mmap(-1, 0, messageBufferLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+			buffer, err := served.buffers.large.acquireBuffer()
 			require.NoError(t, err)
-			*(*fuse.ReadIn)(unsafe.Pointer(&memory[0])) = fuse.ReadIn{InHeader: fuse.InHeader{Opcode: opcodeRead}, Size: length, ReadFlags: flags}
+			*(*fuse.ReadIn)(unsafe.Pointer(&buffer.memory[0])) = fuse.ReadIn{InHeader: fuse.InHeader{Opcode: opcodeRead}, Size: length, ReadFlags: flags}
 			workers.Go(func() {
-				buffer := &messageBuffer{memory: memory, totalResidentBytes: &served.residentBytes}
-				defer buffer.close()
 				served.serveRequest(buffer, int(unsafe.Sizeof(fuse.ReadIn{})))
 			})
 			synctest.Wait()
@@ -61,15 +60,15 @@ func TestLargeReadsInProgressAreBounded(t *testing.T) {
 		}
 		for range admittedCount {
 			handler.completions <- struct{}{}
-			time.Sleep(gateStallTimeout / 3)
+			time.Sleep(budgetStallTimeout / 3)
 			require.EqualValues(t, admittedCount, handler.activeCount.Load())
 		}
 
-		startRead(minGatedLength-1, fuse.READ_LOCKOWNER)
+		startRead(minBudgetedLength-1, fuse.READ_LOCKOWNER)
 		startRead(maxRequestLength, 0)
 		assert.EqualValues(t, admittedCount+2, handler.activeCount.Load(), "small reads and page reads do not wait")
 
-		time.Sleep(2 * gateStallTimeout)
+		time.Sleep(2 * budgetStallTimeout)
 		startRead(maxRequestLength, fuse.READ_LOCKOWNER)
 		assert.EqualValues(t, 2*admittedCount+3, handler.activeCount.Load(), "stalled reads block no others")
 		assert.EqualValues(t, admittedCount+1, handler.stalledCount.Load(), "each read beyond the budget is marked")

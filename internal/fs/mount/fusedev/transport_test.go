@@ -1,9 +1,6 @@
-package mount
+package fusedev
 
 import (
-	"log/slog"
-	"os"
-	"path/filepath"
 	"sync"
 	"testing"
 
@@ -15,7 +12,10 @@ import (
 // emptyHandler answers that "file" is an endless file and every other name a directory, and does nothing else.
 type emptyHandler struct{ fuse.RawFileSystem }
 
-const emptyFileNodeID = 1 << 32
+const (
+	emptyFileNodeID    = 1 << 32
+	largeRequestLength = 32 << 20
+)
 
 func fillEmptyAttributes(out *fuse.Attr, nodeID uint64) {
 	if out.Mode, out.Nlink = unix.S_IFDIR|0o755, 2; nodeID == emptyFileNodeID {
@@ -45,30 +45,38 @@ func (emptyHandler) Read(_ <-chan struct{}, _ *fuse.ReadIn, destination []byte) 
 	return fuse.ReadResultData(destination), fuse.OK
 }
 
-// runOnEmptyMount measures the kernel and the transport alone, which bound every call.
-func runOnEmptyMount(b *testing.B, run func(mountPoint string) error) {
-	if _, err := os.Stat(fuseDevicePath); err != nil || !canMountDirectly() {
-		b.Skip("needs CAP_SYS_ADMIN and /dev/fuse")
+func requirePrivileges(t testing.TB) {
+	if err := CheckPrivileges(); err != nil {
+		t.Skip(err)
 	}
-	connection, err := openConnection(b.TempDir(), filesystemSubtype, Flags{})
-	require.NoError(b, err)
+}
+
+// startConnection serves a detached mount until the end of the test.
+func startConnection(t testing.TB, options Options, handler fuse.RawFileSystem) *Connection {
+	requirePrivileges(t)
+	connection, err := MountDetached(options)
+	require.NoError(t, err)
 	var serving sync.WaitGroup
-	serving.Go(func() {
-		connection.serve(emptyHandler{fuse.NewDefaultRawFileSystem()}, slog.Default(), func() {}, func() {})
+	serving.Go(func() { connection.Serve(handler, fuse.MountOptions{}, func() {}, func() {}) })
+	t.Cleanup(func() {
+		require.NoError(t, connection.Unmount())
+		serving.Wait()
 	})
-	runError := connection.runIsolated(func() error { return run(connection.mountPoint) })
-	require.NoError(b, connection.unmount())
-	serving.Wait()
-	require.NoError(b, runError)
+	return connection
+}
+
+// runOnEmptyMount measures the kernel and the transport alone, which bound every call.
+func runOnEmptyMount(b *testing.B, run func(root int) error) {
+	connection := startConnection(b, Options{MaxRequestLength: largeRequestLength}, emptyHandler{fuse.NewDefaultRawFileSystem()})
+	require.NoError(b, RunIsolated(func() error { return run(connection.detachedRoot) }))
 }
 
 func BenchmarkEmptyRequest(b *testing.B) {
 	const requestsPerStat = 5
-	runOnEmptyMount(b, func(mountPoint string) (err error) {
-		path := filepath.Join(mountPoint, "directory", "name")
+	runOnEmptyMount(b, func(root int) (err error) {
 		var status unix.Stat_t
 		for err == nil && b.Loop() {
-			err = unix.Stat(path, &status)
+			err = unix.Fstatat(root, "directory/name", &status, 0)
 		}
 		return err
 	})
@@ -78,8 +86,8 @@ func BenchmarkEmptyRequest(b *testing.B) {
 func BenchmarkEmptyRead(b *testing.B) {
 	destination := make([]byte, 32<<10)
 	b.SetBytes(int64(len(destination)))
-	runOnEmptyMount(b, func(mountPoint string) error {
-		descriptor, err := unix.Open(filepath.Join(mountPoint, "file"), unix.O_RDONLY, 0)
+	runOnEmptyMount(b, func(root int) error {
+		descriptor, err := unix.Openat(root, "file", unix.O_RDONLY, 0)
 		if err != nil {
 			return err
 		}

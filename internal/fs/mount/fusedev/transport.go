@@ -1,8 +1,10 @@
-package mount
+package fusedev
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,9 +16,7 @@ import (
 )
 
 const (
-	// messageBufferLength holds a request and then its reply, of which at most one is large.
-	messageBufferLength = maxRequestLength + 16<<10
-	// maxReaderCount and maxSpareCount bound the idle workers, each of which keeps its buffer.
+	// maxReaderCount and maxSpareCount bound the idle workers.
 	// The kernel wakes an idle reader under the lock of its queue, so a request is cheaper if it finds none.
 	maxReaderCount = 4
 	maxSpareCount  = 20
@@ -34,12 +34,18 @@ const (
 	watchdogInterval = 500 * time.Microsecond
 	// maxWatchdogCheckCount outlasts a commit. A worker that blocks for longer is replaced without a queued request.
 	maxWatchdogCheckCount = 16
+	// allocationRetryInterval separates the attempts of a reader that has got no buffer.
+	allocationRetryInterval = 10 * time.Millisecond
 
 	opcodeForget      = 2
 	opcodeSetAttr     = 4
 	opcodeRead        = 15
 	opcodeWrite       = 16
+	opcodeInit        = 26
+	opcodeReadDir     = 28
+	opcodeNotifyReply = 41
 	opcodeBatchForget = 42
+	opcodeReadDirPlus = 44
 )
 
 // transport moves messages between the FUSE device and go-fuse's decoder.
@@ -51,15 +57,15 @@ const (
 // The watchdog adds a reader if that worker blocks. See journal/design/fuse-transport.md.
 //
 // The number of workers follows the number of blocked callers, so a request that
-// waits delays no other. Their memory is bounded instead: see messageBuffer, readGate and maxHeldWriteBytes.
+// waits delays no other. Their memory is bounded instead: see requestBuffers and readBudget.
+// A handler bounds the data of blocked WRITE requests itself, with DiscardPages.
 //
 // The buffers of a request are reused or unmapped once its handler has returned.
 type transport struct {
-	replyCallbacks *sync.Map
-	descriptor     int
-	protocol       *fuse.ProtocolServer
-	metrics        *requestMetrics
-	logger         *slog.Logger
+	connection *Connection
+	descriptor int
+	protocol   *fuse.ProtocolServer
+	logger     *slog.Logger
 	// cancelRequests makes the requests in progress return. It is called when the connection has ended.
 	cancelRequests func()
 
@@ -67,11 +73,11 @@ type transport struct {
 	// readerCount is the number of workers that wait for a request, or are about to.
 	readerCount atomic.Int32
 	// handlerCount is the number of requests in progress.
-	handlerCount atomic.Int32
-	spareCount   atomic.Int32
-	// residentBytes is the memory that the buffers keep between requests.
-	residentBytes atomic.Int64
-	readGate      readGate
+	handlerCount      atomic.Int32
+	spareCount        atomic.Int32
+	buffers           *requestBuffers
+	allocationWarning sync.Once
+	readBudget        readBudget
 	// promotions turns a spare worker into a reader.
 	promotions chan struct{}
 
@@ -87,10 +93,25 @@ type transport struct {
 	endOnce sync.Once
 }
 
+func newTransport(c *Connection, handler fuse.RawFileSystem, protocol fuse.MountOptions, cancelRequests func()) *transport {
+	protocol.MaxWrite, protocol.Logger = c.options.MaxRequestLength, slog.NewLogLogger(c.options.Logger.Handler(), slog.LevelWarn)
+	return &transport{
+		connection:     c,
+		descriptor:     c.descriptor,
+		protocol:       fuse.NewProtocolServer(handler, &protocol),
+		logger:         c.options.Logger,
+		cancelRequests: cancelRequests,
+		buffers:        newRequestBuffers(c.options.MaxRequestLength),
+		readBudget:     readBudget{freeBytes: semaphore.NewWeighted(max(MinReadBudget, minAdmittedCount*int64(c.options.MaxRequestLength)))},
+		promotions:     make(chan struct{}),
+		unattended:     make(chan struct{}, 1),
+		ended:          c.ended,
+	}
+}
+
 // serve returns once the connection has ended and no request is in progress.
 func (t *transport) serve() {
-	t.promotions, t.unattended, t.ended = make(chan struct{}), make(chan struct{}, 1), make(chan struct{})
-	t.readGate.budget = semaphore.NewWeighted(maxReplyBytes)
+	defer t.buffers.close()
 	t.addReader()
 	t.runWatchdog()
 	t.workers.Wait()
@@ -140,47 +161,72 @@ func (t *transport) runWatchdog() {
 }
 
 func (t *transport) runWorker() {
-	// Unlike the Go heap, a mapping costs only the pages that messages have touched.
-	memory, err := unix.Mmap(-1, 0, messageBufferLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil {
-		t.end(err)
-		return
-	}
-	buffer := &messageBuffer{memory: memory, totalResidentBytes: &t.residentBytes}
-	defer buffer.close()
 	var reader requestReader
 	for {
-		length, err := reader.readRequest(t, memory)
+		buffer := t.waitForBuffer()
+		if buffer == nil {
+			t.end(unix.ENODEV)
+			return
+		}
+		length, err := reader.readRequest(t, buffer.memory)
+		if err != nil {
+			buffer.release(0)
+		}
 		switch {
 		case errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT):
 		case err != nil:
 			t.end(err)
 			return
-		case !t.serveRequest(buffer, length):
+		case !t.serveRequest(t.buffers.shrinkBuffer(buffer, length), length):
 			return
 		}
+	}
+}
+
+// waitForBuffer returns a buffer for any request, or nil if the connection has ended. Meanwhile the requests stay in the kernel's queue.
+func (t *transport) waitForBuffer() *messageBuffer {
+	for {
+		buffer, err := t.buffers.large.acquireBuffer()
+		if err == nil {
+			return buffer
+		}
+		t.allocationWarning.Do(func() { t.logger.Warn("FUSE requests wait for memory", "error", err) })
+		if !t.connection.IsConnected() {
+			return nil
+		}
+		time.Sleep(allocationRetryInterval)
 	}
 }
 
 // serveRequest is called by a reader, and reports whether the worker is a reader again.
 func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool {
 	request, reply := buffer.memory[:requestLength:requestLength], buffer.memory[requestLength:]
-	header := *(*fuse.InHeader)(unsafe.Pointer(&request[0]))
+	header := *getHeader(request)
 	if header.Opcode == opcodeForget || header.Opcode == opcodeBatchForget {
 		// These never block, and have no reply.
 		t.protocol.HandleRequest([][]byte{request}, nil)
+		buffer.release(requestLength)
+		return true
+	}
+	if header.Opcode == opcodeNotifyReply {
+		t.connection.retrievals.deliverReply(request)
+		buffer.release(requestLength)
 		return true
 	}
 	t.leaveReaders(header.Pid)
 	t.handlerCount.Add(1)
 	startTime := time.Now()
-	gatedLength := getGatedLength(request)
-	admittedBytes := t.readGate.acquireBytes(gatedLength)
-	if admittedBytes < gatedLength {
-		(*fuse.ReadIn)(unsafe.Pointer(&request[0])).ReadFlags |= readFlagStalled
+	limitListingLength(request)
+	budgetedLength := getBudgetedLength(request)
+	admittedBytes := t.readBudget.acquireBytes(budgetedLength)
+	if admittedBytes < budgetedLength {
+		getReadInput(request).ReadFlags |= ReadFlagStalled
 	}
 	length, _ := t.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
-	t.metrics.recordRequest(startTime, header.Opcode, reply[:length])
+	if header.Opcode == opcodeInit {
+		setRequestLimits(reply[:length], t.connection.options)
+	}
+	t.connection.metrics.recordRequest(startTime, header.Opcode, reply[:length])
 	isOverlapped := t.handlerCount.Add(-1) > 0
 	// With asynchronous I/O and readahead, one thread has several requests outstanding.
 	if (header.Opcode == opcodeRead || header.Opcode == opcodeWrite) && (isOverlapped || t.hasSoleCaller() && t.hasQueuedRequest()) {
@@ -191,17 +237,28 @@ func (t *transport) serveRequest(buffer *messageBuffer, requestLength int) bool 
 		_, _ = unix.Write(t.descriptor, reply[:length])
 	}
 	if header.Opcode == opcodeSetAttr || header.Opcode == opcodeRead || header.Opcode == opcodeWrite {
-		if callback, hasCallback := t.replyCallbacks.LoadAndDelete(header.Unique); hasCallback {
+		if callback, hasCallback := t.connection.replyCallbacks.LoadAndDelete(header.Unique); hasCallback {
 			callback.(func())()
 		}
 	}
-	buffer.recordUse(requestLength + length)
-	t.readGate.releaseBytes(admittedBytes)
+	buffer.release(requestLength + length)
+	t.readBudget.releaseBytes(admittedBytes)
 	if readerCount := t.readerCount.Load(); readerCount >= maxReaderCount || readerCount > 0 && t.hasSoleCaller() {
 		return t.waitForPromotion()
 	}
 	t.readerCount.Add(1)
 	return true
+}
+
+// setRequestLimits edits the reply to INIT, because go-fuse clamps the request length and derives the page count from it.
+func setRequestLimits(reply []byte, options Options) {
+	const headerLength = int(unsafe.Sizeof(fuse.OutHeader{}))
+	if len(reply) < headerLength+int(unsafe.Sizeof(fuse.InitOut{})) {
+		return // INIT has failed.
+	}
+	out := (*fuse.InitOut)(unsafe.Pointer(&reply[headerLength]))
+	out.MaxWrite = uint32(options.MaxRequestLength)
+	out.MaxPages = uint16(cmp.Or(options.MaxPageCount, (options.MaxRequestLength-1)/os.Getpagesize()+1))
 }
 
 // requestReader decides whether one worker polls before it reads.
