@@ -18,10 +18,8 @@ Retiring such a store was rejected: if every node is restored that way, none wou
 
 An independent test found two gaps in that: a truncated segment whose newest payload had reused space near its start, and a segment whose payloads all predate disk format 3. A changed segment is now also verified if it ends before its last extent, or has only such payloads. After a move or a `chown`, one start therefore reads all segments of the latter kind.
 
-**Under a running node.** Every 5 s the store compares the `ctime` of up to 1,024 segments with the last one seen. Its own writes change that too, so it probes up to 16 changed ones with two reads: the newest payload, and the newest from before the previous check. It also closes a file that has lost its name. inotify was rejected: it cannot tell the store's own changes either, and a user has only 128 instances.
+**Under a running node.** Every 5 s the store compares the `ctime` of up to 1,024 segments with the last one seen. Its own writes change that too, so it probes up to 16 changed ones: one block of each payload since the previous check, and of the newest before it. Two reads, of the newest payload in each of those periods, missed a copy that was taken, restored and written to between two checks. By calculation, the probes read 64 KiB per payload, or 6% of what is written in fragments of 1 MiB. A checksum of the first 4 KiB in each extent record would cut that to 0.4%, and is untried. It also closes a file that has lost its name. inotify was rejected: it cannot tell the store's own changes either, and a user has only 128 instances.
 
-**At the upgrade.** Disk format 2 has no version file, so the time of the marker's last rename stands in. If the directory was moved or changed since its last run, that start reads all file bytes.
-
-**Limits.** Only a read or the scrub finds a segment that was restored before the last run in disk format 2, which has an expected-failure test. Its times are then those of the node's own writes, so only the bytes differ, as with any silent corruption. The same holds for a copy that is taken, restored and written to between two checks.
+**At the upgrade.** Disk format 2 left no trace of a restore, so the first start in format 4 verifies every segment that has a payload of that format. Using the time of the marker's last rename instead missed a segment that was restored before the last run in format 2.
 
 **Tests.** `version_test.go` and `restored_segment_test.go` in `internal/storage/payload`, and `TestNodeWithRestoredSegmentsCountsAsLackingTheLaterParts` in `internal/kv/payloadserver`.

@@ -42,7 +42,7 @@ func buildEngineConfig(config Config) engine.Config {
 	}
 }
 
-func openPayloads(config Config, storeEngine *engine.Engine, storeDirectory string, lastSyncTime time.Time, onRefusal func()) (*payload.Store, error) {
+func openPayloads(config Config, storeEngine *engine.Engine, storeDirectory string, _ time.Time, onRefusal func()) (*payload.Store, error) {
 	separateDirectory, err := findSeparateEngine(config, storeDirectory)
 	if err != nil {
 		return nil, err
@@ -54,7 +54,6 @@ func openPayloads(config Config, storeEngine *engine.Engine, storeDirectory stri
 		Directory:               config.FS.PathJoin(storeDirectory, payloadDirectoryName),
 		CapacityBytes:           config.CapacityBytes,
 		SegmentBytes:            config.SegmentBytes,
-		LastSyncTime:            lastSyncTime,
 		OnRefusal:               onRefusal,
 		Logger:                  config.Logger,
 	})
@@ -108,7 +107,6 @@ func (i *instance) open() (err error) {
 		return err
 	}
 	storeDirectory := getStoreDirectory(config)
-	lastSyncTime := i.copyDetector.internal.getRenameTime()
 	engineConfig := buildEngineConfig(config)
 	engineConfig.OnSync, engineConfig.OnCorruption = i.copyDetector.observeSync, i.fail
 	i.engine, err = engine.Open(engineConfig)
@@ -123,7 +121,7 @@ func (i *instance) open() (err error) {
 		return err
 	}
 	i.tasks.Go(func() { i.copyDetector.runMarkers(i.lifetime) })
-	i.payloads, err = openPayloads(config, i.engine, storeDirectory, lastSyncTime, i.recordRefusedWrite)
+	i.payloads, err = openPayloads(config, i.engine, storeDirectory, time.Time{}, i.recordRefusedWrite)
 	if err != nil {
 		return err
 	}

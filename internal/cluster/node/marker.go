@@ -57,14 +57,6 @@ func (m *marker) getPath(name markerName) string {
 	return m.fileSystem.PathJoin(m.directory, fmt.Sprintf("%s%016x-%s", markerPrefix, uint64(name.position), name.fingerprint))
 }
 
-// getRenameTime returns when the marker last followed the log, or zero.
-func (m *marker) getRenameTime() time.Time {
-	if info, err := m.fileSystem.Stat(m.directory); err == nil {
-		return info.ModTime()
-	}
-	return time.Time{}
-}
-
 // listNames returns the markers in order of position. originals have the inode on which they were created.
 func (m *marker) listNames() (originals, copies []markerName, err error) {
 	if err := engine.CreateDirectory(m.fileSystem, m.directory); err != nil {

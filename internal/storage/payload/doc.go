@@ -36,7 +36,7 @@
 //
 // The index and the segments can be restored separately. Each has a version, and if
 // these differ, Open reads every payload and records the wrong ones as missing (version.go).
-// It does the same for a single segment that lacks its newest payload (restored_segment.go),
+// It does the same for a single segment that lacks one of its latest payloads (restored_segment.go),
 // also while it is open (segment_watcher.go).
 //
 // # Lock order

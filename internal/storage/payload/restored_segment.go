@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
+	"math"
 	"syscall"
 	"time"
 
@@ -16,20 +16,32 @@ import (
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
+// format2VerifiedKey exists once every payload of disk format 2 has been read. That format left no trace of a restore.
+const format2VerifiedKey = string(engine.TableNode) + "payload/format-2-verified"
+
 // verifyRestoredSegments verifies the payloads of each segment that was restored or deleted without the version file.
 //
 // Such a segment has changed since the previous process last wrote that file, but so has one that was moved or
 // has a new owner. Only an old copy lacks its newest payload, so one read tells them apart.
 // Disk format 2 does not record which is the newest, so a changed segment with only such payloads is verified.
 func (s *Store) verifyRestoredSegments() error {
-	stopTime := cmp.Or(s.getVersionTime(), s.config.LastSyncTime)
+	stopTime := s.getVersionTime()
+	isFormat2Verified, err := s.isFormat2Verified()
+	if err != nil {
+		return err
+	}
 	type result struct {
 		isRestored bool
 		err        error
 	}
 	segmentIDs, isRestored := s.allocator.listSegmentIDs(), map[uint64]bool{}
 	for index, checked := range concurrent.Map(segmentIDs, verificationConcurrency, func(segmentID uint64) (checked result) {
-		checked.isRestored, checked.err = s.mayBeRestored(segmentID, stopTime)
+		if !isFormat2Verified {
+			checked.err = scanExtents(s.engine, segmentID, func(record extentRecord) { checked.isRestored = checked.isRestored || record.logEnd == 0 })
+		}
+		if !checked.isRestored && checked.err == nil {
+			checked.isRestored, checked.err = s.mayBeRestored(segmentID, stopTime)
+		}
 		return checked
 	}) {
 		if checked.err != nil {
@@ -37,7 +49,21 @@ func (s *Store) verifyRestoredSegments() error {
 		}
 		isRestored[segmentIDs[index]] = checked.isRestored
 	}
-	return s.verifyChangedSegments(context.Background(), isRestored)
+	if err := s.verifyChangedSegments(context.Background(), isRestored); err != nil || isFormat2Verified {
+		return err
+	}
+	// The log orders this record after those of the corrupt payloads.
+	return s.engine.Set([]byte(format2VerifiedKey), nil, engine.NoSync)
+}
+
+func (s *Store) isFormat2Verified() (bool, error) {
+	_, closer, err := s.engine.Get([]byte(format2VerifiedKey))
+	if errors.Is(err, engine.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, closer.Close()
 }
 
 // getVersionTime returns when the version file was last written, by the filesystem's clock, or zero.
@@ -73,20 +99,26 @@ func (s *Store) mayBeRestored(segmentID uint64, stopTime time.Time) (bool, error
 			return false, nil
 		}
 	}
-	return s.mayLackPayloads(segmentID, 0, !stopTime.IsZero() && !changeTime.Before(stopTime))
+	// The previous process may also have written to the old copy, so a segment that last changed around its stop is probed whole.
+	previousLogEnd := uint64(math.MaxUint64)
+	if changeTime.Before(stopTime.Add(segmentWatchInterval)) {
+		previousLogEnd = 0
+	}
+	return s.mayLackPayloads(segmentID, previousLogEnd, !stopTime.IsZero() && !changeTime.Before(stopTime))
 }
 
-// mayLackPayloads reads the newest payload of a segment, and the newest before previousLogEnd, because the store may have written
-// to the old copy since. isChangeUnexplained is the result for a segment that has only payloads of disk format 2.
+// mayLackPayloads reads one block of each payload that was written to a segment from previousLogEnd on, and of the newest before that.
+// An old copy lacks a run of consecutive writes, which ends at the restore and so can end at any of those payloads.
+// isChangeUnexplained is the result for a segment that has only payloads of disk format 2.
 func (s *Store) mayLackPayloads(segmentID, previousLogEnd uint64, isChangeUnexplained bool) (bool, error) {
-	var newest, newestEarlier extentRecord
+	var probed []extentRecord
+	var newestEarlier extentRecord
 	var requiredBytes int64
 	if err := scanExtents(s.engine, segmentID, func(record extentRecord) {
 		requiredBytes = max(requiredBytes, record.offset+record.length)
-		if record.logEnd > newest.logEnd {
-			newest = record
-		}
-		if record.logEnd > newestEarlier.logEnd && record.logEnd < previousLogEnd {
+		if record.logEnd >= max(previousLogEnd, 1) {
+			probed = append(probed, record)
+		} else if record.logEnd > newestEarlier.logEnd {
 			newestEarlier = record
 		}
 	}); err != nil || requiredBytes == 0 {
@@ -95,13 +127,16 @@ func (s *Store) mayLackPayloads(segmentID, previousLogEnd uint64, isChangeUnexpl
 	if info, _ := s.config.FS.Stat(s.files.getPath(segmentID)); info == nil || info.Size() < requiredBytes {
 		return true, nil
 	}
-	if newest.logEnd == 0 {
+	if newestEarlier.logEnd != 0 {
+		probed = append(probed, newestEarlier)
+	}
+	if len(probed) == 0 {
 		return isChangeUnexplained, nil
 	}
-	for _, id := range slices.Compact([]wire.PayloadID{newest.id, cmp.Or(newestEarlier.id, newest.id)}) {
-		reference, err := s.FindReference(id)
+	for _, record := range probed {
+		reference, err := s.FindReference(record.id)
 		if reference != nil {
-			err = s.checkPayload(reference)
+			err = s.checkPayload(reference, min(int(reference.Length), wire.ChecksumBlockSize))
 		}
 		if errors.Is(err, ErrCorrupt) {
 			return true, nil

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/storage/engine"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 func TestOpenFindsThePayloadsThatOneRestoredSegmentLacks(t *testing.T) {
@@ -67,16 +66,20 @@ func restoreFormat2Segment(t *testing.T, isUpgraded, hasRunSince bool) (isStored
 			key := encodeNumericKey(kindExtent, segmentID, uint64(allocated.offset))
 			require.NoError(t, f.engine.Set(key, binary.BigEndian.AppendUint32(nil, uint32(allocated.length)), engine.Sync))
 		}
+		if !isUpgraded || hasRunSince {
+			require.NoError(t, f.engine.Delete([]byte(format2VerifiedKey), engine.Sync))
+		}
 		if !isUpgraded {
-			if f.config.LastSyncTime = f.getVersionTime(); hasRunSince {
-				f.config.LastSyncTime = f.config.LastSyncTime.Add(24 * time.Hour)
-			}
 			require.NoError(t, f.engine.Set([]byte(versionKey), make([]byte, 8), engine.Sync))
 			require.NoError(t, os.Remove(filepath.Join(f.config.Directory, versionFileName)))
 		}
 		f.closeStore()
 
 		require.NoError(t, os.WriteFile(f.files.getPath(segmentID), backup, 0o600))
+		if isUpgraded && hasRunSince {
+			stopTime := f.getVersionTime().Add(24 * time.Hour)
+			require.NoError(t, os.Chtimes(filepath.Join(f.config.Directory, versionFileName), stopTime, stopTime))
+		}
 		f.openStore(f.config, 0)
 		f.requireStored(earlier, true)
 		isStored, err = f.IsStored(later.PayloadReference)
@@ -94,8 +97,8 @@ func TestUpgradeFindsThePayloadsThatARestoredSegmentLacks(t *testing.T) {
 }
 
 func TestUpgradeFindsASegmentThatWasRestoredBeforeTheLastRunInFormat2(t *testing.T) {
-	isStored := restoreFormat2Segment(t, false, true)
-	knownbug.ExpectFailure(t, "N6", func() error { return checkAbsence(isStored) })
+	require.False(t, restoreFormat2Segment(t, false, true))
+	require.False(t, restoreFormat2Segment(t, true, true), "the store has since run in disk format 3")
 }
 
 // waitForNextFileTime returns once a change gets a later st_ctime than path has, which takes a tick of the kernel's clock.
@@ -143,9 +146,32 @@ func TestOpenStoreFindsThePayloadsThatAnOverwrittenSegmentLacks(t *testing.T) {
 	}
 }
 
-func checkAbsence(isStored bool) error {
-	if isStored {
-		return errors.New("IsStored is true for a payload that its segment lacks")
+func TestSegmentThatIsCopiedOverwrittenAndExtendedBetweenTwoChecksIsVerified(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, kept, lost, added := newDiskFixture(t, testSegmentBytes), generatePayload(1, 100_000), generatePayload(2, 100_000), generatePayload(3, 100_000)
+				f.holdPayload(kept, "kept")
+				path := f.files.getPath(f.findLocation(kept).SegmentId)
+				backup, err := os.ReadFile(path)
+				require.NoError(t, err)
+				f.holdPayload(lost, "lost")
+				require.NoError(t, os.WriteFile(path, backup, 0o600))
+				f.holdPayload(added, "added")
+				require.Equal(t, f.findLocation(kept).SegmentId, f.findLocation(added).SegmentId)
+
+				advanceTime(segmentWatchInterval - time.Second)
+				if isRestarted {
+					require.NoError(t, f.engine.Sync())
+					f.closeStore()
+					f.openStore(f.config, 0)
+				} else {
+					advanceTime(segmentWatchInterval)
+				}
+				f.requireStored(kept, true)
+				f.requireStored(lost, false)
+				f.requireStored(added, true)
+			})
+		})
 	}
-	return nil
 }

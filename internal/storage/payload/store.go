@@ -55,8 +55,6 @@ type Config struct {
 	// segment of its own. Zero selects DefaultSegmentBytes. An in-memory disk
 	// copies a whole file on each sync, so it needs a small value.
 	SegmentBytes int64
-	// LastSyncTime is when the previous process last synced its log, or zero. It stands in for the version file that disk format 2 lacks.
-	LastSyncTime time.Time
 	// OnRefusal, if not nil, is called each time that Stage returns ErrNoSpace.
 	OnRefusal func()
 	Logger    *slog.Logger

@@ -180,16 +180,16 @@ func (s *Store) verifyCandidates() error {
 // verifyPayloads reads each payload, which records a corrupt one as missing.
 func (s *Store) verifyPayloads(references []*wire.PayloadReference) error {
 	return errors.Join(concurrent.Map(references, verificationConcurrency, func(reference *wire.PayloadReference) error {
-		if err := s.checkPayload(reference); !errors.Is(err, ErrCorrupt) {
+		if err := s.checkPayload(reference, int(reference.Length)); !errors.Is(err, ErrCorrupt) {
 			return err
 		}
 		return nil
 	})...)
 }
 
-// checkPayload returns the error of reading a payload, unless that was freed meanwhile.
-func (s *Store) checkPayload(reference *wire.PayloadReference) error {
-	data, err := s.Read(context.Background(), reference, 0, int(reference.Length))
+// checkPayload returns the error of reading the first length bytes of a payload, unless the payload was freed meanwhile.
+func (s *Store) checkPayload(reference *wire.PayloadReference, length int) error {
+	data, err := s.Read(context.Background(), reference, 0, length)
 	data.Release()
 	if errors.Is(err, ErrNotFound) {
 		return nil
