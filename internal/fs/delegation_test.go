@@ -16,6 +16,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/delegation"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -244,7 +245,7 @@ func TestBusyStreamOutlastsTheLossOfAnyNode(t *testing.T) {
 			stream := writer.startStream(path)
 			var appendCount atomic.Int64
 			cluster.Network.SetMessageFaults(memnet.MessageFaults{Matches: func(_, _ string, method rpc.Method) bool {
-				if method == kvclient.MethodAppendLogs {
+				if method == logclient.MethodAppendLogs {
 					appendCount.Add(1)
 				}
 				return false

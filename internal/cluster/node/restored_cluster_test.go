@@ -15,6 +15,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -160,9 +161,10 @@ func TestMajorityThatJoinedAfterTheBackupAcknowledgesNoLogRecordBesideARestoredN
 		client := cluster.NewClient()
 		delegationID, err := client.NewRequestID(t.Context())
 		require.NoError(t, err)
-		descriptor, err := client.OpenLog(t.Context(), testGroup, delegationID)
+		logClient := logclient.New(client)
+		descriptor, err := logClient.OpenLog(t.Context(), testGroup, delegationID)
 		require.NoError(t, err)
-		writer := client.NewLogWriter(descriptor)
+		writer := logClient.NewWriter(descriptor)
 		defer writer.Close()
 		appendRecord := func(sequence uint64) error {
 			data := []byte("record")
@@ -173,7 +175,7 @@ func TestMajorityThatJoinedAfterTheBackupAcknowledgesNoLogRecordBesideARestoredN
 
 		cluster.RestartNode(0)
 		time.Sleep(3 * time.Second)
-		require.ErrorIs(t, appendRecord(2), kvclient.ErrLogUnavailable)
+		require.ErrorIs(t, appendRecord(2), logclient.ErrLogUnavailable)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -61,7 +62,7 @@ func (h *holder) runCheckpoints(ctx context.Context, committer *committer) error
 		records, isLast, mustRevoke := h.selectRecords(time.Since(checkpointTime) >= maxCheckpointInterval)
 		switch {
 		case mustRevoke:
-			return kvclient.ErrLogFenced
+			return logclient.ErrLogFenced
 		case isLast:
 			return committer.commitRecords(ctx, records, true)
 		case len(records) > 0:

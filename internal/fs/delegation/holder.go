@@ -14,6 +14,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -31,7 +32,7 @@ type holder struct {
 	grant   *wire.Delegation
 	// lockSessionID is the session whose pin the delegation covers, or 0.
 	lockSessionID uint64
-	log           *kvclient.LogWriter
+	log           *logclient.Writer
 	// budget holds the same bytes as this holder's part of Manager.budget.
 	budget *semaphore.Weighted
 	// wakeups has a value while the background task has something new to look at.
@@ -64,7 +65,7 @@ func startHolder(stream *Stream, grant *wire.Delegation, lockSessionID uint64, h
 	}
 	initial := summarizeHeader(header)
 	h := &holder{
-		manager: m, stream: stream, grant: grant, lockSessionID: lockSessionID, log: m.kv.NewLogWriter(grant.Log),
+		manager: m, stream: stream, grant: grant, lockSessionID: lockSessionID, log: m.logClient.NewWriter(grant.Log),
 		budget: semaphore.NewWeighted(holderBytes), wakeups: make(chan struct{}, 1), ended: make(chan struct{}),
 		last: initial, durable: initial, lastWriteTime: time.Now(),
 	}
@@ -215,7 +216,7 @@ func (h *holder) publishRecord(record *wire.LogRecord) {
 
 // handleLogError ends the delegation. A return needs no log, but it must not commit a record that the log has refused.
 func (h *holder) handleLogError(err error) {
-	h.requestEnd(errors.Is(err, kvclient.ErrLogFenced))
+	h.requestEnd(errors.Is(err, logclient.ErrLogFenced))
 }
 
 func (h *holder) requestEnd(mustRevoke bool) {

@@ -13,6 +13,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/metrics"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -39,9 +40,10 @@ type Config struct {
 
 // Manager holds the delegations of one client. It is safe for concurrent use.
 type Manager struct {
-	kv     *kvclient.Client
-	store  *content.Store
-	logger *slog.Logger
+	kv        *kvclient.Client
+	logClient *logclient.Client
+	store     *content.Store
+	logger    *slog.Logger
 
 	budget *semaphore.Weighted
 	// bufferedBytes is the part of budget that holders have.
@@ -58,7 +60,7 @@ type Manager struct {
 
 // NewManager returns a Manager. The caller must Close it before it closes config.Store.
 func NewManager(config Config) *Manager {
-	manager := &Manager{kv: config.KV, store: config.Store, logger: config.Logger, budget: semaphore.NewWeighted(bufferBytes)}
+	manager := &Manager{kv: config.KV, logClient: logclient.New(config.KV), store: config.Store, logger: config.Logger, budget: semaphore.NewWeighted(bufferBytes)}
 	manager.tasks, manager.lifetime = concurrent.NewGroup()
 	return manager
 }
@@ -95,7 +97,7 @@ func (c Counts) WriteMetrics(w metrics.Writer) {
 
 // closeLog deletes log in the background. Its delegation has ended, or was never asked for.
 func (m *Manager) closeLog(log *wire.LogDescriptor) {
-	m.tasks.StartTask(func() { _ = m.kv.CloseLog(m.lifetime, log) }) // Its nodes close a log that stays idle.
+	m.tasks.StartTask(func() { _ = m.logClient.CloseLog(m.lifetime, log) }) // Its nodes close a log that stays idle.
 }
 
 // abandonLog is closeLog for a log whose delegation may have been granted, and has no records.

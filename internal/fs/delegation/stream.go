@@ -189,7 +189,7 @@ func (s *Stream) openLog() {
 	var log *wire.LogDescriptor
 	id, err := m.kv.NewRequestID(m.lifetime)
 	if err == nil {
-		log, err = m.kv.OpenLog(m.lifetime, s.inode, id)
+		log, err = m.logClient.OpenLog(m.lifetime, s.inode, id)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -92,7 +92,6 @@ type Client struct {
 	// holders maps a group to the Holder of its delegation.
 	holders sync.Map
 
-	logs      *logTransport
 	unsettled unsettledSet
 	// history is nil without Config.DetectsRestore.
 	history  *observedHistory
@@ -133,7 +132,6 @@ func New(config Config) *Client {
 		overdueBytes:  semaphore.NewWeighted(maxOverdueBytes),
 		pollers:       recallPollers{lastReadTimes: map[uint64]time.Time{}},
 	}
-	c.logs = &logTransport{client: c, nodes: map[uint64]*logNode{}}
 	if config.DetectsRestore {
 		c.history = newObservedHistory()
 	}

@@ -194,7 +194,7 @@ func (s *Subscription) setExpiry(expiry clock.Instant) {
 		s.lapseCount++
 	}
 	s.expiry = expiry
-	resetTimer(&s.expiryTimer, remaining, s.expire)
+	clock.ResetTimer(&s.expiryTimer, remaining, s.expire)
 	// The registered subscriptions of a client are due at the same time, and so share their requests.
 	s.scheduleRenewal(min(remaining/2, renewalInterval-time.Since(s.client.startTime)%renewalInterval))
 }
@@ -202,15 +202,7 @@ func (s *Subscription) setExpiry(expiry clock.Instant) {
 // scheduleRenewal needs the mutex.
 func (s *Subscription) scheduleRenewal(delay time.Duration) {
 	if !s.isClosed && s.client.lifetime.Err() == nil {
-		resetTimer(&s.renewalTimer, delay, func() { s.client.queueRenewal(s) })
-	}
-}
-
-func resetTimer(timer **time.Timer, delay time.Duration, function func()) {
-	if *timer == nil {
-		*timer = time.AfterFunc(delay, function)
-	} else {
-		(*timer).Reset(delay)
+		clock.ResetTimer(&s.renewalTimer, delay, func() { s.client.queueRenewal(s) })
 	}
 }
 

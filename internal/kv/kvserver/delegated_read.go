@@ -136,7 +136,7 @@ func (s *Store) overlayLogTails(ctx context.Context, deadline time.Time, delegat
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	defer slowlog.BeginStep().End(ctx, "read the tails of logs")
-	for position, tail := range s.router.ReadLogTails(ctx, logs) {
+	for position, tail := range s.logClient.ReadLogTails(ctx, logs) {
 		delegation, result := delegated.delegations[indexes[position]], results[indexes[position]]
 		switch {
 		case tail != nil && tail.Sequence <= delegation.CheckpointSequence:

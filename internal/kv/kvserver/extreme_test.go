@@ -13,6 +13,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/cluster/access"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -107,7 +108,7 @@ func (g requestGenerator) generateRequest() (rpc.Method, rpc.Message) {
 		drawn = drawElement(g,
 			call{kvclient.MethodLocate, &wire.LocateRequest{}}, call{kvclient.MethodPollRecalls, &wire.RecallRequest{}},
 			call{payloadclient.MethodFetch, &wire.FetchPayloadRequest{}}, call{payloadclient.MethodSurvey, &wire.SurveyPayloadsRequest{}},
-			call{kvclient.MethodAppendLogs, &wire.AppendLogsRequest{}}, call{kvclient.MethodFenceLog, &wire.ReadLogsRequest{}})
+			call{logclient.MethodAppendLogs, &wire.AppendLogsRequest{}}, call{logclient.MethodFenceLog, &wire.ReadLogsRequest{}})
 	case 1, 2:
 		// A whole random transaction is rarely valid.
 		operation := &wire.Operation{}

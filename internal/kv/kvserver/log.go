@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
-	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/recordlog"
 	"github.com/nereidfs/nereid/internal/kv/replication"
@@ -29,9 +29,9 @@ func (s *Store) loadLogs(config *replication.Config, isFirstStart bool) (err err
 }
 
 func (s *Store) serveLogs(server *rpc.Server) {
-	rpc.Handle(server, kvclient.MethodAppendLogs, s.handleMeasuredAppends)
-	rpc.Handle(server, kvclient.MethodReadLogTails, s.handleReadLogTails)
-	rpc.Handle(server, kvclient.MethodFenceLog, s.handleFenceLog)
+	rpc.Handle(server, logclient.MethodAppendLogs, s.handleMeasuredAppends)
+	rpc.Handle(server, logclient.MethodReadLogTails, s.handleReadLogTails)
+	rpc.Handle(server, logclient.MethodFenceLog, s.handleFenceLog)
 	s.startTask(s.catchUpLogs)
 	s.startTask(s.runLogSweeps)
 }

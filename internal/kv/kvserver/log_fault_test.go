@@ -14,6 +14,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -32,7 +33,7 @@ func (l *testLog) requireNoFence() {
 	l.t.Helper()
 	ctx, cancel := context.WithTimeout(l.t.Context(), time.Second)
 	defer cancel()
-	records, err := l.reader.FenceLog(ctx, l.descriptor, 0)
+	records, err := l.logReader.FenceLog(ctx, l.descriptor, 0)
 	require.ErrorIs(l.t, err, kvclient.ErrUnavailable, "the fence returned %d records", len(records))
 }
 
@@ -45,8 +46,8 @@ func TestRecordsAndTruncationSurvivePowerLossOnAllNodes(t *testing.T) {
 			log.restartNodes(0, 1, 2)
 			log.restartNodes(0, 1, 2)
 			log.requireFence(2, 5)
-			_, err := log.reader.FenceLog(t.Context(), log.descriptor, 0)
-			require.ErrorIs(t, err, kvclient.ErrLogTruncated)
+			_, err := log.logReader.FenceLog(t.Context(), log.descriptor, 0)
+			require.ErrorIs(t, err, logclient.ErrLogTruncated)
 		})
 	}
 }
@@ -78,7 +79,7 @@ func TestRestartedNodeRefusesOnlyItsOldLogs(t *testing.T) {
 		next := openLog(t, log.cluster, log.holder)
 		log.blockHolder(log.nodeIndexes[2])
 		next.writeRecords(10)
-		require.ErrorIs(t, log.sendRecords(10), kvclient.ErrLogUnavailable)
+		require.ErrorIs(t, log.sendRecords(10), logclient.ErrLogUnavailable)
 	})
 }
 
@@ -230,7 +231,7 @@ func raceHolderWithFence(t *testing.T, log *testLog, random *rand.Rand) {
 	holder.Go(func() {
 		for {
 			if err := log.sendRecords(slices.Repeat([]int{1 + random.IntN(5000)}, 1+random.IntN(6))...); err != nil {
-				assert.ErrorIs(t, err, kvclient.ErrLogFenced)
+				assert.ErrorIs(t, err, logclient.ErrLogFenced)
 				return
 			}
 			acknowledgedCount = len(log.records)
@@ -245,7 +246,7 @@ func raceHolderWithFence(t *testing.T, log *testLog, random *rand.Rand) {
 		}
 		shownSequence = tail.Sequence
 	}
-	records, err := log.reader.FenceLog(t.Context(), log.descriptor, 0)
+	records, err := log.logReader.FenceLog(t.Context(), log.descriptor, 0)
 	assert.NoError(t, err)
 	holder.Wait()
 	assert.GreaterOrEqual(t, len(records), max(acknowledgedCount, int(shownSequence), int(log.readTail().GetSequence())))

@@ -13,18 +13,31 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
+
+// testHolder is a client that writes logs.
+type testHolder struct {
+	*testcluster.Client
+	logs *logclient.Client
+}
+
+func startHolder(cluster *testcluster.Cluster) *testHolder {
+	client := cluster.StartClient()
+	return &testHolder{client, logclient.New(client.KV)}
+}
 
 // testLog is a log without a delegation, and the records that its holder has sent.
 type testLog struct {
 	t          *testing.T
 	cluster    *testcluster.Cluster
-	holder     *testcluster.Client
+	holder     *testHolder
+	logReader  *logclient.Client
 	reader     *kvclient.Client
 	descriptor *wire.LogDescriptor
-	writer     *kvclient.LogWriter
+	writer     *logclient.Writer
 	// nodeIndexes begins with the leader of the log's range.
 	nodeIndexes []int
 	records     []*wire.LogRecord
@@ -37,7 +50,7 @@ func runLogTest(t *testing.T, config testcluster.Config, test func(*testing.T, *
 		for _, prepare := range preparations {
 			prepare(cluster)
 		}
-		test(t, openLog(t, cluster, cluster.StartClient()))
+		test(t, openLog(t, cluster, startHolder(cluster)))
 	})
 }
 
@@ -52,16 +65,17 @@ func waitForCatchUp(cluster *testcluster.Cluster) {
 	synctest.Wait()
 }
 
-func openLog(t *testing.T, cluster *testcluster.Cluster, holder *testcluster.Client) *testLog {
+func openLog(t *testing.T, cluster *testcluster.Cluster, holder *testHolder) *testLog {
 	id, err := holder.KV.NewRequestID(t.Context())
 	require.NoError(t, err)
-	descriptor, err := holder.KV.OpenLog(t.Context(), getGroup(0), id)
+	descriptor, err := holder.logs.OpenLog(t.Context(), getGroup(0), id)
 	require.NoError(t, err)
 	leaderIndex := cluster.WaitForLeader(descriptor.Group)
 	followerIndexes := slices.DeleteFunc(cluster.ListReplicaNodes(descriptor.Group), func(index int) bool { return index == leaderIndex })
+	reader := cluster.NewClient()
 	return &testLog{
-		t: t, cluster: cluster, holder: holder, reader: cluster.NewClient(), descriptor: descriptor,
-		writer: holder.KV.NewLogWriter(descriptor), nodeIndexes: append([]int{leaderIndex}, followerIndexes...),
+		t: t, cluster: cluster, holder: holder, reader: reader, logReader: logclient.New(reader), descriptor: descriptor,
+		writer: holder.logs.NewWriter(descriptor), nodeIndexes: append([]int{leaderIndex}, followerIndexes...),
 	}
 }
 
@@ -91,7 +105,7 @@ func (l *testLog) writeRecords(lengths ...int) {
 // requireFence expects the records (afterSequence, lastSequence].
 func (l *testLog) requireFence(afterSequence, lastSequence int) {
 	l.t.Helper()
-	records, err := l.reader.FenceLog(l.t.Context(), l.descriptor, uint64(afterSequence))
+	records, err := l.logReader.FenceLog(l.t.Context(), l.descriptor, uint64(afterSequence))
 	require.NoError(l.t, err)
 	require.Equal(l.t, lastSequence, afterSequence+len(records))
 	for index, record := range records {
@@ -102,7 +116,7 @@ func (l *testLog) requireFence(afterSequence, lastSequence int) {
 func (l *testLog) readTail() *wire.LogRecord {
 	ctx, cancel := context.WithTimeout(l.t.Context(), time.Second)
 	defer cancel()
-	return l.reader.ReadLogTails(ctx, []*wire.LogDescriptor{l.descriptor})[0]
+	return l.logReader.ReadLogTails(ctx, []*wire.LogDescriptor{l.descriptor})[0]
 }
 
 // blockHolder keeps the holder's records from the node nodeIndex.
@@ -138,7 +152,7 @@ func (l *testLog) callAppend(nodeIndex int, records ...*wire.LogRecord) (*wire.A
 	defer attachment.Release()
 	copy(attachment.Bytes(), data)
 	request, response := &wire.AppendLogsRequest{NodeId: l.getNodeID(nodeIndex), Appends: []*wire.LogAppend{logAppend}}, &wire.AppendLogsResponse{}
-	_, err := l.cluster.Admin.Call(l.t.Context(), l.cluster.GetNodeName(nodeIndex), kvclient.MethodAppendLogs, request, response, attachment)
+	_, err := l.cluster.Admin.Call(l.t.Context(), l.cluster.GetNodeName(nodeIndex), logclient.MethodAppendLogs, request, response, attachment)
 	return response, err
 }
 

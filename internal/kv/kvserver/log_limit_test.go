@@ -11,6 +11,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
 	"github.com/nereidfs/nereid/internal/storage/vfs/errorfs"
@@ -39,7 +40,7 @@ func TestFullDisksRefuseRecordsButStillFenceAndClose(t *testing.T) {
 		time.Sleep(time.Second)
 		require.ErrorContains(t, log.sendRecords(4096), "are full")
 		log.requireFence(0, 1)
-		require.NoError(t, log.reader.CloseLog(t.Context(), log.descriptor))
+		require.NoError(t, log.logReader.CloseLog(t.Context(), log.descriptor))
 		log.waitForNoLogs()
 	})
 }
@@ -50,7 +51,7 @@ func TestLogWithoutCheckpointsIsBounded(t *testing.T) {
 		log.writeRecords(slices.Repeat([]int{wire.MaxLogRecordBytes}, recordCount)...)
 		log.writer.Truncate(1)
 		log.writeRecords(wire.MaxLogRecordBytes)
-		require.ErrorIs(t, log.sendRecords(wire.MaxLogRecordBytes), kvclient.ErrLogUnavailable)
+		require.ErrorIs(t, log.sendRecords(wire.MaxLogRecordBytes), logclient.ErrLogUnavailable)
 		log.requireFence(1, recordCount+1)
 	})
 }
@@ -83,7 +84,7 @@ func TestIdleLogIsSettledAndClosed(t *testing.T) {
 		log.waitForNoLogs()
 		require.Less(t, time.Since(startTime), 8*time.Second)
 		require.ErrorIs(t, log.reader.Heartbeat(t.Context(), log.descriptor.AnchorGroup, log.descriptor.DelegationId), kvclient.ErrAborted)
-		require.ErrorIs(t, log.sendRecords(10), kvclient.ErrLogFenced)
+		require.ErrorIs(t, log.sendRecords(10), logclient.ErrLogFenced)
 	})
 }
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
-	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
@@ -35,7 +35,7 @@ func TestFenceWaitsForASlowWitnessOfAnUndetectedRollback(t *testing.T) {
 		log.cluster.Network.SetMessageFaults(memnet.MessageFaults{
 			DelayProbability: 1, MinDelay: time.Second, MaxDelay: 2 * time.Second,
 			Matches: func(_, address string, method rpc.Method) bool {
-				return address == log.cluster.GetNodeName(completeIndex) && method == kvclient.MethodFenceLog
+				return address == log.cluster.GetNodeName(completeIndex) && method == logclient.MethodFenceLog
 			},
 		})
 		log.requireFence(0, len(log.records))

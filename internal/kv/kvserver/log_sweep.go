@@ -121,7 +121,7 @@ func (w *logSweeper) dropClosedLogs() {
 
 // dropIfClosed asks the leader, because a node that has missed a split lacks a replica while it is still a voter.
 func (w *logSweeper) dropIfClosed(ctx context.Context, log *wire.LogDescriptor) error {
-	current, err := w.store.router.FindLog(ctx, log)
+	current, err := w.store.logClient.FindLog(ctx, log)
 	if err == nil && current == nil {
 		w.store.logs.DropLog(log.GetKey(), false)
 	}
@@ -158,5 +158,5 @@ func (w *logSweeper) endLog(ctx context.Context, log *wire.LogDescriptor) error 
 	if err != nil || outcome.Status == wire.Outcome_IN_PROGRESS {
 		return err
 	}
-	return w.store.router.CloseLog(ctx, log)
+	return w.store.logClient.CloseLog(ctx, log)
 }

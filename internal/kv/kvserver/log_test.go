@@ -9,6 +9,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/cluster/placement"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
@@ -20,14 +21,14 @@ func TestFenceReturnsTheRecordsAndStopsTheHolder(t *testing.T) {
 		log.writer.Truncate(2)
 		log.writeRecords(16 << 10)
 		require.Equal(t, log.records[4].MapLength, log.readTail().MapLength)
-		_, err := log.reader.FenceLog(t.Context(), log.descriptor, 1)
-		require.ErrorIs(t, err, kvclient.ErrLogTruncated)
+		_, err := log.logReader.FenceLog(t.Context(), log.descriptor, 1)
+		require.ErrorIs(t, err, logclient.ErrLogTruncated)
 		log.requireFence(2, 5)
 		log.requireFence(4, 5)
-		require.ErrorIs(t, log.sendRecords(10), kvclient.ErrLogFenced)
+		require.ErrorIs(t, log.sendRecords(10), logclient.ErrLogFenced)
 		require.NoError(t, log.writer.Wait(t.Context(), 5))
 
-		require.NoError(t, log.reader.CloseLog(t.Context(), log.descriptor))
+		require.NoError(t, log.logReader.CloseLog(t.Context(), log.descriptor))
 		log.waitForNoLogs()
 		log.requireFence(2, 2)
 		require.Nil(t, log.readTail())
@@ -42,7 +43,7 @@ func TestFenceOfAnyTwoNodesFindsEveryAcknowledgedRecord(t *testing.T) {
 		log.cluster.IsolateNode(log.nodeIndexes[1])
 		log.requireFence(0, 3)
 		log.cluster.Heal()
-		require.ErrorIs(t, log.sendRecords(10), kvclient.ErrLogFenced)
+		require.ErrorIs(t, log.sendRecords(10), logclient.ErrLogFenced)
 	})
 }
 
@@ -53,7 +54,7 @@ func TestNodeAcknowledgesOnlyUpToTheFirstGap(t *testing.T) {
 		}
 		log.cluster.IsolateNode(log.nodeIndexes[1])
 		require.Nil(t, log.readTail(), "the silent node may have the records too")
-		records, err := log.reader.FenceLog(t.Context(), log.descriptor, 0)
+		records, err := log.logReader.FenceLog(t.Context(), log.descriptor, 0)
 		require.NoError(t, err)
 		require.Len(t, records, 3)
 		log.cluster.Heal()
@@ -84,14 +85,14 @@ func TestTimestampFarAheadIsRefused(t *testing.T) {
 		record := newLogRecord(1, 10)
 		record.Timestamp += int64(time.Minute)
 		log.writer.Append(record)
-		require.ErrorIs(t, log.writer.Wait(t.Context(), 1), kvclient.ErrLogFenced)
+		require.ErrorIs(t, log.writer.Wait(t.Context(), 1), logclient.ErrLogFenced)
 		log.requireFence(0, 0)
 	})
 }
 
 func TestLateOpeningDoesNotReviveAClosedLog(t *testing.T) {
 	runLogTest(t, testcluster.Config{}, func(t *testing.T, log *testLog) {
-		require.NoError(t, log.reader.CloseLog(t.Context(), log.descriptor))
+		require.NoError(t, log.logReader.CloseLog(t.Context(), log.descriptor))
 		opening := &wire.LogKeyRequest{Action: wire.LogKeyRequest_OPEN, DelegationId: log.descriptor.DelegationId, AnchorGroup: log.descriptor.AnchorGroup}
 		for _, delay := range []time.Duration{0, 3 * wire.OutcomeRetention} {
 			time.Sleep(delay)
@@ -125,8 +126,8 @@ func TestMoveRequestsAReturnAndWaitsForTheEndOfTheLog(t *testing.T) {
 		require.True(t, log.writer.IsReturnRequested())
 		id, err := log.holder.KV.NewRequestID(t.Context())
 		require.NoError(t, err)
-		_, err = log.holder.KV.OpenLog(t.Context(), getGroup(0), id)
-		require.ErrorIs(t, err, kvclient.ErrNoLogRange)
+		_, err = log.holder.logs.OpenLog(t.Context(), getGroup(0), id)
+		require.ErrorIs(t, err, logclient.ErrNoLogRange)
 
 		for startTime := time.Now(); log.sendRecords(10) == nil; time.Sleep(100 * time.Millisecond) {
 			require.Less(t, time.Since(startTime), 2*time.Second, "a holder that ignores the request is revoked")

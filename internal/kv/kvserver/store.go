@@ -10,6 +10,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/kv/payloadserver"
@@ -62,6 +63,7 @@ type Store struct {
 	payloads          *payload.Store
 	payloadServer     *payloadserver.Server
 	router            *kvclient.Client
+	logClient         *logclient.Client
 	logger            *slog.Logger
 	slowLog           *slowlog.Log
 	splitBytes        int64
@@ -92,6 +94,7 @@ func Open(config Config) (*Store, error) {
 		engine:            config.Replication.Engine,
 		payloads:          config.Payloads,
 		router:            config.Router,
+		logClient:         logclient.New(config.Router),
 		logger:            cmp.Or(config.Replication.Logger, slog.Default()),
 		slowLog:           slowlog.New(cmp.Or(config.Replication.Logger, slog.Default())),
 		splitBytes:        cmp.Or(config.SplitBytes, DefaultSplitBytes),

@@ -16,6 +16,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/config"
 	"github.com/nereidfs/nereid/internal/cluster/connection"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/verify/clusterdriver"
@@ -74,6 +75,7 @@ func startCluster(b *testing.B) *kvclient.Client {
 // appendRecords returns the sorted latencies of recordCount records.
 func appendRecords(b *testing.B, client *kvclient.Client, writerCount, length, recordCount int) ([]time.Duration, error) {
 	latencies := make([]time.Duration, recordCount)
+	logClient := logclient.New(client)
 	var startedCount atomic.Int64
 	writers, ctx := errgroup.WithContext(b.Context())
 	for range writerCount {
@@ -82,17 +84,17 @@ func appendRecords(b *testing.B, client *kvclient.Client, writerCount, length, r
 			if err != nil {
 				return err
 			}
-			log, err := client.OpenLog(ctx, wire.FirstMetadataGroup, id)
+			log, err := logClient.OpenLog(ctx, wire.FirstMetadataGroup, id)
 			if err != nil {
 				return err
 			}
-			writer, data := client.NewLogWriter(log), make([]byte, length)
+			writer, data := logClient.NewWriter(log), make([]byte, length)
 			defer writer.Close()
 			rand.Read(data)
 			for sequence := uint64(1); ; sequence++ {
 				index, startTime := int(startedCount.Add(1))-1, time.Now()
 				if index >= recordCount {
-					return client.CloseLog(ctx, log)
+					return logClient.CloseLog(ctx, log)
 				}
 				writer.Append(&wire.LogRecord{Sequence: sequence, Timestamp: startTime.UnixNano(), Data: data, Checksum: wire.ComputeChecksum(data)})
 				if err := writer.Wait(ctx, sequence); err != nil {

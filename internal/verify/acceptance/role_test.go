@@ -19,6 +19,7 @@ import (
 	"github.com/nereidfs/nereid/client"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -210,7 +211,7 @@ func TestNodesEnforceRolesOnRawRequests(t *testing.T) {
 		assert.ErrorIs(t, err, rpc.ErrAccessDenied, "method %d", id)
 	}
 	assertDenied(reader, &wire.RangeRequest{Group: wire.FirstDataGroup, Body: &wire.RangeRequest_LogKey{LogKey: &wire.LogKeyRequest{Action: wire.LogKeyRequest_CLOSE, DelegationId: otherID}}})
-	assert.ErrorIs(t, sendRequest(reader, d.addresses[0], kvclient.MethodAppendLogs, nil), rpc.ErrAccessDenied)
+	assert.ErrorIs(t, sendRequest(reader, d.addresses[0], logclient.MethodAppendLogs, nil), rpc.ErrAccessDenied)
 	err = sendRequest(reader, d.addresses[0], rpc.Method{ID: 32, Name: "stage a payload"}, nil)
 	assert.ErrorIs(t, err, rpc.ErrAccessDenied)
 }

@@ -1,4 +1,4 @@
-package kvclient
+package logclient
 
 import (
 	"cmp"
@@ -59,7 +59,7 @@ func (s *tailSearch) chooseResult() {
 // its nodes are intact, or if ctx has ended. Each node gets one request for all logs, and more only
 // while two nodes differ and the third is silent.
 func (c *Client) ReadLogTails(ctx context.Context, logs []*wire.LogDescriptor) []*wire.LogRecord {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	ctx, cancel := context.WithTimeout(ctx, c.kv.GetTimeout())
 	defer cancel()
 	searches, searchesByNode := make([]*tailSearch, len(logs)), map[uint64][]*tailSearch{}
 	for index, log := range logs {

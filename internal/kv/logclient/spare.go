@@ -1,10 +1,12 @@
-package kvclient
+package logclient
 
 import (
 	"cmp"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/nereidfs/nereid/internal/base/clock"
 )
 
 // A quorum needs two copies of a record. The third shortens the wait on an idle network, and
@@ -23,7 +25,7 @@ const (
 )
 
 // addPendingBytesLocked accounts for records that have been appended or, if byteCount is negative, need no quorum any more.
-func (w *LogWriter) addPendingBytesLocked(byteCount int) {
+func (w *Writer) addPendingBytesLocked(byteCount int) {
 	t, wasIdle := w.transport, w.pendingBytes == 0
 	w.pendingBytes += byteCount
 	t.pendingBytes += byteCount
@@ -54,7 +56,7 @@ func (m *logMember) getCost(now time.Time) time.Duration {
 }
 
 // setSpareLocked accepts nil. The former spare catches up from the last checkpoint.
-func (w *LogWriter) setSpareLocked(spare *logMember) {
+func (w *Writer) setSpareLocked(spare *logMember) {
 	former := w.spare
 	if w.spare = spare; spare != nil {
 		spare.node.activeCount--
@@ -65,7 +67,7 @@ func (w *LogWriter) setSpareLocked(spare *logMember) {
 	}
 }
 
-func (w *LogWriter) resetOverdueTimerLocked() {
+func (w *Writer) resetOverdueTimerLocked() {
 	if w.pendingBytes == 0 {
 		w.overdueTimer.Stop()
 		return
@@ -76,7 +78,7 @@ func (w *LogWriter) resetOverdueTimerLocked() {
 			delay = max(delay, overdueFactor*member.node.latency)
 		}
 	}
-	resetTimer(&w.overdueTimer, min(delay, logQuorumTimeout/4), func() {
+	clock.ResetTimer(&w.overdueTimer, min(delay, logQuorumTimeout/4), func() {
 		w.transport.mutex.Lock()
 		w.useAllMembersLocked()
 		w.transport.mutex.Unlock()
@@ -87,13 +89,13 @@ func (w *LogWriter) resetOverdueTimerLocked() {
 }
 
 // useAllMembersLocked ends the sparing until the next checkpoint.
-func (w *LogWriter) useAllMembersLocked() {
+func (w *Writer) useAllMembersLocked() {
 	w.needsAllMembers = true
 	w.setSpareLocked(nil)
 }
 
 // reviewSpareLocked follows a checkpoint, when a spare has the least to catch up.
-func (w *LogWriter) reviewSpareLocked() {
+func (w *Writer) reviewSpareLocked() {
 	if w.needsAllMembers = false; time.Since(w.transport.busyTime) >= busyPeriod {
 		w.setSpareLocked(nil)
 	}

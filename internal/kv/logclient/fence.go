@@ -1,12 +1,14 @@
-package kvclient
+package logclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -31,7 +33,7 @@ type fenceEvent struct {
 // afterSequence+1 that they hold. That includes every record that a quorum has synced or ever will.
 // A closed log has no records. It fails with ErrLogTruncated or ErrUnavailable.
 func (c *Client) FenceLog(ctx context.Context, log *wire.LogDescriptor, afterSequence uint64) ([]*wire.LogRecord, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	ctx, cancel := context.WithTimeout(ctx, c.kv.GetTimeout())
 	defer cancel()
 	events := make(chan fenceEvent)
 	report := func(event fenceEvent) {
@@ -58,11 +60,11 @@ func (c *Client) FenceLog(ctx context.Context, log *wire.LogDescriptor, afterSeq
 	}()
 
 	fence := fenceProgress{memberIDs: log.NodeIds, replies: map[uint64]*wire.LogReply{}, hasFailed: map[uint64]bool{}}
-	var retry retryState
+	var lastError error
 	for gracePeriodEnd, stallEnd := time.After(fenceGracePeriod), time.After(stalledNodeTimeout); !fence.isComplete(); {
 		select {
 		case <-ctx.Done():
-			return nil, fmt.Errorf("fence the log of group %#x: %w", log.AnchorGroup, retry.wait(ctx))
+			return nil, fmt.Errorf("fence the log of group %#x: %w: %w", log.AnchorGroup, kvclient.ErrUnavailable, errors.Join(ctx.Err(), lastError))
 		case <-gracePeriodEnd:
 			fence.isGracePeriodOver = true
 		case <-stallEnd:
@@ -72,7 +74,7 @@ func (c *Client) FenceLog(ctx context.Context, log *wire.LogDescriptor, afterSeq
 		case event := <-events:
 			switch {
 			case event.err != nil:
-				retry.record(event.err)
+				lastError = event.err
 				fence.hasFailed[event.nodeID] = true
 			case event.nodeID == 0 && event.current == nil, event.reply.GetStatus() == wire.LogReply_CLOSED:
 				return nil, nil
@@ -141,19 +143,21 @@ func (c *Client) fenceNode(ctx context.Context, nodeID uint64, log *wire.LogDesc
 
 // readLogs calls the node of request once, and returns a reply for each of its logs.
 func (c *Client) readLogs(ctx context.Context, method rpc.Method, request *wire.ReadLogsRequest) ([]*wire.LogReply, error) {
-	address, isKnown := c.getAddress(request.NodeId)
-	if !isKnown || !c.rpc.IsReachable(address) {
-		if err := c.refreshRoute(ctx, request.Logs[0].Group); err != nil {
+	if !c.router.IsReachable(request.NodeId) {
+		if err := c.router.RefreshRoute(ctx, request.Logs[0].Group); err != nil {
 			return nil, err
 		}
-		address, _ = c.getAddress(request.NodeId)
+	}
+	address, isKnown := c.router.GetAddress(request.NodeId)
+	if !isKnown {
+		return nil, fmt.Errorf("the address of node %016x is unknown", request.NodeId)
 	}
 	response := &wire.ReadLogsResponse{}
-	if err := c.callNode(ctx, address, method, request, response); err != nil {
+	if _, err := c.router.RPC.Call(ctx, address, method, request, response, nil); err != nil {
 		if ctx.Err() == nil {
-			c.refreshRouteInBackground(request.Logs[0].Group) // Another node may have taken the address.
+			c.router.RefreshRouteInBackground(request.Logs[0].Group) // Another node may have taken the address.
 		}
-		return nil, err
+		return nil, fmt.Errorf("node %s: %w", address, err)
 	}
 	if len(response.Replies) != len(request.Logs) {
 		return nil, fmt.Errorf("node %s sent %d replies for %d logs", address, len(response.Replies), len(request.Logs))

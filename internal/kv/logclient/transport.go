@@ -1,4 +1,4 @@
-package kvclient
+package logclient
 
 import (
 	"errors"
@@ -25,7 +25,7 @@ const (
 type logTransport struct {
 	client *Client
 
-	// mutex guards the remaining fields and every logNode, logMember and LogWriter. No data is copied under it.
+	// mutex guards the remaining fields and every logNode, logMember and Writer. No data is copied under it.
 	mutex sync.Mutex
 	nodes map[uint64]*logNode
 	// refreshTime is when the routes of the candidates for a log were last requested.
@@ -109,7 +109,7 @@ func (c *logCall) addRecords(member *logMember) {
 func (t *logTransport) takeCall(node *logNode) *logCall {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(node.queue) == 0 || node.callCount >= maxLogCallCount || node.flightBytes >= maxLogFlightBytes || t.client.lifetime.Err() != nil {
+	if len(node.queue) == 0 || node.callCount >= maxLogCallCount || node.flightBytes >= maxLogFlightBytes || t.client.router.Lifetime.Err() != nil {
 		return nil
 	}
 	call := &logCall{node: node, request: wire.AppendLogsRequest{NodeId: node.id}, startTime: time.Now()}
@@ -132,21 +132,21 @@ func (t *logTransport) takeCall(node *logNode) *logCall {
 // sendQueued starts as many calls to node as it can. It does not wait for the network.
 func (t *logTransport) sendQueued(node *logNode) {
 	for call := t.takeCall(node); call != nil; call = t.takeCall(node) {
-		address, isKnown := t.client.getAddress(node.id)
+		address, isKnown := t.client.router.GetAddress(node.id)
 		if !isKnown {
-			t.client.refreshRouteInBackground(call.members[0].writer.log.Group)
+			t.client.router.RefreshRouteInBackground(call.members[0].writer.log.Group)
 		}
-		if !isKnown || !t.client.rpc.IsReachable(address) {
+		if !isKnown || !t.client.router.RPC.IsReachable(address) {
 			t.finishCall(call, rpc.ErrNotSent)
 			continue
 		}
-		t.client.startBackground(func() {
+		t.client.router.StartBackground(func() {
 			attachment := buffer.Allocate(call.dataBytes)
 			content := attachment.Bytes()[:0]
 			for _, data := range call.data {
 				content = append(content, data...)
 			}
-			_, err := t.client.rpc.Call(t.client.lifetime, address, MethodAppendLogs, &call.request, &call.response, attachment)
+			_, err := t.client.router.RPC.Call(t.client.router.Lifetime, address, MethodAppendLogs, &call.request, &call.response, attachment)
 			attachment.Release()
 			t.finishCall(call, err)
 			t.sendQueued(node)
@@ -158,9 +158,9 @@ func (t *logTransport) finishCall(call *logCall, err error) {
 	node, response, now := call.node, &call.response, time.Now()
 	isAnswered := err == nil && len(response.Replies) == len(call.members)
 	if isAnswered {
-		t.client.ObserveTimestamp(response.Timestamp)
+		t.client.kv.ObserveTimestamp(response.Timestamp)
 	} else if remote, isRemote := errors.AsType[*rpc.RemoteError](err); isRemote {
-		t.client.logger.Debug("a node refused log records", "error", remote)
+		t.client.router.Logger.Debug("a node refused log records", "error", remote)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

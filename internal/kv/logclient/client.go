@@ -1,10 +1,11 @@
-package kvclient
+package logclient
 
 import (
 	"context"
 	"errors"
 	"slices"
 
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -31,10 +32,24 @@ var (
 // maxOpenAttemptCount limits the ranges that OpenLog tries, of which stale routes hide a move.
 const maxOpenAttemptCount = 3
 
+// Client opens, writes and reads logs. It is safe for concurrent use, and its background work ends with its kvclient.Client.
+type Client struct {
+	kv        *kvclient.Client
+	router    kvclient.Router
+	transport *logTransport
+}
+
+// New returns a Client that uses the routes and connections of kv.
+func New(kv *kvclient.Client) *Client {
+	c := &Client{kv: kv, router: kvclient.NewRouter(kv)}
+	c.transport = &logTransport{client: c, nodes: map[uint64]*logNode{}}
+	return c
+}
+
 // OpenLog commits the key of a new log for the delegation id, which will be anchored at anchorGroup.
 // The nodes close a log that is left unused.
 func (c *Client) OpenLog(ctx context.Context, anchorGroup uint64, id *wire.RequestID) (*wire.LogDescriptor, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	ctx, cancel := context.WithTimeout(ctx, c.kv.GetTimeout())
 	defer cancel()
 	var refusedGroups []uint64
 	for range maxOpenAttemptCount {
@@ -46,9 +61,9 @@ func (c *Client) OpenLog(ctx context.Context, anchorGroup uint64, id *wire.Reque
 		if err != nil {
 			return nil, err
 		}
-		cached := c.routes.Find(group)
+		cached := c.router.Routes.Find(group)
 		if log == nil || cached == nil || slices.ContainsFunc(log.NodeIds, func(nodeID uint64) bool { return cached.Range.FindReplica(nodeID) == nil }) {
-			c.refreshRouteInBackground(group)
+			c.router.RefreshRouteInBackground(group)
 		}
 		if log != nil {
 			return log, nil
@@ -71,6 +86,6 @@ func (c *Client) FindLog(ctx context.Context, log *wire.LogDescriptor) (*wire.Lo
 
 func (c *Client) executeLogKey(ctx context.Context, action wire.LogKeyRequest_Action, log *wire.LogDescriptor) (*wire.LogDescriptor, error) {
 	body := &wire.RangeRequest_LogKey{LogKey: &wire.LogKeyRequest{Action: action, DelegationId: log.DelegationId, AnchorGroup: log.AnchorGroup}}
-	response, err := c.executeRequest(ctx, &wire.RangeRequest{Group: log.Group, Body: body})
+	response, err := c.router.ExecuteRequest(ctx, &wire.RangeRequest{Group: log.Group, Body: body})
 	return response.GetLog(), err
 }

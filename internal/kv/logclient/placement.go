@@ -1,4 +1,4 @@
-package kvclient
+package logclient
 
 import (
 	"cmp"
@@ -49,15 +49,14 @@ func (t *logTransport) computeCostLocked(nodeIDs []uint64) (cost logCost) {
 	}
 	for index, nodeID := range nodeIDs {
 		node := t.getNodeLocked(nodeID)
-		address, isKnown := t.client.getAddress(nodeID)
-		isReachable := isKnown && t.client.rpc.IsReachable(address)
+		isReachable := t.client.router.IsReachable(nodeID)
 		if !isReachable {
 			cost.unreachableCount++
 		}
 		if latencies[index] >= slowLatency {
 			node.faultTime = now
 		}
-		if !isReachable || node.avoidsLogs || now.Sub(node.faultTime) < logReportLifetime || t.client.isSlow(nodeID) {
+		if !isReachable || node.avoidsLogs || now.Sub(node.faultTime) < logReportLifetime || t.client.router.IsSlow(nodeID) {
 			cost.avoidedCount++
 		}
 		cost.load += node.logCount * node.logCount
@@ -80,7 +79,7 @@ func drawDataGroup() uint64 {
 func (t *logTransport) findBestRangeLocked(firstGroup uint64, excludedGroups []uint64) (best *wire.RangeDescriptor, bestCost logCost) {
 	candidateCount := 0
 	for _, startGroup := range []uint64{firstGroup, wire.FirstDataGroup} {
-		t.client.routes.Ascend(startGroup, func(route *wire.Route) bool {
+		t.client.router.Routes.Ascend(startGroup, func(route *wire.Route) bool {
 			if route.Range.AcceptsLogs() && !slices.ContainsFunc(excludedGroups, route.Range.ContainsGroup) {
 				cost := t.computeCostLocked(listNodeIDs(route.Range))
 				if cost.unreachableCount <= wire.LogNodeCount-wire.LogQuorum && (best == nil || cost.compare(bestCost) < 0) {
@@ -98,19 +97,19 @@ func (t *logTransport) findBestRangeLocked(firstGroup uint64, excludedGroups []u
 func (c *Client) chooseLogGroup(ctx context.Context, excludedGroups []uint64) (uint64, error) {
 	firstGroup := drawDataGroup()
 	for _, group := range []uint64{wire.FirstDataGroup, firstGroup} {
-		if _, err := c.findRoute(ctx, group); err != nil {
+		if _, err := c.router.FindRoute(ctx, group); err != nil {
 			return 0, err
 		}
 	}
-	t := c.logs
+	t := c.transport
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	best, _ := t.findBestRangeLocked(firstGroup, excludedGroups)
 	// Nothing else corrects the route of a range that is never chosen.
 	if time.Since(t.refreshTime) > logReportLifetime || best == nil {
 		t.refreshTime = time.Now()
-		c.refreshRouteInBackground(wire.FirstDataGroup)
-		c.refreshRouteInBackground(firstGroup)
+		c.router.RefreshRoutePageInBackground(wire.FirstDataGroup)
+		c.router.RefreshRoutePageInBackground(firstGroup)
 	}
 	if best == nil {
 		return 0, ErrNoLogRange
@@ -123,7 +122,7 @@ func (c *Client) chooseLogGroup(ctx context.Context, excludedGroups []uint64) (u
 
 // IsReturnRequested reports whether the holder should continue in another log: a move waits
 // for this one, a node refuses its records, or a range with fewer slow nodes exists.
-func (w *LogWriter) IsReturnRequested() bool {
+func (w *Writer) IsReturnRequested() bool {
 	t := w.transport
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -1,4 +1,4 @@
-package kvclient
+package logclient
 
 import (
 	"context"
@@ -12,14 +12,17 @@ import (
 // logQuorumTimeout is how long a record waits while no quorum acknowledges any.
 const logQuorumTimeout = time.Second
 
+// maxRetryDelay limits the time between two calls that a node has failed.
+const maxRetryDelay = 50 * time.Millisecond
+
 // pendingRecord is a record in the form in which it is sent.
 type pendingRecord struct {
 	header *wire.LogRecord
 	data   []byte
 }
 
-// LogWriter sends the records of one log to its nodes. It is safe for concurrent use.
-type LogWriter struct {
+// Writer sends the records of one log to its nodes. It is safe for concurrent use.
+type Writer struct {
 	transport *logTransport
 	log       *wire.LogDescriptor
 
@@ -52,7 +55,7 @@ type LogWriter struct {
 
 // logMember is the progress of one log on one node.
 type logMember struct {
-	writer *LogWriter
+	writer *Writer
 	node   *logNode
 	// The records up to sentSequence are synced, in a call or truncated.
 	syncedSequence, sentSequence uint64
@@ -64,20 +67,20 @@ type logMember struct {
 	needsKeepalive bool
 }
 
-// NewLogWriter returns the only writer of log, which OpenLog has returned.
-func (c *Client) NewLogWriter(log *wire.LogDescriptor) *LogWriter {
-	w := &LogWriter{transport: c.logs, log: log, reviewTime: time.Now()}
-	c.logs.mutex.Lock()
-	defer c.logs.mutex.Unlock()
+// NewWriter returns the only writer of log, which OpenLog has returned.
+func (c *Client) NewWriter(log *wire.LogDescriptor) *Writer {
+	w := &Writer{transport: c.transport, log: log, reviewTime: time.Now()}
+	c.transport.mutex.Lock()
+	defer c.transport.mutex.Unlock()
 	for _, nodeID := range log.NodeIds {
-		w.members = append(w.members, &logMember{writer: w, node: c.logs.getNodeLocked(nodeID)})
-		c.logs.getNodeLocked(nodeID).activeCount++
+		w.members = append(w.members, &logMember{writer: w, node: c.transport.getNodeLocked(nodeID)})
+		c.transport.getNodeLocked(nodeID).activeCount++
 	}
 	return w
 }
 
 // Append starts to send record, which has the next sequence and must never be modified. It does not wait for the network.
-func (w *LogWriter) Append(record *wire.LogRecord) {
+func (w *Writer) Append(record *wire.LogRecord) {
 	header := &wire.LogRecord{
 		Sequence: record.Sequence, Timestamp: record.Timestamp, Offset: record.Offset,
 		MapLength: record.MapLength, CoveredBytes: record.CoveredBytes, Checksum: record.Checksum,
@@ -102,7 +105,7 @@ func (w *LogWriter) Append(record *wire.LogRecord) {
 
 // Wait returns nil once a quorum has synced the records up to sequence. It
 // fails with ErrLogFenced, ErrLogUnavailable or the error of ctx.
-func (w *LogWriter) Wait(ctx context.Context, sequence uint64) error {
+func (w *Writer) Wait(ctx context.Context, sequence uint64) error {
 	var timer *time.Timer
 	for isOverdue := false; ; {
 		changed, err := w.checkSequence(sequence, isOverdue)
@@ -126,7 +129,7 @@ func (w *LogWriter) Wait(ctx context.Context, sequence uint64) error {
 }
 
 // checkSequence returns the result of Wait, or a channel to wait for.
-func (w *LogWriter) checkSequence(sequence uint64, isOverdue bool) (<-chan struct{}, error) {
+func (w *Writer) checkSequence(sequence uint64, isOverdue bool) (<-chan struct{}, error) {
 	w.transport.mutex.Lock()
 	defer w.transport.mutex.Unlock()
 	if sequence <= w.quorumSequence {
@@ -142,7 +145,7 @@ func (w *LogWriter) checkSequence(sequence uint64, isOverdue bool) (<-chan struc
 }
 
 // Truncate declares that a committed checkpoint covers the records up to sequence. The nodes learn it with the next record.
-func (w *LogWriter) Truncate(sequence uint64) {
+func (w *Writer) Truncate(sequence uint64) {
 	w.transport.mutex.Lock()
 	defer w.transport.mutex.Unlock()
 	w.truncatedSequence = max(w.truncatedSequence, min(sequence, w.lastSequence))
@@ -151,13 +154,13 @@ func (w *LogWriter) Truncate(sequence uint64) {
 }
 
 // Close sends nothing further, and fails the waits for unacknowledged records with ErrLogUnavailable.
-func (w *LogWriter) Close() {
+func (w *Writer) Close() {
 	w.transport.mutex.Lock()
 	defer w.transport.mutex.Unlock()
 	w.failLocked(fmt.Errorf("%w: its writer is closed", ErrLogUnavailable))
 }
 
-func (w *LogWriter) failLocked(err error) {
+func (w *Writer) failLocked(err error) {
 	if w.err != nil {
 		return
 	}
@@ -171,14 +174,14 @@ func (w *LogWriter) failLocked(err error) {
 	}
 }
 
-func (w *LogWriter) wakeWaitersLocked() {
+func (w *Writer) wakeWaitersLocked() {
 	if w.changed != nil {
 		close(w.changed)
 		w.changed = nil
 	}
 }
 
-func (w *LogWriter) countRefusals() (refusalCount int) {
+func (w *Writer) countRefusals() (refusalCount int) {
 	for _, member := range w.members {
 		if member.hasRefused {
 			refusalCount++
@@ -188,12 +191,12 @@ func (w *LogWriter) countRefusals() (refusalCount int) {
 }
 
 // listRecordsAfter returns the records above sequence that the writer still has.
-func (w *LogWriter) listRecordsAfter(sequence uint64) []pendingRecord {
+func (w *Writer) listRecordsAfter(sequence uint64) []pendingRecord {
 	return w.records[len(w.records)-int(min(w.lastSequence-sequence, uint64(len(w.records)))):]
 }
 
 // advanceLocked updates quorumSequence, and drops the records that no member needs.
-func (w *LogWriter) advanceLocked() {
+func (w *Writer) advanceLocked() {
 	sequences, unneededSequence := make([]uint64, 0, wire.LogNodeCount), w.lastSequence
 	for _, member := range w.members {
 		if sequences = append(sequences, member.syncedSequence); !member.hasRefused {
