@@ -33,10 +33,10 @@ type extensionState struct {
 
 // observeRenewal takes the duration of the attempt that a leader has answered. It reports whether the
 // extension has ended. The caller must then reduce its expiry to that of the grant without the extension.
-func (e *extensionState) observeRenewal(duration time.Duration, isOverloaded, isExtended bool) (hasEnded bool) {
+func (e *extensionState) observeRenewal(duration time.Duration, isExtended bool) (hasEnded bool) {
 	if duration >= minSlowRenewalDuration {
 		e.slowRenewalCount, e.fastRenewalCount = e.slowRenewalCount+1, 0
-		if isOverloaded || e.slowRenewalCount >= minRenewalSeriesLength {
+		if e.slowRenewalCount >= minRenewalSeriesLength {
 			e.desiredExtension = min(max(e.desiredExtension, (extensionFactor*duration).Round(time.Second)), wire.MaxSubscriptionExtension)
 		}
 		return false

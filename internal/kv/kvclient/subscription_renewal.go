@@ -154,7 +154,7 @@ func (s *Subscription) applyResult(request *wire.Subscribe, result *wire.ReadRes
 	isGranted := result.LeaseNanoseconds > 0
 	// The shortest extension exceeds every unregistered grant.
 	isExtended := request.ExtensionNanoseconds > 0 && result.LeaseNanoseconds > request.ExtensionNanoseconds
-	endsExtension := s.observeRenewal(attemptDuration, s.client.rpc.GetOverloadDelay() > 0, isExtended)
+	endsExtension := s.observeRenewal(attemptDuration, isExtended)
 	if endsExtension {
 		result.LeaseNanoseconds -= request.ExtensionNanoseconds
 	}

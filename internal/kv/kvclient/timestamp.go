@@ -3,7 +3,9 @@ package kvclient
 import (
 	"context"
 	"errors"
+	"time"
 
+	"github.com/nereidfs/nereid/internal/net/detector"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -12,10 +14,15 @@ func (c *Client) GetObservedTimestamp() int64 {
 	return c.observedTimestamp.Load()
 }
 
+// clockFetchTimeout bounds the wait of a request for the timestamp of another node.
+var clockFetchTimeout = detector.Timeout{Base: 500 * time.Millisecond, RoundTripCount: 2}
+
 // FetchClock asks one random node, once, for its timestamp.
 func (c *Client) FetchClock(ctx context.Context) (*wire.RangeResponse, error) {
-	response := &wire.RangeResponse{}
-	if err := c.callNode(ctx, c.drawAddress(), MethodExecute, &wire.RangeRequest{}, response); err != nil {
+	address, response := c.drawAddress(), &wire.RangeResponse{}
+	ctx, cancel := context.WithTimeout(ctx, clockFetchTimeout.Scale(c.rpc.GetDelay(address)))
+	defer cancel()
+	if err := c.callNode(ctx, address, MethodExecute, &wire.RangeRequest{}, response); err != nil {
 		return nil, err
 	}
 	return response, nil

@@ -9,17 +9,16 @@ import (
 
 	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/detector"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-const (
-	// maxParallelParticipants limits the requests that one attempt has in flight.
-	maxParallelParticipants = 64
-	// attemptTimeout makes a coordinator that cannot reach one participant release the others.
-	attemptTimeout = 3 * time.Second
-	// attemptRoundTripCount extends it in an overload, for a new connection, a prepare and two replications.
-	attemptRoundTripCount = 6
-)
+// maxParallelParticipants limits the requests that one attempt has in flight.
+const maxParallelParticipants = 64
+
+// attemptTimeout makes a coordinator that cannot reach one participant release the others.
+// Its round trips are those of a new connection, a prepare and two replications.
+var attemptTimeout = detector.Timeout{Base: 3 * time.Second, RoundTripCount: 6}
 
 // participant is the part of a transaction in one group of another range.
 type participant struct {
@@ -48,7 +47,11 @@ func (r *rangeServer) runAttempt(ctx context.Context, descriptor *wire.RangeDesc
 		return nil, err
 	}
 	defer unlock()
-	attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout+attemptRoundTripCount*r.store.host.GetOverloadDelay())
+	delay := r.store.router.GetRangeDelay(transaction.AnchorGroup)
+	for _, participant := range participants {
+		delay = max(delay, r.store.router.GetRangeDelay(participant.group))
+	}
+	attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout.Scale(delay))
 	defer cancel()
 	running := r.store.attempts.beginAttempt(transaction.Id, max(r.store.clock.getTimestamp(), transaction.Id.Timestamp), cancel)
 	commit.AttemptId = running.id

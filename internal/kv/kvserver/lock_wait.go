@@ -10,16 +10,18 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/kv/machine"
+	"github.com/nereidfs/nereid/internal/net/detector"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-const (
-	// pushDelay is how long a waiter expects a lock to be released without its help.
-	pushDelay = 10 * time.Millisecond
+// pushDelay is how long a waiter expects a lock to be released without its help.
+const pushDelay = 10 * time.Millisecond
+
+var (
 	// pushTimeout makes a waiter that cannot reach the anchor check that its own replica still leads.
-	pushTimeout = 2 * attemptWaitTimeout
+	pushTimeout = detector.Timeout{Base: 2 * attemptWaitTimeout, RoundTripCount: 4}
 	// probeTimeout bounds what an unreachable anchor adds to the wait of its prepare.
-	probeTimeout = 250 * time.Millisecond
+	probeTimeout = detector.Timeout{Base: 250 * time.Millisecond, RoundTripCount: 2}
 )
 
 var errAttemptFinished = errors.New("the attempt of the prepare is no longer running")
@@ -61,7 +63,9 @@ func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error 
 	if w.prepare != nil && lock.Continuation == nil && !waiterID.IsYoungerThan(lock.Prepare.RequestId) && w.isAttemptFinished(ctx) {
 		return errAttemptFinished
 	}
-	pushContext, cancel := context.WithTimeout(ctx, pushTimeout+4*w.server.store.host.GetOverloadDelay())
+	router := w.server.store.router
+	delay := max(router.GetRangeDelay(lock.Group), router.GetRangeDelay(lock.Prepare.GetAnchorGroup()))
+	pushContext, cancel := context.WithTimeout(ctx, pushTimeout.Scale(delay))
 	defer cancel()
 	// A waiter that finished its push first would lose the keys to the next attempt of the transaction that it wounded.
 	go func() {
@@ -80,7 +84,7 @@ func (w *lockWaiter) waitForLock(ctx context.Context, lock *machine.Lock) error 
 // isAttemptFinished reports whether the prepare has arrived late, and is false if its anchor does not answer.
 // Such a prepare must abort no attempt, because each retry can cause another in every participant. See journal/design/late-prepares.md.
 func (w *lockWaiter) isAttemptFinished(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout+2*w.server.store.host.GetOverloadDelay())
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout.Scale(w.server.store.router.GetRangeDelay(w.prepare.AnchorGroup)))
 	defer cancel()
 	probe := &wire.SettleRequest{Id: w.prepare.AttemptId, IsProbe: true}
 	outcome, err := w.server.store.router.Execute(ctx, &wire.RangeRequest{Group: w.prepare.AnchorGroup, Body: &wire.RangeRequest_Settle{Settle: probe}})

@@ -4,14 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
-
-// clockFetchTimeout bounds the wait of a request for the timestamp of another node.
-const clockFetchTimeout = 500 * time.Millisecond
 
 var errTimeUnknown = errors.New("node has not yet compared its clock with that of a peer")
 
@@ -61,9 +57,7 @@ func (s *Store) fetchClock(ctx context.Context) {
 	// The node's own requests carry the timestamps of the records that it revokes, which an earlier version did not limit.
 	s.clock.observeTimestamp(s.router.GetObservedTimestamp())
 	done := s.clock.fetches.DoChan("", func() (any, error) {
-		ctx, cancel := context.WithTimeout(s.lifetime, clockFetchTimeout+2*s.host.GetOverloadDelay())
-		defer cancel()
-		response, err := s.router.FetchClock(ctx)
+		response, err := s.router.FetchClock(s.lifetime)
 		s.clock.observeOffset(response.GetTimestampOffset())
 		s.clock.observeTimestamp(response.GetTimestamp())
 		return nil, err

@@ -103,7 +103,7 @@ func (e *election) postponeCampaign() {
 
 // getTimeout allows for the round trips of the pre-vote, the vote and the first append.
 func (e *election) getTimeout() time.Duration {
-	return electionTimeout + 3*e.replica.host.config.Client.EstimateOverloadDelay()
+	return electionTimeout + 3*e.replica.host.getMajorityDelay(e.replica.GetDescriptor())
 }
 
 // computeCampaignDelay orders the live voters as the descriptor does, without the
@@ -129,7 +129,7 @@ func (e *election) computeCampaignDelay() (delay time.Duration) {
 			precedes = avoidsLeadership
 		}
 		if precedes {
-			delay += campaignStagger + r.host.GetOverloadDelay()
+			delay += campaignStagger + r.host.getMajorityDelay(r.GetDescriptor())
 		}
 	}
 	return delay

@@ -26,6 +26,8 @@ type peer struct {
 	// hasReportedPositions is true once Host.logFloors includes the peer's logs.
 	hasReportedPositions atomic.Bool
 	avoidsLeadership     atomic.Bool
+	// delay is a copy of rpc.Client.GetDelay at the last tick.
+	delay atomic.Int64
 	// roundTrip is the field of that name in the last heartbeat.
 	roundTrip atomic.Int64
 	// recoveryEndTime is recoveryDuration after the peer's last outage, and 0 before the first.
@@ -151,11 +153,12 @@ func (h *Host) runHeartbeats() {
 func (h *Host) tickPeers() {
 	h.syncMonitor.Tick()
 	h.isStalled.Store(h.syncMonitor.GetCurrentLatency(h.readClock()) >= diskStallTimeout || h.config.Engine.IsBlockedBySpace())
-	overloadDelay := h.GetOverloadDelay()
 	for _, p := range h.listPeers() {
+		address, _ := h.config.ResolveAddress(p.nodeID)
+		p.delay.Store(int64(h.config.Client.GetDelay(address)))
 		now := h.readClock()
 		p.mutex.Lock()
-		p.link.SetOverloadDelay(overloadDelay)
+		p.link.SetPeerDelay(p.getDelay())
 		p.link.Tick(now)
 		if (len(p.replicas) > 0 || now < p.requestExpiry) && now >= p.nextHeartbeatTime {
 			h.sendHeartbeat(p, now)
@@ -178,9 +181,26 @@ func (h *Host) tickPeers() {
 	}
 }
 
-// GetOverloadDelay returns the round-trip time by which timeouts grow while most peers are overloaded, and otherwise 0.
-func (h *Host) GetOverloadDelay() time.Duration {
-	return h.config.Client.GetOverloadDelay()
+func (p *peer) getDelay() time.Duration { return time.Duration(p.delay.Load()) }
+
+// getMemberDelay returns the delay of member's node (see package detector). It accepts nil.
+func (h *Host) getMemberDelay(member *wire.ReplicaDescriptor) time.Duration {
+	if member == nil || member.NodeId == h.config.NodeID {
+		return 0
+	}
+	return h.getPeer(member.NodeId).getDelay()
+}
+
+// getMajorityDelay returns the delay within which a live majority of the range answers this node.
+func (h *Host) getMajorityDelay(descriptor *wire.RangeDescriptor) time.Duration {
+	return descriptor.ComputeMajorityDelay(func(member *wire.ReplicaDescriptor) (time.Duration, bool) {
+		return h.getMemberDelay(member), h.isMemberLive(member)
+	})
+}
+
+// GetTransferDelay returns the delay of the nodes that a transfer of the range's leadership to targetNodeID waits for.
+func (h *Host) GetTransferDelay(descriptor *wire.RangeDescriptor, targetNodeID uint64) time.Duration {
+	return max(h.getMemberDelay(descriptor.FindReplica(targetNodeID)), h.getMajorityDelay(descriptor))
 }
 
 // IsStalled reports whether the disk blocks the replicas for an unknown time. The node then sends no heartbeat.

@@ -7,11 +7,12 @@ import (
 
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/nereidfs/nereid/internal/net/detector"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// transferTimeout limits each phase of a transfer, during which proposals wait.
-const transferTimeout = 500 * time.Millisecond
+// transferTimeout limits each phase of a transfer, during which proposals wait. A phase that times out after MsgTimeoutNow costs an election.
+var transferTimeout = detector.Timeout{Base: 500 * time.Millisecond, RoundTripCount: 2}
 
 // slowLinkCatchUpTimeout extends the wait for the target's log if the entries are queued on a slow link.
 // The proposals that it holds would have waited behind them.
@@ -33,17 +34,13 @@ func (r *Replica) TransferLeadership(ctx context.Context, nodeID uint64) error {
 	if err := r.beginTransfer(nodeID); err != nil {
 		return err
 	}
-	timeoutCtx, cancel := context.WithTimeout(ctx, max(r.lease.getDelegationExpiry()-r.host.readClock(), 0)+2*r.getTransferTimeout())
+	phaseTimeout := transferTimeout.Scale(r.host.GetTransferDelay(r.GetDescriptor(), nodeID))
+	timeoutCtx, cancel := context.WithTimeout(ctx, max(r.lease.getDelegationExpiry()-r.host.readClock(), 0)+2*phaseTimeout)
 	defer cancel()
 	if err := r.lease.waitForLeadership(timeoutCtx, func(l *leadership) bool { return l.route.LeaderNodeId == nodeID }); err != nil {
 		return fmt.Errorf("transfer leadership of range %x to node %x: %w", r.rangeID, nodeID, err)
 	}
 	return nil
-}
-
-// getTransferTimeout allows for two round trips. A phase that times out after MsgTimeoutNow costs an election.
-func (r *Replica) getTransferTimeout() time.Duration {
-	return transferTimeout + 2*r.host.GetOverloadDelay()
 }
 
 func (r *Replica) beginTransfer(nodeID uint64) error {
@@ -87,14 +84,15 @@ func (r *Replica) maintainTransfer(now time.Duration) {
 	if transfer == nil {
 		return
 	}
+	target := findMember(r.GetDescriptor(), transfer.targetID)
+	phaseTimeout := transferTimeout.Scale(r.host.GetTransferDelay(r.GetDescriptor(), target.GetNodeId()))
 	if !transfer.holdsProposals && now >= r.lease.getDelegationExpiry() {
-		transfer.holdsProposals, transfer.deadline = true, now+r.getTransferTimeout()
+		transfer.holdsProposals, transfer.deadline = true, now+phaseTimeout
 		if r.host.linkMonitor.IsSlow() {
 			transfer.deadline += slowLinkCatchUpTimeout
 		}
 	}
 	// Waiting for a target that has failed would add the timeouts to the failover of its own ranges.
-	target := findMember(r.GetDescriptor(), transfer.targetID)
 	hasFailed := target == nil || !r.host.isMemberLive(target) || transfer.holdsProposals && now >= transfer.deadline
 	switch {
 	case hasFailed && current.hasSentTimeoutNow:
@@ -107,7 +105,7 @@ func (r *Replica) maintainTransfer(now time.Duration) {
 			isTargetCurrent = isTargetCurrent || member.ReplicaId == transfer.targetID && progress.Match == r.log.GetLastIndex()
 		})
 		if isTargetCurrent {
-			transfer.deadline = now + r.getTransferTimeout()
+			transfer.deadline = now + phaseTimeout
 			r.lease.updateLeadership(func(next *leadership) { next.hasSentTimeoutNow = true })
 			// Any response of the target can depose this replica before the vote request arrives.
 			r.election.postponeCampaign()

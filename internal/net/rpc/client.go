@@ -37,7 +37,7 @@ type Client struct {
 	// revocation is set once a server has answered with ErrRevoked. Every later call fails with it.
 	revocation atomic.Pointer[error]
 
-	delays   delayTable
+	counters clientCounters
 	progress Progress
 	// fastResponseTime is nil until the first fast response.
 	fastResponseTime atomic.Pointer[time.Time]
@@ -59,7 +59,6 @@ func NewClient(config ClientConfig) *Client {
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		faultInjector: findFaultInjector(config.Network),
 		listRelays:    config.ListRelays,
-		delays:        delayTable{peers: map[string]*peerDelays{}},
 	}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	return client
@@ -113,14 +112,14 @@ func (c *Client) Call(ctx context.Context, address string, method Method, reques
 
 // exchangeFrames takes the ownership of request, and returns the body of its response.
 func (c *Client) exchangeFrames(ctx context.Context, address string, method Method, request outgoingFrame) (frameBody, error) {
-	peer, err := c.lockReachablePeer(address)
+	peer, err := c.lockPeer(address, func(p *peer) bool { return p.failure == nil })
 	if err != nil {
 		request.release()
 		return frameBody{}, wrapCallError(address, method, ErrNotSent, err)
 	}
 	results := make(chan callResult, 1)
 	connection := peer.useSlotLocked(peer.selectSlotLocked(method.Class, request.attachment != nil))
-	connection.calls[request.callID] = outstandingCall{results: results, isLongPoll: method.IsLongPoll, progress: findProgress(ctx, method)}
+	connection.calls[request.callID] = outstandingCall{results: results, isLongPoll: method.IsLongPoll, isTransfer: method.IsTransfer, progress: findProgress(ctx, method)}
 	connection.writer.enqueue(request)
 	peer.mutex.Unlock()
 	connection.writer.flush()
@@ -147,7 +146,8 @@ func (c *Client) exchangeFrames(ctx context.Context, address string, method Meth
 
 // Send queues message for the one-way handler of method at address, and never
 // waits for the network. It returns false if it dropped the message because the
-// peer is unreachable, the queue is full or the message is too large.
+// peer is unreachable, the queue is full or the message is too large. A suspected
+// peer still receives messages on its existing connections.
 //
 // Messages of one class arrive in order while their connection lasts. Those of
 // a failed connection may be lost, or arrive after those of its successor.
@@ -175,13 +175,15 @@ func (c *Client) sendMessage(address string, method Method, message Message, flu
 
 // sendFrame takes the ownership of frame.
 func (c *Client) sendFrame(address string, method Method, frame outgoingFrame, flush func(*frameWriter)) bool {
-	peer, err := c.lockReachablePeer(address)
+	// The first slot of each class has the index of that class.
+	slot := int(method.Class)
+	// A suspected peer that received no more heartbeats would suspect this process in turn.
+	peer, err := c.lockPeer(address, func(p *peer) bool { return p.failure == nil || p.isSuspected && p.slots[slot] != nil })
 	if err != nil {
 		frame.release()
 		return false
 	}
-	// The first slot of each class has the index of that class.
-	writer := peer.useSlotLocked(int(method.Class)).writer
+	writer := peer.useSlotLocked(slot).writer
 	if writer.isFull() {
 		peer.mutex.Unlock()
 		frame.release()
@@ -193,8 +195,8 @@ func (c *Client) sendFrame(address string, method Method, frame outgoingFrame, f
 	return true
 }
 
-// IsReachable returns false from a detected failure of address until it answers
-// a probe. It returns true for an address that the Client has not used recently.
+// IsReachable returns false while the peer at address is suspected or has
+// failed. It returns true for an address that the Client has not used recently.
 func (c *Client) IsReachable(address string) bool {
 	value, exists := c.peers.Load(address)
 	if !exists {
@@ -207,8 +209,8 @@ func (c *Client) IsReachable(address string) bool {
 	return peer.failure == nil
 }
 
-// lockReachablePeer returns the peer of address with its mutex locked, or the cause of its failure.
-func (c *Client) lockReachablePeer(address string) (*peer, error) {
+// lockPeer returns the peer of address with its mutex locked if isUsableLocked accepts it, and otherwise its failure.
+func (c *Client) lockPeer(address string, isUsableLocked func(*peer) bool) (*peer, error) {
 	if cause := c.revocation.Load(); cause != nil {
 		return nil, *cause
 	}
@@ -219,7 +221,7 @@ func (c *Client) lockReachablePeer(address string) (*peer, error) {
 		}
 		peer.mutex.Lock()
 		peer.wasUsed = true
-		if !peer.isRemoved && peer.failure == nil {
+		if !peer.isRemoved && isUsableLocked(peer) {
 			return peer, nil
 		}
 		isRemoved, failure := peer.isRemoved, peer.failure

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +8,8 @@ import (
 	"net/http/httptrace"
 	"syscall"
 	"time"
+
+	"github.com/nereidfs/nereid/internal/net/detector"
 )
 
 // callResult is what a connection delivers to a waiting call.
@@ -23,8 +24,8 @@ type callResult struct {
 // outstandingCall is a call that waits for its result.
 type outstandingCall struct {
 	// results has a capacity of one.
-	results    chan<- callResult
-	isLongPoll bool
+	results                chan<- callResult
+	isLongPoll, isTransfer bool
 	// progress may be nil.
 	progress *Progress
 }
@@ -53,7 +54,7 @@ type clientConnection struct {
 func (c *clientConnection) run() {
 	client := c.peer.client
 	c.peer.mutex.Lock()
-	isProbe := c.peer.failure != nil
+	isProbe := c.peer.hasFailedLocked()
 	c.peer.mutex.Unlock()
 	dialTime := time.Now()
 	connection, err := c.dialPeer()
@@ -65,8 +66,10 @@ func (c *clientConnection) run() {
 	context.AfterFunc(c.ctx, func() { _ = connection.Close() })
 	c.socket.Conn = connection
 	// A slow dial must not use up the timeout of the handshake. A fast one proves nothing, because the kernel answers for a stopped process.
-	if now := time.Now(); now.Sub(dialTime) >= minSlowRoundTrip {
-		client.delays.recordRoundTrip(c.peer.address, now.Sub(dialTime), now)
+	if now := time.Now(); now.Sub(dialTime) >= detector.MinSlowRoundTrip {
+		c.peer.mutex.Lock()
+		c.peer.detector.RecordRoundTrip(now.Sub(dialTime), now)
+		c.peer.mutex.Unlock()
 		c.socket.receiveCount.Add(1)
 	}
 	stream, roundTripTime, err := performClientHandshake(&c.socket, client.tlsConfig)
@@ -81,7 +84,8 @@ func (c *clientConnection) run() {
 	c.peer.mutex.Lock()
 	if c.ctx.Err() == nil {
 		c.isEstablished = true
-		c.peer.markReachableLocked(roundTripTime)
+		c.peer.detector.RecordRoundTrip(roundTripTime, time.Now())
+		c.peer.markReachableLocked()
 		if address, isTCP := connection.RemoteAddr().(*net.TCPAddr); isTCP && !c.isTunnel {
 			c.peer.resolvedAddress = address.String()
 		}
@@ -100,7 +104,7 @@ func (c *clientConnection) run() {
 // dialPeer leaves the resolution of a host name to the resolver's own timeout.
 func (c *clientConnection) dialPeer() (net.Conn, error) {
 	c.peer.mutex.Lock()
-	address, relayAddress := cmp.Or(c.peer.resolvedAddress, c.peer.address), c.peer.relayAddress
+	address, relayAddress := c.peer.getDialAddressLocked(), c.peer.relayAddress
 	c.isTunnel = relayAddress != ""
 	c.peer.mutex.Unlock()
 	ctx := httptrace.WithClientTrace(c.ctx, &httptrace.ClientTrace{
@@ -177,13 +181,21 @@ func (c *clientConnection) completeCall(callID uint64, result callResult) {
 func (c *clientConnection) cancelCall(callID uint64) bool {
 	c.peer.mutex.Lock()
 	_, isOutstanding := c.calls[callID]
-	delete(c.calls, callID)
-	if isOutstanding && !c.writer.withdraw(callID) {
-		c.peer.useSlotLocked(c.slot).writer.enqueue(allocateFrame(frameHeader{kind: kindCancel, callID: callID}))
+	if isOutstanding {
+		c.removeCallLocked(callID)
 	}
 	c.peer.mutex.Unlock()
 	c.writer.flush()
 	return isOutstanding
+}
+
+// removeCallLocked withdraws the request of an outstanding call, or queues its cancellation. The caller must flush c.writer.
+func (c *clientConnection) removeCallLocked(callID uint64) (wasSent bool) {
+	delete(c.calls, callID)
+	if wasSent = !c.writer.withdraw(callID); wasSent {
+		c.peer.useSlotLocked(c.slot).writer.enqueue(allocateFrame(frameHeader{kind: kindCancel, callID: callID}))
+	}
+	return wasSent
 }
 
 // fail closes the connection. A failure to connect makes the peer unreachable.
@@ -196,7 +208,7 @@ func (c *clientConnection) fail(cause error) {
 	case c.isEstablished:
 		c.closeLocked(cause)
 	default:
-		c.peer.markUnreachableLocked(cause)
+		c.peer.markFailedLocked(cause)
 	}
 }
 

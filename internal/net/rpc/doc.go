@@ -21,31 +21,34 @@
 //
 // A Client has no timeout for a call, because a handler may wait indefinitely.
 // It requires bytes from the peer instead. While it expects an answer it sends a
-// ping after 100 ms of silence, and after 600 to 700 ms without a byte on any
-// connection it fails every call to that peer. Later calls fail immediately with
-// ErrNotSent until a background probe completes a handshake. A connection whose
-// calls are all long polls expects an answer only every 2 s, which adds that time
-// to the detection until any other frame is sent to the peer.
+// ping after 100 ms without a byte. Package detector defines the timeouts below,
+// which grow with the round trips of each peer.
 //
-// Failing early helps only if other peers answer. While most peers are slow
-// repeatedly, the timeouts therefore grow with their round trips (overload.go).
+// After 600 to 700 ms without a byte on any connection, the peer is suspected
+// (suspicion.go). Its calls fail, except for transfers, and later calls fail at once
+// with ErrNotSent. Its connections stay open, and its next byte ends the suspicion.
+// After 5 s, or when a dial fails, the peer has failed. Its connections then close,
+// and calls fail until a background probe completes a handshake.
+//
+// A connection whose calls are all long polls expects an answer only every 2 s, which
+// adds that time to the detection until any other frame is sent to the peer.
 //
 // A ping can wait behind other frames, so a server also sends pongs without a
 // ping: while it receives a long transfer, and while it has stopped reading for
-// lack of attachment memory. A server closes the connection of a client that is
-// silent for 3 s within a frame, or for 10 s with calls in progress, which
+// lack of attachment memory. A server closes the connection of a client that sends
+// no byte for 3 s within a frame, or for 10 s with calls in progress, which
 // cancels that client's handlers.
 //
 // # Relays
 //
-// With ClientConfig.ListRelays, a Client also probes an unreachable peer through
-// other servers. If one of them reaches it, the peer is reachable again, and its
+// With ClientConfig.ListRelays, a Client also probes a peer through other servers
+// once a direct connection has failed. If one of them reaches it, the peer is reachable again, and its
 // connections are tunnels through that relay until the direct path works. TLS
 // runs end to end. Every method thereby works across a cut link, and no caller
 // forwards anything itself.
 //
 // Such a Client uses only paths that carry full-size packets. Each probe has a
-// large ping, and so do all connections of a peer when one of them is silent.
+// large ping, and so do all connections of a peer when one of them stalls.
 //
 // # Memory
 //
@@ -63,7 +66,7 @@
 // # Lock order
 //
 //	Client.mutex (a leaf)
-//	peer.mutex -> frameWriter.mutex, delayTable.mutex
+//	peer.mutex -> frameWriter.mutex
 //	Server.mutex, serverConnection.mutex, quotaTable.mutex, anonymousSet.mutex, socket.outputMutex (leaves)
 //
 // No goroutine waits for the network while it holds one of them.

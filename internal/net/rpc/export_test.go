@@ -40,3 +40,6 @@ func (s *Server) CountQueuedBytes() (byteCount int) {
 	}
 	return byteCount
 }
+
+// CountHandshakes returns the number of completed handshakes.
+func (s *Server) CountHandshakes() uint64 { return s.handshakeCount.Load() }

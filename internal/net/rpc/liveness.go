@@ -2,34 +2,26 @@ package rpc
 
 import (
 	"fmt"
+	"runtime"
 	"time"
+
+	"github.com/nereidfs/nereid/internal/net/detector"
 )
 
-// The monitor measures silence in ticks, and schedules each tick from the end of
-// the previous one. A pause of this process therefore counts as one tick.
 const (
-	tickInterval = 100 * time.Millisecond
-	// peerTimeoutTicks without a byte on any connection make a peer unreachable.
-	peerTimeoutTicks = 6
-	// connectionTimeoutTicks without a byte close one connection of a reachable
-	// peer. It is long because packet loss can starve a single TCP stream.
-	connectionTimeoutTicks = 50
-	// keepaliveTicks is the longest interval between pings on a busy connection.
+	tickInterval = detector.TickInterval
+	// keepaliveInterval is the longest interval between pings on a busy connection.
 	// They tell the server that the client still waits.
-	keepaliveTicks = 10
+	keepaliveInterval = time.Second
 	// longPollPingInterval is the pause between the pings of a connection that has only long polls.
 	// It adds to their failure detection, and must stay well below the server's busyTimeoutTicks.
 	longPollPingInterval = 2 * time.Second
 
-	// probeTimeoutTicks is long enough to connect over a congested link.
-	probeTimeoutTicks = 30
 	// The delay between probes grows by one tick after each fastProbeCount failures.
 	fastProbeCount          = 20
 	maxProbeDelayTicks      = 3
 	rejectedProbeDelayTicks = 10
 
-	// roundTripSampleLifetime limits how long one slow handshake delays the detection of failures.
-	roundTripSampleLifetime = 30 * time.Second
 	// idleTimeout closes an unused connection, and ends the probes of an unused peer.
 	idleTimeout = time.Minute
 )
@@ -39,7 +31,7 @@ type livenessState struct {
 	// timer fires after tickInterval if isMonitored, and otherwise after getIdleDelayLocked.
 	timer       *time.Timer
 	isMonitored bool
-	silentTicks int
+	detector    detector.Detector
 
 	// wasUsed is set by callers. The monitor converts it to lastUseTime, which keeps the clock off their path.
 	wasUsed     bool
@@ -47,11 +39,6 @@ type livenessState struct {
 
 	failedProbeCount int
 	probeDelayTicks  int
-
-	// roundTripTime is that of the latest handshake. It extends the timeout, so
-	// a slow link causes one failure and not a series of them.
-	roundTripTime       time.Duration
-	roundTripSampleTime time.Time
 }
 
 // connectionLiveness is the monitor's part of a clientConnection.
@@ -60,9 +47,12 @@ type connectionLiveness struct {
 	// messages and canceled calls detect a failure too.
 	hasUnansweredFrame bool
 	lastReceiveCount   uint64
-	silentTicks        int
-	ticksSincePing     int
-	lastBusyTime       time.Time
+	// waitDuration sums the ticks in which the connection has expected bytes and received none.
+	waitDuration time.Duration
+	// hasUnansweredPing is true from a ping until bytes arrive.
+	hasUnansweredPing bool
+	durationSincePing time.Duration
+	lastBusyTime      time.Time
 }
 
 func (p *peer) startMonitorLocked() {
@@ -77,7 +67,12 @@ func (p *peer) startMonitorLocked() {
 	}
 }
 
+// yieldToReaders precedes each tick. The scheduler runs timers before the goroutines that the network has
+// made runnable, so an overloaded process would otherwise blame its peers for bytes that it has not read.
+func yieldToReaders() { runtime.Gosched() }
+
 func (p *peer) handleTick() {
+	yieldToReaders()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isRemoved {
@@ -94,6 +89,9 @@ func (p *peer) handleTick() {
 	if !hasConnection && now.Sub(p.lastUseTime) >= idleTimeout {
 		p.removeLocked()
 		return
+	}
+	if !hasConnection && p.isSuspected {
+		p.markFailedLocked(p.failure)
 	}
 	if !hasConnection && p.failure != nil {
 		if p.probeDelayTicks--; p.probeDelayTicks < 0 {
@@ -121,40 +119,28 @@ func (p *peer) getIdleDelayLocked(now time.Time) time.Duration {
 // checkConnectionsLocked reports whether any connection expects bytes from the peer.
 func (p *peer) checkConnectionsLocked(now time.Time) (isBusy bool) {
 	hasReceived := false
+	// One connection pings a slow peer even without a call, so that the timeouts shrink when that peer recovers.
+	needsPings := p.detector.GetDelay() > 0 && now.Sub(p.lastUseTime) < idleTimeout
 	for _, connection := range p.slots {
 		if connection != nil {
-			connectionIsBusy, connectionHasReceived := connection.checkLivenessLocked(now)
-			isBusy, hasReceived = isBusy || connectionIsBusy, hasReceived || connectionHasReceived
+			connectionIsBusy, connectionHasReceived := connection.checkLivenessLocked(now, needsPings || p.isSuspected)
+			isBusy, hasReceived, needsPings = isBusy || connectionIsBusy, hasReceived || connectionHasReceived, false
 		}
 	}
-	if hasReceived {
-		p.isSlow = p.client.delays.recordReceipt(p.address, now)
-	}
-	if hasReceived || !isBusy {
-		p.silentTicks = 0
-	} else if p.silentTicks++; p.hasTimedOutLocked(p.silentTicks, now) {
-		p.markUnreachableLocked(newSilenceError(p.silentTicks))
+	state := p.detector.Tick(now, isBusy, hasReceived)
+	isNewSuspicion := state == detector.Suspected && p.failure == nil
+	switch {
+	case hasReceived:
+		p.endSuspicionLocked()
+	case state == detector.Failed || isNewSuspicion && p.relayAddress != "": // No dial can distinguish a slow peer from a failed relay.
+		p.markFailedLocked(newReceiveTimeoutError(p.detector.GetWaitDuration()))
+	case isNewSuspicion:
+		p.beginSuspicionLocked(newReceiveTimeoutError(p.detector.GetWaitDuration()))
 	}
 	return isBusy
 }
 
-func (p *peer) hasTimedOutLocked(silentTicks int, now time.Time) bool {
-	return silentTicks >= p.getTimeoutTicksLocked(now)+int(2*p.client.GetOverloadDelay()/tickInterval)
-}
-
-func (p *peer) getTimeoutTicksLocked(now time.Time) int {
-	switch {
-	case p.failure != nil:
-		return probeTimeoutTicks
-	case now.Sub(p.roundTripSampleTime) < roundTripSampleLifetime:
-		// A new connection receives its first byte after two round trips.
-		return min(peerTimeoutTicks+int(2*p.roundTripTime/tickInterval), probeTimeoutTicks)
-	default:
-		return peerTimeoutTicks
-	}
-}
-
-func (c *clientConnection) checkLivenessLocked(now time.Time) (isBusy, hasReceived bool) {
+func (c *clientConnection) checkLivenessLocked(now time.Time, needsPings bool) (isBusy, hasReceived bool) {
 	if c.isResolving {
 		c.lastBusyTime = now
 		return false, false
@@ -162,39 +148,35 @@ func (c *clientConnection) checkLivenessLocked(now time.Time) (isBusy, hasReceiv
 	receiveCount := c.socket.receiveCount.Load()
 	hasReceived, c.lastReceiveCount = receiveCount != c.lastReceiveCount, receiveCount
 	c.checkProgressLocked(now, hasReceived)
-	isMeasuring := c.isMeasuringLocked(now)
-	isBusy = c.hasUnansweredFrame || !c.isEstablished || isMeasuring || c.hasOrdinaryCallLocked()
+	isBusy = c.hasUnansweredFrame || !c.isEstablished || needsPings || c.hasOrdinaryCallLocked()
 	if !isBusy && len(c.calls) > 0 && now.Sub(c.lastBusyTime) >= longPollPingInterval {
 		// Bytes that arrived since the previous tick may be that old, so only a new ping proves liveness.
 		c.hasUnansweredFrame, isBusy, hasReceived = true, true, false
 	}
+	if c.waitDuration += tickInterval; hasReceived || !isBusy {
+		c.waitDuration, c.hasUnansweredFrame, c.hasUnansweredPing = 0, false, false
+	}
 	if !isBusy {
-		// The next period of silence must start at tick 1, which sends the ping.
-		c.silentTicks = 0
 		if now.Sub(c.lastBusyTime) >= idleTimeout {
 			c.closeLocked(ErrClosed)
 		}
 		return false, hasReceived
 	}
 	c.lastBusyTime = now
-	c.silentTicks++
-	c.ticksSincePing++
-	if hasReceived {
-		c.silentTicks, c.hasUnansweredFrame = 0, false
-	}
+	c.durationSincePing += tickInterval
+	isPingDue := c.waitDuration >= c.peer.detector.GetPingTimeout() && !c.hasUnansweredPing || c.durationSincePing >= keepaliveInterval
 	switch {
-	case c.silentTicks >= connectionTimeoutTicks:
-		c.closeLocked(newSilenceError(c.silentTicks))
-	case c.isEstablished && (c.silentTicks == 1 || c.ticksSincePing >= keepaliveTicks || isMeasuring && c.canTimePingLocked(now)) && !c.writer.isFull():
-		c.ticksSincePing = 0
-		ping := frameHeader{kind: kindPing}
-		if c.canTimePingLocked(now) {
-			ping.callID = c.peer.beginRoundTripLocked(now)
-		}
-		c.writer.enqueue(allocateFrame(ping))
-		c.writer.flushInBackground()
+	case c.hasTimedOutLocked(detector.FailureTimeout):
+		c.closeLocked(newReceiveTimeoutError(c.waitDuration))
+	case isPingDue && c.isEstablished && !c.writer.isFull():
+		c.sendPingLocked(now)
 	}
 	return true, hasReceived
+}
+
+// hasTimedOutLocked reports whether the connection has waited for bytes for timeout. It accepts a nil connection.
+func (c *clientConnection) hasTimedOutLocked(timeout detector.Timeout) bool {
+	return c != nil && c.waitDuration >= timeout.Scale(c.peer.detector.GetDelay())
 }
 
 func (c *clientConnection) hasOrdinaryCallLocked() bool {
@@ -206,6 +188,6 @@ func (c *clientConnection) hasOrdinaryCallLocked() bool {
 	return false
 }
 
-func newSilenceError(silentTicks int) error {
-	return fmt.Errorf("no bytes received for %v", time.Duration(silentTicks)*tickInterval)
+func newReceiveTimeoutError(waitDuration time.Duration) error {
+	return fmt.Errorf("no bytes received for %v", waitDuration)
 }

@@ -49,6 +49,9 @@ type Method struct {
 	// IsLongPoll marks a call that waits for an event, possibly for hours. While a
 	// connection has only such calls, it is pinged once per longPollPingInterval.
 	IsLongPoll bool
+	// IsTransfer keeps a call outstanding while its peer is suspected, because a repetition would send its bytes again.
+	// The call fails only after detector.FailureTimeout, so a caller that has an alternative must check Client.IsReachable.
+	IsTransfer bool
 	// MaxRequestBytes, if not 0, replaces MaxMessageBytes for the requests of this method.
 	MaxRequestBytes uint32
 	// CallWeight, if not 0, is the number of calls that one counts as in the quota of a

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/base/metrics"
 )
@@ -36,5 +37,22 @@ func (s *Server) WriteMetrics(w metrics.Writer) {
 		w.WriteCounter("rpc_received_bytes_total", "Bytes of RPC requests.", float64(measured.receivedBytes.Load()), "operation", name)
 		w.WriteCounter("rpc_sent_bytes_total", "Bytes of RPC responses.", float64(measured.sentBytes.Load()), "operation", name)
 	}
+	w.WriteCounter("rpc_handshakes_total", "Handshakes that the node completed with clients and nodes.", float64(s.handshakeCount.Load()))
 	w.WriteGauge("rpc_connections", "Open connections from clients and nodes.", float64(len(s.listConnections())))
+}
+
+// clientCounters counts the conclusions of a Client's failure detectors.
+type clientCounters struct {
+	suspicionCount, failureCount atomic.Uint64
+}
+
+// WriteMetrics writes the metrics of the Client's failure detectors.
+func (c *Client) WriteMetrics(w metrics.Writer) {
+	var maxDelay time.Duration
+	for _, value := range c.peers.Range {
+		maxDelay = max(maxDelay, value.(*peer).getDelay())
+	}
+	w.WriteCounter("rpc_peer_suspicions_total", "Times that calls were redirected from a peer that sent no bytes.", float64(c.counters.suspicionCount.Load()))
+	w.WriteCounter("rpc_peer_failures_total", "Times that all connections to a peer were closed because it failed.", float64(c.counters.failureCount.Load()))
+	w.WriteGauge("rpc_peer_delay_seconds", "Round-trip time that the slowest peer reaches repeatedly, or 0 if all peers are fast.", maxDelay.Seconds())
 }

@@ -11,16 +11,13 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/detector"
 )
 
 const (
-	probeTimeout = probeTimeoutTicks * tickInterval
 	// The delay between two relay probes is half of the time for which the peer has been unreachable, within these bounds.
 	minRelayProbeDelay = 250 * time.Millisecond
 	maxRelayProbeDelay = 4 * time.Second
-	// directPreferenceTimeout is the time in which a direct probe can replace a successful relay probe.
-	// A peer that returns from a failure answers both.
-	directPreferenceTimeout = 2 * tickInterval
 	// A relayed peer returns to the direct path after directProbeCount consecutive successful probes.
 	directProbeInterval = time.Second
 	directProbeCount    = 3
@@ -29,10 +26,16 @@ const (
 
 	// largePingBytes fills a packet at every MTU up to that of jumbo frames.
 	largePingBytes = 10 << 10
-	// largePingTicks is the silence of one connection at which all connections of its peer send a large ping.
-	largePingTicks = 5
-	// minLargePingInterval keeps those pings from adding to the congestion that may have caused the silence.
-	minLargePingInterval = 2 * time.Second
+)
+
+var (
+	// directPreferenceTimeout is the time in which a direct probe can replace a successful relay probe.
+	// A peer that returns from a failure answers both.
+	directPreferenceTimeout = detector.Timeout{Base: 2 * tickInterval, RoundTripCount: 4}
+	// largePingTimeout is the time without bytes on one connection after which all connections of its peer send a large ping.
+	largePingTimeout = detector.Timeout{Base: 5 * tickInterval, RoundTripCount: 2}
+	// minLargePingInterval keeps those pings from adding to the congestion that may have delayed the bytes.
+	minLargePingInterval = detector.Timeout{Base: 2 * time.Second, RoundTripCount: 10}
 )
 
 // pathState is the part of a peer that selects between the direct path and a relay.
@@ -42,7 +45,7 @@ type pathState struct {
 	// directTime is when the peer last returned from a relay to the direct path.
 	directTime    time.Time
 	largePingTime time.Time
-	// cancelPathTask is not nil while searchRelay or waitForDirectPath runs.
+	// cancelPathTask is not nil while testDirectPath, searchRelay or waitForDirectPath runs.
 	cancelPathTask context.CancelFunc
 }
 
@@ -62,11 +65,10 @@ func (c *Client) ListRelayedAddresses() (addresses []string) {
 
 // startPathTaskLocked replaces the running task. The task must check its context under p.mutex before it changes p.
 func (p *peer) startPathTaskLocked(task func(ctx context.Context)) {
-	if p.stopPathTaskLocked(); p.client.listRelays != nil {
-		ctx, cancel := context.WithCancel(p.client.ctx)
-		p.cancelPathTask = cancel
-		p.client.goroutines.Go(func() { task(ctx) })
-	}
+	p.stopPathTaskLocked()
+	ctx, cancel := context.WithCancel(p.client.ctx)
+	p.cancelPathTask = cancel
+	p.client.goroutines.Go(func() { task(ctx) })
 }
 
 func (p *peer) stopPathTaskLocked() {
@@ -78,6 +80,9 @@ func (p *peer) stopPathTaskLocked() {
 
 // searchRelay probes the unreachable peer through one relay after another. The probes overlap, because one may hang.
 func (p *peer) searchRelay(ctx context.Context) {
+	if p.client.listRelays == nil {
+		return
+	}
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	probedRelays := map[string]bool{p.address: true}
@@ -129,11 +134,11 @@ func (c *Client) drawRelay(isExcluded map[string]bool) string {
 
 // tryRelay makes the peer reachable if it answers through relayAddress.
 func (p *peer) tryRelay(ctx context.Context, relayAddress string) {
-	roundTripTime, err := p.probePath(ctx, relayAddress, probeTimeout)
+	roundTripTime, err := p.probePath(ctx, relayAddress, detector.FailureTimeout.Scale(p.getDelay()))
 	if err != nil {
 		return
 	}
-	if _, err := p.probePath(ctx, "", directPreferenceTimeout); err == nil {
+	if _, err := p.probePath(ctx, "", directPreferenceTimeout.Scale(max(roundTripTime, p.getDelay()))); err == nil {
 		relayAddress = ""
 	}
 	p.mutex.Lock()
@@ -142,7 +147,7 @@ func (p *peer) tryRelay(ctx context.Context, relayAddress string) {
 		return
 	}
 	p.closeConnectionsLocked(p.failure)
-	p.markReachableLocked(roundTripTime)
+	p.markReachableLocked()
 	if p.relayAddress = relayAddress; relayAddress != "" {
 		p.client.logger.Warn("peer is reachable only through a relay", "address", p.address, "relay", relayAddress)
 		p.startPathTaskLocked(p.waitForDirectPath)
@@ -156,7 +161,7 @@ func (p *peer) waitForDirectPath(ctx context.Context) {
 			return
 		}
 		successCount++
-		if _, err := p.probePath(ctx, "", probeTimeout); err != nil {
+		if _, err := p.probePath(ctx, "", detector.FailureTimeout.Scale(p.getDelay())); err != nil {
 			successCount = 0
 		}
 	}
@@ -173,18 +178,18 @@ func (p *peer) waitForDirectPath(ctx context.Context) {
 // closeObsoleteTunnelsLocked closes the tunnels that the direct path has replaced. It reports whether any remains.
 func (p *peer) closeObsoleteTunnelsLocked(now time.Time) (hasObsoleteTunnel bool) {
 	// While the peer has two paths, bytes on one do not prove that the other works.
-	isSilent := func(c *clientConnection) bool { return c != nil && p.hasTimedOutLocked(c.silentTicks, now) }
+	hasTimedOut := func(c *clientConnection) bool { return c.hasTimedOutLocked(detector.SuspicionTimeout) }
 	for _, connection := range p.slots {
 		switch {
 		case connection == nil || !connection.isTunnel || p.relayAddress != "":
-		case len(connection.calls) == 0 && !connection.writer.isWriting() || now.Sub(p.directTime) >= tunnelDrainTimeout || isSilent(connection):
+		case len(connection.calls) == 0 && !connection.writer.isWriting() || now.Sub(p.directTime) >= tunnelDrainTimeout || hasTimedOut(connection):
 			connection.closeLocked(errors.New("the direct path has replaced the relay"))
 		default:
 			hasObsoleteTunnel = true
 		}
 	}
-	if hasObsoleteTunnel && slices.ContainsFunc(p.slots[:], isSilent) {
-		p.markUnreachableLocked(errors.New("the direct path has failed again"))
+	if hasObsoleteTunnel && slices.ContainsFunc(p.slots[:], hasTimedOut) {
+		p.markFailedLocked(errors.New("the direct path has failed again"))
 		return false
 	}
 	return hasObsoleteTunnel
@@ -218,12 +223,12 @@ func exchangeLargePing(stream io.ReadWriter, socket *socket) error {
 	return exchangeSetupFrames(stream, socket, allocateLargePing(), kindLargePing)
 }
 
-// sendLargePingsLocked tests whether one connection is silent because the path drops large packets.
-// If so, the others become silent too, and the peer unreachable. Small messages such
+// sendLargePingsLocked tests whether one connection receives no bytes because the path drops large packets.
+// If so, the others stall too, and the peer becomes unreachable. Small messages such
 // as heartbeats would otherwise keep a path in use that can carry no data.
 func (p *peer) sendLargePingsLocked(now time.Time) {
-	isStalled := func(c *clientConnection) bool { return c != nil && c.silentTicks >= largePingTicks }
-	if p.client.listRelays == nil || !slices.ContainsFunc(p.slots[:], isStalled) || now.Sub(p.largePingTime) < minLargePingInterval {
+	isStalled := func(c *clientConnection) bool { return c.hasTimedOutLocked(largePingTimeout) }
+	if p.client.listRelays == nil || !slices.ContainsFunc(p.slots[:], isStalled) || now.Sub(p.largePingTime) < minLargePingInterval.Scale(p.detector.GetDelay()) {
 		return
 	}
 	p.largePingTime = now

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -31,8 +32,10 @@ type peer struct {
 	mutex sync.Mutex
 	// slots holds the open and the opening connections.
 	slots [slotCount]*clientConnection
-	// failure is non-nil while the peer is unreachable. The only connection is then the probe.
+	// failure is non-nil while the peer is unreachable, which means suspected or failed.
 	failure error
+	// isSuspected means that the unreachable peer keeps its connections. The only connection of a failed peer is the probe.
+	isSuspected bool
 	// resolvedAddress is the IP address and port at which the peer is reachable, or "". With it,
 	// further connections do not wait for the resolver. A probe resolves address again.
 	resolvedAddress string
@@ -96,27 +99,29 @@ func (p *peer) useSlotLocked(slot int) *clientConnection {
 	return connection
 }
 
-func (p *peer) markReachableLocked(roundTripTime time.Duration) {
+func (p *peer) hasFailedLocked() bool { return p.failure != nil && !p.isSuspected }
+
+func (p *peer) getDialAddressLocked() string { return cmp.Or(p.resolvedAddress, p.address) }
+
+func (p *peer) markReachableLocked() {
 	if p.failure != nil {
 		p.client.logger.Info("peer is reachable", "address", p.address)
 		p.stopPathTaskLocked()
 	}
-	p.observeHandshakeLocked(roundTripTime)
-	p.failure, p.failedProbeCount, p.probeDelayTicks = nil, 0, 0
-	p.roundTripTime, p.roundTripSampleTime = roundTripTime, time.Now()
+	p.failure, p.isSuspected, p.failedProbeCount, p.probeDelayTicks = nil, false, 0, 0
 }
 
-// markUnreachableLocked closes every connection. The monitor then probes the peer.
-func (p *peer) markUnreachableLocked(cause error) {
-	if p.failure == nil {
+// markFailedLocked closes every connection. The monitor then probes the peer.
+func (p *peer) markFailedLocked(cause error) {
+	if p.hasFailedLocked() {
+		p.failedProbeCount++
+	} else {
 		p.client.logger.Warn("peer is unreachable", "address", p.address, "error", cause)
+		p.client.counters.failureCount.Add(1)
 		p.relayAddress = ""
 		p.startPathTaskLocked(p.searchRelay)
-		p.beginRoundTripLocked(time.Now().Add(-time.Duration(p.silentTicks) * tickInterval))
-	} else {
-		p.failedProbeCount++
 	}
-	p.failure, p.silentTicks, p.resolvedAddress = cause, 0, ""
+	p.failure, p.isSuspected, p.resolvedAddress = cause, false, ""
 	p.probeDelayTicks = min(p.failedProbeCount/fastProbeCount, maxProbeDelayTicks)
 	if errors.Is(cause, ErrHandshake) {
 		p.probeDelayTicks = rejectedProbeDelayTicks
@@ -128,6 +133,8 @@ func (p *peer) markUnreachableLocked(cause error) {
 }
 
 func (p *peer) closeConnectionsLocked(cause error) {
+	p.detector.RestartWait()
+	p.timedPingTime = time.Time{}
 	for _, connection := range p.slots {
 		if connection != nil {
 			connection.closeLocked(cause)

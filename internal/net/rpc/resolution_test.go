@@ -21,9 +21,13 @@ type slowlyResolvingNetwork struct{ rpc.Network }
 
 func (n slowlyResolvingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	trace := httptrace.ContextClientTrace(ctx)
-	trace.DNSStart(httptrace.DNSStartInfo{})
+	if trace != nil {
+		trace.DNSStart(httptrace.DNSStartInfo{})
+	}
 	clock.Sleep(ctx, resolutionTime)
-	trace.DNSDone(httptrace.DNSDoneInfo{})
+	if trace != nil {
+		trace.DNSDone(httptrace.DNSDoneInfo{})
+	}
 	return n.Network.Dial(ctx, address)
 }
 

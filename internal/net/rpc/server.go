@@ -61,6 +61,7 @@ type Server struct {
 	budgets, readerBudgets, enrollmentBudgets [classCount]*classBudget
 	readerQuotas                              quotaTable
 	anonymous                                 anonymousSet
+	handshakeCount                            atomic.Uint64
 
 	ctx        context.Context // ends in Close
 	cancel     context.CancelFunc
@@ -167,6 +168,7 @@ func (s *Server) serveConnection(connection *serverConnection) {
 
 func (s *Server) monitorConnections() {
 	for clock.Sleep(s.ctx, serverTickInterval) {
+		yieldToReaders()
 		for _, connection := range s.listConnections() {
 			connection.checkLiveness()
 		}

@@ -91,6 +91,7 @@ func (c *serverConnection) serveFrames() error {
 	c.writer.attach(stream, &c.socket)
 	c.socket.onReceive = c.acknowledgeProgress
 	c.isEstablished.Store(true)
+	c.server.handshakeCount.Add(1)
 	for err == nil {
 		err = c.receiveFrame()
 	}

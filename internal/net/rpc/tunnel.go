@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
+
+	"github.com/nereidfs/nereid/internal/net/detector"
 )
 
 // A tunnel carries one connection through a relay, which is a server that reaches the destination.
@@ -117,7 +119,7 @@ func (c *serverConnection) dialDestination(address string, relayCount uint8) (ne
 	if err != nil {
 		return nil, fmt.Errorf("%s is unreachable: %s", address, err.Error())
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, detector.FailureTimeout.Scale(relay.Client.GetDelay(address)))
 	defer cancel()
 	switch {
 	case relayAddress == "":

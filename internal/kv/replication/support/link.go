@@ -3,12 +3,13 @@ package support
 import (
 	"time"
 
+	"github.com/nereidfs/nereid/internal/net/detector"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
 	// Duration is the length of the support that one heartbeat earns, and so of a failover.
-	// It tolerates as long a silence as package rpc does. See journal/design/write-stalls.md.
+	// It matches the time after which package rpc suspects a peer. See journal/design/write-stalls.md.
 	Duration = 700 * time.Millisecond
 	// GrantDuration is the part of Duration that the supported node relies on.
 	// Leases are safe while no clock runs over 11% faster than another.
@@ -19,8 +20,13 @@ const (
 	// interval old when it is sent and is used for one more, so a grant has a
 	// margin of GrantDuration - 2*HeartbeatInterval.
 	HeartbeatInterval = 2 * TickInterval
-	// overdueTickCount ticks without a heartbeat make it overdue.
-	overdueTickCount = 4
+)
+
+var (
+	// heartbeatTimeout without a heartbeat makes a node decline support.
+	heartbeatTimeout = detector.Timeout{Base: 2 * HeartbeatInterval, RoundTripCount: 2}
+	// epochTimeout without an extension ends an epoch.
+	epochTimeout = detector.Timeout{Base: Duration, RoundTripCount: 2}
 )
 
 // Grant is the peer's promise that Epoch lasts at least until Expiry on this
@@ -61,8 +67,7 @@ type Link struct {
 	ticksSinceExtension int
 
 	ticksSinceHeartbeat int
-	// overloadTicks extends both timeouts.
-	overloadTicks int
+	peerDelay           time.Duration
 }
 
 // NewLink returns a link without support. incarnation is random and below 1<<63.
@@ -75,14 +80,18 @@ func (l *Link) GetState() State {
 	return l.state
 }
 
-// SetOverloadDelay makes the link tolerate the silences of nodes whose round trips take delay.
+// SetPeerDelay scales the link's timeouts by the peer's delay (see package detector).
 // That only lengthens an epoch, and no Grant, so it cannot affect safety.
-func (l *Link) SetOverloadDelay(delay time.Duration) {
-	l.overloadTicks = int(2 * delay / TickInterval)
+func (l *Link) SetPeerDelay(delay time.Duration) {
+	l.peerDelay = delay
+}
+
+func (l *Link) hasTimedOut(tickCount int, timeout detector.Timeout) bool {
+	return time.Duration(tickCount)*TickInterval >= timeout.Scale(l.peerDelay)
 }
 
 func (l *Link) isHeartbeatOverdue() bool {
-	return l.ticksSinceHeartbeat >= overdueTickCount+l.overloadTicks
+	return l.hasTimedOut(l.ticksSinceHeartbeat, heartbeatTimeout)
 }
 
 // FillHeartbeat sets the support fields of a heartbeat that is sent at now or later.
@@ -136,7 +145,7 @@ func (l *Link) ReceiveHeartbeat(heartbeat *wire.NodeHeartbeat, now time.Duration
 func (l *Link) Tick(now time.Duration) {
 	l.ticksSinceHeartbeat++
 	l.ticksSinceExtension++
-	if now-l.extensionTime >= Duration && l.ticksSinceExtension >= int(Duration/TickInterval)+l.overloadTicks {
+	if now-l.extensionTime >= Duration && l.hasTimedOut(l.ticksSinceExtension, epochTimeout) {
 		l.state = State{}
 	}
 }

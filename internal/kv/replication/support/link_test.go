@@ -62,7 +62,7 @@ func TestPausedNodeSuspectsNobodyAtOnce(t *testing.T) {
 
 func TestOverloadExtendsTheEpochButNoGrant(t *testing.T) {
 	leader, _ := connectLinks()
-	leader.SetOverloadDelay(time.Second)
+	leader.SetPeerDelay(time.Second)
 	advanceTicks(leader, 0, 2*time.Second)
 	assert.True(t, leader.GetState().IsLive())
 	assert.False(t, newHeartbeat(leader, 2*time.Second).DeclinesSupport)
@@ -119,7 +119,7 @@ func TestGrantNeverOutlastsEpoch(t *testing.T) {
 				advanceTicks(follower, now, duration)
 				now += duration
 			},
-			"tickLeader": func(*rapid.T) { advanceTicks(leader, readLeaderClock(), overdueTickCount*TickInterval) },
+			"tickLeader": func(*rapid.T) { advanceTicks(leader, readLeaderClock(), heartbeatTimeout.Base) },
 			"send": func(*rapid.T) {
 				toLeader, toFollower = append(toLeader, newHeartbeat(follower, now)), append(toFollower, newHeartbeat(leader, readLeaderClock()))
 			},

@@ -1,0 +1,73 @@
+package detector
+
+import "time"
+
+// TickInterval is the period of Detector.Tick. The caller schedules each tick from the end
+// of the previous one, so a pause of its own process counts as one tick.
+const TickInterval = 100 * time.Millisecond
+
+// These timeouts apply to the time for which bytes have been expected and none has arrived.
+var (
+	// SuspicionTimeout allows for the ping timeout, and for a round trip of twice the delay.
+	SuspicionTimeout = Timeout{Base: 600 * time.Millisecond, RoundTripCount: 2}
+	// FailureTimeout is long because packet loss can starve a TCP connection for seconds.
+	FailureTimeout = Timeout{Base: 5 * time.Second, RoundTripCount: 6}
+)
+
+// maxPingTimeout is the ping timeout of a slow peer, which should receive few pings.
+const maxPingTimeout = 500 * time.Millisecond
+
+// State is what a Detector has concluded about its peer.
+type State int
+
+// The package comment describes the states.
+const (
+	Responsive State = iota
+	Suspected
+	Failed
+)
+
+// Detector monitors one peer. The zero value describes a fast, responsive peer.
+type Detector struct {
+	estimator delayEstimator
+	// waitDuration is the sum of the consecutive ticks in which expected bytes did not arrive.
+	waitDuration time.Duration
+}
+
+// GetDelay returns a round-trip time that the peer reaches repeatedly, or 0 if the peer is fast.
+func (d *Detector) GetDelay() time.Duration { return d.estimator.delay }
+
+// GetWaitDuration returns the time for which expected bytes have not arrived.
+func (d *Detector) GetWaitDuration() time.Duration { return d.waitDuration }
+
+// GetPingTimeout returns the time without expected bytes after which the caller must send a ping.
+func (d *Detector) GetPingTimeout() time.Duration {
+	return min(TickInterval+d.GetDelay(), maxPingTimeout)
+}
+
+// RecordRoundTrip records a request, such as a ping, that the peer answered at endTime without running a handler.
+func (d *Detector) RecordRoundTrip(duration time.Duration, endTime time.Time) {
+	d.estimator.recordRoundTrip(duration, endTime)
+}
+
+// RestartWait restarts the timeouts, for new connections to the peer.
+func (d *Detector) RestartWait() { d.waitDuration = 0 }
+
+// Tick records whether the caller expects bytes from the peer, and whether any have arrived since the previous tick.
+func (d *Detector) Tick(now time.Time, expectsBytes, hasReceivedBytes bool) State {
+	if hasReceivedBytes {
+		// The wait since the ping is a round trip too. It is the only one that connections with long transfers can measure.
+		d.RecordRoundTrip(max(d.waitDuration-d.GetPingTimeout(), 0), now)
+	}
+	if d.waitDuration += TickInterval; hasReceivedBytes || !expectsBytes {
+		d.RestartWait()
+	}
+	switch {
+	case d.waitDuration >= FailureTimeout.Scale(d.GetDelay()):
+		return Failed
+	case d.waitDuration >= SuspicionTimeout.Scale(d.GetDelay()):
+		return Suspected
+	default:
+		return Responsive
+	}
+}
