@@ -1,6 +1,6 @@
 package mount
 
-// A read that has passed a stalled read budget (package fusedev) may need the unavailable range that has stalled it, or only healthy ones.
+// A read beyond the budget of package fusedev may need an unavailable range, or far less memory than its length.
 // It waits for its ranges with reads of single bytes, and only then takes memory, from a second budget.
 
 import (
@@ -30,7 +30,7 @@ func (s *server) admitRead(ctx context.Context, input *fuse.ReadIn, file *fs.Fil
 			break
 		}
 	}
-	length := int64(input.Size)
+	length := max(0, min(int64(input.Size), lastOffset+1-int64(input.Offset)))
 	if err := s.stalledReadBudget.Acquire(ctx, length); err != nil {
 		return nil, err
 	}

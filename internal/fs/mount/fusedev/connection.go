@@ -57,6 +57,7 @@ type Connection struct {
 	detachedRoot int
 	// abortFile is opened at once, because the kernel gives the device number of an ended connection to the next one.
 	abortFile *os.File
+	buffers   *requestBuffers
 	metrics   requestMetrics
 	// replyCallbacks maps the ID of a request to the func() of RunAfterReply.
 	replyCallbacks sync.Map
@@ -64,7 +65,7 @@ type Connection struct {
 	// ended is closed when Serve finds that the kernel has ended the connection.
 	ended chan struct{}
 
-	// mutex protects isClosed, and serializes the removal of the covered mount.
+	// mutex protects isClosed, and serializes the unmounts.
 	mutex    sync.Mutex
 	isClosed bool
 }
@@ -77,7 +78,7 @@ func MountDetached(options Options) (*Connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Connection{options: options, descriptor: descriptor, ended: make(chan struct{})}
+	c := &Connection{options: options, descriptor: descriptor, buffers: newRequestBuffers(options.MaxRequestLength), ended: make(chan struct{})}
 	if c.detachedRoot, err = createFUSEMount(descriptor, options); err != nil {
 		closeDevice(descriptor)
 		return nil, err
@@ -202,6 +203,8 @@ func (c *Connection) Unmount() error {
 }
 
 func (c *Connection) end() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.mountPoint == "" {
 		return abortConnection(c.abortFile)
 	}

@@ -33,6 +33,8 @@ func StartGuard(connections []*Connection, sharedFiles []*os.File) (stop func(),
 	command := exec.Command("/proc/self/exe")
 	command.Args, command.Dir = []string{guardName, strconv.Itoa(len(connections)), strconv.Itoa(len(sharedFiles))}, "/"
 	for _, connection := range connections {
+		connection.mutex.Lock() // The end of Serve closes abortFile.
+		defer connection.mutex.Unlock()
 		command.ExtraFiles = append(command.ExtraFiles, connection.abortFile)
 	}
 	command.ExtraFiles = append(command.ExtraFiles, sharedFiles...)

@@ -42,12 +42,13 @@ func getBudgetedLength(request []byte) int64 {
 	return int64(input.Size)
 }
 
-// acquireBytes returns the argument for releaseBytes. That is 0 if no admitted request has ended for budgetStallTimeout.
+// acquireBytes returns the argument for releaseBytes. It stops waiting, and returns 0, if no admitted request has ended for budgetStallTimeout.
 func (b *readBudget) acquireBytes(length int64) int64 {
 	if length == 0 || b.freeBytes.TryAcquire(length) {
 		return length
 	}
-	if b.isStalled.Load() {
+	// A long read is often of a short file. Only its handler can tell how much memory it needs.
+	if b.isStalled.Load() || length > smallDataLength {
 		return 0
 	}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -92,11 +92,11 @@ func coversOtherMount(mountPoint string) (bool, error) {
 
 // detachCoveredMount removes the stale mount that the unmount of c has uncovered.
 func (c *Connection) detachCoveredMount() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.coveredDevice == 0 {
 		return nil
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if device, err := getDevice(unix.AT_FDCWD, c.mountPoint); err != nil || device != c.coveredDevice || !isStale(c.mountPoint) {
 		return err
 	}

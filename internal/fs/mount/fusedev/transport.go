@@ -101,7 +101,7 @@ func newTransport(c *Connection, handler fuse.RawFileSystem, protocol fuse.Mount
 		protocol:       fuse.NewProtocolServer(handler, &protocol),
 		logger:         c.options.Logger,
 		cancelRequests: cancelRequests,
-		buffers:        newRequestBuffers(c.options.MaxRequestLength),
+		buffers:        c.buffers,
 		readBudget:     readBudget{freeBytes: semaphore.NewWeighted(max(MinReadBudget, minAdmittedCount*int64(c.options.MaxRequestLength)))},
 		promotions:     make(chan struct{}),
 		unattended:     make(chan struct{}, 1),

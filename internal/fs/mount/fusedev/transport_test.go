@@ -53,11 +53,15 @@ func requirePrivileges(t testing.TB) {
 
 // startConnection serves a detached mount until the end of the test.
 func startConnection(t testing.TB, options Options, handler fuse.RawFileSystem) *Connection {
+	return startConnectionWith(t, options, handler, fuse.MountOptions{})
+}
+
+func startConnectionWith(t testing.TB, options Options, handler fuse.RawFileSystem, protocol fuse.MountOptions) *Connection {
 	requirePrivileges(t)
 	connection, err := MountDetached(options)
 	require.NoError(t, err)
 	var serving sync.WaitGroup
-	serving.Go(func() { connection.Serve(handler, fuse.MountOptions{}, func() {}, func() {}) })
+	serving.Go(func() { connection.Serve(handler, protocol, func() {}, func() {}) })
 	t.Cleanup(func() {
 		require.NoError(t, connection.Unmount())
 		serving.Wait()
@@ -67,7 +71,7 @@ func startConnection(t testing.TB, options Options, handler fuse.RawFileSystem) 
 
 // runOnEmptyMount measures the kernel and the transport alone, which bound every call.
 func runOnEmptyMount(b *testing.B, run func(root int) error) {
-	connection := startConnection(b, Options{MaxRequestLength: largeRequestLength}, emptyHandler{fuse.NewDefaultRawFileSystem()})
+	connection := startConnection(b, Options{MaxRequestLength: largeRequestLength}, newEmptyHandler())
 	require.NoError(b, RunIsolated(func() error { return run(connection.detachedRoot) }))
 }
 
