@@ -9,5 +9,7 @@ import (
 func newCredentialCommand() *cobra.Command {
 	return newGroupCommand("credential", "Manage the credentials of the machines that have joined",
 		newAccessListCommand(access.KindCredential),
-		newAccessRevokeCommand(access.KindCredential, "Refuse a credential from now on, and close its connections"))
+		newAccessRevokeCommand(access.KindCredential, "Refuse a credential from now on, and close its connections"),
+		newReplaceAuthorityCommand(),
+		newRetireAuthorityCommand())
 }

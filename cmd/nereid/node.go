@@ -118,7 +118,7 @@ func runNode(ctx context.Context, options nodeOptions) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	nodeConfig.OnRestartRequest = func() { cancel(errRestartRequested) }
-	renewer := access.Renewer{Credential: nodeConfig.Credential, Path: credentialPath, Lifetime: nodeConfig.CertificateLifetime, Logger: daemon.logger}
+	renewer := access.Renewer{Credential: nodeConfig.Credential, Lifetime: nodeConfig.CertificateLifetime, Logger: daemon.logger}
 	if err := renewer.RenewIfDue(ctx); err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ type Change struct {
 }
 
 func buildChange(response *wire.AccessChangeResponse) Change {
-	return Change{buildEntry(response.Record), append([]string{}, response.UnconfirmedAddresses...)}
+	return Change{buildEntry(response.Record, response.Record.GetAuthorityRank()), append([]string{}, response.UnconfirmedAddresses...)}
 }
 
 // CreateToken returns a new token for role.
@@ -40,7 +40,7 @@ func (a Administrator) ListEntries(ctx context.Context, kind Kind) ([]Entry, err
 	entries := []Entry{}
 	for _, record := range response.Records {
 		if getKind(record) == kind {
-			entries = append(entries, buildEntry(record))
+			entries = append(entries, buildEntry(record, response.AuthorityRank))
 		}
 	}
 	return entries, err
@@ -51,4 +51,19 @@ func (a Administrator) Revoke(ctx context.Context, kind Kind, id certificate.ID)
 	var response wire.AccessChangeResponse
 	err := callAnyNode(ctx, a.Client, a.Addresses, methodRevoke, &wire.RevokeRequest{Id: uint64(id), IsToken: kind == KindToken}, &response)
 	return buildChange(&response), err
+}
+
+// ReplaceAuthority gives the cluster a new CA that trusts the former one, unless a replacement is in progress.
+func (a Administrator) ReplaceAuthority(ctx context.Context) (unconfirmedNodes []string, _ error) {
+	var response wire.AccessChangeResponse
+	err := callAnyNode(ctx, a.Client, a.Addresses, methodReplaceAuthority, &wire.ReplaceAuthorityRequest{}, &response)
+	return append([]string{}, response.UnconfirmedAddresses...), err
+}
+
+// RetireAuthority ends the trust in the former CA. It fails while a credential has only that CA,
+// unless revokesOutdated is true and the credential is not of the node role. It is idempotent.
+func (a Administrator) RetireAuthority(ctx context.Context, revokesOutdated bool) (unconfirmedNodes []string, _ error) {
+	var response wire.AccessChangeResponse
+	err := callAnyNode(ctx, a.Client, a.Addresses, methodRetireAuthority, &wire.RetireAuthorityRequest{RevokesOutdatedCredentials: revokesOutdated}, &response)
+	return append([]string{}, response.UnconfirmedAddresses...), err
 }

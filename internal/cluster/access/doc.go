@@ -21,4 +21,12 @@
 // A Token names some nodes and pins the CA. Join sends it with a new public key
 // and receives a certificate. A Renewer replaces the certificate and the key
 // while the credential's ID stays, so that a revocation covers every renewal.
+// An expired certificate needs a new token, unless its holder has the CA key.
+//
+// # Replacement of the CA
+//
+// The CA is in each node's credential, and spreads with the exchanges of records: the later
+// certificate.Revision wins. A Renewer polls a node for that revision, and reports the one
+// in its file, which the registry records. The former CA is retired only once no
+// usable credential depends on it (service_authority.go).
 package access

@@ -28,7 +28,7 @@ func CreateAuthority(dataDirectory string, first EnrollmentRequest, tokenLifetim
 	if err := errors.Join(err, validateName(first.Name)); err != nil {
 		return nil, Token{}, err
 	}
-	token, record, err := generateToken(authority.GetFingerprint(), certificate.RoleNode, tokenLifetime)
+	token, record, err := generateToken(authority, certificate.RoleNode, tokenLifetime)
 	if err != nil {
 		return nil, Token{}, err
 	}
@@ -52,7 +52,7 @@ func Join(ctx context.Context, network rpc.Network, addresses []string, token To
 	if err := validateName(enrollment.Name); err != nil {
 		return nil, nil, err
 	}
-	return enroll(ctx, network, certificate.NewJoinTLS(token.GetFingerprint()), addresses, methodJoin, func(publicKey []byte) rpc.Message {
+	return enroll(ctx, network, certificate.NewJoinTLS(token.getAuthorityDigest()), addresses, methodJoin, func(publicKey []byte) rpc.Message {
 		return &wire.JoinRequest{
 			TokenId: token.content.Id, TokenSecret: token.content.Secret,
 			Name: enrollment.Name, Address: enrollment.Address, PublicKey: publicKey, RequestTime: time.Now().Unix(),
@@ -101,10 +101,7 @@ func decodeEnrollment(response *wire.EnrollmentResponse, key crypto.Signer) (*ce
 	if err != nil {
 		return nil, err
 	}
-	var authority certificate.Authority
-	if authority.Certificate, err = x509.ParseCertificate(response.AuthorityCertificate); err == nil && len(response.AuthorityKey) > 0 {
-		authority.Key, err = certificate.DecodeKey(response.AuthorityKey)
-	}
+	authority, err := decodeAuthority(response.Authority)
 	if err != nil {
 		return nil, err
 	}

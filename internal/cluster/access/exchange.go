@@ -32,6 +32,7 @@ func (s *Service) Run(ctx context.Context) {
 	s.exchangeWithNodes(ctx, slices.Compact(addresses))
 	s.lifetime = ctx
 	close(s.synchronized)
+	checkedRevision := s.getRevision()
 	s.server.RecheckClients()
 
 	// The rounds overlap, or each silent peer would delay a revocation by exchangeTimeout.
@@ -40,6 +41,15 @@ func (s *Service) Run(ctx context.Context) {
 	for roundIndex := 0; clock.Sleep(ctx, exchangeInterval); roundIndex++ {
 		s.registry.removeObsoleteRecords()
 		s.recordSelf()
+		// Closing the connections of a retired CA at once would also end the calls that spread the retirement.
+		if revision := s.getRevision(); revision != checkedRevision {
+			checkedRevision = revision
+			rounds.Go(func() {
+				if clock.Sleep(ctx, exchangeInterval) {
+					s.server.RecheckClients()
+				}
+			})
+		}
 		rounds.Go(func() {
 			// A seed is needed only if the registry is lost, or all addresses in it have changed.
 			peers := s.SamplePeers(1)
@@ -77,7 +87,7 @@ type exchangeResult struct {
 
 func isConfirmed(result exchangeResult) bool { return result.credentialID != 0 }
 
-// exchangeWithNodes gives this node and each of addresses the records of the other.
+// exchangeWithNodes gives this node and each of addresses the records of the other, and the later of their CAs.
 // changes are sent in advance, which usually saves the transfer of all records.
 func (s *Service) exchangeWithNodes(ctx context.Context, addresses []string, changes ...*wire.AccessRecord) []exchangeResult {
 	return concurrent.Map(addresses, exchangeConcurrency, func(address string) exchangeResult {
@@ -94,7 +104,7 @@ func (s *Service) exchangeWithNode(ctx context.Context, address string, changes 
 	defer cancel()
 	var response wire.ExchangeAccessResponse
 	isIncomplete := !s.registry.isComplete.Load() // This precedes the snapshots that it describes.
-	request := &wire.ExchangeAccessRequest{Records: changes, Digest: s.registry.getSnapshot().digest, IsIncomplete: isIncomplete}
+	request := &wire.ExchangeAccessRequest{Records: changes, Digest: s.registry.getSnapshot().digest, IsIncomplete: isIncomplete, Revision: encodeRevision(s.getRevision())}
 	if _, err := s.client.Call(ctx, address, methodExchange, request, &response, nil); err != nil {
 		return 0, err
 	}
@@ -102,8 +112,11 @@ func (s *Service) exchangeWithNode(ctx context.Context, address string, changes 
 	if !response.IsIncomplete {
 		s.logSaveError(s.completeRegistry())
 	}
-	if snapshot := s.registry.getSnapshot(); !bytes.Equal(snapshot.digest, response.Digest) {
-		request = &wire.ExchangeAccessRequest{Records: snapshot.records, Digest: snapshot.digest, IsIncomplete: isIncomplete}
+	_ = s.acceptAuthority(response.Authority) // The next exchange repeats the offer.
+	if snapshot, offered := s.registry.getSnapshot(), s.offerAuthority(response.Revision); offered != nil || !bytes.Equal(snapshot.digest, response.Digest) {
+		request = &wire.ExchangeAccessRequest{
+			Records: snapshot.records, Digest: snapshot.digest, IsIncomplete: isIncomplete, Revision: encodeRevision(s.getRevision()), Authority: offered,
+		}
 		if _, err := s.client.Call(ctx, address, methodExchange, request, nil, nil); err != nil {
 			return 0, err
 		}
@@ -115,9 +128,13 @@ func (s *Service) handleExchange(_ context.Context, request *wire.ExchangeAccess
 	if err := s.applyRecords(request.Records...); err != nil && len(request.Records) > 0 {
 		return nil, nil, err
 	}
+	if err := s.acceptAuthority(request.Authority); err != nil {
+		return nil, nil, err
+	}
 	isIncomplete := !s.registry.isComplete.Load()
 	snapshot := s.registry.getSnapshot()
 	response := &wire.ExchangeAccessResponse{Digest: snapshot.digest, CredentialId: uint64(s.config.Credential.GetIdentity().ID), IsIncomplete: isIncomplete}
+	response.Revision, response.Authority = encodeRevision(s.getRevision()), s.offerAuthority(request.Revision)
 	if !bytes.Equal(snapshot.digest, request.Digest) {
 		response.Records = snapshot.records
 	} else if !request.IsIncomplete {

@@ -9,17 +9,20 @@ import (
 )
 
 const (
-	// RenewalGracePeriod is how long after its expiry a certificate can still be renewed.
-	RenewalGracePeriod = 365 * 24 * time.Hour
+	// credentialRetentionPeriod is how long after its expiry a credential stays listed.
+	credentialRetentionPeriod = 365 * 24 * time.Hour
 	// tokenRetentionPeriod is how long after its expiry a token stays listed.
 	tokenRetentionPeriod = 7 * 24 * time.Hour
 )
+
+// stateOutdated is the Entry.State of a usable token or credential that predates the current CA.
+const stateOutdated = "outdated"
 
 // Entry describes a token or a credential to an administrator. It holds no secret.
 type Entry struct {
 	ID   certificate.ID   `json:"id"`
 	Role certificate.Role `json:"role"`
-	// State is "valid", "expired" or "revoked".
+	// State is "valid", "outdated", "expired" or "revoked".
 	State string `json:"state"`
 	// Name, Address and TokenID are set for a credential, as far as they are known.
 	Name           string         `json:"name,omitzero"`
@@ -50,15 +53,21 @@ func decodeTime(seconds int64) time.Time { return time.Unix(seconds, 0).UTC() }
 
 func formatTime(seconds int64) string { return certificate.FormatTime(decodeTime(seconds)) }
 
-func buildEntry(record *wire.AccessRecord) Entry {
+// buildEntry takes the rank of the current CA.
+func buildEntry(record *wire.AccessRecord, authorityRank uint64) Entry {
 	entry := Entry{
 		ID: certificate.ID(record.GetId()), Role: certificate.Role(record.GetRole()), State: "valid",
 		Name: record.GetName(), Address: record.GetAddress(), TokenID: certificate.ID(record.GetTokenId()),
 		CreationTime: decodeTime(record.GetCreationTime()), ExpiryTime: decodeTime(record.GetExpiryTime()),
 	}
-	if record.GetRevocationTime() != 0 {
+	isExpired := time.Now().After(entry.ExpiryTime)
+	isRenewable := !isExpired || entry.Role == certificate.RoleNode && getKind(record) == KindCredential
+	switch {
+	case record.GetRevocationTime() != 0:
 		entry.State, entry.RevocationTime = "revoked", decodeTime(record.RevocationTime)
-	} else if time.Now().After(entry.ExpiryTime) {
+	case isRenewable && record.GetAuthorityRank() < authorityRank:
+		entry.State = stateOutdated
+	case isExpired:
 		entry.State = "expired"
 	}
 	return entry
@@ -85,6 +94,7 @@ func mergeRecords(a, b *wire.AccessRecord) *wire.AccessRecord {
 		CreationTime:   min(a.CreationTime, b.CreationTime),
 		ExpiryTime:     max(a.ExpiryTime, b.ExpiryTime),
 		RevocationTime: max(a.RevocationTime, b.RevocationTime),
+		AuthorityRank:  max(a.AuthorityRank, b.AuthorityRank),
 		Address:        a.Address,
 		AddressVersion: a.AddressVersion,
 	}
@@ -97,5 +107,5 @@ func isObsolete(record *wire.AccessRecord) bool {
 	if getKind(record) == KindToken {
 		return expiredDuration > tokenRetentionPeriod
 	}
-	return record.RevocationTime == 0 && expiredDuration > RenewalGracePeriod
+	return record.RevocationTime == 0 && expiredDuration > credentialRetentionPeriod
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -17,15 +18,16 @@ import (
 const (
 	// MinCertificateLifetime allows for the times in a certificate, which are whole seconds.
 	MinCertificateLifetime = 3 * time.Second
-	// maxCheckInterval bounds how long a machine that was suspended keeps an expired certificate.
+	// maxCheckInterval bounds how long a machine that was suspended keeps an expired certificate, and a running one a former CA.
 	maxCheckInterval = 10 * time.Second
 	renewalTimeout   = 10 * time.Second
+	// revisionTimeout bounds the delay of a command by a node that has just stopped answering.
+	revisionTimeout = 2 * time.Second
 )
 
 // Renewer keeps a credential valid, in memory and in its file. Its calls must not overlap.
 type Renewer struct {
 	Credential *certificate.Credential
-	Path       string
 	// Network and Addresses locate a node. A node's credential needs neither, because it holds the CA key.
 	Network   rpc.Network
 	Addresses []string
@@ -45,7 +47,43 @@ func (r *Renewer) Run(ctx context.Context) {
 		if err := r.RenewIfDue(ctx); err != nil && ctx.Err() == nil {
 			r.Logger.Error("the certificate is not valid", "error", err)
 		}
+		r.FollowAuthority(ctx)
 	}
+}
+
+// FollowAuthority renews the certificate if a connected node has a later CA. It does nothing without r.Client.
+func (r *Renewer) FollowAuthority(ctx context.Context) {
+	if r.Client == nil || !r.exchangeRevision(ctx).IsAfter(r.Credential.GetAuthority().GetRevision()) {
+		return
+	}
+	renewed, err := r.requestCredential(ctx)
+	if err != nil {
+		r.Logger.Warn("could not obtain a certificate of the new CA", "error", err)
+		return
+	}
+	r.applyRenewal(renewed)
+	r.exchangeRevision(ctx)
+}
+
+// exchangeRevision reports the CA in the credential file to a connected node, and returns that of the node, or zero.
+// It first adopts a later CA from that file, because the nodes may already refuse the one in memory.
+func (r *Renewer) exchangeRevision(ctx context.Context) certificate.Revision {
+	var savedRevision certificate.Revision
+	if saved, err := r.Credential.LoadSaved(); err == nil {
+		if savedRevision = saved.GetAuthority().GetRevision(); savedRevision.IsAfter(r.Credential.GetAuthority().GetRevision()) {
+			r.Credential.Replace(saved)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, revisionTimeout)
+	defer cancel()
+	response, addresses := &wire.AuthorityRevision{}, r.Client.ListConnectedAddresses()
+	if len(addresses) == 0 {
+		return certificate.Revision{}
+	}
+	if _, err := r.Client.Call(ctx, addresses[rand.N(len(addresses))], methodExchangeRevision, encodeRevision(savedRevision), response, nil); err != nil {
+		return certificate.Revision{}
+	}
+	return decodeRevision(response)
 }
 
 func getLifetime(identity certificate.Identity) time.Duration {
@@ -69,18 +107,26 @@ func (r *Renewer) RenewIfDue(ctx context.Context) error {
 		}
 		return nil
 	}
+	r.applyRenewal(renewed)
+	return nil
+}
+
+func (r *Renewer) applyRenewal(renewed *certificate.Credential) {
 	r.Credential.Replace(renewed)
 	r.Logger.Info("renewed the certificate", "expiry_time", renewed.GetIdentity().ExpiryTime)
-	if err := r.saveCredential(); err != nil {
+	if err := r.Credential.SaveRenewal(renewed); err != nil {
 		r.Logger.Warn("the renewed certificate is only in memory", "error", err)
 	}
-	return nil
 }
 
 func (r *Renewer) obtainCredential(ctx context.Context, lifetime time.Duration) (*certificate.Credential, error) {
 	if authority := r.Credential.GetAuthority(); authority.Key != nil {
 		return authority.IssueCredential(setLifetime(r.Credential.GetIdentity(), lifetime))
 	}
+	return r.requestCredential(ctx)
+}
+
+func (r *Renewer) requestCredential(ctx context.Context) (*certificate.Credential, error) {
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
 	addresses := slices.Concat(r.learnedAddresses, r.Addresses)
@@ -94,16 +140,4 @@ func (r *Renewer) obtainCredential(ctx context.Context, lifetime time.Duration) 
 		r.learnedAddresses = addresses
 	}
 	return renewed, err
-}
-
-// saveCredential does not undo a removal of the file, or a later join.
-func (r *Renewer) saveCredential() error {
-	saved, err := certificate.LoadCredential(r.Path)
-	if err != nil {
-		return err
-	}
-	if saved.GetIdentity().ID != r.Credential.GetIdentity().ID {
-		return fmt.Errorf("%s now holds %v: restart this process to use it", r.Path, saved.GetIdentity())
-	}
-	return r.Credential.Save(r.Path)
 }

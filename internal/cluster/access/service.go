@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -32,6 +33,10 @@ var (
 	methodCreateToken = rpc.Method{ID: 84, Name: "create token", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
 	methodListRecords = rpc.Method{ID: 85, Name: "list access records", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
 	methodRevoke      = rpc.Method{ID: 86, Name: "revoke", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
+
+	methodReplaceAuthority = rpc.Method{ID: 87, Name: "replace CA", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
+	methodRetireAuthority  = rpc.Method{ID: 88, Name: "retire CA", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
+	methodExchangeRevision = rpc.Method{ID: 89, Name: "exchange CA revision", Class: rpc.ClassRequest}
 )
 
 // ServiceConfig configures a Service.
@@ -60,6 +65,8 @@ type Service struct {
 	registry *registry
 	// revocationCopy is nil without ServiceConfig.MarkerDirectory.
 	revocationCopy *registry
+	// authorityMutex orders the changes of the node's CA.
+	authorityMutex sync.Mutex
 	// synchronized is closed after the first exchanges with the peers.
 	synchronized chan struct{}
 	// lifetime is the context of Run. It is set before synchronized is closed.
@@ -95,6 +102,9 @@ func (s *Service) Attach(server *rpc.Server, client *rpc.Client, address string)
 	rpc.Handle(server, methodCreateToken, s.handleCreateToken)
 	rpc.Handle(server, methodListRecords, s.handleListRecords)
 	rpc.Handle(server, methodRevoke, s.handleRevoke)
+	rpc.Handle(server, methodReplaceAuthority, s.handleReplaceAuthority)
+	rpc.Handle(server, methodRetireAuthority, s.handleRetireAuthority)
+	rpc.Handle(server, methodExchangeRevision, s.handleExchangeRevision)
 }
 
 // AdmitPeer is rpc.ServerConfig.AdmitPeer. After a start, every client but a node
@@ -107,6 +117,9 @@ func (s *Service) AdmitPeer(peer certificate.Peer) error {
 	}
 	if peer.Role == "" {
 		return nil
+	}
+	if peer.Issuer != nil && !s.config.Credential.GetAuthority().IsTrustedIssuer(peer.Issuer) {
+		return fmt.Errorf("%v opened this connection with a certificate of a CA that has since been retired", peer.Identity)
 	}
 	s.registry.merge(buildCredentialRecord(peer.Identity))
 	return s.checkRevocation(peer.Identity)
@@ -129,7 +142,7 @@ func (s *Service) admitNodeCall(caller certificate.Identity, message rpc.Message
 	switch message.(type) {
 	case *wire.ExchangeAccessRequest:
 		return nil
-	case *wire.CreateTokenRequest, *wire.RevokeRequest:
+	case *wire.CreateTokenRequest, *wire.RevokeRequest, *wire.RenewRequest, *wire.ReplaceAuthorityRequest, *wire.RetireAuthorityRequest:
 		mustWait = true
 	}
 	if mustWait {
@@ -180,6 +193,7 @@ func (s *Service) checkRevocation(identity certificate.Identity) error {
 func (s *Service) recordSelf() {
 	identity := s.config.Credential.GetIdentity()
 	record := buildCredentialRecord(identity)
+	record.AuthorityRank = s.getRevision().Rank
 	if known := s.registry.findRecord(KindCredential, identity.ID); known.GetAddress() != s.address {
 		record.Address, record.AddressVersion = s.address, known.GetAddressVersion()+1
 	}

@@ -14,11 +14,11 @@ import (
 )
 
 func (s *Service) handleCreateToken(ctx context.Context, request *wire.CreateTokenRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	token, record, err := generateToken(s.registry.fingerprint, certificate.Role(request.Role), time.Duration(request.LifetimeNanoseconds))
+	token, record, err := generateToken(s.config.Credential.GetAuthority(), certificate.Role(request.Role), time.Duration(request.LifetimeNanoseconds))
 	if err != nil {
 		return nil, nil, err
 	}
-	response, err := s.publishRecord(ctx, record)
+	response, err := s.publishRecords(ctx, record)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -33,7 +33,7 @@ func (s *Service) handleCreateToken(ctx context.Context, request *wire.CreateTok
 // handleListRecords first collects the records of the peers, to include the latest joins.
 func (s *Service) handleListRecords(ctx context.Context, _ *wire.AccessRecords, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	s.exchangeWithNodes(ctx, s.listPeers())
-	return &wire.AccessRecords{Records: s.registry.getSnapshot().records}, nil, nil
+	return &wire.AccessRecords{Records: s.registry.getSnapshot().records, AuthorityRank: s.getRevision().Rank}, nil, nil
 }
 
 func (s *Service) handleRevoke(ctx context.Context, request *wire.RevokeRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
@@ -57,22 +57,22 @@ func (s *Service) handleRevoke(ctx context.Context, request *wire.RevokeRequest,
 	record = copyRecord(record)
 	record.RevocationTime = cmp.Or(record.RevocationTime, time.Now().Unix())
 	s.config.Logger.Info("revoking", "kind", kind, "id", id, "caller", getCallerName(ctx))
-	response, err := s.publishRecord(ctx, record)
+	response, err := s.publishRecords(ctx, record)
 	return response, nil, err
 }
 
-// publishRecord stores record on this node and on every peer that answers.
-func (s *Service) publishRecord(ctx context.Context, record *wire.AccessRecord) (*wire.AccessChangeResponse, error) {
-	saveErr := s.applyRecords(record)
-	response := &wire.AccessChangeResponse{Record: record}
-	results := s.exchangeWithNodes(ctx, s.listPeers(), record)
+// publishRecords stores records and the node's CA on this node and on every peer that answers.
+func (s *Service) publishRecords(ctx context.Context, records ...*wire.AccessRecord) (*wire.AccessChangeResponse, error) {
+	saveErr := s.applyRecords(records...)
+	response := &wire.AccessChangeResponse{Record: cmp.Or(records...)}
+	results := s.exchangeWithNodes(ctx, s.listPeers(), records...)
 	for _, result := range results {
 		if !isConfirmed(result) {
 			response.UnconfirmedAddresses = append(response.UnconfirmedAddresses, result.address)
 		}
 	}
 	// The loss of one disk must not undo an acknowledged revocation. With one peer, no cluster has formed yet.
-	if saveErr == nil && record.RevocationTime != 0 && len(results) > 1 && !slices.ContainsFunc(results, isConfirmed) {
+	if saveErr == nil && response.Record.GetRevocationTime() != 0 && len(results) > 1 && !slices.ContainsFunc(results, isConfirmed) {
 		return nil, fmt.Errorf("only this node has stored the revocation, because none of its %d peers answers: repeat the command when one does", len(results))
 	}
 	return response, saveErr

@@ -54,14 +54,14 @@ func (s *Service) handleJoin(_ context.Context, request *wire.JoinRequest, _ *bu
 		return nil, nil, err
 	}
 	identity := setLifetime(certificate.Identity{ID: generateID(), Name: request.Name, Role: certificate.Role(token.Role)}, s.config.CertificateLifetime)
+	revision := s.getRevision() // The certificate has this CA or a later one.
 	response, err := s.issueCertificate(identity, request.PublicKey)
 	record := buildCredentialRecord(identity)
-	record.TokenId = token.Id
+	record.TokenId, record.AuthorityRank = token.Id, revision.Rank
 	if err == nil && identity.Role == certificate.RoleNode {
 		record.Address = request.Address
-		response.AuthorityKey, err = x509.MarshalPKCS8PrivateKey(s.config.Credential.GetAuthority().Key)
 		if request.Address != "" {
-			err = errors.Join(err, config.ValidateAddresses(request.Address))
+			err = config.ValidateAddresses(request.Address)
 		}
 	}
 	if err != nil {
@@ -77,8 +77,8 @@ func (s *Service) handleRenew(ctx context.Context, request *wire.RenewRequest, _
 	if !isAuthenticated {
 		return nil, nil, errors.New("a renewal needs a certificate")
 	}
-	if time.Since(identity.ExpiryTime) > RenewalGracePeriod {
-		return nil, nil, fmt.Errorf("%v expired at %s, more than a year before the node's time %s: run 'nereid join' with a new token",
+	if time.Now().After(identity.ExpiryTime) {
+		return nil, nil, fmt.Errorf("%v expired at %s, and the clock of the node shows %s: run 'nereid join' with a new token",
 			identity, certificate.FormatTime(identity.ExpiryTime), certificate.FormatTime(time.Now()))
 	}
 	response, err := s.issueCertificate(setLifetime(identity, s.config.CertificateLifetime), request.PublicKey)
@@ -95,5 +95,5 @@ func (s *Service) issueCertificate(identity certificate.Identity, encodedKey []b
 	if err != nil {
 		return nil, err
 	}
-	return &wire.EnrollmentResponse{Certificate: signed.Raw, AuthorityCertificate: authority.Certificate.Raw, Addresses: s.sampleNodes(clientAddressCount)}, nil
+	return &wire.EnrollmentResponse{Certificate: signed.Raw, Authority: encodeAuthority(authority, identity.Role), Addresses: s.sampleNodes(clientAddressCount)}, nil
 }

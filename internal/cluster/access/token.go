@@ -57,8 +57,15 @@ func (t Token) GetRole() certificate.Role { return certificate.Role(t.content.Ro
 // GetAddresses returns some nodes of the cluster.
 func (t Token) GetAddresses() []string { return t.content.Addresses }
 
-// GetFingerprint returns the CA that the token pins.
+// GetFingerprint identifies the cluster.
 func (t Token) GetFingerprint() certificate.Fingerprint {
+	fingerprint := t.getAuthorityDigest()
+	copy(fingerprint[:], t.content.ClusterFingerprint)
+	return fingerprint
+}
+
+// getAuthorityDigest returns the CA that the token pins.
+func (t Token) getAuthorityDigest() certificate.Fingerprint {
 	return certificate.Fingerprint(t.content.AuthorityFingerprint)
 }
 
@@ -69,14 +76,19 @@ func generateID() certificate.ID {
 }
 
 // generateToken returns a token without addresses, and its record.
-func generateToken(fingerprint certificate.Fingerprint, role certificate.Role, lifetime time.Duration) (*wire.JoinToken, *wire.AccessRecord, error) {
+func generateToken(authority certificate.Authority, role certificate.Role, lifetime time.Duration) (*wire.JoinToken, *wire.AccessRecord, error) {
 	if lifetime < time.Second {
 		return nil, nil, fmt.Errorf("the lifetime of a token must be at least 1s, got %v", lifetime)
 	}
-	token := &wire.JoinToken{Id: uint64(generateID()), Secret: make([]byte, tokenSecretLength), AuthorityFingerprint: fingerprint[:], Role: string(role)}
+	authorityDigest := authority.GetCertificateDigest()
+	token := &wire.JoinToken{Id: uint64(generateID()), Secret: make([]byte, tokenSecretLength), AuthorityFingerprint: authorityDigest[:], Role: string(role)}
+	if fingerprint := authority.GetFingerprint(); fingerprint != authorityDigest {
+		token.ClusterFingerprint = fingerprint[:]
+	}
 	_, _ = rand.Read(token.Secret) // it never fails
 	digest, now := sha256.Sum256(token.Secret), time.Now()
 	record := &wire.AccessRecord{Id: token.Id, Role: token.Role, SecretDigest: digest[:], CreationTime: now.Unix(), ExpiryTime: now.Add(lifetime).Unix()}
+	record.AuthorityRank = authority.GetRevision().Rank
 	return token, record, role.Validate()
 }
 

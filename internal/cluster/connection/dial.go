@@ -38,7 +38,7 @@ func Dial(ctx context.Context, clientConfig config.Client, options Options) (*Cl
 		return nil, err
 	}
 	nodes := loadKnownNodes(clientConfig, logger)
-	renewer := access.Renewer{Credential: credential, Path: clientConfig.CredentialPath, Network: network, Addresses: nodes.listAddresses(), Logger: logger}
+	renewer := access.Renewer{Credential: credential, Network: network, Addresses: nodes.listAddresses(), Logger: logger}
 	if err := renewer.RenewIfDue(ctx); err != nil {
 		return nil, err
 	}
@@ -54,6 +54,7 @@ func Dial(ctx context.Context, clientConfig config.Client, options Options) (*Cl
 	lifetime, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	client := &Client{RPC: rpcClient, Credential: credential, Addresses: nodes.listAddresses(), stopTasks: stopTasks}
 	renewer.Client = rpcClient
+	renewer.FollowAuthority(ctx)
 	client.tasks.Go(func() { renewer.Run(lifetime) })
 	if clientConfig.KnownNodesPath != "" && !options.OmitsSession {
 		client.tasks.Go(func() { nodes.runRefreshes(lifetime, rpcClient) })

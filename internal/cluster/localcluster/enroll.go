@@ -40,6 +40,12 @@ func hasCredential(machine bootstrap.Machine) bool {
 	return err == nil
 }
 
+// isJoined is false for a machine without a credential, and for one whose credential has expired and cannot renew itself.
+func isJoined(machine bootstrap.Machine) bool {
+	credential, err := certificate.LoadCredential(machine.GetCredentialPath())
+	return err == nil && (credential.GetAuthority().Key != nil || time.Until(credential.GetIdentity().ExpiryTime) > 0)
+}
+
 func (c *Cluster) getFirstNode() bootstrap.Machine { return c.listMembers(KindNode)[0].getMachine() }
 
 // initializeFirstNode does what 'nereid init' does, unless that is done.
@@ -62,9 +68,9 @@ func (c *Cluster) dialNodes(ctx context.Context) (*connection.Client, error) {
 	return connection.Dial(ctx, clientConfig, connection.Options{})
 }
 
-// joinMachines does what 'nereid token create' and 'nereid join' do, for those of machines that have no credential.
+// joinMachines does what 'nereid token create' and 'nereid join' do, for those of machines that have no usable credential.
 func (c *Cluster) joinMachines(ctx context.Context, role certificate.Role, machines ...bootstrap.Machine) error {
-	if machines = slices.DeleteFunc(machines, hasCredential); len(machines) == 0 {
+	if machines = slices.DeleteFunc(machines, isJoined); len(machines) == 0 {
 		return nil
 	}
 	client, err := c.dialNodes(ctx)

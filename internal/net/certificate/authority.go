@@ -12,11 +12,15 @@ import (
 	"time"
 )
 
+const authorityName = "Nereid CA"
+
 // Authority is the CA of a cluster.
 type Authority struct {
 	Certificate *x509.Certificate
 	// Key is nil except on a node.
 	Key crypto.Signer
+	// Former is the predecessor of Certificate while that is still trusted, and otherwise nil.
+	Former *x509.Certificate
 }
 
 // Fingerprint is the SHA-256 digest of a CA certificate.
@@ -34,8 +38,14 @@ func GenerateAuthority() (Authority, error) {
 	if err != nil {
 		return Authority{}, err
 	}
-	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Nereid CA"},
+	template := buildAuthorityTemplate(pkix.Name{CommonName: authorityName})
+	certificate, err := Authority{Certificate: template, Key: key}.signTemplate(template, key.Public())
+	return Authority{Certificate: certificate, Key: key}, err
+}
+
+func buildAuthorityTemplate(subject pkix.Name) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:               subject,
 		NotBefore:             time.Unix(0, 0),
 		NotAfter:              time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
 		IsCA:                  true,
@@ -43,12 +53,7 @@ func GenerateAuthority() (Authority, error) {
 		MaxPathLenZero:        true,
 		KeyUsage:              x509.KeyUsageCertSign,
 	}
-	certificate, err := Authority{Certificate: template, Key: key}.signTemplate(template, key.Public())
-	return Authority{Certificate: certificate, Key: key}, err
 }
-
-// GetFingerprint identifies the cluster.
-func (a Authority) GetFingerprint() Fingerprint { return sha256.Sum256(a.Certificate.Raw) }
 
 // SignCertificate certifies that the holder of publicKey has identity.
 func (a Authority) SignCertificate(identity Identity, publicKey crypto.PublicKey) (*x509.Certificate, error) {

@@ -61,7 +61,7 @@ func TestEveryRoleConnectsWithItsSavedCredential(t *testing.T) {
 		assert.Equal(t, role == certificate.RoleNode, loaded.GetAuthority().Key != nil, "only a node holds the CA key")
 		peer, err := performHandshake(t, server, loaded.NewClientTLS(nil))
 		require.NoError(t, err)
-		assert.Equal(t, certificate.Peer{Identity: issued.GetIdentity()}, peer)
+		assert.Equal(t, certificate.Peer{Identity: issued.GetIdentity(), Issuer: authority.Certificate}, peer)
 	}
 }
 

@@ -6,19 +6,23 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"sync"
 	"sync/atomic"
 )
 
 // Credential is a certificate with its key and its CA. It is safe for concurrent use.
 type Credential struct {
-	authority Authority
+	// path is the file from which the credential was loaded, or empty. saveMutex orders its renewals.
+	path      string
+	saveMutex sync.Mutex
 	// current is replaced by a renewal. Each TLS handshake reads it.
 	current atomic.Pointer[keyPair]
 }
 
 type keyPair struct {
 	tls.Certificate
-	identity Identity
+	identity  Identity
+	authority Authority
 }
 
 // NewCredential verifies that its arguments belong together. It accepts an expired certificate.
@@ -31,10 +35,15 @@ func NewCredential(authority Authority, certificate *x509.Certificate, key crypt
 		return nil, errors.New("the private key does not match the certificate")
 	case identity.Role == RoleNode && !isKeyOf(authority.Certificate, authority.Key):
 		return nil, errors.New("the CA key is absent or does not match the CA certificate")
+	case authority.Former != nil && !isSameOrSuccessor(authority.Certificate, authority.Former):
+		return nil, errors.New("the former CA has not signed the CA certificate")
 	}
 	chain := [][]byte{certificate.Raw, authority.Certificate.Raw}
-	credential := &Credential{authority: authority}
-	credential.current.Store(&keyPair{tls.Certificate{Certificate: chain, PrivateKey: key, Leaf: certificate}, identity})
+	if authority.Former != nil {
+		chain = append(chain, authority.Former.Raw)
+	}
+	credential := &Credential{}
+	credential.current.Store(&keyPair{tls.Certificate{Certificate: chain, PrivateKey: key, Leaf: certificate}, identity, authority})
 	return credential, nil
 }
 
@@ -44,10 +53,16 @@ func isKeyOf(certificate *x509.Certificate, key crypto.Signer) bool {
 }
 
 // GetAuthority returns the CA of the cluster.
-func (c *Credential) GetAuthority() Authority { return c.authority }
+func (c *Credential) GetAuthority() Authority { return c.current.Load().authority }
 
 // GetIdentity returns the identity in the current certificate.
 func (c *Credential) GetIdentity() Identity { return c.current.Load().identity }
 
-// Replace makes later connections use the certificate of renewed, which has the same CA.
-func (c *Credential) Replace(renewed *Credential) { c.current.Store(renewed.current.Load()) }
+// Replace makes later connections use the certificate and the CA of renewed, unless c has a later Revision.
+func (c *Credential) Replace(renewed *Credential) {
+	for next := renewed.current.Load(); ; {
+		if current := c.current.Load(); current.authority.GetRevision().IsAfter(next.authority.GetRevision()) || c.current.CompareAndSwap(current, next) {
+			return
+		}
+	}
+}

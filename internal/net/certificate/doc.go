@@ -11,6 +11,11 @@
 //	PRIVATE KEY   its key, which never leaves the machine
 //	CERTIFICATE   the CA certificate
 //	PRIVATE KEY   the CA key; only in the credential of a node
+//	CERTIFICATE   the former CA certificate; only while it is trusted
+//
+// A CA is replaced by a successor that it has signed. A credential trusts its CA, its
+// former CA until that is retired, and their successors, so the machines of a cluster
+// can move to the new key in any order (succession.go).
 //
 // A client that has no valid certificate opens an enrollment connection, which
 // it marks by its TLS server name. Such a connection has no role, and serves only

@@ -36,7 +36,28 @@ func LoadCredential(path string) (*Credential, error) {
 	if err != nil {
 		return nil, fmt.Errorf("credential %s is damaged: %w; remove it and run 'nereid join'", path, err)
 	}
+	credential.path = path
 	return credential, nil
+}
+
+// LoadSaved returns what the file of c now holds, which another process may have renewed. It fails after a removal or a later join.
+func (c *Credential) LoadSaved() (*Credential, error) {
+	saved, err := LoadCredential(c.path)
+	if err == nil && saved.GetIdentity().ID != c.GetIdentity().ID {
+		return nil, fmt.Errorf("%s now holds %v: restart this process to use it", c.path, saved.GetIdentity())
+	}
+	return saved, err
+}
+
+// SaveRenewal writes renewed to the file of c. It undoes no removal, no later join and no later Revision.
+func (c *Credential) SaveRenewal(renewed *Credential) error {
+	c.saveMutex.Lock()
+	defer c.saveMutex.Unlock()
+	saved, err := c.LoadSaved()
+	if err != nil || saved.GetAuthority().GetRevision().IsAfter(renewed.GetAuthority().GetRevision()) {
+		return err
+	}
+	return renewed.Save(c.path)
 }
 
 func decodeCredential(content []byte) (*Credential, error) {
@@ -57,10 +78,13 @@ func decodeCredential(content []byte) (*Credential, error) {
 		}
 		keys = append(keys, key)
 	}
-	if len(certificates) != 2 || len(keys) == 0 {
+	if len(certificates) < 2 || len(keys) == 0 {
 		return nil, fmt.Errorf("it has %d PEM certificates and %d keys, expected 2 certificates and a key", len(certificates), len(keys))
 	}
 	authority := Authority{Certificate: certificates[1]}
+	if len(certificates) > 2 {
+		authority.Former = certificates[2]
+	}
 	if len(keys) > 1 {
 		authority.Key = keys[1]
 	}
@@ -76,8 +100,12 @@ func DecodeKey(encoded []byte) (crypto.Signer, error) {
 	return nil, fmt.Errorf("a key of type %T cannot sign", key)
 }
 
+func encodeCertificate(certificate *x509.Certificate) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate.Raw})
+}
+
 func encodeKeyPair(certificate *x509.Certificate, key crypto.PrivateKey) ([]byte, error) {
-	content := pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate.Raw})
+	content := encodeCertificate(certificate)
 	if key == nil {
 		return content, nil
 	}
@@ -97,9 +125,12 @@ func (c *Credential) Save(path string) error {
 func (c *Credential) replaceFile(path string) error {
 	pair := c.current.Load()
 	ownBlocks, ownErr := encodeKeyPair(pair.Leaf, pair.PrivateKey)
-	authorityBlocks, authorityErr := encodeKeyPair(c.authority.Certificate, c.authority.Key)
+	authorityBlocks, authorityErr := encodeKeyPair(pair.authority.Certificate, pair.authority.Key)
 	if err := errors.Join(ownErr, authorityErr); err != nil {
 		return err
+	}
+	if former := pair.authority.Former; former != nil {
+		authorityBlocks = append(authorityBlocks, encodeCertificate(former)...)
 	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
 	if err != nil {

@@ -39,8 +39,10 @@ type AccessRecord struct {
 	// address is where the holder of a node credential listens. The higher address_version is the later.
 	Address        string `protobuf:"bytes,9,opt,name=address,proto3" json:"address,omitempty"`
 	AddressVersion uint64 `protobuf:"varint,10,opt,name=address_version,json=addressVersion,proto3" json:"address_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// authority_rank is that of the CA under which a token was created, or of the latest CA in the file of a credential.
+	AuthorityRank uint64 `protobuf:"varint,11,opt,name=authority_rank,json=authorityRank,proto3" json:"authority_rank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccessRecord) Reset() {
@@ -143,10 +145,19 @@ func (x *AccessRecord) GetAddressVersion() uint64 {
 	return 0
 }
 
+func (x *AccessRecord) GetAuthorityRank() uint64 {
+	if x != nil {
+		return x.AuthorityRank
+	}
+	return 0
+}
+
 // AccessRecords is a registry or a part of one.
 type AccessRecords struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*AccessRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*AccessRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// authority_rank is that of the node's CA. It is not stored.
+	AuthorityRank uint64 `protobuf:"varint,2,opt,name=authority_rank,json=authorityRank,proto3" json:"authority_rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +199,208 @@ func (x *AccessRecords) GetRecords() []*AccessRecord {
 	return nil
 }
 
+func (x *AccessRecords) GetAuthorityRank() uint64 {
+	if x != nil {
+		return x.AuthorityRank
+	}
+	return 0
+}
+
+// AuthorityRevision is a certificate.Revision.
+type AuthorityRevision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rank          uint64                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
+	TrustsFormer  bool                   `protobuf:"varint,2,opt,name=trusts_former,json=trustsFormer,proto3" json:"trusts_former,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuthorityRevision) Reset() {
+	*x = AuthorityRevision{}
+	mi := &file_internal_net_wire_access_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthorityRevision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthorityRevision) ProtoMessage() {}
+
+func (x *AuthorityRevision) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_access_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthorityRevision.ProtoReflect.Descriptor instead.
+func (*AuthorityRevision) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AuthorityRevision) GetRank() uint64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *AuthorityRevision) GetTrustsFormer() bool {
+	if x != nil {
+		return x.TrustsFormer
+	}
+	return false
+}
+
+// Authority is a certificate.Authority.
+type Authority struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Certificate []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// key is sent only to the node role.
+	Key               []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	FormerCertificate []byte `protobuf:"bytes,3,opt,name=former_certificate,json=formerCertificate,proto3" json:"former_certificate,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Authority) Reset() {
+	*x = Authority{}
+	mi := &file_internal_net_wire_access_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Authority) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Authority) ProtoMessage() {}
+
+func (x *Authority) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_access_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Authority.ProtoReflect.Descriptor instead.
+func (*Authority) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Authority) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *Authority) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Authority) GetFormerCertificate() []byte {
+	if x != nil {
+		return x.FormerCertificate
+	}
+	return nil
+}
+
+type ReplaceAuthorityRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplaceAuthorityRequest) Reset() {
+	*x = ReplaceAuthorityRequest{}
+	mi := &file_internal_net_wire_access_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaceAuthorityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaceAuthorityRequest) ProtoMessage() {}
+
+func (x *ReplaceAuthorityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_access_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaceAuthorityRequest.ProtoReflect.Descriptor instead.
+func (*ReplaceAuthorityRequest) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{4}
+}
+
+type RetireAuthorityRequest struct {
+	state                      protoimpl.MessageState `protogen:"open.v1"`
+	RevokesOutdatedCredentials bool                   `protobuf:"varint,1,opt,name=revokes_outdated_credentials,json=revokesOutdatedCredentials,proto3" json:"revokes_outdated_credentials,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
+}
+
+func (x *RetireAuthorityRequest) Reset() {
+	*x = RetireAuthorityRequest{}
+	mi := &file_internal_net_wire_access_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireAuthorityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireAuthorityRequest) ProtoMessage() {}
+
+func (x *RetireAuthorityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_net_wire_access_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireAuthorityRequest.ProtoReflect.Descriptor instead.
+func (*RetireAuthorityRequest) Descriptor() ([]byte, []int) {
+	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RetireAuthorityRequest) GetRevokesOutdatedCredentials() bool {
+	if x != nil {
+		return x.RevokesOutdatedCredentials
+	}
+	return false
+}
+
 // ExchangeAccessRequest adds records to the registry of a node.
 type ExchangeAccessRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -195,14 +408,17 @@ type ExchangeAccessRequest struct {
 	// digest is that of the sender's registry. If the node's then differs, it returns all its records.
 	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	// is_incomplete reports that the sender started without a registry, and may still lack any revocation.
-	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	IsIncomplete bool               `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	Revision     *AuthorityRevision `protobuf:"bytes,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// authority is set if the other node has reported an earlier revision.
+	Authority     *Authority `protobuf:"bytes,5,opt,name=authority,proto3" json:"authority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExchangeAccessRequest) Reset() {
 	*x = ExchangeAccessRequest{}
-	mi := &file_internal_net_wire_access_proto_msgTypes[2]
+	mi := &file_internal_net_wire_access_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +430,7 @@ func (x *ExchangeAccessRequest) String() string {
 func (*ExchangeAccessRequest) ProtoMessage() {}
 
 func (x *ExchangeAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_access_proto_msgTypes[2]
+	mi := &file_internal_net_wire_access_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +443,7 @@ func (x *ExchangeAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeAccessRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeAccessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{2}
+	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExchangeAccessRequest) GetRecords() []*AccessRecord {
@@ -251,19 +467,35 @@ func (x *ExchangeAccessRequest) GetIsIncomplete() bool {
 	return false
 }
 
+func (x *ExchangeAccessRequest) GetRevision() *AuthorityRevision {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
+func (x *ExchangeAccessRequest) GetAuthority() *Authority {
+	if x != nil {
+		return x.Authority
+	}
+	return nil
+}
+
 type ExchangeAccessResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*AccessRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	CredentialId  uint64                 `protobuf:"fixed64,3,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
 	IsIncomplete  bool                   `protobuf:"varint,4,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	Revision      *AuthorityRevision     `protobuf:"bytes,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	Authority     *Authority             `protobuf:"bytes,6,opt,name=authority,proto3" json:"authority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExchangeAccessResponse) Reset() {
 	*x = ExchangeAccessResponse{}
-	mi := &file_internal_net_wire_access_proto_msgTypes[3]
+	mi := &file_internal_net_wire_access_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +507,7 @@ func (x *ExchangeAccessResponse) String() string {
 func (*ExchangeAccessResponse) ProtoMessage() {}
 
 func (x *ExchangeAccessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_access_proto_msgTypes[3]
+	mi := &file_internal_net_wire_access_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +520,7 @@ func (x *ExchangeAccessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeAccessResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeAccessResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{3}
+	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExchangeAccessResponse) GetRecords() []*AccessRecord {
@@ -319,6 +551,20 @@ func (x *ExchangeAccessResponse) GetIsIncomplete() bool {
 	return false
 }
 
+func (x *ExchangeAccessResponse) GetRevision() *AuthorityRevision {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
+func (x *ExchangeAccessResponse) GetAuthority() *Authority {
+	if x != nil {
+		return x.Authority
+	}
+	return nil
+}
+
 // JoinToken is the content of a token.
 type JoinToken struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -327,13 +573,15 @@ type JoinToken struct {
 	AuthorityFingerprint []byte                 `protobuf:"bytes,3,opt,name=authority_fingerprint,json=authorityFingerprint,proto3" json:"authority_fingerprint,omitempty"`
 	Role                 string                 `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
 	Addresses            []string               `protobuf:"bytes,5,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// cluster_fingerprint is empty while it equals authority_fingerprint, the digest of the current CA.
+	ClusterFingerprint []byte `protobuf:"bytes,6,opt,name=cluster_fingerprint,json=clusterFingerprint,proto3" json:"cluster_fingerprint,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_internal_net_wire_access_proto_msgTypes[4]
+	mi := &file_internal_net_wire_access_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +593,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_access_proto_msgTypes[4]
+	mi := &file_internal_net_wire_access_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +606,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{4}
+	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JoinToken) GetId() uint64 {
@@ -396,6 +644,13 @@ func (x *JoinToken) GetAddresses() []string {
 	return nil
 }
 
+func (x *JoinToken) GetClusterFingerprint() []byte {
+	if x != nil {
+		return x.ClusterFingerprint
+	}
+	return nil
+}
+
 type JoinRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	TokenId     uint64                 `protobuf:"fixed64,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
@@ -413,7 +668,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_net_wire_access_proto_msgTypes[5]
+	mi := &file_internal_net_wire_access_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +680,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_access_proto_msgTypes[5]
+	mi := &file_internal_net_wire_access_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +693,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{5}
+	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JoinRequest) GetTokenId() uint64 {
@@ -493,7 +748,7 @@ type CheckAccessResponse struct {
 
 func (x *CheckAccessResponse) Reset() {
 	*x = CheckAccessResponse{}
-	mi := &file_internal_net_wire_access_proto_msgTypes[6]
+	mi := &file_internal_net_wire_access_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +760,7 @@ func (x *CheckAccessResponse) String() string {
 func (*CheckAccessResponse) ProtoMessage() {}
 
 func (x *CheckAccessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_access_proto_msgTypes[6]
+	mi := &file_internal_net_wire_access_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +773,7 @@ func (x *CheckAccessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckAccessResponse.ProtoReflect.Descriptor instead.
 func (*CheckAccessResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{6}
+	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckAccessResponse) GetLiveAddresses() []string {
@@ -538,7 +793,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_internal_net_wire_access_proto_msgTypes[7]
+	mi := &file_internal_net_wire_access_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +805,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_access_proto_msgTypes[7]
+	mi := &file_internal_net_wire_access_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +818,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{7}
+	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RenewRequest) GetPublicKey() []byte {
@@ -575,11 +830,9 @@ func (x *RenewRequest) GetPublicKey() []byte {
 
 // EnrollmentResponse answers a JoinRequest or a RenewRequest.
 type EnrollmentResponse struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Certificate          []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	AuthorityCertificate []byte                 `protobuf:"bytes,2,opt,name=authority_certificate,json=authorityCertificate,proto3" json:"authority_certificate,omitempty"`
-	// authority_key is sent only to a joining node.
-	AuthorityKey []byte `protobuf:"bytes,3,opt,name=authority_key,json=authorityKey,proto3" json:"authority_key,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Certificate []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Authority   *Authority             `protobuf:"bytes,2,opt,name=authority,proto3" json:"authority,omitempty"`
 	// addresses names some nodes.
 	Addresses     []string `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -588,7 +841,7 @@ type EnrollmentResponse struct {
 
 func (x *EnrollmentResponse) Reset() {
 	*x = EnrollmentResponse{}
-	mi := &file_internal_net_wire_access_proto_msgTypes[8]
+	mi := &file_internal_net_wire_access_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +853,7 @@ func (x *EnrollmentResponse) String() string {
 func (*EnrollmentResponse) ProtoMessage() {}
 
 func (x *EnrollmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_access_proto_msgTypes[8]
+	mi := &file_internal_net_wire_access_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +866,7 @@ func (x *EnrollmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollmentResponse.ProtoReflect.Descriptor instead.
 func (*EnrollmentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{8}
+	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EnrollmentResponse) GetCertificate() []byte {
@@ -623,16 +876,9 @@ func (x *EnrollmentResponse) GetCertificate() []byte {
 	return nil
 }
 
-func (x *EnrollmentResponse) GetAuthorityCertificate() []byte {
+func (x *EnrollmentResponse) GetAuthority() *Authority {
 	if x != nil {
-		return x.AuthorityCertificate
-	}
-	return nil
-}
-
-func (x *EnrollmentResponse) GetAuthorityKey() []byte {
-	if x != nil {
-		return x.AuthorityKey
+		return x.Authority
 	}
 	return nil
 }
@@ -654,7 +900,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_internal_net_wire_access_proto_msgTypes[9]
+	mi := &file_internal_net_wire_access_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +912,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_access_proto_msgTypes[9]
+	mi := &file_internal_net_wire_access_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +925,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{9}
+	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateTokenRequest) GetRole() string {
@@ -706,7 +952,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_internal_net_wire_access_proto_msgTypes[10]
+	mi := &file_internal_net_wire_access_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +964,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_access_proto_msgTypes[10]
+	mi := &file_internal_net_wire_access_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +977,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{10}
+	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevokeRequest) GetId() uint64 {
@@ -748,7 +994,7 @@ func (x *RevokeRequest) GetIsToken() bool {
 	return false
 }
 
-// AccessChangeResponse answers a CreateTokenRequest or a RevokeRequest.
+// AccessChangeResponse answers a request that changes a token, a credential or the CA.
 type AccessChangeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *AccessRecord          `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -761,7 +1007,7 @@ type AccessChangeResponse struct {
 
 func (x *AccessChangeResponse) Reset() {
 	*x = AccessChangeResponse{}
-	mi := &file_internal_net_wire_access_proto_msgTypes[11]
+	mi := &file_internal_net_wire_access_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +1019,7 @@ func (x *AccessChangeResponse) String() string {
 func (*AccessChangeResponse) ProtoMessage() {}
 
 func (x *AccessChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_access_proto_msgTypes[11]
+	mi := &file_internal_net_wire_access_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +1032,7 @@ func (x *AccessChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChangeResponse.ProtoReflect.Descriptor instead.
 func (*AccessChangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{11}
+	return file_internal_net_wire_access_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AccessChangeResponse) GetRecord() *AccessRecord {
@@ -814,7 +1060,7 @@ var File_internal_net_wire_access_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_access_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/net/wire/access.proto\x12\vnereid.wire\"\xb8\x02\n" +
+	"\x1einternal/net/wire/access.proto\x12\vnereid.wire\"\xdf\x02\n" +
 	"\fAccessRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12#\n" +
@@ -827,24 +1073,41 @@ const file_internal_net_wire_access_proto_rawDesc = "" +
 	"\x0frevocation_time\x18\b \x01(\x03R\x0erevocationTime\x12\x18\n" +
 	"\aaddress\x18\t \x01(\tR\aaddress\x12'\n" +
 	"\x0faddress_version\x18\n" +
-	" \x01(\x04R\x0eaddressVersion\"D\n" +
+	" \x01(\x04R\x0eaddressVersion\x12%\n" +
+	"\x0eauthority_rank\x18\v \x01(\x04R\rauthorityRank\"k\n" +
 	"\rAccessRecords\x123\n" +
-	"\arecords\x18\x01 \x03(\v2\x19.nereid.wire.AccessRecordR\arecords\"\x89\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x19.nereid.wire.AccessRecordR\arecords\x12%\n" +
+	"\x0eauthority_rank\x18\x02 \x01(\x04R\rauthorityRank\"L\n" +
+	"\x11AuthorityRevision\x12\x12\n" +
+	"\x04rank\x18\x01 \x01(\x04R\x04rank\x12#\n" +
+	"\rtrusts_former\x18\x02 \x01(\bR\ftrustsFormer\"n\n" +
+	"\tAuthority\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12-\n" +
+	"\x12former_certificate\x18\x03 \x01(\fR\x11formerCertificate\"\x19\n" +
+	"\x17ReplaceAuthorityRequest\"Z\n" +
+	"\x16RetireAuthorityRequest\x12@\n" +
+	"\x1crevokes_outdated_credentials\x18\x01 \x01(\bR\x1arevokesOutdatedCredentials\"\xfb\x01\n" +
 	"\x15ExchangeAccessRequest\x123\n" +
 	"\arecords\x18\x01 \x03(\v2\x19.nereid.wire.AccessRecordR\arecords\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12#\n" +
-	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"\xaf\x01\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\x12:\n" +
+	"\brevision\x18\x04 \x01(\v2\x1e.nereid.wire.AuthorityRevisionR\brevision\x124\n" +
+	"\tauthority\x18\x05 \x01(\v2\x16.nereid.wire.AuthorityR\tauthority\"\xa1\x02\n" +
 	"\x16ExchangeAccessResponse\x123\n" +
 	"\arecords\x18\x01 \x03(\v2\x19.nereid.wire.AccessRecordR\arecords\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12#\n" +
 	"\rcredential_id\x18\x03 \x01(\x06R\fcredentialId\x12#\n" +
-	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\"\x9a\x01\n" +
+	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\x12:\n" +
+	"\brevision\x18\x05 \x01(\v2\x1e.nereid.wire.AuthorityRevisionR\brevision\x124\n" +
+	"\tauthority\x18\x06 \x01(\v2\x16.nereid.wire.AuthorityR\tauthority\"\xcb\x01\n" +
 	"\tJoinToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x123\n" +
 	"\x15authority_fingerprint\x18\x03 \x01(\fR\x14authorityFingerprint\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12\x1c\n" +
-	"\taddresses\x18\x05 \x03(\tR\taddresses\"\xbb\x01\n" +
+	"\taddresses\x18\x05 \x03(\tR\taddresses\x12/\n" +
+	"\x13cluster_fingerprint\x18\x06 \x01(\fR\x12clusterFingerprint\"\xbb\x01\n" +
 	"\vJoinRequest\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\x06R\atokenId\x12!\n" +
 	"\ftoken_secret\x18\x02 \x01(\fR\vtokenSecret\x12\x12\n" +
@@ -857,11 +1120,10 @@ const file_internal_net_wire_access_proto_rawDesc = "" +
 	"\x0elive_addresses\x18\x01 \x03(\tR\rliveAddresses\"-\n" +
 	"\fRenewRequest\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x01 \x01(\fR\tpublicKey\"\xae\x01\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\"\x8a\x01\n" +
 	"\x12EnrollmentResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x123\n" +
-	"\x15authority_certificate\x18\x02 \x01(\fR\x14authorityCertificate\x12#\n" +
-	"\rauthority_key\x18\x03 \x01(\fR\fauthorityKey\x12\x1c\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x124\n" +
+	"\tauthority\x18\x02 \x01(\v2\x16.nereid.wire.AuthorityR\tauthority\x12\x1c\n" +
 	"\taddresses\x18\x04 \x03(\tR\taddresses\"[\n" +
 	"\x12CreateTokenRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x121\n" +
@@ -886,32 +1148,41 @@ func file_internal_net_wire_access_proto_rawDescGZIP() []byte {
 	return file_internal_net_wire_access_proto_rawDescData
 }
 
-var file_internal_net_wire_access_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_net_wire_access_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_net_wire_access_proto_goTypes = []any{
-	(*AccessRecord)(nil),           // 0: nereid.wire.AccessRecord
-	(*AccessRecords)(nil),          // 1: nereid.wire.AccessRecords
-	(*ExchangeAccessRequest)(nil),  // 2: nereid.wire.ExchangeAccessRequest
-	(*ExchangeAccessResponse)(nil), // 3: nereid.wire.ExchangeAccessResponse
-	(*JoinToken)(nil),              // 4: nereid.wire.JoinToken
-	(*JoinRequest)(nil),            // 5: nereid.wire.JoinRequest
-	(*CheckAccessResponse)(nil),    // 6: nereid.wire.CheckAccessResponse
-	(*RenewRequest)(nil),           // 7: nereid.wire.RenewRequest
-	(*EnrollmentResponse)(nil),     // 8: nereid.wire.EnrollmentResponse
-	(*CreateTokenRequest)(nil),     // 9: nereid.wire.CreateTokenRequest
-	(*RevokeRequest)(nil),          // 10: nereid.wire.RevokeRequest
-	(*AccessChangeResponse)(nil),   // 11: nereid.wire.AccessChangeResponse
+	(*AccessRecord)(nil),            // 0: nereid.wire.AccessRecord
+	(*AccessRecords)(nil),           // 1: nereid.wire.AccessRecords
+	(*AuthorityRevision)(nil),       // 2: nereid.wire.AuthorityRevision
+	(*Authority)(nil),               // 3: nereid.wire.Authority
+	(*ReplaceAuthorityRequest)(nil), // 4: nereid.wire.ReplaceAuthorityRequest
+	(*RetireAuthorityRequest)(nil),  // 5: nereid.wire.RetireAuthorityRequest
+	(*ExchangeAccessRequest)(nil),   // 6: nereid.wire.ExchangeAccessRequest
+	(*ExchangeAccessResponse)(nil),  // 7: nereid.wire.ExchangeAccessResponse
+	(*JoinToken)(nil),               // 8: nereid.wire.JoinToken
+	(*JoinRequest)(nil),             // 9: nereid.wire.JoinRequest
+	(*CheckAccessResponse)(nil),     // 10: nereid.wire.CheckAccessResponse
+	(*RenewRequest)(nil),            // 11: nereid.wire.RenewRequest
+	(*EnrollmentResponse)(nil),      // 12: nereid.wire.EnrollmentResponse
+	(*CreateTokenRequest)(nil),      // 13: nereid.wire.CreateTokenRequest
+	(*RevokeRequest)(nil),           // 14: nereid.wire.RevokeRequest
+	(*AccessChangeResponse)(nil),    // 15: nereid.wire.AccessChangeResponse
 }
 var file_internal_net_wire_access_proto_depIdxs = []int32{
-	0, // 0: nereid.wire.AccessRecords.records:type_name -> nereid.wire.AccessRecord
-	0, // 1: nereid.wire.ExchangeAccessRequest.records:type_name -> nereid.wire.AccessRecord
-	0, // 2: nereid.wire.ExchangeAccessResponse.records:type_name -> nereid.wire.AccessRecord
-	0, // 3: nereid.wire.AccessChangeResponse.record:type_name -> nereid.wire.AccessRecord
-	4, // 4: nereid.wire.AccessChangeResponse.token:type_name -> nereid.wire.JoinToken
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: nereid.wire.AccessRecords.records:type_name -> nereid.wire.AccessRecord
+	0,  // 1: nereid.wire.ExchangeAccessRequest.records:type_name -> nereid.wire.AccessRecord
+	2,  // 2: nereid.wire.ExchangeAccessRequest.revision:type_name -> nereid.wire.AuthorityRevision
+	3,  // 3: nereid.wire.ExchangeAccessRequest.authority:type_name -> nereid.wire.Authority
+	0,  // 4: nereid.wire.ExchangeAccessResponse.records:type_name -> nereid.wire.AccessRecord
+	2,  // 5: nereid.wire.ExchangeAccessResponse.revision:type_name -> nereid.wire.AuthorityRevision
+	3,  // 6: nereid.wire.ExchangeAccessResponse.authority:type_name -> nereid.wire.Authority
+	3,  // 7: nereid.wire.EnrollmentResponse.authority:type_name -> nereid.wire.Authority
+	0,  // 8: nereid.wire.AccessChangeResponse.record:type_name -> nereid.wire.AccessRecord
+	8,  // 9: nereid.wire.AccessChangeResponse.token:type_name -> nereid.wire.JoinToken
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_access_proto_init() }
@@ -925,7 +1196,7 @@ func file_internal_net_wire_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_access_proto_rawDesc), len(file_internal_net_wire_access_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,10 +27,14 @@ func newNodeListener(t *testing.T, listener net.Listener, credentialPath string)
 	return tls.NewListener(listener, credential.NewServerTLS())
 }
 
-func (d *deployment) loadCredential(machine string) *certificate.Credential {
-	credential, err := certificate.LoadCredential(d.getPath(machine, "credential.pem"))
-	require.NoError(d.t, err)
+func loadCredentialFile(t *testing.T, path string) *certificate.Credential {
+	credential, err := certificate.LoadCredential(path)
+	require.NoError(t, err)
 	return credential
+}
+
+func (d *deployment) loadCredential(machine string) *certificate.Credential {
+	return loadCredentialFile(d.t, d.getPath(machine, "credential.pem"))
 }
 
 func (d *deployment) getCredentialID(machine string) string {
@@ -45,11 +49,15 @@ func (d *deployment) newRPCClient(config *tls.Config) *rpc.Client {
 
 // shiftCredential gives machine the 90-day certificate that it would have received at offset from now.
 func (d *deployment) shiftCredential(machine string, offset time.Duration) {
-	identity := d.loadCredential(machine).GetIdentity()
+	shiftCredentialFile(d.t, d.loadCredential("node0").GetAuthority(), d.getPath(machine, "credential.pem"), offset)
+}
+
+func shiftCredentialFile(t *testing.T, authority certificate.Authority, path string, offset time.Duration) {
+	identity := loadCredentialFile(t, path).GetIdentity()
 	identity.IssueTime, identity.ExpiryTime = time.Now().Add(offset), time.Now().Add(offset+90*day)
-	shifted, err := d.loadCredential("node0").GetAuthority().IssueCredential(identity)
-	require.NoError(d.t, err)
-	require.NoError(d.t, shifted.Save(d.getPath(machine, "credential.pem")))
+	shifted, err := authority.IssueCredential(identity)
+	require.NoError(t, err)
+	require.NoError(t, shifted.Save(path))
 }
 
 func TestClientWithoutValidCertificateIsRefused(t *testing.T) {
@@ -206,14 +214,14 @@ func TestMachinesReturnAfterLongShutdown(t *testing.T) {
 	for _, machine := range []string{"recent", "ancient", "future"} {
 		d.joinMachine(machine, "worker")
 	}
-	d.shiftCredential("recent", -400*day)
-	d.shiftCredential("ancient", -500*day)
+	d.shiftCredential("recent", -89*day)
+	d.shiftCredential("ancient", -91*day)
 	d.shiftCredential("future", 10*day)
 	for index, node := range d.nodes {
 		node.stop(t)
 		d.shiftCredential(fmt.Sprint("node", index), -1000*day)
 	}
-	d.assertFailure("recent", "status", "its renewal failed")
+	d.assertFailure("ancient", "status", "its renewal failed")
 	for index := range d.nodes {
 		d.startNode(index)
 	}

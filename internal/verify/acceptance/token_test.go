@@ -161,7 +161,7 @@ func (d *deployment) startFutureNode() string {
 		publicKey, err := x509.ParsePKIXPublicKey(request.PublicKey)
 		assert.NoError(d.t, err)
 		signed, err := authority.SignCertificate(identity, publicKey)
-		return &wire.EnrollmentResponse{Certificate: signed.Raw, AuthorityCertificate: authority.Certificate.Raw}, nil, err
+		return &wire.EnrollmentResponse{Certificate: signed.Raw, Authority: &wire.Authority{Certificate: authority.Certificate.Raw}}, nil, err
 	})
 	server.Start()
 	return server.Address()
