@@ -6,10 +6,6 @@ Found by the developers' own review.
 
 The manual also calls a revocation permanent, but the restore of every data directory undid it. Each node now keeps a copy in its marker directory, at the cost of one more file write per revocation. At first it omitted node credentials, so that a node that was retired after the backup could take part in the restore. Such a node can instead join with a new token, which needs no majority. `TestRestoreOfTheDataDirectoryReadmitsNoCredential` and `TestNodeThatWasRevokedAfterTheBackupJoinsTheRestoreWithANewToken` show both.
 
-**Open.** The manual states these three as part of its trust model.
+An expired certificate no longer renews, except with the CA key (`TestExpiredCertificateDoesNotRenew`), and [that key can be replaced](../design/ca-replacement.md).
 
-| Limit | Why it stays |
-|---|---|
-| A cut-off node accepts what was revoked meanwhile | It cannot tell that from being the only survivor, which must authenticate the administrator. `TestIsolatedNodeRefusesARevokedCredential` is an expected failure. |
-| A certificate renews for a year after its expiry | A worker that was off would be [stranded](../design/access.md). `TestExpiredCertificateDoesNotRenew` is an expected failure. |
-| The CA key cannot be replaced | Every node issues certificates alone. `TestRevokedNodeCannotIssueACredential` is an expected failure. |
+**Limit.** A cut-off node accepts what was revoked meanwhile. It cannot tell that from being the only survivor, which must authenticate the administrator.
