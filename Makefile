@@ -36,10 +36,10 @@ generate: $(TOOLS)/buf $(TOOLS)/protoc-gen-go $(TOOLS)/protoc-gen-go-vtproto
 DURATION ?= 1h
 SEED ?= 1
 
-# CUT_LINKS=1 adds cuts of single links to the faults.
+# CUT_LINKS=1 adds cuts of single links to the faults. OVERLOAD=1 overloads unequal nodes tenfold instead.
 soak: build
-	$(if $(CUT_LINKS),unshare --net) go test -count=1 -timeout 0 -v -run TestSoak ./internal/verify/soak -soak.strict \
-		$(if $(CUT_LINKS),-soak.cut-links) -soak.binary "$(CURDIR)/bin/nereid" -soak.duration $(DURATION) -soak.seed $(SEED)
+	$(if $(CUT_LINKS)$(OVERLOAD),unshare --net) go test -count=1 -timeout 0 -v -run TestSoak ./internal/verify/soak -soak.strict \
+		$(if $(CUT_LINKS),-soak.cut-links) $(if $(OVERLOAD),-soak.overload) -soak.binary "$(CURDIR)/bin/nereid" -soak.duration $(DURATION) -soak.seed $(SEED)
 
 SEED_COUNT ?= 5000
 SIMULATE := go run ./internal/verify/simulation/simulate

@@ -65,6 +65,9 @@ func (c *client) recordWithLimit(name string, limit time.Duration, invoke func()
 		}
 		return call
 	}
+	if run.config.IsOverloaded {
+		limit = hangTimeout // Overload may delay a call, but must not fail it.
+	}
 	if err := run.timeline.checkAvailability(call, limit); err != nil {
 		run.addFinding(Availability, fmt.Errorf("%s: %s %w", c.round.directory, name, err))
 	}

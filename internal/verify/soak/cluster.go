@@ -3,6 +3,7 @@ package soak
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,11 +27,10 @@ const (
 // firstGroupID is arbitrary. No such group needs to exist.
 const firstGroupID = 50000
 
-// startFlags make ranges split at a small size, and move after a fault of a few seconds.
-var startFlags = []string{
-	"--debug", "--mount-flag=--metrics-address=127.0.0.1:0", "--node-flag=--metrics-address=127.0.0.1:0",
-	"--node-flag=--split-size=8MiB", "--node-flag=--repair-delay=5s", "--node-flag=--cache-size=32MiB",
-}
+var metricsFlags = []string{"--debug", "--mount-flag=--metrics-address=127.0.0.1:0", "--node-flag=--metrics-address=127.0.0.1:0"}
+
+// churnFlags make ranges split at a small size, and move after a fault of a few seconds.
+var churnFlags = []string{"--node-flag=--split-size=8MiB", "--node-flag=--repair-delay=5s", "--node-flag=--cache-size=32MiB"}
 
 // failureMarkers includes a corrupt engine: no fault damages one, and the node would hide it by rebuilding itself.
 var failureMarkers = []string{"stopping after a fatal error", "engine is corrupt"}
@@ -45,12 +45,12 @@ type cluster struct {
 	hasFirewall bool
 }
 
-func (c *cluster) startAndOpenMounts() error {
-	if err := c.Start(initialNodeCount, mountCount, startFlags...); err != nil {
+func (c *cluster) startAndOpenMounts(nodeCount int, flags []string) error {
+	if err := c.Start(nodeCount, mountCount, slices.Concat(metricsFlags, flags)...); err != nil {
 		return err
 	}
 	if c.hasFirewall {
-		if err := errors.Join(c.assignGroupIDs(kindNode, initialNodeCount), c.assignGroupIDs(kindMount, mountCount)); err != nil {
+		if err := errors.Join(c.assignGroupIDs(kindNode, nodeCount), c.assignGroupIDs(kindMount, mountCount)); err != nil {
 			return err
 		}
 	}

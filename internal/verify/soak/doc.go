@@ -75,6 +75,14 @@
 //	Memory is flat                             checkMemory, in runs of 10 minutes or more
 //	Deleted space is reclaimed                 checkSpace
 //
+// # Overload
+//
+// With -soak.overload (make soak OVERLOAD=1), eight nodes with default settings get
+// the unequal processor quotas and link rates of nodeLimits. The run doubles its
+// clients until the bytes of successful calls stop growing, and then runs ten times
+// the sustainable number: first without faults, and then while one node at a time
+// fails. No call may fail, and each half must reach 80% of the peak rate.
+//
 // # Across machines
 //
 // RunMixed, which `nereid bench mixed` calls, runs the same rounds on the mounts

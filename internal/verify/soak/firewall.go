@@ -29,8 +29,8 @@ type endpoint struct {
 // link is one direction between two members, on the connections that either has dialed.
 type link struct{ sender, receiver endpoint }
 
-// createFirewall starts the loopback interface of a new network namespace, and refuses any other namespace.
-func createFirewall() error {
+// startLoopback starts the loopback interface of a new network namespace, and refuses any other namespace.
+func startLoopback(settings ...string) error {
 	interfaces, err := net.Interfaces()
 	if err != nil {
 		return err
@@ -38,7 +38,13 @@ func createFirewall() error {
 	if index := slices.IndexFunc(interfaces, func(device net.Interface) bool { return device.Flags&net.FlagUp != 0 }); index >= 0 {
 		return fmt.Errorf("link faults need a new network namespace (unshare --net), but the interface %s is up", interfaces[index].Name)
 	}
-	if _, err := clusterdriver.CollectOutput(exec.Command("ip", "link", "set", "lo", "up")); err != nil {
+	_, err = clusterdriver.CollectOutput(exec.Command("ip", append([]string{"link", "set", "lo", "up"}, settings...)...))
+	return err
+}
+
+// createFirewall prepares a new network namespace for cutLinks.
+func createFirewall() error {
+	if err := startLoopback(); err != nil {
 		return err
 	}
 	// All members have one IP address, so each connection is marked with the group ID of the process that dials it.
@@ -46,7 +52,7 @@ func createFirewall() error {
 	for index := range maxNodeCount + mountCount {
 		commands = append(commands, fmt.Sprintf("add rule ip soak dials ct state new meta skgid %d ct mark set %[1]d", firstGroupID+index))
 	}
-	_, err = runNftables(strings.Join(commands, "\n"))
+	_, err := runNftables(strings.Join(commands, "\n"))
 	return err
 }
 

@@ -55,12 +55,22 @@ func (n *nemesis) injectFaults() error {
 	}
 }
 
+func (n *nemesis) bindVerb(verb string) func(...int) error {
+	return func(indexes ...int) error { return n.cluster.controlMembers(verb, indexes...) }
+}
+
+func (n *nemesis) healNetwork(...int) error { return n.cluster.RunControl("heal") }
+
+func (n *nemesis) listNodeDisruptions() []disruption {
+	return []disruption{
+		{"kill", n.bindVerb("kill-node"), n.bindVerb("start-node")},
+		{"pause", n.bindVerb("pause-node"), n.bindVerb("resume-node")},
+		{"isolate", n.bindVerb("isolate-node"), n.healNetwork},
+	}
+}
+
 // listFaults returns one cycle of faults.
 func (n *nemesis) listFaults() []func() error {
-	bind := func(verb string) func(...int) error {
-		return func(indexes ...int) error { return n.cluster.controlMembers(verb, indexes...) }
-	}
-	heal := func(...int) error { return n.cluster.RunControl("heal") }
 	signalMount := func(signal unix.Signal) func(...int) error {
 		return func(indexes ...int) error {
 			processID, err := n.cluster.GetProcessID("mount-" + strconv.Itoa(indexes[0]))
@@ -70,15 +80,11 @@ func (n *nemesis) listFaults() []func() error {
 			return unix.Kill(processID, signal)
 		}
 	}
-	nodeDisruptions := []disruption{
-		{"kill", bind("kill-node"), bind("start-node")},
-		{"pause", bind("pause-node"), bind("resume-node")},
-		{"isolate", bind("isolate-node"), heal},
-	}
+	nodeDisruptions := n.listNodeDisruptions()
 	mountDisruptions := []disruption{
-		{"kill", bind("kill-mount"), func(indexes ...int) error { return n.cluster.restartMount(indexes[0]) }},
+		{"kill", n.bindVerb("kill-mount"), func(indexes ...int) error { return n.cluster.restartMount(indexes[0]) }},
 		{"pause", signalMount(unix.SIGSTOP), signalMount(unix.SIGCONT)},
-		{"isolate", bind("isolate-mount"), heal},
+		{"isolate", n.bindVerb("isolate-mount"), n.healNetwork},
 	}
 
 	faults := []func() error{n.wipeNode, n.addNode, n.checkUnderLoad}

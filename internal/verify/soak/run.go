@@ -32,6 +32,9 @@ type Config struct {
 	// CutsLinks adds cuts of single links, which gives Seed another sequence of faults.
 	// The process must then be in a new network namespace, and needs the programs ip and nft.
 	CutsLinks bool
+	// IsOverloaded limits the nodes' processor time and links, and replaces the workloads and faults
+	// with those of applyOverload. It needs a new network namespace, the programs ip and tc, and the cgroup CPU controller.
+	IsOverloaded bool
 	// ChecksSpace waits for reclamation at the end, which takes a minute or two.
 	ChecksSpace bool
 	Logger      *slog.Logger
@@ -64,6 +67,9 @@ type run struct {
 //
 // Run sets the umask of the process to 0, and must run as root.
 func Run(ctx context.Context, config Config) (*Report, error) {
+	if config.CutsLinks && config.IsOverloaded {
+		return newReport(config.Directory), errors.New("a run cannot have both CutsLinks and IsOverloaded")
+	}
 	unix.Umask(0)
 	r := &run{
 		config:        config,
@@ -80,14 +86,22 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		}
 		r.cluster.hasFirewall = true
 	}
-	if err := r.cluster.startAndOpenMounts(); err != nil {
+	nodeCount, flags := initialNodeCount, churnFlags
+	if config.IsOverloaded {
+		// The default MTU of 64 KiB would leave a slow link's queue room for only six packets.
+		if err := startLoopback("mtu", "9000"); err != nil {
+			return r.report, err
+		}
+		nodeCount, flags = len(nodeLimits), nil
+	}
+	if err := r.cluster.startAndOpenMounts(nodeCount, flags); err != nil {
 		return r.report, errors.Join(err, r.cluster.Stop())
 	}
 
 	var group sync.WaitGroup
 	errFinished := errors.New("the run has finished")
 	group.Go(func() {
-		if err := r.runPhases(); err != nil {
+		if err := r.runPhases(nodeCount); err != nil {
 			r.abort(err)
 		}
 		r.abort(errFinished)
@@ -107,11 +121,11 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	for _, descriptor := range r.cluster.rootDescriptors {
 		err = errors.Join(err, unix.Close(descriptor))
 	}
-	return r.report, errors.Join(err, logErr, r.cluster.Stop())
+	return r.report, errors.Join(err, logErr, r.cluster.Stop(), removeControlGroups())
 }
 
-func (r *run) runPhases() error {
-	n := &nemesis{run: r, random: rand.New(rand.NewPCG(r.config.Seed, 0)), nodeCount: initialNodeCount, voters: map[string][]string{}}
+func (r *run) runPhases(nodeCount int) error {
+	n := &nemesis{run: r, random: rand.New(rand.NewPCG(r.config.Seed, 0)), nodeCount: nodeCount, voters: map[string][]string{}}
 	if r.cluster.hasFirewall { // Every member has just been restarted.
 		if err := n.waitUntilHealthy(); err != nil {
 			return err
@@ -121,20 +135,28 @@ func (r *run) runPhases() error {
 	initialBytes := r.cluster.measureDiskBytes()
 	r.startTime = time.Now()
 	var endLoad, endRetention context.CancelFunc
-	r.load, endLoad = context.WithTimeout(r.lifetime, r.config.Duration)
+	r.load, endLoad = context.WithCancel(r.lifetime)
 	defer endLoad()
 	r.retention, endRetention = context.WithCancel(r.lifetime)
 	defer endRetention()
 
 	var active, unfinished sync.WaitGroup
-	for _, schedule := range workloads {
-		active.Go(func() { r.startRounds("", schedule, &active, &unfinished) })
-	}
 	active.Go(r.monitorResources)
 	active.Go(r.countEvents)
-	if err := n.injectFaults(); err != nil {
+	var err error
+	if r.config.IsOverloaded {
+		err = n.applyOverload(&active, &unfinished)
+	} else {
+		defer time.AfterFunc(r.config.Duration, endLoad).Stop()
+		for _, schedule := range workloads {
+			active.Go(func() { r.startRounds("", schedule, &active, &unfinished) })
+		}
+		err = n.injectFaults()
+	}
+	if err != nil {
 		r.abort(err)
 	}
+	endLoad()
 	active.Wait()
 
 	// What is still retained is verified after a crash of every node.
