@@ -78,7 +78,8 @@ func (m Member) prepareFiles() error {
 	for _, directory := range []string{
 		m.getDirectory(), filepath.Dir(m.getPIDPath()), filepath.Dir(m.getLogPath()), filepath.Dir(m.getControlPath()),
 	} {
-		if err := os.MkdirAll(directory, 0o755); err != nil {
+		// A mount point with a stale mount gives EEXIST.
+		if err := os.MkdirAll(directory, 0o755); err != nil && !errors.Is(err, os.ErrExist) {
 			return err
 		}
 	}

@@ -146,7 +146,7 @@ func (c *Cluster) startMembers(ctx context.Context, members []Member, waitsForCl
 		}
 	}
 	nodes, mounts := deadMembers[KindNode], deadMembers[KindMount]
-	if err := stopMembers(slices.Concat(nodes, mounts)); err != nil {
+	if err := endProcesses(slices.Concat(nodes, mounts)); err != nil {
 		return err
 	}
 
@@ -159,7 +159,7 @@ func (c *Cluster) startMembers(ctx context.Context, members []Member, waitsForCl
 		if cause := context.Cause(ctx); cause != nil && !errors.Is(cause, context.DeadlineExceeded) {
 			err = cause // the exit of a member explains every later error
 		}
-		err = errors.Join(err, stopMembers(mounts), stopMembers(nodes))
+		err = errors.Join(err, endProcesses(mounts), endProcesses(nodes))
 	}()
 	if err := c.launchNodes(ctx, nodes, abort); err != nil {
 		return err

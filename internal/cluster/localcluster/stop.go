@@ -34,7 +34,12 @@ func stopMembers(members []Member) error {
 }
 
 // stop ends the member's process, if any, and removes what that process left behind.
-func (m Member) stop() error {
+func (m Member) stop() error { return errors.Join(m.endProcess(), m.unmount()) }
+
+// endProcesses leaves the stale mount of each dead member, which covers the local directory until a new mount replaces it.
+func endProcesses(members []Member) error { return forEachMember(members, Member.endProcess) }
+
+func (m Member) endProcess() error {
 	return m.runWithProcess(func(p *process) error {
 		if err := p.sendSignals(unix.SIGTERM, unix.SIGCONT); err != nil {
 			return err
@@ -42,7 +47,7 @@ func (m Member) stop() error {
 		if err := m.kill(p, shutdownTimeout); err != nil {
 			return err
 		}
-		return errors.Join(m.unmount(), removeIfPresent(m.getPIDPath()), removeIfPresent(m.getDebugPath()))
+		return errors.Join(removeIfPresent(m.getPIDPath()), removeIfPresent(m.getDebugPath()))
 	})
 }
 
@@ -51,12 +56,7 @@ func (m Member) kill(p *process, delay time.Duration) error {
 	if p.waitForExit(delay) {
 		return nil
 	}
-	if err := p.sendSignals(unix.SIGKILL); err != nil || p.waitForExit(shutdownTimeout) {
-		return err
-	}
-	// A mount process with a thread that waits for its own mount cannot exit
-	// until the FUSE connection is aborted.
-	if err := m.unmount(); err != nil || p.waitForExit(killTimeout) {
+	if err := p.sendSignals(unix.SIGKILL); err != nil || p.waitForExit(killTimeout) {
 		return err
 	}
 	return fmt.Errorf("%s (process %d) has not exited %v after SIGKILL", m, p.pid, killTimeout)
