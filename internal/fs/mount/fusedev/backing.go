@@ -2,7 +2,6 @@ package fusedev
 
 import (
 	"fmt"
-	"sync"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -41,39 +40,23 @@ func (c *Connection) UnregisterBackingFile(backingID int32) error {
 
 // resolvePath returns an O_PATH descriptor of path that every ordinary thread can use. Only an isolated thread waits for a request.
 func (c *Connection) resolvePath(path string) (int, error) {
-	var link string
-	resolved, reopened := make(chan error), make(chan struct{})
+	links, failures, reopened := make(chan string), make(chan error, 1), make(chan struct{})
 	defer close(reopened)
-	getResolverQueue() <- func(err error) {
-		descriptor := -1
-		if err == nil {
-			descriptor, err = c.OpenPath(path, unix.O_PATH)
-		}
-		link = fmt.Sprintf("/proc/self/task/%d/fd/%d", unix.Gettid(), descriptor)
-		if resolved <- err; err == nil {
+	go func() {
+		failures <- RunPooled(func() error {
+			descriptor, err := c.OpenPath(path, unix.O_PATH)
+			if err != nil {
+				return err
+			}
+			links <- fmt.Sprintf("/proc/self/task/%d/fd/%d", unix.Gettid(), descriptor)
 			<-reopened
-			_ = unix.Close(descriptor)
-		}
-	}
-	if err := <-resolved; err != nil {
+			return unix.Close(descriptor)
+		})
+	}()
+	select {
+	case link := <-links:
+		return unix.Open(link, unix.O_PATH|unix.O_CLOEXEC, 0)
+	case err := <-failures:
 		return -1, err
 	}
-	return unix.Open(link, unix.O_PATH|unix.O_CLOEXEC, 0)
 }
-
-// getResolverQueue feeds permanent isolated threads, because RunIsolated costs a thread and a copy
-// of the descriptor table. A function gets the error that has prevented the isolation, if any.
-var getResolverQueue = sync.OnceValue(func() chan<- func(error) {
-	const threadCount = 4
-	queue := make(chan func(error))
-	serveQueue := func(err error) error {
-		for function := range queue {
-			function(err)
-		}
-		return nil
-	}
-	for range threadCount {
-		go func() { _ = serveQueue(RunIsolated(func() error { return serveQueue(dropInheritedFiles()) })) }()
-	}
-	return queue
-})

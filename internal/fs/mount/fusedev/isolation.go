@@ -2,10 +2,13 @@ package fusedev
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,6 +20,7 @@ var openDevices = struct {
 }{descriptors: map[int]struct{}{}}
 
 func openDevice() (int, error) {
+	listPollerDescriptors()
 	openDevices.Lock()
 	defer openDevices.Unlock()
 	descriptor, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
@@ -53,6 +57,7 @@ func RunIsolated(function func() error) error {
 			return
 		}
 		result <- function()
+		dropInheritedFiles()
 	}()
 	return <-result
 }
@@ -70,17 +75,40 @@ func dropDevices() error {
 	return nil
 }
 
-// dropInheritedFiles keeps a permanent isolated thread from holding the files and sockets of the process open.
-// The Go scheduler uses the descriptors of its poller on any thread, so those stay.
-func dropInheritedFiles() error {
-	const directory = "/proc/thread-self/fd/"
-	entries, err := os.ReadDir(directory)
+// droppingThreads is the set of the IDs of the threads in dropInheritedFiles.
+var droppingThreads sync.Map
+
+// IsDroppingFiles reports whether a FLUSH of threadID only closes an isolated thread's copy of a descriptor, and so needs no work.
+func IsDroppingFiles(threadID uint32) bool {
+	_, isDropping := droppingThreads.Load(threadID)
+	return isDropping
+}
+
+// dropInheritedFiles closes the descriptors of an isolated thread, except the standard ones and those of the poller.
+func dropInheritedFiles() {
+	threadID := uint32(unix.Gettid())
+	droppingThreads.Store(threadID, nil)
+	defer droppingThreads.Delete(threadID)
+	first := uint(unix.Stderr + 1)
+	for _, kept := range listPollerDescriptors() {
+		_ = unix.CloseRange(first, kept-1, 0) // Only an empty range fails.
+		first = kept + 1
+	}
+	_ = unix.CloseRange(first, math.MaxUint32, 0)
+}
+
+// listPollerDescriptors returns, in order, descriptors that include those of the Go scheduler, which uses them on any thread.
+// openDevice makes the first call, before a mount has descriptors of the same types.
+var listPollerDescriptors = sync.OnceValue(func() (descriptors []uint) {
+	time.Sleep(time.Nanosecond) // The first timer creates the poller.
+	const directory = "/proc/self/fd/"
+	entries, _ := os.ReadDir(directory) // No mount starts without /proc.
 	for _, entry := range entries {
-		target, _ := os.Readlink(directory + entry.Name())
-		isOfPoller := target == "anon_inode:[eventpoll]" || target == "anon_inode:[eventfd]"
-		if descriptor, _ := strconv.Atoi(entry.Name()); descriptor > unix.Stderr && !isOfPoller {
-			_ = unix.Close(descriptor)
+		if target, _ := os.Readlink(directory + entry.Name()); target == "anon_inode:[eventpoll]" || target == "anon_inode:[eventfd]" {
+			descriptor, _ := strconv.Atoi(entry.Name())
+			descriptors = append(descriptors, uint(descriptor))
 		}
 	}
-	return err
-}
+	slices.Sort(descriptors)
+	return descriptors
+})
