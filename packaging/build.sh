@@ -30,7 +30,7 @@ Version: $version
 Architecture: $(dpkg --print-architecture)
 Maintainer: The Nereid developers <nereid@example.invalid>
 Installed-Size: $(du -sk "$root" | cut -f 1)
-Suggests: fuse3, logrotate
+Suggests: logrotate
 Section: admin
 Priority: optional
 Description: distributed filesystem in which every call is a transaction

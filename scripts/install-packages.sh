@@ -15,13 +15,8 @@ command -v ip >/dev/null || packages="$packages iproute2"
 command -v qemu-system-x86_64 >/dev/null || packages="$packages qemu-system-x86"
 [ -x /sbin/depmod ] || packages="$packages kmod"
 dpkg --status busybox-static >/dev/null 2>&1 || packages="$packages busybox-static"
-# Root mounts without fusermount3.
-if [ "$(id -u)" -eq 0 ]; then
-	sudo=
-else
-	sudo=sudo
-	command -v fusermount3 >/dev/null || packages="$packages fuse3"
-fi
+sudo=sudo
+[ "$(id -u)" -ne 0 ] || sudo=
 [ -z "$packages" ] && command -v promtool >/dev/null && exit 0
 
 $sudo apt-get update -qq

@@ -28,7 +28,6 @@ var bugIDs = map[string]string{
 	"k1_append_flags_unreadable":             "K1",
 	"stopped_mount_stale_mapping":            "K15",
 	"sidecar_vectored_append_torn":           "T5",
-	"mmap_hangs_without_fusectl":             "T94",
 	"overlapping_read_needs_temporary_space": "T175",
 	"isolation_aborts_transaction":           "T218",
 }

@@ -1,6 +1,7 @@
 package fusedev
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -36,11 +37,25 @@ func CheckPrivileges() error {
 		return fmt.Errorf("this process lacks %s: run the mount as root, or with the capabilities %s",
 			strings.Join(missingNames, ", "), strings.Join(requiredNames, ", "))
 	}
+	if err := checkUserNamespace(); err != nil {
+		return err
+	}
 	descriptor, err := openDevice()
 	if err == nil {
 		closeDevice(descriptor)
 	}
 	return err
+}
+
+// checkUserNamespace fails where the capabilities would permit a mount, but no file handle, backing file or fanotify group.
+func checkUserNamespace() error {
+	const initialNamespaceInode = 0xeffffffd // PROC_USER_INIT_INO
+	var status unix.Stat_t
+	// A kernel without user namespaces lacks the file.
+	if unix.Stat("/proc/self/ns/user", &status) == nil && status.Ino != initialNamespaceInode {
+		return errors.New("this process has its capabilities only in a user namespace, as in a rootless container: run the mount as root on the host, and bind it into the container")
+	}
+	return nil
 }
 
 // RaiseSysctl raises the integer sysctl name, such as "fs.fuse.max_pages_limit", to minimum, and logs that. It never lowers one.
