@@ -67,9 +67,14 @@ func (b *ballastFS) releaseBallast() bool {
 	return err == nil
 }
 
+// IsFullDiskError reports whether err says that the filesystem or the node's quota on it is exhausted.
+func IsFullDiskError(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 func (b *ballastFS) retryWithoutSpace(operation func() error) error {
 	err := operation()
-	for waitTime := time.Duration(0); errors.Is(err, syscall.ENOSPC) && waitTime < spaceTimeout; err = operation() {
+	for waitTime := time.Duration(0); IsFullDiskError(err) && waitTime < spaceTimeout; err = operation() {
 		if b.releaseBallast() {
 			continue
 		}

@@ -14,7 +14,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+var fullDiskErrnos = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT}
+
 func TestFlushUsesTheSpaceOfTheBallast(t *testing.T) {
+	for _, errno := range fullDiskErrnos {
+		t.Run(errno.Error(), func(t *testing.T) { testFlushOnFullDisk(t, errno) })
+	}
+}
+
+func testFlushOnFullDisk(t *testing.T, errno syscall.Errno) {
 	const maxFailureCount = 10
 	disk := vfs.NewMem()
 	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30})
@@ -22,7 +30,7 @@ func TestFlushUsesTheSpaceOfTheBallast(t *testing.T) {
 	engine := openEngine(t, newTestConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, tableSuffix) {
 			if _, err := disk.Stat(disk.PathJoin(testDirectory, ballastFileName)); err == nil && failureCount.Add(1) < maxFailureCount {
-				return syscall.ENOSPC
+				return errno
 			}
 		}
 		return nil
@@ -33,6 +41,12 @@ func TestFlushUsesTheSpaceOfTheBallast(t *testing.T) {
 }
 
 func TestUpgradeUsesTheSpaceOfTheBallast(t *testing.T) {
+	for _, errno := range fullDiskErrnos {
+		t.Run(errno.Error(), func(t *testing.T) { testUpgradeOnFullDisk(t, errno) })
+	}
+}
+
+func testUpgradeOnFullDisk(t *testing.T, errno syscall.Errno) {
 	disk := vfs.NewMem()
 	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30})
 	require.NoError(t, openEngine(t, newTestConfig(disk)).Close())
@@ -41,7 +55,7 @@ func TestUpgradeUsesTheSpaceOfTheBallast(t *testing.T) {
 	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30})
 	require.NoError(t, openEngine(t, newTestConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if _, err := disk.Stat(disk.PathJoin(testDirectory, ballastFileName)); err == nil && operation.Kind == errorfs.OpCreate {
-			return syscall.ENOSPC
+			return errno
 		}
 		return nil
 	})))).Close())

@@ -2,11 +2,9 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -62,7 +60,7 @@ func (e *Engine) CompactDeletions(ctx context.Context) error {
 	for index := 1; index < len(boundaries) && ctx.Err() == nil; index++ {
 		// An automatic compaction that keeps failing starves this one until ctx ends. Close waits for one that has started.
 		if err := e.Compact(ctx, Span{Start: boundaries[index-1], End: boundaries[index]}); err != nil && ctx.Err() == nil {
-			if errors.Is(err, syscall.ENOSPC) {
+			if IsFullDiskError(err) {
 				e.ballast.releaseBallast() // The next call needs space in order to free any.
 			}
 			return err

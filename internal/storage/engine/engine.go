@@ -8,7 +8,6 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -68,7 +67,7 @@ type Engine struct {
 	ballast *ballastFS
 	lock    *pebble.Lock
 	stalls  stallMeter
-	// flushLacksSpace is true if the last flush failed with ENOSPC.
+	// flushLacksSpace is true if the last flush failed for lack of space.
 	flushLacksSpace atomic.Bool
 	// compactionRefusalTime is that of the last refusal by admitCompactionOutput, or nil.
 	compactionRefusalTime atomic.Pointer[time.Time]
@@ -262,7 +261,7 @@ func (e *Engine) buildOptions(memTableBytes int64) *pebble.Options {
 				}
 			},
 			FlushEnd: func(info pebble.FlushInfo) {
-				e.flushLacksSpace.Store(errors.Is(info.Err, syscall.ENOSPC))
+				e.flushLacksSpace.Store(IsFullDiskError(info.Err))
 				e.admission.observeFlush(info)
 				e.backlogSignal.notify()
 				e.checkpointSignal.notify()

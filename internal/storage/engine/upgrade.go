@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -28,7 +27,7 @@ func (e *Engine) removeSingleDeletions() error {
 	if err == nil {
 		err = ReplaceFile(e.config.FS, e.config.FS.PathJoin(e.config.Directory, upgradedFileName), nil)
 	}
-	if errors.Is(err, syscall.ENOSPC) {
+	if IsFullDiskError(err) {
 		return nil // A full disk must start, so that files can be deleted. The next start tries again.
 	}
 	return err

@@ -10,7 +10,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -174,7 +173,7 @@ func (a *allocator) activateSegment(length int64, allowsReuse bool) error {
 	}
 	if err == nil && a.canPreallocate() && list.getMaxLength() >= length {
 		err = a.files.useFile(selected.id, func(file *segmentFile) error { return file.preallocate(list) })
-		if errors.Is(err, syscall.ENOSPC) {
+		if engine.IsFullDiskError(err) {
 			err = nil // The payload itself may still fit.
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
@@ -157,7 +156,7 @@ func (s *Store) repairPayload(location *wire.PayloadLocation, data *buffer.Buffe
 }
 
 func classifyWriteError(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if engine.IsFullDiskError(err) {
 		return fmt.Errorf("%w: %w", ErrNoSpace, err)
 	}
 	return err
