@@ -18,6 +18,21 @@ groups:
         annotations:
           summary: "Node {{ $labels.instance }} is down or belongs to no cluster."
           action: Check its process, its log and its network.
+      - alert: NereidNodeStartBlocked
+        # A node exports its own series only once its store is open.
+        expr: up{job="nereid-node"} == 1 unless on (job, instance) nereid_node_is_member
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} has not finished its start."
+          action: Read its log, which names what it waits for or verifies.
+      - alert: NereidMountDown
+        expr: up{job="nereid-mount"} unless on (job, instance) nereid_mount_read_bytes_total
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The mount {{ $labels.instance }} is down or has not finished its start."
+          action: Check its process and its log, and mount again.
       - alert: NereidRangesUnderReplicated
         expr: sum(nereid_ranges_under_replicated) > 0
         for: 15m
@@ -92,7 +107,10 @@ groups:
           summary: "The engine of {{ $labels.instance }} accepts no write for {{ $value | humanizePercentage }} of the time."
           action: Check its disk, raise --cache-size, or add nodes.
       - alert: NereidChecksumFailures
-        expr: increase(nereid_payload_checksum_failures_total[1h]) > 0
+        # The failures that a start finds are in the first sample, so they show as no increase.
+        expr: >
+          increase(nereid_payload_checksum_failures_total[1h]) > 0
+          or (nereid_payload_checksum_failures_total > 0 unless nereid_payload_checksum_failures_total offset 1h)
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.instance }} has read corrupt bytes from its disk."

@@ -5,6 +5,7 @@ tests:
     input_series:
       - {series: 'nereid_replicas_unavailable{job="nereid-node"}', values: 0x60 3x60}
       - {series: 'up{job="nereid-node"}', values: 1x60 0x60}
+      - {series: 'nereid_node_is_member{job="nereid-node"}', values: 1x60}
       - {series: 'nereid_ranges_under_replicated{job="nereid-node"}', values: 0x60 3x60}
       - {series: 'nereid_elections_won_total{job="nereid-node"}', values: 40x60 40+20x60}
       - {series: 'nereid_ranges_led{job="nereid-node"}', values: 40x121}
@@ -41,3 +42,24 @@ tests:
       - expr: count by (instance) (ALERTS{alertstate="firing", alertname=~".*Full"})
         eval_time: 15m
         exp_samples: [{labels: '{instance="second"}', value: 2}]
+  # One node and one mount never finish their start, one mount is dead, and one node has found corrupt bytes during its start.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="nereid-node", instance="blocked node"}', values: 1x120}
+      - {series: 'up{job="nereid-mount", instance="blocked mount"}', values: 1x120}
+      - {series: 'up{job="nereid-mount", instance="dead mount"}', values: 0x120}
+      - {series: 'up{job="nereid-mount", instance="healthy mount"}', values: 1x120}
+      - {series: 'nereid_mount_read_bytes_total{job="nereid-mount", instance="healthy mount"}', values: 0x120}
+      - {series: 'up{job="nereid-node", instance="damaged node"}', values: 1x120}
+      - {series: 'nereid_node_is_member{job="nereid-node", instance="damaged node"}', values: _x2 1x118}
+      - {series: 'nereid_replicas_unavailable{job="nereid-node", instance="damaged node"}', values: _x2 0x118}
+      - {series: 'nereid_payload_checksum_failures_total{job="nereid-node", instance="damaged node"}', values: _x2 7x118}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="NereidNodeStartBlocked", instance="blocked node"}', value: 1}
+          - {labels: '{alertname="NereidMountDown", instance="blocked mount"}', value: 1}
+          - {labels: '{alertname="NereidMountDown", instance="dead mount"}', value: 1}
+          - {labels: '{alertname="NereidChecksumFailures", instance="damaged node"}', value: 1}
+      - {expr: 'ALERTS{instance="damaged node"}', eval_time: 100m, exp_samples: []}
