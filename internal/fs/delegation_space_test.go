@@ -14,12 +14,17 @@ import (
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
 const testDiskBytes, testReserveBytes = 16 << 30, 1 << 30
+
+// minBufferBytes is the lowest buffer limit of a delegation.
+const minBufferBytes = wire.MaxHolderBytes / 8
 
 // meteredFS reports freeBytes, whatever it stores.
 type meteredFS struct {
@@ -71,7 +76,85 @@ func TestDelegationsOfAllClientsFitOutsideTheReserve(t *testing.T) {
 		require.NotZero(t, delegationCount)
 		space, err := cluster.kv.GetSpace(t.Context())
 		require.NoError(t, err)
-		assert.LessOrEqual(t, space.Files.AvailableBytes+2*delegationCount*wire.MaxHolderBytes, uint64(availableBytes), "%d delegations", delegationCount)
+		assert.LessOrEqual(t, space.Files.AvailableBytes+2*delegationCount*minBufferBytes, uint64(availableBytes), "%d delegations", delegationCount)
+	})
+}
+
+// G8
+func TestManyClientsGetDelegationsOnSmallDisks(t *testing.T) {
+	const clientCount, streamsPerClient = 28, 5
+	runWithFreeBytes(t, 8<<30, func(t *testing.T, cluster *testCluster, _ func(uint64, ...int)) {
+		clients := cluster.openClients(clientCount)
+		runConcurrently(clientCount*streamsPerClient, func(index int) {
+			client := clients[index%clientCount]
+			stream := &testStream{client: client, file: client.openFile(fmt.Sprint("/file", index))}
+			// This includes a checkpoint, at which the leader tests the space again.
+			for range 30 {
+				stream.extend(1000)
+				time.Sleep(300 * time.Millisecond)
+			}
+		})
+		for _, client := range clients {
+			counts := client.GetDelegationCounts()
+			require.EqualValues(t, streamsPerClient, counts.Grants)
+			require.EqualValues(t, streamsPerClient, counts.Checkpoints)
+			require.Zero(t, counts.Returns+counts.Revocations)
+		}
+	})
+}
+
+// measureBufferLimit returns the bytes that stream gets acknowledged while no checkpoint reaches its leader.
+func measureBufferLimit(cluster *testCluster, stream *testStream) (acknowledgedBytes int) {
+	const delay, length = 3 * time.Second, 128 << 10
+	cluster.delayCalls(stream.client, delay, kvclient.MethodExecute)
+	defer time.AfterFunc(delay/2, func() { cluster.Network.SetMessageFaults(memnet.MessageFaults{}) }).Stop()
+	for startTime := time.Now(); ; acknowledgedBytes += length {
+		if stream.extend(length); time.Since(startTime) >= delay {
+			return acknowledgedBytes
+		}
+	}
+}
+
+func TestBufferLimitFollowsTheWithheldSpace(t *testing.T) {
+	runWithFreeBytes(t, testReserveBytes+60<<20, func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64, ...int)) {
+		writer := cluster.openClient()
+		stream := writer.startStream("/file")
+		assert.LessOrEqual(t, measureBufferLimit(cluster, stream), minBufferBytes)
+
+		setFreeBytes(testDiskBytes)
+		for range 20 {
+			stream.extend(128 << 10)
+			time.Sleep(200 * time.Millisecond)
+		}
+		acknowledgedBytes := measureBufferLimit(cluster, stream)
+		assert.Greater(t, acknowledgedBytes, wire.MaxHolderBytes/2)
+		assert.LessOrEqual(t, acknowledgedBytes, wire.MaxHolderBytes)
+		assert.EqualValues(t, 1, writer.GetDelegationCounts().Grants)
+		stream.requireContent(cluster.openClient(), "/file")
+	})
+}
+
+func TestRefusedGrantsAreCountedByReason(t *testing.T) {
+	runWithFreeBytes(t, testDiskBytes, func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64, ...int)) {
+		writer := cluster.openClient()
+		requireRefusal := func(stream *testStream, refusal wire.GrantRefusal) {
+			expected := writer.GetDelegationCounts().Refusals
+			expected[refusal]++
+			for range 20 {
+				stream.extend(1000)
+			}
+			require.Equal(t, expected, writer.GetDelegationCounts().Refusals)
+		}
+		contended := writer.startStream("/contended")
+		contended.requireContent(cluster.openClient(), "/contended")
+		requireRefusal(contended, wire.GrantRefusal_REFUSED_FOR_CONTENTION)
+
+		file, _, err := writer.OpenPath(t.Context(), superuser, "/setuid", syscall.O_RDWR|syscall.O_CREAT, 0o4777)
+		require.NoError(t, err)
+		requireRefusal(&testStream{client: writer, file: file}, wire.GrantRefusal_REFUSED_AT_APPLY)
+
+		setFreeBytes(testReserveBytes + 15<<20)
+		requireRefusal(&testStream{client: writer, file: writer.openFile("/last")}, wire.GrantRefusal_REFUSED_FOR_SPACE)
 	})
 }
 

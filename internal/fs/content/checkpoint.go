@@ -3,6 +3,7 @@ package content
 import (
 	"context"
 	"errors"
+	"math"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/fs/schema"
@@ -31,14 +32,29 @@ type ExtentCommit struct {
 	Sources *SourceAllocator
 	// FirstOperation precedes the writes, and has the only conditions.
 	FirstOperation *wire.Operation
+	// Grant, if not nil, asks for a delegation. The commit then gives the header a new timestamp, also without Extents.
+	Grant *wire.Operation
 }
 
 // CommitExtents applies commit atomically, and returns a Result without Values. It joins
 // contiguous extents, and stages the runs that are too long for an inline write.
 func (s *Store) CommitExtents(ctx context.Context, commit ExtentCommit) (*Result, error) {
+	if commit.Sources == nil {
+		return s.commitRuns(ctx, commit, math.MaxInt64)
+	}
+	result, err := s.commitRuns(ctx, commit, maxInlineLength+1)
+	// The retry of a request that has met the limit gets only its abort.
+	if errors.Is(err, kvclient.ErrInlineLimit) || errors.Is(err, kvclient.ErrAborted) {
+		return s.commitRuns(ctx, commit, minStagedLength)
+	}
+	return result, err
+}
+
+// commitRuns stages the runs of at least stagedLength.
+func (s *Store) commitRuns(ctx context.Context, commit ExtentCommit, stagedLength int64) (*Result, error) {
 	inode := commit.Inode
 	transaction := &wire.Transaction{AnchorGroup: inode, Operations: []*wire.Operation{commit.FirstOperation}}
-	inlineSpans, stagedSpans, err := planRuns(commit.Extents, commit.Sources != nil)
+	inlineSpans, stagedSpans, err := planRuns(commit.Extents, stagedLength)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +80,8 @@ func (s *Store) CommitExtents(ctx context.Context, commit ExtentCommit) (*Result
 		if err := s.ReadExtents(ctx, inode, commit.Extents, extent.Data, span.Offset); err != nil {
 			return nil, err
 		}
-		transaction.Operations = append(transaction.Operations, buildWriteExtent(inode, &wire.WriteExtent{Extent: extent}))
+		write := &wire.WriteExtent{Extent: extent, CanBeStaged: commit.Sources != nil && extent.Length >= minStagedLength}
+		transaction.Operations = append(transaction.Operations, buildWriteExtent(inode, write))
 	}
 	if len(inlineSpans) > 0 {
 		transaction.Operations = append(transaction.Operations, buildCompactionMarks(inode)...)
@@ -74,12 +91,17 @@ func (s *Store) CommitExtents(ctx context.Context, commit ExtentCommit) (*Result
 		transaction.Operations = append(transaction.Operations, kvclient.Update(inode, schema.StatKey(),
 			kvclient.SetFieldToTimeOf(schema.StatFieldModifyTime, commit.Timestamp), kvclient.SetFieldToTimeOf(schema.StatFieldChangeTime, commit.Timestamp)))
 	}
-	transaction.Operations = append(transaction.Operations, kvclient.Check(inode, schema.StatKey()).WithReturnedValue())
+	if commit.Grant == nil {
+		transaction.Operations = append(transaction.Operations, kvclient.Check(inode, schema.StatKey()).WithReturnedValue())
+	} else {
+		renewal := kvclient.Update(inode, schema.StatKey(), kvclient.RaiseField(wire.ExtentFieldLength, 0))
+		transaction.Operations = append(transaction.Operations, renewal, kvclient.Check(inode, schema.StatKey()).WithReturnedValue(), commit.Grant)
+	}
 	outcome, err := s.kv.Commit(ctx, transaction)
 	if err != nil {
 		return nil, err
 	}
-	return &Result{Header: outcome.Values[0], IsDelegated: outcome.IsDelegated}, nil
+	return &Result{Header: outcome.Values[0], Outcome: outcome}, nil
 }
 
 // stageRuns is stageSpans within the budget of checkpoints.
@@ -98,14 +120,14 @@ func (s *staging) stageRuns(ctx context.Context, commit ExtentCommit, runs []Spa
 }
 
 // planRuns divides the bytes of extents into inline extents and staged runs.
-func planRuns(extents []*wire.Extent, mayStage bool) (inlineSpans, stagedSpans []Span, err error) {
+func planRuns(extents []*wire.Extent, stagedLength int64) (inlineSpans, stagedSpans []Span, err error) {
 	var runs []Span
 	for _, extent := range extents {
 		runs = AppendSpan(runs, Span{extent.Offset, extent.GetEndOffset()})
 	}
 	var inlineBytes int64
 	for _, run := range runs {
-		if mayStage && run.EndOffset-run.Offset > maxInlineLength {
+		if run.EndOffset-run.Offset >= stagedLength {
 			stagedSpans = append(stagedSpans, run)
 			continue
 		}

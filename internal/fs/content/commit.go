@@ -36,8 +36,8 @@ type Result struct {
 	PreviousHeader *wire.Value
 	// Values holds one element for each of the caller's operations with ReturnsValue.
 	Values []*wire.Value
-	// IsDelegated is that of wire.Outcome.
-	IsDelegated bool
+	// Outcome describes the delegation that the commit has asked for or checkpointed.
+	Outcome *wire.Outcome
 }
 
 // change is the commit of one write, or of one Transaction.
@@ -144,7 +144,7 @@ func (s *Store) commitChange(ctx context.Context, id *wire.RequestID, write chan
 
 	outcome, err := s.kv.Commit(ctx, &wire.Transaction{Id: id, AnchorGroup: write.inode, Operations: operations, MayShareCommand: write.mayShareCommand})
 	if err == nil {
-		result, values := &Result{IsDelegated: outcome.IsDelegated}, outcome.Values
+		result, values := &Result{Outcome: outcome}, outcome.Values
 		if operations[0] != touch && operations[0].ReturnsValue {
 			result.PreviousHeader, values = values[0], values[1:]
 		}

@@ -14,6 +14,9 @@ import (
 // maxWriteAttemptCount limits how often a write is staged again after an abort.
 const maxWriteAttemptCount = 4
 
+// minStagedLength is the shortest inline extent that is staged instead while its range is busy. The key of an intent costs more than fewer bytes.
+const minStagedLength = 32 << 10
+
 // WriteRequest describes one atomic write.
 type WriteRequest struct {
 	// Offset is ignored if IsAppend is set.
@@ -71,7 +74,7 @@ func (w *Writer) attemptWrite(ctx context.Context, request WriteRequest) (*Resul
 		return &Result{Header: header}, err
 	}
 	if request.Length <= maxInlineLength {
-		if result, err := w.writeInline(ctx, request); !errors.Is(err, errBacklog) {
+		if result, err := w.writeInline(ctx, request); !errors.Is(err, errBacklog) && !errors.Is(err, kvclient.ErrInlineLimit) {
 			return result, err
 		}
 	}
@@ -137,7 +140,7 @@ func buildChange(inode uint64, request WriteRequest, extent *wire.Extent) change
 	if request.IsAppend {
 		mode, write.appendLength = wire.WriteExtent_APPEND, request.Length
 	}
-	write.mutations = []*wire.Operation{buildWriteExtent(inode, &wire.WriteExtent{Mode: mode, Extent: extent})}
+	write.mutations = []*wire.Operation{buildWriteExtent(inode, &wire.WriteExtent{Mode: mode, Extent: extent, CanBeStaged: len(extent.Data) >= minStagedLength})}
 	if request.ReturnsPreviousHeader {
 		write.mutations = append([]*wire.Operation{kvclient.Check(inode, schema.StatKey()).WithReturnedValue()}, write.mutations...)
 	}

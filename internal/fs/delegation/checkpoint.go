@@ -15,12 +15,15 @@ import (
 )
 
 const (
-	// A holder checkpoints when a record completes a chunk, if it has minCheckpointBytes, and in any case at maxCheckpointBytes.
-	minCheckpointBytes = 256 << 10
-	maxCheckpointBytes = schema.ChunkSize * 3 / 2
+	// A holder checkpoints when a record reaches a multiple of its buffer limit divided by checkpointsPerBuffer, if it has
+	// minCheckpointBytes, and in any case at half of that limit. With the highest limit, a checkpoint completes a chunk.
+	checkpointsPerBuffer = wire.MaxHolderBytes / schema.ChunkSize
+	minCheckpointBytes   = 256 << 10
+	// minSlowLogAge limits the changes of a log for slowness, each of which stops the writes for one checkpoint.
+	minSlowLogAge = 10 * time.Second
 	// maxCheckpointRecordCount bounds the work of a checkpoint, and that of each read by the holder.
 	maxCheckpointRecordCount = 8192
-	// maxCheckpointInterval is well below the time after which a leader revokes a delegation without checkpoints.
+	// maxCheckpointInterval limits the time for which a record is only in its log.
 	maxCheckpointInterval = 5 * time.Second
 	// inspectionInterval is the period at which a holder tests its timeouts.
 	inspectionInterval = 200 * time.Millisecond
@@ -32,44 +35,83 @@ const (
 func (h *holder) run(ctx context.Context) {
 	m := h.manager
 	committer := &committer{store: m.store, delegation: h.grant}
-	isReturned := h.runCheckpoints(ctx, committer) == nil
-	if h.lastSequence = committer.sequence; isReturned {
-		m.returnCount.Add(1)
-	} else {
-		h.requestEnd(true)
+	var nextLog *openLog
+	err := h.runCheckpoints(ctx, committer)
+	if err == nil {
+		nextLog, err = h.commitLastRecords(ctx, committer)
+	}
+	switch h.lastSequence = committer.sequence; {
+	case err != nil:
+		h.requestEnd(endByRevocation)
 		h.lastSequence, h.outcomeError = h.forceRevocation(ctx)
+	case nextLog != nil:
+		m.counters.logChanges.Add(1)
+	default:
+		m.counters.returns.Add(1)
 	}
 	h.log.Close()
 	if h.outcomeError == nil {
-		m.closeLog(h.grant.Log)
+		m.closeLog(&openLog{h.grant.Log, h.log})
 	}
 	h.dropRecords(math.MaxUint64)
+	if nextLog != nil {
+		h.successor = h.stream.replaceHolder(nextLog, h.lockSessionID, committer.result)
+	}
 	m.holders.Delete(h)
 	m.holderCount.Add(-1)
 	m.kv.RemoveHolder(h)
-	h.stream.removeHolder(isReturned && !committer.lacksSpace && h.lastSequence >= minProfitableRecordCount)
+	if nextLog == nil {
+		h.stream.removeHolder(err == nil && !committer.lacksSpace && h.lastSequence >= minProfitableRecordCount)
+	}
 	close(h.ended)
 }
 
-// runCheckpoints returns nil once it has returned the delegation.
+// commitLastRecords returns the delegation. nextLog is nil, or has the delegation that the same commit was granted.
+func (h *holder) commitLastRecords(ctx context.Context, committer *committer) (nextLog *openLog, err error) {
+	m := h.manager
+	if h.getEnding() == endByLogChange {
+		nextLog = m.openLog(h.grant.GetGroup())
+	}
+	records, ending := h.selectRecords(true)
+	if nextLog != nil && (ending != endByLogChange || committer.lacksSpace) {
+		m.closeLog(nextLog)
+		nextLog = nil
+	}
+	switch {
+	case ending == endByRevocation:
+		return nil, logclient.ErrLogFenced
+	case nextLog == nil:
+		return nil, committer.commitRecords(ctx, records, true)
+	}
+	committer.successor = buildGrant(nextLog.descriptor, h.lockSessionID)
+	if err := committer.commitRecords(ctx, records, true); err != nil {
+		m.abandonLog(nextLog)
+		return nil, err
+	}
+	if !m.checkGrant(nextLog, committer.result) {
+		return nil, nil
+	}
+	return nextLog, nil
+}
+
+// runCheckpoints returns nil once the holder refuses further records.
 func (h *holder) runCheckpoints(ctx context.Context, committer *committer) error {
 	ticker := time.NewTicker(inspectionInterval)
 	defer ticker.Stop()
 	for checkpointTime := time.Now(); ; {
-		if h.log.IsReturnRequested() {
-			h.requestEnd(false)
-		}
-		records, isLast, mustRevoke := h.selectRecords(time.Since(checkpointTime) >= maxCheckpointInterval)
-		switch {
-		case mustRevoke:
-			return logclient.ErrLogFenced
-		case isLast:
-			return committer.commitRecords(ctx, records, true)
-		case len(records) > 0:
-			checkpointTime = time.Now()
+		records, ending := h.selectRecords(time.Since(checkpointTime) >= maxCheckpointInterval)
+		isDue := len(records) > 0
+		switch health := h.log.GetHealth(); {
+		case ending != notEnding:
+			return nil
+		case health == logclient.Impaired, health == logclient.Slow && isDue && time.Since(h.startTime) >= minSlowLogAge:
+			h.requestEnd(endByLogChange)
+			return nil
+		case isDue:
 			if err := h.checkpointRecords(ctx, committer, records); err != nil {
 				return err
 			}
+			checkpointTime = time.Now()
 			continue
 		}
 		select {
@@ -81,23 +123,28 @@ func (h *holder) runCheckpoints(ctx context.Context, committer *committer) error
 	}
 }
 
-// selectRecords returns the records of the next checkpoint, if one is due. With isLast, no record can follow them.
-func (h *holder) selectRecords(isOverdue bool) (records []*wire.LogRecord, isLast, mustRevoke bool) {
+// selectRecords returns the records of the next checkpoint, if one is due. Unless ending is notEnding, no record can follow them.
+func (h *holder) selectRecords(isOverdue bool) (records []*wire.LogRecord, ending endMode) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.isEnding = h.isEnding || time.Since(h.lastWriteTime) >= idleTimeout; h.isEnding || isOverdue {
-		return h.records, h.isEnding, h.mustRevoke
+	if h.ending == notEnding && h.activeWriteCount == 0 && time.Since(h.lastWriteTime) >= idleTimeout {
+		h.ending = endByReturn
+		h.stopAccepting()
 	}
-	return h.records[:h.countDueRecords()], false, false
+	if h.ending != notEnding || isOverdue {
+		return h.records, h.ending
+	}
+	return h.records[:h.countDueRecords()], notEnding
 }
 
 // countDueRecords returns how many records their bytes make due for a checkpoint. It needs the mutex.
 func (h *holder) countDueRecords() int {
 	totalBytes := h.manager.bufferedBytes.Load()
+	isWriteBlocked := h.blockedCount.Load() > 0 && h.bufferedBytes+maxRecordLength+wire.LogRecordOverheadBytes > h.bufferLimit
 	switch {
 	case len(h.records) > 0 && h.boundarySequence >= h.records[0].Sequence:
 		return int(h.boundarySequence-h.records[0].Sequence) + 1
-	case h.bufferedBytes >= maxCheckpointBytes, len(h.records) >= maxCheckpointRecordCount,
+	case h.bufferedBytes >= h.bufferLimit/2, isWriteBlocked, len(h.records) >= maxCheckpointRecordCount,
 		totalBytes >= pressureBytes && h.bufferedBytes*h.manager.holderCount.Load() >= pressureBytes:
 		return len(h.records)
 	default:
@@ -113,15 +160,17 @@ func (h *holder) checkpointRecords(ctx context.Context, committer *committer, re
 	if err := committer.commitRecords(ctx, records, false); err != nil {
 		return err
 	}
-	h.manager.checkpointCount.Add(1)
+	h.manager.counters.checkpoints.Add(1)
+	h.manager.checkpointTime.Store(new(time.Now()))
 	h.log.Truncate(committer.sequence)
 	// Only the ordinary path refuses a write for lack of space, or delays it for a compaction.
 	// This precedes the release of the budget, which the withheld space covers only once.
-	if committer.lacksSpace || !committer.mayContinue || content.HasBacklog(committer.header) {
-		h.requestEnd(false)
+	if committer.lacksSpace || !committer.result.Outcome.IsDelegated || content.HasBacklog(committer.result.Header) {
+		h.requestEnd(endByReturn)
 	}
+	h.raiseBufferLimit(committer.result.Outcome.BufferBytes)
 	h.dropRecords(committer.sequence)
-	h.correctCoveredBytes(committer.header)
+	h.correctCoveredBytes(committer.result.Header)
 	return nil
 }
 
@@ -158,7 +207,7 @@ func (h *holder) forceRevocation(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	m.revocationCount.Add(1)
+	m.counters.revocations.Add(1)
 	if outcome.Status != wire.Outcome_COMMITTED {
 		return 0, fmt.Errorf("%w: the outcome of the delegation of inode %#x is %v", kvclient.ErrUnavailable, inode, outcome.Status)
 	}

@@ -14,11 +14,11 @@ type committer struct {
 	store      *content.Store
 	delegation *wire.Delegation
 	sources    content.SourceAllocator
-	// sequence is the last committed record, and header the result of the last commit.
+	// successor, if not nil, is the delegation that the commit which ends this one asks for.
+	successor *wire.Delegation
+	// sequence is the last committed record, and result that of the last commit.
 	sequence uint64
-	header   *wire.Value
-	// mayContinue reports that the replicas of the inode had the space for further records at the last commit.
-	mayContinue bool
+	result   *content.Result
 	// lacksSpace reports that staging has found a disk full. All later bytes are inline.
 	lacksSpace bool
 }
@@ -53,10 +53,13 @@ func (c *committer) commitCheckpoint(ctx context.Context, records []*wire.LogRec
 	}
 	if !c.lacksSpace {
 		commit.Sources = &c.sources
+		if endsDelegation && c.successor != nil {
+			commit.Grant = buildGrantOperation(c.successor)
+		}
 	}
 	result, err := c.store.CommitExtents(ctx, commit)
 	if err == nil {
-		c.sequence, c.header, c.mayContinue = checkpoint.Sequence, result.Header, result.IsDelegated
+		c.sequence, c.result = checkpoint.Sequence, result
 	}
 	return err
 }

@@ -9,9 +9,10 @@
 //
 //	step        who             what
 //	----------  --------------  --------------------------------------------------------------
-//	grant       holder          after a few writes, opens a log and names it in the next write
+//	grant       holder          during an early write, opens a log and names it in the next write
 //	checkpoint  holder          commits about a chunk of records, from its own buffer
 //	return      holder          commits every record that it has sent, and ends the delegation
+//	log change  holder          returns, and is granted a delegation in a new log by the same commit
 //	revocation  inode's leader  fences two nodes, commits what they hold, and ends the delegation
 //
 // A Stream decides when a file gets a delegation (stream.go). A holder sends the
@@ -37,6 +38,9 @@
 //     one. They are the file's mtime for good, and its version while the delegation lasts.
 //  8. The inode's replicas withhold the space of the records that a holder may buffer. The
 //     holder frees its budget after a checkpoint only once it knows whether they still can.
+//     The leader sets that buffer limit at the grant, and may raise it at a checkpoint.
+//  9. Slowness delays a write, and never moves it to the ordinary path. A delegation ends only
+//     for a conflict, a failure, a lack of space, or idleTimeout without a write in progress.
 //
 // # Lock order
 //

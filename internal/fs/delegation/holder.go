@@ -5,24 +5,28 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/fs/content"
-	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
+// endMode is the way in which a delegation ends. A higher one replaces a lower one.
+type endMode int
+
 const (
-	// holderBytes limits the records of one holder, and so the size of a log and the duration of a revocation.
-	holderBytes = wire.MaxHolderBytes
-	// budgetTimeout is the time without any checkpoint after which a write stops waiting for memory, and takes the ordinary path.
-	budgetTimeout = time.Second
+	notEnding endMode = iota
+	// endByLogChange returns the delegation, and asks for the next one in the same commit.
+	endByLogChange
+	endByReturn
+	// endByRevocation keeps the holder from committing the records that it has sent.
+	endByRevocation
 )
 
 // holder is the client's side of one delegation. It implements kvclient.Holder.
@@ -33,8 +37,14 @@ type holder struct {
 	// lockSessionID is the session whose pin the delegation covers, or 0.
 	lockSessionID uint64
 	log           *logclient.Writer
-	// budget holds the same bytes as this holder's part of Manager.budget.
+	// budget holds the same bytes as this holder's part of Manager.budget, and those above bufferLimit.
 	budget *semaphore.Weighted
+	// blockedCount is the number of writes that wait for budget.
+	blockedCount atomic.Int32
+	startTime    time.Time
+	// accepting ends when ending is set.
+	accepting     context.Context
+	stopAccepting context.CancelFunc
 	// wakeups has a value while the background task has something new to look at.
 	wakeups chan struct{}
 
@@ -42,34 +52,43 @@ type holder struct {
 	// records holds the records after the last checkpoint. They are immutable.
 	records       []*wire.LogRecord
 	bufferedBytes int64
+	// bufferLimit is the most for which the replicas of the inode withhold space. It also limits the duration of a revocation.
+	bufferLimit int64
 	// last is the last record that was sent, and durable the last that is known to be durable.
 	// Until the first record, they describe the header at the grant.
 	last, durable *wire.LogRecord
-	// boundarySequence is the last record that completed a chunk.
+	// boundarySequence is the last record that completed a chunk, or with a lower bufferLimit, an aligned part of one.
 	boundarySequence uint64
+	// activeWriteCount is the number of writes in progress. The last one ended at lastWriteTime.
+	activeWriteCount int
 	lastWriteTime    time.Time
-	// isEnding refuses further records. mustRevoke also keeps the holder from committing those that it has sent.
-	isEnding, mustRevoke bool
+	// Every ending but notEnding refuses further records.
+	ending endMode
 
 	// The remaining fields are valid once ended is closed.
 	ended        chan struct{}
 	lastSequence uint64
 	outcomeError error
+	// successor is nil, or continues the stream in another log.
+	successor *holder
 }
 
-// startHolder returns nil if the manager is closed. header is the result of the write that carried grant.
-func startHolder(stream *Stream, grant *wire.Delegation, lockSessionID uint64, header *wire.Value) *holder {
+// startHolder returns nil if the manager is closed. result is that of the commit that was granted the delegation of log.
+func startHolder(stream *Stream, log *openLog, lockSessionID uint64, result *content.Result) *holder {
 	m := stream.manager
 	if !m.tasks.BeginTask() {
+		log.writer.Close()
 		return nil
 	}
-	initial := summarizeHeader(header)
+	initial := summarizeHeader(result.Header)
 	h := &holder{
-		manager: m, stream: stream, grant: grant, lockSessionID: lockSessionID, log: m.logClient.NewWriter(grant.Log),
-		budget: semaphore.NewWeighted(holderBytes), wakeups: make(chan struct{}, 1), ended: make(chan struct{}),
-		last: initial, durable: initial, lastWriteTime: time.Now(),
+		manager: m, stream: stream, grant: buildGrant(log.descriptor, lockSessionID), lockSessionID: lockSessionID, log: log.writer,
+		budget: semaphore.NewWeighted(wire.MaxHolderBytes), wakeups: make(chan struct{}, 1), ended: make(chan struct{}),
+		last: initial, durable: initial, startTime: time.Now(), lastWriteTime: time.Now(),
 	}
-	m.grantCount.Add(1)
+	h.accepting, h.stopAccepting = context.WithCancel(m.lifetime)
+	h.budget.TryAcquire(wire.MaxHolderBytes)
+	h.raiseBufferLimit(result.Outcome.BufferBytes)
 	m.holderCount.Add(1)
 	m.holders.Store(h, nil)
 	m.kv.AddHolder(h)
@@ -86,8 +105,10 @@ func summarizeHeader(header *wire.Value) *wire.LogRecord {
 
 // write returns the size of the file after request, or errNotApplied.
 func (h *holder) write(ctx context.Context, request content.WriteRequest) (int64, error) {
-	if !h.reserveMemory(ctx, request.Length+wire.LogRecordOverheadBytes) {
-		return 0, errNotApplied
+	h.addActiveWrites(1)
+	defer h.addActiveWrites(-1)
+	if err := h.reserveMemory(ctx, request.Length+wire.LogRecordOverheadBytes); err != nil {
+		return 0, err
 	}
 	record := &wire.LogRecord{Offset: request.Offset, Data: make([]byte, request.Length)}
 	err := content.ReadWithinBudget(h.manager.budget, request.Data, record.Data, 0, func() {})
@@ -102,50 +123,17 @@ func (h *holder) write(ctx context.Context, request content.WriteRequest) (int64
 	if err := h.waitForRecord(ctx, record); err != nil {
 		return 0, err
 	}
+	// A checkpoint in progress must not delay the reaction to a move.
+	if h.log.GetHealth() == logclient.Impaired {
+		h.requestEnd(endByLogChange)
+	}
 	return record.MapLength, nil
 }
 
-func getRecordBytes(record *wire.LogRecord) int64 {
-	return int64(len(record.Data)) + wire.LogRecordOverheadBytes
-}
-
-func (h *holder) reserveMemory(ctx context.Context, byteCount int64) bool {
-	if !h.acquireBudget(ctx, h.budget, byteCount) {
-		return false
-	}
-	if !h.acquireBudget(ctx, h.manager.budget, byteCount) {
-		h.budget.Release(byteCount)
-		return false
-	}
-	h.manager.bufferedBytes.Add(byteCount)
-	return true
-}
-
-// acquireBudget waits while checkpoints make progress. The ordinary path would only add to an overload.
-func (h *holder) acquireBudget(ctx context.Context, budget *semaphore.Weighted, byteCount int64) bool {
-	if budget.TryAcquire(byteCount) {
-		return true
-	}
-	h.wakeUp()
-	defer slowlog.BeginStep().End(ctx, "wait for a checkpoint")
-	ctx, cancel := context.WithTimeout(ctx, h.manager.kv.GetTimeout())
-	defer cancel()
-	go func() {
-		defer cancel()
-		for {
-			count := h.manager.checkpointCount.Load()
-			if !clock.Sleep(ctx, budgetTimeout) || h.manager.checkpointCount.Load() == count {
-				return
-			}
-		}
-	}()
-	return budget.Acquire(ctx, byteCount) == nil
-}
-
-func (h *holder) releaseMemory(byteCount int64) {
-	h.manager.bufferedBytes.Add(-byteCount)
-	h.manager.budget.Release(byteCount)
-	h.budget.Release(byteCount)
+func (h *holder) addActiveWrites(increase int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.activeWriteCount, h.lastWriteTime = h.activeWriteCount+increase, time.Now()
 }
 
 // sendRecord completes record, which gives it its position in the order of the file's writes.
@@ -156,17 +144,17 @@ func (h *holder) sendRecord(record *wire.LogRecord, request content.WriteRequest
 		record.Offset = h.last.MapLength
 	}
 	length := int64(len(record.Data))
-	if h.isEnding || content.ValidateSpan(record.Offset, length) != nil {
+	if h.ending != notEnding || content.ValidateSpan(record.Offset, length) != nil {
 		return errNotApplied
 	}
 	record.Sequence, record.Timestamp = h.last.Sequence+1, h.manager.kv.NewTimestamp()
 	record.MapLength, record.CoveredBytes = computeLengths(h.last, record)
-	h.records, h.last, h.lastWriteTime = append(h.records, record), record, time.Now()
+	h.records, h.last = append(h.records, record), record
 	h.bufferedBytes += getRecordBytes(record)
 	h.log.Append(record)
-	h.manager.recordCount.Add(1)
+	h.manager.counters.records.Add(1)
 
-	if record.Offset+length >= content.GetNextBoundary(record.Offset, schema.ChunkSize) && h.bufferedBytes >= minCheckpointBytes {
+	if record.Offset+length >= content.GetNextBoundary(record.Offset, h.bufferLimit/checkpointsPerBuffer) && h.bufferedBytes >= minCheckpointBytes {
 		h.boundarySequence = record.Sequence
 	}
 	if h.countDueRecords() > 0 {
@@ -215,15 +203,47 @@ func (h *holder) publishRecord(record *wire.LogRecord) {
 }
 
 // handleLogError ends the delegation. A return needs no log, but it must not commit a record that the log has refused.
+// If the log has never worked, the next one would probably fail too.
 func (h *holder) handleLogError(err error) {
-	h.requestEnd(errors.Is(err, logclient.ErrLogFenced))
+	switch {
+	case errors.Is(err, logclient.ErrLogFenced):
+		h.requestEnd(endByRevocation)
+	case h.hasDurableRecord():
+		h.requestEnd(endByLogChange)
+	default:
+		h.requestEnd(endByReturn)
+	}
 }
 
-func (h *holder) requestEnd(mustRevoke bool) {
+func (h *holder) hasDurableRecord() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.isEnding, h.mustRevoke = true, h.mustRevoke || mustRevoke
+	return h.durable.Sequence > 0
+}
+
+func (h *holder) requestEnd(mode endMode) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.ending = max(h.ending, mode)
+	h.stopAccepting()
 	h.wakeUp()
+}
+
+func (h *holder) getEnding() endMode {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.ending
+}
+
+// waitForSuccessor returns nil unless the delegation continues in another log.
+func (h *holder) waitForSuccessor(ctx context.Context) (*holder, error) {
+	if h.getEnding() != endByLogChange {
+		return nil, nil
+	}
+	if err := h.waitForEnd(ctx); err != nil {
+		return nil, err
+	}
+	return h.successor, nil
 }
 
 func (h *holder) wakeUp() {
@@ -234,7 +254,7 @@ func (h *holder) wakeUp() {
 }
 
 func (h *holder) waitForEnd(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, h.manager.kv.GetTimeout())
+	ctx, cancel := h.withProgressTimeout(ctx)
 	defer cancel()
 	defer slowlog.BeginStep().End(ctx, "wait for the end of the delegation")
 	select {
@@ -247,14 +267,14 @@ func (h *holder) waitForEnd(ctx context.Context) error {
 
 // flush is Return for a caller that does not depend on it.
 func (h *holder) flush(ctx context.Context) {
-	h.requestEnd(false)
+	h.requestEnd(endByReturn)
 	h.mutex.Lock()
 	hasRecords := len(h.records) > 0
 	h.mutex.Unlock()
 	if hasRecords {
 		ctx, cancel := context.WithTimeout(ctx, closeTimeout)
 		defer cancel()
-		_ = h.waitForEnd(ctx) // The return continues in the background.
+		_ = h.Return(ctx) // The return continues in the background.
 	}
 }
 
@@ -271,7 +291,7 @@ func (h *holder) GetVersion() wire.HeaderVersion {
 // WaitForRecords implements kvclient.Holder.
 func (h *holder) WaitForRecords(ctx context.Context) (records []*wire.LogRecord, isHeld bool, err error) {
 	h.mutex.Lock()
-	records, last, isDurable, isEnding := h.records, h.last, h.last.Sequence == h.durable.Sequence, h.isEnding
+	records, last, isDurable, isEnding := h.records, h.last, h.last.Sequence == h.durable.Sequence, h.ending != notEnding
 	h.mutex.Unlock()
 	if isEnding {
 		return nil, false, h.waitForEnd(ctx)
@@ -287,6 +307,9 @@ func (h *holder) WaitForRecords(ctx context.Context) (records []*wire.LogRecord,
 
 // Return implements kvclient.Holder.
 func (h *holder) Return(ctx context.Context) error {
-	h.requestEnd(false)
-	return h.waitForEnd(ctx)
+	h.requestEnd(endByReturn)
+	if err := h.waitForEnd(ctx); err != nil || h.successor == nil {
+		return err
+	}
+	return h.successor.Return(ctx)
 }

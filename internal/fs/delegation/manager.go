@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
-	"github.com/nereidfs/nereid/internal/base/metrics"
 	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/logclient"
@@ -22,14 +22,12 @@ const (
 	// pressureBytes, the holders that have more than the mean checkpoint early.
 	bufferBytes   = wire.MaxClientRecordBytes
 	pressureBytes = bufferBytes * 3 / 4
+	// A wait tests for an outage after outageDelay, and then in each outageCheckInterval.
+	outageDelay         = time.Second
+	outageCheckInterval = 100 * time.Millisecond
 	// closeTimeout limits the returns in Close. The nodes revoke what remains.
 	closeTimeout = 2 * time.Second
 )
-
-// Counts holds the totals of one client since it started.
-type Counts struct {
-	Grants, Records, Checkpoints, Returns, Revocations uint64
-}
 
 // Config configures a Manager.
 type Config struct {
@@ -51,7 +49,11 @@ type Manager struct {
 	// holders has a key for each *holder that has not ended.
 	holders sync.Map
 
-	grantCount, recordCount, checkpointCount, returnCount, revocationCount atomic.Uint64
+	counters counters
+	// checkpointTime is when a holder last committed records.
+	checkpointTime atomic.Pointer[time.Time]
+	// hasShortStreams reports that the last log did not pay for its requests. New streams then open none in advance.
+	hasShortStreams atomic.Bool
 
 	// lifetime ends at Close.
 	lifetime context.Context
@@ -62,6 +64,7 @@ type Manager struct {
 func NewManager(config Config) *Manager {
 	manager := &Manager{kv: config.KV, logClient: logclient.New(config.KV), store: config.Store, logger: config.Logger, budget: semaphore.NewWeighted(bufferBytes)}
 	manager.tasks, manager.lifetime = concurrent.NewGroup()
+	manager.checkpointTime.Store(&time.Time{})
 	return manager
 }
 
@@ -78,33 +81,13 @@ func (m *Manager) Close() {
 	m.tasks.Wait()
 }
 
-// GetCounts returns the totals so far.
-func (m *Manager) GetCounts() Counts {
-	return Counts{
-		Grants: m.grantCount.Load(), Records: m.recordCount.Load(), Checkpoints: m.checkpointCount.Load(),
-		Returns: m.returnCount.Load(), Revocations: m.revocationCount.Load(),
-	}
-}
-
-// WriteMetrics writes the counts.
-func (c Counts) WriteMetrics(w metrics.Writer) {
-	w.WriteCounter("delegation_grants_total", "Write delegations that the client was granted.", float64(c.Grants))
-	w.WriteCounter("delegation_records_total", "Writes that were sent to the log of a delegation.", float64(c.Records))
-	w.WriteCounter("delegation_checkpoints_total", "Checkpoints of write delegations that continued afterwards.", float64(c.Checkpoints))
-	w.WriteCounter("delegation_returns_total", "Write delegations that the client ended.", float64(c.Returns))
-	w.WriteCounter("delegation_revocations_total", "Write delegations of the client that a node ended.", float64(c.Revocations))
-}
-
-// closeLog deletes log in the background. Its delegation has ended, or was never asked for.
-func (m *Manager) closeLog(log *wire.LogDescriptor) {
-	m.tasks.StartTask(func() { _ = m.logClient.CloseLog(m.lifetime, log) }) // Its nodes close a log that stays idle.
-}
-
-// abandonLog is closeLog for a log whose delegation may have been granted, and has no records.
-func (m *Manager) abandonLog(log *wire.LogDescriptor) {
-	m.tasks.StartTask(func() {
-		if _, err := m.kv.Settle(m.lifetime, log.AnchorGroup, log.DelegationId, false); err == nil {
-			m.closeLog(log)
+// cancelInOutage returns a context that ends once a call of the client keeps failing, and getProgressTime is outageDelay in the past.
+// Slowness does not end it, because the ordinary path would only add to an overload.
+func (m *Manager) cancelInOutage(ctx context.Context, getProgressTime func() time.Time) (context.Context, context.CancelFunc) {
+	return clock.WithSlidingTimeout(ctx, outageDelay, func() time.Time {
+		if m.kv.HasBlockedCall() {
+			return getProgressTime().Add(outageDelay)
 		}
+		return time.Now().Add(outageCheckInterval)
 	})
 }

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/fs/content"
-	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -26,7 +26,9 @@ const (
 	// A write counts once more for each bytesPerWriteCount, because the bytes of
 	// the ordinary writes of all streams in a directory pass through one leader.
 	bytesPerWriteCount = 32 << 10
-	// idleTimeout is the time without a write after which a delegation is returned, or an unused log closed.
+	// A write of earlyLogWeight opens the log of a new stream in advance, unless the client's last log was wasted.
+	earlyLogWeight = 3
+	// idleTimeout is the time without a write in progress after which a delegation is returned, or an unused log closed.
 	idleTimeout = time.Second
 )
 
@@ -40,13 +42,18 @@ type Stream struct {
 
 	mutex sync.Mutex
 	// At most one of the next four fields is set, in this order.
-	isOpening bool
+	// opened is closed when the opening of a log has ended. Small writes wait for it.
+	opened chan struct{}
 	// log is open, and waits for a write to carry its grant.
-	log *wire.LogDescriptor
+	log *openLog
 	// granted is closed when that write has ended. Other writes wait for it, because they would revoke.
 	granted chan struct{}
 	holder  *holder
+	// grantReadCount is the number of calls in progress that read the data of the write that carries a grant.
+	grantReadCount atomic.Int32
 
+	// hasSkippedLog reports a write that could not carry a grant, since the opening of the last log began.
+	hasSkippedLog bool
 	// ordinaryCount is the number of writes in progress on the ordinary path.
 	ordinaryCount int
 	// writeCount is the length of the latest series of small writes with no sign of another
@@ -65,31 +72,32 @@ func (m *Manager) NewStream(inode uint64) *Stream {
 // only test or clear the privilege bits, set-group-ID and capabilities and, if lockSessionID is not 0, test the pin of that session.
 func (s *Stream) Write(ctx context.Context, writer *content.Writer, request content.WriteRequest, lockSessionID uint64) (int64, error) {
 	isSmall := request.Length <= maxRecordLength
-	held, err := s.waitForHolder(ctx)
+	held, err := s.waitForHolder(ctx, isSmall)
 	if err != nil {
 		return 0, err
 	}
-	if held != nil && isSmall && (lockSessionID == 0 || lockSessionID == held.lockSessionID) {
+	for held != nil && isSmall && (lockSessionID == 0 || lockSessionID == held.lockSessionID) {
 		if size, err := held.write(ctx, request); !errors.Is(err, errNotApplied) {
 			return size, err
 		}
+		if held, err = held.waitForSuccessor(ctx); err != nil {
+			return 0, err
+		}
 	}
 
-	var grant *wire.Delegation
 	weight := 1 + int(min(request.Length/bytesPerWriteCount, minWriteCount-2))
-	if log := s.beginOrdinaryWrite(isSmall, weight); log != nil {
-		grant = buildGrant(log, lockSessionID)
-		request.MayShareCommit = false
-		request.Operations = append(slices.Clip(request.Operations),
-			&wire.Operation{Group: s.inode, Key: grant.HeaderKey, Mutation: &wire.Operation_Delegate{Delegate: grant}})
+	log := s.beginOrdinaryWrite(isSmall, weight)
+	if log != nil {
+		request.MayShareCommit, request.Data = false, countedReader{request.Data, &s.grantReadCount}
+		request.Operations = append(slices.Clip(request.Operations), buildGrantOperation(buildGrant(log.descriptor, lockSessionID)))
 	}
 	result, err := writer.Write(ctx, request)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.ordinaryCount--
-	if grant != nil {
-		s.finishGrant(grant, lockSessionID, result)
+	if log != nil {
+		s.finishGrant(log, lockSessionID, result)
 	}
 	if err != nil {
 		return 0, err
@@ -112,68 +120,76 @@ func (s *Stream) Flush(ctx context.Context) {
 	}
 }
 
-// waitForHolder returns the holder, or nil, once the grant that is in progress has ended.
-func (s *Stream) waitForHolder(ctx context.Context) (*holder, error) {
-	s.mutex.Lock()
-	held, granted := s.holder, s.granted
-	s.mutex.Unlock()
-	if granted == nil {
-		return held, nil
+// countedReader counts the calls in progress.
+type countedReader struct {
+	source    io.ReaderAt
+	callCount *atomic.Int32
+}
+
+func (r countedReader) ReadAt(destination []byte, position int64) (int, error) {
+	r.callCount.Add(1)
+	defer r.callCount.Add(-1)
+	return r.source.ReadAt(destination, position)
+}
+
+// waitForHolder returns the holder, or nil, once no grant is in progress. With needsLog, it also waits for the opening of a log.
+func (s *Stream) waitForHolder(ctx context.Context, needsLog bool) (*holder, error) {
+	for {
+		s.mutex.Lock()
+		held, finished := s.holder, s.granted
+		if needsLog && finished == nil {
+			finished = s.opened
+		}
+		s.mutex.Unlock()
+		if finished == nil {
+			return held, nil
+		}
+		select {
+		case <-finished:
+		case <-time.After(outageDelay):
+			// The caller of another write controls how long its data takes to read. In an outage, each write has its own timeout.
+			if s.grantReadCount.Load() > 0 || s.manager.kv.HasBlockedCall() {
+				return nil, nil
+			}
+		case <-ctx.Done():
+			return nil, fmt.Errorf("write to inode %#x: %w: %w", s.inode, kvclient.ErrUnavailable, ctx.Err())
+		}
 	}
-	select {
-	case <-granted:
-	case <-time.After(idleTimeout): // The data of that write may be slow to read.
-	case <-ctx.Done():
-		return nil, fmt.Errorf("write to inode %#x: %w: %w", s.inode, kvclient.ErrUnavailable, ctx.Err())
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.holder, nil
 }
 
 // beginOrdinaryWrite returns a log if the write must ask for its delegation.
 // It starts to open one if the write makes the series long enough.
-func (s *Stream) beginOrdinaryWrite(isSmall bool, weight int) (log *wire.LogDescriptor) {
+func (s *Stream) beginOrdinaryWrite(isSmall bool, weight int) (log *openLog) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if time.Since(s.lastWriteTime) > idleTimeout {
 		s.writeCount = 0
 	}
+	expectsStream := weight >= earlyLogWeight && s.requiredWriteCount == minWriteCount && !s.manager.hasShortStreams.Load()
 	switch s.ordinaryCount++; {
-	case s.ordinaryCount > 1 || !isSmall || s.isOpening || s.holder != nil:
+	case s.ordinaryCount > 1 || !isSmall:
+		s.hasSkippedLog = true
+	case s.opened != nil || s.holder != nil:
 	case s.log != nil:
 		log, s.log, s.granted = s.log, nil, make(chan struct{})
-	case s.writeCount+weight >= s.requiredWriteCount:
-		s.isOpening = s.manager.tasks.StartTask(s.openLog)
+	case expectsStream || s.writeCount+weight >= s.requiredWriteCount:
+		if s.manager.tasks.StartTask(s.prepareLog) {
+			s.opened, s.hasSkippedLog = make(chan struct{}), false
+		}
 	}
 	return log
 }
 
-func buildGrant(log *wire.LogDescriptor, lockSessionID uint64) *wire.Delegation {
-	requirements := []*wire.Operation{
-		kvclient.Check(log.AnchorGroup, schema.AccessKey(),
-			kvclient.FieldEquals(schema.AccessFieldPrivilegeBits, 0), kvclient.FieldAtMost(schema.AccessFieldPermissions, syscall.S_ISGID-1)),
-		kvclient.Check(log.AnchorGroup, schema.CapabilityKey(), kvclient.IsAbsent()),
-	}
-	if lockSessionID != 0 {
-		requirements = append(requirements, kvclient.Check(log.AnchorGroup, schema.PinKey(lockSessionID), kvclient.Exists()))
-	}
-	return &wire.Delegation{
-		Log: log, HeaderKey: schema.StatKey(), Requirements: requirements,
-		TimestampFieldIndexes: []uint32{schema.StatFieldModifyTime, schema.StatFieldChangeTime},
-	}
-}
-
 // finishGrant needs the mutex. result is nil if the write has failed.
-func (s *Stream) finishGrant(grant *wire.Delegation, lockSessionID uint64, result *content.Result) {
+func (s *Stream) finishGrant(log *openLog, lockSessionID uint64, result *content.Result) {
 	close(s.granted)
 	s.granted = nil
-	if result != nil && result.IsDelegated {
-		s.holder = startHolder(s, grant, lockSessionID, result.Header)
+	if !s.manager.checkGrant(log, result) {
+		s.endAttempt(false)
 		return
 	}
-	s.manager.abandonLog(grant.Log)
-	s.endAttempt(false)
+	s.manager.counters.grants.Add(1)
+	s.holder = startHolder(s, log, lockSessionID, result)
 }
 
 // countWrite needs the mutex.
@@ -184,37 +200,50 @@ func (s *Stream) countWrite(weight int, continuesSeries bool) {
 	s.writeCount, s.lastWriteTime = s.writeCount+weight, time.Now()
 }
 
-func (s *Stream) openLog() {
-	m := s.manager
-	var log *wire.LogDescriptor
-	id, err := m.kv.NewRequestID(m.lifetime)
-	if err == nil {
-		log, err = m.logClient.OpenLog(m.lifetime, s.inode, id)
-	}
+func (s *Stream) prepareLog() {
+	log := s.manager.openLog(s.inode)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isOpening = false; err != nil {
+	close(s.opened)
+	switch s.opened, s.log = nil, log; {
+	case log == nil:
 		s.endAttempt(false)
-		return
-	}
-	if s.log = log; s.writeCount == 0 {
+	case s.writeCount == 0 && s.ordinaryCount == 0:
 		s.closeUnusedLog(log)
-		return
+	default:
+		s.closeLogWhenIdle(log)
 	}
+}
+
+// closeLogWhenIdle closes log once no write has been in progress for idleTimeout, unless a write has taken it.
+func (s *Stream) closeLogWhenIdle(log *openLog) {
 	time.AfterFunc(idleTimeout, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
+		// Large or concurrent writes take no log, and must not keep one open.
+		if isSeriesActive := s.ordinaryCount > 0 || time.Since(s.lastWriteTime) < idleTimeout; s.log == log && isSeriesActive && !s.hasSkippedLog {
+			s.closeLogWhenIdle(log)
+			return
+		}
 		s.closeUnusedLog(log)
 	})
 }
 
 // closeUnusedLog closes log, which may be nil, unless a write has taken it. It needs the mutex.
-func (s *Stream) closeUnusedLog(log *wire.LogDescriptor) {
+func (s *Stream) closeUnusedLog(log *openLog) {
 	if log != nil && s.log == log {
 		s.log = nil
 		s.manager.closeLog(log)
 		s.endAttempt(false)
 	}
+}
+
+// replaceHolder follows a change of the log, and returns the new holder.
+func (s *Stream) replaceHolder(log *openLog, lockSessionID uint64, result *content.Result) *holder {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.holder = startHolder(s, log, lockSessionID, result)
+	return s.holder
 }
 
 // removeHolder follows the end of the delegation.
@@ -227,6 +256,7 @@ func (s *Stream) removeHolder(wasProfitable bool) {
 
 // endAttempt sets the number of writes before the next attempt. It needs the mutex.
 func (s *Stream) endAttempt(wasProfitable bool) {
+	s.manager.hasShortStreams.Store(!wasProfitable)
 	s.writeCount, s.requiredWriteCount = 0, min(2*s.requiredWriteCount, maxWriteCount)
 	if wasProfitable {
 		s.requiredWriteCount = minWriteCount

@@ -78,6 +78,11 @@ func (b *readBatch) captureRecords(ctx context.Context) error {
 			continue
 		}
 		records, isHeld, err := holder.WaitForRecords(ctx)
+		// After a change of the log, another holder has the later records.
+		if successor := b.client.findHolder(read.Group); err == nil && !isHeld && successor != nil {
+			holder = successor
+			records, isHeld, err = holder.WaitForRecords(ctx)
+		}
 		if err != nil {
 			return err
 		}

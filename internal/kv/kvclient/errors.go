@@ -13,6 +13,8 @@ var (
 	ErrUnavailable = errors.New("store is unavailable")
 	// ErrAborted reports a request that did not commit and never will.
 	ErrAborted = errors.New("transaction was aborted")
+	// ErrInlineLimit reports a transaction without effect, whose bytes must be staged. See wire.WriteExtent.CanBeStaged.
+	ErrInlineLimit = errors.New("range has too many inline bytes in flight")
 	// ErrNoSpace reports a write that was refused because a replica's disk is full.
 	ErrNoSpace = errors.New("store has no free space")
 	// ErrInvalidRequest reports a request that is malformed or exceeds a limit.
@@ -56,6 +58,9 @@ func getOutcomeError(outcome *wire.Outcome) error {
 	case wire.Outcome_CONDITION_FAILED:
 		return &ConditionError{int(outcome.FailedOperationIndex), int(outcome.FailedConditionIndex)}
 	case wire.Outcome_ABORTED:
+		if outcome.ExceedsInlineLimit {
+			return ErrInlineLimit
+		}
 		return ErrAborted
 	default:
 		return fmt.Errorf("%w: the outcome is %v", ErrUnavailable, outcome.GetStatus())

@@ -35,7 +35,7 @@ func (r *rangeServer) commitTransaction(ctx context.Context, transaction *wire.T
 			result, err = r.proposeUntilUnlocked(ctx, newCommitCommand(transaction, commit), nil)
 		}
 		if releaseSpace(); err == nil {
-			return r.confirmDelegation(ctx, transaction, result.Outcome), nil
+			return result.Outcome, nil
 		}
 		if !errors.Is(err, machine.ErrAttemptAborted) {
 			return nil, err

@@ -12,8 +12,11 @@ import (
 )
 
 const (
-	// tailTimeout is how long a read of a header waits for the nodes of its log before it revokes.
-	tailTimeout = 500 * time.Millisecond
+	// A read of a header revokes if the nodes of its log have not determined the tail after tailTimeout and minTailAttemptCount.
+	// While all of those nodes are reachable, and so only slow, an attempt may last until slowTailTimeout.
+	tailTimeout         = 500 * time.Millisecond
+	slowTailTimeout     = 5 * time.Second
+	minTailAttemptCount = 3
 	// tailRetryDelay follows a read that a checkpoint or the end of a delegation has overtaken.
 	tailRetryDelay = time.Millisecond
 )
@@ -78,27 +81,27 @@ func (r *rangeServer) checkDelegations(request snapshotRequest) error {
 
 // readKeys answers request, and adds to each delegated header what its log holds.
 func (r *rangeServer) readKeys(ctx context.Context, request *wire.ReadRequest) ([]*wire.ReadResult, error) {
-	var deadline time.Time
-	for {
+	var startTime time.Time
+	for attemptCount := 1; ; attemptCount++ {
 		delegated := &delegatedReads{request: request}
 		results, err := r.readStoredKeys(ctx, request, delegated)
 		if err != nil || len(delegated.delegations) == 0 {
 			return results, err
 		}
-		if deadline.IsZero() {
-			deadline = time.Now().Add(tailTimeout)
+		if attemptCount == 1 {
+			startTime = time.Now()
 		}
-		unresolved := r.store.overlayLogTails(ctx, deadline, delegated, results)
+		unresolved := r.store.overlayLogTails(ctx, startTime, delegated, results)
 		switch {
 		case len(unresolved) == 0:
 			return results, nil
 		case !clock.Sleep(ctx, tailRetryDelay):
 			return nil, ctx.Err()
-		case time.Now().After(deadline):
-			if _, err := r.store.revokeConflicts(ctx, &machine.DelegatedError{Delegations: unresolved}); err != nil {
+		case time.Since(startTime) > tailTimeout && attemptCount >= minTailAttemptCount:
+			if _, err := r.store.revokeConflicts(ctx, &machine.DelegatedError{Delegations: unresolved}, false); err != nil {
 				return nil, err
 			}
-			deadline = time.Time{}
+			attemptCount = 0
 		}
 	}
 }
@@ -124,7 +127,7 @@ func (d *delegatedReads) labelResults(results []*wire.ReadResult) (incompleteInd
 }
 
 // overlayLogTails completes results, and returns the delegations for which it could not.
-func (s *Store) overlayLogTails(ctx context.Context, deadline time.Time, delegated *delegatedReads, results []*wire.ReadResult) (unresolved []*wire.Delegation) {
+func (s *Store) overlayLogTails(ctx context.Context, startTime time.Time, delegated *delegatedReads, results []*wire.ReadResult) (unresolved []*wire.Delegation) {
 	indexes := delegated.labelResults(results)
 	if len(indexes) == 0 {
 		return nil
@@ -133,7 +136,12 @@ func (s *Store) overlayLogTails(ctx context.Context, deadline time.Time, delegat
 	for position, index := range indexes {
 		logs[position] = delegated.delegations[index].Log
 	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	ctx, cancel := clock.WithSlidingTimeout(ctx, tailTimeout-time.Since(startTime), func() time.Time {
+		if time.Since(startTime) >= slowTailTimeout || slices.ContainsFunc(logs, s.logClient.HasUnreachableNode) {
+			return startTime
+		}
+		return time.Now().Add(tailTimeout / 10)
+	})
 	defer cancel()
 	defer slowlog.BeginStep().End(ctx, "read the tails of logs")
 	for position, tail := range s.logClient.ReadLogTails(ctx, logs) {

@@ -70,15 +70,17 @@ func (s *Store) revokeDelegation(ctx context.Context, delegation *wire.Delegatio
 }
 
 // revokeConflicts returns true if cause is a *machine.DelegatedError and its request
-// may be repeated now. Otherwise it returns cause, or the error of a revocation.
-func (s *Store) revokeConflicts(ctx context.Context, cause error) (mayRepeat bool, err error) {
+// may be repeated now. Otherwise it returns cause, or the error of a revocation. isContention starts regrantDelay.
+func (s *Store) revokeConflicts(ctx context.Context, cause error, isContention bool) (mayRepeat bool, err error) {
 	conflict, isConflict := errors.AsType[*machine.DelegatedError](cause)
 	if !isConflict {
 		return false, cause
 	}
 	defer slowlog.BeginStep().End(ctx, "revoke a write delegation")
 	err = cmp.Or(concurrent.Map(conflict.Delegations, maxParallelRevocations, func(delegation *wire.Delegation) error {
-		s.revocations.contentionTimes.Add(delegation.GetGroup(), time.Now())
+		if isContention {
+			s.revocations.contentionTimes.Add(delegation.GetGroup(), time.Now())
+		}
 		return s.revokeDelegation(ctx, delegation)
 	})...)
 	if err != nil {
@@ -87,29 +89,67 @@ func (s *Store) revokeConflicts(ctx context.Context, cause error) (mayRepeat boo
 	return true, nil
 }
 
-// commitWithGrant is commitTransaction for a transaction that asks for grant.
+// commitWithDelegation is commitTransaction for a transaction that may have a grant, a checkpoint or both.
+func (r *rangeServer) commitWithDelegation(ctx context.Context, transaction *wire.Transaction) (*wire.Outcome, error) {
+	if grant := wire.FindGrant(transaction.Operations); grant != nil {
+		return r.commitWithGrant(ctx, transaction, grant)
+	}
+	if checkpoint := wire.FindCheckpoint(transaction.Operations); checkpoint != nil && !checkpoint.EndsDelegation {
+		return r.commitCheckpoint(ctx, transaction, checkpoint)
+	}
+	return r.commitTransaction(ctx, transaction)
+}
+
+// commitWithGrant sets the buffer limit of grant, or commits transaction without grant.
 func (r *rangeServer) commitWithGrant(ctx context.Context, transaction *wire.Transaction, grant *wire.Delegation) (*wire.Outcome, error) {
-	contentionTime, isContended := r.store.revocations.contentionTimes.Peek(grant.GetGroup())
-	if isContended && time.Since(contentionTime) < regrantDelay || r.mayHaveOtherSubscribers(ctx, grant) || !r.store.admitDelegation(ctx, r.replica.GetDescriptor(), grant) {
-		operations := transaction.Operations[:len(transaction.Operations)-1]
-		transaction = &wire.Transaction{Id: transaction.Id, AnchorGroup: transaction.AnchorGroup, Operations: operations}
+	s := r.store
+	if contentionTime, isContended := s.revocations.contentionTimes.Peek(grant.GetGroup()); isContended && time.Since(contentionTime) < regrantDelay {
+		return r.commitWithoutGrant(ctx, transaction, wire.GrantRefusal_REFUSED_FOR_CONTENTION)
+	}
+	if r.mayHaveOtherSubscribers(ctx, grant) {
+		return r.commitWithoutGrant(ctx, transaction, wire.GrantRefusal_REFUSED_FOR_SUBSCRIBER)
+	}
+	bufferLimit, finishPromise := s.space.delegations.promiseBuffer(grant.GetID(), s.findLeastRowBytes(ctx, r.replica.GetDescriptor()))
+	defer finishPromise()
+	if grant.BufferBytes = bufferLimit; bufferLimit == 0 {
+		return r.commitWithoutGrant(ctx, transaction, wire.GrantRefusal_REFUSED_FOR_SPACE)
 	}
 	outcome, err := r.commitTransaction(ctx, transaction)
 	// Records notify nobody. A client that subscribes after this test reads the header, and so revokes.
 	if outcome.GetIsDelegated() && r.mayHaveOtherSubscribers(ctx, grant) {
-		outcome = outcome.CloneVT()
-		outcome.IsDelegated = false // The client then settles the delegation, which ends it.
+		return withRefusal(outcome, wire.GrantRefusal_REFUSED_FOR_SUBSCRIBER), nil
 	}
 	return outcome, err
 }
 
-// confirmDelegation returns outcome, which after a checkpoint also tells the holder whether it may write further records.
-func (r *rangeServer) confirmDelegation(ctx context.Context, transaction *wire.Transaction, outcome *wire.Outcome) *wire.Outcome {
-	if checkpoint := wire.FindCheckpoint(transaction.Operations); checkpoint != nil && !checkpoint.EndsDelegation && outcome.GetStatus() == wire.Outcome_COMMITTED {
-		outcome = outcome.CloneVT()
-		outcome.IsDelegated = r.store.canKeepDelegations(ctx, r.replica.GetDescriptor())
+func (r *rangeServer) commitWithoutGrant(ctx context.Context, transaction *wire.Transaction, refusal wire.GrantRefusal) (*wire.Outcome, error) {
+	operations := transaction.Operations[:len(transaction.Operations)-1]
+	outcome, err := r.commitTransaction(ctx, &wire.Transaction{Id: transaction.Id, AnchorGroup: transaction.AnchorGroup, Operations: operations})
+	if err != nil {
+		return nil, err
 	}
+	return withRefusal(outcome, refusal), nil
+}
+
+// withRefusal returns a copy of outcome without a delegation. The client settles a refused delegation, which ends it if it was granted.
+func withRefusal(outcome *wire.Outcome, refusal wire.GrantRefusal) *wire.Outcome {
+	outcome = outcome.CloneVT()
+	outcome.IsDelegated, outcome.GrantRefusal = false, refusal
 	return outcome
+}
+
+// commitCheckpoint raises the buffer limit if the space permits, and tells the holder whether it may write further records.
+func (r *rangeServer) commitCheckpoint(ctx context.Context, transaction *wire.Transaction, checkpoint *wire.Checkpoint) (*wire.Outcome, error) {
+	s := r.store
+	bufferLimit, finishPromise := s.space.delegations.promiseBuffer(checkpoint.DelegationId, s.findLeastRowBytes(ctx, r.replica.GetDescriptor()))
+	defer finishPromise()
+	checkpoint.BufferBytes = bufferLimit
+	outcome, err := r.commitTransaction(ctx, transaction)
+	if outcome.GetStatus() == wire.Outcome_COMMITTED {
+		outcome = outcome.CloneVT()
+		outcome.IsDelegated = s.space.delegations.canKeepDelegations(outcome.BufferBytes, s.findLeastRowBytes(ctx, r.replica.GetDescriptor()))
+	}
+	return outcome, err
 }
 
 func (r *rangeServer) mayHaveOtherSubscribers(ctx context.Context, grant *wire.Delegation) bool {
@@ -117,7 +157,7 @@ func (r *rangeServer) mayHaveOtherSubscribers(ctx context.Context, grant *wire.D
 		r.store.leases.HasSubscribers(grant.GetID().SenderId, readlease.Key{Group: grant.GetGroup(), Key: string(grant.HeaderKey)})
 }
 
-// planRevocations returns the tasks that end the delegations without a checkpoint since abandonedTimestamp.
+// planRevocations returns the tasks that end the delegations without a log, and without a checkpoint since abandonedTimestamp.
 func (r *rangeServer) planRevocations(abandonedTimestamp int64) (tasks []sweepTask) {
 	for row := range r.ListDelegations() {
 		if row.Timestamp < abandonedTimestamp && len(tasks) < maxRecoveryCount {
@@ -125,6 +165,10 @@ func (r *rangeServer) planRevocations(abandonedTimestamp int64) (tasks []sweepTa
 				// An unavailable log must not delay the other work of the range.
 				ctx, cancel := context.WithTimeout(ctx, sweepInterval)
 				defer cancel()
+				// The holder of an open log is only slow, or else the leader of the log's range ends the delegation.
+				if log, err := r.store.logClient.FindLog(ctx, row.Delegation.Log); err != nil || log != nil {
+					return err
+				}
 				return r.store.revokeDelegation(ctx, row.Delegation)
 			})
 		}

@@ -98,10 +98,8 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 	case *wire.RangeRequest_Transaction:
 		if body.Transaction.MayShareCommand {
 			response.Outcome, err = r.commitSharedAppend(ctx, body.Transaction)
-		} else if grant := wire.FindGrant(body.Transaction.Operations); grant != nil {
-			response.Outcome, err = r.commitWithGrant(ctx, body.Transaction, grant)
 		} else {
-			response.Outcome, err = r.commitTransaction(ctx, body.Transaction)
+			response.Outcome, err = r.commitWithinInlineLimit(ctx, body.Transaction)
 		}
 		if err == nil {
 			response.Outcome, err = r.completeOutcome(ctx, group, body.Transaction.Id, response.Outcome)

@@ -74,7 +74,7 @@ func TestRestartedNodeRefusesOnlyItsOldLogs(t *testing.T) {
 		time.Sleep(time.Second)
 		log.writeRecords(10)
 		time.Sleep(time.Second)
-		require.True(t, log.writer.IsReturnRequested())
+		require.Equal(t, logclient.Impaired, log.writer.GetHealth())
 
 		next := openLog(t, log.cluster, log.holder)
 		log.blockHolder(log.nodeIndexes[2])

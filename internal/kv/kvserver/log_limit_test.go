@@ -101,7 +101,7 @@ func TestPausedNodeDelaysNothingAndLaterSkipsToTheCheckpoint(t *testing.T) {
 			require.Zero(t, time.Since(startTime))
 			time.Sleep(100 * time.Millisecond)
 		}
-		require.False(t, log.writer.IsReturnRequested(), "no better range exists")
+		require.Equal(t, logclient.Healthy, log.writer.GetHealth(), "no better range exists")
 		log.writer.Truncate(29)
 		log.cluster.Heal()
 		log.writeRecords(10)
@@ -143,7 +143,7 @@ func TestLogsLeaveANodeWithASlowDisk(t *testing.T) {
 		log.cluster.Network.SetLatency(time.Millisecond, 0)
 		slowIndex.Store(int64(log.nodeIndexes[1]))
 		defer slowIndex.Store(-1)
-		for startTime := time.Now(); !log.writer.IsReturnRequested(); log.writeRecords(10) {
+		for startTime := time.Now(); log.writer.GetHealth() != logclient.Slow; log.writeRecords(10) {
 			require.Less(t, time.Since(startTime), 3*time.Second)
 		}
 		for range 10 {

@@ -14,8 +14,9 @@ import (
 const (
 	// idleLogTimeout is the time without an append after which the holder of a log counts as dead.
 	idleLogTimeout = 5 * time.Second
-	// logReturnTimeout is how long a holder has to return its delegation for a change of voters.
-	logReturnTimeout = time.Second
+	// For a change of voters, a holder has logStopTimeout to stop its records, and logReturnTimeout to commit them.
+	logStopTimeout   = 800 * time.Millisecond
+	logReturnTimeout = 10 * time.Second
 	// logCatchUpInterval separates two tests of whether a copied disk has applied the keys of its old logs.
 	logCatchUpInterval = 50 * time.Millisecond
 )
@@ -89,7 +90,7 @@ type logSweeper struct {
 func (s *Store) runLogSweeps(ctx context.Context) {
 	sweeper := &logSweeper{store: s}
 	for clock.Sleep(ctx, sweepInterval) {
-		s.countDelegations()
+		s.payloads.SetPromisedBytes(s.space.delegations.recountDelegations(s.listDelegations))
 		sweeper.dropClosedLogs()
 		sweeper.endOverdueLogs()
 	}
@@ -145,7 +146,8 @@ func (w *logSweeper) endOverdueLogs() {
 			if !replica.GetDescriptor().AcceptsLogs() {
 				w.moveTimes[key] = moveTime
 			}
-			if time.Since(moveTime) >= logReturnTimeout || w.store.logs.GetIdleDuration(key) >= idleLogTimeout {
+			isMoveOverdue := w.store.logs.GetRecordTime(key).Sub(moveTime) >= logStopTimeout || time.Since(moveTime) >= logReturnTimeout
+			if isMoveOverdue || w.store.logs.GetIdleDuration(key) >= idleLogTimeout {
 				w.startTask(row.Log, w.endLog)
 			}
 		})

@@ -109,7 +109,7 @@ func TestLateOpeningDoesNotReviveAClosedLog(t *testing.T) {
 func TestMoveRequestsAReturnAndWaitsForTheEndOfTheLog(t *testing.T) {
 	runLogTest(t, testcluster.Config{NodeCount: 4, DataRangeCount: 1}, func(t *testing.T, log *testLog) {
 		log.writeRecords(10)
-		require.False(t, log.writer.IsReturnRequested())
+		require.Equal(t, logclient.Healthy, log.writer.GetHealth())
 		leader, _ := log.cluster.FindLeader(log.descriptor.Group)
 		targetID := log.getNodeID(slices.IndexFunc([]int{0, 1, 2, 3}, func(index int) bool { return !slices.Contains(log.nodeIndexes, index) }))
 		action := &wire.PlacementAction{
@@ -123,7 +123,7 @@ func TestMoveRequestsAReturnAndWaitsForTheEndOfTheLog(t *testing.T) {
 		time.Sleep(900 * time.Millisecond)
 		require.Empty(t, moved)
 		log.writeRecords(10)
-		require.True(t, log.writer.IsReturnRequested())
+		require.Equal(t, logclient.Impaired, log.writer.GetHealth())
 		id, err := log.holder.KV.NewRequestID(t.Context())
 		require.NoError(t, err)
 		_, err = log.holder.logs.OpenLog(t.Context(), getGroup(0), id)

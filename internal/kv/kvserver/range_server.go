@@ -29,6 +29,8 @@ type rangeServer struct {
 	reservations reservationTable
 	load         loadMeter
 	maintenance  maintenanceState
+	// inlineBytes is limited by maxRangeInlineBytes.
+	inlineBytes atomic.Int64
 	// continuations has one proposer for each continuation, so that other commands alternate with its steps.
 	continuations singleflight.Group
 	// readerQuotas maps a read-only credential to its *readerQuota.
@@ -49,7 +51,8 @@ func (r *rangeServer) proposeCommand(ctx context.Context, command *wire.Command)
 		if err == nil {
 			r.startContinuations(result.Continuations)
 		}
-		if mayRepeat, err := r.store.revokeConflicts(ctx, err); !mayRepeat {
+		// The holder or the log settles a delegation. No other client wants the file then.
+		if mayRepeat, err := r.store.revokeConflicts(ctx, err, command.GetAbort() == nil); !mayRepeat {
 			return result, err
 		}
 	}

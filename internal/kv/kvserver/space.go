@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,44 +25,15 @@ import (
 //	copies stored rows               into an eighth of the reserve, and otherwise if ending holds avoids the copies
 //	any other, such as a deletion    always, at the rate of reservePacer
 const (
-	// recordSpaceFactor is the space that each replica of an inode withholds for a byte that its holder may buffer. Those
-	// are acknowledged, and may all be committed inline: to the write-ahead log, a table and its compaction.
-	recordSpaceFactor = 3
-	// grantSpaceFactor keeps the withheld space a small part of the available space. That allows
-	// for the concurrent grants of other leaders, and for nodes that share a disk.
-	grantSpaceFactor = 4
 	// spacePollInterval is the period in which a checkpoint measures exhausted disks.
 	spacePollInterval = 100 * time.Millisecond
 	// minorityTimeout is how long it waits for those of a minority.
 	minorityTimeout = time.Second
 )
 
-// delegationTally counts delegations, and the space that they need. The zero value is empty.
-type delegationTally struct {
-	countsByClient map[uint64]int64
-	spaceBytes     int64
-}
-
-// computeAddedBytes returns the space that one more delegation of clientID needs. The holders of a client share one buffer.
-func (t *delegationTally) computeAddedBytes(clientID uint64) int64 {
-	return recordSpaceFactor * min(wire.MaxHolderBytes, max(wire.MaxClientRecordBytes-t.countsByClient[clientID]*wire.MaxHolderBytes, 0))
-}
-
-func (t *delegationTally) addDelegation(clientID uint64) {
-	if t.spaceBytes += t.computeAddedBytes(clientID); t.countsByClient == nil {
-		t.countsByClient = map[uint64]int64{}
-	}
-	t.countsByClient[clientID]++
-}
-
 // spaceAccount holds the claims on the disks that their free space does not show yet.
 type spaceAccount struct {
-	// mutex guards the next two fields.
-	mutex sync.Mutex
-	// delegations is the last count over the node's replicas, plus the node's grants since then.
-	delegations delegationTally
-	// grantClientIDs holds the client of each grant since that count began.
-	grantClientIDs []uint64
+	delegations delegationSpace
 	// inlineBytes is the data of the transactions that the node has admitted and not yet applied.
 	inlineBytes atomic.Int64
 	// copiedBytes is the same for the stored data that transactions without any write again.
@@ -186,52 +156,4 @@ func (r *rangeServer) admitCheckpoint(ctx context.Context, descriptor *wire.Rang
 			return nil, ctx.Err()
 		}
 	}
-}
-
-// admitDelegation reports whether the replicas of descriptor can withhold the space of grant.
-// The tally of this node stands for those of the others, whose available bytes exclude their own.
-func (s *Store) admitDelegation(ctx context.Context, descriptor *wire.RangeDescriptor, grant *wire.Delegation) bool {
-	account, clientID, availableBytes := &s.space, grant.GetID().SenderId, s.findLeastRowBytes(ctx, descriptor)
-	account.mutex.Lock()
-	defer account.mutex.Unlock()
-	if availableBytes <= grantSpaceFactor*(account.delegations.spaceBytes+account.delegations.computeAddedBytes(clientID)) {
-		return false
-	}
-	account.delegations.addDelegation(clientID)
-	account.grantClientIDs = append(account.grantClientIDs, clientID)
-	return true
-}
-
-// canKeepDelegations is false well before the replicas of descriptor are full, so that
-// the holders have returned the withheld space by the time that other writes need it.
-func (s *Store) canKeepDelegations(ctx context.Context, descriptor *wire.RangeDescriptor) bool {
-	availableBytes := s.findLeastRowBytes(ctx, descriptor)
-	s.space.mutex.Lock()
-	defer s.space.mutex.Unlock()
-	return availableBytes > grantSpaceFactor/2*max(s.space.delegations.spaceBytes, recordSpaceFactor*wire.MaxHolderBytes)
-}
-
-// countDelegations withholds the space of the delegations in the node's replicas.
-func (s *Store) countDelegations() {
-	account := &s.space
-	account.mutex.Lock()
-	account.grantClientIDs = nil
-	account.mutex.Unlock()
-	var tally delegationTally
-	for _, replica := range s.host.ListReplicas() {
-		// A replica that cannot be read applies no checkpoint.
-		_ = replica.View(func(*wire.RangeDescriptor) error {
-			for row := range getRangeServer(replica).ListDelegations() {
-				tally.addDelegation(row.Delegation.GetID().SenderId)
-			}
-			return nil
-		})
-	}
-	s.payloads.SetPromisedBytes(tally.spaceBytes)
-	account.mutex.Lock()
-	defer account.mutex.Unlock()
-	for _, clientID := range account.grantClientIDs {
-		tally.addDelegation(clientID)
-	}
-	account.delegations = tally
 }

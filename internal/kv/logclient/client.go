@@ -89,3 +89,8 @@ func (c *Client) executeLogKey(ctx context.Context, action wire.LogKeyRequest_Ac
 	response, err := c.router.ExecuteRequest(ctx, &wire.RangeRequest{Group: log.Group, Body: body})
 	return response.GetLog(), err
 }
+
+// HasUnreachableNode reports whether the failure detector suspects a node of log.
+func (c *Client) HasUnreachableNode(log *wire.LogDescriptor) bool {
+	return slices.ContainsFunc(log.NodeIds, func(nodeID uint64) bool { return !c.router.IsReachable(nodeID) })
+}

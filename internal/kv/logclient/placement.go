@@ -120,21 +120,46 @@ func (c *Client) chooseLogGroup(ctx context.Context, excludedGroups []uint64) (u
 	return best.LastGroup - rand.Uint64N(best.LastGroup-max(best.FirstGroup, wire.FirstDataGroup)+1), nil
 }
 
-// IsReturnRequested reports whether the holder should continue in another log: a move waits
-// for this one, a node refuses its records, or a range with fewer slow nodes exists.
-func (w *Writer) IsReturnRequested() bool {
+// Health says whether a holder should continue in another log.
+type Health int
+
+const (
+	// Healthy means that no better range is known.
+	Healthy Health = iota
+	// Slow means that a range with fewer slow nodes exists.
+	Slow
+	// Impaired means that a move waits for the log, a node refuses its records, or a range with fewer unreachable nodes exists.
+	Impaired
+)
+
+// GetHealth compares the log with other ranges, at most once in logQuorumTimeout.
+func (w *Writer) GetHealth() Health {
 	t := w.transport
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if w.isReturnRequested || time.Since(w.reviewTime) < logQuorumTimeout {
-		return w.isReturnRequested
+	if w.isMoveWaiting {
+		return Impaired
 	}
-	w.reviewTime = time.Now()
+	if time.Since(w.reviewTime) >= logQuorumTimeout {
+		w.reviewTime, w.reviewedHealth = time.Now(), w.reviewHealthLocked()
+	}
+	return w.reviewedHealth
+}
+
+func (w *Writer) reviewHealthLocked() Health {
 	if w.countRefusals() > 0 {
-		w.isReturnRequested = true
-	} else if cost := t.computeCostLocked(w.log.NodeIds); cost.avoidedCount > 0 {
-		best, bestCost := t.findBestRangeLocked(drawDataGroup(), nil)
-		w.isReturnRequested = best != nil && bestCost.avoidedCount < cost.avoidedCount
+		return Impaired
 	}
-	return w.isReturnRequested
+	cost := w.transport.computeCostLocked(w.log.NodeIds)
+	if cost.avoidedCount == 0 {
+		return Healthy
+	}
+	switch best, bestCost := w.transport.findBestRangeLocked(drawDataGroup(), nil); {
+	case best != nil && bestCost.unreachableCount < cost.unreachableCount:
+		return Impaired
+	case best != nil && bestCost.avoidedCount < cost.avoidedCount:
+		return Slow
+	default:
+		return Healthy
+	}
 }

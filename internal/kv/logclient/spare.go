@@ -20,8 +20,6 @@ const (
 	// A quorum is overdue after overdueFactor times the latency of its slower node, and at least minOverdueDelay.
 	overdueFactor   = 4
 	minOverdueDelay = 20 * time.Millisecond
-	// keepaliveInterval is well below the time after which a node ends a log without appends.
-	keepaliveInterval = time.Second
 )
 
 // addPendingBytesLocked accounts for records that have been appended or, if byteCount is negative, need no quorum any more.
@@ -37,9 +35,6 @@ func (w *Writer) addPendingBytesLocked(byteCount int) {
 		if w.spare == nil && !w.needsAllMembers && now.Sub(t.busyTime) < busyPeriod && w.countRefusals() == 0 {
 			w.setSpareLocked(slices.MaxFunc(w.members, func(a, b *logMember) int { return cmp.Compare(a.getCost(now), b.getCost(now)) }))
 			wasIdle = true
-		}
-		if w.spare != nil && now.Sub(w.keepaliveTime) >= keepaliveInterval {
-			w.keepaliveTime, w.spare.needsKeepalive = now, true
 		}
 	}
 	if w.spare != nil && (wasIdle || byteCount < 0) {
@@ -82,9 +77,7 @@ func (w *Writer) resetOverdueTimerLocked() {
 		w.transport.mutex.Lock()
 		w.useAllMembersLocked()
 		w.transport.mutex.Unlock()
-		for _, member := range w.members {
-			w.transport.sendQueued(member.node)
-		}
+		w.sendQueued()
 	})
 }
 

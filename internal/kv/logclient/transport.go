@@ -91,7 +91,7 @@ func (c *logCall) addRecords(member *logMember) {
 	if len(records) == 0 && !member.needsKeepalive {
 		return
 	}
-	member.needsKeepalive = false
+	member.needsKeepalive, member.hasRecentRecord = false, len(records) > 0
 	request := &wire.LogAppend{Log: member.writer.log, TruncatedSequence: member.writer.truncatedSequence, PreviouslySentSequence: member.writer.sentSequence}
 	for ; len(records) > 0 && !c.isFull(); records = records[1:] {
 		record := records[0]

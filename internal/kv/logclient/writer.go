@@ -9,7 +9,7 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// logQuorumTimeout is how long a record waits while no quorum acknowledges any.
+// logQuorumTimeout is the time without an acknowledgement after which a waiting record tests whether the log has failed.
 const logQuorumTimeout = time.Second
 
 // maxRetryDelay limits the time between two calls that a node has failed.
@@ -39,18 +39,21 @@ type Writer struct {
 	// changed, if not nil, is closed when quorumSequence or err changes.
 	changed chan struct{}
 	// err is permanent. Nothing is sent once it is set.
-	err               error
-	isReturnRequested bool
-	// reviewTime is when the log was last compared with other ranges.
-	reviewTime time.Time
+	err error
+	// isMoveWaiting reports that a change of the range's voters waits for the end of the log.
+	isMoveWaiting bool
+	// reviewedHealth is the result of the comparison with other ranges at reviewTime.
+	reviewedHealth Health
+	reviewTime     time.Time
 
 	// pendingBytes is the data of the records after quorumSequence.
 	pendingBytes int
 	// spare, if not nil, gets only keepalives, and overdueTimer then runs while a record is pending. See log_spare.go.
 	spare           *logMember
 	overdueTimer    *time.Timer
-	keepaliveTime   time.Time
 	needsAllMembers bool
+	// keepaliveTimer is nil before StartKeepalives.
+	keepaliveTimer *time.Timer
 }
 
 // logMember is the progress of one log on one node.
@@ -65,6 +68,8 @@ type logMember struct {
 	isQueued, isDelayed, hasRefused bool
 	// needsKeepalive makes the next call include the member even without a record.
 	needsKeepalive bool
+	// hasRecentRecord reports a record in the current keepaliveInterval.
+	hasRecentRecord bool
 }
 
 // NewWriter returns the only writer of log, which OpenLog has returned.
@@ -98,17 +103,15 @@ func (w *Writer) Append(record *wire.LogRecord) {
 		}
 	}
 	t.mutex.Unlock()
-	for _, member := range w.members {
-		t.sendQueued(member.node)
-	}
+	w.sendQueued()
 }
 
 // Wait returns nil once a quorum has synced the records up to sequence. It
 // fails with ErrLogFenced, ErrLogUnavailable or the error of ctx.
 func (w *Writer) Wait(ctx context.Context, sequence uint64) error {
 	var timer *time.Timer
-	for isOverdue := false; ; {
-		changed, err := w.checkSequence(sequence, isOverdue)
+	for stallDuration := time.Duration(0); ; {
+		changed, err := w.checkSequence(sequence, stallDuration)
 		if changed == nil {
 			return err
 		}
@@ -120,8 +123,9 @@ func (w *Writer) Wait(ctx context.Context, sequence uint64) error {
 		}
 		select {
 		case <-changed:
+			stallDuration = 0
 		case <-timer.C:
-			isOverdue = true
+			stallDuration += logQuorumTimeout
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -129,19 +133,32 @@ func (w *Writer) Wait(ctx context.Context, sequence uint64) error {
 }
 
 // checkSequence returns the result of Wait, or a channel to wait for.
-func (w *Writer) checkSequence(sequence uint64, isOverdue bool) (<-chan struct{}, error) {
+func (w *Writer) checkSequence(sequence uint64, stallDuration time.Duration) (<-chan struct{}, error) {
 	w.transport.mutex.Lock()
 	defer w.transport.mutex.Unlock()
 	if sequence <= w.quorumSequence {
 		return nil, nil
 	}
-	if isOverdue {
-		w.failLocked(fmt.Errorf("%w: record %d has had no quorum of the nodes %016x for %v", ErrLogUnavailable, w.quorumSequence+1, w.log.NodeIds, logQuorumTimeout))
+	if stallDuration > 0 && !w.canReachQuorumLocked(stallDuration) {
+		w.failLocked(fmt.Errorf("%w: record %d has had no quorum of the nodes %016x for %v", ErrLogUnavailable, w.quorumSequence+1, w.log.NodeIds, stallDuration))
 	}
 	if w.err == nil && w.changed == nil {
 		w.changed = make(chan struct{})
 	}
 	return w.changed, w.err
+}
+
+// canReachQuorumLocked tells slow members from failed ones, after stallDuration without an acknowledgement of a quorum.
+func (w *Writer) canReachQuorumLocked(stallDuration time.Duration) bool {
+	usableCount := 0
+	for _, member := range w.members {
+		isStalled := stallDuration >= stalledNodeTimeout && member.failureCount > 0 ||
+			member.node.callCount > 0 && time.Since(member.node.progressTime) >= stalledNodeTimeout
+		if !member.hasRefused && !isStalled && w.transport.client.router.IsReachable(member.node.id) {
+			usableCount++
+		}
+	}
+	return usableCount >= wire.LogQuorum
 }
 
 // Truncate declares that a committed checkpoint covers the records up to sequence. The nodes learn it with the next record.
@@ -241,7 +258,7 @@ func (m *logMember) observeReplyLocked(reply *wire.LogReply) {
 	if w.err != nil {
 		return
 	}
-	w.isReturnRequested = w.isReturnRequested || reply.GetIsReturnRequested()
+	w.isMoveWaiting = w.isMoveWaiting || reply.GetIsReturnRequested()
 	switch reply.GetStatus() {
 	case wire.LogReply_OPEN:
 		m.syncedSequence, m.failureCount = max(m.syncedSequence, min(reply.Tail.GetSequence(), w.lastSequence)), 0

@@ -77,13 +77,18 @@ func (e *evaluation) checkDelegations(operations []*wire.Operation) *Result {
 	return nil
 }
 
-// changeDelegation follows the mutations of a commit of operations.
+// changeDelegation follows the mutations of a commit of operations, which may end one delegation and grant the next.
 func (e *evaluation) changeDelegation(operations []*wire.Operation, outcome *wire.Outcome) {
-	if checkpoint := wire.FindCheckpoint(operations); checkpoint != nil {
-		e.applyCheckpoint(checkpoint)
-	} else if grant := wire.FindGrant(operations); grant != nil && e.mayGrant(grant) {
-		e.storeDelegation(grant, 0, e.state.Timestamp)
-		outcome.IsDelegated = true
+	if checkpoint := wire.FindCheckpoint(operations); checkpoint.GetEndsDelegation() {
+		e.endDelegation(checkpoint)
+	} else if checkpoint != nil {
+		delegation := e.FindDelegation(e.group)
+		outcome.BufferBytes = max(delegation.GetBufferLimit(), checkpoint.BufferBytes)
+		e.storeDelegation(delegation, checkpoint.Sequence, checkpoint.VersionTimestamp, outcome.BufferBytes)
+	}
+	if grant := wire.FindGrant(operations); grant != nil && e.mayGrant(grant) {
+		outcome.IsDelegated, outcome.BufferBytes = true, grant.GetBufferLimit()
+		e.storeDelegation(grant, 0, e.state.Timestamp, outcome.BufferBytes)
 	}
 }
 
@@ -96,11 +101,7 @@ func (e *evaluation) mayGrant(grant *wire.Delegation) bool {
 		e.findDecision(grant.GetID()) == nil && e.checkConditions(grant.Requirements) == nil
 }
 
-func (e *evaluation) applyCheckpoint(checkpoint *wire.Checkpoint) {
-	if !checkpoint.EndsDelegation {
-		e.storeDelegation(e.FindDelegation(e.group), checkpoint.Sequence, checkpoint.VersionTimestamp)
-		return
-	}
+func (e *evaluation) endDelegation(checkpoint *wire.Checkpoint) {
 	e.writer.DeleteEngineRow(encodeRequestKey(engine.TableLock, e.group, checkpoint.DelegationId))
 	delete(e.delegations, e.group)
 	outcome := e.newOutcome(wire.Outcome_COMMITTED)
@@ -108,8 +109,8 @@ func (e *evaluation) applyCheckpoint(checkpoint *wire.Checkpoint) {
 	e.storeOutcome(checkpoint.DelegationId, outcome)
 }
 
-func (e *evaluation) storeDelegation(previous *wire.Delegation, checkpointSequence uint64, versionTimestamp int64) {
+func (e *evaluation) storeDelegation(previous *wire.Delegation, checkpointSequence uint64, versionTimestamp, bufferBytes int64) {
 	delegation := previous.CloneVT()
-	delegation.CheckpointSequence, delegation.VersionTimestamp = checkpointSequence, versionTimestamp
+	delegation.CheckpointSequence, delegation.VersionTimestamp, delegation.BufferBytes = checkpointSequence, versionTimestamp, bufferBytes
 	e.addLockRow(&wire.LockRow{AttemptId: delegation.GetID(), Delegation: delegation})
 }

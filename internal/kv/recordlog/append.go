@@ -113,6 +113,7 @@ func (s *Store) writeRecords(batch *engine.Batch, log *localLog, request Append,
 			record.attachment, err = s.config.Engine.Attach(data)
 		}
 		log.insertRecord(recordIndex, record)
+		log.recordTime = time.Now()
 		s.recordCount++
 		err = errors.Join(err, log.writeRecordRow(batch, record, data))
 	}

@@ -32,6 +32,8 @@ type localLog struct {
 	chargedBytes    int64
 	// appendTime is that of the last append, or when the node learned of the log or started.
 	appendTime time.Time
+	// recordTime is that of the last new record since the start, or zero.
+	recordTime time.Time
 	// acknowledgedTail is the newest tail that an append has reported, which is synced. It is nil until the first since the start.
 	acknowledgedTail *wire.LogRecord
 }

@@ -184,6 +184,16 @@ func (s *Store) GetIdleDuration(key wire.LogKey) time.Duration {
 	return 0
 }
 
+// GetRecordTime returns when a log last got a new record, or zero. A keepalive is no record.
+func (s *Store) GetRecordTime(key wire.LogKey) time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if log := s.logs[key]; log != nil {
+		return log.recordTime
+	}
+	return time.Time{}
+}
+
 // WriteMetrics writes the metrics of the logs.
 func (s *Store) WriteMetrics(w metrics.Writer) {
 	s.mutex.Lock()

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -12,6 +13,9 @@ func (d *Delegation) GetID() *RequestID { return d.GetLog().GetDelegationId() }
 
 // GetGroup returns the group of the delegated header.
 func (d *Delegation) GetGroup() uint64 { return d.GetLog().GetAnchorGroup() }
+
+// GetBufferLimit returns the bytes of uncommitted records for which the replicas withhold space. Disk versions below 4 store no limit.
+func (d *Delegation) GetBufferLimit() int64 { return cmp.Or(d.BufferBytes, MaxHolderBytes) }
 
 // HasID is false for a nil delegation.
 func (d *Delegation) HasID(id *RequestID) bool { return d != nil && d.GetID().GetKey() == id.GetKey() }

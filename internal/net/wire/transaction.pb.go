@@ -21,6 +21,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// GrantRefusal is the reason for which a committed transaction did not get the delegation that it asked for.
+type GrantRefusal int32
+
+const (
+	// REFUSED_AT_APPLY means a false requirement, a lock, a pending snapshot or a settled ID.
+	GrantRefusal_REFUSED_AT_APPLY       GrantRefusal = 0
+	GrantRefusal_REFUSED_FOR_CONTENTION GrantRefusal = 1
+	GrantRefusal_REFUSED_FOR_SUBSCRIBER GrantRefusal = 2
+	GrantRefusal_REFUSED_FOR_SPACE      GrantRefusal = 3
+)
+
+// Enum value maps for GrantRefusal.
+var (
+	GrantRefusal_name = map[int32]string{
+		0: "REFUSED_AT_APPLY",
+		1: "REFUSED_FOR_CONTENTION",
+		2: "REFUSED_FOR_SUBSCRIBER",
+		3: "REFUSED_FOR_SPACE",
+	}
+	GrantRefusal_value = map[string]int32{
+		"REFUSED_AT_APPLY":       0,
+		"REFUSED_FOR_CONTENTION": 1,
+		"REFUSED_FOR_SUBSCRIBER": 2,
+		"REFUSED_FOR_SPACE":      3,
+	}
+)
+
+func (x GrantRefusal) Enum() *GrantRefusal {
+	p := new(GrantRefusal)
+	*p = x
+	return p
+}
+
+func (x GrantRefusal) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GrantRefusal) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_net_wire_transaction_proto_enumTypes[0].Descriptor()
+}
+
+func (GrantRefusal) Type() protoreflect.EnumType {
+	return &file_internal_net_wire_transaction_proto_enumTypes[0]
+}
+
+func (x GrantRefusal) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GrantRefusal.Descriptor instead.
+func (GrantRefusal) EnumDescriptor() ([]byte, []int) {
+	return file_internal_net_wire_transaction_proto_rawDescGZIP(), []int{0}
+}
+
 type Operation_MarkChange int32
 
 const (
@@ -54,11 +108,11 @@ func (x Operation_MarkChange) String() string {
 }
 
 func (Operation_MarkChange) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_net_wire_transaction_proto_enumTypes[0].Descriptor()
+	return file_internal_net_wire_transaction_proto_enumTypes[1].Descriptor()
 }
 
 func (Operation_MarkChange) Type() protoreflect.EnumType {
-	return &file_internal_net_wire_transaction_proto_enumTypes[0]
+	return &file_internal_net_wire_transaction_proto_enumTypes[1]
 }
 
 func (x Operation_MarkChange) Number() protoreflect.EnumNumber {
@@ -121,11 +175,11 @@ func (x Condition_Kind) String() string {
 }
 
 func (Condition_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_net_wire_transaction_proto_enumTypes[1].Descriptor()
+	return file_internal_net_wire_transaction_proto_enumTypes[2].Descriptor()
 }
 
 func (Condition_Kind) Type() protoreflect.EnumType {
-	return &file_internal_net_wire_transaction_proto_enumTypes[1]
+	return &file_internal_net_wire_transaction_proto_enumTypes[2]
 }
 
 func (x Condition_Kind) Number() protoreflect.EnumNumber {
@@ -174,11 +228,11 @@ func (x FieldChange_Kind) String() string {
 }
 
 func (FieldChange_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_net_wire_transaction_proto_enumTypes[2].Descriptor()
+	return file_internal_net_wire_transaction_proto_enumTypes[3].Descriptor()
 }
 
 func (FieldChange_Kind) Type() protoreflect.EnumType {
-	return &file_internal_net_wire_transaction_proto_enumTypes[2]
+	return &file_internal_net_wire_transaction_proto_enumTypes[3]
 }
 
 func (x FieldChange_Kind) Number() protoreflect.EnumNumber {
@@ -231,11 +285,11 @@ func (x WriteExtent_Mode) String() string {
 }
 
 func (WriteExtent_Mode) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_net_wire_transaction_proto_enumTypes[3].Descriptor()
+	return file_internal_net_wire_transaction_proto_enumTypes[4].Descriptor()
 }
 
 func (WriteExtent_Mode) Type() protoreflect.EnumType {
-	return &file_internal_net_wire_transaction_proto_enumTypes[3]
+	return &file_internal_net_wire_transaction_proto_enumTypes[4]
 }
 
 func (x WriteExtent_Mode) Number() protoreflect.EnumNumber {
@@ -290,11 +344,11 @@ func (x Outcome_Status) String() string {
 }
 
 func (Outcome_Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_net_wire_transaction_proto_enumTypes[4].Descriptor()
+	return file_internal_net_wire_transaction_proto_enumTypes[5].Descriptor()
 }
 
 func (Outcome_Status) Type() protoreflect.EnumType {
-	return &file_internal_net_wire_transaction_proto_enumTypes[4]
+	return &file_internal_net_wire_transaction_proto_enumTypes[5]
 }
 
 func (x Outcome_Status) Number() protoreflect.EnumNumber {
@@ -1130,7 +1184,9 @@ type WriteExtent struct {
 	// covered_bytes, if not 0, is the length of the extents within extent at
 	// read_timestamp. If all of those are unchanged, REPLACE also fills the holes
 	// between extents, for which extent must hold zeros.
-	CoveredBytes  int64 `protobuf:"varint,4,opt,name=covered_bytes,json=coveredBytes,proto3" json:"covered_bytes,omitempty"`
+	CoveredBytes int64 `protobuf:"varint,4,opt,name=covered_bytes,json=coveredBytes,proto3" json:"covered_bytes,omitempty"`
+	// can_be_staged lets the leader abort the transaction while its range has too many inline bytes in flight.
+	CanBeStaged   bool `protobuf:"varint,5,opt,name=can_be_staged,json=canBeStaged,proto3" json:"can_be_staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1191,6 +1247,13 @@ func (x *WriteExtent) GetCoveredBytes() int64 {
 		return x.CoveredBytes
 	}
 	return 0
+}
+
+func (x *WriteExtent) GetCanBeStaged() bool {
+	if x != nil {
+		return x.CanBeStaged
+	}
+	return false
 }
 
 // ClipExtents removes [offset, end_offset) from the map, and releases what it
@@ -1314,8 +1377,10 @@ type Delegation struct {
 	// The store sets the last checkpointed record, and its timestamp or that of the grant.
 	CheckpointSequence uint64 `protobuf:"varint,5,opt,name=checkpoint_sequence,json=checkpointSequence,proto3" json:"checkpoint_sequence,omitempty"`
 	VersionTimestamp   int64  `protobuf:"varint,6,opt,name=version_timestamp,json=versionTimestamp,proto3" json:"version_timestamp,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The leader sets buffer_bytes. See GetBufferLimit.
+	BufferBytes   int64 `protobuf:"varint,7,opt,name=buffer_bytes,json=bufferBytes,proto3" json:"buffer_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delegation) Reset() {
@@ -1390,6 +1455,13 @@ func (x *Delegation) GetVersionTimestamp() int64 {
 	return 0
 }
 
+func (x *Delegation) GetBufferBytes() int64 {
+	if x != nil {
+		return x.BufferBytes
+	}
+	return 0
+}
+
 // Checkpoint states that its transaction commits the records in (base_sequence, sequence].
 // The transaction fails unless the delegation exists and its last checkpoint is base_sequence.
 type Checkpoint struct {
@@ -1399,9 +1471,12 @@ type Checkpoint struct {
 	Sequence     uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// version_timestamp is the timestamp of the record at sequence.
 	VersionTimestamp int64 `protobuf:"varint,4,opt,name=version_timestamp,json=versionTimestamp,proto3" json:"version_timestamp,omitempty"`
-	EndsDelegation   bool  `protobuf:"varint,5,opt,name=ends_delegation,json=endsDelegation,proto3" json:"ends_delegation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With ends_delegation, the transaction may ask for the next delegation, in another log.
+	EndsDelegation bool `protobuf:"varint,5,opt,name=ends_delegation,json=endsDelegation,proto3" json:"ends_delegation,omitempty"`
+	// The leader sets buffer_bytes to raise Delegation.buffer_bytes.
+	BufferBytes   int64 `protobuf:"varint,6,opt,name=buffer_bytes,json=bufferBytes,proto3" json:"buffer_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -1469,6 +1544,13 @@ func (x *Checkpoint) GetEndsDelegation() bool {
 	return false
 }
 
+func (x *Checkpoint) GetBufferBytes() int64 {
+	if x != nil {
+		return x.BufferBytes
+	}
+	return 0
+}
+
 // Outcome is the result of a request. The anchor stores it, and returns it to retries.
 type Outcome struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1484,6 +1566,12 @@ type Outcome struct {
 	IsDelegated bool `protobuf:"varint,40,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
 	// last_sequence, in the outcome of a delegation, is its last record that took effect.
 	LastSequence uint64 `protobuf:"varint,41,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// buffer_bytes accompanies is_delegated, and is the buffer limit of the delegation.
+	BufferBytes int64 `protobuf:"varint,42,opt,name=buffer_bytes,json=bufferBytes,proto3" json:"buffer_bytes,omitempty"`
+	// The leader adds the next two fields, which are not stored.
+	GrantRefusal GrantRefusal `protobuf:"varint,43,opt,name=grant_refusal,json=grantRefusal,proto3,enum=nereid.wire.GrantRefusal" json:"grant_refusal,omitempty"`
+	// exceeds_inline_limit is the cause of ABORTED. See WriteExtent.can_be_staged.
+	ExceedsInlineLimit bool `protobuf:"varint,44,opt,name=exceeds_inline_limit,json=exceedsInlineLimit,proto3" json:"exceeds_inline_limit,omitempty"`
 	// pending_value_indexes names the values that a Continuation has yet to supply. A leader waits for them before it answers.
 	PendingValueIndexes []uint32 `protobuf:"varint,6,rep,packed,name=pending_value_indexes,json=pendingValueIndexes,proto3" json:"pending_value_indexes,omitempty"`
 	// timestamp_offset is that of the range at the commit. See GetTime.
@@ -1569,6 +1657,27 @@ func (x *Outcome) GetLastSequence() uint64 {
 		return x.LastSequence
 	}
 	return 0
+}
+
+func (x *Outcome) GetBufferBytes() int64 {
+	if x != nil {
+		return x.BufferBytes
+	}
+	return 0
+}
+
+func (x *Outcome) GetGrantRefusal() GrantRefusal {
+	if x != nil {
+		return x.GrantRefusal
+	}
+	return GrantRefusal_REFUSED_AT_APPLY
+}
+
+func (x *Outcome) GetExceedsInlineLimit() bool {
+	if x != nil {
+		return x.ExceedsInlineLimit
+	}
+	return false
 }
 
 func (x *Outcome) GetPendingValueIndexes() []uint32 {
@@ -1848,12 +1957,13 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1b\n" +
 	"\tsource_id\x18\x04 \x01(\x06R\bsourceId\x12#\n" +
 	"\rsource_offset\x18\x05 \x01(\x03R\fsourceOffset\x12\x19\n" +
-	"\bis_coded\x18\x06 \x01(\bR\aisCoded\"\xf6\x01\n" +
+	"\bis_coded\x18\x06 \x01(\bR\aisCoded\"\x9a\x02\n" +
 	"\vWriteExtent\x121\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1d.nereid.wire.WriteExtent.ModeR\x04mode\x12+\n" +
 	"\x06extent\x18\x02 \x01(\v2\x13.nereid.wire.ExtentR\x06extent\x12%\n" +
 	"\x0eread_timestamp\x18\x03 \x01(\x03R\rreadTimestamp\x12#\n" +
-	"\rcovered_bytes\x18\x04 \x01(\x03R\fcoveredBytes\";\n" +
+	"\rcovered_bytes\x18\x04 \x01(\x03R\fcoveredBytes\x12\"\n" +
+	"\rcan_be_staged\x18\x05 \x01(\bR\vcanBeStaged\";\n" +
 	"\x04Mode\x12\r\n" +
 	"\tAT_OFFSET\x10\x00\x12\n" +
 	"\n" +
@@ -1867,7 +1977,7 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\n" +
 	"ClearMarks\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\fR\x06endKey\x12)\n" +
-	"\x10before_timestamp\x18\x02 \x01(\x03R\x0fbeforeTimestamp\"\xab\x02\n" +
+	"\x10before_timestamp\x18\x02 \x01(\x03R\x0fbeforeTimestamp\"\xce\x02\n" +
 	"\n" +
 	"Delegation\x12,\n" +
 	"\x03log\x18\x01 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03log\x12\x1d\n" +
@@ -1876,14 +1986,16 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\x17timestamp_field_indexes\x18\x03 \x03(\rR\x15timestampFieldIndexes\x12:\n" +
 	"\frequirements\x18\x04 \x03(\v2\x16.nereid.wire.OperationR\frequirements\x12/\n" +
 	"\x13checkpoint_sequence\x18\x05 \x01(\x04R\x12checkpointSequence\x12+\n" +
-	"\x11version_timestamp\x18\x06 \x01(\x03R\x10versionTimestamp\"\xe0\x01\n" +
+	"\x11version_timestamp\x18\x06 \x01(\x03R\x10versionTimestamp\x12!\n" +
+	"\fbuffer_bytes\x18\a \x01(\x03R\vbufferBytes\"\x83\x02\n" +
 	"\n" +
 	"Checkpoint\x12;\n" +
 	"\rdelegation_id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\fdelegationId\x12#\n" +
 	"\rbase_sequence\x18\x02 \x01(\x04R\fbaseSequence\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12+\n" +
 	"\x11version_timestamp\x18\x04 \x01(\x03R\x10versionTimestamp\x12'\n" +
-	"\x0fends_delegation\x18\x05 \x01(\bR\x0eendsDelegation\"\xf5\x03\n" +
+	"\x0fends_delegation\x18\x05 \x01(\bR\x0eendsDelegation\x12!\n" +
+	"\fbuffer_bytes\x18\x06 \x01(\x03R\vbufferBytes\"\x8a\x05\n" +
 	"\aOutcome\x123\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1b.nereid.wire.Outcome.StatusR\x06status\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x124\n" +
@@ -1891,7 +2003,10 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\x16failed_condition_index\x18\x04 \x01(\rR\x14failedConditionIndex\x12*\n" +
 	"\x06values\x18\x05 \x03(\v2\x12.nereid.wire.ValueR\x06values\x12!\n" +
 	"\fis_delegated\x18( \x01(\bR\visDelegated\x12#\n" +
-	"\rlast_sequence\x18) \x01(\x04R\flastSequence\x122\n" +
+	"\rlast_sequence\x18) \x01(\x04R\flastSequence\x12!\n" +
+	"\fbuffer_bytes\x18* \x01(\x03R\vbufferBytes\x12>\n" +
+	"\rgrant_refusal\x18+ \x01(\x0e2\x19.nereid.wire.GrantRefusalR\fgrantRefusal\x120\n" +
+	"\x14exceeds_inline_limit\x18, \x01(\bR\x12exceedsInlineLimit\x122\n" +
 	"\x15pending_value_indexes\x18\x06 \x03(\rR\x13pendingValueIndexes\x12)\n" +
 	"\x10timestamp_offset\x18F \x01(\x03R\x0ftimestampOffset\"X\n" +
 	"\x06Status\x12\x0f\n" +
@@ -1913,7 +2028,12 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"map_length\x18\x04 \x01(\x03R\tmapLength\x12#\n" +
 	"\rcovered_bytes\x18\x05 \x01(\x03R\fcoveredBytes\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\a \x01(\aR\bchecksumB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\bchecksum\x18\a \x01(\aR\bchecksum*s\n" +
+	"\fGrantRefusal\x12\x14\n" +
+	"\x10REFUSED_AT_APPLY\x10\x00\x12\x1a\n" +
+	"\x16REFUSED_FOR_CONTENTION\x10\x01\x12\x1a\n" +
+	"\x16REFUSED_FOR_SUBSCRIBER\x10\x02\x12\x15\n" +
+	"\x11REFUSED_FOR_SPACE\x10\x03B.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_transaction_proto_rawDescOnce sync.Once
@@ -1927,64 +2047,66 @@ func file_internal_net_wire_transaction_proto_rawDescGZIP() []byte {
 	return file_internal_net_wire_transaction_proto_rawDescData
 }
 
-var file_internal_net_wire_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_internal_net_wire_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_internal_net_wire_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_net_wire_transaction_proto_goTypes = []any{
-	(Operation_MarkChange)(0), // 0: nereid.wire.Operation.MarkChange
-	(Condition_Kind)(0),       // 1: nereid.wire.Condition.Kind
-	(FieldChange_Kind)(0),     // 2: nereid.wire.FieldChange.Kind
-	(WriteExtent_Mode)(0),     // 3: nereid.wire.WriteExtent.Mode
-	(Outcome_Status)(0),       // 4: nereid.wire.Outcome.Status
-	(*Value)(nil),             // 5: nereid.wire.Value
-	(*RequestID)(nil),         // 6: nereid.wire.RequestID
-	(*Transaction)(nil),       // 7: nereid.wire.Transaction
-	(*Operation)(nil),         // 8: nereid.wire.Operation
-	(*Condition)(nil),         // 9: nereid.wire.Condition
-	(*Delete)(nil),            // 10: nereid.wire.Delete
-	(*Update)(nil),            // 11: nereid.wire.Update
-	(*FieldChange)(nil),       // 12: nereid.wire.FieldChange
-	(*Extent)(nil),            // 13: nereid.wire.Extent
-	(*WriteExtent)(nil),       // 14: nereid.wire.WriteExtent
-	(*ClipExtents)(nil),       // 15: nereid.wire.ClipExtents
-	(*ClearMarks)(nil),        // 16: nereid.wire.ClearMarks
-	(*Delegation)(nil),        // 17: nereid.wire.Delegation
-	(*Checkpoint)(nil),        // 18: nereid.wire.Checkpoint
-	(*Outcome)(nil),           // 19: nereid.wire.Outcome
-	(*LogDescriptor)(nil),     // 20: nereid.wire.LogDescriptor
-	(*LogRecord)(nil),         // 21: nereid.wire.LogRecord
-	(*PayloadReference)(nil),  // 22: nereid.wire.PayloadReference
+	(GrantRefusal)(0),         // 0: nereid.wire.GrantRefusal
+	(Operation_MarkChange)(0), // 1: nereid.wire.Operation.MarkChange
+	(Condition_Kind)(0),       // 2: nereid.wire.Condition.Kind
+	(FieldChange_Kind)(0),     // 3: nereid.wire.FieldChange.Kind
+	(WriteExtent_Mode)(0),     // 4: nereid.wire.WriteExtent.Mode
+	(Outcome_Status)(0),       // 5: nereid.wire.Outcome.Status
+	(*Value)(nil),             // 6: nereid.wire.Value
+	(*RequestID)(nil),         // 7: nereid.wire.RequestID
+	(*Transaction)(nil),       // 8: nereid.wire.Transaction
+	(*Operation)(nil),         // 9: nereid.wire.Operation
+	(*Condition)(nil),         // 10: nereid.wire.Condition
+	(*Delete)(nil),            // 11: nereid.wire.Delete
+	(*Update)(nil),            // 12: nereid.wire.Update
+	(*FieldChange)(nil),       // 13: nereid.wire.FieldChange
+	(*Extent)(nil),            // 14: nereid.wire.Extent
+	(*WriteExtent)(nil),       // 15: nereid.wire.WriteExtent
+	(*ClipExtents)(nil),       // 16: nereid.wire.ClipExtents
+	(*ClearMarks)(nil),        // 17: nereid.wire.ClearMarks
+	(*Delegation)(nil),        // 18: nereid.wire.Delegation
+	(*Checkpoint)(nil),        // 19: nereid.wire.Checkpoint
+	(*Outcome)(nil),           // 20: nereid.wire.Outcome
+	(*LogDescriptor)(nil),     // 21: nereid.wire.LogDescriptor
+	(*LogRecord)(nil),         // 22: nereid.wire.LogRecord
+	(*PayloadReference)(nil),  // 23: nereid.wire.PayloadReference
 }
 var file_internal_net_wire_transaction_proto_depIdxs = []int32{
-	22, // 0: nereid.wire.Value.payload:type_name -> nereid.wire.PayloadReference
-	6,  // 1: nereid.wire.Transaction.id:type_name -> nereid.wire.RequestID
-	8,  // 2: nereid.wire.Transaction.operations:type_name -> nereid.wire.Operation
-	9,  // 3: nereid.wire.Operation.conditions:type_name -> nereid.wire.Condition
-	9,  // 4: nereid.wire.Operation.guards:type_name -> nereid.wire.Condition
-	5,  // 5: nereid.wire.Operation.put:type_name -> nereid.wire.Value
-	10, // 6: nereid.wire.Operation.delete:type_name -> nereid.wire.Delete
-	11, // 7: nereid.wire.Operation.update:type_name -> nereid.wire.Update
-	14, // 8: nereid.wire.Operation.write_extent:type_name -> nereid.wire.WriteExtent
-	15, // 9: nereid.wire.Operation.clip_extents:type_name -> nereid.wire.ClipExtents
-	16, // 10: nereid.wire.Operation.clear_marks:type_name -> nereid.wire.ClearMarks
-	17, // 11: nereid.wire.Operation.delegate:type_name -> nereid.wire.Delegation
-	18, // 12: nereid.wire.Operation.checkpoint:type_name -> nereid.wire.Checkpoint
-	0,  // 13: nereid.wire.Operation.mark_change:type_name -> nereid.wire.Operation.MarkChange
-	1,  // 14: nereid.wire.Condition.kind:type_name -> nereid.wire.Condition.Kind
-	12, // 15: nereid.wire.Update.changes:type_name -> nereid.wire.FieldChange
-	2,  // 16: nereid.wire.FieldChange.kind:type_name -> nereid.wire.FieldChange.Kind
-	3,  // 17: nereid.wire.WriteExtent.mode:type_name -> nereid.wire.WriteExtent.Mode
-	13, // 18: nereid.wire.WriteExtent.extent:type_name -> nereid.wire.Extent
-	20, // 19: nereid.wire.Delegation.log:type_name -> nereid.wire.LogDescriptor
-	8,  // 20: nereid.wire.Delegation.requirements:type_name -> nereid.wire.Operation
-	6,  // 21: nereid.wire.Checkpoint.delegation_id:type_name -> nereid.wire.RequestID
-	4,  // 22: nereid.wire.Outcome.status:type_name -> nereid.wire.Outcome.Status
-	5,  // 23: nereid.wire.Outcome.values:type_name -> nereid.wire.Value
-	6,  // 24: nereid.wire.LogDescriptor.delegation_id:type_name -> nereid.wire.RequestID
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	23, // 0: nereid.wire.Value.payload:type_name -> nereid.wire.PayloadReference
+	7,  // 1: nereid.wire.Transaction.id:type_name -> nereid.wire.RequestID
+	9,  // 2: nereid.wire.Transaction.operations:type_name -> nereid.wire.Operation
+	10, // 3: nereid.wire.Operation.conditions:type_name -> nereid.wire.Condition
+	10, // 4: nereid.wire.Operation.guards:type_name -> nereid.wire.Condition
+	6,  // 5: nereid.wire.Operation.put:type_name -> nereid.wire.Value
+	11, // 6: nereid.wire.Operation.delete:type_name -> nereid.wire.Delete
+	12, // 7: nereid.wire.Operation.update:type_name -> nereid.wire.Update
+	15, // 8: nereid.wire.Operation.write_extent:type_name -> nereid.wire.WriteExtent
+	16, // 9: nereid.wire.Operation.clip_extents:type_name -> nereid.wire.ClipExtents
+	17, // 10: nereid.wire.Operation.clear_marks:type_name -> nereid.wire.ClearMarks
+	18, // 11: nereid.wire.Operation.delegate:type_name -> nereid.wire.Delegation
+	19, // 12: nereid.wire.Operation.checkpoint:type_name -> nereid.wire.Checkpoint
+	1,  // 13: nereid.wire.Operation.mark_change:type_name -> nereid.wire.Operation.MarkChange
+	2,  // 14: nereid.wire.Condition.kind:type_name -> nereid.wire.Condition.Kind
+	13, // 15: nereid.wire.Update.changes:type_name -> nereid.wire.FieldChange
+	3,  // 16: nereid.wire.FieldChange.kind:type_name -> nereid.wire.FieldChange.Kind
+	4,  // 17: nereid.wire.WriteExtent.mode:type_name -> nereid.wire.WriteExtent.Mode
+	14, // 18: nereid.wire.WriteExtent.extent:type_name -> nereid.wire.Extent
+	21, // 19: nereid.wire.Delegation.log:type_name -> nereid.wire.LogDescriptor
+	9,  // 20: nereid.wire.Delegation.requirements:type_name -> nereid.wire.Operation
+	7,  // 21: nereid.wire.Checkpoint.delegation_id:type_name -> nereid.wire.RequestID
+	5,  // 22: nereid.wire.Outcome.status:type_name -> nereid.wire.Outcome.Status
+	6,  // 23: nereid.wire.Outcome.values:type_name -> nereid.wire.Value
+	0,  // 24: nereid.wire.Outcome.grant_refusal:type_name -> nereid.wire.GrantRefusal
+	7,  // 25: nereid.wire.LogDescriptor.delegation_id:type_name -> nereid.wire.RequestID
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_transaction_proto_init() }
@@ -2008,7 +2130,7 @@ func file_internal_net_wire_transaction_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_transaction_proto_rawDesc), len(file_internal_net_wire_transaction_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,

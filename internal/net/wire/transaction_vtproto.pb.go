@@ -325,6 +325,7 @@ func (m *WriteExtent) CloneVT() *WriteExtent {
 	r.Extent = m.Extent.CloneVT()
 	r.ReadTimestamp = m.ReadTimestamp
 	r.CoveredBytes = m.CoveredBytes
+	r.CanBeStaged = m.CanBeStaged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -384,6 +385,7 @@ func (m *Delegation) CloneVT() *Delegation {
 	r.Log = m.Log.CloneVT()
 	r.CheckpointSequence = m.CheckpointSequence
 	r.VersionTimestamp = m.VersionTimestamp
+	r.BufferBytes = m.BufferBytes
 	if rhs := m.HeaderKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -422,6 +424,7 @@ func (m *Checkpoint) CloneVT() *Checkpoint {
 	r.Sequence = m.Sequence
 	r.VersionTimestamp = m.VersionTimestamp
 	r.EndsDelegation = m.EndsDelegation
+	r.BufferBytes = m.BufferBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -444,6 +447,9 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.FailedConditionIndex = m.FailedConditionIndex
 	r.IsDelegated = m.IsDelegated
 	r.LastSequence = m.LastSequence
+	r.BufferBytes = m.BufferBytes
+	r.GrantRefusal = m.GrantRefusal
+	r.ExceedsInlineLimit = m.ExceedsInlineLimit
 	r.TimestampOffset = m.TimestampOffset
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([]*Value, len(rhs))
@@ -1293,6 +1299,16 @@ func (m *WriteExtent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CanBeStaged {
+		i--
+		if m.CanBeStaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.CoveredBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoveredBytes))
 		i--
@@ -1439,6 +1455,11 @@ func (m *Delegation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BufferBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BufferBytes))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.VersionTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionTimestamp))
 		i--
@@ -1531,6 +1552,11 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BufferBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BufferBytes))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.EndsDelegation {
 		i--
 		if m.EndsDelegation {
@@ -1605,6 +1631,32 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.ExceedsInlineLimit {
+		i--
+		if m.ExceedsInlineLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.GrantRefusal != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantRefusal))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.BufferBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BufferBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.LastSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSequence))
@@ -2155,6 +2207,9 @@ func (m *WriteExtent) SizeVT() (n int) {
 	if m.CoveredBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CoveredBytes))
 	}
+	if m.CanBeStaged {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2225,6 +2280,9 @@ func (m *Delegation) SizeVT() (n int) {
 	if m.VersionTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersionTimestamp))
 	}
+	if m.BufferBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BufferBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2250,6 +2308,9 @@ func (m *Checkpoint) SizeVT() (n int) {
 	}
 	if m.EndsDelegation {
 		n += 2
+	}
+	if m.BufferBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BufferBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2291,6 +2352,15 @@ func (m *Outcome) SizeVT() (n int) {
 	}
 	if m.LastSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastSequence))
+	}
+	if m.BufferBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BufferBytes))
+	}
+	if m.GrantRefusal != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrantRefusal))
+	}
+	if m.ExceedsInlineLimit {
+		n += 3
 	}
 	if m.TimestampOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampOffset))
@@ -4129,6 +4199,26 @@ func (m *WriteExtent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanBeStaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CanBeStaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4591,6 +4681,25 @@ func (m *Delegation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BufferBytes", wireType)
+			}
+			m.BufferBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BufferBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4755,6 +4864,25 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EndsDelegation = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BufferBytes", wireType)
+			}
+			m.BufferBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BufferBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5031,6 +5159,64 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BufferBytes", wireType)
+			}
+			m.BufferBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BufferBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantRefusal", wireType)
+			}
+			m.GrantRefusal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantRefusal |= GrantRefusal(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExceedsInlineLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExceedsInlineLimit = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TimestampOffset", wireType)
