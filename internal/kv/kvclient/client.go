@@ -13,6 +13,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/kv/routing"
+	"github.com/nereidfs/nereid/internal/net/flowcontrol"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -102,6 +103,7 @@ type Client struct {
 	subscriptions subscriptionTable
 	sharedHolds   sharedHoldTable
 
+	credits *flowcontrol.Sender
 	// overdueBytes limits the payloads that are committed but still on their way to a follower.
 	overdueBytes *semaphore.Weighted
 	// slowUntil maps a node ID to the time.Time until which no writer waits for it, and readers prefer another replica.
@@ -129,6 +131,7 @@ func New(config Config) *Client {
 		startTime:     time.Now(),
 		coding:        codingState{layouts: newLayoutCache(), openBatches: map[fragmentBatchKey]*fragmentBatch{}},
 		sharedHolds:   sharedHoldTable{holds: map[uint64][]*sharedHold{}},
+		credits:       flowcontrol.NewSender(config.RPC),
 		overdueBytes:  semaphore.NewWeighted(maxOverdueBytes),
 		pollers:       recallPollers{lastReadTimes: map[uint64]time.Time{}},
 	}

@@ -81,7 +81,7 @@ func (c *Client) readFromOwner(ctx context.Context, request *wire.RangeRequest, 
 		if debt.Load() < earlyDecodeBurst*earlyDecodePeriod && !c.rpc.HasSlowLink() {
 			debt.Add(earlyDecodePeriod)
 		} else if clock.Sleep(attemptContext, maxFragmentWait-earlyDecodeDelay) && c.waitForOwnLink(attemptContext, nodeID) {
-			c.markLate(nodeID)
+			c.coding.lateNodes.recordFault(nodeID)
 			c.markSlow(nodeID) // Requests for keys then avoid it too.
 		}
 		cancel()

@@ -115,6 +115,10 @@ func (c *Client) fetchRoutes(ctx context.Context, group uint64, chooseAddress fu
 func (c *Client) cacheLocations(response *wire.LocateResponse) {
 	for _, node := range response.Addresses {
 		c.addresses.Store(node.NodeId, node.Address)
+		// Gossip lags behind the node's own responses.
+		if node.Pressure != nil && c.credits.GetPressure(node.Address) == nil {
+			c.credits.RecordPressure(node.Address, node.Pressure)
+		}
 	}
 	for _, route := range response.Routes {
 		c.routes.Insert(route)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
-	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -21,52 +20,44 @@ const (
 	slowPeriod      = 5 * time.Second
 )
 
-// payloadWrite proposes the key of a payload while it sends the bytes to the members. One goroutine uses it.
+const (
+	// checkInterval is the period in which a write examines its members.
+	checkInterval = 50 * time.Millisecond
+	// maxRouteCheckInterval limits the doubling interval in which a write that lacks only acknowledgements refreshes its route.
+	maxRouteCheckInterval = 4 * time.Second
+)
+
+// payloadWrite sends the bytes of a payload to the members of its range, and proposes its key. One goroutine uses it.
+//
+// Each part is sent as soon as its member grants a credit. If a member is saturated, the key is deferred until
+// a write quorum has its parts under way, so that Raft sees no more proposals than the members can store.
+// Otherwise the key is proposed at once, and its round trips hide those for the credits.
 type payloadWrite struct {
 	client    *Client
 	operation *wire.Operation
 	reference *wire.PayloadReference
 	// parts holds the fragments, or only the payload.
-	parts     []*buffer.Buffer
-	transfers map[recipient]*transfer
-	// progress is signaled when a call has finished.
+	parts []*buffer.Buffer
+	// sequence orders the credits of the parts among those of the client's other writes.
+	sequence     uint64
+	isBackground bool
+	transfers    map[recipient]*transfer
+	// progress is signaled when a transfer has got its credit or has finished.
 	progress chan struct{}
 
+	// keyResult is nil until the key is proposed, at keyTime.
+	keyResult      chan error
+	keyTime        time.Time
 	isKeyCommitted bool
-	// majorityTime is when more than half of the fragments were first durable, or zero.
-	startTime, majorityTime time.Time
+	startTime      time.Time
+	codedProgress
 }
 
-type recipient struct {
-	nodeID uint64
-	slot   uint32
-}
+type isBackgroundKey struct{}
 
-// transfer is the latest call that stores a part at one recipient.
-type transfer struct {
-	cancel context.CancelFunc
-	// The other fields are valid once finished is closed.
-	finished chan struct{}
-	response wire.StorePayloadResponse
-	err      error
-	endTime  time.Time
-}
-
-// isFinished accepts nil.
-func (t *transfer) isFinished() bool {
-	if t == nil {
-		return false
-	}
-	select {
-	case <-t.finished:
-		return true
-	default:
-		return false
-	}
-}
-
-func (t *transfer) hasStatus(status wire.StorePayloadResponse_Status) bool {
-	return t.isFinished() && t.err == nil && t.response.Status == status
+// WithBackgroundPriority makes the payloads that are written with the returned context yield to those of clients.
+func WithBackgroundPriority(ctx context.Context) context.Context {
+	return context.WithValue(ctx, isBackgroundKey{}, true)
 }
 
 func (c *Client) writePayload(ctx context.Context, operation *wire.Operation, reference *wire.PayloadReference, parts []*buffer.Buffer) error {
@@ -78,7 +69,7 @@ func (c *Client) writePayload(ctx context.Context, operation *wire.Operation, re
 	}
 	operation.GetPut().Payload = reference
 	w := &payloadWrite{
-		client: c, operation: operation, reference: reference, parts: parts,
+		client: c, operation: operation, reference: reference, parts: parts, sequence: c.credits.NewSequence(), isBackground: ctx.Value(isBackgroundKey{}) != nil,
 		transfers: map[recipient]*transfer{}, progress: make(chan struct{}, 1), startTime: time.Now(),
 	}
 	err := w.collectAcknowledgements(ctx)
@@ -97,57 +88,78 @@ func (w *payloadWrite) collectAcknowledgements(ctx context.Context) error {
 	c, group := w.client, w.operation.Group
 	ctx, cancel := c.withTransferTimeout(ctx, c.timeout)
 	defer cancel()
-	keyResult := make(chan error, 1)
-	c.startBackground(func() { keyResult <- w.commitKey(ctx) })
-	ticker := time.NewTicker(maxRetryDelay)
+	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
-	for refreshTime := w.startTime; ; {
+	for refreshTime := w.startTime.Add(routeCheckInterval); ; {
 		route, err := c.findRoute(ctx, group)
 		if err != nil {
 			return err
 		}
-		descriptor := route.Range
-		isAcknowledged := func(member *wire.ReplicaDescriptor) bool {
-			transfer := w.findTransfer(member)
-			return transfer.hasStatus(wire.StorePayloadResponse_DURABLE) && transfer.response.Generation == descriptor.Generation
-		}
-		if err := w.checkSpace(descriptor); err != nil {
-			if !w.isKeyCommitted {
-				err = cmp.Or(err, <-keyResult) // The caller may delete the key, which must not commit after that.
-			}
+		if isDone, err := w.advanceWrite(ctx, route); isDone || err != nil {
 			return err
-		}
-		if w.isKeyCommitted && descriptor.HasWriteQuorum(isAcknowledged) {
-			return nil
-		}
-		if w.reference.Code != nil {
-			if err := w.checkCodedProgress(descriptor); err != nil {
-				return err
-			}
-		}
-		for _, member := range descriptor.Replicas {
-			if member.IsRecipient() && !isAcknowledged(member) {
-				w.startTransfer(member, descriptor.Generation)
-			}
 		}
 		select {
 		case <-w.progress:
-		case err := <-keyResult:
+		case err := <-w.keyResult:
 			if w.isKeyCommitted = err == nil; err != nil {
 				return err
 			}
 		case now := <-ticker.C:
-			if now.Sub(refreshTime) >= routeCheckInterval {
-				refreshTime = now
+			if now.After(refreshTime) && !w.isQueued(route.Range) {
+				refreshTime = now.Add(min(now.Sub(w.startTime), maxRouteCheckInterval))
 				c.refreshRouteInBackground(group)
 			}
 		case <-ctx.Done():
-			if !w.isKeyCommitted {
-				err = <-keyResult
-			}
-			return cmp.Or(err, fmt.Errorf("%w: %w; too few replicas of group %#x stored the payload: %q", ErrUnavailable, ctx.Err(), group, w.listFailures()))
+			return cmp.Or(w.waitForKey(), fmt.Errorf("%w: %w; too few replicas of group %#x stored the payload: %q", ErrUnavailable, ctx.Err(), group, w.listFailures()))
 		}
 	}
+}
+
+// advanceWrite starts the calls that route requires.
+func (w *payloadWrite) advanceWrite(ctx context.Context, route *wire.Route) (isDone bool, err error) {
+	descriptor := route.Range
+	isAcknowledged := func(member *wire.ReplicaDescriptor) bool {
+		transfer := w.findTransfer(member)
+		return transfer.hasStatus(wire.StorePayloadResponse_DURABLE) && transfer.response.Generation == descriptor.Generation
+	}
+	if err := w.checkSpace(descriptor); err != nil {
+		_ = w.waitForKey() // The caller may delete the key, which must not commit after that.
+		return false, err
+	}
+	if w.isKeyCommitted && descriptor.HasWriteQuorum(isAcknowledged) {
+		return true, nil
+	}
+	if w.reference.Code != nil {
+		if err := w.checkCodedProgress(route); err != nil {
+			return false, err
+		}
+	}
+	if w.keyResult == nil && !w.isQueued(descriptor) {
+		w.keyResult, w.keyTime = make(chan error, 1), time.Now()
+		w.client.startBackground(func() { w.keyResult <- w.commitKey(ctx) })
+	}
+	for _, member := range descriptor.Replicas {
+		if member.IsRecipient() && !isAcknowledged(member) {
+			w.startTransfer(member, descriptor.Generation)
+		}
+	}
+	return false, nil
+}
+
+// isQueued reports whether the write cannot complete without a credit for which it waits at a saturated member.
+func (w *payloadWrite) isQueued(descriptor *wire.RangeDescriptor) bool {
+	isAdmitted := func(member *wire.ReplicaDescriptor) bool {
+		return w.findTransfer(member).hasCredit() || !w.client.GetPressure(member.NodeId).IsSaturated()
+	}
+	return !descriptor.HasWriteQuorum(isAdmitted) && descriptor.HasWriteQuorum(func(*wire.ReplicaDescriptor) bool { return true })
+}
+
+// waitForKey returns the result of the proposal that is in progress, if there is one.
+func (w *payloadWrite) waitForKey() error {
+	if w.keyResult == nil || w.isKeyCommitted {
+		return nil
+	}
+	return <-w.keyResult
 }
 
 func (w *payloadWrite) commitKey(ctx context.Context) error {
@@ -167,6 +179,7 @@ func (w *payloadWrite) findTransfer(member *wire.ReplicaDescriptor) *transfer {
 func (w *payloadWrite) checkSpace(descriptor *wire.RangeDescriptor) error {
 	for _, member := range descriptor.Replicas {
 		if w.findTransfer(member).hasStatus(wire.StorePayloadResponse_NO_SPACE) {
+			w.client.coding.fullTimes.Store(member.NodeId, time.Now())
 			return fmt.Errorf("%w: the disk of node %016x is full", ErrNoSpace, member.NodeId)
 		}
 	}
@@ -180,48 +193,6 @@ func (w *payloadWrite) listFailures() (failures []error) {
 		}
 	}
 	return failures
-}
-
-// startTransfer asks member for an acknowledgement of generation, unless a call is running or has just failed.
-func (w *payloadWrite) startTransfer(member *wire.ReplicaDescriptor, generation uint64) {
-	c, previous := w.client, w.findTransfer(member)
-	if previous != nil && (!previous.isFinished() || previous.err != nil && time.Since(previous.endTime) < maxRetryDelay/2) {
-		return
-	}
-	address, isKnown := c.getAddress(member.NodeId)
-	if !isKnown {
-		c.startBackground(func() {
-			_ = c.refreshRoute(c.lifetime, w.operation.Group) // The next tick repeats it.
-			if _, isKnown := c.getAddress(member.NodeId); isKnown {
-				w.signalProgress()
-			}
-		})
-		return
-	}
-	var data *buffer.Buffer
-	if previous == nil || previous.err != nil {
-		data = w.parts[w.reference.GetFragmentIndex(member.Slot)].Retain()
-	}
-	request := &wire.StorePayloadRequest{
-		NodeId: member.NodeId, Group: w.operation.Group, Key: w.operation.Key, Part: w.reference.GetStoredPart(member.Slot), Generation: generation,
-	}
-	ctx, cancel := c.withTransferTimeout(c.lifetime, c.timeout)
-	started := &transfer{cancel: cancel, finished: make(chan struct{})}
-	w.transfers[recipient{member.NodeId, member.Slot}] = started
-	c.startBackground(func() {
-		defer cancel()
-		startTime := time.Now()
-		if _, started.err = c.rpc.Call(ctx, address, payloadclient.MethodStore, request, &started.response, data); started.err == nil && data != nil {
-			c.recordTransfer(startTime)
-		}
-		data.Release()
-		if route := started.response.Route; route != nil {
-			c.routes.Insert(route)
-		}
-		started.endTime = time.Now()
-		close(started.finished)
-		w.signalProgress()
-	})
 }
 
 func (w *payloadWrite) signalProgress() {

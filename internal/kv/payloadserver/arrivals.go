@@ -17,7 +17,7 @@ type arrivalTable struct {
 	mutex sync.Mutex
 	// waiters holds a channel for each request that has the bytes of a part and waits for its key.
 	waiters map[wire.PayloadID][]chan struct{}
-	// deadlines holds the parts whose keys are applied and whose bytes are expected.
+	// deadlines holds the parts whose bytes are expected: their keys are new, or their writers wait for a credit or have one.
 	deadlines map[wire.PayloadID]time.Time
 }
 
@@ -40,8 +40,8 @@ func (t *arrivalTable) watchKey(id wire.PayloadID) (applied <-chan struct{}, sto
 func (t *arrivalTable) observeKey(id wire.PayloadID, duration time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if duration > 0 {
-		t.deadlines[id] = time.Now().Add(duration)
+	if deadline := time.Now().Add(duration); duration > 0 && deadline.After(t.deadlines[id]) {
+		t.deadlines[id] = deadline
 	}
 	for _, signal := range t.waiters[id] {
 		select {
@@ -49,6 +49,13 @@ func (t *arrivalTable) observeKey(id wire.PayloadID, duration time.Duration) {
 		default:
 		}
 	}
+}
+
+// expectPart records that the writer of a part may wait or transmit for duration, before arrivalTimeout begins.
+func (t *arrivalTable) expectPart(id wire.PayloadID, duration time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.deadlines[id] = time.Now().Add(duration + arrivalTimeout)
 }
 
 func (t *arrivalTable) forgetPart(id wire.PayloadID) {

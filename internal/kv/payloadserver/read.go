@@ -12,13 +12,13 @@ import (
 // ReadSlice returns the verified bytes of slice if this node's member of descriptor stores all
 // of them. Otherwise it fails with payload.ErrNotFound or payload.ErrCorrupt.
 func (s *Server) ReadSlice(ctx context.Context, descriptor *wire.RangeDescriptor, slice *wire.PayloadSlice) (*buffer.Buffer, error) {
-	s.pacer.observeForeground()
+	s.credits.RecordForegroundWork()
 	part := s.getOwnPart(descriptor, slice.Reference)
 	offset := int(slice.Offset) - slice.Reference.GetFragmentIndex(s.getOwnSlot(descriptor))*int(part.Length)
 	if offset < 0 || offset+int(slice.Length) > int(part.Length) {
 		return nil, payload.ErrNotFound
 	}
-	read := func() (*buffer.Buffer, error) { return s.store.Read(ctx, part, offset, int(slice.Length)) }
+	read := func() (*buffer.Buffer, error) { return s.readPart(ctx, part, offset, int(slice.Length)) }
 	if slice.Reference.Code == nil {
 		return read()
 	}
@@ -29,6 +29,16 @@ func (s *Server) handleFetch(ctx context.Context, request *wire.FetchPayloadRequ
 	if err := rpc.ReserveResponse(ctx, int(request.Length)); err != nil {
 		return nil, nil, err
 	}
-	data, err := s.store.Read(ctx, request.Part, int(request.Offset), int(request.Length))
+	data, err := s.readPart(ctx, request.Part, int(request.Offset), int(request.Length))
 	return nil, data, err
+}
+
+// readPart waits for a credit. The fetches of a peer's backfill count as one more client, because that peer paces them.
+func (s *Server) readPart(ctx context.Context, part *wire.PayloadReference, offset, length int) (*buffer.Buffer, error) {
+	release, err := s.credits.AdmitRead(ctx, int64(min(max(length, wire.ChecksumBlockSize), wire.MaxPayloadSize)))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return s.store.Read(ctx, part, offset, length)
 }

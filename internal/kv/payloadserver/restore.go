@@ -20,7 +20,13 @@ import (
 	"github.com/nereidfs/nereid/internal/storage/payload"
 )
 
-const applyPollInterval = 10 * time.Millisecond
+const (
+	applyPollInterval = 10 * time.Millisecond
+	// maxRestoreCount limits the parts of one range that have a credit or wait for one.
+	maxRestoreCount = 8
+	// minRestoreBytes is the least credit of a part, and accounts for its calls and its sync.
+	minRestoreBytes = 512 << 10
+)
 
 var errTooFewSources = errors.New("too few members have the payload")
 
@@ -51,6 +57,14 @@ func (p *missingPart) hasDirectSource() bool {
 	return slices.ContainsFunc(p.sources, func(source payloadclient.Source) bool { return source.Index == p.index })
 }
 
+// getFetchBytes returns how many bytes the node receives to restore the part.
+func (p *missingPart) getFetchBytes() int64 {
+	if p.hasDirectSource() {
+		return int64(p.reference.GetStoredLength())
+	}
+	return int64(p.reference.GetStoredLength() * p.reference.GetRequiredCount())
+}
+
 // restoreParts adds the parts that remain missing to summary. It returns an error if one of them may be restorable.
 func (s *Server) restoreParts(ctx context.Context, descriptor *wire.RangeDescriptor, parts []*missingPart, summary *passSummary) (err error) {
 	for _, part := range parts {
@@ -60,7 +74,7 @@ func (s *Server) restoreParts(ctx context.Context, descriptor *wire.RangeDescrip
 	// The peers free a part when they apply the deletion of its key.
 	isCurrent := sync.OnceValue(func() bool { return s.waitUntilApplied(ctx, descriptor, commitIndex) })
 	slices.SortStableFunc(parts, func(a, b *missingPart) int { return cmp.Compare(a.getSpareCount(), b.getSpareCount()) })
-	failures := concurrent.Map(parts, idleRestoreCount, func(part *missingPart) error { return s.restorePart(ctx, descriptor, part) })
+	failures := concurrent.Map(parts, maxRestoreCount, func(part *missingPart) error { return s.restorePart(ctx, descriptor, part) })
 	for index, part := range parts {
 		switch failure := failures[index]; {
 		case failure == nil:
@@ -110,10 +124,11 @@ func (s *Server) waitUntilApplied(ctx context.Context, descriptor *wire.RangeDes
 }
 
 func (s *Server) restorePart(ctx context.Context, descriptor *wire.RangeDescriptor, part *missingPart) error {
-	if err := s.pacer.acquireSlot(ctx, part.getSpareCount()); err != nil {
+	release, err := s.credits.AdmitBackfill(ctx, max(part.getFetchBytes(), minRestoreBytes), part.getSpareCount())
+	if err != nil {
 		return err
 	}
-	defer s.pacer.releaseSlot()
+	defer release()
 	ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
 	defer cancel()
 	own := s.getOwnPart(descriptor, part.reference)

@@ -76,7 +76,7 @@ func (s *Server) offerAllParts(ctx context.Context, retired RetiredStore) error 
 	offerBatch := func() {
 		if len(parts) > 0 {
 			s.surveyPeers(ctx, descriptor, parts)
-			failure = cmp.Or(failure, cmp.Or(concurrent.Map(parts, idleRestoreCount, func(part *missingPart) error { return s.offerPart(ctx, retired, descriptor, part) })...))
+			failure = cmp.Or(failure, cmp.Or(concurrent.Map(parts, maxRestoreCount, func(part *missingPart) error { return s.offerPart(ctx, retired, descriptor, part) })...))
 		}
 		parts = nil
 	}

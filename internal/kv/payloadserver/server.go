@@ -13,6 +13,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/base/metrics"
 	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/flowcontrol"
 	"github.com/nereidfs/nereid/internal/net/payloadclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -48,7 +49,7 @@ type Server struct {
 	tasks    *concurrent.Group
 
 	arrivals arrivalTable
-	pacer    pacer
+	credits  *flowcontrol.Receiver
 	cache    *fragmentCache
 	backlogs backlogTable
 	// passSlots has maxPassCount units.
@@ -63,7 +64,7 @@ var errNotServing = errors.New("node is stopping, or its peers have not yet conf
 
 // New returns a server that can observe rows. It serves after Start.
 func New(config Config) *Server {
-	s := &Server{config: config, store: config.Store, cache: newFragmentCache(), passSlots: semaphore.NewWeighted(maxPassCount)}
+	s := &Server{config: config, store: config.Store, credits: flowcontrol.NewReceiver(), cache: newFragmentCache(), passSlots: semaphore.NewWeighted(maxPassCount)}
 	s.arrivals.waiters, s.arrivals.deadlines = map[wire.PayloadID][]chan struct{}{}, map[wire.PayloadID]time.Time{}
 	s.backlogs.entries = map[*replication.Replica]*backlog{}
 	s.tasks, s.lifetime = concurrent.NewGroup()
@@ -76,6 +77,8 @@ func New(config Config) *Server {
 func (s *Server) Start(host *replication.Host, server *rpc.Server) {
 	s.host = host
 	s.reportInitialBacklog()
+	s.credits.RegisterHandlers(server, s.arrivals.expectPart)
+	s.tasks.StartTask(func() { s.credits.Run(s.lifetime, func() time.Duration { return host.GetNodeHealth().SyncLatency }) })
 	rpc.Handle(server, payloadclient.MethodStore, s.handleStore)
 	rpc.Handle(server, methodStoreRetired, s.handleStoreRetired)
 	rpc.Handle(server, payloadclient.MethodFetch, s.handleFetch)
@@ -85,6 +88,9 @@ func (s *Server) Start(host *replication.Host, server *rpc.Server) {
 		s.startWhenConfirmed(run)
 	}
 }
+
+// GetReceiver returns what admits the transfers of the node.
+func (s *Server) GetReceiver() *flowcontrol.Receiver { return s.credits }
 
 func (s *Server) startWhenConfirmed(run func(context.Context)) {
 	s.tasks.StartTask(func() {
@@ -144,6 +150,7 @@ func (s *Server) GetStatistics() Statistics {
 // WriteMetrics writes the metrics of the server and of its store.
 func (s *Server) WriteMetrics(w metrics.Writer) {
 	s.store.WriteMetrics(w)
+	s.credits.WriteMetrics(w)
 	var missingCount, lostCount int64
 	for _, backlog := range s.GetBacklog() {
 		missingCount, lostCount = missingCount+backlog.MissingCount, lostCount+backlog.LostCount

@@ -23,6 +23,9 @@ const (
 	descriptorPollInterval = 20 * time.Millisecond
 )
 
+// stageFunc is payload.Store.StageAndNotify or payload.Store.StageRetired.
+type stageFunc func(ctx context.Context, part *wire.PayloadReference, data *buffer.Buffer, onRecorded func()) error
+
 func (s *Server) handleStore(ctx context.Context, request *wire.StorePayloadRequest, data *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	return s.storePart(ctx, request, data, s.store.StageAndNotify)
 }
@@ -31,19 +34,19 @@ func (s *Server) handleStoreRetired(ctx context.Context, request *wire.StorePayl
 	return s.storePart(ctx, request, data, s.store.StageRetired)
 }
 
-func (s *Server) storePart(ctx context.Context, request *wire.StorePayloadRequest, data *buffer.Buffer,
-	stagePart func(context.Context, *wire.PayloadReference, *buffer.Buffer, func()) error,
-) (rpc.Message, *buffer.Buffer, error) {
+func (s *Server) storePart(ctx context.Context, request *wire.StorePayloadRequest, data *buffer.Buffer, stagePart stageFunc) (rpc.Message, *buffer.Buffer, error) {
 	if err := cmp.Or(request.Part.Validate(), s.waitUntilServing(ctx, request.NodeId)); err != nil {
 		return nil, nil, err
 	}
-	s.pacer.observeForeground()
 	ctx, cancel := context.WithCancel(ctx)
 	holder := engine.EncodeKey(engine.TableReference, request.Group, request.Key)
 	var keySync sync.WaitGroup
 	var hasKey bool
 	var keyErr error
 	startKeySync := sync.OnceFunc(func() {
+		if request.IsKeyDeferred {
+			return
+		}
 		keySync.Go(func() {
 			if hasKey, keyErr = s.waitForKey(ctx, request, holder); hasKey {
 				keyErr = s.host.SyncWrites()
@@ -53,11 +56,15 @@ func (s *Server) storePart(ctx context.Context, request *wire.StorePayloadReques
 	defer keySync.Wait()
 	defer cancel()
 
+	var receipt *wire.CreditReceipt
 	if data != nil {
+		delivery, endWrite := s.credits.BeginDelivery(request.Claim), s.credits.BeginDiskWrite()
 		// The bytes have crossed the network, so they are kept even if the writer has left.
 		err := stagePart(context.WithoutCancel(ctx), request.Part, data, startKeySync)
+		endWrite()
+		receipt = delivery.Finish()
 		if errors.Is(err, payload.ErrNoSpace) {
-			return &wire.StorePayloadResponse{Status: wire.StorePayloadResponse_NO_SPACE}, nil, nil
+			return &wire.StorePayloadResponse{Status: wire.StorePayloadResponse_NO_SPACE, Receipt: receipt}, nil, nil
 		} else if err != nil {
 			return nil, nil, err
 		}
@@ -71,8 +78,15 @@ func (s *Server) storePart(ctx context.Context, request *wire.StorePayloadReques
 	if keySync.Wait(); keyErr != nil {
 		return nil, nil, keyErr
 	}
+	if request.IsKeyDeferred {
+		s.store.RenewStaging(request.Part.GetID())
+	}
 	response, err := s.acknowledgePart(request, holder, hasKey)
-	return response, nil, err
+	if err != nil {
+		return nil, nil, err
+	}
+	response.Receipt = receipt
+	return response, nil, nil
 }
 
 // acknowledgePart runs once a survey would report the part, so the generation that it reads is late enough.

@@ -17,7 +17,7 @@ import (
 
 // The methods of package payloadserver.
 var (
-	MethodStore   = rpc.Method{ID: 32, Name: "StorePayload", Class: rpc.ClassBulk, MinimumRole: certificate.RoleWorker}
+	MethodStore   = rpc.Method{ID: 32, Name: "StorePayload", Class: rpc.ClassBulk, IsTransfer: true, MinimumRole: certificate.RoleWorker}
 	MethodFetch   = rpc.Method{ID: 33, Name: "FetchPayload", Class: rpc.ClassBulk}
 	MethodSurvey  = rpc.Method{ID: 34, Name: "SurveyPayloads", Class: rpc.ClassRequest}
 	MethodCatchUp = rpc.Method{ID: 35, Name: "CatchUpPayloads", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}

@@ -118,7 +118,7 @@ func (c *Client) exchangeFrames(ctx context.Context, address string, method Meth
 		return frameBody{}, wrapCallError(address, method, ErrNotSent, err)
 	}
 	results := make(chan callResult, 1)
-	connection := peer.useSlotLocked(peer.selectSlotLocked(method.Class, request.attachment != nil))
+	connection := peer.useSlotLocked(peer.selectSlotLocked(method, request.attachment != nil))
 	connection.calls[request.callID] = outstandingCall{results: results, isLongPoll: method.IsLongPoll, isTransfer: method.IsTransfer, progress: findProgress(ctx, method)}
 	connection.writer.enqueue(request)
 	peer.mutex.Unlock()

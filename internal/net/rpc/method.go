@@ -52,6 +52,8 @@ type Method struct {
 	// IsTransfer keeps a call outstanding while its peer is suspected, because a repetition would send its bytes again.
 	// The call fails only after detector.FailureTimeout, so a caller that has an alternative must check Client.IsReachable.
 	IsTransfer bool
+	// IsUploadControl sends a call of ClassBulk on the first connection for uploads, although it has no attachment.
+	IsUploadControl bool
 	// MaxRequestBytes, if not 0, replaces MaxMessageBytes for the requests of this method.
 	MaxRequestBytes uint32
 	// CallWeight, if not 0, is the number of calls that one counts as in the quota of a

@@ -22,6 +22,9 @@ const (
 	slotCount         = firstUploadSlot + bulkSlotCount
 )
 
+// uploadBacklogBytes is the queue of an upload connection from which a further one is worth its handshake.
+const uploadBacklogBytes = 256 << 10
+
 // peer is a Client's state for one address.
 type peer struct {
 	client   *Client
@@ -48,23 +51,34 @@ type peer struct {
 	pathState
 }
 
-// selectSlotLocked returns the slot with the fewest calls. It prefers low
-// indexes, so that a sequential caller uses only one connection.
-func (p *peer) selectSlotLocked(class Class, hasAttachment bool) int {
-	if class != ClassBulk {
-		return int(class)
+// selectSlotLocked returns the least loaded slot for a call of method. It prefers low indexes, so that a sequential
+// caller uses only one connection. Uploads count only their unwritten bytes, so a slow handler causes no handshake.
+func (p *peer) selectSlotLocked(method Method, hasAttachment bool) int {
+	switch {
+	case method.Class != ClassBulk:
+		return int(method.Class)
+	case method.IsUploadControl:
+		return firstUploadSlot
 	}
-	firstSlot := firstDownloadSlot
+	firstSlot, getLoad := firstDownloadSlot, p.countCallsLocked
 	if hasAttachment {
-		firstSlot = firstUploadSlot
+		firstSlot, getLoad = firstUploadSlot, p.getUploadBacklogLocked
 	}
 	bestSlot := firstSlot
 	for slot := firstSlot; slot < firstSlot+bulkSlotCount; slot++ {
-		if p.countCallsLocked(slot) < p.countCallsLocked(bestSlot) {
+		if getLoad(slot) < getLoad(bestSlot) {
 			bestSlot = slot
 		}
 	}
 	return bestSlot
+}
+
+// getUploadBacklogLocked returns the queued bytes of slot, in units of uploadBacklogBytes.
+func (p *peer) getUploadBacklogLocked(slot int) int {
+	if p.slots[slot] == nil {
+		return 0
+	}
+	return p.slots[slot].writer.getQueuedBytes() / uploadBacklogBytes
 }
 
 // selectProbeSlotLocked spares heartbeats and elections a second handshake, because the requests wait for those.

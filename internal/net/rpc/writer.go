@@ -69,6 +69,12 @@ func (w *frameWriter) enqueue(frame outgoingFrame) {
 	w.queuedBytes += frame.getMemoryBytes()
 }
 
+func (w *frameWriter) getQueuedBytes() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.queuedBytes
+}
+
 func (w *frameWriter) isFull() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

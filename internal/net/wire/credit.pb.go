@@ -448,27 +448,27 @@ func (x *CreditReceipt) GetPressure() *Pressure {
 	return nil
 }
 
-// LoadRequest asks a node whether it is busy or stuck. The node responds without any I/O.
-type LoadRequest struct {
+// PressureRequest asks a node whether it is busy or stuck. The node responds without any I/O.
+type PressureRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LoadRequest) Reset() {
-	*x = LoadRequest{}
+func (x *PressureRequest) Reset() {
+	*x = PressureRequest{}
 	mi := &file_internal_net_wire_credit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LoadRequest) String() string {
+func (x *PressureRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LoadRequest) ProtoMessage() {}
+func (*PressureRequest) ProtoMessage() {}
 
-func (x *LoadRequest) ProtoReflect() protoreflect.Message {
+func (x *PressureRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_net_wire_credit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -480,34 +480,32 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
-func (*LoadRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use PressureRequest.ProtoReflect.Descriptor instead.
+func (*PressureRequest) Descriptor() ([]byte, []int) {
 	return file_internal_net_wire_credit_proto_rawDescGZIP(), []int{6}
 }
 
-type LoadResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Pressure *Pressure              `protobuf:"bytes,1,opt,name=pressure,proto3" json:"pressure,omitempty"`
-	// completed_read_count is the number of reads that the node has completed since its start.
-	CompletedReadCount uint64 `protobuf:"varint,2,opt,name=completed_read_count,json=completedReadCount,proto3" json:"completed_read_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+type PressureResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pressure      *Pressure              `protobuf:"bytes,1,opt,name=pressure,proto3" json:"pressure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LoadResponse) Reset() {
-	*x = LoadResponse{}
+func (x *PressureResponse) Reset() {
+	*x = PressureResponse{}
 	mi := &file_internal_net_wire_credit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LoadResponse) String() string {
+func (x *PressureResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LoadResponse) ProtoMessage() {}
+func (*PressureResponse) ProtoMessage() {}
 
-func (x *LoadResponse) ProtoReflect() protoreflect.Message {
+func (x *PressureResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_net_wire_credit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -519,23 +517,16 @@ func (x *LoadResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LoadResponse.ProtoReflect.Descriptor instead.
-func (*LoadResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use PressureResponse.ProtoReflect.Descriptor instead.
+func (*PressureResponse) Descriptor() ([]byte, []int) {
 	return file_internal_net_wire_credit_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *LoadResponse) GetPressure() *Pressure {
+func (x *PressureResponse) GetPressure() *Pressure {
 	if x != nil {
 		return x.Pressure
 	}
 	return nil
-}
-
-func (x *LoadResponse) GetCompletedReadCount() uint64 {
-	if x != nil {
-		return x.CompletedReadCount
-	}
-	return 0
 }
 
 var File_internal_net_wire_credit_proto protoreflect.FileDescriptor
@@ -574,11 +565,10 @@ const file_internal_net_wire_credit_proto_rawDesc = "" +
 	"\fdemand_bytes\x18\x02 \x01(\x03R\vdemandBytes\"k\n" +
 	"\rCreditReceipt\x12'\n" +
 	"\x0fallowance_bytes\x18\x01 \x01(\x03R\x0eallowanceBytes\x121\n" +
-	"\bpressure\x18\x02 \x01(\v2\x15.nereid.wire.PressureR\bpressure\"\r\n" +
-	"\vLoadRequest\"s\n" +
-	"\fLoadResponse\x121\n" +
-	"\bpressure\x18\x01 \x01(\v2\x15.nereid.wire.PressureR\bpressure\x120\n" +
-	"\x14completed_read_count\x18\x02 \x01(\x04R\x12completedReadCountB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\bpressure\x18\x02 \x01(\v2\x15.nereid.wire.PressureR\bpressure\"\x11\n" +
+	"\x0fPressureRequest\"E\n" +
+	"\x10PressureResponse\x121\n" +
+	"\bpressure\x18\x01 \x01(\v2\x15.nereid.wire.PressureR\bpressureB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_credit_proto_rawDescOnce sync.Once
@@ -595,15 +585,15 @@ func file_internal_net_wire_credit_proto_rawDescGZIP() []byte {
 var file_internal_net_wire_credit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_net_wire_credit_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_net_wire_credit_proto_goTypes = []any{
-	(Pressure_Resource)(0), // 0: nereid.wire.Pressure.Resource
-	(*Pressure)(nil),       // 1: nereid.wire.Pressure
-	(*CreditID)(nil),       // 2: nereid.wire.CreditID
-	(*CreditRequest)(nil),  // 3: nereid.wire.CreditRequest
-	(*CreditResponse)(nil), // 4: nereid.wire.CreditResponse
-	(*CreditClaim)(nil),    // 5: nereid.wire.CreditClaim
-	(*CreditReceipt)(nil),  // 6: nereid.wire.CreditReceipt
-	(*LoadRequest)(nil),    // 7: nereid.wire.LoadRequest
-	(*LoadResponse)(nil),   // 8: nereid.wire.LoadResponse
+	(Pressure_Resource)(0),   // 0: nereid.wire.Pressure.Resource
+	(*Pressure)(nil),         // 1: nereid.wire.Pressure
+	(*CreditID)(nil),         // 2: nereid.wire.CreditID
+	(*CreditRequest)(nil),    // 3: nereid.wire.CreditRequest
+	(*CreditResponse)(nil),   // 4: nereid.wire.CreditResponse
+	(*CreditClaim)(nil),      // 5: nereid.wire.CreditClaim
+	(*CreditReceipt)(nil),    // 6: nereid.wire.CreditReceipt
+	(*PressureRequest)(nil),  // 7: nereid.wire.PressureRequest
+	(*PressureResponse)(nil), // 8: nereid.wire.PressureResponse
 }
 var file_internal_net_wire_credit_proto_depIdxs = []int32{
 	0, // 0: nereid.wire.Pressure.resource:type_name -> nereid.wire.Pressure.Resource
@@ -611,7 +601,7 @@ var file_internal_net_wire_credit_proto_depIdxs = []int32{
 	1, // 2: nereid.wire.CreditResponse.pressure:type_name -> nereid.wire.Pressure
 	2, // 3: nereid.wire.CreditClaim.id:type_name -> nereid.wire.CreditID
 	1, // 4: nereid.wire.CreditReceipt.pressure:type_name -> nereid.wire.Pressure
-	1, // 5: nereid.wire.LoadResponse.pressure:type_name -> nereid.wire.Pressure
+	1, // 5: nereid.wire.PressureResponse.pressure:type_name -> nereid.wire.Pressure
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name

@@ -138,11 +138,11 @@ func (m *CreditReceipt) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *LoadRequest) CloneVT() *LoadRequest {
+func (m *PressureRequest) CloneVT() *PressureRequest {
 	if m == nil {
-		return (*LoadRequest)(nil)
+		return (*PressureRequest)(nil)
 	}
-	r := new(LoadRequest)
+	r := new(PressureRequest)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -150,17 +150,16 @@ func (m *LoadRequest) CloneVT() *LoadRequest {
 	return r
 }
 
-func (m *LoadRequest) CloneMessageVT() proto.Message {
+func (m *PressureRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *LoadResponse) CloneVT() *LoadResponse {
+func (m *PressureResponse) CloneVT() *PressureResponse {
 	if m == nil {
-		return (*LoadResponse)(nil)
+		return (*PressureResponse)(nil)
 	}
-	r := new(LoadResponse)
+	r := new(PressureResponse)
 	r.Pressure = m.Pressure.CloneVT()
-	r.CompletedReadCount = m.CompletedReadCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -168,7 +167,7 @@ func (m *LoadResponse) CloneVT() *LoadResponse {
 	return r
 }
 
-func (m *LoadResponse) CloneMessageVT() proto.Message {
+func (m *PressureResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -503,7 +502,7 @@ func (m *CreditReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *LoadRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *PressureRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -516,12 +515,12 @@ func (m *LoadRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *LoadRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PressureRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *LoadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PressureRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -536,7 +535,7 @@ func (m *LoadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *LoadResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *PressureResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -549,12 +548,12 @@ func (m *LoadResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *LoadResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PressureResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *LoadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PressureResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -565,11 +564,6 @@ func (m *LoadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.CompletedReadCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompletedReadCount))
-		i--
-		dAtA[i] = 0x10
 	}
 	if m.Pressure != nil {
 		size, err := m.Pressure.MarshalToSizedBufferVT(dAtA[:i])
@@ -703,7 +697,7 @@ func (m *CreditReceipt) SizeVT() (n int) {
 	return n
 }
 
-func (m *LoadRequest) SizeVT() (n int) {
+func (m *PressureRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -713,7 +707,7 @@ func (m *LoadRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *LoadResponse) SizeVT() (n int) {
+func (m *PressureResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -722,9 +716,6 @@ func (m *LoadResponse) SizeVT() (n int) {
 	if m.Pressure != nil {
 		l = m.Pressure.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.CompletedReadCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompletedReadCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1456,7 +1447,7 @@ func (m *CreditReceipt) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *LoadRequest) UnmarshalVT(dAtA []byte) error {
+func (m *PressureRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1479,10 +1470,10 @@ func (m *LoadRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: LoadRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: PressureRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: LoadRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PressureRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		default:
@@ -1507,7 +1498,7 @@ func (m *LoadRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *LoadResponse) UnmarshalVT(dAtA []byte) error {
+func (m *PressureResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1530,10 +1521,10 @@ func (m *LoadResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: LoadResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: PressureResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: LoadResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PressureResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1572,25 +1563,6 @@ func (m *LoadResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CompletedReadCount", wireType)
-			}
-			m.CompletedReadCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CompletedReadCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

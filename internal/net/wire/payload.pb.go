@@ -153,7 +153,10 @@ type StorePayloadRequest struct {
 	// The member waits for a descriptor of at least this generation.
 	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	// claim accompanies the bytes.
-	Claim         *CreditClaim `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim *CreditClaim `protobuf:"bytes,6,opt,name=claim,proto3" json:"claim,omitempty"`
+	// is_key_deferred says that the sender has not proposed the key, because it waits for the credit of another
+	// member. The node does not wait for the key, and keeps the bytes for another payload.StagingTimeout.
+	IsKeyDeferred bool `protobuf:"varint,7,opt,name=is_key_deferred,json=isKeyDeferred,proto3" json:"is_key_deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +231,13 @@ func (x *StorePayloadRequest) GetClaim() *CreditClaim {
 		return x.Claim
 	}
 	return nil
+}
+
+func (x *StorePayloadRequest) GetIsKeyDeferred() bool {
+	if x != nil {
+		return x.IsKeyDeferred
+	}
+	return false
 }
 
 type StorePayloadResponse struct {
@@ -631,7 +641,7 @@ const file_internal_net_wire_payload_proto_rawDesc = "" +
 	"segment_id\x18\x02 \x01(\x04R\tsegmentId\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x1d\n" +
 	"\n" +
-	"is_corrupt\x18\x04 \x01(\bR\tisCorrupt\"\xd9\x01\n" +
+	"is_corrupt\x18\x04 \x01(\bR\tisCorrupt\"\x81\x02\n" +
 	"\x13StorePayloadRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x10\n" +
@@ -640,7 +650,8 @@ const file_internal_net_wire_payload_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x12.\n" +
-	"\x05claim\x18\x06 \x01(\v2\x18.nereid.wire.CreditClaimR\x05claim\"\x8d\x02\n" +
+	"\x05claim\x18\x06 \x01(\v2\x18.nereid.wire.CreditClaimR\x05claim\x12&\n" +
+	"\x0fis_key_deferred\x18\a \x01(\bR\risKeyDeferred\"\x8d\x02\n" +
 	"\x14StorePayloadResponse\x12@\n" +
 	"\x06status\x18\x01 \x01(\x0e2(.nereid.wire.StorePayloadResponse.StatusR\x06status\x12\x1e\n" +
 	"\n" +

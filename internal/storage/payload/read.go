@@ -9,9 +9,6 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// maxReadBytes bounds the buffers, and with them the threads, that wait for the disk.
-const maxReadBytes = 32 << 20
-
 // Read returns the verified bytes [offset, offset+length) of a payload, or
 // ErrNotFound or ErrCorrupt. The caller releases the buffer.
 func (s *Store) Read(ctx context.Context, reference *wire.PayloadReference, offset, length int) (*buffer.Buffer, error) {
@@ -29,11 +26,9 @@ func (s *Store) Read(ctx context.Context, reference *wire.PayloadReference, offs
 
 	start := offset - offset%wire.ChecksumBlockSize
 	end := min(alignUp(int64(offset+length), wire.ChecksumBlockSize), int64(reference.Length))
-	weight := max(end-int64(start), wire.ChecksumBlockSize)
-	if err := s.readBudget.Acquire(ctx, weight); err != nil {
+	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	defer s.readBudget.Release(weight)
 	data := buffer.Allocate(int(alignUp(end, buffer.Alignment)) - start)
 	err = s.files.useFile(location.SegmentId, func(file *segmentFile) error {
 		if _, err := file.ReadAt(data.Bytes(), location.Offset+int64(start)); err != nil {

@@ -149,6 +149,15 @@ func (s *Store) RemoveHolder(batch *engine.Batch, id wire.PayloadID, holder []by
 	return errors.Join(batch.Delete(encodeHolderKey(id, holder)), batch.Delete(encodeMissingKey(holder, id)), s.putCandidate(batch, id))
 }
 
+// RenewStaging restarts the StagingTimeout of a payload that still awaits its first reference.
+func (s *Store) RenewStaging(id wire.PayloadID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if staged := s.entries[id]; staged != nil && time.Now().Before(staged.stagingDeadline) {
+		staged.stagingDeadline = time.Now().Add(StagingTimeout)
+	}
+}
+
 func (s *Store) endStaging(id wire.PayloadID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

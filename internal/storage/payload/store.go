@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
@@ -67,7 +66,6 @@ type Store struct {
 	files       *fileCache
 	allocator   *allocator
 	versionFile versionFile
-	readBudget  *semaphore.Weighted
 
 	engineBytes, promisedBytes, retiredBytes atomic.Int64
 	// writingBytes counts the payloads that are admitted, and that the free space of the disk may not show yet.
@@ -102,7 +100,7 @@ func Open(config Config) (*Store, error) {
 	if err := engine.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, err
 	}
-	s := &Store{config: config, engine: config.Engine, readBudget: semaphore.NewWeighted(maxReadBytes), entries: make(map[wire.PayloadID]*entry)}
+	s := &Store{config: config, engine: config.Engine, entries: make(map[wire.PayloadID]*entry)}
 	s.files = &fileCache{engine: s.engine, fileSystem: config.FS, directory: config.Directory, files: make(map[uint64]*segmentFile)}
 	s.allocator = &allocator{
 		engine:         s.engine,

@@ -1,0 +1,135 @@
+package kvclient
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/quorum"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// probeDelay is how long after the majority has its fragments a write asks the other members whether their disks have stalled.
+	probeDelay = 400 * time.Millisecond
+	// minHedgeDelay is the least time after the majority at which a write may give up members that have not failed.
+	minHedgeDelay = time.Second
+	// leaderlessTimeout is how long a write waits for the key of a range without a known leader.
+	leaderlessTimeout = time.Second
+	// maxFailureDelay limits how long a write waits for a saturated member that seems to have failed.
+	maxFailureDelay = 5 * time.Second
+	// minRecoveryDuration separates two such periods.
+	minRecoveryDuration = time.Second
+
+	// A hedge costs at most twice the bytes of a coded write, so one byte in hedgePeriod adds at most 4%.
+	hedgePeriod = 50
+	// maxHedgeBytes limits the hedges that a client saves up.
+	maxHedgeBytes = 32 << 20
+)
+
+// hedgeBudget limits the bytes that a client writes again only because a member was late. It is safe for concurrent use.
+// It begins empty, so the limit also holds for the sum over many short-lived clients.
+type hedgeBudget struct {
+	mutex     sync.Mutex
+	byteCount int64
+}
+
+func (b *hedgeBudget) recordWrite(length int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.byteCount = min(b.byteCount+length/hedgePeriod, maxHedgeBytes)
+}
+
+func (b *hedgeBudget) takeBytes(length int64) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.byteCount < length {
+		return false
+	}
+	b.byteCount -= length
+	return true
+}
+
+// codedProgress is the part of a payloadWrite that decides when a coded write gives up.
+type codedProgress struct {
+	// majorityTime is when more than half of the fragments were first stored, or zero.
+	majorityTime time.Time
+	// These bound the latest period in which some member has seemed to have failed.
+	firstFailureTime, lastFailureTime time.Time
+}
+
+// checkCodedProgress returns the reason for which the payload should be stored elsewhere, or nil.
+func (w *payloadWrite) checkCodedProgress(route *wire.Route) error {
+	descriptor := route.Range
+	if !descriptor.AcceptsPayload(w.operation.Group, w.reference) || !descriptor.HasWriteQuorum(func(*wire.ReplicaDescriptor) bool { return true }) {
+		return fmt.Errorf("range %016x is sealed or lacks a member", descriptor.RangeId)
+	}
+	if route.LeaderNodeId == 0 && w.keyResult != nil && !w.isKeyCommitted && time.Since(w.keyTime) >= leaderlessTimeout {
+		return fmt.Errorf("range %016x has had no leader for %v", descriptor.RangeId, leaderlessTimeout)
+	}
+	var pendingMembers []*wire.ReplicaDescriptor
+	storedCount := 0
+	for _, member := range descriptor.Replicas {
+		transfer := w.findTransfer(member)
+		if transfer.isFinished() && transfer.isStaged {
+			storedCount++
+		}
+		if member.IsRecipient() && (!transfer.hasStatus(wire.StorePayloadResponse_DURABLE) || transfer.response.Generation != descriptor.Generation) {
+			pendingMembers = append(pendingMembers, member)
+		}
+	}
+	if w.majorityTime.IsZero() && quorum.IsMajority(storedCount, len(w.parts)) {
+		w.majorityTime = time.Now()
+	}
+	if err := w.checkFailures(pendingMembers); err != nil {
+		return err
+	}
+	if w.majorityTime.IsZero() || time.Since(w.majorityTime) < probeDelay {
+		return nil
+	}
+	return w.checkLateMembers(pendingMembers)
+}
+
+// checkFailures waits for a saturated member about as long as its queue takes, because overload makes a node seem down for moments.
+func (w *payloadWrite) checkFailures(pendingMembers []*wire.ReplicaDescriptor) error {
+	c, now := w.client, time.Now()
+	for _, member := range pendingMembers {
+		transfer, isReachable := w.findTransfer(member), c.isReachable(member.NodeId)
+		if isReachable && !transfer.hasFailed() {
+			continue
+		}
+		if now.Sub(w.lastFailureTime) > minRecoveryDuration {
+			w.firstFailureTime = now
+		}
+		switch w.lastFailureTime = now; {
+		case now.Sub(w.firstFailureTime) < min(c.GetPressure(member.NodeId).GetQueueDelay(), maxFailureDelay):
+		case !isReachable:
+			return fmt.Errorf("node %016x is unreachable", member.NodeId)
+		default:
+			c.coding.failingNodes.recordFault(member.NodeId)
+			return transfer.err
+		}
+	}
+	return nil
+}
+
+// checkLateMembers gives up a member whose disk has stalled, and hedges one that is late although it has no queue.
+func (w *payloadWrite) checkLateMembers(pendingMembers []*wire.ReplicaDescriptor) error {
+	c := w.client
+	hedgeDelay := max(minHedgeDelay, 2*w.majorityTime.Sub(w.startTime))
+	for _, member := range pendingMembers {
+		transfer, pressure := w.findTransfer(member), c.GetPressure(member.NodeId)
+		switch {
+		case transfer.isFinished():
+		case pressure.GetIsStalled():
+			return fmt.Errorf("the disk of node %016x has stalled", member.NodeId)
+		case pressure.IsSaturated() && !transfer.hasCredit(): // The responses about its credit report on the node.
+		case time.Since(w.majorityTime) >= hedgeDelay && !pressure.IsSaturated() && c.coding.hedges.takeBytes(int64(w.reference.Length)):
+			return fmt.Errorf("node %016x is more than %v late", member.NodeId, hedgeDelay)
+		default:
+			address, _ := c.getAddress(member.NodeId)
+			c.startBackground(func() { c.credits.ProbePressure(c.lifetime, c.rpc, address) })
+		}
+	}
+	return nil
+}

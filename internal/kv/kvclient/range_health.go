@@ -1,0 +1,48 @@
+package kvclient
+
+import (
+	"time"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// fullPeriod is how long a node counts as short of space after it has refused a part.
+const fullPeriod = 5 * time.Second
+
+// RangeHealth is what a client knows about the prospects of a write to a data range. All of it is a hint.
+type RangeHealth struct {
+	// IsKnown is false if no route is cached. The other fields are then zero.
+	IsKnown, HasLeader bool
+	// IsComplete reports that the range accepts payloads, and that no member of a write quorum has failed.
+	IsComplete bool
+	// IsShortOfSpace and IsUnderPressure describe the worst member.
+	IsShortOfSpace, IsUnderPressure bool
+	// QueueDelay is the longest one of a member.
+	QueueDelay time.Duration
+}
+
+// GetPressure returns nil unless the node has recently been saturated or stalled. It does not block.
+func (c *Client) GetPressure(nodeID uint64) *wire.Pressure {
+	address, _ := c.getAddress(nodeID)
+	return c.credits.GetPressure(address)
+}
+
+// RateRange describes the range of group from cached state. It does not block.
+func (c *Client) RateRange(group uint64) RangeHealth {
+	route := c.routes.Find(group)
+	if route == nil {
+		return RangeHealth{}
+	}
+	descriptor := route.Range
+	lacksCode := wire.GetSpace(group) == wire.SpaceCoded && descriptor.Code == nil
+	health := RangeHealth{IsKnown: true, HasLeader: route.LeaderNodeId != 0, IsComplete: !lacksCode && !descriptor.IsSealed && c.hasWorkingQuorum(descriptor)}
+	for _, member := range descriptor.Replicas {
+		if fullTime, wasFull := c.coding.fullTimes.Load(member.NodeId); wasFull && time.Since(fullTime.(time.Time)) < fullPeriod {
+			health.IsShortOfSpace = true
+		}
+		if pressure := c.GetPressure(member.NodeId); pressure.IsSaturated() {
+			health.IsUnderPressure, health.QueueDelay = true, max(health.QueueDelay, pressure.GetQueueDelay())
+		}
+	}
+	return health
+}

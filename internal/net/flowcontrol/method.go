@@ -1,0 +1,14 @@
+package flowcontrol
+
+import (
+	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+)
+
+// The methods of a Receiver.
+var (
+	// MethodRequestCredit shares the connection of the bytes, which spares a new client a handshake.
+	MethodRequestCredit = rpc.Method{ID: 37, Name: "request credit", Class: rpc.ClassBulk, IsUploadControl: true, IsTransfer: true, MinimumRole: certificate.RoleWorker}
+	methodReturnCredit  = rpc.Method{ID: 38, Name: "return credit", Class: rpc.ClassRequest, MinimumRole: certificate.RoleWorker}
+	methodGetPressure   = rpc.Method{ID: 39, Name: "get pressure", Class: rpc.ClassRequest}
+)

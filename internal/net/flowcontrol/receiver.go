@@ -1,0 +1,164 @@
+package flowcontrol
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/credit"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// sampleInterval is no multiple of the usual periods of a CPU quota, whose throttling the samples would otherwise miss.
+	sampleInterval = 193 * time.Millisecond
+	// backfillSenderID is the sender of the node's own requests. No Sender has it.
+	backfillSenderID = 0
+)
+
+// Receiver admits the transfers of one node, and measures its pressure. It is safe for concurrent use.
+type Receiver struct {
+	writes, reads         *gate
+	diskWrites, diskReads diskMonitor
+	lastSequence          atomic.Uint64
+	saturation            atomic.Pointer[wire.Pressure]
+}
+
+// NewReceiver returns a receiver, whose credits expire only during Run.
+func NewReceiver() *Receiver {
+	return &Receiver{writes: newGate(), reads: newGate()}
+}
+
+// RegisterHandlers serves the methods of this package. expectPart, which must not block,
+// learns for how long the bytes of a CreditRequest.PartId may still take to arrive.
+func (r *Receiver) RegisterHandlers(server *rpc.Server, expectPart func(wire.PayloadID, time.Duration)) {
+	rpc.Handle(server, MethodRequestCredit, func(ctx context.Context, request *wire.CreditRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+		if len(request.PartId) != len(wire.PayloadID{}) {
+			response, err := r.grantCredit(ctx, request)
+			return response, nil, err
+		}
+		expectPart(wire.PayloadID(request.PartId), maxPollDuration)
+		response, err := r.grantCredit(ctx, request)
+		expectPart(wire.PayloadID(request.PartId), time.Duration(response.GetLifetimeNanoseconds()))
+		return response, nil, err
+	})
+	rpc.HandleOneWay(server, methodReturnCredit, func(id *wire.CreditID) { r.writes.cancelRequest(decodeID(id)) })
+	rpc.Handle(server, methodGetPressure, func(context.Context, *wire.PressureRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+		return &wire.PressureResponse{Pressure: r.GetPressure()}, nil, nil
+	})
+}
+
+func decodeID(id *wire.CreditID) credit.ID {
+	return credit.ID{SenderID: id.GetSenderId(), Sequence: id.GetSequence()}
+}
+
+func (r *Receiver) grantCredit(ctx context.Context, request *wire.CreditRequest) (*wire.CreditResponse, error) {
+	if request.Id.GetSenderId() == backfillSenderID || request.ByteCount > rpc.MaxAttachmentBytes {
+		return nil, fmt.Errorf("a credit needs a sender_id (got %d) and a byte_count of at most %d (got %d)", request.Id.GetSenderId(), rpc.MaxAttachmentBytes, request.ByteCount)
+	}
+	queued := credit.Request{ID: decodeID(request.Id), ByteCount: int64(request.ByteCount)}
+	if request.IsBackground {
+		queued.Class = credit.Background
+	}
+	initialCount, _ := r.writes.getProgress()
+	isGranted, err := r.writes.waitForCredit(ctx, queued, time.After(min(time.Duration(request.MaxWaitNanoseconds), maxPollDuration)))
+	if err != nil {
+		return nil, err
+	}
+	deliveryCount, lifetime := r.writes.getProgress()
+	return &wire.CreditResponse{IsGranted: isGranted, LifetimeNanoseconds: int64(lifetime), HasAdvanced: deliveryCount > initialCount, Pressure: r.GetPressure()}, nil
+}
+
+// Delivery is a transfer whose bytes have arrived and are not yet stored.
+type Delivery struct {
+	receiver *Receiver
+	claim    *wire.CreditClaim
+}
+
+// BeginDelivery takes the claim of a request, which may be nil. Finish must follow, also after a failure.
+func (r *Receiver) BeginDelivery(claim *wire.CreditClaim) Delivery {
+	if claim.GetDemandBytes() > 0 {
+		r.RecordForegroundWork()
+	}
+	return Delivery{r, claim}
+}
+
+// Finish ends the credit, and returns the receipt for the response.
+func (d Delivery) Finish() *wire.CreditReceipt {
+	writes, receipt := d.receiver.writes, &wire.CreditReceipt{Pressure: d.receiver.GetPressure()}
+	writes.completeRequest(decodeID(d.claim.GetId()))
+	if d.claim.GetDemandBytes() > 0 {
+		writes.updateScheduler(func(now time.Time) {
+			receipt.AllowanceBytes = writes.scheduler.RenewAllowance(d.claim.Id.GetSenderId(), d.claim.DemandBytes, now)
+		})
+	}
+	return receipt
+}
+
+// RecordForegroundWork makes background transfers yield to a call of a client that has asked for no credit to write.
+func (r *Receiver) RecordForegroundWork() {
+	r.writes.updateScheduler(r.writes.scheduler.RecordForegroundWork)
+}
+
+// BeginDiskWrite reports a write to the drive of the payloads. The caller calls end when it has returned.
+func (r *Receiver) BeginDiskWrite() (end func()) {
+	return r.diskWrites.beginOperation()
+}
+
+// AdmitBackfill waits until the node may fetch byteCount bytes for a payload that survives spareCount
+// further failures. The least protected payload is first. The caller calls release once it has stored them.
+func (r *Receiver) AdmitBackfill(ctx context.Context, byteCount int64, spareCount int) (release func(), err error) {
+	request := credit.Request{ID: credit.ID{SenderID: backfillSenderID, Sequence: r.lastSequence.Add(1)}, ByteCount: byteCount, Class: credit.Background, Rank: spareCount, IsLocal: true}
+	if spareCount <= 0 {
+		request.Class = credit.Urgent
+	}
+	if _, err := r.writes.waitForCredit(ctx, request, nil); err != nil {
+		return nil, err
+	}
+	return func() { r.writes.completeRequest(request.ID) }, nil
+}
+
+// AdmitRead waits until the handler of ctx may read byteCount bytes from the disk. The caller calls release after the read.
+func (r *Receiver) AdmitRead(ctx context.Context, byteCount int64) (release func(), err error) {
+	request := credit.Request{ID: credit.ID{SenderID: rpc.GetConnectionID(ctx), Sequence: r.lastSequence.Add(1)}, ByteCount: byteCount, IsLocal: true}
+	if _, err := r.reads.waitForCredit(ctx, request, nil); err != nil {
+		return nil, err
+	}
+	endOperation := r.diskReads.beginOperation()
+	return func() {
+		endOperation()
+		r.reads.completeRequest(request.ID)
+	}, nil
+}
+
+// Run expires credits and measures the pressure until ctx ends. getSyncLatency returns that of the node's Raft log.
+func (r *Receiver) Run(ctx context.Context, getSyncLatency func() time.Duration) {
+	var meter credit.PressureMeter
+	for startTime := time.Now(); clock.Sleep(ctx, sampleInterval); startTime = time.Now() {
+		schedulerDelay := time.Since(startTime) - sampleInterval
+		nodeDelay := max(schedulerDelay, getSyncLatency())
+		for _, ticked := range []*gate{r.writes, r.reads} {
+			ticked.updateScheduler(func(now time.Time) { ticked.scheduler.Tick(nodeDelay, now) })
+		}
+		r.saturation.Store(meter.AddSample(credit.Sample{
+			Writes: r.writes.getStatistics(), Reads: r.reads.getStatistics(), SchedulerDelay: schedulerDelay, AverageStoreTime: r.diskWrites.getAverageDuration(),
+		}))
+	}
+}
+
+// GetPressure returns nil unless the node is saturated or stalled. The caller must not modify the result.
+func (r *Receiver) GetPressure() *wire.Pressure {
+	saturation := r.saturation.Load()
+	if !r.diskWrites.isStalled() && !r.diskReads.isStalled() {
+		return saturation
+	}
+	// Without processor time, a healthy disk completes nothing either.
+	if saturation.GetResource() == wire.Pressure_PROCESSOR {
+		return saturation
+	}
+	return &wire.Pressure{Resource: saturation.GetResource(), QueueDelayNanoseconds: saturation.GetQueueDelayNanoseconds(), IsStalled: true}
+}

@@ -1,0 +1,176 @@
+package flowcontrol
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nereidfs/nereid/internal/net/credit"
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+const (
+	// firstPollDuration limits the first request for a credit, during which the node's failure is detected at once.
+	firstPollDuration = time.Second
+	// maxPollDuration limits the further ones. They are long polls, so that waiting senders cost a saturated node few pings.
+	maxPollDuration = 5 * time.Second
+)
+
+// Sender obtains credits for one client. Nodes give each Sender an equal share. It is safe for concurrent use.
+type Sender struct {
+	PressureCache
+	client       *rpc.Client
+	id           uint64
+	lastSequence atomic.Uint64
+
+	// mutex guards accounts and their fields.
+	mutex    sync.Mutex
+	accounts map[string]*account
+}
+
+// account is the state of a Sender at one node address.
+type account struct {
+	// usedBytes are in flight under allowanceBytes, which lasts until expiry.
+	allowanceBytes, usedBytes int64
+	expiry                    time.Time
+	// flightBytes counts all transfers in progress. peakBytes is its maximum since peakTime.
+	flightBytes, peakBytes int64
+	peakTime               time.Time
+}
+
+// NewSender returns a sender without allowances.
+func NewSender(client *rpc.Client) *Sender {
+	return &Sender{PressureCache: PressureCache{reports: map[string]pressureReport{}}, client: client, id: rand.Uint64() | 1, accounts: map[string]*account{}}
+}
+
+// Request describes the bytes of one transfer.
+type Request struct {
+	Address   string
+	ByteCount int
+	// Sequence, if not 0, comes from NewSequence. The transfers of one payload to all its nodes share it.
+	Sequence uint64
+	// PartID, if not empty, is the ID of the copy or fragment.
+	PartID       []byte
+	IsBackground bool
+	// OnProgress, if not nil, is called whenever the node reports that its queue has advanced.
+	OnProgress func()
+	// MaxProgressInterval, if not 0, shortens the interval of those reports.
+	MaxProgressInterval time.Duration
+}
+
+// Transfer is the permission to send the bytes of one request. Finish must follow.
+type Transfer struct {
+	// Claim belongs in the request that carries the bytes.
+	Claim *wire.CreditClaim
+	// Lifetime is well above the time in which the node usually stores granted bytes.
+	Lifetime time.Duration
+
+	sender        *Sender
+	address       string
+	byteCount     int64
+	usesAllowance bool
+	startTime     time.Time
+}
+
+// NewSequence returns a value for Request.Sequence that follows all earlier ones.
+func (s *Sender) NewSequence() uint64 {
+	return s.lastSequence.Add(1)
+}
+
+// TryAcquire returns nil unless the sender's allowance at address covers byteCount further bytes. It does not block.
+func (s *Sender) TryAcquire(address string, byteCount int) *Transfer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	held := s.accounts[address]
+	if held == nil || held.usedBytes+int64(byteCount) > held.allowanceBytes || !time.Now().Before(held.expiry) {
+		return nil
+	}
+	held.usedBytes += int64(byteCount)
+	transfer := s.beginTransferLocked(address, int64(byteCount), &wire.CreditID{SenderId: s.id})
+	transfer.usesAllowance, transfer.Lifetime = true, credit.MinLifetime
+	return transfer
+}
+
+// Acquire waits until the bytes of request may be sent. It has no timeout, and its errors are those of rpc.Client.Call.
+func (s *Sender) Acquire(ctx context.Context, request Request) (*Transfer, error) {
+	if !request.IsBackground {
+		if transfer := s.TryAcquire(request.Address, request.ByteCount); transfer != nil {
+			return transfer, nil
+		}
+	}
+	id := &wire.CreditID{SenderId: s.id, Sequence: request.Sequence}
+	if id.Sequence == 0 {
+		id.Sequence = s.NewSequence()
+	}
+	lifetime, err := s.waitForGrant(ctx, request, id)
+	if err != nil {
+		s.client.Send(request.Address, methodReturnCredit, id)
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	transfer := s.beginTransferLocked(request.Address, int64(request.ByteCount), id)
+	if transfer.Lifetime = lifetime; request.IsBackground {
+		transfer.Claim.DemandBytes = 0
+	}
+	return transfer, nil
+}
+
+func (s *Sender) waitForGrant(ctx context.Context, request Request, id *wire.CreditID) (lifetime time.Duration, err error) {
+	method := MethodRequestCredit
+	for method.IsLongPoll = s.GetPressure(request.Address).GetQueueDelay() >= firstPollDuration; ; method.IsLongPoll = true {
+		maxWait := firstPollDuration
+		if method.IsLongPoll {
+			maxWait = maxPollDuration
+		}
+		if request.MaxProgressInterval > 0 {
+			maxWait = min(maxWait, request.MaxProgressInterval)
+		}
+		poll := &wire.CreditRequest{Id: id, ByteCount: uint32(request.ByteCount), IsBackground: request.IsBackground, MaxWaitNanoseconds: int64(maxWait), PartId: request.PartID}
+		response := &wire.CreditResponse{}
+		if _, err := s.client.Call(ctx, request.Address, method, poll, response, nil); err != nil {
+			return 0, err
+		}
+		s.RecordPressure(request.Address, response.Pressure)
+		if response.HasAdvanced && request.OnProgress != nil {
+			request.OnProgress()
+		}
+		if response.IsGranted {
+			return time.Duration(response.LifetimeNanoseconds), nil
+		}
+	}
+}
+
+// beginTransferLocked asks for an allowance of twice the recent peak of the bytes in flight.
+func (s *Sender) beginTransferLocked(address string, byteCount int64, id *wire.CreditID) *Transfer {
+	if s.accounts[address] == nil {
+		s.accounts[address] = &account{}
+	}
+	held, now := s.accounts[address], time.Now()
+	if held.flightBytes += byteCount; held.flightBytes >= held.peakBytes || now.Sub(held.peakTime) > credit.AllowanceLifetime {
+		held.peakBytes, held.peakTime = held.flightBytes, now
+	}
+	return &Transfer{Claim: &wire.CreditClaim{Id: id, DemandBytes: 2 * held.peakBytes}, sender: s, address: address, byteCount: byteCount, startTime: now}
+}
+
+// Finish ends the transfer. receipt is that of the response, or nil if there is none.
+func (t *Transfer) Finish(receipt *wire.CreditReceipt) {
+	s := t.sender
+	if receipt != nil {
+		s.RecordPressure(t.address, receipt.Pressure)
+	} else if !t.usesAllowance {
+		s.client.Send(t.address, methodReturnCredit, t.Claim.Id) // If this is lost, the credit expires.
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	held := s.accounts[t.address]
+	if held.flightBytes -= t.byteCount; t.usesAllowance {
+		held.usedBytes -= t.byteCount
+	}
+	if receipt != nil && t.Claim.DemandBytes > 0 {
+		held.allowanceBytes, held.expiry = receipt.AllowanceBytes, t.startTime.Add(credit.AllowanceLifetime)
+	}
+}
