@@ -139,6 +139,10 @@ func (s *Store) handleAppendLogs(_ context.Context, request *wire.AppendLogsRequ
 		keys[index] = s.admitLog(logAppend.Log)
 	}
 	response := &wire.AppendLogsResponse{Timestamp: s.clock.getTimestamp(), LogCount: uint32(s.logs.CountLogs()), AvoidsLogs: s.host.AvoidsLeadership()}
+	if request.Claim != nil {
+		delivery := s.GetPayloadServer().GetReceiver().BeginDelivery(request.Claim)
+		defer func() { response.Receipt = delivery.Finish() }()
+	}
 	if response.Replies, err = s.logs.AppendRecords(appends, s.clock.getRequestLimit()); err != nil {
 		return nil, nil, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/flowcontrol"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -42,7 +43,7 @@ type Client struct {
 // New returns a Client that uses the routes and connections of kv.
 func New(kv *kvclient.Client) *Client {
 	c := &Client{kv: kv, router: kvclient.NewRouter(kv)}
-	c.transport = &logTransport{client: c, nodes: map[uint64]*logNode{}}
+	c.transport = &logTransport{client: c, credits: flowcontrol.NewSender(c.router.RPC), nodes: map[uint64]*logNode{}}
 	return c
 }
 

@@ -24,13 +24,15 @@ const (
 type logCost struct {
 	unreachableCount int
 	// avoidedCount includes the unreachable nodes.
-	avoidedCount int
+	avoidedCount   int
+	saturatedCount int
 	// load is the sum of the squares of the nodes' log counts, so the busiest node weighs most.
 	load int
 }
 
 func (a logCost) compare(b logCost) int {
-	return cmp.Or(cmp.Compare(a.unreachableCount, b.unreachableCount), cmp.Compare(a.avoidedCount, b.avoidedCount), cmp.Compare(a.load, b.load))
+	return cmp.Or(cmp.Compare(a.unreachableCount, b.unreachableCount), cmp.Compare(a.avoidedCount, b.avoidedCount),
+		cmp.Compare(a.saturatedCount, b.saturatedCount), cmp.Compare(a.load, b.load))
 }
 
 func (t *logTransport) computeCostLocked(nodeIDs []uint64) (cost logCost) {
@@ -58,6 +60,9 @@ func (t *logTransport) computeCostLocked(nodeIDs []uint64) (cost logCost) {
 		}
 		if !isReachable || node.avoidsLogs || now.Sub(node.faultTime) < logReportLifetime || t.client.router.IsSlow(nodeID) {
 			cost.avoidedCount++
+		}
+		if address, _ := t.client.router.GetAddress(nodeID); t.credits.GetPressure(address).IsSaturated() || t.client.kv.GetPressure(nodeID).IsSaturated() {
+			cost.saturatedCount++
 		}
 		cost.load += node.logCount * node.logCount
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/net/flowcontrol"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -24,6 +25,8 @@ const (
 // logTransport joins the records of all logs of a client into calls to their nodes.
 type logTransport struct {
 	client *Client
+	// credits is separate from that of the client's payloads, so that a record does not queue behind them.
+	credits *flowcontrol.Sender
 
 	// mutex guards the remaining fields and every logNode, logMember and Writer. No data is copied under it.
 	mutex sync.Mutex
@@ -41,9 +44,12 @@ type logNode struct {
 	// queue holds the members with unsent records. It holds no data, so a paused node costs only its calls.
 	queue                  []*logMember
 	callCount, flightBytes int
+	// keepalives holds the members for the next call without records, of which one at a time is in flight.
+	keepalives       []*logMember
+	hasKeepaliveCall bool
 	// activeCount is the number of this client's logs of which the node is a member, but not the spare.
 	activeCount int
-	// progressTime is when a call last ended, or began as the only one.
+	// progressTime is when a call last ended or began as the only one, or the queue for credits advanced.
 	progressTime time.Time
 	// latency is an average over the calls. It, logCount and avoidsLogs were current at reportTime.
 	latency    time.Duration
@@ -88,10 +94,9 @@ func (c *logCall) isFull() bool {
 
 func (c *logCall) addRecords(member *logMember) {
 	records := member.listUnsentRecords()
-	if len(records) == 0 && !member.needsKeepalive {
+	if len(records) == 0 {
 		return
 	}
-	member.needsKeepalive, member.hasRecentRecord = false, len(records) > 0
 	request := &wire.LogAppend{Log: member.writer.log, TruncatedSequence: member.writer.truncatedSequence, PreviouslySentSequence: member.writer.sentSequence}
 	for ; len(records) > 0 && !c.isFull(); records = records[1:] {
 		record := records[0]
@@ -131,27 +136,50 @@ func (t *logTransport) takeCall(node *logNode) *logCall {
 
 // sendQueued starts as many calls to node as it can. It does not wait for the network.
 func (t *logTransport) sendQueued(node *logNode) {
+	router := t.client.router
 	for call := t.takeCall(node); call != nil; call = t.takeCall(node) {
-		address, isKnown := t.client.router.GetAddress(node.id)
+		address, isKnown := router.GetAddress(node.id)
 		if !isKnown {
-			t.client.router.RefreshRouteInBackground(call.members[0].writer.log.Group)
+			router.RefreshRouteInBackground(call.members[0].writer.log.Group)
 		}
-		if !isKnown || !t.client.router.RPC.IsReachable(address) {
+		if !router.IsReachable(node.id) {
 			t.finishCall(call, rpc.ErrNotSent)
 			continue
 		}
-		t.client.router.StartBackground(func() {
-			attachment := buffer.Allocate(call.dataBytes)
-			content := attachment.Bytes()[:0]
-			for _, data := range call.data {
-				content = append(content, data...)
-			}
-			_, err := t.client.router.RPC.Call(t.client.router.Lifetime, address, MethodAppendLogs, &call.request, &call.response, attachment)
-			attachment.Release()
-			t.finishCall(call, err)
+		router.StartBackground(func() {
+			t.finishCall(call, t.sendRecords(address, call))
 			t.sendQueued(node)
 		})
 	}
+}
+
+// sendRecords makes call once its node has granted a credit for it.
+func (t *logTransport) sendRecords(address string, call *logCall) error {
+	router := t.client.router
+	transfer, err := t.credits.Acquire(router.Lifetime, flowcontrol.Request{
+		Address: address, ByteCount: call.dataBytes + len(call.data)*wire.LogRecordOverheadBytes, MaxProgressInterval: stalledNodeTimeout / 2,
+		OnProgress: func() {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			call.node.progressTime = time.Now()
+		},
+	})
+	if err != nil {
+		return err
+	}
+	attachment := buffer.Allocate(call.dataBytes)
+	defer attachment.Release()
+	content := attachment.Bytes()[:0]
+	for _, data := range call.data {
+		content = append(content, data...)
+	}
+	call.request.Claim = transfer.Claim
+	if _, err := router.RPC.Call(router.Lifetime, address, MethodAppendLogs, &call.request, &call.response, attachment); err != nil {
+		transfer.Finish(nil)
+		return err
+	}
+	transfer.Finish(call.response.Receipt)
+	return nil
 }
 
 func (t *logTransport) finishCall(call *logCall, err error) {
@@ -172,7 +200,7 @@ func (t *logTransport) finishCall(call *logCall, err error) {
 	for index, member := range call.members {
 		var reply *wire.LogReply
 		if isAnswered {
-			reply = response.Replies[index]
+			reply, member.hasRecentRecord = response.Replies[index], true
 		}
 		member.observeReplyLocked(reply)
 	}

@@ -66,9 +66,9 @@ type logMember struct {
 	failureCount int
 	// A member is queued at its node, delayed until its retry, or neither. One that has refused gets no more records.
 	isQueued, isDelayed, hasRefused bool
-	// needsKeepalive makes the next call include the member even without a record.
+	// needsKeepalive reports that the member is in node.keepalives.
 	needsKeepalive bool
-	// hasRecentRecord reports a record in the current keepaliveInterval.
+	// hasRecentRecord reports an answered record in the current keepaliveInterval.
 	hasRecentRecord bool
 }
 
@@ -104,6 +104,12 @@ func (w *Writer) Append(record *wire.LogRecord) {
 	}
 	t.mutex.Unlock()
 	w.sendQueued()
+}
+
+func (w *Writer) sendQueued() {
+	for _, member := range w.members {
+		w.transport.sendQueued(member.node)
+	}
 }
 
 // Wait returns nil once a quorum has synced the records up to sequence. It
@@ -247,7 +253,7 @@ func (m *logMember) listUnsentRecords() []pendingRecord {
 }
 
 func (m *logMember) enqueueLocked() {
-	if !m.isQueued && (m.needsKeepalive || len(m.listUnsentRecords()) > 0) {
+	if !m.isQueued && len(m.listUnsentRecords()) > 0 {
 		m.isQueued, m.node.queue = true, append(m.node.queue, m)
 	}
 }

@@ -248,8 +248,10 @@ func (x *LogKeyRequest) GetAnchorGroup() uint64 {
 type AppendLogsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// node_id keeps a node with a new disk from answering for its predecessor at the same address.
-	NodeId        uint64       `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Appends       []*LogAppend `protobuf:"bytes,2,rep,name=appends,proto3" json:"appends,omitempty"`
+	NodeId  uint64       `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Appends []*LogAppend `protobuf:"bytes,2,rep,name=appends,proto3" json:"appends,omitempty"`
+	// claim is absent from a request without records.
+	Claim         *CreditClaim `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *AppendLogsRequest) GetNodeId() uint64 {
 func (x *AppendLogsRequest) GetAppends() []*LogAppend {
 	if x != nil {
 		return x.Appends
+	}
+	return nil
+}
+
+func (x *AppendLogsRequest) GetClaim() *CreditClaim {
+	if x != nil {
+		return x.Claim
 	}
 	return nil
 }
@@ -384,7 +393,8 @@ type AppendLogsResponse struct {
 	// log_count is the number of logs on the node.
 	LogCount uint32 `protobuf:"varint,3,opt,name=log_count,json=logCount,proto3" json:"log_count,omitempty"`
 	// avoids_logs reports a node that is drained, or has a slow disk or a skewed clock.
-	AvoidsLogs    bool `protobuf:"varint,4,opt,name=avoids_logs,json=avoidsLogs,proto3" json:"avoids_logs,omitempty"`
+	AvoidsLogs    bool           `protobuf:"varint,4,opt,name=avoids_logs,json=avoidsLogs,proto3" json:"avoids_logs,omitempty"`
+	Receipt       *CreditReceipt `protobuf:"bytes,5,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +455,13 @@ func (x *AppendLogsResponse) GetAvoidsLogs() bool {
 		return x.AvoidsLogs
 	}
 	return false
+}
+
+func (x *AppendLogsResponse) GetReceipt() *CreditReceipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 // ReadLogsRequest asks one node for the tails of logs, or fences them.
@@ -841,7 +858,7 @@ var File_internal_net_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/net/wire/log.proto\x12\vnereid.wire\x1a#internal/net/wire/transaction.proto\"\xd3\x01\n" +
+	"\x1binternal/net/wire/log.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/credit.proto\x1a#internal/net/wire/transaction.proto\"\xd3\x01\n" +
 	"\rLogKeyRequest\x129\n" +
 	"\x06action\x18\x01 \x01(\x0e2!.nereid.wire.LogKeyRequest.ActionR\x06action\x12;\n" +
 	"\rdelegation_id\x18\x02 \x01(\v2\x16.nereid.wire.RequestIDR\fdelegationId\x12!\n" +
@@ -849,22 +866,24 @@ const file_internal_net_wire_log_proto_rawDesc = "" +
 	"\x06Action\x12\b\n" +
 	"\x04FIND\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\t\n" +
-	"\x05CLOSE\x10\x02\"^\n" +
+	"\x05CLOSE\x10\x02\"\x8e\x01\n" +
 	"\x11AppendLogsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x120\n" +
-	"\aappends\x18\x02 \x03(\v2\x16.nereid.wire.LogAppendR\aappends\"\xf7\x01\n" +
+	"\aappends\x18\x02 \x03(\v2\x16.nereid.wire.LogAppendR\aappends\x12.\n" +
+	"\x05claim\x18\x03 \x01(\v2\x18.nereid.wire.CreditClaimR\x05claim\"\xf7\x01\n" +
 	"\tLogAppend\x12,\n" +
 	"\x03log\x18\x01 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03log\x12-\n" +
 	"\x12truncated_sequence\x18\x02 \x01(\x04R\x11truncatedSequence\x120\n" +
 	"\aheaders\x18\x03 \x03(\v2\x16.nereid.wire.LogRecordR\aheaders\x12!\n" +
 	"\fdata_lengths\x18\x04 \x03(\rR\vdataLengths\x128\n" +
-	"\x18previously_sent_sequence\x18\x14 \x01(\x04R\x16previouslySentSequence\"\xa1\x01\n" +
+	"\x18previously_sent_sequence\x18\x14 \x01(\x04R\x16previouslySentSequence\"\xd7\x01\n" +
 	"\x12AppendLogsResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12/\n" +
 	"\areplies\x18\x02 \x03(\v2\x15.nereid.wire.LogReplyR\areplies\x12\x1b\n" +
 	"\tlog_count\x18\x03 \x01(\rR\blogCount\x12\x1f\n" +
 	"\vavoids_logs\x18\x04 \x01(\bR\n" +
-	"avoidsLogs\"\x81\x01\n" +
+	"avoidsLogs\x124\n" +
+	"\areceipt\x18\x05 \x01(\v2\x1a.nereid.wire.CreditReceiptR\areceipt\"\x81\x01\n" +
 	"\x0fReadLogsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12.\n" +
 	"\x04logs\x18\x02 \x03(\v2\x1a.nereid.wire.LogDescriptorR\x04logs\x12%\n" +
@@ -938,31 +957,35 @@ var file_internal_net_wire_log_proto_goTypes = []any{
 	(*StoredLogRecord)(nil),    // 11: nereid.wire.StoredLogRecord
 	(*LogStoreState)(nil),      // 12: nereid.wire.LogStoreState
 	(*RequestID)(nil),          // 13: nereid.wire.RequestID
-	(*LogDescriptor)(nil),      // 14: nereid.wire.LogDescriptor
-	(*LogRecord)(nil),          // 15: nereid.wire.LogRecord
+	(*CreditClaim)(nil),        // 14: nereid.wire.CreditClaim
+	(*LogDescriptor)(nil),      // 15: nereid.wire.LogDescriptor
+	(*LogRecord)(nil),          // 16: nereid.wire.LogRecord
+	(*CreditReceipt)(nil),      // 17: nereid.wire.CreditReceipt
 }
 var file_internal_net_wire_log_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.LogKeyRequest.action:type_name -> nereid.wire.LogKeyRequest.Action
 	13, // 1: nereid.wire.LogKeyRequest.delegation_id:type_name -> nereid.wire.RequestID
 	5,  // 2: nereid.wire.AppendLogsRequest.appends:type_name -> nereid.wire.LogAppend
-	14, // 3: nereid.wire.LogAppend.log:type_name -> nereid.wire.LogDescriptor
-	15, // 4: nereid.wire.LogAppend.headers:type_name -> nereid.wire.LogRecord
-	9,  // 5: nereid.wire.AppendLogsResponse.replies:type_name -> nereid.wire.LogReply
-	14, // 6: nereid.wire.ReadLogsRequest.logs:type_name -> nereid.wire.LogDescriptor
-	9,  // 7: nereid.wire.ReadLogsResponse.replies:type_name -> nereid.wire.LogReply
-	2,  // 8: nereid.wire.LogReply.status:type_name -> nereid.wire.LogReply.Status
-	15, // 9: nereid.wire.LogReply.tail:type_name -> nereid.wire.LogRecord
-	0,  // 10: nereid.wire.LogReply.integrity:type_name -> nereid.wire.LogIntegrity
-	15, // 11: nereid.wire.LogReply.records:type_name -> nereid.wire.LogRecord
-	14, // 12: nereid.wire.StoredLog.log:type_name -> nereid.wire.LogDescriptor
-	0,  // 13: nereid.wire.StoredLog.integrity:type_name -> nereid.wire.LogIntegrity
-	15, // 14: nereid.wire.StoredLog.truncated:type_name -> nereid.wire.LogRecord
-	15, // 15: nereid.wire.StoredLogRecord.header:type_name -> nereid.wire.LogRecord
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 3: nereid.wire.AppendLogsRequest.claim:type_name -> nereid.wire.CreditClaim
+	15, // 4: nereid.wire.LogAppend.log:type_name -> nereid.wire.LogDescriptor
+	16, // 5: nereid.wire.LogAppend.headers:type_name -> nereid.wire.LogRecord
+	9,  // 6: nereid.wire.AppendLogsResponse.replies:type_name -> nereid.wire.LogReply
+	17, // 7: nereid.wire.AppendLogsResponse.receipt:type_name -> nereid.wire.CreditReceipt
+	15, // 8: nereid.wire.ReadLogsRequest.logs:type_name -> nereid.wire.LogDescriptor
+	9,  // 9: nereid.wire.ReadLogsResponse.replies:type_name -> nereid.wire.LogReply
+	2,  // 10: nereid.wire.LogReply.status:type_name -> nereid.wire.LogReply.Status
+	16, // 11: nereid.wire.LogReply.tail:type_name -> nereid.wire.LogRecord
+	0,  // 12: nereid.wire.LogReply.integrity:type_name -> nereid.wire.LogIntegrity
+	16, // 13: nereid.wire.LogReply.records:type_name -> nereid.wire.LogRecord
+	15, // 14: nereid.wire.StoredLog.log:type_name -> nereid.wire.LogDescriptor
+	0,  // 15: nereid.wire.StoredLog.integrity:type_name -> nereid.wire.LogIntegrity
+	16, // 16: nereid.wire.StoredLog.truncated:type_name -> nereid.wire.LogRecord
+	16, // 17: nereid.wire.StoredLogRecord.header:type_name -> nereid.wire.LogRecord
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_log_proto_init() }
@@ -970,6 +993,7 @@ func file_internal_net_wire_log_proto_init() {
 	if File_internal_net_wire_log_proto != nil {
 		return
 	}
+	file_internal_net_wire_credit_proto_init()
 	file_internal_net_wire_transaction_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

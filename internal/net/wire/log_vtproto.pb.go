@@ -45,6 +45,7 @@ func (m *AppendLogsRequest) CloneVT() *AppendLogsRequest {
 	}
 	r := new(AppendLogsRequest)
 	r.NodeId = m.NodeId
+	r.Claim = m.Claim.CloneVT()
 	if rhs := m.Appends; rhs != nil {
 		tmpContainer := make([]*LogAppend, len(rhs))
 		for k, v := range rhs {
@@ -102,6 +103,7 @@ func (m *AppendLogsResponse) CloneVT() *AppendLogsResponse {
 	r.Timestamp = m.Timestamp
 	r.LogCount = m.LogCount
 	r.AvoidsLogs = m.AvoidsLogs
+	r.Receipt = m.Receipt.CloneVT()
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*LogReply, len(rhs))
 		for k, v := range rhs {
@@ -346,6 +348,16 @@ func (m *AppendLogsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Claim != nil {
+		size, err := m.Claim.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.Appends) > 0 {
 		for iNdEx := len(m.Appends) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Appends[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -483,6 +495,16 @@ func (m *AppendLogsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Receipt != nil {
+		size, err := m.Receipt.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.AvoidsLogs {
 		i--
@@ -913,6 +935,10 @@ func (m *AppendLogsRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Claim != nil {
+		l = m.Claim.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -970,6 +996,10 @@ func (m *AppendLogsResponse) SizeVT() (n int) {
 	}
 	if m.AvoidsLogs {
 		n += 2
+	}
+	if m.Receipt != nil {
+		l = m.Receipt.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1296,6 +1326,42 @@ func (m *AppendLogsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Appends = append(m.Appends, &LogAppend{})
 			if err := m.Appends[len(m.Appends)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Claim", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Claim == nil {
+				m.Claim = &CreditClaim{}
+			}
+			if err := m.Claim.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1677,6 +1743,42 @@ func (m *AppendLogsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AvoidsLogs = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receipt", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Receipt == nil {
+				m.Receipt = &CreditReceipt{}
+			}
+			if err := m.Receipt.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
