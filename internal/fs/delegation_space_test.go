@@ -178,13 +178,20 @@ func TestDelegationEndsBeforeTheDisksAreFull(t *testing.T) {
 	runWithFreeBytes(t, testDiskBytes, func(t *testing.T, cluster *testCluster, setFreeBytes func(uint64, ...int)) {
 		writer := cluster.openClient()
 		stream := writer.startStream("/file")
-		setFreeBytes(testReserveBytes + 50<<20)
-		for index := range 70 {
-			stream.writeAt(10_000+index*200, 100)
-			time.Sleep(100 * time.Millisecond)
+		writeRecords := func() {
+			for index := range 70 {
+				stream.writeAt(10_000+index*200, 100)
+				time.Sleep(100 * time.Millisecond)
+			}
 		}
+		setFreeBytes(testReserveBytes + 50<<20)
+		writeRecords()
+		assert.EqualValues(t, 1, writer.GetDelegationCounts().Returns, "returns of the delegation with the highest buffer limit")
+
+		setFreeBytes(testReserveBytes + (50<<20)*minBufferBytes/wire.MaxHolderBytes)
+		writeRecords()
 		counts := writer.GetDelegationCounts()
-		assert.Equal(t, [2]uint64{1, 1}, [2]uint64{counts.Grants, counts.Returns}, "grants and returns")
+		assert.Equal(t, counts.Grants, counts.Returns)
 		stream.requireContent(cluster.openClient(), "/file")
 	})
 }
