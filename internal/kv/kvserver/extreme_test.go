@@ -135,7 +135,8 @@ func FuzzExtremeRequests(f *testing.F) {
 			client := cluster.NewClient()
 			requireCommit(t, client, newAddition(0, 7), kvclient.WriteExtent(getGroup(0), testKey, &wire.WriteExtent{Extent: &wire.Extent{Length: 3, Data: testKey}}))
 			acceptedCount := 0
-			for range 400 {
+			// Every new field of a message changes the draws, and with them the share of valid requests.
+			for requestCount := 0; requestCount < 400 || acceptedCount <= 20 && requestCount < 2000; requestCount++ {
 				method, request := generator.generateRequest()
 				if !caller.Role.Includes(method.MinimumRole) || access.AuthorizeCall(caller, request) != nil {
 					continue
