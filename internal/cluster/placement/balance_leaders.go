@@ -35,7 +35,7 @@ func findTransfer(source *nodeModel, minGain int, refusesLeadership map[uint64]b
 				continue
 			}
 			for _, target := range r.voters {
-				if gain := getTransferGain(s, source, target); gain > minGain && target.isServing() && !refusesLeadership[target.id] {
+				if gain := getTransferGain(s, source, target); gain > minGain && target.isServing() && !target.isSaturated && !refusesLeadership[target.id] {
 					minGain, bestRange, bestTarget = gain, r, target
 				}
 			}

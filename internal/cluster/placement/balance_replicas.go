@@ -20,6 +20,9 @@ func (m *model) planReplicaBalance(s space) {
 	slices.SortStableFunc(nodes, func(a, b *nodeModel) int { return cmp.Compare(a.getExcessWeight(s), b.getExcessWeight(s)) })
 	hasThrottledDeficit := false
 	for _, target := range nodes {
+		if target.isSaturated {
+			continue
+		}
 		// The excess of the sources is reserved for the nodes that need it, or replicas would move twice.
 		if hasThrottledDeficit && !target.hasDeficit(s) {
 			continue

@@ -51,6 +51,10 @@ type coordinator struct {
 	// transferBackoffs is indexed by target node ID. A plan counts each transfer as complete, so one that keeps
 	// failing, as to a node with a skewed clock, would cause others that the next plan reverses.
 	transferBackoffs map[uint64]backoff
+
+	// Every node keeps slowness current, as of slownessTime, so that a new coordinator reverses no move.
+	slowness     slownessTable
+	slownessTime time.Time
 }
 
 type backoff struct {
@@ -72,6 +76,8 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) {
 		runningActions:    map[uint64]*wire.PlacementAction{},
 		retryTimes:        map[uint64]time.Time{},
 		transferBackoffs:  map[uint64]backoff{},
+		slowness:          slownessTable{},
+		slownessTime:      time.Now(),
 		interval:          baseInterval,
 		results:           make(chan actionResult),
 	}
@@ -100,6 +106,8 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) {
 
 func (c *coordinator) runRound(ctx context.Context) {
 	members := c.Directory.ListMembers()
+	c.slowness.recordPressure(members, time.Since(c.slownessTime))
+	c.slownessTime = time.Now()
 	firstLiveIndex := slices.IndexFunc(members, func(member gossip.Member) bool { return member.Liveness == gossip.Live })
 	if members[firstLiveIndex].Record.NodeId != c.NodeID {
 		return
@@ -117,8 +125,9 @@ func (c *coordinator) runRound(ctx context.Context) {
 		RunningActions:    c.runningActions,
 		IsDeferred:        map[uint64]bool{},
 		RefusesLeadership: map[uint64]bool{},
+		ShareReductions:   c.slowness.getShareReductions(),
 	}
-	if hasUnderfilledNode(view.Members, view.Routes) {
+	if hasUnderfilledNode(view) {
 		c.growthEndTime = time.Now().Add(growthDuration)
 	}
 	view.LacksSpaceForCopies = c.Directory.GetSpace().LacksSpaceForCopies

@@ -47,6 +47,13 @@
 //
 // Each node sends and receives at most maxCopiesPerNode replicas at a time.
 //
+// # Pressure
+//
+// A saturated node gets no replica and no leadership for balance. It gets a necessary
+// replica only if no other node is suitable, and then sends and receives one at a time.
+// None of that delays a range that the next failure could stop. A node that stays
+// saturated while most others are not gives up as much as half of its share (slowness.go).
+//
 // # The coded space
 //
 // It is balanced by itself, by capacity. Until the serving nodes can hold the

@@ -47,7 +47,7 @@ func TestDataFillsUnequalDisksEvenly(t *testing.T) {
 		fractions[index] /= float64(member.Record.CapacityBytes)
 	}
 	assert.Less(t, getMaxDeviation(fractions), 0.10)
-	assert.False(t, hasUnderfilledNode(s.Members, s.Routes))
+	assert.False(t, hasUnderfilledNode(s.View))
 }
 
 func TestSystemRangeSurvivesTheLossOfOneOfThreeUnequalDomains(t *testing.T) {

@@ -54,6 +54,7 @@ type nodeModel struct {
 	domain         string
 	liveness       gossip.Liveness
 	mode           wire.NodeMode_Value
+	isSaturated    bool
 	availableBytes int64
 	// retiredBytes becomes available as the ranges of file bytes regain their voters.
 	retiredBytes int64
@@ -158,7 +159,7 @@ func buildModel(view View) *model {
 	for _, member := range view.Members {
 		node := m.getNode(member.Record.NodeId)
 		node.domain, node.liveness, node.availableBytes = gossip.GetFailureDomain(member.Record), member.Liveness, int64(member.Record.AvailableBytes)
-		node.retiredBytes = int64(member.Record.RetiredBytes)
+		node.retiredBytes, node.isSaturated = int64(member.Record.RetiredBytes), isSaturated(member)
 		if node.mode = member.GetMode(); node.isServing() {
 			m.servingNodes, servingRecords = append(m.servingNodes, node), append(servingRecords, member.Record)
 		}
@@ -189,7 +190,7 @@ func buildModel(view View) *model {
 		r.isChangeable = r.isChangeable && !view.IsDeferred[route.Range.RangeId]
 	}
 	for s := range spaceCount {
-		m.assignFairWeights(s, servingRecords)
+		m.assignFairWeights(s, servingRecords, view.ShareReductions)
 		m.assignTolerances(s, view.ToleratesNoise)
 	}
 	m.assignUsableBytes(servingRecords)
@@ -284,7 +285,7 @@ func (m *model) applyAction(r *rangeModel, action *wire.PlacementAction) {
 
 // assignFairWeights divides the weight of s among m.servingNodes, whose records are given in the
 // same order. Data is divided by capacity. The other spaces cost CPU, and are divided equally.
-func (m *model) assignFairWeights(s space, records []*wire.NodeRecord) {
+func (m *model) assignFairWeights(s space, records []*wire.NodeRecord, reductions map[uint64]float64) {
 	var rangeWeight, replicaWeight int64
 	for _, r := range m.ranges {
 		if r.space == s {
@@ -298,7 +299,15 @@ func (m *model) assignFairWeights(s space, records []*wire.NodeRecord) {
 	if s.holdsPayloads() {
 		proportions = gossip.ListCapacities(records)
 	}
-	for index, share := range gossip.ComputeShares(records, proportions, float64(replicaWeight)/float64(max(rangeWeight, 1))) {
+	for index, share := range gossip.ComputeShares(records, reduceProportions(records, proportions, reductions), float64(replicaWeight)/float64(max(rangeWeight, 1))) {
 		m.servingNodes[index].fairWeight[s] = int64(math.Round(share * float64(rangeWeight)))
 	}
+}
+
+// reduceProportions applies View.ShareReductions to proportions, which is parallel to records, and returns it.
+func reduceProportions(records []*wire.NodeRecord, proportions []float64, reductions map[uint64]float64) []float64 {
+	for index, record := range records {
+		proportions[index] *= 1 - reductions[record.NodeId]
+	}
+	return proportions
 }

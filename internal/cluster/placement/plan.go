@@ -30,6 +30,8 @@ type View struct {
 	IsDeferred map[uint64]bool
 	// RefusesLeadership is indexed by node ID, and names the nodes that get no leadership for balance.
 	RefusesLeadership map[uint64]bool
+	// ShareReductions is indexed by node ID, and holds the fraction of its replicas that a persistently slow node gives up.
+	ShareReductions map[uint64]float64
 }
 
 // Assignment is an action and the leader that is to execute it.
@@ -90,11 +92,22 @@ func HasSpaceForReplica(availableBytes, sizeBytes int64) bool {
 	return availableBytes >= sizeBytes+min(minReservedBytes+2*sizeBytes, reservedBytes)
 }
 
-func (n *nodeModel) canReceiveCopy() bool { return n.incomingCopyCount < maxCopiesPerNode }
+// canReceiveCopy gives a saturated node one replica at a time, so that necessary moves slow down but never stop.
+func (n *nodeModel) canReceiveCopy() bool {
+	return n.canReceiveUrgentCopy() && (!n.isSaturated || n.incomingCopyCount == 0)
+}
+
+func (n *nodeModel) canReceiveUrgentCopy() bool { return n.incomingCopyCount < maxCopiesPerNode }
 
 // isSentByLeader is false in the coded space, where a new member fetches its fragments from any of the others.
 func (r *rangeModel) isSentByLeader() bool { return r.space != codedSpace }
 
 func (r *rangeModel) canSendCopy() bool {
-	return r.isChangeable && (!r.isSentByLeader() || r.leader.outgoingCopyCount < maxCopiesPerNode)
+	if !r.isChangeable || !r.isSentByLeader() {
+		return r.isChangeable
+	}
+	if r.leader.isSaturated && !r.isRepairUrgent() {
+		return r.leader.outgoingCopyCount == 0
+	}
+	return r.leader.outgoingCopyCount < maxCopiesPerNode
 }

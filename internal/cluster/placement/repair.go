@@ -52,6 +52,9 @@ func (r *rangeModel) countSpareVoters() int {
 	return r.countLiveVoters() - max(quorum.GetMajorityCount(len(r.voters)), int(r.descriptor.Code.GetDataFragmentCount()))
 }
 
+// isRepairUrgent reports whether the next failure could stop the range. Pressure does not slow such a repair.
+func (r *rangeModel) isRepairUrgent() bool { return r.countSpareVoters() <= 0 }
+
 // planDecommissions moves the voters of decommissioned nodes. Such a node gives up its leadership by itself.
 func (m *model) planDecommissions() {
 	for _, r := range m.ranges {
@@ -122,6 +125,7 @@ func (r *rangeModel) countDomains() int {
 // chooseRepairTarget returns the node for a voter that replaces source, which
 // may be nil. It returns nil if the suitable nodes are busy: of those that can
 // hold the range, only the ones whose domain has the fewest of its voters are suitable.
+// It chooses a saturated node only if all suitable ones are, or if an urgent repair would otherwise wait.
 func (m *model) chooseRepairTarget(r *rangeModel, source *nodeModel) *nodeModel {
 	canHold := (*nodeModel).canHold
 	for _, fallback := range []func(*nodeModel, *rangeModel) bool{(*nodeModel).canHoldWithRetiredSpace, (*nodeModel).canHoldMissingVoter} {
@@ -143,18 +147,25 @@ func (m *model) chooseRepairTarget(r *rangeModel, source *nodeModel) *nodeModel 
 	isSuitable := func(node *nodeModel) bool {
 		return canHold(node, r) && r.countDomainVoters(node, source) <= minVoterCount
 	}
+	canReceive := (*nodeModel).canReceiveCopy
+	if r.isRepairUrgent() {
+		canReceive = (*nodeModel).canReceiveUrgentCopy
+	}
 	// A former member has retained its bytes. Another node could take its slot, so the range waits while it is busy.
 	for _, former := range r.descriptor.FormerReplicas {
 		if node := m.nodes[former.NodeId]; node != nil && isSuitable(node) {
-			if !node.canReceiveCopy() {
+			if !canReceive(node) {
 				return nil
 			}
 			return node
 		}
 	}
+	hasIdleCandidate := slices.ContainsFunc(m.servingNodes, func(node *nodeModel) bool {
+		return !node.isSaturated && isSuitable(node) && (canReceive(node) || !r.isRepairUrgent())
+	})
 	var leastLoaded *nodeModel
 	for _, node := range m.servingNodes {
-		if !node.canReceiveCopy() || !isSuitable(node) {
+		if !canReceive(node) || node.isSaturated && hasIdleCandidate || !isSuitable(node) {
 			continue
 		}
 		if m.copysets[remainingCopyset^node.id] && node.getExcessWeight(r.space)+r.weight <= node.getMinTolerance(r.space) {

@@ -39,22 +39,22 @@ func (m *model) assignTolerances(s space, toleratesNoise bool) {
 }
 
 // hasUnderfilledNode reports whether a serving node has less than filledPercent of the mean number of replicas.
-// For a node with a small disk or in a large domain, that mean is reduced to its share.
-func hasUnderfilledNode(members []gossip.Member, routes []*wire.Route) bool {
+// For a node that is slow, has a small disk or is in a large domain, that mean is reduced to its share.
+func hasUnderfilledNode(view View) bool {
 	replicaCounts, totalCount := map[uint64]int{}, 0
-	for _, route := range routes {
+	for _, route := range view.Routes {
 		for _, replica := range route.Range.Replicas {
 			replicaCounts[replica.NodeId]++
 			totalCount++
 		}
 	}
 	var nodes []*wire.NodeRecord
-	for _, member := range members {
+	for _, member := range view.Members {
 		if member.Liveness == gossip.Live && member.GetMode() == wire.NodeMode_SERVING {
 			nodes = append(nodes, member.Record)
 		}
 	}
-	for index, share := range gossip.ComputeShares(nodes, gossip.ListCapacities(nodes), gossip.ReplicaCount) {
+	for index, share := range gossip.ComputeShares(nodes, reduceProportions(nodes, gossip.ListCapacities(nodes), view.ShareReductions), gossip.ReplicaCount) {
 		relativeShare := min(1, share*float64(len(nodes))/gossip.ReplicaCount)
 		if float64(100*replicaCounts[nodes[index].NodeId]*len(replicaCounts)) < filledPercent*float64(totalCount)*relativeShare {
 			return true

@@ -17,9 +17,9 @@ func TestRandomImbalanceCausesNoMove(t *testing.T) {
 		assert.Zero(t, s.moveCount)
 	}
 
-	assert.False(t, hasUnderfilledNode(s.Members, s.Routes))
+	assert.False(t, hasUnderfilledNode(s.View))
 	s.addNodes(makeDefaultDomains(3))
-	assert.True(t, hasUnderfilledNode(s.Members, s.Routes))
+	assert.True(t, hasUnderfilledNode(s.View))
 	s.runUntilStable()
 	assert.Greater(t, 2*slices.Min(s.measureLoad().replicaCounts), 3*float64(len(s.Routes))/9, "a deficit beyond the noise is corrected")
 }
@@ -27,7 +27,7 @@ func TestRandomImbalanceCausesNoMove(t *testing.T) {
 func TestInitialLayoutHasNoUnderfilledNode(t *testing.T) {
 	for nodeCount := 3; nodeCount <= 100; nodeCount++ {
 		s := newSimulation(t, makeDefaultDomains(nodeCount), 4*nodeCount, 16*nodeCount)
-		assert.False(t, hasUnderfilledNode(s.Members, s.Routes), "%d nodes", nodeCount)
+		assert.False(t, hasUnderfilledNode(s.View), "%d nodes", nodeCount)
 	}
 }
 
@@ -42,7 +42,7 @@ func TestGrowthContinuesUnderANewCoordinator(t *testing.T) {
 		for range takeoverRound {
 			s.runRound()
 		}
-		s.ToleratesNoise = !hasUnderfilledNode(s.Members, s.Routes)
+		s.ToleratesNoise = !hasUnderfilledNode(s.View)
 		s.runUntilStable()
 		worstDeviation = max(worstDeviation, getMaxDeviation(s.measureLoad().bytes))
 	}
