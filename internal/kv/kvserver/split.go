@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/bits"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -19,6 +20,34 @@ const (
 	maxDataSplitBytes      = 16 << 30
 )
 
+// A burst of writes to a new cluster would split every data range several times, and each split costs an election.
+// A data range below youngRangeAge, or on a saturated node, may therefore grow to deferredSplitFactor times the
+// configured size. It stays below the disk's capacity divided by minRangesPerDisk, so that moves can balance the disks.
+const (
+	youngRangeAge       = 5 * time.Minute
+	deferredSplitFactor = 8
+	minRangesPerDisk    = 64
+)
+
+// getDeferredSplitBytes returns 0 if the operator has asked for smaller ranges than the default.
+func (s *Store) getDeferredSplitBytes() int64 {
+	if s.splitBytes < DefaultSplitBytes {
+		return 0
+	}
+	return min(deferredSplitFactor*s.splitBytes, int64(s.payloads.GetUsage().CapacityBytes/minRangesPerDisk))
+}
+
+// chooseDataSplitBytes returns the size at which the data range of descriptor splits now.
+func (m *maintenanceState) chooseDataSplitBytes(descriptor *wire.RangeDescriptor, limits sweepLimits, now time.Time) int64 {
+	if m.lastGroup != descriptor.LastGroup {
+		m.lastGroup, m.boundsTime = descriptor.LastGroup, now
+	}
+	if limits.isSaturated || now.Sub(m.boundsTime) < youngRangeAge {
+		return max(limits.dataSplitBytes, limits.deferredSplitBytes)
+	}
+	return limits.dataSplitBytes
+}
+
 func (s *Store) getDataSplitBytes() int64 {
 	return max(s.splitBytes, computeDataSplitBytes(s.payloads.GetUsage().UsedBytes, s.getClusterSpace().UsedBytes))
 }
@@ -31,7 +60,7 @@ func computeDataSplitBytes(nodeUsedBytes, clusterUsedBytes uint64) int64 {
 func (r *rangeServer) planSplit(descriptor *wire.RangeDescriptor, limits sweepLimits) sweepTask {
 	threshold := r.store.splitBytes
 	if wire.GetSpace(descriptor.FirstGroup).HoldsPayloads() {
-		threshold = limits.dataSplitBytes
+		threshold = r.maintenance.chooseDataSplitBytes(descriptor, limits, time.Now())
 	}
 	// Hashed ranges grow in step. Up to 25% of jitter keeps them from splitting together.
 	threshold += threshold * int64(descriptor.RangeId%256) / 1024

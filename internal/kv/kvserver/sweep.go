@@ -33,6 +33,9 @@ type maintenanceState struct {
 	floorCandidate clockSample
 	// unsplittableBytes is the size at which the range last proved to be a single group.
 	unsplittableBytes int64
+	// The range has had lastGroup as its bound since boundsTime, as far as this replica has led it.
+	lastGroup  uint64
+	boundsTime time.Time
 
 	mutex sync.Mutex
 	// resolvedAttempts are the commit records that the next sweep deletes.
@@ -57,7 +60,8 @@ func (m *maintenanceState) takeResolvedAttempts() []*wire.RequestID {
 type sweepLimits struct {
 	// Locks, commit records, holds and delegations that are older than these timestamps are abandoned.
 	recoveryTimestamp, holdTimestamp, delegationTimestamp int64
-	dataSplitBytes                                        int64
+	dataSplitBytes, deferredSplitBytes                    int64
+	isSaturated                                           bool
 }
 
 type sweepTask func(ctx context.Context) error
@@ -76,6 +80,8 @@ func (s *Store) runSweeps(ctx context.Context) {
 			holdTimestamp:       s.clock.getPastTimestamp(holdTimeout),
 			delegationTimestamp: s.clock.getPastTimestamp(activityTimeout),
 			dataSplitBytes:      s.getDataSplitBytes(),
+			deferredSplitBytes:  s.getDeferredSplitBytes(),
+			isSaturated:         s.payloadServer.GetReceiver().GetPressure().IsSaturated(),
 		}
 		for _, replica := range s.host.ListReplicas() {
 			getRangeServer(replica).removeExpiredRegistrations()
