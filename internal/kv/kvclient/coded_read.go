@@ -77,10 +77,12 @@ func (c *Client) readFromOwner(ctx context.Context, request *wire.RangeRequest, 
 		debt.Add(-1)
 	}
 	attemptContext, cancel := context.WithCancel(ctx)
+	startTime := time.Now()
 	timer := time.AfterFunc(earlyDecodeDelay, func() {
-		if debt.Load() < earlyDecodeBurst*earlyDecodePeriod && !c.rpc.HasSlowLink() {
+		addsLoad := c.rpc.HasSlowLink() || c.isQueuedEverywhere(c.routes.Find(request.Group).GetRange(), nodeID)
+		if debt.Load() < earlyDecodeBurst*earlyDecodePeriod && !addsLoad {
 			debt.Add(earlyDecodePeriod)
-		} else if clock.Sleep(attemptContext, maxFragmentWait-earlyDecodeDelay) && c.waitForOwnLink(attemptContext, nodeID) {
+		} else if clock.Sleep(attemptContext, maxFragmentWait-earlyDecodeDelay) && c.waitUntilHedgeHelps(attemptContext, request.Group, nodeID, startTime) {
 			c.coding.lateNodes.recordFault(nodeID)
 			c.markSlow(nodeID) // Requests for keys then avoid it too.
 		}

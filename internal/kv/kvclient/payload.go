@@ -14,6 +14,9 @@ import (
 // lateReadDelay is the time without progress after which a read of a copy also asks the other replicas.
 const lateReadDelay = 1200 * time.Millisecond
 
+// readProbeDelay is the age at which a read asks the members for their pressure, in time for the decision to hedge.
+const readProbeDelay = 700 * time.Millisecond
+
 // CommitPayload applies operation, which must be an idempotent put, with data as its payload.
 // It sends data to every replica directly, and borrows it. It returns once a majority has synced both.
 func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, data *buffer.Buffer) error {
@@ -25,6 +28,7 @@ func (c *Client) CommitPayload(ctx context.Context, operation *wire.Operation, d
 func (c *Client) ReadBytes(ctx context.Context, group uint64, prefix []byte, offset int64, length int) (*buffer.Buffer, error) {
 	ctx, cancel := c.withReadTimeout(ctx)
 	defer cancel()
+	defer time.AfterFunc(readProbeDelay, func() { c.probeMembers(group) }).Stop()
 	read, startTime := c.readReplicatedBytes, time.Now()
 	if wire.GetSpace(group) == wire.SpaceCoded {
 		read = c.readCodedBytes
@@ -54,7 +58,7 @@ func (c *Client) readReplicatedBytes(ctx context.Context, group uint64, prefix [
 	})
 	defer stopTimer()
 	stopHedge := context.AfterFunc(lateContext, func() {
-		c.waitForOwnLink(ctx, askedNodeID.Load())
+		c.waitUntilHedgeHelps(ctx, group, askedNodeID.Load(), startTime)
 		lateNodeID := askedNodeID.Load()
 		data, err := c.assembleBytes(ctx, newRequest(), nil, lateNodeID)
 		if hedgeResult <- data; err == nil {
