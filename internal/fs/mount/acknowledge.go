@@ -6,6 +6,5 @@ func (c nodeCache) acknowledgeChange(threadID uint32, endOffset int64) {
 	c.recordLockedRequest(threadID)
 	c.refreshLock.lock()
 	defer c.refreshLock.unlock()
-	c.appends.recordGrowth(endOffset)
 	c.admitWriteEnd(threadID, endOffset)
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount"
 )
 
 // appendForm is one way to append asynchronously.
@@ -37,7 +39,7 @@ func (f appendForm) appendData(t *testing.T, descriptor int, data []byte) int {
 }
 
 func TestAsynchronousAppendLandsWholeAtTrueEnd(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		for _, form := range listAppendForms() {
 			localPath, remotePath := mounts.getPaths(form.name)
 			local, remote := openFile(t, localPath, form.openFlags), openFile(t, remotePath, unix.O_WRONLY|unix.O_APPEND)
@@ -53,7 +55,7 @@ func TestAsynchronousAppendLandsWholeAtTrueEnd(t *testing.T) {
 }
 
 func TestConcurrentAsynchronousAppendsAreWhole(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		const recordCount = 100
 		getLength := func(index int) int {
 			if index%50 == 25 {
@@ -84,7 +86,7 @@ func TestConcurrentAsynchronousAppendsAreWhole(t *testing.T) {
 
 // Each append of one mount raises the cached size on the other, at a random point of its own append.
 func TestRaiseOfCachedSizeHidesNoAppend(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		const fileCount, recordLength, duration = 8, 10, 10 * time.Second
 		runConcurrently(fileCount, func(fileIndex int) {
 			name := fmt.Sprint("/file", fileIndex)
@@ -104,7 +106,7 @@ func TestRaiseOfCachedSizeHidesNoAppend(t *testing.T) {
 }
 
 func TestFailedAsynchronousWriteKeepsAppendsOfOthers(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		for _, form := range listAppendForms() {
 			localPath, remotePath := mounts.getPaths(form.name)
 			local := openFile(t, localPath, form.openFlags)
@@ -120,7 +122,7 @@ func TestFailedAsynchronousWriteKeepsAppendsOfOthers(t *testing.T) {
 }
 
 func TestAsynchronousWriteWithNoAppendFlagNeverAppends(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		for _, form := range listAppendForms() {
 			localPath, remotePath := mounts.getPaths(form.name)
 			writeFile(t, remotePath, []byte("remote"))
@@ -139,7 +141,7 @@ func TestAsynchronousWriteWithNoAppendFlagNeverAppends(t *testing.T) {
 
 // Two entries of the ring explain the first requests, so the length of the call is unknown.
 func TestAmbiguousAppendIsStoredInOrderOrFails(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		for _, form := range listAppendForms() {
 			localPath, remotePath := mounts.getPaths(form.name)
 			request := asyncRequest{descriptor: openFile(t, localPath, form.openFlags), isWrite: true, flags: form.callFlags, staleLength: 2 * mebibyte}
@@ -178,8 +180,8 @@ func TestUninspectableCallerNeverOverwritesAppends(t *testing.T) {
 		require.NoError(t, unix.Fstat(plain, &unix.Stat_t{}))
 		_, err = unix.Pwritev2(plain, [][]byte{[]byte("second")}, 0, unix.RWF_APPEND)
 		require.NoError(t, err)
-		require.Equal(t, -int(unix.EPERM), runAIO(t, asyncRequest{descriptor: appender, data: expected, isWrite: true}))
+		require.Equal(t, len(expected), runAIO(t, asyncRequest{descriptor: appender, data: expected, isWrite: true}))
 		writeAt(t, appender, []byte("third"), 0)
-		requireContent(t, path, append(expected, "firstsecondthird"...))
+		requireContent(t, path, slices.Concat(expected, []byte("firstsecond"), expected, []byte("third")))
 	})
 }

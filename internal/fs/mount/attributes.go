@@ -74,16 +74,15 @@ func (s *server) Statx(_ <-chan struct{}, input *fuse.StatxIn, out *fuse.StatxOu
 
 func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
-		arrival := target.cache.recordUpdateArrival(input.Caller.Uid, input.Unique)
 		if input.Valid&(fuse.FATTR_MTIME|fuse.FATTR_MTIME_NOW|fuse.FATTR_SIZE) == fuse.FATTR_MTIME {
 			s.flushNodes(s.inodes.findState(target.inode), nil) // A later writeback would replace the time.
 		}
 		change := func(ctx context.Context) (*fs.Attributes, error) {
-			return s.changeAttributes(ctx, input, target, arrival)
+			return s.changeAttributes(ctx, input, target)
 		}
 		attributes, err := s.getCache(target).applyUpdate(ctx, &input.InHeader, input.Valid&fuse.FATTR_SIZE != 0, change)
 		if err == nil {
-			target.cache.appends.recordUpdateReply()
+			target.cache.sizes.RecordUpdate(attributes.Size)
 			target.permissions.recordReply(attributes, input.Valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0)
 			fillAttributes(&out.Attr, target, attributes)
 		}
@@ -91,23 +90,14 @@ func (s *server) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.Att
 	})
 }
 
-func (s *server) changeAttributes(ctx context.Context, input *fuse.SetAttrIn, target *node, arrival updateArrival) (*fs.Attributes, error) {
+func (s *server) changeAttributes(ctx context.Context, input *fuse.SetAttrIn, target *node) (*fs.Attributes, error) {
 	changes := decodeChanges(input)
 	if handleID, hasHandle := input.GetFh(); hasHandle && changes.Size != nil {
 		if handle := s.files.find(handleID); handle != nil {
 			handle.file.InheritFence(input.LockOwner)
-			mayBeRollback, err := s.checkTruncation(input.Pid, handle, *changes.Size, arrival)
-			transaction := handle.transaction.getCurrent()
-			if err != nil {
-				if transaction != nil {
-					transaction.Fail(err)
-				}
-				return nil, err
-			}
-			if attributes, isStaged, err := s.truncateInTransaction(ctx, transaction, handle, *changes.Size); isStaged {
-				return attributes, err
-			} else if mayBeRollback {
-				return s.keepSize(ctx, getOwnerCredentials(input, target), handle, *changes.Size)
+			request := s.newRequest(&input.InHeader, handle, input.Size, 0)
+			if attributes, err := s.transfers.Truncate(ctx, getOwnerCredentials(input, target), handle.transfers, request); attributes != nil || err != nil {
+				return attributes, s.settleAfterRefusal(target, err)
 			}
 			changes.File = handle.file
 		}

@@ -57,7 +57,7 @@ type bufferedReadState struct {
 // needsBufferedReads reports whether an open by threadID must do without direct I/O.
 // A caller that is not inspectable keeps it, and with it the atomicity of each request.
 func (s *server) needsBufferedReads(threadID, flags uint32) bool {
-	if s.kernel.mapsDirectFiles || flags&(unix.O_ACCMODE|unix.O_DIRECT) != unix.O_RDONLY {
+	if s.kernel.MapsDirectFiles || flags&(unix.O_ACCMODE|unix.O_DIRECT) != unix.O_RDONLY {
 		return false
 	}
 	_, isOpening := s.inspector.GetOpenFlags(threadID)
@@ -79,7 +79,7 @@ func (c nodeCache) readBufferedAttributes(ctx context.Context, threadID uint32, 
 	}
 	read := bufferedRead{threadID: threadID, call: call}
 	offset = min(offset, fs.MaxFileSize)
-	read.offset, read.endOffset = max(0, offset-maxRequestLength), offset+call.Length+maxRequestLength
+	read.offset, read.endOffset = max(0, offset-smallRequestLength), offset+call.Length+smallRequestLength
 	c.refreshLock.lock()
 	defer c.refreshLock.unlock()
 	c.subscribe()
@@ -184,7 +184,7 @@ func (c nodeCache) listBufferedReads(timestamp int64) (olderReads []*bufferedRea
 // waitForBufferedReads returns once no thread is reading a version before timestamp. If the
 // caller holds refreshLock, a read that is not copying is the caller's own, or has failed.
 func (c nodeCache) waitForBufferedReads(timestamp int64, holdsRefreshLock bool) {
-	if c.server.kernel.mapsDirectFiles {
+	if c.server.kernel.MapsDirectFiles {
 		return
 	}
 	startTime := time.Now()

@@ -11,17 +11,13 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
 
-const (
-	maxRequestLength = caller.MaxRequestLength
-	// maxBackgroundRequestCount bounds concurrent writeback, asynchronous I/O and RELEASE requests.
-	maxBackgroundRequestCount = 128
-)
+// maxBackgroundRequestCount bounds concurrent writeback and RELEASE requests.
+const maxBackgroundRequestCount = 128
 
 // connection is the FUSE connection that programs use.
 type connection struct {
 	*fusedev.Connection
-	device          uint64
-	backgroundSlots backgroundSlots
+	device uint64
 	// heldPageSlots bounds the pages of all held writebacks, each of which takes two threads.
 	heldPageSlots  *semaphore.Weighted
 	replyCallbacks struct {
@@ -32,8 +28,8 @@ type connection struct {
 }
 
 // openConnection mounts a connection, on which calls block until it is served.
-func openConnection(mountPoint, subtype string, flags fusedev.Flags, logger *slog.Logger) (*connection, error) {
-	mounted, err := fusedev.Mount(mountPoint, fusedev.Options{Subtype: subtype, Flags: flags, MaxRequestLength: maxRequestLength, Logger: logger})
+func openConnection(mountPoint string, flags fusedev.Flags, limits caller.RequestLimits, logger *slog.Logger) (*connection, error) {
+	mounted, err := fusedev.Mount(mountPoint, fusedev.Options{Flags: flags, MaxRequestLength: limits.MaxLength, MaxPageCount: limits.MaxPageCount, Logger: logger})
 	if err != nil {
 		return nil, err
 	}
@@ -54,18 +50,16 @@ func (c *connection) serve(handler fuse.RawFileSystem, cancelRequests, stopUsers
 		ExplicitDataCacheControl: c.disabledCapabilities&fuse.CAP_AUTO_INVAL_DATA != 0,
 		// With zero timeouts the kernel discards the attributes of a listing.
 		DisableReadDirPlus: true,
-		// Without ASYNC_DIO, an io_uring read past the end of a file repeats at one
-		// offset. Without HANDLE_KILLPRIV_V2, the kernel sends GETATTR while it holds
+		// ASYNC_DIO stays off, so that the sender of each direct request is blocked
+		// (package transfer). Without HANDLE_KILLPRIV_V2, the kernel sends GETATTR while it holds
 		// the inode lock. ATOMIC_O_TRUNC stays off, because with it an open lowers
 		// the cached size without that lock; see size.go.
-		ExtraCapabilities:    fuse.CAP_ASYNC_DIO | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		ExtraCapabilities:    fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH | c.disabledCapabilities,
 	}, cancelRequests, stopUsers)
 }
 
 func (c *connection) runIsolated(function func() error) error { return fusedev.RunIsolated(function) }
-
-func (c *connection) openRoot(flags int) (int, error) { return c.OpenRoot(flags) }
 
 func (c *connection) resolvePath(path string) (int, error) { return c.OpenPath(path, unix.O_PATH) }
 
@@ -87,8 +81,4 @@ func (c *connection) pruneNodes(nodeIDs []uint64) bool { return c.PruneNodes(nod
 
 func (c *connection) raiseSize(nodeID uint64, size int64) bool { return c.RaiseSize(nodeID, size) }
 
-func discardPages(memory []byte) { fusedev.DiscardPages(memory) }
-
-func (c *connection) isConnected() bool { return c.IsConnected() }
-
-var openControlFile = fusedev.OpenControlFile
+func (c *connection) openRoot(flags int) (int, error) { return c.OpenRoot(flags) }

@@ -12,11 +12,14 @@ import (
 )
 
 func (s *server) CopyFileRange(interrupt <-chan struct{}, input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	if err := s.admitCaller(&input.InHeader); err != nil {
+		return 0, s.getStatus(&input.InHeader, err)
+	}
 	source, destination := s.files.find(input.FhIn), s.files.find(input.FhOut)
 	if source == nil || destination == nil {
 		return 0, fuse.EBADF
 	}
-	if destination.transaction.getCurrent() != nil {
+	if destination.transfers.HasTransaction() {
 		// The kernel then copies with WRITE requests, which join the transaction.
 		return 0, fuse.ENOTSUP
 	}
@@ -56,7 +59,7 @@ func (s *server) serveCopy(ctx *requestContext, interrupt <-chan struct{}, input
 	if err == nil && length > 0 && cache.mayHaveDirtyPages() && hasPartialPage(offset, length) && !isInterrupted(interrupt) {
 		// The file's first page was read during the commit.
 		if call, isInspectable := s.inspector.FindCopy(input.Pid); isInspectable {
-			s.splitCalls.put(input.Pid, &splitCall{call: call, handleID: input.FhOut, nextOffset: offset, endOffset: offset + length})
+			s.transfers.AcknowledgeCopy(destination.transfers, input.Pid, call, offset, length)
 			return 0, fuse.ENOTSUP
 		}
 	}

@@ -27,8 +27,7 @@ const (
 type deferredCopy struct {
 	input fuse.CopyFileRangeIn
 	call  caller.Call
-	// requestID is that of the request, at which the kernel had the pages of sourceVersion or later.
-	requestID     uint64
+	// At the request, the kernel had the pages of sourceVersion or later.
 	sourceVersion fs.ContentVersion
 	// remainingLength bounds the WRITE requests that the kernel can still send for the call. input.Len can be less.
 	remainingLength uint64
@@ -56,7 +55,7 @@ func (c nodeCache) expectsStores(threadID uint32, offset, length int64) bool {
 	if c.mayHaveDirtyPages() {
 		return true
 	}
-	if !c.server.kernel.mapsDirectFiles || roundUpToPage(offset) == offset && offset+length >= c.appends.getOffsets().latest {
+	if !c.server.kernel.MapsDirectFiles || roundUpToPage(offset) == offset && offset+length >= c.sizes.GetLastSize() {
 		return false
 	}
 	if fitsInPipe(length) {
@@ -100,7 +99,7 @@ func (c nodeCache) planCopy(ctx context.Context, input *fuse.CopyFileRangeIn, so
 		return length, false, nil
 	}
 	call, isInspectable := s.inspector.FindCopy(input.Pid)
-	deferred := deferredCopy{input: *input, call: call, requestID: input.Unique, sourceVersion: source.cache.getAdmittedVersion(), remainingLength: input.Len, attemptCount: 1}
+	deferred := deferredCopy{input: *input, call: call, sourceVersion: source.cache.getAdmittedVersion(), remainingLength: input.Len, attemptCount: 1}
 	deferred.input.InHeader, deferred.input.Len = fuse.InHeader{}, uint64(length)
 	if !isInspectable {
 		return length, c.deferUninspectedCopy(&deferred, input.Pid), nil
@@ -118,20 +117,6 @@ func (c nodeCache) planCopy(ctx context.Context, input *fuse.CopyFileRangeIn, so
 	}
 	c.deferredCopies.Store(input.Pid, deferred)
 	return length, true, nil
-}
-
-// precedesCopy reports whether w is part of an asynchronous write that its thread has submitted before deferred. That needs O_DIRECT.
-func (w *directWrite) precedesCopy(ctx context.Context, deferred *deferredCopy, source *fs.File) (bool, error) {
-	if w.input.Unique < deferred.requestID || w.input.Flags&syscall.O_DIRECT == 0 {
-		return w.input.Unique < deferred.requestID, nil
-	}
-	// A request that has waited for a background slot gets its ID later (flush_bg_queue), so only its data can tell.
-	isEqual, version, err := w.compareWithSource(ctx, deferred, source)
-	if err == nil && !isEqual && version != deferred.sourceVersion && caller.MayUseAsynchronousIO(w.request.ThreadID) {
-		// After this error, programs copy with read and write.
-		err = fmt.Errorf("a request to offset %d is either an asynchronous write or a copy whose source has changed: %w", w.request.Offset, syscall.EINVAL)
-	}
-	return !isEqual && version == deferred.sourceVersion, err
 }
 
 // compareWithSource reports whether w has the current bytes of the source of deferred, and returns their version.
@@ -163,19 +148,17 @@ func (w *directWrite) serveDeferredCopy() (isCopy bool, _ error) {
 	ctx := s.beginRequest(length)
 	ctx.header = &w.input.InHeader
 	defer s.endRequest(ctx, ctx.header)
-	if isAsynchronous, err := w.precedesCopy(ctx, &deferred, source.file); isAsynchronous || err != nil {
-		return err != nil, err
-	}
 	if deferred.attemptCount == 0 {
-		w.request.Length, w.isCompleted = 0, true
+		w.request.Length = 0
 		return true, nil
 	}
-	w.recordSynchronousCall()
 	s.flushOtherNodes(w.handle)
 	length, err := w.handle.fenceByProcess(threadID).CopyRange(ctx, getWriteCredentials(w.input), source.file, int64(deferred.input.OffIn), offset, length)
 	deferred.recordCommit(length)
 	w.cache.deferredCopies.Store(threadID, deferred)
 	// The source can have shrunk since the kernel read it.
-	w.request.Length, w.isCompleted = int(length), length == 0
-	return true, err
+	if w.request.Length = int(length); err != nil || length == 0 {
+		return true, err
+	}
+	return true, w.completeChange()
 }

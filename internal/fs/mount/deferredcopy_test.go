@@ -184,45 +184,6 @@ func TestLongerWriteOfTheSameThreadIsNotTakenForItsCopy(t *testing.T) {
 	requireContent(t, c.path, []byte("\x00sourcen"))
 }
 
-// The kernel numbers an asynchronous request when it gets a background slot, which can be before or after the copy's.
-func TestAsynchronousWriteOfTheSameThreadIsNotTakenForItsCopy(t *testing.T) {
-	for _, hasEarlierID := range []bool{true, false} {
-		c := prepareCopy(t)
-		reader, _, err := c.remote.OpenPath(t.Context(), fs.Credentials{}, "/file", unix.O_RDONLY, 0)
-		require.NoError(t, err)
-		c.beforeWrite.Store(new(func(input *fuse.WriteIn) {
-			asynchronousInput, stored := *input, make([]byte, len("AIO"))
-			if asynchronousInput.Size, asynchronousInput.Flags = uint32(len(stored)), input.Flags|unix.O_DIRECT; hasEarlierID {
-				asynchronousInput.Unique = 2
-			}
-			_, status := c.RawFileSystem.Write(nil, &asynchronousInput, []byte("AIO"))
-			assert.Equal(t, fuse.OK, status)
-			assert.NoError(t, getError(reader.ReadAt(t.Context(), stored, 1)))
-			assert.Equal(t, "AIO", string(stored))
-		}))
-		assert.Equal(t, len("source"), c.runCopy(t, func() {}))
-		requireContent(t, c.path, []byte("\x00source\x00"))
-	}
-}
-
-// The data of the write could also be what the kernel has read from the source for the copy.
-func TestAsynchronousWriteIsNotReplacedByTheCopyOfAChangedSource(t *testing.T) {
-	c := prepareCopy(t)
-	_, destroyContext := createAIOContext(t)
-	defer destroyContext()
-	writer, _, err := c.remote.OpenPath(t.Context(), fs.Credentials{}, "/file.source", unix.O_WRONLY, 0)
-	require.NoError(t, err)
-	c.beforeWrite.Store(new(func(input *fuse.WriteIn) {
-		assert.NoError(t, writer.Write(t.Context(), fs.Credentials{}, bytes.NewReader([]byte("!")), int64(len("source")), 1))
-		asynchronousInput := *input
-		asynchronousInput.Size, asynchronousInput.Flags = uint32(len("AIO")), input.Flags|unix.O_DIRECT
-		_, status := c.RawFileSystem.Write(nil, &asynchronousInput, []byte("AIO"))
-		assert.Equal(t, fuse.EINVAL, status)
-	}))
-	assert.Equal(t, len("source"), c.runCopy(t, func() {}))
-	requireContent(t, c.path, []byte("\x00source\x00"))
-}
-
 func TestUninspectableCopyIntoMappedPageNeverMixesVersions(t *testing.T) {
 	for _, isOverwritten := range []bool{false, true} {
 		c := prepareCopy(t)

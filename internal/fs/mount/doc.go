@@ -7,8 +7,7 @@
 //
 //   - The kernel splits a large read or write into several requests. The first
 //     request recovers the whole call (package caller), and commits it or opens
-//     its snapshot. See transfer.go and splitcall.go, and for AIO and io_uring,
-//     asyncwrite.go and position.go.
+//     its snapshot. See package transfer.
 //   - The kernel uses its cached file size without a request. See kernelcache.go and sizereply.go.
 //   - The kernel decides some renames from the identity of its own inodes, so
 //     every name gets its own node ID. See nodes.go. It also assumes that a call
@@ -28,8 +27,7 @@
 //	writeback          a background slot; the pages,    records an error for the whole inode
 //	                   often the caller's mmap_lock
 //	direct READ        pins on the buffer's pages       fills those pages, even if they have been dropped
-//	direct WRITE       the inode lock; if asynchronous  raises the size, and drops the written pages
-//	                   within the size, only a slot
+//	direct WRITE       the inode lock                   raises the size, and drops the written pages
 //	GETATTR, LOOKUP    for lseek, the inode lock        unless outdated, sets the size, and then
 //	                                                    discards and zeroes beyond it, without a lock
 //	SETATTR            the inode lock; if it truncates, sets the size, discards and zeroes beyond the
@@ -52,10 +50,10 @@
 //  4. A truncation waits for the caches of other nodes, unless they do the same for this one. See truncation.go.
 //  5. A page read waits for the cluster, and beyond the end of the file, for a truncation.
 //  6. A refresh holds kernelCache.refreshLock, and waits for pages. Its waits for the inode lock have a timeout.
-//  7. Every other request can wait for a refresh of any node, unless that needs its slot (backgroundslots.go).
+//  7. Every other request can wait for a refresh of any node.
 //
 // Lock order: kernelCache.refreshLock, kernelCache.mutex, then the other mutexes. Only the first,
-// and transactionState.mutex, are held during I/O.
+// and that of a transaction, are held during I/O.
 // No lock is held while the memory of a caller is read, because that
 // memory can be mapped from this mount.
 package mount

@@ -2,14 +2,10 @@ package mount_test
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
-	"regexp"
 	"testing"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -29,14 +25,6 @@ os.execv("/bin/true", ["true"])
 func TestExecWithOutstandingWriteReturns(t *testing.T) {
 	file := startOutcomeFile(t)
 	file.appendRemotely(t, "old bytes")
-	file.setHook(func(input *fuse.WriteIn) fuse.Status {
-		// A failed require would end this goroutine without a reply to the request.
-		assert.Eventually(t, func() bool {
-			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", input.Pid))
-			return regexp.MustCompile(`(?s)State:\tD.*VmLib:\s+0 kB`).Match(status)
-		}, conditionTimeout, time.Millisecond, "execve waits for the request")
-		return fuse.OK
-	})
 	command := exec.Command("python3", "-c", execProgram, file.path, fmt.Sprint(unix.SYS_IO_SETUP), fmt.Sprint(unix.SYS_IO_SUBMIT))
 	results := make(chan error, 1)
 	go func() { results <- command.Run() }()

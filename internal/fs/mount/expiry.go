@@ -96,8 +96,7 @@ func (c nodeCache) Expire() {
 	c.isInflated = c.isInflated || hasReader
 	c.mutex.Unlock()
 	if hasReader {
-		defer c.beginInflation()()
-		c.appends.recordRaise(fs.MaxFileSize)
+		c.sizes.RecordSize(fs.MaxFileSize)
 		c.notifySize(fs.MaxFileSize)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

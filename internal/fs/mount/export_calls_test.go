@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"slices"
 	"testing"
 
@@ -11,9 +10,6 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
-
-// RecentSizeDuration is the time for which a replaced size stays ambiguous.
-const RecentSizeDuration = recentSizeDuration
 
 // ReadFlagStalled marks a READ that has passed a stalled gate.
 const ReadFlagStalled = fusedev.ReadFlagStalled
@@ -65,16 +61,6 @@ func DisableOwnRootOf(handler fuse.RawFileSystem) {
 	handler.(*server).aliases.name = "\x00"
 }
 
-// HasAppendBarrier reports whether handler is still marking the end of the appends that an expiry may have hidden.
-func HasAppendBarrier(handler fuse.RawFileSystem) bool {
-	slots := handler.(*server).barrierSlots
-	if !slots.TryAcquire(maxCacheTaskCount) {
-		return true
-	}
-	slots.Release(maxCacheTaskCount)
-	return false
-}
-
 // CountResourcesOf is Mount.CountResources for the handler that StartIntercepted passes on.
 func CountResourcesOf(handler fuse.RawFileSystem) int {
 	return (&Mount{server: handler.(*server)}).CountResources()
@@ -89,13 +75,6 @@ func HoldRefreshOf(handler fuse.RawFileSystem) (release func()) {
 
 // PipePageCount bounds the pages of one WRITE request of a copy.
 const PipePageCount = pipePageCount
-
-// HoldBarrierSlotsOf delays the barriers of handler, as those of many other files do, until release is called.
-func HoldBarrierSlotsOf(t *testing.T, handler fuse.RawFileSystem) (release func()) {
-	slots := handler.(*server).barrierSlots
-	require.NoError(t, slots.Acquire(t.Context(), maxCacheTaskCount))
-	return func() { slots.Release(maxCacheTaskCount) }
-}
 
 // RefreshLapsedCachesOf refreshes only those open files of handler for which writers have not waited at some time.
 func RefreshLapsedCachesOf(t *testing.T, handler fuse.RawFileSystem) {
@@ -113,27 +92,10 @@ func RefreshLapsedCachesOf(t *testing.T, handler fuse.RawFileSystem) {
 	}
 }
 
-// NewInterceptedStart returns a replacement of Start that serves the mount through the handler that intercept returns.
-func NewInterceptedStart(intercept func(fuse.RawFileSystem) fuse.RawFileSystem) func(context.Context, Config) (*Mount, error) {
-	return func(_ context.Context, config Config) (*Mount, error) {
-		connection, err := openConnection(config.MountPoint, fusedev.FilesystemSubtype, config.Flags, config.Logger)
-		if err != nil {
-			return nil, err
-		}
-		server := newServer(config.FileSystem, connection, kernelBehavior{clampsSize: true, mapsDirectFiles: true}, config.Logger)
-		return startServing(server, intercept(server))
-	}
-}
-
 // MaxBackgroundRequestCount is the number of background slots.
 const MaxBackgroundRequestCount = maxBackgroundRequestCount
 
 // DisablePrivilegesOf makes handler work as a mount through fusermount3.
 func DisablePrivilegesOf(handler fuse.RawFileSystem) {
 	DisableHandlesOf(handler)
-}
-
-// BeginCallUseOf acts as an asynchronous request of threadID that handler is inspecting, until endUse is called.
-func BeginCallUseOf(handler fuse.RawFileSystem, threadID uint32) (endUse func()) {
-	return handler.(*server).beginCallUse(threadID)
 }

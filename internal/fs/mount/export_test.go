@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"log/slog"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
 )
 
 // MaxCacheTaskCount bounds the refreshes in progress.
@@ -19,22 +17,10 @@ const MaxCacheTaskCount = maxCacheTaskCount
 // StartIntercepted mounts fileSystem, with every size correction, behind the handler that intercept returns.
 func StartIntercepted(t *testing.T, fileSystem *fs.FileSystem, intercept func(fuse.RawFileSystem) fuse.RawFileSystem) string {
 	logger, mountPoint := slog.New(slog.NewTextHandler(t.Output(), nil)), t.TempDir()
-	connection, err := openConnection(mountPoint, fusedev.FilesystemSubtype, fusedev.Flags{}, logger)
-	require.NoError(t, err)
-	server := newServer(fileSystem, connection, kernelBehavior{clampsSize: true, mapsDirectFiles: true}, logger)
-	started, err := startServing(server, intercept(server))
+	started, err := NewInterceptedStart(intercept)(t.Context(), Config{FileSystem: fileSystem, MountPoint: mountPoint, Logger: logger})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, started.Unmount()) })
 	return mountPoint
-}
-
-// StartAsOnOldestKernel is Start with the adaptations to Linux 6.1, which work on every kernel.
-func StartAsOnOldestKernel(ctx context.Context, config Config) (*Mount, error) {
-	return startMount(ctx, config, func(logger *slog.Logger) (selfTestResult, error) {
-		result, err := runSelfTest(logger)
-		result.mapsDirectFiles, result.detachesOnLookupError = false, true
-		return result, err
-	})
 }
 
 // CountResources returns the number of nodes other than the root, open handles and split calls.
@@ -42,7 +28,7 @@ func (m *Mount) CountResources() int {
 	s := m.server
 	s.nodes.mutex.Lock()
 	defer s.nodes.mutex.Unlock()
-	return len(s.nodes.nodes) - 1 + len(s.nodes.bindings) + len(s.files.list()) + len(s.directories.list()) + len(s.splitCalls.list())
+	return len(s.nodes.nodes) - 1 + len(s.nodes.bindings) + len(s.files.list()) + len(s.directories.list()) + s.transfers.CountSplitCalls()
 }
 
 // LimitPageCopies sets the number of page copies above which some are evicted.
@@ -117,25 +103,9 @@ func (m *Mount) FindTransaction(inode uint64) (transaction *fs.Transaction, isCo
 	shared.mutex.Lock()
 	defer shared.mutex.Unlock()
 	for handle := range shared.handles {
-		if state := &handle.transaction; state.getCurrent() != nil {
-			return state.getCurrent(), func() bool {
-				if !state.mutex.TryLock() {
-					return true
-				}
-				defer state.mutex.Unlock()
-				return state.current == nil
-			}
+		if transaction := handle.transfers.FindTransaction(); transaction != nil {
+			return transaction, func() bool { return handle.transfers.FindTransaction() == nil }
 		}
 	}
 	return nil, nil
-}
-
-// CountUnlockedRaises returns the number of recent raises of a cached size whose wait for the inode lock has timed out.
-func (m *Mount) CountUnlockedRaises() (count int) {
-	for _, handle := range m.server.files.list() {
-		if cache := m.server.getCache(handle.node); cache.getExpiryCount() == 0 { // An expiry waits for no lock.
-			count += len(cache.appends.getOffsets().ambiguous)
-		}
-	}
-	return count
 }

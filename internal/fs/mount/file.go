@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/transfer"
 )
 
 // kernelExecuteFlag marks the open of a program (__FMODE_EXEC).
@@ -18,7 +19,7 @@ const kernelExecuteFlag = 0x20
 type fileHandle struct {
 	node *node
 	file *fs.File
-	// inode is set by addFile.
+	// inode and transfers are set by addFile.
 	inode *inodeState
 	// flags are those of the open.
 	flags uint32
@@ -26,16 +27,13 @@ type fileHandle struct {
 	openerID uint32
 	// isBuffered reports that reads use the page cache. See bufferedread.go.
 	isBuffered bool
-	// transaction receives the writes and truncations between the begin ioctl and the commit or abort ioctl.
-	transaction transactionState
-	async       asyncState
-	position    positionState
-	attachment  attachmentState
+	transfers  *transfer.File
+	attachment attachmentState
 }
 
 func (s *server) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if call := s.findOwnCall(input.Pid); call != nil {
-		s.answerOwnOpen(call, input, out)
+	if s.isOwnThread(&input.InHeader) {
+		out.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
 		return fuse.OK
 	}
 	return s.serveNode(&input.InHeader, func(ctx context.Context, target *node) error {
@@ -105,14 +103,14 @@ func (s *server) addFile(
 	}
 	cache := s.getCache(handle.node)
 	handle.file.SetWritebackObserver(&handle.node.cache)
-	handle.openerID = threadID
+	handle.openerID, handle.transfers = threadID, transfer.NewFile(handle.file, &cache.sizes)
 	s.inodes.addHandle(handle)
 	cache.countHandle(handle.flags, 1)
 	if handle.flags&unix.O_APPEND != 0 {
 		cache.watchSizeLimit(threadID)
 	}
 	if threadID == 0 && handle.flags&unix.O_ACCMODE != unix.O_RDONLY {
-		cache.appends.hasUnknownWriter.Store(true)
+		cache.sizes.RecordUnknownWriter()
 	}
 	cache.subscribe()
 	if err := prepareCache(cache, ctx, attributes.GetContentVersion()); err != nil {
@@ -142,9 +140,6 @@ func (s *server) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 
 // Release is sent after the last close, and nobody waits for it.
 func (s *server) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
-	if s.answerOwnRelease(input) {
-		return
-	}
 	s.serveFile(&input.InHeader, input.Fh, func(ctx context.Context, handle *fileHandle) error {
 		s.files.remove(input.Fh)
 		return s.closeFile(ctx, handle)
@@ -158,7 +153,7 @@ func (s *server) closeFile(ctx context.Context, handle *fileHandle) error {
 	s.getCache(handle.node).countHandle(handle.flags, -1)
 	s.getCache(handle.node).removeAlias()
 	s.inodes.removeHandle(handle)
-	_ = handle.transaction.endCurrent(abortTransaction) // It fails only without a transaction.
+	_ = handle.transfers.AbortTransaction() // It fails only without a transaction.
 	return handle.file.Close(ctx)
 }
 

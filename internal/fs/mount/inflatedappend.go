@@ -85,7 +85,7 @@ func (c nodeCache) deflateSize(ctx context.Context) error {
 // the inflated size. It appends all the same, and the mount corrects the size and the position that the kernel derives from that.
 func (w *directWrite) prepareInflatedAppend() {
 	c := w.cache
-	if w.request.IsAppend {
+	if w.input.Flags&unix.O_APPEND != 0 {
 		c.hasAppended.Store(true)
 		c.watchSizeLimit(w.request.ThreadID)
 	}

@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/transfer"
 )
 
 // noLimit is above every size and offset.
@@ -47,7 +48,7 @@ type kernelCache struct {
 	// hasAppended reports a write with O_APPEND since handleCount was last 0. fcntl can set that flag without a request.
 	hasAppended    atomic.Bool
 	copies         pageCopies
-	appends        appendState
+	sizes          transfer.SizeHistory
 	lockedRequests lockedRequests
 	publications   publicationQueue
 	// deferredCopies maps a thread ID or a copyDestination to its deferredCopy.
@@ -216,7 +217,6 @@ func (c nodeCache) applyVersion(raisedSize int64) fs.ContentVersion {
 	if isCurrent && needsLowering {
 		c.setExactSize(version, resizeSequence)
 	}
-	// The kernel does not raise it for an asynchronous write that began within the cached size.
 	if isCurrent && hasReader {
 		c.raiseSize(version.Length)
 	}
@@ -253,6 +253,7 @@ func (c nodeCache) Refresh(ctx context.Context, version fs.ContentVersion) error
 	}
 	defer c.server.refreshSlots.Release(1)
 	c.refreshInPeriod(period)
+	c.server.settleSizes(c.node)
 	return nil
 }
 
@@ -292,7 +293,7 @@ func (c nodeCache) confirmChange(ctx context.Context, threadID uint32) error {
 func (c nodeCache) admitChange(threadID uint32, endOffset int64) {
 	c.refreshLock.lock()
 	defer c.refreshLock.unlock()
-	c.appends.recordGrowth(endOffset)
+	c.sizes.RecordGrowth(endOffset)
 	resizeSequence := c.getTruncationState().resizeSequence
 	version := c.correctCache(endOffset)
 	c.mutex.Lock()

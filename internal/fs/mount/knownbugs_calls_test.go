@@ -113,11 +113,6 @@ func TestWriteIsWholeOrFailsIfItsMountEnds(t *testing.T) {
 	})
 }
 
-func TestUninspectableWriteAtFormerSizeSucceedsWithoutInodeLock(t *testing.T) {
-	mounts, _ := startSidecarPair(t, mount.DisableOwnRootOf)
-	knownbug.ExpectIntermittentFailure(t, "T52", func() error { return overwriteRemoteExtension(t, mounts) })
-}
-
 func TestUninspectableCopyOfChangingSourceSucceeds(t *testing.T) {
 	c, sourceContent := prepareLongUninspectableCopy(t)
 	c.beforeWrite.Store(new(func(*fuse.WriteIn) { c.overwriteSource(t, generateBytes(len(sourceContent))) }))

@@ -32,6 +32,9 @@ func (s *server) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status
 	if input.Lk.Typ == unix.F_UNLCK {
 		return s.SetLk(interrupt, input)
 	}
+	if err := s.admitCaller(&input.InHeader); err != nil {
+		return s.getStatus(&input.InHeader, err)
+	}
 	handle := s.files.find(input.Fh)
 	if handle == nil {
 		return fuse.EBADF

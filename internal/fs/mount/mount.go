@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
+	"github.com/nereidfs/nereid/internal/fs/mount/kernelprobe"
 )
 
 // Config describes a mount.
@@ -21,9 +23,9 @@ type Config struct {
 	MountPoint string
 	// Flags are those of the kernel's mount. A read-only FileSystem implies IsReadOnly.
 	Flags fusedev.Flags
-	// AllowSplitCalls serves the callers that the mount cannot inspect, such as those outside its PID
-	// namespace. It is off by default because their reads and writes, appends included, are then
-	// atomic only per request. See journal/design/whole-call-atomicity.md.
+	// AllowSplitCalls serves the callers that the mount cannot inspect, such as those outside its PID namespace,
+	// and AIO and io_uring calls above 32 MiB. It is off by default because such reads and writes,
+	// appends included, are atomic only per request. See journal/design/synchronous-requests.md.
 	AllowSplitCalls bool
 	// Logger may be nil.
 	Logger *slog.Logger
@@ -42,7 +44,7 @@ func Start(ctx context.Context, config Config) (*Mount, error) {
 	if err := errors.Join(checkKernel(), CheckPrivileges()); err != nil {
 		return nil, err
 	}
-	return startMount(ctx, config, runSelfTest)
+	return startMount(ctx, config, probeKernel, func(handler fuse.RawFileSystem) fuse.RawFileSystem { return handler })
 }
 
 // CheckPrivileges returns an error that names what this process lacks to serve a mount.
@@ -53,42 +55,38 @@ func CheckPrivileges() error {
 // RunGuardIfRequested returns at once, unless this process is the guard that a mount has started. It then never returns.
 func RunGuardIfRequested() { fusedev.RunGuardIfRequested(nil) }
 
-func startMount(ctx context.Context, config Config, runSelfTest func(*slog.Logger) (selfTestResult, error)) (*Mount, error) {
-	logger := config.Logger
-	if logger == nil {
-		logger = slog.New(slog.DiscardHandler)
-	}
+// startMount passes the requests to the handler that wrapHandler returns.
+func startMount(
+	ctx context.Context, config Config, probeKernel func(*slog.Logger) (kernelprobe.Behavior, error), wrapHandler func(fuse.RawFileSystem) fuse.RawFileSystem,
+) (*Mount, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if err := fusedev.CheckMountPoint(config.MountPoint); err != nil {
 		return nil, err
 	}
 	if _, err := config.FileSystem.GetAttributes(ctx, fs.RootInode); err != nil {
 		return nil, fmt.Errorf("read the root directory: %w", err)
 	}
-	result, err := runSelfTest(logger)
+	kernel, err := probeKernel(config.Logger)
 	if err != nil {
 		return nil, err
 	}
-	if result.inspectionError != nil {
-		return nil, fmt.Errorf("cannot inspect callers, which needs the /proc of this PID namespace and process_vm_readv: %w", result.inspectionError)
-	}
-	if !result.canRaiseSize {
-		logger.Warn("this kernel ignores corrections of its cached file sizes: a size can be stale while calls on one file race")
+	if !kernel.RaisesSize {
+		config.Logger.Warn("this kernel ignores corrections of its cached file sizes: a size can be stale while calls on one file race")
 	}
 
 	config.Flags.IsReadOnly = config.Flags.IsReadOnly || config.FileSystem.IsReadOnly()
-	connection, err := openConnection(config.MountPoint, fusedev.FilesystemSubtype, config.Flags, logger)
+	connection, err := openConnection(config.MountPoint, config.Flags, chooseRequestLimits(kernel.MaxPageCount), config.Logger)
 	if err != nil {
 		return nil, err
 	}
-	server := newServer(config.FileSystem, connection, result.kernelBehavior, logger)
-	server.allowsSplitCalls = config.AllowSplitCalls
-	return startServing(server, server)
+	server := newServer(config, connection, kernel)
+	return startServing(server, wrapHandler(server))
 }
 
 // startServing passes the requests of the connection of server to handler.
 func startServing(server *server, handler fuse.RawFileSystem) (*Mount, error) {
 	connection := server.connection
-	if server.kernel.mapsDirectFiles {
+	if server.kernel.MapsDirectFiles {
 		// Each reply with a new modification time would drop the pages, and wait for their reads. Only buffered reads need its GETATTR.
 		connection.disabledCapabilities = fuse.CAP_AUTO_INVAL_DATA
 	}
@@ -107,11 +105,11 @@ func startServing(server *server, handler fuse.RawFileSystem) (*Mount, error) {
 	connection.DisablePolling()
 	server.cacheAliasDirectory()
 	server.cacheTasks.StartTask(server.runPruning)
-	if server.kernel.mapsDirectFiles {
+	if server.kernel.MapsDirectFiles {
 		server.enableSpliceBarriers()
 	}
-	server.logger.Info("mounted", "mount_point", connection.GetMountPoint(), "kernel_clamps_size", server.kernel.clampsSize, "buffered_reads", !server.kernel.mapsDirectFiles,
-		"splice_barriers", server.hasSpliceBarriers.Load())
+	server.logger.Info("mounted", "mount_point", connection.GetMountPoint(), "kernel_clamps_size", server.kernel.ClampsSize, "buffered_reads", !server.kernel.MapsDirectFiles,
+		"max_request_bytes", connection.GetMaxRequestLength(), "splice_barriers", server.hasSpliceBarriers.Load())
 	return mount, nil
 }
 
@@ -142,5 +140,5 @@ func (m *Mount) Unmount() error {
 // GetUninspectedRequestCount returns the number of read and write requests that
 // were atomic only by themselves, because their system call was not inspectable.
 func (m *Mount) GetUninspectedRequestCount() uint64 {
-	return m.server.uninspectedRequestCount.Load()
+	return m.server.transfers.GetSplitRequestCount()
 }

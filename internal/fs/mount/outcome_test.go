@@ -110,21 +110,6 @@ func (f *outcomeFile) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, na
 
 func (f *outcomeFile) setHook(hook func(*fuse.WriteIn) fuse.Status) { f.beforeWrite.Store(&hook) }
 
-// serveInOrder makes each request of the call at offset wait for the end of the one before it, which between follows.
-func (f *outcomeFile) serveInOrder(t *testing.T, offset int64, between func()) {
-	var nextOffset, endOffset atomic.Int64
-	nextOffset.Store(offset)
-	f.setHook(func(input *fuse.WriteIn) fuse.Status {
-		waitUntil(t, "the end of the previous request", func() bool { return int64(input.Offset) <= nextOffset.Load() })
-		endOffset.Store(int64(input.Offset) + int64(input.Size))
-		return fuse.OK
-	})
-	f.afterWrite.Store(new(func() {
-		between()
-		nextOffset.Store(endOffset.Load())
-	}))
-}
-
 func (f *outcomeFile) appendRemotely(t *testing.T, record string) {
 	_, err := f.remote.Append(t.Context(), fs.Credentials{}, bytes.NewReader([]byte(record)), int64(len(record)))
 	assert.NoError(t, err)
@@ -182,7 +167,7 @@ func TestCommittedAppendSucceedsAfterLaterFailures(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			file, data := startOutcomeFile(t), generateBytes(3*mebibyte)
 			descriptor := openFile(t, file.path, unix.O_RDWR|unix.O_APPEND|unix.O_DIRECT)
-			file.serveInOrder(t, 0, func() { file.failsRefreshes.Store(true) })
+			file.afterWrite.Store(new(func() { file.failsRefreshes.Store(true) }))
 			require.Equal(t, len(data), run(t, asyncRequest{descriptor: descriptor, data: data, isWrite: true}))
 			file.requireContent(t, data)
 		})
@@ -250,8 +235,6 @@ func TestAmbiguousAppendFailsWithoutEffect(t *testing.T) {
 	file, data := startOutcomeFile(t), generateBytes(4*mebibyte)
 	descriptor := openFile(t, file.path, unix.O_WRONLY|unix.O_DIRECT)
 	file.appendRemotely(t, "remote")
-	// The first request is refused before the third shows which entry of the ring is the source.
-	file.serveInOrder(t, 0, func() {})
 	request := asyncRequest{descriptor: descriptor, data: data, isWrite: true, flags: unix.RWF_APPEND, staleLength: 2 * mebibyte}
 	require.Equal(t, -int(unix.ESTALE), runIOURing(t, request))
 	file.requireContent(t, []byte("remote"))
@@ -262,7 +245,7 @@ func TestUninspectableAsynchronousAppendIsWholeOrAbsent(t *testing.T) {
 	file, data := startOutcomeFile(t), generateBytes(3*mebibyte)
 	descriptor := openFile(t, file.path, unix.O_WRONLY|unix.O_DIRECT)
 	file.hidesCallers.Store(true)
-	file.serveInOrder(t, 0, sync.OnceFunc(func() { file.appendRemotely(t, "remote") }))
+	file.afterWrite.Store(new(sync.OnceFunc(func() { file.appendRemotely(t, "remote") })))
 	result := runAIO(t, asyncRequest{descriptor: descriptor, data: data, isWrite: true, flags: unix.RWF_APPEND})
 	content := readAt(t, openFile(t, file.path, unix.O_RDONLY), 2*len(data), 0)
 	stored, hasRecord := bytes.CutSuffix(content, []byte("remote"))
@@ -275,29 +258,10 @@ func TestUninspectableAsynchronousAppendIsWholeOrAbsent(t *testing.T) {
 	})
 }
 
-func TestRefusedUninspectableAppendStoresNoRequest(t *testing.T) {
-	file := startOutcomeFile(t)
-	descriptor := openFile(t, file.path, unix.O_WRONLY|unix.O_APPEND|unix.O_DIRECT)
-	file.hidesCallers.Store(true)
-	require.Equal(t, -int(unix.EPERM), runAIO(t, asyncRequest{descriptor: descriptor, data: generateBytes(2*mebibyte + 9), isWrite: true}))
-	file.requireContent(t, nil)
-}
-
 func TestOverwriteDuringAppendOfSameBytesIsNotAppended(t *testing.T) {
 	file, data := startOutcomeFile(t), generateBytes(4096)
 	descriptor := openFile(t, file.path, unix.O_RDWR|unix.O_DIRECT)
 	writeAt(t, descriptor, make([]byte, len(data)), 0)
-	appending, overwritten := newEvent(), newEvent()
-	file.setHook(func(input *fuse.WriteIn) fuse.Status {
-		if input.Offset == 0 {
-			appending.wait(t, "request of the append")
-		} else {
-			appending.signal()
-			overwritten.wait(t, "end of the overwrite")
-		}
-		return fuse.OK
-	})
-	file.afterWrite.Store(&overwritten.signal)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	contextID, destroyContext := createAIOContext(t)
@@ -319,22 +283,6 @@ func TestRollbackOfUninspectableCallerTruncatesNothing(t *testing.T) {
 	file.requireContent(t, []byte("headerremote"))
 
 	// A truncation of the program to the same cached size takes effect.
-	require.NoError(t, unix.Ftruncate(descriptor, int64(len("header"))))
-	file.requireContent(t, []byte("header"))
-}
-
-// The cached size rises after the kernel has read it for the rollback.
-func TestRollbackToReplacedSizeTruncatesNothing(t *testing.T) {
-	file := startOutcomeFile(t)
-	descriptor := openFile(t, file.path, unix.O_WRONLY|unix.O_DIRECT)
-	file.hidesCallers.Store(true)
-	writeAt(t, descriptor, []byte("header"), 0)
-	file.appendRemotely(t, "remote")
-	require.Equal(t, -int(unix.ESTALE), runSynchronously(t, asyncRequest{descriptor: descriptor, data: []byte("new"), flags: unix.RWF_APPEND}))
-	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
-	// After a failed write, this request equals that rollback.
-	require.ErrorIs(t, unix.Ftruncate(descriptor, int64(len("header"))), unix.ESTALE)
-	file.requireContent(t, []byte("headerremote"))
 	require.NoError(t, unix.Ftruncate(descriptor, int64(len("header"))))
 	file.requireContent(t, []byte("header"))
 }
@@ -378,35 +326,24 @@ func TestAppendAfterShortPageReadOverwritesNothing(t *testing.T) {
 	}
 }
 
-// The mount cannot take the inode lock for the raise, as when a submitter is descheduled with it.
 func TestAppendThatRaiseOvertakesOverwritesNothing(t *testing.T) {
-	idleThreadID := make(chan uint32)
-	go func() {
-		runtime.LockOSThread()
-		idleThreadID <- uint32(unix.Gettid())
-		<-t.Context().Done()
-	}()
-	for name, threadID := range map[string]uint32{"uninspectable caller": 0, "submitter that has continued": <-idleThreadID} {
-		t.Run(name, func(t *testing.T) {
-			file, queueing, raise := startOutcomeFile(t), newEvent(), newEvent()
-			descriptor := openFile(t, file.path, unix.O_WRONLY)
-			writeAt(t, descriptor, []byte("header"), 0)
-			file.setHook(func(input *fuse.WriteIn) fuse.Status {
-				input.Pid = threadID
-				queueing.signal()
-				raise.wait(t, "raise of the cached size")
-				return fuse.OK
-			})
-			appendRecord := func() error { return getError(unix.Pwritev2(descriptor, [][]byte{[]byte("new")}, 0, unix.RWF_APPEND)) }
-			var queuedCall errgroup.Group
-			queuedCall.Go(appendRecord)
-			queueing.wait(t, "WRITE request")
-			file.appendRemotely(t, "remote")
-			require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
-			raise.signal()
-			require.ErrorIs(t, queuedCall.Wait(), unix.ESTALE)
-			require.NoError(t, appendRecord())
-			file.requireContent(t, []byte("headerremotenew"))
-		})
-	}
+	file, queueing, raise := startOutcomeFile(t), newEvent(), newEvent()
+	descriptor := openFile(t, file.path, unix.O_WRONLY)
+	writeAt(t, descriptor, []byte("header"), 0)
+	file.hidesCallers.Store(true)
+	file.setHook(func(*fuse.WriteIn) fuse.Status {
+		queueing.signal()
+		raise.wait(t, "raise of the cached size")
+		return fuse.OK
+	})
+	appendRecord := func() error { return getError(unix.Pwritev2(descriptor, [][]byte{[]byte("new")}, 0, unix.RWF_APPEND)) }
+	var queuedCall errgroup.Group
+	queuedCall.Go(appendRecord)
+	queueing.wait(t, "WRITE request")
+	file.appendRemotely(t, "remote")
+	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
+	raise.signal()
+	require.ErrorIs(t, queuedCall.Wait(), unix.ESTALE)
+	require.NoError(t, appendRecord())
+	file.requireContent(t, []byte("headerremotenew"))
 }

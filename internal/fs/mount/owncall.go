@@ -29,8 +29,6 @@ type ownCall struct {
 	placeholder *placeholder
 	// fileMove is set in the call of startFileMove.
 	fileMove *fileMove
-	// barrierSize is set in the call of queueRelease.
-	barrierSize *ambiguousSize
 	// resolvesAlias is set in the call of resolveAlias.
 	resolvesAlias bool
 }
@@ -51,7 +49,7 @@ func (c nodeCache) answerOwnCall(ctx context.Context, call *ownCall) (*fs.Attrib
 		return c.prepareLookupReply(ctx, attributes)
 	}
 	if c.answerSizingStat(call) {
-		c.appends.recordSize(call.size)
+		c.sizes.RecordSize(call.size)
 		return replaceSize(c.lastAttributes.Load(), call.size), nil
 	}
 	c.server.connection.invalidateAttributes(c.node.id)
@@ -148,4 +146,15 @@ func (s *server) findOwnCall(threadID uint32) *ownCall {
 // isOwnThread reports whether a request results from callOwnMount. It is answered with handle ID 0.
 func (s *server) isOwnThread(header *fuse.InHeader) bool {
 	return s.findOwnCall(header.Pid) != nil
+}
+
+// readCachedSize returns the kernel's cached size, or estimate if the mount cannot open the node.
+func (c nodeCache) readCachedSize(estimate int64) (size int64, isExact bool) {
+	var status unix.Statx_t
+	if !c.callOwnMount(&ownCall{}, unix.O_PATH, func(descriptor int) error {
+		return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status)
+	}) {
+		return estimate, false
+	}
+	return int64(status.Size), true
 }

@@ -270,7 +270,8 @@ func (s *server) deliverRead(input *fuse.ReadIn, handle *fileHandle, data []byte
 		s.showDirectRead(handle, int64(input.Offset)+int64(len(data)))
 	}
 	// A buffer can be a file of another mount too. Where looking costs more than the read, only this mount's files count.
-	isCheap := caller.CanQueryMappings() && input.Size >= caller.MinFragmentLength
+	const minQueriedLength = 256
+	isCheap := caller.CanQueryMappings() && input.Size >= minQueriedLength
 	if len(data) == 0 || !isCheap && !s.copyBudget.hasCopies() {
 		return nil
 	}

@@ -21,7 +21,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
+	"github.com/nereidfs/nereid/internal/fs/mount/kernelprobe"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -263,9 +265,13 @@ func TestPermissionsMatchOutsidePIDNamespaceOfMount(t *testing.T) {
 
 // runOutsidePIDNamespace runs body on a mount whose process is in a new PID namespace.
 func runOutsidePIDNamespace(t *testing.T, body func(mountPoint string)) {
+	runOutsidePIDNamespaceWith(t, mount.NewAdaptedStart(func(_ *kernelprobe.Behavior, config *mount.Config) { config.AllowSplitCalls = true }, nil), body)
+}
+
+func runOutsidePIDNamespaceWith(t *testing.T, start startFunction, body func(mountPoint string)) {
 	if mountPoint := os.Getenv(servedPathVariable); mountPoint != "" {
 		require.NoError(t, unix.Mount("proc", "/proc", "proc", 0, ""))
-		startMount(t, openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})), mountPoint)
+		startMountWith(t, start, openFileSystem(t, testcluster.Start(t, testcluster.Config{NodeCount: 3})), mountPoint)
 		fmt.Println("mounted")
 		_, _ = io.ReadAll(os.Stdin)
 		return

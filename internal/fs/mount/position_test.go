@@ -14,15 +14,22 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
+	"github.com/nereidfs/nereid/internal/fs/mount"
 )
 
-// getRefusedRingResult returns the result of an io_uring call that would repeat a file position.
+// getRefusedRingResult returns the result of an io_uring call that would repeat a file position, or an impossible one if the kernel always advances that.
 func getRefusedRingResult() int {
-	if isKernelAtLeast(7, 3) {
-		return -int(unix.EOPNOTSUPP)
+	if kernel, _ := mount.ProbeKernel(); kernel.AdvancesRingOffset && kernel.AdvancesDirectRingOffset {
+		return math.MinInt
 	}
-	return -int(unix.EINVAL)
+	return -int(unix.EOPNOTSUPP)
+}
+
+// requireAdvancingKernel skips the test where an entry at offset -1 makes the mount refuse the other calls at the file position.
+func requireAdvancingKernel(t *testing.T) {
+	if requireFUSE(t); getRefusedRingResult() != math.MinInt {
+		t.Skip("the kernel does not advance the offset of a ring")
+	}
 }
 
 func TestRingCallAtFilePositionAdvancesOrFails(t *testing.T) {
@@ -182,6 +189,7 @@ func TestRingWriteAtFilePositionIsNotHiddenByCompletedEntry(t *testing.T) {
 }
 
 func TestRingWriteWithOffsetSucceedsAfterEntryAtFilePosition(t *testing.T) {
+	requireAdvancingKernel(t)
 	accepted, _ := writeBesideCompletedEntry(t, 0, -1, 63)
 	require.Equal(t, "firstlater", accepted)
 }
@@ -192,6 +200,7 @@ func TestRingWriteAtFilePositionIsNotHiddenByDistantEntry(t *testing.T) {
 }
 
 func TestRingWriteWithOffsetSucceedsAfterDistantEntryAtFilePosition(t *testing.T) {
+	requireAdvancingKernel(t)
 	accepted, _ := writeBesideCompletedEntry(t, 0, -1, 1)
 	require.Equal(t, "firstlater", accepted)
 }
@@ -231,12 +240,7 @@ func TestRingWriteAtFilePositionIsNotHiddenByReusedVector(t *testing.T) {
 
 func TestRingWriteToRegisteredFileIsNotHiddenByReusedVector(t *testing.T) {
 	expected, content := writeWithReusedVector(t, true)
-	knownbug.ExpectIntermittentFailure(t, "T98", func() error {
-		if expected != content {
-			return fmt.Errorf("the file has %q instead of %q", content, expected)
-		}
-		return nil
-	})
+	require.Equal(t, expected, content)
 }
 
 // prepareRingWrites returns a file of 10 bytes, and a function that writes 5 from one buffer through one of two rings, unless that is refused.
@@ -260,9 +264,9 @@ func TestRingWriteToRegisteredFileIsNotHiddenByCompletedEntry(t *testing.T) {
 		t.Run(fmt.Sprint(ringIndex), func(t *testing.T) {
 			descriptor, attemptWrite := prepareRingWrites(t, true)
 			require.True(t, attemptWrite(ringIndex, "early", 0))
-			require.True(t, attemptWrite(0, "first", -1))
-			expected := "first56789"
-			if attemptWrite(0, "later", -1) {
+			expected := "early56789"
+			if attemptWrite(0, "first", -1) {
+				require.True(t, attemptWrite(0, "later", -1))
 				expected = "firstlater"
 			}
 			require.Equal(t, expected, string(readAt(t, descriptor, 10, 0)))
@@ -271,6 +275,7 @@ func TestRingWriteToRegisteredFileIsNotHiddenByCompletedEntry(t *testing.T) {
 }
 
 func TestRingWriteWithOffsetSucceedsAfterEntryInOtherRing(t *testing.T) {
+	requireAdvancingKernel(t)
 	for _, isRegistered := range []bool{false, true} {
 		t.Run(fmt.Sprint(isRegistered), func(t *testing.T) {
 			descriptor, attemptWrite := prepareRingWrites(t, isRegistered)
@@ -284,13 +289,9 @@ func TestRingWriteWithOffsetSucceedsAfterEntryInOtherRing(t *testing.T) {
 }
 
 func TestRingWriteWithOffsetSucceedsAfterEntryOfClosedFileInOtherRing(t *testing.T) {
+	requireAdvancingKernel(t)
 	descriptor, attemptWrite := prepareRingWrites(t, false)
 	attemptWrite(1, "early", -1)
 	require.NoError(t, unix.Dup3(openFile(t, fmt.Sprint("/proc/self/fd/", descriptor), unix.O_RDWR|unix.O_DIRECT), descriptor, unix.O_CLOEXEC))
-	knownbug.ExpectIntermittentFailure(t, "T143", func() error {
-		if !attemptWrite(0, "first", 0) {
-			return unix.Errno(-getRefusedRingResult())
-		}
-		return nil
-	})
+	require.True(t, attemptWrite(0, "first", 0))
 }

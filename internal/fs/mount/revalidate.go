@@ -1,6 +1,6 @@
 package mount
 
-// Some kernels (kernelBehavior.detachesOnLookupError) take any failed LOOKUP of a
+// Some kernels (Behavior.DetachesOnLookupError) take any failed LOOKUP of a
 // cached name as its removal, except for EINTR and ENOMEM. getcwd then fails for
 // every process below that name, and the mounts below it are gone for good.
 
@@ -22,7 +22,7 @@ func (s *server) lookUpName(ctx context.Context, threadID uint32, parent *node, 
 		changing, previous = bound.findChangingDirectory(), bound.directoryAttributes.Load()
 	}
 	attributes, err := s.fileSystem.RepeatLookup(ctx, superuserCredentials, parent.inode, name, changing)
-	if fs.GetErrno(err) != syscall.EIO || previous == nil || !s.kernel.detachesOnLookupError {
+	if fs.GetErrno(err) != syscall.EIO || previous == nil || !s.kernel.DetachesOnLookupError {
 		return attributes, err
 	}
 	// If only the directory's own range is unavailable, the GETATTR that follows fails the call.

@@ -17,6 +17,9 @@ import (
 	"github.com/nereidfs/nereid/internal/base/slowlog"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
+	"github.com/nereidfs/nereid/internal/fs/mount/kernelprobe"
+	"github.com/nereidfs/nereid/internal/fs/mount/transfer"
 )
 
 const (
@@ -42,7 +45,8 @@ type server struct {
 	inspector  *caller.Inspector
 	logger     *slog.Logger
 	slowLog    *slowlog.Log
-	kernel     kernelBehavior
+	kernel     kernelprobe.Behavior
+	transfers  *transfer.Service
 	// allowsSplitCalls is Config.AllowSplitCalls.
 	allowsSplitCalls bool
 
@@ -55,14 +59,13 @@ type server struct {
 	copyBudget *copyBudget
 	// stalledReadBudget has maxStalledReplyBytes.
 	stalledReadBudget *semaphore.Weighted
-	// These bound the threads that refreshes, expiries, their barriers and suspended appends take, whatever the number of open files.
-	refreshSlots, expirySlots, barrierSlots, suspensionSlots *semaphore.Weighted
+	// These bound the threads that refreshes, expiries and suspended appends take, whatever the number of open files.
+	refreshSlots, expirySlots, suspensionSlots *semaphore.Weighted
 
 	nodes       *nodeTable
 	inodes      inodeTable
 	files       handleTable[fileHandle]
 	directories handleTable[fs.Directory]
-	splitCalls  splitCallTable
 	lastLookups lastLookups
 	pathWalks   pathWalks
 	queuedCalls *queuedCalls
@@ -72,35 +75,39 @@ type server struct {
 	formerParents sync.Map
 	// ownThreads maps the ID of each thread in callOwnMount to its *ownCall.
 	ownThreads sync.Map
-	// ownReleases maps the handle ID of each ownCall with a barrierSize to that *ambiguousSize.
-	ownReleases sync.Map
 	// lacksHandles reports that the mount may not open its nodes by handle.
 	lacksHandles atomic.Bool
-	// transferCount counts the direct READ and WRITE requests in service.
-	transferCount atomic.Int32
 	// hasSpliceBarriers is set by enableSpliceBarriers, after filesystemGroup, the descriptor of its fanotify group.
 	hasSpliceBarriers atomic.Bool
 	filesystemGroup   int
 
-	heldWriteBytes          atomic.Int64
-	uninspectedRequestCount atomic.Uint64
-	refusedRequestCount     atomic.Uint64
-	failedOwnCallCount      atomic.Uint64
+	refusedCallerCount atomic.Uint64
+	failedOwnCallCount atomic.Uint64
 }
 
-func newServer(fileSystem *fs.FileSystem, connection *connection, kernel kernelBehavior, logger *slog.Logger) *server {
+func newServer(config Config, connection *connection, kernel kernelprobe.Behavior) *server {
+	fileSystem, logger, limits := config.FileSystem, config.Logger, chooseRequestLimits(kernel.MaxPageCount)
 	s := &server{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(),
-		fileSystem:    fileSystem,
-		connection:    connection,
-		inspector:     caller.NewInspector(),
-		logger:        logger,
-		slowLog:       slowlog.New(logger),
-		kernel:        kernel,
-		nodes:         newNodeTable(fs.RootInode),
-		queuedCalls:   newQueuedCalls(),
-		submounts:     openSubmountTable(),
+		RawFileSystem:    fuse.NewDefaultRawFileSystem(),
+		fileSystem:       fileSystem,
+		connection:       connection,
+		inspector:        caller.NewInspector(limits),
+		allowsSplitCalls: config.AllowSplitCalls,
+		logger:           logger,
+		slowLog:          slowlog.New(logger),
+		kernel:           kernel,
+		nodes:            newNodeTable(fs.RootInode),
+		queuedCalls:      newQueuedCalls(),
+		submounts:        openSubmountTable(),
 	}
+	s.transfers = transfer.NewService(transfer.Config{
+		FileSystem:          fileSystem,
+		Inspector:           s.inspector,
+		RingOffsets:         transfer.RingOffsets{AreAdvanced: kernel.AdvancesRingOffset, AreAdvancedWithDirectIO: kernel.AdvancesDirectRingOffset},
+		RefusesSplitCalls:   limits == largeRequestLimits && !config.AllowSplitCalls,
+		ServesHiddenCallers: config.AllowSplitCalls,
+		Logger:              logger,
+	})
 	s.aliases = newAliasDirectory(s.nodes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ctx = fs.WithLifetime(s.ctx)
@@ -108,9 +115,7 @@ func newServer(fileSystem *fs.FileSystem, connection *connection, kernel kernelB
 	s.copyBudget = newCopyBudget()
 	s.stalledReadBudget = semaphore.NewWeighted(maxStalledReplyBytes)
 	s.refreshSlots, s.expirySlots, s.suspensionSlots = semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxCacheTaskCount), semaphore.NewWeighted(maxSuspensionCount)
-	s.barrierSlots = semaphore.NewWeighted(maxCacheTaskCount)
-	s.background.Go(s.sweepSplitCalls)
-	s.background.Go(s.runSlotAdjustments)
+	s.background.Go(func() { s.transfers.RunSweeps(s.ctx) })
 	s.background.Go(func() { runActiveClock(s.ctx) })
 	s.background.Go(func() { s.queuedCalls.runScans(s.ctx, fileSystem.GetStoreTimeout()) })
 	return s
@@ -122,9 +127,7 @@ func (s *server) close() {
 	s.cacheTasks.Cancel()
 	s.cacheTasks.Wait()
 	s.background.Wait()
-	for _, call := range s.splitCalls.list() {
-		call.close()
-	}
+	s.transfers.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	for _, handle := range s.files.list() {
@@ -140,6 +143,9 @@ func (s *server) close() {
 
 // serveNode runs a request on the node that header names.
 func (s *server) serveNode(header *fuse.InHeader, handler func(context.Context, *node) error) fuse.Status {
+	if err := s.admitCaller(header); err != nil {
+		return s.getStatus(header, err)
+	}
 	target := s.nodes.findNode(header.NodeId)
 	if target == nil {
 		return fuse.Status(syscall.ESTALE)
@@ -152,12 +158,15 @@ func (s *server) serveNode(header *fuse.InHeader, handler func(context.Context, 
 
 // serveFile runs a request on an open file.
 func (s *server) serveFile(header *fuse.InHeader, handleID uint64, handler func(context.Context, *fileHandle) error) fuse.Status {
+	if err := s.admitCaller(header); err != nil {
+		return s.getStatus(header, err)
+	}
 	handle := s.files.find(handleID)
 	if handle == nil {
 		return fuse.EBADF
 	}
 	handle.inode.waitForCommits()
-	ctx := s.beginRequest(maxRequestLength)
+	ctx := s.beginRequest(smallRequestLength)
 	ctx.header = header
 	defer s.endRequest(ctx, header)
 	return s.getRequestStatus(ctx, handler(ctx, handle))
@@ -178,7 +187,7 @@ func (s *server) beginRequest(byteCount int64) *requestContext {
 func (s *server) endRequest(ctx *requestContext, header *fuse.InHeader) {
 	// A request that never used its context waited for no node.
 	if wasUsed := ctx.close(); wasUsed && ctx.trace.IsSlow() {
-		s.slowLog.Write(&ctx.trace, "opcode", header.Opcode, "thread_id", header.Pid)
+		s.slowLog.Write(&ctx.trace, "operation", fusedev.GetOperationName(header.Opcode), "thread_id", header.Pid)
 	}
 }
 
@@ -188,7 +197,7 @@ func (s *server) getStatus(header *fuse.InHeader, err error) fuse.Status {
 	if err == nil {
 		return fuse.OK
 	}
-	if errors.Is(err, errInterrupted) {
+	if errors.Is(err, errInterrupted) || errors.Is(err, transfer.ErrCallerKilled) {
 		return fuse.EINTR
 	}
 	errno := fs.GetErrno(err)
@@ -198,7 +207,7 @@ func (s *server) getStatus(header *fuse.InHeader, err error) fuse.Status {
 		errno = syscall.EIO
 	}
 	if errno == syscall.EIO && s.ctx.Err() == nil {
-		s.logger.Warn("request failed", "opcode", header.Opcode, "thread_id", header.Pid, "error", err)
+		s.logger.Warn("request failed", "operation", fusedev.GetOperationName(header.Opcode), "thread_id", header.Pid, "error", err)
 	}
 	return fuse.Status(errno)
 }

@@ -49,7 +49,7 @@ func (s *server) setLock(ctx context.Context, threadID uint32, handle *fileHandl
 	}
 	if cache.isUsedAsSharedMemory(threadID) {
 		lock.MappingID = handle.node.id
-	} else if handle.flags&unix.O_ACCMODE == unix.O_RDWR && s.kernel.mapsDirectFiles {
+	} else if handle.flags&unix.O_ACCMODE == unix.O_RDWR && s.kernel.MapsDirectFiles {
 		// mmap sends no request, and a page fault can only fail with SIGBUS.
 		lock.MappingID, lock.IsMappingPending = handle.node.id, true
 	}

@@ -250,7 +250,17 @@ func TestRollbackThatProbeOvertakesTruncatesNothing(t *testing.T) {
 	require.NoError(t, runOvertakenRollback(t))
 }
 
-func TestRollbackOnUnprivilegedMountTruncatesNothing(t *testing.T) {
-	require.NoError(t, runOvertakenRollback(t, mount.DisableHandlesOf))
-	require.NoError(t, runOvertakenRollback(t, mount.DisableOwnRootOf))
+// The cached size rises after the kernel has read it for the rollback.
+func TestRollbackToReplacedSizeTruncatesNothing(t *testing.T) {
+	mounts, filter := startSidecarPair(t)
+	localPath, remotePath := mounts.getPaths("file")
+	descriptor := openFile(t, localPath, unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND|unix.O_DIRECT)
+	writeAt(t, descriptor, []byte("header"), 0)
+	writeAt(t, openFile(t, remotePath, unix.O_WRONLY|unix.O_APPEND), []byte("remote"), 0)
+	filter.beforeChange.Store(new(func() { assert.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t))) }))
+	require.Equal(t, -int(unix.EFAULT), runAIO(t, asyncRequest{descriptor: descriptor, data: allocateWithInaccessiblePage(t, 4096, 0), isWrite: true}))
+	require.Nil(t, filter.beforeChange.Load(), "the kernel has sent no rollback")
+	requireContent(t, remotePath, []byte("headerremote"))
+	require.NoError(t, unix.Ftruncate(descriptor, int64(len("header"))))
+	requireContent(t, remotePath, []byte("header"))
 }

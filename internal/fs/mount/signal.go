@@ -46,9 +46,15 @@ func cancelOnFatalSignal(parent context.Context, threadID uint32) (_ context.Con
 
 // getRequestStatus is getStatus for the result of a handler that ran under ctx.
 func (s *server) getRequestStatus(ctx *requestContext, err error) fuse.Status {
-	if err != nil && ctx.close() && errors.Is(context.Cause(ctx), errInterrupted) {
-		err = errInterrupted
-	}
+	err = ctx.explainError(err)
 	s.recordResult(ctx, err)
 	return s.getStatus(ctx.header, err)
+}
+
+// explainError closes c, and returns errInterrupted if a fatal signal has caused err.
+func (c *requestContext) explainError(err error) error {
+	if err != nil && c.close() && errors.Is(context.Cause(c), errInterrupted) {
+		return errInterrupted
+	}
+	return err
 }

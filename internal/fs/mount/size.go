@@ -55,7 +55,7 @@ type sizeState struct {
 
 func (c *kernelCache) recordSizeLocked(size int64) {
 	c.minSize, c.maxSize = min(c.minSize, size), max(c.maxSize, size)
-	c.appends.recordSize(size)
+	c.sizes.RecordSize(size)
 }
 
 // allowSizeLocked records that the cached size will rightly be as high as size.
@@ -67,11 +67,12 @@ func (s *sizeState) allowSizeLocked(size int64) {
 
 // recordReply must be called before the kernel gets attributes.
 func (c *kernelCache) recordReply(attributes *fs.Attributes) {
-	c.lastAttributes.Store(attributes)
+	if c.lastAttributes.Swap(attributes) == nil {
+		c.sizes.RecordSize(attributes.Size) // The kernel discards a later size unless that has been recorded.
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.minSize, c.maxSize = min(c.minSize, attributes.Size), max(c.maxSize, attributes.Size)
-	c.appends.recordFirstSize(attributes.Size)
 }
 
 // recordInitialSize returns the size for the reply that creates the kernel's inode.
@@ -97,15 +98,8 @@ func pollKernel(ctx context.Context, isDone func() bool) bool {
 func (c nodeCache) storeSize(size int64, store func()) {
 	c.waitForUpdate(size)
 	c.admitSize(size, func() { c.storedSize = size })
-	raise := func() {
-		c.appends.recordRaise(size)
-		store()
-	}
-	if c.mayHideAppend(size) {
-		c.runBetweenAppends(raise)
-	} else {
-		raise()
-	}
+	c.sizes.RecordSize(size)
+	store()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.storedSize, c.storingStat = 0, nil
@@ -232,7 +226,7 @@ func (c nodeCache) lowerSize(ctx context.Context, size int64, version fs.Content
 	if !mayLower {
 		return errTruncated
 	}
-	c.appends.recordLowering(size)
+	c.sizes.RecordSize(size)
 	file := c.openOwnFile(&ownCall{})
 	if file == nil {
 		return nil

@@ -4,7 +4,7 @@ package mount
 // because the kernel copies its size into the cache.
 //
 // The kernel also prefers its cached size to a reply in two cases. lseek(SEEK_END)
-// always returns the cached size. On some kernels (server.kernel.clampsSize), stat returns
+// always returns the cached size. On some kernels (server.kernel.ClampsSize), stat returns
 // at most the cached size while a growing truncate or fallocate is outstanding. The
 // mount cannot know of one, because the kernel marks the inode before it sends the
 // request. There, every stat raises the cached size.
@@ -61,7 +61,7 @@ func (s *server) readAttributes(ctx context.Context, threadID uint32, target *no
 		cache.recordLockedRequest(threadID)
 		cache.recordExclusiveRequest()
 		defer cache.lockedRequests.beginRequest().endRequest()
-	} else if cache.recordRequest(threadID); s.kernel.clampsSize && cache.hasUpdate() && !s.inspector.IsCheckingPermission(threadID) {
+	} else if cache.recordRequest(threadID); s.kernel.ClampsSize && cache.hasUpdate() && !s.inspector.IsCheckingPermission(threadID) {
 		cache.waitForUpdate(noLimit) // It waits for the inode lock, which a permission check can hold.
 	}
 	attributes, err := s.readFileAttributes(ctx, threadID, target)
@@ -71,7 +71,7 @@ func (s *server) readAttributes(ctx context.Context, threadID uint32, target *no
 	case isSeek:
 		return cache.prepareSeekReply(ctx, attributes)
 	default:
-		defer cache.waitForAppendBarriers(cache.appends.getOffsets())
+		defer s.settleSizes(target)
 		return attributes, cache.prepareStatReply(ctx, attributes)
 	}
 }
@@ -84,9 +84,6 @@ func (c nodeCache) admitReplySize(version fs.ContentVersion) int64 {
 		size = fs.MaxFileSize
 	}
 	c.mutex.Unlock()
-	if c.mayHideAppend(size) {
-		c.raiseSize(size) // The reply would raise it at any time.
-	}
 	var mayDiscardStores bool
 	c.admitSize(size, func() {
 		c.recordSizeLocked(size)
@@ -110,7 +107,7 @@ func (c nodeCache) prepareStatReply(ctx context.Context, attributes *fs.Attribut
 	c.refreshLock.lock()
 	defer c.refreshLock.unlock()
 	version := c.correctCache(0)
-	if c.server.kernel.clampsSize {
+	if c.server.kernel.ClampsSize {
 		c.raiseSize(version.Length)
 	}
 	if c.admitReplySize(version) != attributes.Size {

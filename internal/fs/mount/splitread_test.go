@@ -48,7 +48,7 @@ func TestReadThatHasBegunToReturnNeedsNoCluster(t *testing.T) {
 }
 
 func TestSplitReadChangesOnlyItsOwnBytesOfTheBuffer(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		writerPath, readerPath := mounts.getPaths("file")
 		data := generateBytes(3*mebibyte + 7)
 		writeFile(t, writerPath, data)
@@ -66,7 +66,7 @@ func TestSplitReadChangesOnlyItsOwnBytesOfTheBuffer(t *testing.T) {
 }
 
 func TestSplitReadFillsWriteOnlyBuffer(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		writerPath, readerPath := mounts.getPaths("file")
 		data := generateBytes(3 * mebibyte)
 		writeFile(t, writerPath, data)

@@ -192,8 +192,5 @@ func (s *server) showDirectRead(handle *fileHandle, endOffset int64) {
 		}
 		return c.refreshCache(ctx, attributes.GetContentVersion())
 	})
-	slots := &s.connection.backgroundSlots
-	slots.addWrites(1)
-	defer slots.addWrites(-1)
-	slots.waitUnlessStalled(task, func() bool { return true })
+	<-task.done
 }

@@ -21,7 +21,7 @@ func (s *server) admitRead(ctx context.Context, input *fuse.ReadIn, file *fs.Fil
 		return func() {}, nil
 	}
 	lastOffset := int64(input.Offset) + callLength - 1
-	for offset := int64(input.Offset); ; offset += min(maxRequestLength, lastOffset-offset) {
+	for offset := int64(input.Offset); ; offset += min(smallRequestLength, lastOffset-offset) {
 		size, err := probeByte(ctx, file, offset)
 		if err != nil {
 			return nil, err

@@ -44,7 +44,7 @@ func TestRequestWaitsForLongStoreTimeout(t *testing.T) {
 		fileSystem, err := fs.Open(t.Context(), fs.Config{KV: client.KV, Logger: cluster.GetLogger()})
 		require.NoError(t, err)
 		defer fileSystem.Close()
-		for _, byteCount := range []int64{0, maxRequestLength} {
+		for _, byteCount := range []int64{0, smallRequestLength} {
 			cluster.Network.Isolate(client.Name)
 			time.AfterFunc(time.Minute, cluster.Heal)
 			ctx := (&server{ctx: t.Context(), fileSystem: fileSystem}).beginRequest(byteCount)

@@ -18,6 +18,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount"
 )
 
 // transferForm is one family of system calls that reads or writes a whole buffer at offset 0.
@@ -97,7 +99,7 @@ func checkNoTornRead(t *testing.T, mounts mountPair, name string, form transferF
 }
 
 func TestReadIsNeverTorn(t *testing.T) {
-	mounts := runOnMounts(t, func(mounts mountPair) {
+	mounts := runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		for name, form := range transferForms {
 			checkNoTornRead(t, mounts, name, form, func() {})
 		}
@@ -108,7 +110,7 @@ func TestReadIsNeverTorn(t *testing.T) {
 }
 
 func TestReadIsNeverTornUnderSignals(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		var threadIDs [4]atomic.Int64
 		var callCount atomic.Int64
 		ticker := time.NewTicker(100 * time.Microsecond)
@@ -127,7 +129,7 @@ func TestReadIsNeverTornUnderSignals(t *testing.T) {
 }
 
 func TestSplitTransferKeepsEveryByte(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		for name, form := range transferForms {
 			writerPath, readerPath := mounts.getPaths(name)
 			expected := generateBytes(form.length + 3)[3:]
@@ -143,7 +145,7 @@ func TestSplitTransferKeepsEveryByte(t *testing.T) {
 
 // Most of these writes exceed maxHeldWriteBytes, and are read again from their callers.
 func TestManyConcurrentWritesKeepEveryByte(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		const writerCount = 64
 		lengths := []int{100_000, mebibyte - 5000, mebibyte - 4096, mebibyte + 5000}
 		source := generateBytes(2 * mebibyte)
@@ -168,7 +170,7 @@ func TestManyConcurrentWritesKeepEveryByte(t *testing.T) {
 }
 
 func TestReadAfterShortReadTakesNewSnapshot(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		runtime.LockOSThread()
 		writerPath, readerPath := mounts.getPaths("file")
 		writer := openFile(t, writerPath, unix.O_WRONLY|unix.O_CREAT)
@@ -193,7 +195,7 @@ func allocateWithInaccessiblePage(t *testing.T, length, pageOffset int) []byte {
 }
 
 func TestWriteFromPartlyMappedBufferChangesNothing(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		writerPath, readerPath := mounts.getPaths("file")
 		writeFile(t, writerPath, []byte("old"))
 		_, err := unix.Write(openFile(t, writerPath, unix.O_WRONLY), allocateWithInaccessiblePage(t, 12*mebibyte, 10*mebibyte))
@@ -203,7 +205,7 @@ func TestWriteFromPartlyMappedBufferChangesNothing(t *testing.T) {
 }
 
 func TestWriteStopsAtFileSizeLimit(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		const limit = 3 * mebibyte
 		writerPath, readerPath := mounts.getPaths("file")
 		signal.Ignore(unix.SIGXFSZ)
@@ -217,7 +219,7 @@ func TestWriteStopsAtFileSizeLimit(t *testing.T) {
 }
 
 func TestWriteFromMappingOfSameMount(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		sourcePath, _ := mounts.getPaths("source")
 		writerPath, readerPath := mounts.getPaths("copy")
 		data := generateBytes(6 * mebibyte)
@@ -229,7 +231,7 @@ func TestWriteFromMappingOfSameMount(t *testing.T) {
 }
 
 func TestConcurrentAppendsAreWhole(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		const appenderCount, headerLength = 8, 4
 		recordLengths := []int{5, 200, 3 * mebibyte, 4096, 200, mebibyte + 1, 70000, 200}
 		runConcurrently(appenderCount, func(index int) {
@@ -260,7 +262,7 @@ func TestConcurrentAppendsAreWhole(t *testing.T) {
 }
 
 func TestAppendFlagsOfOneCall(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		firstPath, secondPath := mounts.getPaths("file")
 		plain := openFile(t, firstPath, unix.O_WRONLY|unix.O_CREAT)
 		appending := openFile(t, firstPath, unix.O_WRONLY|unix.O_APPEND)
@@ -278,7 +280,7 @@ func TestAppendFlagsOfOneCall(t *testing.T) {
 }
 
 func TestCallerInContainerIsInspected(t *testing.T) {
-	mounts := runOnMounts(t, func(mounts mountPair) {
+	mounts := runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		bindPoint := t.TempDir()
 		require.NoError(t, unix.Mount(mounts[0], bindPoint, "", unix.MS_BIND, ""))
 		defer func() { assert.NoError(t, unix.Unmount(bindPoint, unix.MNT_DETACH)) }()
@@ -294,7 +296,7 @@ func TestCallerInContainerIsInspected(t *testing.T) {
 }
 
 func TestAbandonedCallAndRemovedFilesAreForgotten(t *testing.T) {
-	mounts := runOnMounts(t, func(mounts mountPair) {
+	mounts := runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		require.NoError(t, os.Mkdir(mounts[0]+"/directory", 0o755))
 		path, _ := mounts.getPaths("directory/file")
 		writeFile(t, path, make([]byte, 3*mebibyte))

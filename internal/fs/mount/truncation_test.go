@@ -172,7 +172,6 @@ func TestTruncationExposesNoZerosToSplice(t *testing.T) {
 	})
 }
 
-// The kernel does not raise its cached size for an asynchronous write that was within it at the submission.
 func TestAsynchronousWriteAfterRemoteTruncationRaisesTheCachedSize(t *testing.T) {
 	requireFUSE(t)
 	const length = 100
@@ -185,10 +184,9 @@ func TestAsynchronousWriteAfterRemoteTruncationRaisesTheCachedSize(t *testing.T)
 	reader, writer, inode := openFile(t, path, unix.O_RDONLY), openFile(t, path, unix.O_WRONLY|unix.O_DIRECT), getStatus(t, path).Ino
 	beforeWrite.Store(new(func() {
 		truncateRemotely(t, fileSystem, inode, 0)
-		// This waits for the submitter's inode lock.
-		size, err := unix.Seek(reader, 0, unix.SEEK_END)
-		assert.NoError(t, err)
-		assert.Zero(t, size)
+		var status unix.Stat_t
+		assert.NoError(t, unix.Fstat(reader, &status))
+		assert.Zero(t, status.Size)
 	}))
 	hooks.isActive.Store(true)
 	require.Equal(t, length, runAIO(t, asyncRequest{descriptor: writer, data: make([]byte, length), isWrite: true}))

@@ -41,7 +41,7 @@ func (w *directWrite) checkUninspectedCopy() error {
 		return nil
 	}
 	source := s.files.find(deferred.input.FhIn)
-	if source == nil || w.transaction != nil {
+	if source == nil || w.handle.transfers.HasTransaction() {
 		return nil
 	}
 	ctx := s.beginRequest(int64(w.request.Length))

@@ -3,7 +3,6 @@ package mount
 import (
 	"bytes"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -113,18 +112,6 @@ func (s *server) flushNodes(state *inodeState, excluded *node) {
 		}
 	}
 	state.waitForCommits()
-}
-
-// prepareCaches precedes the first request of a direct write.
-func (w *directWrite) prepareCaches(context.Context) error {
-	if slices.ContainsFunc(w.handle.inode.listDirtyNodes(), func(other *node) bool { return other != w.handle.node }) {
-		_, _ = w.runUnlessStalled(func(context.Context) error {
-			w.server.flushOtherNodes(w.handle)
-			return nil
-		})
-	}
-	w.prepareInflatedAppend()
-	return nil
 }
 
 // syncStores serves fsync, close and an unlock, once the node of handle has written back its dirty pages.

@@ -30,8 +30,7 @@ func (s *server) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string,
 	return s.serveBytes(header, destination, func(ctx context.Context, target *node) ([]byte, error) {
 		value, err := s.fileSystem.GetXattr(ctx, getXattrCredentials(header, name), target.inode, name)
 		if name == capabilityName && len(destination) == 0 && fs.GetErrno(err) != syscall.EIO {
-			s.getCache(target).updateRollbackSize(ctx, header.Pid)
-			target.cache.recordCapabilityProbe(header.Uid)
+			s.prepareTruncation(ctx, header.Pid, target)
 		}
 		return value, err
 	})

@@ -31,7 +31,7 @@ var uncheckedTargetCalls = slices.Concat(legacyUncheckedTargetCalls, []int64{
 // FindAscent describes the call of a thread. hasParentLink reports that it may have followed a symbolic link for which EndsInParent holds.
 func (i *Inspector) FindAscent(threadID uint32, hasParentLink bool) Ascent {
 	call, err := i.readSystemCall(threadID)
-	if err != nil || call.isRingWorker {
+	if err != nil || call.isWorker {
 		return AscentUnknown
 	}
 	if paths := i.GetChangedPaths(threadID); len(paths) == 2 && hasParentLink {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -15,9 +16,8 @@ import (
 var MaxCallLength = 1<<31 - int64(os.Getpagesize())
 
 const (
-	// MinFragmentLength is the length of the shortest request that another of
-	// the same call can follow: one byte in each of its 256 page slots.
-	MinFragmentLength = 256
+	// pieceLength bounds the memory of a comparison.
+	pieceLength = 256 << 10
 	// comparedLength bounds the bytes of a write request that are compared with the caller's buffer.
 	comparedLength = 4096
 	// currentPosition is the offset argument that selects the file position.
@@ -34,18 +34,22 @@ type Request struct {
 	IsWrite       bool
 	// Data is the payload of a write.
 	Data []byte
-	// IsAppend reports that the file of a write has the O_APPEND flag.
-	IsAppend bool
+	// FileFlags are the O_* flags of the open file.
+	FileFlags uint32
+	// MayAppend reports that the kernel may have chosen Offset for an append. Otherwise FindCall searches no submission for RWF_APPEND.
+	MayAppend bool
 	// DropsData asks for a Call that reads Data again from the caller, if that is possible.
 	DropsData bool
 }
 
-// Call is a whole read or write system call.
+// Call is a read or write call, or one request of it if the rest is unknown.
 type Call struct {
-	// Length is the number of bytes that the kernel will request in total.
+	Source Source
+	// Length is the number of bytes that the kernel is known to request in total.
 	Length int64
 	// IsAppend reports that a write appends, given O_APPEND, RWF_APPEND and RWF_NOAPPEND.
-	IsAppend bool
+	// Unless IsIntentKnown, the last two were not readable.
+	IsAppend, IsIntentKnown bool
 	// IsShortened reports that RLIMIT_FSIZE has reduced Length.
 	IsShortened bool
 
@@ -73,79 +77,97 @@ type transfer struct {
 
 // NewSingleCall returns a call that consists of request alone.
 func NewSingleCall(request Request) Call {
-	return Call{Length: int64(request.Length), IsAppend: request.IsAppend, threadID: request.ThreadID, isWrite: request.IsWrite, firstData: request.Data}
+	return Call{Length: int64(request.Length), IsAppend: isAppendWith(request, 0), threadID: request.ThreadID, isWrite: request.IsWrite, firstData: request.Data}
 }
 
-// FindCall returns the call whose first request is request. With an error that
-// matches ErrNotInspectable, the result describes a call of that request alone.
+// FindCall returns the call whose first request is request.
 func (i *Inspector) FindCall(request Request) (Call, error) {
 	single := NewSingleCall(request)
-	// A write is inspected at any length, because RWF_APPEND shows only in its arguments.
-	if !request.IsWrite && request.Length < MinFragmentLength {
-		return single, nil
-	}
-	call, err := i.inspectCall(request, single)
-	if err == nil && call.segments != nil {
-		if err = i.waitUntilAsleep(request.ThreadID); err == nil {
-			call, err = i.inspectCall(request, single)
-		}
-	}
-	if errors.Is(err, ErrNotInspectable) {
-		return single, err
-	}
-	return call, err
-}
-
-func (i *Inspector) inspectCall(request Request, call Call) (Call, error) {
 	blockedCall, err := i.readSystemCall(request.ThreadID)
 	if err != nil {
+		single.Source = SourceHidden
+		return single, ignoreNotInspectable(err)
+	}
+	if call, err := i.inspectCall(request, blockedCall); !errors.Is(err, ErrNotInspectable) {
 		return call, err
 	}
-	if blockedCall.number == unix.SYS_EXECVE || blockedCall.number == unix.SYS_EXECVEAT {
-		return call, nil // The kernel reads the headers of a program.
+	single.Source = i.findSource(request, blockedCall)
+	if !single.Source.IsAsynchronous() {
+		if blockedCall.number == unix.SYS_PWRITEV2 {
+			single.IsAppend = isAppendWith(request, uint32(blockedCall.arguments[5])&unix.RWF_APPEND) // overlayfs forwards this flag.
+		}
+		single.IsIntentKnown = true
+	} else if request.IsWrite && (request.MayAppend || single.IsAppend || request.DropsData) {
+		return i.findSubmittedWrite(request, blockedCall, single)
 	}
-	if request.IsWrite && !request.IsAppend && isSpliceInto(request, blockedCall) {
-		return call, ErrSplice
+	return single, nil
+}
+
+// FindSystemCall is FindCall for a request that must have SourceSystemCall. Its error tells why it has not.
+func (i *Inspector) FindSystemCall(request Request) (Call, error) {
+	blockedCall, err := i.readSystemCall(request.ThreadID)
+	if err != nil {
+		return Call{}, err
 	}
+	return i.inspectCall(request, blockedCall)
+}
+
+// inspectCall returns an error that matches ErrNotInspectable unless blockedCall is a read or write call that begins with request.
+func (i *Inspector) inspectCall(request Request, blockedCall systemCall) (Call, error) {
+	call := NewSingleCall(request)
 	arguments, err := decodeTransfer(request.ThreadID, blockedCall)
 	if err != nil {
 		return call, err
 	}
 	length := sumLengths(arguments.segments)
 	if arguments.isWrite != request.IsWrite || length < call.Length {
-		return call, newUnrelatedCallError(request, "direction or length")
+		return call, newUnrelatedCallError(request.ThreadID, "direction or length")
 	}
 	isAppend := isAppendWith(request, arguments.flags)
-	if length == call.Length && isAppend == call.IsAppend {
-		// Whether or not this system call issued the request, the request stands alone.
-		if request.DropsData && verifySource(request, arguments, isAppend) == nil {
-			call.segments, call.firstData = arguments.segments, nil
-		}
+	addsNothing := length == call.Length && isAppend == call.IsAppend && !request.DropsData
+	if call.IsIntentKnown = true; addsNothing && !request.mayFollowOtherCall() {
 		return call, nil
 	}
 	if err := verifySource(request, arguments, isAppend); err != nil {
 		return call, err
 	}
-	if request.IsWrite {
-		sizeLimit, err := i.readFileSizeLimit(request.ThreadID)
-		if err != nil {
-			return call, err
-		}
-		call.IsShortened = length > sizeLimit-request.Offset
-		length = max(min(length, sizeLimit-request.Offset), call.Length)
-	}
-	call.Length, call.IsAppend, call.segments = length, isAppend, arguments.segments
-	// An asynchronous request that is taken for the first of the call can differ from it after comparedLength.
-	if request.DropsData || request.Length > comparedLength && length > int64(request.Length) {
+	call.IsAppend, call.segments = isAppend, arguments.segments
+	if request.DropsData {
 		call.firstData = nil
 	}
+	if length == call.Length {
+		return call, nil
+	}
+	if call.Length, err = i.limitCallLength(request, request.Offset, length); err != nil {
+		return call, err
+	}
+	if i.isShorterRingCall(request, &call) {
+		return call, newUnrelatedCallError(request.ThreadID, "length")
+	}
+	call.IsShortened = call.Length < length
 	call.completedCallCount, err = i.readCompletedCallCount(&call)
 	return call, err
 }
 
+// isShorterRingCall reports whether request begins as call does, but ends where only a ring's own call explains that.
+func (i *Inspector) isShorterRingCall(request Request, call *Call) bool {
+	isShort := i.limits.getRequestLength(call.segments, 0, call.Length) != request.Length
+	return isShort && request.mayFollowOtherCall() && hasRing(request.ThreadID) && isReadable(request.ThreadID, call.segments, int64(request.Length))
+}
+
+// limitCallLength applies RLIMIT_FSIZE to a call of length bytes at offset that contains request.
+func (i *Inspector) limitCallLength(request Request, offset, length int64) (int64, error) {
+	requestedLength := request.Offset + int64(request.Length) - offset
+	if !request.IsWrite || length == requestedLength {
+		return length, nil
+	}
+	sizeLimit, err := i.readFileSizeLimit(request.ThreadID)
+	return max(min(length, sizeLimit-offset), requestedLength), err
+}
+
 // isAppendWith reports whether request appends if its call has the RWF_* flags.
 func isAppendWith(request Request, flags uint32) bool {
-	return request.IsWrite && flags&unix.RWF_NOAPPEND == 0 && (request.IsAppend || flags&unix.RWF_APPEND != 0)
+	return request.IsWrite && flags&unix.RWF_NOAPPEND == 0 && (request.FileFlags&unix.O_APPEND != 0 || flags&unix.RWF_APPEND != 0)
 }
 
 func decodeTransfer(threadID uint32, call systemCall) (transfer, error) {
@@ -197,10 +219,10 @@ func verifySource(request Request, arguments transfer, isAppend bool) error {
 			return err
 		}
 		if offset != request.Offset {
-			return newUnrelatedCallError(request, "offset")
+			return newUnrelatedCallError(request.ThreadID, "offset")
 		}
 	}
-	return verifyData(request, arguments.segments, 0, comparedLength)
+	return verifyData(request.ThreadID, arguments.segments, 0, request.Data[:min(len(request.Data), comparedLength)])
 }
 
 // verifyFile checks that the file of request has descriptor in its caller.
@@ -211,29 +233,33 @@ func verifyFile(request Request, descriptor int32) error {
 	}
 	// The device identifies the filesystem also through a bind mount, where the mount ID differs.
 	if status.Ino != request.Inode || unix.Mkdev(status.Dev_major, status.Dev_minor) != request.Device {
-		return newUnrelatedCallError(request, "file")
+		return newUnrelatedCallError(request.ThreadID, "file")
 	}
 	return nil
 }
 
-// verifyData checks that segments have the first maxLength bytes of request at position.
-func verifyData(request Request, segments []unix.RemoteIovec, position int64, maxLength int) error {
-	prefix := make([]byte, min(len(request.Data), maxLength))
-	err := readSegments(request.ThreadID, sliceSegments(segments, position, len(prefix)), prefix)
-	if errors.Is(err, ErrBadAddress) || (err == nil && !bytes.HasPrefix(request.Data, prefix)) {
-		return newUnrelatedCallError(request, "data")
+// verifyData checks that segments in the memory of a thread have data at position.
+func verifyData(threadID uint32, segments []unix.RemoteIovec, position int64, data []byte) error {
+	buffer := make([]byte, min(len(data), pieceLength))
+	for piece := range slices.Chunk(data, pieceLength) {
+		err := readSegments(threadID, sliceSegments(segments, position, len(piece)), buffer[:len(piece)])
+		if errors.Is(err, ErrBadAddress) || err == nil && !bytes.HasPrefix(buffer, piece) {
+			return newUnrelatedCallError(threadID, "data")
+		} else if err != nil {
+			return err
+		}
+		position += int64(len(piece))
 	}
-	return err
+	return nil
 }
 
-// HasDataAt reports whether request begins as the buffer of c, which is longer than its first request, does at position.
-func (c *Call) HasDataAt(request Request, position int64) bool {
-	return verifyData(request, c.segments, position, comparedLength) == nil
+// isReadable reports whether the byte at position in segments is mapped in a thread.
+func isReadable(threadID uint32, segments []unix.RemoteIovec, position int64) bool {
+	return readSegments(threadID, sliceSegments(segments, position, 1), make([]byte, 1)) == nil
 }
 
-func newUnrelatedCallError(request Request, difference string) error {
-	return fmt.Errorf("%w: the system call of thread %d differs from the request in %s",
-		ErrNotInspectable, request.ThreadID, difference)
+func newUnrelatedCallError(threadID uint32, difference string) error {
+	return fmt.Errorf("%w: the call of thread %d differs from the request in %s", ErrNotInspectable, threadID, difference)
 }
 
 // HasFileSizeLimit reports whether a thread is known to have a finite RLIMIT_FSIZE.
@@ -287,14 +313,21 @@ func (i *Inspector) IsInProgress(call *Call) (bool, error) {
 	return err == nil && completedCallCount == call.completedCallCount, err
 }
 
+// IsContinuedBy reports whether request, which has the offset of the bytes at position in call, is a part of call.
+// An error counts as true, because only a call that the kernel has shortened is followed by another at that offset.
+func (i *Inspector) IsContinuedBy(call *Call, request Request, position int64) bool {
+	if call.Source.IsAsynchronous() { // The kernel does not count these calls.
+		return !errors.Is(verifyData(call.threadID, call.segments, position, request.Data[:min(len(request.Data), comparedLength)]), ErrNotInspectable)
+	}
+	isInProgress, err := i.IsInProgress(call)
+	return isInProgress || err != nil
+}
+
 // readFileStatus returns the inode and the device of a descriptor of a thread, without a request to its filesystem.
 func readFileStatus(threadID uint32, descriptor int32) (unix.Statx_t, error) {
 	path := threadFile{threadID, "fd/" + strconv.Itoa(int(descriptor))}.getPath()
-	status, err := inspectUnlessExecuting(threadID, func() (status unix.Statx_t, err error) {
-		err = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
-		return status, err
-	})
-	if err != nil {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status); err != nil {
 		return status, classifyError(path, err)
 	}
 	return status, nil

@@ -33,7 +33,7 @@ func startBlockedWriter(tb testing.TB, write func(descriptor int, data []byte)) 
 	var status unix.Stat_t
 	require.NoError(tb, unix.Fstat(descriptors[1], &status))
 	writer := &blockedWriter{
-		inspector: NewInspector(),
+		inspector: NewInspector(NewRequestLimits(firstRequestLength)),
 		data:      make([]byte, 4<<20),
 		reader:    os.NewFile(uintptr(descriptors[0]), "pipe"),
 		returned:  make(chan struct{}, 1),
@@ -108,13 +108,14 @@ func TestFindCallRejectsUnrelatedCall(t *testing.T) {
 		request := writer.request
 		change(&request)
 		call, err := writer.inspector.FindCall(request)
-		require.ErrorIs(t, err, ErrNotInspectable, name)
+		require.NoError(t, err, name)
+		require.NotEqual(t, SourceSystemCall, call.Source, name)
 		require.EqualValues(t, firstRequestLength, call.Length, name)
 	}
 }
 
 func TestFindCallRejectsThreadThatNeverBlocks(t *testing.T) {
-	inspector := NewInspector()
+	inspector := NewInspector(NewRequestLimits(firstRequestLength))
 	defer inspector.Close()
 	threadIDs := make(chan int)
 	go func() {
@@ -125,7 +126,7 @@ func TestFindCallRejectsThreadThatNeverBlocks(t *testing.T) {
 			_ = unix.Getpid()
 		}
 	}()
-	_, err := inspector.FindCall(Request{ThreadID: uint32(<-threadIDs), Length: firstRequestLength})
+	_, err := inspector.FindSystemCall(Request{ThreadID: uint32(<-threadIDs), Length: firstRequestLength})
 	require.ErrorIs(t, err, ErrNotInspectable)
 }
 
@@ -146,7 +147,7 @@ func TestIsInProgressEndsWithCall(t *testing.T) {
 }
 
 func TestDescriptorCacheIsBounded(t *testing.T) {
-	inspector := NewInspector()
+	inspector := NewInspector(NewRequestLimits(firstRequestLength))
 	defer inspector.Close()
 	threadIDs := make(chan int)
 	for range maxCachedFileCount + 8 {

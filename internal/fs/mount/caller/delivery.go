@@ -64,7 +64,6 @@ func overlapsSegment(segments []unix.RemoteIovec, startAddress, endAddress uint6
 
 // queryMappings is hasMappedSegment for Linux 6.11 and later.
 func queryMappings(threadID uint32, segments []unix.RemoteIovec) (bool, error) {
-	defer beginAccess()()
 	descriptor, err := unix.Open(threadFile{threadID, "maps"}.getPath(), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return false, err
@@ -93,7 +92,7 @@ func queryMappings(threadID uint32, segments []unix.RemoteIovec) (bool, error) {
 // hasMappedSegment reports whether one of segments may be in the shared mapping of a FUSE file.
 func hasMappedSegment(threadID uint32, segments []unix.RemoteIovec) (bool, error) {
 	if CanQueryMappings() {
-		return inspectUnlessExecuting(threadID, func() (bool, error) { return queryMappings(threadID, segments) })
+		return queryMappings(threadID, segments)
 	}
 	mappings, err := listMappings(threadID)
 	return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool {
@@ -104,11 +103,6 @@ func hasMappedSegment(threadID uint32, segments []unix.RemoteIovec) (bool, error
 // DeliverRead stores data, the reply to request, in the buffer of the blocked read call that has made
 // request, if that buffer is a shared mapping. It can block in a page fault on a file of the mount.
 func (i *Inspector) DeliverRead(request Request, data []byte) error {
-	return i.deliverToCall(request, data, false)
-}
-
-// deliverToCall inspects the thread again before it stores anything, unless it follows waitUntilAsleep.
-func (i *Inspector) deliverToCall(request Request, data []byte, wasAsleep bool) error {
 	blockedCall, err := i.readSystemCall(request.ThreadID)
 	if err != nil {
 		return ignoreNotInspectable(err)
@@ -122,12 +116,6 @@ func (i *Inspector) deliverToCall(request Request, data []byte, wasAsleep bool) 
 	} else if !isMapped {
 		return nil
 	}
-	if !wasAsleep {
-		if err := i.waitUntilAsleep(request.ThreadID); err != nil {
-			return ignoreNotInspectable(err)
-		}
-		return i.deliverToCall(request, data, true)
-	}
 	offset, err := arguments.readOffset(request.ThreadID)
 	if err == nil {
 		err = verifyFile(request, arguments.descriptor)
@@ -136,8 +124,8 @@ func (i *Inspector) deliverToCall(request Request, data []byte, wasAsleep bool) 
 	if err != nil || position < 0 || position+int64(request.Length) > sumLengths(arguments.segments) {
 		return ignoreNotInspectable(err)
 	}
-	if request.Length < MinFragmentLength && position+int64(request.Length) < sumLengths(arguments.segments) {
-		return nil // Only the last request of a call is that short, so this one is asynchronous.
+	if i.limits.getRequestLength(arguments.segments, position, sumLengths(arguments.segments)) != request.Length && hasRing(request.ThreadID) {
+		return nil // A ring has made the request on the return path of that call.
 	}
 	return runWithoutDescriptors(func() error {
 		return storeSegments(request.ThreadID, sliceSegments(arguments.segments, position, len(data)), data)

@@ -1,16 +1,17 @@
 // Package caller inspects the thread that is blocked in a FUSE request.
 //
-// The kernel splits a read or write system call into requests of at most 1 MiB
-// or 256 pages, and marks neither the first nor the last. While a request is
-// outstanding its caller is blocked, so /proc/TID/syscall shows the arguments
-// of the whole call, and process_vm_readv(2) reads the whole buffer.
+// The kernel splits a read or write call into requests at its RequestLimits, and
+// marks neither the first nor the last. The connection has no FUSE_ASYNC_DIO, so the
+// sender of each direct request is blocked until the reply. /proc/TID/syscall then
+// shows its arguments, and process_vm_readv(2) reads its whole buffer.
 //
-// Inspector.FindCall recovers the call from its first request. A call that fits
-// in one request costs one pread(2) of a cached descriptor. For a longer call,
-// FindCall also proves that the system call is the source of the request: an
-// asynchronous request can arrive while its submitter is blocked in an
-// unrelated call. Inspector.IsInProgress then distinguishes a later request of
-// that call from the first request of the next one.
+// Inspector.FindCall recovers a call from its first request, and names its Source.
+// The system call that /proc shows is not always that source: overlayfs forwards
+// calls on other files, and a ring runs entries while its thread returns from any
+// call. So FindCall compares the file, the offset and the data. The flags of an AIO or
+// io_uring write are only in the submitter's memory (submission.go, intent.go).
+// Inspector.IsContinuedBy tells a later request of the call from the first of the next.
 //
-// Inspector.FindIntent looks for an asynchronous write in its submitter's memory instead.
+// The other files answer single questions about a blocked thread, such as its
+// credentials, its pending signals, or the path that it is resolving.
 package caller

@@ -5,29 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
-// IsSameCall reports whether c and other, which are longer than their first requests, are one system call.
-func (c *Call) IsSameCall(other *Call) bool {
-	return c.threadID == other.threadID && c.isWrite == other.isWrite &&
-		c.completedCallCount == other.completedCallCount && slices.Equal(c.segments, other.segments)
-}
-
 // CanRepeatBuffer reports whether each request that is taken for a part of the read c can be served from its filled buffer.
-// Overlapping segments keep only their last bytes. That suits c, but not an asynchronous read of its thread.
-func (c *Call) CanRepeatBuffer() bool {
-	if !c.hasOverlappingSegments() {
-		return true
-	}
-	mappings, err := listMappings(c.threadID)
-	return err == nil && !slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool {
-		return strings.HasPrefix(mapping.Pathname, "/[aio]") || mapping.Pathname == ringPathname
-	})
-}
+// Overlapping segments keep only their last bytes. That suits c, but not a ring's read of the same bytes on its return path.
+func (c *Call) CanRepeatBuffer() bool { return !c.hasOverlappingSegments() || !hasRing(c.threadID) }
 
 // hasOverlappingSegments reports whether the buffer of c has one address at several positions.
 func (c *Call) hasOverlappingSegments() bool {

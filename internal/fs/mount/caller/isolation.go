@@ -67,7 +67,6 @@ func isAnonymousMemory(threadID uint32, segments []unix.RemoteIovec) bool {
 
 // runWithoutDescriptors runs function on a thread that holds no file of this process open.
 func runWithoutDescriptors(function func() error) error {
-	defer beginAccess()()
 	task := isolatedTask{run: function, result: make(chan error, 1)}
 	select {
 	case isolatedTasks <- task:

@@ -2,7 +2,6 @@ package caller
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/prometheus/procfs"
 )
@@ -15,12 +14,10 @@ func HasWritableSharedMapping(threadID uint32, device, inode uint64) (bool, erro
 	}), err
 }
 
-// MayUseAsynchronousIO reports false if the process of threadID has mapped no AIO context and no io_uring.
-func MayUseAsynchronousIO(threadID uint32) bool {
+// hasRing reports false if the process of threadID has mapped no io_uring.
+func hasRing(threadID uint32) bool {
 	mappings, err := listMappings(threadID)
-	return err != nil || slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool {
-		return strings.HasPrefix(mapping.Pathname, "/[aio]") || mapping.Pathname == ringPathname
-	})
+	return err != nil || slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool { return mapping.Pathname == ringPathname })
 }
 
 func listMappings(threadID uint32) ([]*procfs.ProcMap, error) {
@@ -28,6 +25,5 @@ func listMappings(threadID uint32) ([]*procfs.ProcMap, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer beginAccess()()
-	return inspectUnlessExecuting(threadID, process.ProcMaps)
+	return process.ProcMaps()
 }

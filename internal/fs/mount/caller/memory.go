@@ -54,16 +54,11 @@ func sliceSegments(segments []unix.RemoteIovec, offset int64, length int) []unix
 }
 
 // readSegments is copySegments for memory that the kernel has already read for the thread's call.
-// After an error, the caller must not use destination.
 func readSegments(threadID uint32, segments []unix.RemoteIovec, destination []byte) error {
-	defer beginAccess()()
-	_, err := inspectUnlessExecuting(threadID, func() (any, error) {
-		if hasServedPages.Load() && len(destination) > 0 && !isAnonymousMemory(threadID, segments) {
-			return nil, runWithoutDescriptors(func() error { return copySegments(threadID, segments, destination) })
-		}
-		return nil, copySegments(threadID, segments, destination)
-	})
-	return err
+	if hasServedPages.Load() && len(segments) > 0 && !isAnonymousMemory(threadID, segments) {
+		return runWithoutDescriptors(func() error { return copySegments(threadID, segments, destination) })
+	}
+	return copySegments(threadID, segments, destination)
 }
 
 // copySegments fills destination, whose length is that of the segments, from the memory of a thread.

@@ -17,7 +17,7 @@ import (
 func TestGetChangedPathsOfBlockedCreate(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "fifo")
 	require.NoError(t, unix.Mkfifo(path, 0o600))
-	inspector, threadIDs := NewInspector(), make(chan uint32)
+	inspector, threadIDs := NewInspector(RequestLimits{}), make(chan uint32)
 	defer inspector.Close()
 	go func() {
 		runtime.LockOSThread()

@@ -1,6 +1,11 @@
 package caller
 
-import "strings"
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+)
 
 // FindProcessID returns the process of threadID, or 0 if that is unknown.
 func FindProcessID(threadID uint32) uint32 {
@@ -15,13 +20,28 @@ func FindProcessID(threadID uint32) uint32 {
 // IsInPageFault reports whether a blocked thread is outside any system call.
 func (i *Inspector) IsInPageFault(threadID uint32) bool {
 	call, err := i.readSystemCall(threadID)
-	return err == nil && call.number == -1 && !call.isRingWorker
+	return err == nil && call.number == -1 && !call.isWorker
 }
 
-// ReadStartTime returns a value that differs for a later thread with threadID, or "" if the thread has exited.
-func ReadStartTime(threadID uint32) string {
-	const startTimeFieldNumber = 22
-	content, _ := readFile(threadFile{threadID, "stat"})
-	startTime, _, _ := strings.Cut(cutStatFields(content, startTimeFieldNumber), " ")
-	return startTime
+// ReadCommandName returns the name of the program of threadID, or "" if that is unknown.
+func ReadCommandName(threadID uint32) string {
+	name, _ := readFile(threadFile{FindProcessID(threadID), "comm"})
+	return strings.TrimSpace(string(name))
+}
+
+// FindOpenPath returns the path under which the thread of request has opened its file, or "" if that is unknown.
+func FindOpenPath(request Request) string {
+	descriptors := listDescriptors(request)
+	if len(descriptors) == 0 {
+		return ""
+	}
+	path, _ := os.Readlink(threadFile{request.ThreadID, fmt.Sprint("fd/", descriptors[0])}.getPath())
+	return path
+}
+
+// listDescriptors returns the descriptors that the thread of request has of its file.
+func listDescriptors(request Request) []uint32 {
+	return slices.DeleteFunc(listNumericNames(threadFile{request.ThreadID, "fd"}.getPath()), func(descriptor uint32) bool {
+		return verifyFile(request, int32(descriptor)) != nil
+	})
 }

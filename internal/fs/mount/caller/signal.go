@@ -15,9 +15,25 @@ const survivableSignals uint64 = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGCONT-1) | 1<<
 // It is false for a thread that cannot be inspected.
 func HasFatalSignal(threadID uint32) bool {
 	status, _ := readFile(threadFile{threadID, "status"})
-	getMask := func(label string) uint64 {
-		mask, _ := strconv.ParseUint(string(bytes.Join(findFields(status, label), nil)), 16, 64)
-		return mask
-	}
-	return (getMask("SigPnd:")|getMask("ShdPnd:"))&^(getMask("SigBlk:")|getMask("SigIgn:")|getMask("SigCgt:")|survivableSignals) != 0
+	pending := findSignalMask(status, "SigPnd:") | findSignalMask(status, "ShdPnd:")
+	harmless := findSignalMask(status, "SigBlk:") | findSignalMask(status, "SigIgn:") | findSignalMask(status, "SigCgt:") | survivableSignals
+	return pending&^harmless != 0
+}
+
+// IsBeingKilled reports whether threadID will never see the result of its system call (fatal_signal_pending in
+// the kernel). After HasFatalSignal alone, a debugger or a new handler can still let the thread continue.
+func IsBeingKilled(threadID uint32) bool {
+	status, _ := readFile(threadFile{threadID, "status"})
+	return findSignalMask(status, "SigPnd:")&(1<<(unix.SIGKILL-1)) != 0
+}
+
+func isDumpingCore(threadID uint32) bool {
+	status, _ := readFile(threadFile{threadID, "status"})
+	isDumping, _ := findNumber(status, "CoreDumping:")
+	return isDumping == 1
+}
+
+func findSignalMask(status []byte, label string) uint64 {
+	mask, _ := strconv.ParseUint(string(bytes.Join(findFields(status, label), nil)), 16, 64)
+	return mask
 }

@@ -16,11 +16,10 @@ const (
 	yieldCount = 50
 	// pollInterval separates the later retries.
 	pollInterval = 100 * time.Microsecond
-	// asynchronousTickCount is the CPU time, in 10 ms ticks, after which a thread
-	// that has not blocked is known to be the submitter of an asynchronous
-	// request. Elapsed time proves nothing, because a synchronous caller can be
-	// preempted for any duration before it blocks.
-	asynchronousTickCount = 3
+	// runningTickCount is the CPU time, in 10 ms ticks, after which a thread that
+	// has not blocked is known not to wait for a request, as after a readahead. Elapsed
+	// time proves nothing, because a caller can be preempted for any duration before it blocks.
+	runningTickCount = 3
 	// blockTimeout bounds the wait for a thread that neither blocks nor runs.
 	blockTimeout = 20 * time.Second
 )
@@ -31,8 +30,9 @@ type systemCall struct {
 	number    int64
 	arguments [6]uint64
 	// isCompat reports a call of a 32-bit program, which has been translated except for what its arguments point to.
-	isCompat     bool
-	isRingWorker bool
+	isCompat bool
+	// isWorker reports a kernel thread or a worker of an io_uring.
+	isWorker bool
 	// isNumberUncertain reports an untranslated call whose arguments allow a 32-bit program, for which number means another call.
 	isNumberUncertain bool
 }
@@ -64,7 +64,7 @@ func (i *Inspector) readSystemCall(threadID uint32) (systemCall, error) {
 			return systemCall{}, err
 		case retryCount == yieldCount:
 			initialTickCount, deadline = tickCount, time.Now().Add(blockTimeout)
-		case tickCount-initialTickCount >= asynchronousTickCount:
+		case tickCount-initialTickCount >= runningTickCount:
 			return systemCall{}, fmt.Errorf("%w: thread %d does not wait for its request", ErrNotInspectable, threadID)
 		case time.Now().After(deadline):
 			return systemCall{}, fmt.Errorf("thread %d did not block within %s", threadID, blockTimeout)
@@ -73,25 +73,10 @@ func (i *Inspector) readSystemCall(threadID uint32) (systemCall, error) {
 	}
 }
 
-// waitUntilAsleep must precede an inspection whose result is used to reach the buffer of a call.
-// A thread that a reply has woken shows its former call until a processor has queued it (TASK_WAKING).
-func (i *Inspector) waitUntilAsleep(threadID uint32) error {
-	for deadline := time.Now().Add(blockTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
-		var buffer [256]byte // The state is on the third line.
-		if status, err := i.readCachedFile(threadFile{threadID, "status"}, buffer[:]); err != nil || !bytes.Contains(status, []byte("\nState:\tR")) {
-			return err
-		}
-		if _, err := i.readSystemCall(threadID); err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("thread %d did not sleep within %s", threadID, blockTimeout)
-}
-
 func parseSystemCall(content []byte) (systemCall, error) {
-	// An io_uring worker has no stack pointer or program counter, and shows the registers of the thread that started it.
+	// A worker has no stack pointer or program counter, and can show the registers of the thread that started it.
 	if bytes.HasSuffix(content, []byte(" 0x0 0x0\n")) {
-		return systemCall{number: -1, isRingWorker: true}, nil
+		return systemCall{number: -1, isWorker: true}, nil
 	}
 	field, remainder, _ := bytes.Cut(content, []byte(" "))
 	number, err := strconv.ParseInt(string(field), 10, 64)

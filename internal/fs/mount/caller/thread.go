@@ -44,17 +44,20 @@ func (f threadFile) getPath() string {
 
 // Inspector reads the state of blocked threads. It is safe for concurrent use.
 type Inspector struct {
-	positionRings positionRings
+	limits RequestLimits
 
 	mutex sync.Mutex
 	// descriptors holds the open /proc files that no goroutine is reading.
 	descriptors map[threadFile]int
 }
 
-// NewInspector returns an Inspector, which must be closed.
-func NewInspector() *Inspector {
-	return &Inspector{descriptors: make(map[threadFile]int)}
+// NewInspector returns an Inspector for the requests of a connection with limits. It must be closed.
+func NewInspector(limits RequestLimits) *Inspector {
+	return &Inspector{limits: limits, descriptors: make(map[threadFile]int)}
 }
+
+// GetLimits returns the argument of NewInspector.
+func (i *Inspector) GetLimits() RequestLimits { return i.limits }
 
 // Close closes the cached descriptors. No other call may be in progress.
 func (i *Inspector) Close() {
@@ -67,10 +70,6 @@ func (i *Inspector) Close() {
 // readCachedFile reads file into buffer through a cached descriptor, which costs
 // a fraction of an open in /proc.
 func (i *Inspector) readCachedFile(file threadFile, buffer []byte) ([]byte, error) {
-	return inspectUnlessExecuting(file.threadID, func() ([]byte, error) { return i.readThroughCache(file, buffer) })
-}
-
-func (i *Inspector) readThroughCache(file threadFile, buffer []byte) ([]byte, error) {
 	if descriptor, isCached := i.takeDescriptor(file); isCached {
 		// A descriptor stays bound to the thread that it was opened for, so it
 		// fails if that thread has exited and its ID has been reused.
@@ -115,7 +114,7 @@ func (i *Inspector) readAndCache(file threadFile, descriptor int, buffer []byte)
 }
 
 func readFile(file threadFile) ([]byte, error) {
-	content, err := inspectUnlessExecuting(file.threadID, func() ([]byte, error) { return os.ReadFile(file.getPath()) })
+	content, err := os.ReadFile(file.getPath())
 	if err != nil {
 		return nil, classifyError(file.getPath(), err)
 	}

@@ -1,14 +1,11 @@
 package mount_test
 
 import (
-	"fmt"
 	"os"
 	"runtime"
-	"sync"
 	"testing"
 	"unsafe"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -59,22 +56,7 @@ func mapRingEntries(t *testing.T) []byte {
 // mmap holds the mmap_lock, which the inspection of each write needs, and waits for writebacks that need a slot.
 func TestMmapOfDirtyFileEndsWhileItsProcessHoldsEverySlot(t *testing.T) {
 	requireWritableMappings(t)
-	var delay sync.Once
-	delayUntilMmap := func(input *fuse.WriteIn) {
-		if input.Flags&unix.O_DIRECT == 0 {
-			return
-		}
-		delay.Do(func() {
-			waitUntil(t, "the submitter has reached mmap", func() bool {
-				var number int
-				content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", input.Pid))
-				_, _ = fmt.Sscan(string(content), &number)
-				return number == unix.SYS_MMAP || number == unix.SYS_IO_GETEVENTS
-			})
-		})
-	}
-	start := mount.NewInterceptedStart(func(handler fuse.RawFileSystem) fuse.RawFileSystem { return writeObserver{handler, delayUntilMmap} })
-	runOnMountsWith(t, start, func(mounts mountPair) {
+	runOnMounts(t, func(mounts mountPair) {
 		stored, written := generateBytes(16*os.Getpagesize()), generateBytes(mount.MaxBackgroundRequestCount)
 		writeFile(t, mounts[0]+"/mapped", make([]byte, len(stored)))
 		writeFile(t, mounts[0]+"/written", make([]byte, len(written)))

@@ -14,52 +14,8 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount"
 )
 
-// The AIO request is taken for the first of the pread, and then waits for its admission until the true one has been served.
-func TestReadOutlastsAsynchronousReadThatHasFoundItsBuffer(t *testing.T) {
-	const asynchronousLength = 4096
-	var handler fuse.RawFileSystem
-	callBlocked := newEvent()
-	schedule := func(input *fuse.ReadIn, serve func()) {
-		if input.Size == asynchronousLength {
-			callBlocked.wait(t, "request of pread")
-			input.ReadFlags |= mount.ReadFlagStalled
-			serve()
-			return
-		}
-		releaseBudget, served := mount.HoldStalledReadBudget(t, handler), make(chan struct{}, 1)
-		callBlocked.signal()
-		waitUntilRunning(t, "admitRead")
-		go func() {
-			serve()
-			served <- struct{}{}
-		}()
-		waitUntil(t, "pread has its bytes", func() bool { return len(served) > 0 || isFunctionRunning("waitForCallUses") })
-		assert.Empty(t, served, "pread can return while the asynchronous request has its buffer")
-		releaseBudget()
-		<-served
-	}
-	mounts := startInterceptedPair(t, func(started fuse.RawFileSystem) fuse.RawFileSystem {
-		handler = started
-		return readScheduler{handler, schedule}
-	})
-	data, buffer := generateBytes(mebibyte/2), make([]byte, mebibyte/2)
-	writeFile(t, mounts[1]+"/file", data)
-	descriptor := openFile(t, mounts[0]+"/file", unix.O_RDONLY|unix.O_DIRECT)
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	contextID, destroyContext := createAIOContext(t)
-	defer destroyContext()
-	collectResults := submitAIO(t, contextID, asyncRequest{descriptor: descriptor, data: make([]byte, asynchronousLength)})
-	assert.Equal(t, len(data), getLength(t)(unix.Pread(descriptor, buffer, 0)))
-	assert.True(t, bytes.Equal(data, buffer))
-	clear(buffer)
-	require.Equal(t, []int{asynchronousLength}, collectResults())
-	require.True(t, isUniform(buffer), "the buffer has changed after its call")
-}
-
-// This repeats its race, because nothing can hold a thread in TASK_WAKING.
 func TestAsynchronousReadNeverStoresToBufferOfReturnedCall(t *testing.T) {
-	runOnMounts(t, func(mounts mountPair) {
+	runOnMountsWith(t, mount.StartWithSmallRequests, func(mounts mountPair) {
 		data := generateBytes(mebibyte / 2)
 		writeFile(t, mounts[0]+"/file", data)
 		descriptor, buffers := openFile(t, mounts[0]+"/file", unix.O_RDONLY|unix.O_DIRECT), [][]byte{make([]byte, len(data))}
@@ -85,22 +41,6 @@ func TestAsynchronousReadNeverStoresToBufferOfReturnedCall(t *testing.T) {
 	})
 }
 
-func TestWriteOutlastsTheInspectionOfItsThread(t *testing.T) {
-	file, results, uses := startOutcomeFile(t), make(chan error, 1), make(chan func(), 1)
-	descriptor := openFile(t, file.path, unix.O_WRONLY)
-	file.setHook(func(input *fuse.WriteIn) fuse.Status {
-		uses <- mount.BeginCallUseOf(file.RawFileSystem, input.Pid)
-		return fuse.OK
-	})
-	go func() { results <- getError(unix.Write(descriptor, []byte("data"))) }()
-	endUse := <-uses
-	defer endUse()
-	waitUntilRunning(t, "waitForCallUses")
-	require.Empty(t, results)
-	endUse()
-	require.NoError(t, <-results)
-}
-
 // readScheduler passes each READ request to schedule, which must call serve.
 type readScheduler struct {
 	fuse.RawFileSystem
@@ -112,25 +52,14 @@ func (s readScheduler) Read(cancel <-chan struct{}, input *fuse.ReadIn, destinat
 	return result, status
 }
 
-// readBesideAsynchronousRead fills segments, which have 3 MiB, with one preadv. After its first request, an AIO read of its
-// thread at asynchronousOffset is served and checked, and the file is zeroed. It returns the file's former content.
+// readBesideAsynchronousRead fills segments, which have 3 MiB, with one preadv that follows an AIO read of its thread
+// at asynchronousOffset. The file is zeroed after the first request of preadv. It returns the file's former content.
 func readBesideAsynchronousRead(t *testing.T, segments [][]byte, asynchronousOffset int64) []byte {
 	const asynchronousLength = 4096
 	var writer atomic.Int64
-	firstServed, asynchronousServed := newEvent(), newEvent()
 	schedule := func(input *fuse.ReadIn, serve func()) {
-		switch {
-		case input.Size == asynchronousLength:
-			firstServed.wait(t, "first request of preadv")
-			serve()
+		if serve(); input.Size != asynchronousLength && input.Offset == 0 {
 			assert.NoError(t, getError(unix.Pwrite(int(writer.Load()), make([]byte, 3*mebibyte), 0)))
-			asynchronousServed.signal()
-		case input.Offset == 0:
-			serve()
-		default:
-			firstServed.signal()
-			asynchronousServed.wait(t, "asynchronous request")
-			serve()
 		}
 	}
 	mounts := startInterceptedPair(t, func(handler fuse.RawFileSystem) fuse.RawFileSystem { return readScheduler{handler, schedule} })

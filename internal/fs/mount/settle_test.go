@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -21,7 +20,6 @@ func TestUninspectableWriteAtSizeBeforeExpirySucceeds(t *testing.T) {
 	file.hidesCallers.Store(true)
 	writeAt(t, descriptor, []byte("old"), 0)
 	mount.ExpireCachesOf(file.RawFileSystem)
-	waitUntil(t, "the barrier has ended", func() bool { return !mount.HasAppendBarrier(file.RawFileSystem) })
 	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
 	writeAt(t, descriptor, []byte("new"), 3)
 	writeAt(t, descriptor, []byte("N"), 3)
@@ -36,7 +34,6 @@ func TestAppendThatExpiryOvertakesOverwritesNothing(t *testing.T) {
 	file.setHook(func(*fuse.WriteIn) fuse.Status {
 		mount.ExpireCachesOf(file.RawFileSystem)
 		file.appendRemotely(t, "remote")
-		time.Sleep(mount.RecentSizeDuration)
 		return fuse.OK
 	})
 	assert.ErrorIs(t, getError(unix.Pwritev2(descriptor, [][]byte{[]byte("new")}, 0, unix.RWF_APPEND)), unix.ESTALE)
@@ -52,7 +49,6 @@ func TestUninspectableAppendAtInflatedSizeCanBeRetried(t *testing.T) {
 	release := sync.OnceFunc(mount.HoldRefreshOf(file.RawFileSystem))
 	defer release()
 	mount.ExpireCachesOf(file.RawFileSystem)
-	waitUntil(t, "the barrier has ended", func() bool { return !mount.HasAppendBarrier(file.RawFileSystem) })
 	require.ErrorIs(t, appendRecord(), unix.ESTALE)
 	release()
 	waitUntil(t, "the retry succeeds", func() bool { return unix.Fstat(descriptor, new(unix.Stat_t)) == nil && appendRecord() == nil })
@@ -73,26 +69,16 @@ func TestUninspectableWriteSucceedsAfterRaiseWithoutInodeLock(t *testing.T) {
 	requireContent(t, remotePath, []byte("oldREmote"))
 }
 
-func TestUninspectableWriteSucceedsAfterExpiryWithoutBarrierSlot(t *testing.T) {
+func TestUninspectableWriteSucceedsAfterExpiryAndRemoteAppend(t *testing.T) {
 	file := startOutcomeFile(t)
 	descriptor := openFile(t, file.path, unix.O_RDWR)
 	file.hidesCallers.Store(true)
 	writeAt(t, descriptor, []byte("old"), 0)
-	defer mount.HoldBarrierSlotsOf(t, file.RawFileSystem)()
 	mount.ExpireCachesOf(file.RawFileSystem)
 	file.appendRemotely(t, "remote")
 	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
 	writeAt(t, descriptor, []byte("RE"), 3)
 	file.requireContent(t, []byte("oldREmote"))
-}
-
-func TestRefusedWriteSucceedsAfterFstatWithoutBarrier(t *testing.T) {
-	mounts, _ := startSidecarPair(t, mount.DisableOwnRootOf)
-	_ = overwriteRemoteExtension(t, mounts) // Its ESTALE is the known issue T52.
-	descriptor := createAsHiddenUser(t, mounts[0]+"/file", unix.O_RDWR)
-	require.NoError(t, unix.Fstat(descriptor, new(unix.Stat_t)))
-	writeAt(t, descriptor, []byte("RE"), 3)
-	requireContent(t, mounts[1]+"/file", []byte("oldREmote"))
 }
 
 func TestRingOverwriteWithReusedEntrySucceedsAfterOwnExtension(t *testing.T) {

@@ -1,0 +1,74 @@
+package mount
+
+// A request whose arguments are unreadable is refused if it names an outdated size in the transfer.SizeHistory
+// of its node. These functions shorten that history, which needs the inode lock. If one fails, a refusal is the only effect.
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+	"github.com/nereidfs/nereid/internal/fs/mount/fusedev"
+	"github.com/nereidfs/nereid/internal/fs/mount/transfer"
+)
+
+// capabilityName is the attribute whose length the kernel reads before a program's truncation.
+const capabilityName = "security.capability"
+
+// settleSizes follows a change of the cached size of target by the mount.
+func (s *server) settleSizes(target *node) {
+	// The holder of the inode lock may be waiting for that change. A request in service settles the sizes itself.
+	if !target.cache.sizes.NeedsSettling() || target.cache.lockedRequests.runDuringRequest(func() { s.settleLockedSizes(target) }) {
+		return
+	}
+	isLocked := s.getCache(target).startWithInodeLock(func() { s.settleLockedSizes(target) })
+	select {
+	case hasLock := <-isLocked:
+		if hasLock {
+			<-isLocked
+		}
+	case <-time.After(inodeLockTimeout):
+	}
+}
+
+// settleLockedSizes is settleSizes while the inode lock is held.
+func (s *server) settleLockedSizes(target *node) {
+	if size, isExact := s.getCache(target).readCachedSize(0); isExact {
+		target.cache.sizes.Settle(size)
+	}
+}
+
+// settleAfterRefusal returns err, the result of a request whose caller holds the inode lock of target.
+func (s *server) settleAfterRefusal(target *node, err error) error {
+	if errors.Is(err, transfer.ErrAmbiguousSize) {
+		s.settleLockedSizes(target)
+	}
+	return err
+}
+
+// prepareTruncation serves the probe of capabilityName by threadID. If its truncation would be of unknown
+// origin, it makes the cached size current. No later rollback then names the former size.
+func (s *server) prepareTruncation(ctx context.Context, threadID uint32, target *node) {
+	if !target.isRegular || !target.cache.isOpen() {
+		return
+	}
+	sizes := &target.cache.sizes
+	if sizes.RecordTruncationProbe(); !caller.MayHideTruncation(threadID) {
+		return
+	}
+	sizes.RecordUnknownWriter()
+	cachedSize, _ := s.getCache(target).readCachedSize(0)
+	if attributes, err := s.fileSystem.GetAttributes(ctx, target.inode); err == nil && attributes.Size != cachedSize {
+		_ = fusedev.RunIsolated(func() error { // This is a stat like that of a program.
+			descriptor, err := s.connection.OpenNode(target.id, unix.O_PATH)
+			if err != nil {
+				return err
+			}
+			return errors.Join(unix.Fstat(descriptor, new(unix.Stat_t)), unix.Close(descriptor))
+		})
+	}
+	s.settleSizes(target)
+}

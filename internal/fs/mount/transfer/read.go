@@ -1,0 +1,88 @@
+package transfer
+
+import (
+	"context"
+
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/mount/caller"
+)
+
+// maxSnapshotCount bounds the attempts of a read whose snapshot is freed, as after a pause of the mount.
+const maxSnapshotCount = 3
+
+// Read is a direct READ request.
+type Read struct {
+	service *Service
+	file    *File
+	request caller.Request
+	call    caller.Call
+	// split is nil unless the request continues that call.
+	split *splitCall
+}
+
+// BeginRead finds the call of request. After a success, Serve must follow.
+func (s *Service) BeginRead(file *File, request caller.Request) (r Read, err error) {
+	r = Read{service: s, file: file, request: request, call: caller.NewSingleCall(request), split: s.resumeSplitCall(file, request)}
+	needsInspection := s.inspector.GetLimits().MayBeReached(request.Length) || !s.config.RingOffsets.isAdvanced(request)
+	if r.split != nil || !needsInspection {
+		return r, nil
+	}
+	if r.call, err = s.inspector.FindCall(request); err != nil {
+		return r, err
+	}
+	return r, s.checkRingOffset(file, request, &r.call)
+}
+
+// GetLength returns the most bytes that Serve reads from the file.
+func (r *Read) GetLength() int64 { return r.call.Length }
+
+// Serve fills destination, which has the length of the request, from the one snapshot of its call.
+func (r *Read) Serve(ctx context.Context, destination []byte) (length int, err error) {
+	if r.split == nil && r.call.Length == int64(r.request.Length) {
+		return r.serveAlone(ctx, destination)
+	}
+	if r.split == nil {
+		length, err = r.beginSplitCall(ctx, destination)
+	} else if length, err = r.split.snapshot.readAt(ctx, destination, r.request.Offset); err != nil {
+		r.split.close()
+	}
+	if err != nil {
+		return 0, err
+	}
+	r.service.suspendSplitCall(r.split, r.request, length)
+	return length, nil
+}
+
+func (r *Read) serveAlone(ctx context.Context, destination []byte) (int, error) {
+	length, err := r.file.file.ReadAt(ctx, destination, r.request.Offset)
+	if err == nil {
+		err = r.service.admitLoneRequest(r.request, r.call.Source, length)
+	}
+	if err != nil {
+		length = 0
+	}
+	if repetitionError := r.service.expectRepetition(r.file, r.request, &r.call, length); repetitionError != nil {
+		return 0, repetitionError
+	}
+	return length, err
+}
+
+// beginSplitCall serves the first request of a longer call, and sets r.split if that succeeds.
+func (r *Read) beginSplitCall(ctx context.Context, destination []byte) (int, error) {
+	for snapshotCount := 1; ; snapshotCount++ {
+		split := &splitCall{call: r.call, file: r.file, offset: r.request.Offset}
+		view, err := r.file.file.OpenView(ctx, split.offset, split.call.Length)
+		var length int
+		if err == nil {
+			split.snapshot = &readSnapshot{view: view, call: &split.call, offset: split.offset}
+			length, err = split.snapshot.fillBuffer(ctx, destination)
+		}
+		if err == nil {
+			r.split = split
+			return length, nil
+		}
+		if split.close(); !fs.IsSnapshotLost(err) || snapshotCount == maxSnapshotCount {
+			return 0, err
+		}
+	}
+}
