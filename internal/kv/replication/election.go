@@ -13,10 +13,6 @@ import (
 const (
 	// campaignStagger separates the first campaigns of consecutive voters.
 	campaignStagger = 150 * time.Millisecond
-	// electionTimeout is the time that the first attempt gets. It doubles with each
-	// further attempt, at most maxBackoffCount times.
-	electionTimeout = 400 * time.Millisecond
-	maxBackoffCount = 4
 	// yieldDelay is how long a replica leaves an election to others, in a new range.
 	yieldDelay = time.Second
 	// transferContext marks the vote requests of a transfer of leadership in the Raft library.
@@ -26,17 +22,21 @@ const (
 // election decides when a replica campaigns, and which vote requests Raft sees. It requires Replica.mutex.
 type election struct {
 	replica *Replica
+	backoff electionBackoff
 	campaignState
 }
 
 // campaignState is reset whenever the replica has a leader.
 type campaignState struct {
 	// The next attempt is at the later of scheduledTime and earliestTime. A change
-	// of a peer resets only the former, so it interrupts no election.
+	// of a peer advances only the former, so it interrupts no election.
 	isScheduled   bool
 	scheduledTime time.Duration
 	earliestTime  time.Duration
-	attemptCount  int
+	// attemptCount is the number of pre-votes and probes since the last change of a peer.
+	attemptCount int
+	// candidateID is the replica for whose election earliestTime waits.
+	candidateID uint64
 	// startTime is the time of the last campaign.
 	startTime time.Duration
 	// Before campaignBackoffEndTime, each attempt only probes.
@@ -57,6 +57,9 @@ func (e *election) admitVoteRequest(request *wire.RaftMessage) bool {
 	if (isTransfer || request.FromReplicaId == f.promise.leaderID) && request.Term > f.promise.term {
 		r.releasePromise()
 	}
+	if isTransfer {
+		e.backoff.skipTerm(request.Term)
+	}
 	now := r.host.readClock()
 	switch {
 	case isTransfer && !r.isBound():
@@ -73,7 +76,8 @@ func (e *election) admitVoteRequest(request *wire.RaftMessage) bool {
 		return false
 	}
 	// Two pre-candidates that grant each other's request split the vote.
-	isCompeting := getMessageType(request) == raftpb.MsgPreVote && r.raftStatus.RaftState == raft.StatePreCandidate && now < e.startTime+e.getTimeout()
+	isCompeting := getMessageType(request) == raftpb.MsgPreVote && r.raftStatus.RaftState == raft.StatePreCandidate &&
+		now < e.startTime+electionTimeout.Scale(e.getMajorityDelay())
 	return !isCompeting || !e.precedesCandidate(request)
 }
 
@@ -90,20 +94,34 @@ func (e *election) precedesCandidate(request *wire.RaftMessage) bool {
 		(lastTerm > request.LogTerm || lastTerm == request.LogTerm && lastIndex >= request.Index)
 }
 
-// observeResponse leaves time to a candidate that the replica supports.
+// observeResponse leaves time to a candidate that the replica supports, which may be the replica itself.
 func (e *election) observeResponse(response *raftpb.Message) {
-	if (response.GetType() == raftpb.MsgVoteResp || response.GetType() == raftpb.MsgPreVoteResp) && !response.GetReject() {
-		e.postponeCampaign()
+	switch messageType := response.GetType(); {
+	case messageType == raftpb.MsgVote:
+		e.recordVote(response.GetTerm(), e.replica.replicaID)
+	case messageType == raftpb.MsgVoteResp && !response.GetReject():
+		e.recordVote(response.GetTerm(), response.GetTo())
+	case messageType == raftpb.MsgPreVoteResp && !response.GetReject():
+		e.postponeCampaign(response.GetTo())
 	}
 }
 
-func (e *election) postponeCampaign() {
-	e.earliestTime = e.replica.host.readClock() + e.getTimeout()
+func (e *election) recordVote(term, candidateID uint64) {
+	e.backoff.recordLeaderLoss(e.replica.host.readClock(), e.getMajorityDelay())
+	e.backoff.recordVote(term)
+	e.postponeCampaign(candidateID)
 }
 
-// getTimeout allows for the round trips of the pre-vote, the vote and the first append.
-func (e *election) getTimeout() time.Duration {
-	return electionTimeout + 3*e.replica.host.getMajorityDelay(e.replica.GetDescriptor())
+// postponeCampaign gives the election of the replica candidateID one timeout.
+func (e *election) postponeCampaign(candidateID uint64) {
+	r := e.replica
+	delay := max(e.getMajorityDelay(), r.host.getMemberDelay(findMember(r.GetDescriptor(), candidateID)))
+	e.candidateID, e.earliestTime = candidateID, r.host.readClock()+e.backoff.getTimeout(delay)
+	e.scheduledTime = max(e.scheduledTime, e.earliestTime+e.computeCampaignDelay())
+}
+
+func (e *election) getMajorityDelay() time.Duration {
+	return e.replica.host.getMajorityDelay(e.replica.GetDescriptor())
 }
 
 // computeCampaignDelay orders the live voters as the descriptor does, without the
@@ -116,7 +134,7 @@ func (e *election) computeCampaignDelay() (delay time.Duration) {
 		return 0
 	}
 	isListedEarlier := true
-	for _, member := range r.GetDescriptor().Replicas {
+	for _, member := range r.GetDescriptor().GetReplicas() {
 		if member.ReplicaId == r.replicaID {
 			isListedEarlier = false
 			continue
@@ -129,10 +147,30 @@ func (e *election) computeCampaignDelay() (delay time.Duration) {
 			precedes = avoidsLeadership
 		}
 		if precedes {
-			delay += campaignStagger + r.host.getMajorityDelay(r.GetDescriptor())
+			delay += campaignStagger + e.getMajorityDelay()
 		}
 	}
 	return delay
+}
+
+// scheduleAttempt updates scheduledTime and earliestTime for a replica without a leader.
+func (e *election) scheduleAttempt(now time.Duration, hasPeerChange bool) {
+	r := e.replica
+	e.backoff.recordLeaderLoss(now, e.getMajorityDelay())
+	if e.yieldsFirstAttempt {
+		e.yieldsFirstAttempt, e.earliestTime = false, now+yieldDelay
+	}
+	if e.isScheduled && !hasPeerChange {
+		return
+	}
+	if candidate := findMember(r.GetDescriptor(), e.candidateID); hasPeerChange && candidate != nil && !r.host.isMemberLive(candidate) {
+		e.candidateID, e.earliestTime = raft.None, now
+	}
+	attemptTime := max(now, e.earliestTime) + e.computeCampaignDelay()
+	if e.isScheduled {
+		attemptTime = min(attemptTime, e.scheduledTime) // Frequent changes must not postpone the attempt indefinitely.
+	}
+	e.isScheduled, e.scheduledTime, e.attemptCount = true, attemptTime, 0
 }
 
 // maintainElection is maintainFollower for a replica that is not bound.
@@ -154,16 +192,11 @@ func (e *election) maintainElection(now time.Duration, hasPeerChange bool) (time
 	if descriptor == nil {
 		return noDeadline, nil
 	}
-	if e.yieldsFirstAttempt {
-		e.yieldsFirstAttempt, e.earliestTime = false, now+yieldDelay
-	}
-	if !e.isScheduled || hasPeerChange {
-		e.isScheduled, e.scheduledTime, e.attemptCount = true, max(now, e.earliestTime)+e.computeCampaignDelay(), 0
-	}
+	e.scheduleAttempt(now, hasPeerChange)
 	if now < max(e.scheduledTime, e.earliestTime) {
 		return max(e.scheduledTime, e.earliestTime), nil
 	}
-	e.scheduledTime = now + electionTimeout<<min(e.attemptCount, maxBackoffCount) + e.computeCampaignDelay()
+	e.scheduledTime = now + electionTimeout.Base<<min(e.attemptCount, maxBackoffCount) + e.computeCampaignDelay()
 	e.attemptCount++
 	nextTime := e.scheduledTime
 	if isVoter(findMember(descriptor, r.replicaID)) && descriptor.HasMajority(r.host.isMemberLive) && now >= e.campaignBackoffEndTime &&
@@ -172,7 +205,7 @@ func (e *election) maintainElection(now time.Duration, hasPeerChange bool) (time
 			r.host.failoverCampaignCount.Add(1)
 		}
 		e.startTime = now
-		e.postponeCampaign()
+		e.postponeCampaign(r.replicaID)
 		r.stepTimerMessage(raftpb.MsgHup)
 		return nextTime, nil
 	}

@@ -87,6 +87,7 @@ func (r *Replica) observeLeader(message *wire.RaftMessage) {
 	if epoch := p.state.Load().Epoch; epoch != 0 {
 		f.promise = promise{leaderID: message.FromReplicaId, term: message.Term, peer: p, epoch: epoch}
 		r.election.campaignState = campaignState{}
+		r.election.backoff.recordLeader(now)
 	}
 }
 

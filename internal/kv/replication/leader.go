@@ -77,6 +77,7 @@ func (r *Replica) beginLeadership() {
 	r.leader = &leaderState{term: r.raftStatus.GetTerm(), members: map[uint64]*memberState{}, nextTickTime: r.host.readClock() + leaderTickInterval}
 	r.follower = followerState{lastLeaderID: r.replicaID}
 	r.election.campaignState = campaignState{isPreferred: true}
+	r.election.backoff.recordLeader(r.host.readClock())
 	r.lease.updateLeadership(func(next *leadership) { next.leaderID = r.replicaID })
 	r.clearGate()
 	r.announceAvoidance()

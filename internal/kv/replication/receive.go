@@ -91,7 +91,8 @@ func (r *Replica) receiveRaftMessage(message *wire.RaftMessage) error {
 		}
 		if isCurrent && r.raftStatus.RaftState == raft.StateFollower {
 			r.releasePromise()
-			r.election.postponeCampaign()
+			r.election.backoff.skipTerm(message.Term + 1)
+			r.election.postponeCampaign(r.replicaID)
 			r.acceptHandover(message.Term+1, message.Handover)
 		}
 	}

@@ -108,7 +108,7 @@ func (r *Replica) maintainTransfer(now time.Duration) {
 			transfer.deadline = now + phaseTimeout
 			r.lease.updateLeadership(func(next *leadership) { next.hasSentTimeoutNow = true })
 			// Any response of the target can depose this replica before the vote request arrives.
-			r.election.postponeCampaign()
+			r.election.postponeCampaign(transfer.targetID)
 			r.raft.TransferLeader(transfer.targetID)
 		}
 	}

@@ -39,6 +39,7 @@ func TestOnePauseDoesNotExtendTheTimeouts(t *testing.T) {
 		d.recordRoundTrips(1, time.Minute)
 		assert.Equal(t, 600*time.Millisecond, d.measureTimeout(detector.Suspected))
 		assert.Equal(t, 5*time.Second, d.measureTimeout(detector.Failed))
+		d.recordRoundTrips(1, time.Millisecond)
 	}
 }
 

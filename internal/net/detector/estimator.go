@@ -31,10 +31,11 @@ type delayEstimator struct {
 
 func (e *delayEstimator) recordRoundTrip(duration time.Duration, endTime time.Time) {
 	gap := endTime.Add(-duration).Sub(e.lastSampleTime)
-	if gap >= max(minSampleRetention, 2*e.delay) {
-		*e = delayEstimator{}
-	}
 	if duration < MinSlowRoundTrip {
+		// Only a fast round trip ends a delay. A gap alone can consist of round trips that have timed out.
+		if gap >= max(minSampleRetention, 2*e.delay) {
+			*e = delayEstimator{}
+		}
 		return
 	}
 	if overlapsLastSample := gap < 0; !overlapsLastSample {
