@@ -71,6 +71,7 @@ type Client struct {
 	routes *routing.Table
 	// addresses maps a node ID to its address.
 	addresses     sync.Map
+	probers       *proberTable
 	locateCalls   singleflight.Group
 	preferredNode atomic.Pointer[preferredNode]
 
@@ -135,6 +136,7 @@ func New(config Config) *Client {
 		overdueBytes:  semaphore.NewWeighted(maxOverdueBytes),
 		pollers:       recallPollers{lastReadTimes: map[uint64]time.Time{}},
 	}
+	c.probers = newProberTable(c)
 	if config.DetectsRestore {
 		c.history = newObservedHistory()
 	}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/backoff"
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/slowlog"
@@ -26,6 +27,8 @@ const (
 	refreshPeriod = 4
 )
 
+var retryBackoff = backoff.Exponential{Initial: time.Millisecond, Max: maxRetryDelay}
+
 // retryState paces the attempts of one call.
 type retryState struct {
 	attemptCount int
@@ -42,8 +45,7 @@ func (r *retryState) wait(ctx context.Context) error {
 	}
 	r.attemptCount++
 	if r.attemptCount > immediateAttemptCount {
-		delay := min(maxRetryDelay, time.Millisecond<<min(r.attemptCount-immediateAttemptCount, 10))
-		clock.Sleep(ctx, delay/2+rand.N(delay/2))
+		clock.Sleep(ctx, retryBackoff.DrawDelay(r.attemptCount-immediateAttemptCount))
 	}
 	switch {
 	case ctx.Err() == nil:
@@ -77,6 +79,8 @@ type rangeCall struct {
 	lastGroup uint64
 	// acceptsFollower sends the first attempt to a random replica.
 	acceptsFollower bool
+	// isProbe marks the call of a prober, which waits for no other prober.
+	isProbe bool
 	// avoidedNodeID, if not 0, gets the first attempt only if no other replica can.
 	avoidedNodeID uint64
 	// checkAttempt, if set, precedes each attempt. Its error ends the call.
@@ -109,9 +113,7 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 		if err := retry.wait(ctx); err != nil {
 			return nil, nil, fmt.Errorf("group %#x: %w", call.request.Group, err)
 		}
-		if c.observeAttempt(&retry); retry.attemptCount%refreshPeriod == 0 {
-			retry.record(c.refreshRoute(ctx, call.request.Group))
-		}
+		c.observeAttempt(&retry)
 		route, err := c.findRoute(ctx, call.request.Group)
 		if err != nil {
 			return nil, nil, err
@@ -152,12 +154,14 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 		retry.record(err)
 		failedNodeID = nodeID
 		switch correction := response.GetError().GetRoute(); {
-		case response.GetError().GetCode() != wire.RangeError_MISROUTED:
-		case correction == nil:
-			// The replica has moved, and the next one to answer would not say so.
-			c.refreshRouteInBackground(call.request.Group)
-		case correction.LeaderNodeId == nodeID && correction.Range.GetGeneration() > route.Range.Generation:
+		case !call.isProbe && retry.attemptCount >= immediateAttemptCount && isRangeFailure(response.GetError(), err):
+			retry.record(c.probers.waitForLeader(ctx, route.Range, call))
 			failedNodeID = 0
+		case correction.GetLeaderNodeId() == nodeID && correction.GetRange().GetGeneration() > route.Range.Generation:
+			failedNodeID = 0
+		case retry.attemptCount%refreshPeriod == 0, response.GetError().GetCode() == wire.RangeError_MISROUTED && correction == nil:
+			// In the second case the replica has moved, and the next one to answer would not say so.
+			c.refreshRouteInBackground(call.request.Group)
 		}
 	}
 }
@@ -170,7 +174,7 @@ func (c *Client) refreshRouteInBackground(group uint64) {
 // fetchRouteInBackground is refreshRouteInBackground from a node that is known to have a newer route.
 func (c *Client) fetchRouteInBackground(nodeID, group uint64) {
 	address, _ := c.getAddress(nodeID)
-	c.startBackground(func() { _ = c.fetchRoutes(c.lifetime, group, func() string { return address }) })
+	c.startBackground(func() { _ = c.fetchRoutes(c.lifetime, group, locateRouteLimit, func() string { return address }) })
 }
 
 // chooseNode prefers the leader, and avoids unreachable nodes and the node of the last failed attempt.

@@ -8,7 +8,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +17,7 @@ import (
 )
 
 const (
-	// locateRouteLimit is the number of routes that one request fetches.
+	// locateRouteLimit is the number of routes in one page.
 	locateRouteLimit = 256
 	// preferredNodeLifetime is how long one node answers the requests that any node could.
 	preferredNodeLifetime = time.Minute
@@ -85,16 +84,21 @@ func (c *Client) VisitRanges(
 	return workers.Wait()
 }
 
-// refreshRoute asks one node for the routes from group on. Concurrent calls for a group share the request.
+// refreshRoute asks one node for the route of group. If none is cached, it also fetches the
+// following routes, which are probably missing too. Concurrent calls for a group share the request.
 func (c *Client) refreshRoute(ctx context.Context, group uint64) error {
-	return c.fetchRoutes(ctx, group, c.drawAddress)
+	routeLimit := uint32(1)
+	if c.routes.Find(group) == nil {
+		routeLimit = locateRouteLimit
+	}
+	return c.fetchRoutes(ctx, group, routeLimit, c.drawAddress)
 }
 
-func (c *Client) fetchRoutes(ctx context.Context, group uint64, chooseAddress func() string) error {
-	result := c.locateCalls.DoChan(strconv.FormatUint(group, 16), func() (any, error) {
+func (c *Client) fetchRoutes(ctx context.Context, group uint64, routeLimit uint32, chooseAddress func() string) error {
+	result := c.locateCalls.DoChan(fmt.Sprintf("%x+%d", group, routeLimit), func() (any, error) {
 		ctx, cancel := context.WithTimeout(c.lifetime, c.timeout)
 		defer cancel()
-		request, response := &wire.LocateRequest{FirstGroup: group, RouteLimit: locateRouteLimit}, &wire.LocateResponse{}
+		request, response := &wire.LocateRequest{FirstGroup: group, RouteLimit: routeLimit}, &wire.LocateResponse{}
 		if known := c.routes.Find(group).GetRange(); known.GetRecoveryNumber() > 0 {
 			request.RecoveredRange = known
 		}

@@ -45,7 +45,9 @@ func (r Router) RefreshRoute(ctx context.Context, group uint64) error {
 func (r Router) RefreshRouteInBackground(group uint64) { r.client.refreshRouteInBackground(group) }
 
 // RefreshRoutePageInBackground also refreshes the routes that follow the route of group.
-func (r Router) RefreshRoutePageInBackground(group uint64) { r.client.refreshRouteInBackground(group) }
+func (r Router) RefreshRoutePageInBackground(group uint64) {
+	r.StartBackground(func() { _ = r.client.fetchRoutes(r.Lifetime, group, locateRouteLimit, r.client.drawAddress) })
+}
 
 // GetAddress returns the cached address of a node.
 func (r Router) GetAddress(nodeID uint64) (address string, isKnown bool) {
