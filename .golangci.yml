@@ -221,7 +221,7 @@ linters:
             - { pkg: github.com/nereidfs/nereid/internal/fs/fsck, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/mount, desc: it is at a higher level }
         cluster-level-1:
-          files: ["**/internal/cluster/gossip/**", "**/internal/cluster/access/**", "!$test"]
+          files: ["**/internal/cluster/gossip/**", "**/internal/cluster/access/**", "**/internal/cluster/identity/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/cluster/placement, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/lifecycle, desc: it is at a higher level }

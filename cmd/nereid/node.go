@@ -48,27 +48,37 @@ overrides that key. A node with an empty data directory joins as a new member.`,
 	}
 	flags := command.Flags()
 	command.RunE = bindRun(func(ctx context.Context, _ []string) error {
-		if err := config.ApplyToFlags(options.configPath, flags, "data_directory", "engine_directory", "credential"); err != nil {
+		if err := applyNodeFile(options.configPath, flags); err != nil {
 			return err
 		}
 		return runNode(ctx, options)
 	})
-	flags.StringVar(&options.configPath, "config", filepath.Join(config.DefaultDirectory, config.NodeFileName), "`path` of node.toml")
-	flags.StringVar(&options.credentialPath, "credential", "", "`path` of the credential (default "+config.CredentialFileName+" beside --config)")
-	addNodeLocationFlags(flags, &options.node.DataDirectory, &options.node.EngineDirectory, &options.node.ListenAddress, &options.node.AdvertiseAddress, &options.node.FailureDomain)
-	flags.StringSliceVar(&options.node.JoinAddresses, "join", nil, "comma-separated `HOST:PORT` of members of an existing cluster")
-	flags.BoolVar(&options.node.TrustsCopiedDirectory, "trust-copied-directory", false, "serve from a copied data directory without waiting for every peer; an outdated copy can then lose writes")
-	flags.StringVar(&options.node.MarkerDirectory, "marker-directory", os.Getenv("CACHE_DIRECTORY"), "`directory` on another disk, which reveals a rollback of the data directory to a snapshot (default $CACHE_DIRECTORY, or "+defaultMarkerDirectoryName+" beside the credential)")
-	addDurationFlagWithMinimum(flags, &options.node.RepairDelay, "repair-delay", node.DefaultRepairDelay, time.Second, "time after which the replicas of an unreachable node are rebuilt elsewhere")
-	addDurationFlagWithMinimum(flags, &options.node.ScrubInterval, "scrub-interval", node.DefaultScrubInterval, time.Second, "time between two verifications of all checksums on the disk")
-	addDurationFlagWithMinimum(flags, &options.node.CertificateLifetime, "certificate-lifetime", access.DefaultCertificateLifetime, access.MinCertificateLifetime,
-		"validity of the certificates that this node issues; each is renewed after a third of it")
-	addSizeFlagWithMinimum(flags, &options.node.CapacityBytes, "capacity", 0, minCapacityBytes, "disk space that the node may use (default: the whole filesystem)")
-	addSizeFlagWithMinimum(flags, &options.node.CacheBytes, "cache-size", 0, engine.MinCacheBytes, "memory for cached keys (default: automatic)")
-	addSizeFlagWithMinimum(flags, &options.node.SplitBytes, "split-size", 0, minSplitBytes, "size at which a range splits (default: automatic)")
-	options.daemon.addFlags(flags, defaultNodeMemoryTarget)
+	options.addFlags(flags)
 	command.AddCommand(newNodeOperationCommands()...)
+	command.AddCommand(newNodeRestoreCommand(), newNodeResetCommand())
 	return command
+}
+
+// applyNodeFile sets the unset flags of nodeOptions from the node.toml at path.
+func applyNodeFile(path string, flags *pflag.FlagSet) error {
+	return config.ApplyToFlags(path, flags, "data_directory", "engine_directory", "credential")
+}
+
+func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.configPath, "config", filepath.Join(config.DefaultDirectory, config.NodeFileName), "`path` of node.toml")
+	flags.StringVar(&o.credentialPath, "credential", "", "`path` of the credential (default "+config.CredentialFileName+" beside --config)")
+	addNodeLocationFlags(flags, &o.node.DataDirectory, &o.node.EngineDirectory, &o.node.ListenAddress, &o.node.AdvertiseAddress, &o.node.FailureDomain)
+	flags.StringSliceVar(&o.node.JoinAddresses, "join", nil, "comma-separated `HOST:PORT` of members of an existing cluster")
+	flags.BoolVar(&o.node.TrustsCopiedDirectory, "trust-copied-directory", false, "serve from a copied data directory without waiting for every peer; an outdated copy can then lose writes")
+	flags.StringVar(&o.node.MarkerDirectory, "marker-directory", os.Getenv("CACHE_DIRECTORY"), "`directory` on another disk, which reveals a rollback of the data directory to a snapshot (default $CACHE_DIRECTORY, or "+defaultMarkerDirectoryName+" beside the credential)")
+	addDurationFlagWithMinimum(flags, &o.node.RepairDelay, "repair-delay", node.DefaultRepairDelay, time.Second, "time after which the replicas of an unreachable node are rebuilt elsewhere")
+	addDurationFlagWithMinimum(flags, &o.node.ScrubInterval, "scrub-interval", node.DefaultScrubInterval, time.Second, "time between two verifications of all checksums on the disk")
+	addDurationFlagWithMinimum(flags, &o.node.CertificateLifetime, "certificate-lifetime", access.DefaultCertificateLifetime, access.MinCertificateLifetime,
+		"validity of the certificates that this node issues; each is renewed after a third of it")
+	addSizeFlagWithMinimum(flags, &o.node.CapacityBytes, "capacity", 0, minCapacityBytes, "disk space that the node may use (default: the whole filesystem)")
+	addSizeFlagWithMinimum(flags, &o.node.CacheBytes, "cache-size", 0, engine.MinCacheBytes, "memory for cached keys (default: automatic)")
+	addSizeFlagWithMinimum(flags, &o.node.SplitBytes, "split-size", 0, minSplitBytes, "size at which a range splits (default: automatic)")
+	o.daemon.addFlags(flags, defaultNodeMemoryTarget)
 }
 
 // addNodeLocationFlags adds the settings that init and join write to node.toml.

@@ -13,9 +13,8 @@ import (
 )
 
 type nodeRecoverOptions struct {
-	connection            connectionOptions
-	acceptsDataLoss       bool
-	discardsRetiredStores bool
+	connection      connectionOptions
+	acceptsDataLoss bool
 }
 
 func newNodeRecoverCommand() *cobra.Command {
@@ -39,7 +38,8 @@ of which every replica has lost rows.`,
 		}),
 	}
 	command.Flags().BoolVar(&options.acceptsDataLoss, "accept-data-loss", false, "carry out the plan, which cannot be undone")
-	command.Flags().BoolVar(&options.discardsRetiredStores, "discard-retired-stores", false, "recover although stale-ID stores, which are then deleted, may hold the only replicas of a range")
+	command.Flags().Bool("discard-retired-stores", false, "")
+	_ = command.Flags().MarkDeprecated("discard-retired-stores", "it has no effect: 'nereid node reset' discards a fenced store") // The flag exists.
 	options.connection.addFlags(command.Flags())
 	return command
 }
@@ -53,8 +53,7 @@ func runNodeRecover(ctx context.Context, operator *lifecycle.Operator, options n
 		fmt.Println("Every range has a majority, so there is nothing to recover.")
 		return nil
 	}
-	plan.DiscardsRetiredStores = options.discardsRetiredStores
-	if err := plan.CheckRetiredStores(); err != nil {
+	if err := plan.CheckFencedNodes(); err != nil {
 		return err
 	}
 	if err := printRecoveryPlan(plan); err != nil {

@@ -45,7 +45,7 @@ func Dial(ctx context.Context, clientConfig config.Client, options Options) (*Cl
 	var rpcClient *rpc.Client
 	initialAddresses := nodes.listAddresses()
 	listRelays := func() []string { return slices.Concat(initialAddresses, rpcClient.ListConnectedAddresses()) }
-	rpcClient = rpc.NewClient(rpc.ClientConfig{Network: network, TLS: credential.NewClientTLS(nil), ListRelays: listRelays, Logger: logger})
+	rpcClient = rpc.NewClient(rpc.ClientConfig{Network: network, TLS: credential.NewClientTLS(nil), AdoptsClusterID: true, ListRelays: listRelays, Logger: logger})
 	rpcClient.SetName(options.Name)
 	if err := nodes.refresh(ctx, rpcClient); err != nil {
 		rpcClient.Close()

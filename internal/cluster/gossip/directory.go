@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/nereidfs/nereid/internal/kv/routing"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -28,14 +26,6 @@ type Config struct {
 	FormerNodeIDs []uint64
 	// IsFirstStart says that the ID of Self is new.
 	IsFirstStart bool
-	// IsProvisional is for a start on a copy. CheckRestore then fails until AcceptHistory, or an exchange with a node that is not provisional.
-	IsProvisional bool
-	// History may be nil for a node without a disk.
-	History *History
-	// OnLaterHistory receives the reports of peers that have seen a later epoch than this unconfirmed node has. It must not block.
-	OnLaterHistory func(*wire.HistoryReport)
-	// OnExcluded is called if a restore of the cluster has discarded the history of this node.
-	OnExcluded func(error)
 	// SeedAddresses are probed unless a known node answers there.
 	SeedAddresses []string
 	// LossTimeout is how long a node is Unreachable before it is Lost.
@@ -45,7 +35,7 @@ type Config struct {
 	Code *wire.ErasureCode
 	// ReplicaSizes, if not nil, yields the descriptor and the bytes of each replica on this node.
 	ReplicaSizes iter.Seq2[*wire.RangeDescriptor, int64]
-	// SavePeers receives the result of ListPeers after it or History changes. It should store both durably.
+	// SavePeers receives the result of ListPeers after it changes. It should store it durably.
 	SavePeers func([]*wire.NodeRecord) error
 	Client    *rpc.Client
 	Server    *rpc.Server
@@ -61,7 +51,7 @@ type Directory struct {
 	startVersion uint64
 	// topologySignal fires when the set of unsuspected nodes changes.
 	topologySignal chan struct{}
-	// addressSignal fires when the result of ListPeers or the history changes.
+	// addressSignal fires when the result of ListPeers changes.
 	addressSignal chan struct{}
 	// lossSignal fires when this node is declared lost.
 	lossSignal chan struct{}
@@ -72,14 +62,6 @@ type Directory struct {
 	soleHolderIDs atomic.Pointer[map[uint64]bool]
 	// missedRecovery is the range that made HasMissedRecovery true, or nil.
 	missedRecovery atomic.Pointer[wire.RangeDescriptor]
-	// restoredAddresses receives those of nodes that have discarded this node's history, and reportedAddresses those that a peer has found.
-	restoredAddresses, reportedAddresses chan string
-	historyWarningRate                   rate.Sometimes
-	// isProvisional begins as Config.IsProvisional. isDiscarded is set before restoredAddresses receives an address.
-	isProvisional, isDiscarded atomic.Bool
-	// pendingRestore is the latest report of an old copy that may discard this node's history, or nil. restoreSignal fires when it ceases to be nil.
-	pendingRestore atomic.Pointer[wire.HistoryReport]
-	restoreSignal  chan struct{}
 
 	mutex   sync.RWMutex
 	members map[uint64]memberEntry
@@ -93,9 +75,6 @@ type Directory struct {
 
 // New returns a directory and registers its handlers. It learns nothing by itself until Run.
 func New(config Config) *Directory {
-	if config.History == nil {
-		config.History = NewHistory(&wire.NodeEpoch{}, false, nil)
-	}
 	d := &Directory{
 		config:          config,
 		nodeID:          config.Self.NodeId,
@@ -107,13 +86,7 @@ func New(config Config) *Directory {
 		answeringCounts: map[string]int{},
 		routes:          routing.NewTable(),
 		log:             newChangeLog(),
-
-		restoredAddresses:  make(chan string, 1),
-		reportedAddresses:  make(chan string, 1),
-		restoreSignal:      make(chan struct{}, 1),
-		historyWarningRate: rate.Sometimes{Interval: historyWarningInterval},
 	}
-	d.isProvisional.Store(config.IsProvisional)
 	// The wall clock usually exceeds the versions of earlier starts. If it does
 	// not, the node sees its old record and supersedes it like a suspicion.
 	self := config.Self.CloneVT()
@@ -134,8 +107,6 @@ func (d *Directory) Run(ctx context.Context) {
 	tasks.Go(func() { d.runUsageReports(ctx) })
 	tasks.Go(func() { d.runProbes(ctx) })
 	tasks.Go(func() { d.runPeerSaves(ctx) })
-	tasks.Go(func() { d.runRestoreChecks(ctx) })
-	tasks.Go(func() { d.runPendingRestoreChecks(ctx) })
 	d.runPartners(ctx)
 	tasks.Wait()
 }

@@ -25,11 +25,6 @@
 // connected and every node monitored. The others are pseudorandom, which keeps
 // the diameter logarithmic.
 //
-// # Restores
-//
-// Two nodes compare their History before they exchange entries. That is no hint: it
-// separates a restored cluster from the nodes that have the state after its backup.
-//
 // # Liveness
 //
 // There are no heartbeat records, whose cost would be quadratic. As in SWIM, a

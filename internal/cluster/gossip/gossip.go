@@ -121,31 +121,15 @@ func (d *Directory) callGossip(ctx context.Context, target *wire.NodeRecord, req
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	request.ClusterId, request.SenderSessionId = d.config.ClusterID, d.sessionID
-	for range 2 {
-		request.HistoryDigest = d.config.History.getDigest()
-		response := &wire.GossipResponse{}
-		if _, err := d.config.Client.Call(ctx, target.Address, methodGossip, request, response, nil); err != nil {
-			return nil, err
-		}
-		switch relation := d.mergeHistory(response.History); {
-		case relation == historyShared && response.Cursor != nil:
-			d.mergeChanges(response.Changes, response.Cursor.SessionId)
-			if !response.IsProvisional {
-				d.AcceptHistory()
-			}
-			return response, nil
-		case relation == historyRestored:
-			d.isDiscarded.Store(true)
-			offerAddress(d.restoredAddresses, target.Address)
-		case relation == historyForeign && d.mayDiscardHistory(response.History):
-			response.History.Address = target.Address
-			if d.pendingRestore.Swap(response.History) == nil {
-				signal(d.restoreSignal)
-			}
-		}
-		request.History = d.buildHistoryReport()
+	response := &wire.GossipResponse{}
+	if _, err := d.config.Client.Call(ctx, target.Address, methodGossip, request, response, nil); err != nil {
+		return nil, err
 	}
-	return nil, fmt.Errorf("a restore has separated the node at %s from this one", target.Address)
+	if response.Cursor == nil {
+		return nil, fmt.Errorf("the gossip response of %s has no cursor", target.Address)
+	}
+	d.mergeChanges(response.Changes, response.Cursor.SessionId)
+	return response, nil
 }
 
 func (d *Directory) handleGossip(_ context.Context, request *wire.GossipRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
@@ -155,23 +139,12 @@ func (d *Directory) handleGossip(_ context.Context, request *wire.GossipRequest,
 	if request.ReceiverNodeId != 0 && request.ReceiverNodeId != d.nodeID {
 		return nil, nil, fmt.Errorf("this is node %016x, not node %016x", d.nodeID, request.ReceiverNodeId)
 	}
-	if request.History == nil && request.HistoryDigest != d.config.History.getDigest() || d.mergeHistory(request.History) != historyShared {
-		return &wire.GossipResponse{History: d.buildHistoryReport()}, nil, nil
-	}
-	if request.RestoredAddress != "" {
-		offerAddress(d.reportedAddresses, request.RestoredAddress)
-	}
 	d.mergeChanges(request.Changes, request.SenderSessionId)
-	response := d.buildResponse(request)
-	// The history is read last, so that it includes that of each node which the changes came from.
-	if request.HistoryDigest != d.config.History.getDigest() {
-		response.History = d.buildHistoryReport()
-	}
-	return response, nil, nil
+	return d.buildResponse(request), nil, nil
 }
 
 func (d *Directory) buildResponse(request *wire.GossipRequest) *wire.GossipResponse {
-	response := &wire.GossipResponse{Cursor: &wire.GossipCursor{SessionId: d.sessionID}, IsProvisional: d.isProvisional.Load()}
+	response := &wire.GossipResponse{Cursor: &wire.GossipCursor{SessionId: d.sessionID}}
 	if request.PullCursor == nil {
 		self, _ := d.FindMember(d.nodeID)
 		response.Changes = &wire.GossipChanges{Nodes: []*wire.NodeRecord{self.Record}}

@@ -30,8 +30,7 @@ func (d *Directory) observeRecovery(ctx context.Context, recovered *wire.RangeDe
 	if caller, _ := rpc.GetPeerIdentity(ctx); recovered == nil || caller.Role == certificate.RoleReadOnly {
 		return
 	}
-	mayUndoRecovery := func(restore *wire.NodeEpoch_Interval) bool { return restore.End > recovered.RecoveryTime }
-	if !slices.ContainsFunc(d.config.History.GetEpoch(d.nodeID).GetSkipped(), mayUndoRecovery) && d.isSupersededBy(recovered) && d.missedRecovery.Swap(recovered) == nil {
+	if d.isSupersededBy(recovered) && d.missedRecovery.Swap(recovered) == nil {
 		d.config.Logger.Warn("serving no request, because a client has seen 'nereid node recover' replace ranges of this node: start a node that has recovered them")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/identity"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -68,6 +69,7 @@ func TestClientThatHasSeenARecoveryStopsNoClusterThatWasRestoredFromBeforeIt(t *
 		f.CrashNode(1, 2)
 		for index, backup := range backups {
 			f.RestoreDisk(index, backup)
+			f.RunRestore(node.RestoreOptions{RestoreID: 1}, index)
 			f.RestartNode(index)
 		}
 		time.Sleep(10 * time.Second)
@@ -108,6 +110,11 @@ func (f *fixture) outdateBackupOfSoleVoter() *testcluster.Disk {
 	return backup
 }
 
+func requireFenced(t *testing.T, running *node.Node) {
+	state, _ := running.GetStoreState()
+	require.Equal(t, identity.Fenced, state)
+}
+
 func TestOldCopyOfTheOnlySurvivorDoesNotRetireItsOriginal(t *testing.T) {
 	runWithConfig(t, testcluster.Config{UsesRealDirectories: true, RunsPlacement: true}, func(t *testing.T, f *fixture) {
 		nodeID, backup := f.GetNode(0).GetID(), f.outdateBackupOfSoleVoter()
@@ -117,7 +124,8 @@ func TestOldCopyOfTheOnlySurvivorDoesNotRetireItsOriginal(t *testing.T) {
 		})
 		require.NoError(t, err)
 		time.Sleep(time.Minute)
-		require.ErrorContains(t, copied.Close(), "is an old copy of node")
+		requireFenced(t, copied)
+		require.NoError(t, copied.Close())
 		f.RestartNode(0)
 		time.Sleep(detectionDelay)
 		require.Equal(t, nodeID, f.GetNode(0).GetID())
@@ -143,6 +151,12 @@ func TestBackupOfTheOnlySurvivorYieldsToItsLaterPeers(t *testing.T) {
 					f.RestartNode(4)
 				}
 				time.Sleep(detectionDelay)
+				requireFenced(t, f.GetNode(0)) // As the only voter, it may have acknowledged writes alone.
+				f.assertKey(f.NewClient(), testGroup, "new")
+				f.StopNode(0)
+				f.RunReset(0)
+				f.RestartNode(0)
+				f.waitUntilReplicated()
 				require.NotEqual(t, nodeID, f.GetNode(0).GetID())
 				f.assertKey(f.NewClient(), testGroup, "new")
 			})

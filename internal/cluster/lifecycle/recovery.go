@@ -11,6 +11,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/identity"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -23,20 +24,34 @@ type RecoveryPlan struct {
 	// Survivors holds the nodes that answered, by ID.
 	Survivors map[uint64]*wire.NodeRecord
 	Steps     []*wire.RecoveryStep
-	// DiscardsRetiredStores disables CheckRetiredStores.
-	DiscardsRetiredStores bool
 
-	needsRetiredStores bool
-	inventories        map[uint64]*wire.Inventory
+	// fencedAddresses has those of LostNodes that run with a fenced store.
+	fencedAddresses []string
+	inventories     map[uint64]*wire.Inventory
 }
 
-// CheckRetiredStores refuses a plan after which the nodes would delete the only replicas of a range, or of its latest writes.
-func (p *RecoveryPlan) CheckRetiredStores() error {
-	if !p.needsRetiredStores || p.DiscardsRetiredStores {
+// CheckFencedNodes refuses a plan that declares a running, fenced node lost. That node would delete a store which a restore could still use.
+func (p *RecoveryPlan) CheckFencedNodes() error {
+	if len(p.fencedAddresses) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: a recovery would delete stores with data that no other node may have. %s To continue without those stores, copy them and add --discard-retired-stores",
-		ErrRefused, RetiredStoreAdvice)
+	return fmt.Errorf("%w: the stores at %s are fenced and not lost, and may hold data that no other node has. %s",
+		ErrRefused, strings.Join(p.fencedAddresses, ", "), identity.FenceAdvice)
+}
+
+// listFencedAddresses returns the addresses of those nodes that answer with a fenced store, and are not declared lost yet.
+func (o *Operator) listFencedAddresses(ctx context.Context, nodes []*wire.NodeRecord) (fencedAddresses []string) {
+	var addresses []string
+	for _, node := range nodes {
+		addresses = append(addresses, node.Address)
+	}
+	reports := identity.FetchReports(ctx, o.client, addresses)
+	for _, node := range nodes {
+		if reports[node.NodeId].GetState() == identity.Fenced && !gossip.IsDeclaredLost(node) {
+			fencedAddresses = append(fencedAddresses, node.Address)
+		}
+	}
+	return fencedAddresses
 }
 
 // replicaInventory is the state of the nodes that answer.
@@ -60,16 +75,11 @@ func (o *Operator) PlanRecovery(ctx context.Context, lostNames []string) (*Recov
 	}
 	survivorIDs := slices.Sorted(maps.Keys(s.inventories))
 	var replicas []*wire.ReplicaPosition
-	var retiredIDs []uint64
-	var retiredRanges []*wire.RangeDescriptor
 	for _, nodeID := range survivorIDs {
 		plan.Survivors[nodeID] = s.nodes[nodeID]
 		replicas = append(replicas, s.inventories[nodeID].Replicas...)
-		retiredIDs = append(retiredIDs, s.inventories[nodeID].RetiredNodeIds...)
-		retiredRanges = append(retiredRanges, s.inventories[nodeID].RetiredRanges...)
 	}
-	plan.needsRetiredStores = NeedsRetiredStores(listDescriptors(replicas, s.routes), survivorIDs, retiredIDs) ||
-		HasAnyMajority(retiredRanges, func(nodeID uint64) bool { return slices.Contains(retiredIDs, nodeID) })
+	plan.fencedAddresses = o.listFencedAddresses(ctx, plan.LostNodes)
 	if plan.Steps, err = planSteps(replicas, s.routes, survivorIDs); err != nil || len(plan.Steps) == 0 {
 		return plan, err
 	}
@@ -81,7 +91,7 @@ func (o *Operator) Recover(ctx context.Context, plan *RecoveryPlan) error {
 	if len(plan.Steps) == 0 {
 		return nil
 	}
-	if err := plan.CheckRetiredStores(); err != nil {
+	if err := plan.CheckFencedNodes(); err != nil {
 		return err
 	}
 	for _, step := range plan.Steps {

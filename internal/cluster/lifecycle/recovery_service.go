@@ -21,7 +21,7 @@ var (
 )
 
 func (s *service) handleGetInventory(_ context.Context, request *wire.InventoryRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	inventory := &wire.Inventory{NodeId: s.NodeID, RetiredNodeIds: s.ListRetiredNodeIDs(), RetiredRanges: s.ListRetiredRanges(), IsDiskUnconfirmed: !s.isDiskConfirmed()}
+	inventory := &wire.Inventory{NodeId: s.NodeID, IsDiskUnconfirmed: !s.isDiskConfirmed()}
 	for _, replica := range s.Host.ListReplicas() {
 		inventory.Replicas = append(inventory.Replicas, s.describeReplica(replica))
 	}

@@ -39,10 +39,6 @@ type ServiceConfig struct {
 	Engine    *engine.Engine
 	// HasBacklog reports whether the node has yet to backfill bytes of the range.
 	HasBacklog func(*wire.RangeDescriptor) bool
-	// ListRetiredRanges returns wire.Inventory.RetiredRanges.
-	ListRetiredRanges func() []*wire.RangeDescriptor
-	// ListRetiredNodeIDs returns wire.Inventory.RetiredNodeIds.
-	ListRetiredNodeIDs func() []uint64
 	// SalvageKeys implements wire.RecoveryStep.SalvagesKeys.
 	SalvageKeys func(context.Context, *wire.RangeDescriptor) error
 	Client      *rpc.Client

@@ -8,7 +8,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 )
 
@@ -153,7 +152,7 @@ var nodeChecks = []nodeCheck{
 	},
 	{
 		"stale_store_kept", SeverityWarning, "with a stale-ID store that may hold writes which the cluster lacks",
-		"Start any node that is down. If the whole cluster was restored, reinstate those stores: see 'Backups and disk snapshots' in docs/operations.md. " +
+		"An earlier release has retired them. To continue from them, see 'Stores that an earlier release retired' in docs/backups.md. " +
 			"If the cluster serves the files that you expect, delete them to free their space.",
 		func(m node.MemberStatus) bool { return m.HasDivergedStore },
 	},
@@ -194,8 +193,10 @@ func (c nodeCheck) buildProblems(status *Status, addresses []string) []Problem {
 
 func findProblems(status *Status) []Problem {
 	problems := append(findUnavailableRanges(status), findFailedDomains(status)...)
+	problems = append(problems, findFencedStores(status)...)
 	for _, check := range nodeChecks {
-		problems = append(problems, check.buildProblems(status, listAddresses(status, check.isAffected))...)
+		isAffected := func(m node.MemberStatus) bool { return check.isAffected(m) && !status.isFenced(m.ID) }
+		problems = append(problems, check.buildProblems(status, listAddresses(status, isAffected))...)
 	}
 	problems = append(problems, findUnderReplicatedRanges(status)...)
 	problems = append(problems, findDegradedChunks(status)...)
@@ -222,8 +223,9 @@ func findUnavailableRanges(status *Status) []Problem {
 	}
 	addresses := listAddresses(status, func(m node.MemberStatus) bool { return isNeeded[m.ID] })
 	action := "An election takes a few seconds. If this persists, check the network between the nodes, and their logs."
-	if holders := listAddresses(status, func(m node.MemberStatus) bool { return m.HasNeededRetiredStore }); len(holders) > 0 {
-		action, addresses = lifecycle.RetiredStoreAdvice, slices.Compact(slices.Sorted(slices.Values(append(addresses, holders...))))
+	if fenced := findFencedStores(status); len(fenced) > 0 {
+		action = "Start the nodes that are down, and follow the advice on the fenced stores. Keep all data directories."
+		addresses = slices.Compact(slices.Sorted(slices.Values(append(addresses, fenced[0].Addresses...))))
 	} else if len(addresses) > 0 {
 		action = fmt.Sprintf("Start or reconnect %s. Keep their data directories. If their data is lost for good, 'nereid node recover NODE...' shows the last resort.", formatNames(addresses))
 	}

@@ -16,7 +16,8 @@ func (i *instance) openEndpoints() (err error) {
 		m := i.member.Load()
 		return m != nil && (m.store.GetHost().IsStalled() || m.directory.HasMissedRecovery())
 	}
-	if err := i.openClient(); err != nil {
+	serverConfig.AnswerGreeting = i.greeter.AnswerGreeting
+	if err := i.openClient(i.greeter.GreetServer); err != nil {
 		return err
 	}
 	serverConfig.Relay = &rpc.RelayConfig{Client: i.client, IsDestination: func(address string) bool { return slices.Contains(i.listPeerAddresses(), address) }}
@@ -27,10 +28,10 @@ func (i *instance) openEndpoints() (err error) {
 	return err
 }
 
-// openClient sets client and access.
-func (i *instance) openClient() (err error) {
+// openClient sets client and access. greet is that of rpc.ClientConfig.
+func (i *instance) openClient(greet func(rpc.Exchange) error) (err error) {
 	config := i.config
-	clientConfig := rpc.ClientConfig{Network: config.Network, Logger: config.Logger}
+	clientConfig := rpc.ClientConfig{Network: config.Network, Greet: greet, Logger: config.Logger}
 	if !config.DisablesRelays {
 		clientConfig.ListRelays = i.listPeerAddresses
 	}

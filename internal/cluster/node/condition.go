@@ -25,12 +25,12 @@ var methodGetCondition = rpc.Method{ID: 96, Name: "get node condition", Class: r
 func (i *instance) handleGetCondition(_ context.Context, request *wire.ConditionRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	m := i.member.Load()
 	if m == nil {
-		return nil, nil, errNotMember
+		return nil, nil, i.describeAbsence()
 	}
 	health, statistics := m.store.GetHost().GetNodeHealth(), m.store.GetPayloadServer().GetStatistics()
 	response := &wire.ConditionResponse{
 		NodeId:                 m.nodeID,
-		IsWaitingForPeers:      !m.store.GetHost().IsVoting() || m.directory.CheckRestore() != nil,
+		IsWaitingForPeers:      !m.store.GetHost().IsVoting() || i.identity.CheckActive() != nil,
 		RelayedPeerCount:       uint32(len(i.client.ListRelayedAddresses())),
 		SeesMajority:           hasLiveMajority(m.directory.ListMembers()),
 		ClockOffsetNanoseconds: int64(health.ClockOffset),
@@ -44,7 +44,6 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 		SessionCount:           m.maintenanceMetrics.GetSessionCount(),
 		Version:                i.config.Version,
 		RepairDelayNanoseconds: int64(i.config.RepairDelay),
-		RetiredNodeIds:         m.listRetiredNodeIDs(),
 		HasDivergedStore:       m.hasDivergedStore.Load(),
 	}
 	for _, replica := range m.store.GetHost().ListReplicas() {

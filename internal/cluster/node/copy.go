@@ -2,16 +2,19 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/identity"
 	"github.com/nereidfs/nereid/internal/kv/replication"
-	"github.com/nereidfs/nereid/internal/storage/engine"
+	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/payload"
 	"github.com/nereidfs/nereid/internal/storage/wal"
 )
@@ -28,9 +31,6 @@ const (
 	copyWarningInterval = 10 * time.Second
 )
 
-// epochFileName is beside the external marker.
-const epochFileName = "epoch"
-
 // copyDetector tells whether the store may be a copy, and so older than writes that the node has acknowledged.
 //
 // Peers detect an old disk only if one that saw the lost writes is reachable. A
@@ -46,15 +46,11 @@ type copyDetector struct {
 	durableEnd atomic.Uint64
 	// isExternalRenaming is set while a rename of external that a sync has started is running.
 	isExternalRenaming atomic.Bool
-	// evidence says why the store counted as a copy at the start. It is empty for an original.
-	evidence string
 }
 
 func newCopyDetector(config Config) *copyDetector {
 	return &copyDetector{config: config, internal: newMarker(config, config.FS.PathJoin(getStoreDirectory(config), markerDirectoryName))}
 }
-
-func (d *copyDetector) isCopy() bool { return d.evidence != "" }
 
 func (d *copyDetector) getDurableEnd() wal.Position { return wal.Position(d.durableEnd.Load()) }
 
@@ -82,42 +78,90 @@ func (d *copyDetector) observeSync(end wal.Position) {
 	}
 }
 
-// examineStore compares the markers with recoveredEnd, the end of the log before this start wrote to it.
-func (d *copyDetector) examineStore(nodeID uint64, recoveredEnd wal.Position) error {
+// getExternalMarkerName gives each restore of a node its own marker, so that neither the discarded history nor a clone can fence another.
+func getExternalMarkerName(record *wire.NodeIdentity) string {
+	switch {
+	case record.Restore == nil:
+		return ID(record.NodeId).String()
+	case record.Restore.IsClone:
+		return fmt.Sprintf("%v-clone-%v", ID(record.NodeId), ID(record.Manifest.ClusterId))
+	default:
+		return fmt.Sprintf("%v-%v", ID(record.NodeId), ID(record.Manifest.ClusterId))
+	}
+}
+
+// listRestoredClusterIDs returns the clusters in which the node nodeID has run on this machine after a restore.
+func listRestoredClusterIDs(config Config, nodeID uint64) (clusterIDs []uint64) {
+	names, _ := config.FS.List(config.MarkerDirectory) // Losing the directory stops no node.
+	for _, name := range names {
+		digits, hasPrefix := strings.CutPrefix(name, ID(nodeID).String()+"-")
+		if clusterID, err := strconv.ParseUint(digits, 16, 64); hasPrefix && err == nil {
+			clusterIDs = append(clusterIDs, clusterID)
+		}
+	}
+	return clusterIDs
+}
+
+// examineStore applies to store what the markers show. recoveredEnd is the end of the log before this start wrote to it.
+func (d *copyDetector) examineStore(store *identity.Store, recoveredEnd wal.Position) error {
 	d.durableEnd.CompareAndSwap(0, uint64(recoveredEnd))
+	record := store.GetRecord()
 	originals, copies, err := d.internal.listNames()
 	if err != nil {
 		return fmt.Errorf("read the marker of the store: %w", err)
 	}
-	var externalOriginals, externalCopies []markerName
-	if d.config.MarkerDirectory != "" {
-		external := newMarker(d.config, d.config.FS.PathJoin(d.config.MarkerDirectory, ID(nodeID).String()))
-		if externalOriginals, externalCopies, err = external.listNames(); err != nil {
-			external.logError(err)
-		}
-		d.external.Store(external)
+	names := d.openExternalMarker(record)
+	if !record.Restore.GetIsPending() { // Until then, the internal markers may be those of the discarded history.
+		names = slices.Concat(names, originals, copies)
 	}
-	isAhead := func(name markerName) bool { return name.position > recoveredEnd }
+	var suspicion string
 	switch {
-	case recoveredEnd == 0: // The store is new, and so is nodeID.
+	case recoveredEnd == 0 || record.Manifest == nil: // The node ID has acknowledged nothing.
+	case slices.ContainsFunc(names, func(name markerName) bool { return name.position > recoveredEnd }):
+		return store.Fence(fmt.Errorf("%w: its write-ahead log ends before a marker", replication.ErrStaleDisk))
 	case slices.ContainsFunc(copies, func(name markerName) bool { return name.fingerprint == unknownFingerprint }):
-		d.evidence = "its filesystem has neither birth times nor file handles, so every start may follow a restore"
+		suspicion = "its filesystem has neither birth times nor file handles, so every start may follow a restore"
 	case len(originals) == 0:
-		d.evidence = "it lacks the original marker"
+		suspicion = "it lacks the original marker"
 	case len(copies) > 0:
-		d.evidence = "it has a restored marker"
+		suspicion = "it has a restored marker"
 		// The backup was extracted over later files. It may be too old to have the version of its segments.
 		if err := payload.InvalidateVersion(d.config.FS, d.config.FS.PathJoin(getStoreDirectory(d.config), payloadDirectoryName)); err != nil {
 			return err
 		}
-	case slices.ContainsFunc(slices.Concat(originals, externalOriginals, externalCopies), isAhead):
-		d.evidence = "its write-ahead log ends before a marker"
 	}
-	if !d.isCopy() {
+	if suspicion != "" {
+		if err := store.Suspect(suspicion, listCopiedMembers(d.config, recoveredEnd)); err != nil {
+			return err
+		}
+	}
+	if store.GetState() == identity.Active {
 		return d.activateMarkers()
 	}
-	// The log is about to pass the markers' positions, and the next start must still find a copy.
-	return d.internal.removeNames(originals)
+	return errors.Join(d.internal.removeNames(originals), store.SupersedeClusters(listRestoredClusterIDs(d.config, record.NodeId)))
+}
+
+// openExternalMarker sets external, and returns its names.
+func (d *copyDetector) openExternalMarker(record *wire.NodeIdentity) []markerName {
+	if d.config.MarkerDirectory == "" {
+		return nil
+	}
+	external := newMarker(d.config, d.config.FS.PathJoin(d.config.MarkerDirectory, getExternalMarkerName(record)))
+	originals, copies, err := external.listNames()
+	if err != nil {
+		external.logError(err)
+	}
+	d.external.Store(external)
+	return slices.Concat(originals, copies)
+}
+
+// listCopiedMembers returns the nodes in the membership file, unless that file is later than the log, which ends at recoveredEnd.
+func listCopiedMembers(config Config, recoveredEnd wal.Position) []*wire.NodeRecord {
+	saved, _ := readMembershipFile(config, getStoreDirectory(config)) // loadMembership reports its loss.
+	if wal.Position(saved.GetLogPosition()) > recoveredEnd {
+		return nil
+	}
+	return saved.GetMembership().GetPeers()
 }
 
 func (d *copyDetector) activateMarkers() error {
@@ -127,23 +171,6 @@ func (d *copyDetector) activateMarkers() error {
 		}
 	}
 	return d.internal.activate(d.getDurableEnd())
-}
-
-// readEpochNumber returns the last argument of writeEpochNumber, or 0. It outlasts a restore, which must skip the discarded epochs even with a wrong clock.
-func (d *copyDetector) readEpochNumber() (number uint64) {
-	if external := d.external.Load(); external != nil {
-		content, _ := engine.ReadFile(d.config.FS, d.config.FS.PathJoin(external.directory, epochFileName))
-		number, _ = strconv.ParseUint(string(content), 10, 63)
-	}
-	return number
-}
-
-func (d *copyDetector) writeEpochNumber(number uint64) {
-	if external := d.external.Load(); external != nil {
-		if err := engine.ReplaceFile(d.config.FS, d.config.FS.PathJoin(external.directory, epochFileName), strconv.AppendUint(nil, number, 10)); err != nil {
-			external.logError(err)
-		}
-	}
 }
 
 // runMarkers returns when ctx has ended. A stalled disk under one marker does not delay the other.
@@ -156,8 +183,7 @@ func (d *copyDetector) runMarkers(ctx context.Context) {
 	tasks.Wait()
 }
 
-// checkFormerAddress refuses a copy whose original still runs. The peers would find the copy
-// stale, and it would join their cluster as a new node, although it was meant to form its own.
+// checkFormerAddress refuses a copy whose original still runs. The peers could take a current copy for a move of the original.
 func (i *instance) checkFormerAddress() error {
 	saved, err := readMembershipFile(i.config, getStoreDirectory(i.config))
 	if err != nil || saved.Node.GetAddress() == i.self.Address {
@@ -166,7 +192,7 @@ func (i *instance) checkFormerAddress() error {
 	ctx, cancel := context.WithTimeout(i.lifetime, formerAddressTimeout)
 	defer cancel()
 	if original, _ := describeNode(ctx, i.client, saved.Node.GetAddress()); original.GetNode().GetNodeId() == i.self.NodeId {
-		return fmt.Errorf("data directory %s is a copy of node %v, which runs at %s: stop that node, or run the copy where it cannot reach that cluster",
+		return fmt.Errorf("data directory %s is a copy of node %v, which runs at %s: stop that node, or run 'nereid node restore --clone' on the copy",
 			i.config.DataDirectory, ID(i.self.NodeId), saved.Node.GetAddress())
 	}
 	return nil
@@ -178,27 +204,4 @@ func (m *member) hasRunningSuccessor(nodeID uint64) bool {
 	return slices.ContainsFunc(m.directory.ListMembers(), func(peer gossip.Member) bool {
 		return peer.Liveness == gossip.Live && peer.Record.NodeId != nodeID && peer.Record.Address == former.Record.GetAddress()
 	})
-}
-
-// acceptCopy makes the copy an original once it has every write that its peers know of.
-func (i *instance) acceptCopy(host *replication.Host) {
-	ticker := time.NewTicker(copyWarningInterval)
-	defer ticker.Stop()
-	for {
-		i.config.Logger.Warn("the data directory is a copy, so its replicas do not vote until every peer has confirmed that it is current: "+
-			"start the other nodes, or pass --trust-copied-directory if one of them is lost",
-			"directory", i.config.DataDirectory, "evidence", i.copyDetector.evidence)
-		select {
-		case <-i.lifetime.Done():
-			return
-		case <-ticker.C:
-		case <-host.LogsCaughtUp():
-			if err := i.copyDetector.activateMarkers(); err != nil {
-				i.fail(err)
-				return
-			}
-			i.config.Logger.Info("accepted the copied data directory", "directory", i.config.DataDirectory)
-			return
-		}
-	}
 }

@@ -181,11 +181,12 @@ func TestChangedMetadataNeedsOnlyAMajority(t *testing.T) {
 func TestCopiesOfAllNodesAreTheClusterAsItWas(t *testing.T) {
 	runRealCluster(t, t.TempDir(), func(t *testing.T, c *realCluster) {
 		nodeID := c.GetNode(0).GetID()
-		restartAllNodes := func(script string) {
+		restartAllNodes := func(script string, restoredIndexes ...int) {
 			c.killNodes(0, 1, 2)
 			for index := range 3 {
 				c.runScript(index, script)
 			}
+			c.RunRestore(node.RestoreOptions{}, restoredIndexes...)
 			for index := range 3 {
 				c.RestartNode(index)
 			}
@@ -193,7 +194,7 @@ func TestCopiesOfAllNodesAreTheClusterAsItWas(t *testing.T) {
 		}
 		restartAllNodes(`mv store $BACKUP/${PWD##*/}; cp -a $BACKUP/${PWD##*/} store`)
 		putValue(t, c.client, "new")
-		restartAllNodes(`rsync -ac --delete $BACKUP/${PWD##*/}/ store`)
+		restartAllNodes(`rsync -ac --delete $BACKUP/${PWD##*/}/ store`, 0, 1, 2)
 		assert.Equal(t, nodeID, c.GetNode(0).GetID())
 	})
 }

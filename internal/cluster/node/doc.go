@@ -12,9 +12,10 @@
 // A member stores the addresses of its peers, so it restarts without join
 // addresses and without any range being available.
 //
-// When replication finds that the disk is older than writes that the node has
-// acknowledged, the node must not vote again under its ID. It renames its store
-// and joins with an empty one and a new ID. The old store is deleted only after
+// When the disk proves to be older than writes that the node has acknowledged, the
+// node must not vote again under its ID. It fences its store (package identity), and
+// then answers only requests for its state (fenced.go). Once the majority rule holds, it renames
+// the store and joins with an empty one and a new ID. The old store is deleted only after
 // every range has replaced the old ID, which takes a majority of the other replicas.
 // If the disk cannot hold both stores, it is deleted once those replicas are complete.
 //
@@ -25,12 +26,12 @@
 // A node whose data directory is a copy cannot rely on meeting a peer that saw its
 // latest writes, so its replicas stay stopped until all peers have answered. It
 // recognizes a copy by markers that follow the write-ahead log (copy.go, marker.go).
-// Epochs decide whether it gives way to the later state, or the reverse (epoch.go, later_history.go).
+// verification.go ends that wait. The offline commands Restore and Reset are in restore.go.
 //
 // # Data directory
 //
-//	store/discarded   present once a restore of the cluster has discarded this store
 //	store/engine      the Pebble instance, with the identity
+//	store/fence       the proof that the store is outdated, or the space for it
 //	store/marker      the marker of the store
 //	store/membership  the node ID, the manifest and the peers, readable without the engine
 //	store/payload     the payload store

@@ -8,20 +8,27 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
-// An epoch names only the numbers that the latest start has skipped, so gossip does not reveal this rollback.
-func TestRoutesOfSuccessorsDeleteNoReplicaOfFoundersThatRestartedAfterTheirRollback(t *testing.T) {
+// The later nodes may hold no newer write counter, so that only their route reaches the rolled-back nodes.
+func TestGossipedRouteAloneFreesNoReplica(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster, nodeIDs := startRolledBackFounders(t)
-		visitIndexes(cluster.StopNode, 0, 1, 2)
-		visitIndexes(cluster.RestartNode, 0, 1, 2, 3, 4, 5)
+		cluster := testcluster.Start(t, testcluster.Config{})
+		putValue(t, cluster.NewClient(), "after the rollback")
+		later := cluster.GetStore(0).GetHost().FindReplica(testGroup).GetDescriptor().CloneVT()
+		later.Generation += 10
+		for _, replica := range later.Replicas {
+			replica.NodeId, replica.ReplicaId = cluster.GetNode(cluster.AddNode()).GetID(), later.NextReplicaId
+			later.NextReplicaId++
+		}
+		cluster.GetNode(3).GetDirectory().InsertRoute(&wire.Route{Range: later})
 		time.Sleep(time.Minute)
-
-		visitIndexes(cluster.StopNode, 4, 5)
-		reinstateStores(t, cluster, nodeIDs)
-		assert.Equal(t, "after the rollback", getValue(t, cluster.NewClient()))
+		for index := range 3 {
+			require.Equal(t, later.Generation, cluster.GetNode(index).GetDirectory().FindRoute(testGroup).Range.Generation)
+			assert.NotNil(t, cluster.GetStore(index).GetHost().FindReplica(testGroup))
+		}
 	})
 }
 

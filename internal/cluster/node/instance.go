@@ -7,9 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/nereidfs/nereid/internal/cluster/access"
+	"github.com/nereidfs/nereid/internal/cluster/identity"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -18,13 +18,11 @@ import (
 
 // The entries of the data directory.
 const (
-	storeDirectoryName    = "store"
-	engineDirectoryName   = "engine"
-	payloadDirectoryName  = "payload"
-	markerDirectoryName   = "marker"
-	membershipFileName    = "membership"
-	exclusionFileName     = "discarded"
-	retiredRangesFileName = "retired-ranges"
+	storeDirectoryName   = "store"
+	engineDirectoryName  = "engine"
+	payloadDirectoryName = "payload"
+	markerDirectoryName  = "marker"
+	membershipFileName   = "membership"
 )
 
 func getStoreDirectory(config Config) string {
@@ -42,7 +40,7 @@ func buildEngineConfig(config Config) engine.Config {
 	}
 }
 
-func openPayloads(config Config, storeEngine *engine.Engine, storeDirectory string, _ time.Time, onRefusal func()) (*payload.Store, error) {
+func openPayloads(config Config, storeEngine *engine.Engine, storeDirectory string, onRefusal func()) (*payload.Store, error) {
 	separateDirectory, err := findSeparateEngine(config, storeDirectory)
 	if err != nil {
 		return nil, err
@@ -66,15 +64,17 @@ type instance struct {
 	self         *wire.NodeRecord
 	copyDetector *copyDetector
 	engine       *engine.Engine
-	payloads     *payload.Store
-	client       *rpc.Client
-	server       *rpc.Server
+	// The record of identity changes under installMutex until member is set, and then only in runVerification.
+	identity *identity.Store
+	greeter  *identity.Greeter
+	// payloads is nil on a fenced node.
+	payloads *payload.Store
+	client   *rpc.Client
+	server   *rpc.Server
 	// access is nil without Config.Credential.
 	access *access.Service
 	// isFirstStart reports that this instance has generated the node ID.
 	isFirstStart bool
-	// hasNewAddress is set while the address of self differs from that of identity.
-	hasNewAddress atomic.Bool
 
 	// lifetime ends with the first call of fail, which gives its cause, or with close.
 	lifetime context.Context
@@ -83,8 +83,8 @@ type instance struct {
 
 	// installMutex guards the setting of member, and the start of tasks by a handler.
 	installMutex sync.Mutex
-	// identity requires installMutex until member is set, and then belongs to runEpochs.
-	identity *wire.NodeIdentity
+	// installation, if not nil, is closed when installMembership returns. Handshakes wait for it.
+	installation atomic.Pointer[chan struct{}]
 	// member is nil while the node waits for a cluster, and is set once.
 	member atomic.Pointer[member]
 }
@@ -100,68 +100,93 @@ func startInstance(config Config) (*instance, error) {
 
 func (i *instance) open() (err error) {
 	config := i.config
-	if err := checkExclusion(config); err != nil {
+	if err := i.openStore(); err != nil {
 		return err
 	}
-	if err := linkEngineDirectory(config); err != nil {
-		return err
-	}
-	storeDirectory := getStoreDirectory(config)
-	engineConfig := buildEngineConfig(config)
-	engineConfig.OnSync, engineConfig.OnCorruption = i.copyDetector.observeSync, i.fail
-	i.engine, err = engine.Open(engineConfig)
-	if err != nil {
-		return err
-	}
-	recoveredEnd := i.engine.GetLogEnd()
-	if i.identity, i.isFirstStart, err = loadOrCreateIdentity(i.engine); err != nil {
-		return err
-	}
-	if err := i.copyDetector.examineStore(i.identity.NodeId, recoveredEnd); err != nil {
-		return err
-	}
-	i.tasks.Go(func() { i.copyDetector.runMarkers(i.lifetime) })
-	i.payloads, err = openPayloads(config, i.engine, storeDirectory, time.Time{}, i.recordRefusedWrite)
-	if err != nil {
-		return err
-	}
+	i.self = &wire.NodeRecord{NodeId: i.identity.GetRecord().NodeId, FailureDomain: config.FailureDomain}
+	i.greeter = &identity.Greeter{Store: i.identity, Self: i.self, FindMember: i.findGreetedMember, OnProof: i.reportProof}
 	if err := i.openEndpoints(); err != nil {
 		return err
 	}
-	i.self = &wire.NodeRecord{
-		NodeId:        i.identity.NodeId,
-		Address:       cmp.Or(config.AdvertiseAddress, i.server.Address()),
-		FailureDomain: config.FailureDomain,
-	}
+	i.self.Address = cmp.Or(config.AdvertiseAddress, i.server.Address())
 	if i.self.Device, err = findSharedDevice(config); err != nil {
 		return err
 	}
 	if err := i.checkFormerAddress(); err != nil {
 		return err
 	}
-	membership, err := i.recoverMembership()
-	if err != nil {
+	if err := i.startServices(); err != nil {
 		return err
-	}
-	if err := i.deriveEpochs(membership); err != nil {
-		return err
-	}
-	if err := i.markUnconfirmed(); err != nil {
-		return err
-	}
-
-	if membership != nil {
-		if err := i.installMembership(membership); err != nil {
-			return err
-		}
-		i.tasks.Go(i.checkJoinAddresses)
-	} else {
-		config.Logger.Info("waiting for a cluster", "node", ID(i.self.NodeId), "address", i.self.Address, "join_addresses", config.JoinAddresses)
-		i.tasks.Go(i.joinCluster)
 	}
 	i.registerHandlers()
 	i.startAccess()
 	i.server.Start()
+	return nil
+}
+
+// openStore sets engine and identity, and unless the store is fenced, payloads.
+func (i *instance) openStore() (err error) {
+	config, storeDirectory := i.config, getStoreDirectory(i.config)
+	if err := linkEngineDirectory(config); err != nil {
+		return err
+	}
+	engineConfig := buildEngineConfig(config)
+	engineConfig.OnSync, engineConfig.OnCorruption = i.copyDetector.observeSync, i.fail
+	if i.engine, err = engine.Open(engineConfig); err != nil {
+		return err
+	}
+	recoveredEnd := i.engine.GetLogEnd()
+	if i.identity, i.isFirstStart, err = identity.OpenStore(i.engine, config.FS, storeDirectory); err != nil || i.isFenced() {
+		return err
+	}
+	if err := i.identity.ReserveFence(); err != nil {
+		config.Logger.Error("the space for a fence cannot be reserved", "error", err)
+	}
+	if err := i.copyDetector.examineStore(i.identity, recoveredEnd); err != nil {
+		return err
+	}
+	if err := i.recordFormerAddress(); err != nil || i.isFenced() {
+		return err
+	}
+	if config.TrustsCopiedDirectory && i.identity.GetState() == identity.Unverified {
+		if err := i.activateStore(); err != nil {
+			return err
+		}
+	}
+	i.tasks.Go(func() { i.copyDetector.runMarkers(i.lifetime) })
+	i.payloads, err = openPayloads(config, i.engine, storeDirectory, i.recordRefusedWrite)
+	return err
+}
+
+func (i *instance) isFenced() bool { return i.identity.GetState() == identity.Fenced }
+
+// recordFormerAddress completes the identity of disk format 1 or 2, before this start rewrites the membership file.
+func (i *instance) recordFormerAddress() error {
+	if record := i.identity.GetRecord(); record.Manifest == nil || record.Address != "" {
+		return nil
+	}
+	saved, _ := readMembershipFile(i.config, getStoreDirectory(i.config)) // loadMembership reports its loss.
+	return i.identity.UpdateRecord(func(record *wire.NodeIdentity) { record.Address = saved.GetNode().GetAddress() })
+}
+
+// startServices starts a fenced node, a member or a joining node.
+func (i *instance) startServices() error {
+	switch membership := i.loadMembership(); {
+	case i.isFenced():
+		return i.startFenced(membership)
+	case membership != nil:
+		if err := i.installMembership(membership); err != nil {
+			return err
+		}
+		i.tasks.Go(i.checkJoinAddresses)
+	default:
+		retired, err := loadStaleMembership(i.config)
+		if err != nil {
+			i.config.Logger.Warn("the peers of the retired store are unknown", "error", err)
+		}
+		i.config.Logger.Info("waiting for a cluster", "node", ID(i.self.NodeId), "address", i.self.Address, "join_addresses", i.config.JoinAddresses)
+		i.tasks.Go(func() { i.joinCluster(retired) })
+	}
 	return nil
 }
 
@@ -185,33 +210,19 @@ func getDevice(config Config, path string) (uint64, error) {
 	return 0, nil
 }
 
-// recoverMembership returns the membership on the disk, or nil if the node has never been a member.
-func (i *instance) recoverMembership() (*wire.ClusterMembership, error) {
-	saved, err := readMembershipFile(i.config, getStoreDirectory(i.config))
-	if i.identity.Manifest == nil {
-		if err == nil {
-			return saved.Membership, nil // The engine lost its content, or the first start was interrupted.
-		}
-		return loadStaleMembership(i.config)
-	}
-	if err != nil {
-		i.config.Logger.Warn("using the initial addresses of the peers", "error", err)
-	}
-	return &wire.ClusterMembership{Manifest: i.identity.Manifest, Peers: saved.GetMembership().GetPeers(), History: saved.GetMembership().GetHistory()}, nil
-}
-
 // close stops whatever open has started. Each part stops before those that it uses.
 func (i *instance) close() error {
 	i.installMutex.Lock()
 	i.fail(nil)
 	i.installMutex.Unlock()
 
+	// The fence comes first, because a full disk can block the rest.
+	errs := []error{i.saveFence()}
 	// The server waits for its handlers, whose contexts it cancels.
 	if i.server != nil {
 		i.server.Close()
 	}
 	i.tasks.Wait()
-	var errs []error
 	if member := i.member.Load(); member != nil {
 		member.close()
 	}

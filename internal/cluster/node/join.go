@@ -9,15 +9,16 @@ import (
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/cluster/access"
 	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const joinInterval = 500 * time.Millisecond
 
-// joinCluster asks for a membership until the node has one. Besides the join addresses it
-// asks nodes from the registry, which the peers restore on a node that has lost its disk.
-func (i *instance) joinCluster() {
-	for isFirstRound := true; i.member.Load() == nil && (len(i.config.JoinAddresses) > 0 || i.access != nil); isFirstRound = false {
-		addresses := i.config.JoinAddresses
+// joinCluster asks for a membership until the node has one. Besides the join addresses it asks the nodes of
+// retired, which may be nil, and nodes from the registry, which the peers restore on a node that has lost its disk.
+func (i *instance) joinCluster(retired *wire.ClusterMembership) {
+	for isFirstRound := true; i.member.Load() == nil && (len(i.config.JoinAddresses) > 0 || retired != nil || i.access != nil); isFirstRound = false {
+		addresses := slices.Concat(i.config.JoinAddresses, sampleAddresses(nil, retired))
 		if i.access != nil {
 			addresses = slices.Concat(addresses, i.access.SamplePeers(1))
 		}
@@ -45,20 +46,17 @@ func (i *instance) joinCluster() {
 
 // checkJoinAddresses stops a member whose join addresses lead only to another
 // cluster: it was started with the wrong data directory or the wrong addresses.
+// A restored copy of its own cluster does not count, because that may be a mistake or incomplete.
 func (i *instance) checkJoinAddresses() {
-	ownClusterID := i.member.Load().manifest.ClusterId
 	var failure error
 	for _, address := range i.config.JoinAddresses {
 		description, err := describeNode(i.lifetime, i.client, address)
-		if err != nil || description.Membership == nil || description.Node.GetNodeId() == i.self.NodeId {
-			continue
-		}
-		clusterID := description.Membership.Manifest.GetClusterId()
-		if clusterID == ownClusterID {
+		if description.Membership != nil && description.Node.GetNodeId() != i.self.NodeId {
 			return
 		}
-		failure = fmt.Errorf("%w: data directory %s is from cluster %v, and join address %s is in cluster %v",
-			ErrForeignCluster, i.config.DataDirectory, ID(ownClusterID), address, ID(clusterID))
+		if errors.Is(err, ErrForeignCluster) {
+			failure = fmt.Errorf("data directory %s does not match a join address: %w", i.config.DataDirectory, err)
+		}
 	}
 	if failure != nil {
 		i.fail(failure)

@@ -9,6 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/nereidfs/nereid/internal/cluster/identity"
+	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
 	"github.com/nereidfs/nereid/internal/storage/wal"
 )
@@ -40,7 +43,7 @@ func TestBothMarkersNameEverySyncBeforeItIsAcknowledged(t *testing.T) {
 // testMarkerLag needs virtual time, in which no rename exceeds externalRenameTimeout.
 func testMarkerLag(t *testing.T) {
 	detector := newCopyDetector(Config{DataDirectory: t.TempDir(), MarkerDirectory: t.TempDir()}.applyDefaults())
-	require.NoError(t, detector.examineStore(1, 0))
+	require.NoError(t, detector.examineStore(openMemberStore(t), 0))
 	for end := wal.Position(1); end <= 20; end++ {
 		detector.observeSync(end)
 		for _, m := range []*marker{detector.internal, detector.external.Load()} {
@@ -56,13 +59,28 @@ func TestRollbackOfTheLastSyncBeforeAPowerLossIsDetected(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		config := Config{FS: disk, DataDirectory: "/data", MarkerDirectory: "/markers"}.applyDefaults()
 		detector := newCopyDetector(config)
-		require.NoError(t, detector.examineStore(1, 0))
+		require.NoError(t, detector.examineStore(openMemberStore(t), 0))
 		detector.observeSync(1)
 		detector.observeSync(2)
 
 		config.FS = disk.CrashClone(vfs.CrashCloneCfg{})
 		restarted := newCopyDetector(config)
-		require.NoError(t, restarted.examineStore(1, 1))
-		require.Equal(t, "its write-ahead log ends before a marker", restarted.evidence)
+		store := openMemberStore(t)
+		require.NoError(t, restarted.examineStore(store, 1))
+		require.Contains(t, store.GetFence().GetEvidence(), "its write-ahead log ends before a marker")
 	})
+}
+
+// openMemberStore returns the active store of node 1.
+func openMemberStore(t *testing.T) *identity.Store {
+	config := Config{FS: vfs.NewCrashableMem(), DataDirectory: "/data", CacheBytes: engine.MinCacheBytes}.applyDefaults()
+	db, err := engine.Open(buildEngineConfig(config))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	store, _, err := identity.OpenStore(db, config.FS, getStoreDirectory(config))
+	require.NoError(t, err)
+	require.NoError(t, store.UpdateRecord(func(record *wire.NodeIdentity) {
+		record.NodeId, record.Manifest = 1, &wire.ClusterManifest{ClusterId: 1}
+	}))
+	return store
 }

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/identity"
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/cluster/placement"
 	"github.com/nereidfs/nereid/internal/fs/delegation"
@@ -20,32 +20,20 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-const exclusionCheckInterval = 10 * time.Second
-
 // ErrForeignCluster reports a node that belongs to another cluster than the expected one.
-var ErrForeignCluster = errors.New("node belongs to another cluster")
+var ErrForeignCluster = identity.ErrUnrelatedCluster
 
 // member holds the services of a node that belongs to a cluster.
 type member struct {
-	// staleNodeIDs is the latest result of listStaleNodeIDs, so that a report does not wait for the disk.
-	staleNodeIDs atomic.Pointer[[]uint64]
-	// hasDivergedStore is the latest result of mayHaveDiverged for any of them.
+	// hasDivergedStore is the latest result of mayHaveDiverged for any retired store.
 	hasDivergedStore atomic.Bool
 
 	nodeID    uint64
 	manifest  *wire.ClusterManifest
 	directory *gossip.Directory
-	history   *gossip.History
 	router    *kvclient.Client
 	revoker   *delegation.Revoker
 	store     *kvserver.Store
-	// laterHistories receives the arguments of gossip.Config.OnLaterHistory.
-	laterHistories chan *wire.HistoryReport
-	// isAwaitingProbes is set on an unconfirmed node during confirmationDelay. isRetainedLater ends that early:
-	// the later history has found it, and has retained so many of its peers that no copy yields to it.
-	isAwaitingProbes, isRetainedLater atomic.Bool
-	// laterAddress is that of the report which has shown the store to be stale, or nil.
-	laterAddress atomic.Pointer[string]
 
 	// refusalTime is when a write last failed for lack of space, or nil.
 	refusalTime        atomic.Pointer[time.Time]
@@ -55,15 +43,7 @@ type member struct {
 }
 
 func (m *member) buildMembership(peers []*wire.NodeRecord) *wire.ClusterMembership {
-	return &wire.ClusterMembership{Manifest: m.manifest, Peers: peers, History: m.history.BuildReport().History}
-}
-
-func (m *member) checkRestore(receiverEpoch uint64) error {
-	// The maintenance of that node would delete the chunks that are garbage only in its own history.
-	if receiverEpoch != 0 && m.history.LacksEpoch(receiverEpoch) {
-		return fmt.Errorf("the sender has seen epoch %d of this node, which a restore has discarded", receiverEpoch)
-	}
-	return m.directory.CheckRestore()
+	return &wire.ClusterMembership{Manifest: m.manifest, Peers: peers}
 }
 
 func (m *member) close() {
@@ -88,9 +68,16 @@ func (i *instance) installMembership(membership *wire.ClusterMembership) error {
 		}
 		return nil
 	}
+	if i.isFenced() {
+		return i.buildFenceError()
+	}
 
+	isInstalled := make(chan struct{})
+	i.installation.Store(&isInstalled)
+	defer close(isInstalled)
 	err := i.saveMembership(membership)
 	if err == nil {
+		i.closeUncheckedConnections(membership.Manifest)
 		err = i.startMember(membership)
 	}
 	if err != nil {
@@ -116,11 +103,13 @@ func validateManifest(manifest *wire.ClusterManifest) error {
 // saveMembership stores the manifest before it creates any replica, so that an
 // interrupted call can be completed only with the same manifest.
 func (i *instance) saveMembership(membership *wire.ClusterMembership) error {
-	if err := i.writeMembershipFile(membership); err != nil || i.identity.IsBootstrapped {
+	if err := i.writeMembershipFile(membership); err != nil || i.identity.GetRecord().IsBootstrapped {
 		return err
 	}
-	i.identity.Manifest = membership.Manifest
-	if err := saveIdentity(i.engine, i.identity); err != nil {
+	if err := replication.InheritCounters(i.engine, membership.Counters); err != nil {
+		return fmt.Errorf("store the write counters of the peers: %w", err)
+	}
+	if err := i.identity.UpdateRecord(func(record *wire.NodeIdentity) { record.Manifest, record.Address = membership.Manifest, i.self.Address }); err != nil {
 		return err
 	}
 	descriptors := slices.DeleteFunc(slices.Clone(membership.Manifest.Ranges), func(descriptor *wire.RangeDescriptor) bool {
@@ -129,8 +118,7 @@ func (i *instance) saveMembership(membership *wire.ClusterMembership) error {
 	if err := replication.Bootstrap(i.engine, i.self.NodeId, descriptors); err != nil {
 		return fmt.Errorf("create the initial replicas: %w", err)
 	}
-	i.identity.IsBootstrapped = true
-	return saveIdentity(i.engine, i.identity)
+	return i.identity.UpdateRecord(func(record *wire.NodeIdentity) { record.IsBootstrapped = true })
 }
 
 func (i *instance) startMember(membership *wire.ClusterMembership) error {
@@ -139,26 +127,18 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 	if err != nil {
 		return err
 	}
-	m := &member{nodeID: i.self.NodeId, manifest: membership.Manifest, laterHistories: make(chan *wire.HistoryReport, laterHistoryQueueLength)}
-	m.staleNodeIDs.Store(&formerNodeIDs)
-	if m.history, err = i.openHistory(membership.History); err != nil {
-		return err
-	}
+	m := &member{nodeID: i.self.NodeId, manifest: membership.Manifest}
 	m.directory = gossip.New(gossip.Config{
-		ClusterID:      m.manifest.ClusterId,
-		Self:           i.self,
-		Peers:          slices.Concat(membership.Peers, m.manifest.Nodes),
-		FormerNodeIDs:  formerNodeIDs,
-		IsFirstStart:   i.isFirstStart,
-		IsProvisional:  i.identity.IsUnconfirmed,
-		History:        m.history,
-		OnLaterHistory: m.queueLaterHistory,
-		OnExcluded:     i.failOnExclusion,
-		SeedAddresses:  config.JoinAddresses,
-		LossTimeout:    config.RepairDelay,
-		GetUsage:       i.payloads.GetUsage,
-		Code:           getCoding(m.manifest).Code,
-		ReplicaSizes:   m.visitReplicaSizes,
+		ClusterID:     m.manifest.ClusterId,
+		Self:          i.self,
+		Peers:         slices.Concat(membership.Peers, m.manifest.Nodes),
+		FormerNodeIDs: formerNodeIDs,
+		IsFirstStart:  i.isFirstStart,
+		SeedAddresses: config.JoinAddresses,
+		LossTimeout:   config.RepairDelay,
+		GetUsage:      i.payloads.GetUsage,
+		Code:          getCoding(m.manifest).Code,
+		ReplicaSizes:  m.visitReplicaSizes,
 		SavePeers: func(peers []*wire.NodeRecord) error {
 			return i.writeMembershipFile(m.buildMembership(peers))
 		},
@@ -166,9 +146,10 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		Server: i.server,
 		Logger: config.Logger,
 	})
-	m.router = kvclient.New(kvclient.Config{RPC: i.client, SeedAddresses: []string{i.self.Address}, GetEpoch: m.history.GetEpoch, Logger: config.Logger})
+	m.router = kvclient.New(kvclient.Config{RPC: i.client, SeedAddresses: []string{i.self.Address}, Logger: config.Logger})
 	m.revoker = delegation.NewRevoker(m.router)
-	isCopy, replacedIDs := i.copyDetector.isCopy(), i.identity.ReplacedNodeIds
+	replacedIDs := i.identity.GetRecord().ReplacedNodeIds
+	isUnverified := func() bool { return i.identity.GetState() == identity.Unverified }
 	m.store, err = kvserver.Open(kvserver.Config{
 		Replication: replication.Config{
 			NodeID:            i.self.NodeId,
@@ -177,12 +158,11 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 			Server:            i.server,
 			Clock:             config.Clock,
 			Logger:            config.Logger,
-			RequiresAllPeers:  isCopy && !config.TrustsCopiedDirectory,
-			History:           m.history,
+			RequiresAllPeers:  isUnverified(),
 			HasLeftBeforeCopy: func(nodeID uint64) bool { return slices.Contains(replacedIDs, nodeID) && m.hasRunningSuccessor(nodeID) },
 			FindRoute:         m.directory.FindRoute,
 			ResolveAddress:    m.directory.ResolveAddress,
-			IsDrained:         func() bool { return m.directory.GetOwnMode() != wire.NodeMode_SERVING },
+			IsDrained:         func() bool { return m.directory.GetOwnMode() != wire.NodeMode_SERVING || isUnverified() },
 			OnRouteChange:     m.directory.InsertRoute,
 			OnFailure:         i.fail,
 		},
@@ -196,15 +176,11 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		FindReportedUsage: m.directory.FindReportedUsage,
 		HasLiveMajority:   m.directory.HasLiveMajority,
 		GetClusterSpace:   m.directory.GetSpace,
-		CheckRestore:      m.checkRestore,
+		CheckRestore:      func(uint64) error { return i.identity.CheckActive() },
 	})
 	if err != nil {
 		m.revoker.Close()
 		m.router.Close()
-		return err
-	}
-	if err := i.releaseSoleVoter(m); err != nil {
-		m.close()
 		return err
 	}
 	for _, replica := range m.store.GetHost().ListReplicas() {
@@ -223,26 +199,19 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		SalvageKeys: func(ctx context.Context, descriptor *wire.RangeDescriptor) error {
 			return m.store.GetPayloadServer().SalvageKeys(ctx, m.router, descriptor)
 		},
-		ListRetiredNodeIDs: m.listRetiredNodeIDs,
-		ListRetiredRanges:  func() []*wire.RangeDescriptor { return i.listRetiredRanges(m) },
 	})
 	i.member.Store(m)
 	i.startBackgroundTasks(m)
-	if isCopy {
-		i.tasks.Go(func() { i.acceptCopy(m.store.GetHost()) })
-	}
 	config.Logger.Info("serving", "cluster", ID(m.manifest.ClusterId), "node", ID(i.self.NodeId), "address", i.self.Address)
 	return nil
 }
 
 func (i *instance) startBackgroundTasks(m *member) {
-	isUnconfirmed, nodeCount := i.identity.IsUnconfirmed, m.history.CountNodes()
-	m.isAwaitingProbes.Store(isUnconfirmed)
 	i.tasks.Go(func() { m.directory.Run(i.lifetime) })
-	i.tasks.Go(func() { i.runEpochs(m, isUnconfirmed, nodeCount) })
-	if isUnconfirmed {
-		i.tasks.Go(func() { i.failOnLaterHistory(m) })
-	}
+	i.tasks.Go(func() {
+		m.directory.RunPressureReports(i.lifetime, m.store.GetPayloadServer().GetReceiver().GetPressure)
+	})
+	i.tasks.Go(func() { i.runVerification(m) })
 	i.tasks.Go(func() { i.failOnDeclaredLoss(m.directory) })
 	i.tasks.Go(func() { i.deleteStaleStores(m) })
 	i.tasks.Go(func() { m.removeExcludedReplicas(i.lifetime) })
@@ -258,31 +227,6 @@ func (i *instance) startBackgroundTasks(m *member) {
 		i.tasks.Go(func() { maintenance.Run(i.lifetime, config) })
 		i.tasks.Go(func() { i.payloads.RunScrub(i.lifetime, i.config.ScrubInterval) })
 	}
-}
-
-// removeExcludedReplicas frees the replicas whose removal this node missed,
-// and that have no remaining peer to tell them.
-func (m *member) removeExcludedReplicas(ctx context.Context) {
-	host := m.store.GetHost()
-	for clock.Sleep(ctx, exclusionCheckInterval) {
-		for _, replica := range host.ListReplicas() {
-			local := replica.GetDescriptor()
-			if route := m.directory.FindRoute(local.FirstGroup); route != nil && route.Range.Generation > local.Generation && m.confirmDisk(route.Range) {
-				host.ObserveDescriptor(route.Range)
-			}
-		}
-	}
-}
-
-// confirmDisk reports whether a majority of descriptor, and each of its live members, has compared its write counter of this node with the disk.
-// It asks those that have not. On a rolled-back disk, a replica that descriptor excludes can hold writes that those members lack.
-func (m *member) confirmDisk(descriptor *wire.RangeDescriptor) bool {
-	hasConfirmed, isAwaitingMember := map[uint64]bool{}, false
-	for _, replica := range descriptor.Replicas {
-		hasConfirmed[replica.NodeId] = m.store.GetHost().RequestDiskConfirmation(replica.NodeId)
-		isAwaitingMember = isAwaitingMember || !hasConfirmed[replica.NodeId] && m.isNodeLive(replica.NodeId)
-	}
-	return !isAwaitingMember && descriptor.HasMajority(func(replica *wire.ReplicaDescriptor) bool { return hasConfirmed[replica.NodeId] })
 }
 
 func (m *member) isNodeLive(nodeID uint64) bool {

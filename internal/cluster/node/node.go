@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/kv/kvserver"
+	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
 
@@ -55,7 +57,8 @@ func (n *Node) superviseInstances(ctx context.Context, repairer *storeRepairer) 
 			return current.close()
 		case <-current.lifetime.Done():
 		}
-		failure := current.closeAfterFailure(ctx)
+		current.retryFence(ctx)
+		failure := errors.Join(context.Cause(current.lifetime), current.close())
 		if !isStoreFailure(failure) {
 			return failure
 		}
@@ -87,6 +90,14 @@ func (n *Node) Done() <-chan struct{} { return n.done }
 // GetFailure returns nil unless the node has stopped, or is repairing its store.
 func (n *Node) GetFailure() error { return context.Cause(n.current.Load().lifetime) }
 
+// GetStoreState returns the durable state of the store. isOpen is false while the store has not opened.
+func (n *Node) GetStoreState() (state wire.StoreState, isOpen bool) {
+	if store := n.current.Load().identity; store != nil {
+		return store.GetState(), true
+	}
+	return 0, false
+}
+
 // GetAddress returns the advertised address.
 func (n *Node) GetAddress() string { return n.current.Load().self.Address }
 
@@ -96,7 +107,7 @@ func (n *Node) GetID() uint64 { return n.current.Load().self.NodeId }
 // GetEngine returns the engine, for inspection. It is closed when the node stops or its store fails, and nil if the store has never opened.
 func (n *Node) GetEngine() *engine.Engine { return n.current.Load().engine }
 
-// GetStore returns nil while the node waits for a cluster.
+// GetStore returns nil while the node waits for a cluster, or is fenced.
 func (n *Node) GetStore() *kvserver.Store {
 	if member := n.current.Load().member.Load(); member != nil {
 		return member.store
@@ -104,7 +115,7 @@ func (n *Node) GetStore() *kvserver.Store {
 	return nil
 }
 
-// GetDirectory returns nil while the node waits for a cluster.
+// GetDirectory returns nil while the node waits for a cluster, or is fenced.
 func (n *Node) GetDirectory() *gossip.Directory {
 	if member := n.current.Load().member.Load(); member != nil {
 		return member.directory

@@ -35,6 +35,7 @@ func TestStaleStoreThatBlocksTheRefillIsDeletedOnceThePeersAreComplete(t *testin
 		cluster, client, oldNodeID := loseWriteOnNodeZero(t, testcluster.Config{ConfigureNode: func(_ int, config *node.Config) {
 			config.FS = crowdedFS{config.FS, config.DataDirectory}
 		}})
+		cluster.RunReset(0) // The majority rule would keep the store in place.
 		cluster.RestartNode(0)
 		cluster.WaitUntil("node 0 has a new ID", func() bool { return cluster.GetNode(0).GetID() != oldNodeID })
 		time.Sleep(2 * node.DefaultRepairDelay)

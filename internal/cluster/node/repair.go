@@ -12,7 +12,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
-	"github.com/nereidfs/nereid/internal/kv/replication"
+	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
@@ -28,9 +28,9 @@ const (
 	maxSeedCount = 8
 )
 
-// isStoreFailure reports whether failure is cured by a repair, or else by a new store and a new node ID.
+// isStoreFailure reports whether failure leads to a repair, a fence, or a new store and a new node ID.
 func isStoreFailure(failure error) bool {
-	return errors.Is(failure, replication.ErrStaleDisk) || errors.Is(failure, engine.ErrCorrupt)
+	return isProof(failure) || errors.Is(failure, errReplaceable) || errors.Is(failure, engine.ErrCorrupt)
 }
 
 // storeRepairer starts the next instance after a store failure. The node is
@@ -51,7 +51,7 @@ func (r *storeRepairer) restartInstance(ctx context.Context, failure error) (*in
 	for deadline := time.Now().Add(repairTimeout); clock.Sleep(ctx, r.delay); {
 		// The attempt comes last, so that a disk which has recovered meanwhile is kept.
 		var isReplaceable bool
-		if time.Now().After(deadline) {
+		if time.Now().After(deadline) && errors.Is(failure, engine.ErrCorrupt) {
 			err := confirmMajorities(ctx, r.config)
 			if isReplaceable = err == nil; !isReplaceable {
 				r.config.Logger.Error("keeping the corrupt store, because a range may have no majority without it", "error", err.Error())
@@ -72,22 +72,22 @@ func (r *storeRepairer) restartInstance(ctx context.Context, failure error) (*in
 
 // attemptRestart returns an error that includes failure, unless that has been repaired.
 func (r *storeRepairer) attemptRestart(failure error) (*instance, error) {
-	if !errors.Is(failure, replication.ErrStaleDisk) {
-		r.config.Logger.Warn("repairing the store", "cause", failure.Error())
-		cause := failure
-		if r.delay > 4*minRepairDelay {
-			cause = nil // Reading every table is slow, but spares a restart for each damaged one.
-		}
-		r.delay = min(max(2*r.delay, minRepairDelay), maxRepairDelay)
-		if err := engine.Repair(buildEngineConfig(r.config), cause); err != nil {
-			return nil, repairError{err, failure}
-		}
-		var next *instance
-		if next, failure = startInstance(r.config); !errors.Is(failure, replication.ErrStaleDisk) {
-			return next, failure
-		}
+	switch {
+	case errors.Is(failure, errReplaceable):
+		return replaceStore(r.config, failure)
+	case !errors.Is(failure, engine.ErrCorrupt):
+		return startInstance(r.config) // The instance finds the fence.
 	}
-	return replaceStore(r.config, failure)
+	r.config.Logger.Warn("repairing the store", "cause", failure.Error())
+	cause := failure
+	if r.delay > 4*minRepairDelay {
+		cause = nil // Reading every table is slow, but spares a restart for each damaged one.
+	}
+	r.delay = min(max(2*r.delay, minRepairDelay), maxRepairDelay)
+	if err := engine.Repair(buildEngineConfig(r.config), cause); err != nil {
+		return nil, repairError{err, failure}
+	}
+	return startInstance(r.config)
 }
 
 // repairError has the text of the last failed repair, and wraps the failure that is still to be repaired.
@@ -116,37 +116,64 @@ func confirmMajorities(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	addresses := slices.Clone(config.JoinAddresses)
-	for _, peer := range slices.Concat(saved.Membership.GetPeers(), saved.Membership.GetManifest().GetNodes()) {
-		addresses = append(addresses, peer.Address)
-	}
-	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
 	caller := &instance{config: config, fail: func(error) {}}
-	if err := caller.openClient(); err != nil {
+	if err := caller.openClient(nil); err != nil {
 		return err
 	}
 	defer caller.client.Close()
-	view, err := fetchBestView(ctx, caller.client, addresses[:min(len(addresses), maxSeedCount)], &wire.ClusterStatusRequest{})
+	view, err := fetchPeerView(ctx, config, caller.client, saved.Membership)
 	if err != nil {
 		return err
 	}
-	if view.ClusterId != saved.Membership.GetManifest().GetClusterId() {
-		return fmt.Errorf("%w: %v", ErrForeignCluster, ID(view.ClusterId))
+	return readRangesOfNode(ctx, caller.client, view, saved.Node.GetNodeId())
+}
+
+// fetchPeerView returns the directory of a random running node in the cluster of membership.
+func fetchPeerView(ctx context.Context, config Config, client *rpc.Client, membership *wire.ClusterMembership) (*wire.ClusterStatusResponse, error) {
+	view, err := fetchBestView(ctx, client, sampleAddresses(config.JoinAddresses, membership), &wire.ClusterStatusRequest{})
+	if err == nil && view.ClusterId != membership.GetManifest().GetClusterId() {
+		return nil, fmt.Errorf("%w: %v", ErrForeignCluster, ID(view.ClusterId))
 	}
+	return view, err
+}
+
+// sampleAddresses returns up to maxSeedCount random ones of addresses and those in membership, which may be nil.
+func sampleAddresses(addresses []string, membership *wire.ClusterMembership) []string {
+	addresses = slices.Clone(addresses)
+	for _, peer := range listKnownNodes(membership) {
+		addresses = append(addresses, peer.Address)
+	}
+	slices.Sort(addresses)
+	addresses = slices.Compact(addresses)
+	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
+	return addresses[:min(len(addresses), maxSeedCount)]
+}
+
+// readRangesOfNode reads from each range of view that has a replica on the node nodeID.
+func readRangesOfNode(ctx context.Context, client *rpc.Client, view *wire.ClusterStatusResponse, nodeID uint64) error {
 	if count := countGaps(view.Routes); count > 0 {
 		return fmt.Errorf("the peers know no range for %d intervals of groups", count)
 	}
-	var reads []*wire.Read
+	var ranges []*wire.RangeDescriptor
 	for _, route := range view.Routes {
-		if route.Range.FindReplica(saved.Node.GetNodeId()) != nil {
-			reads = append(reads, kvclient.ReadKey(route.Range.FirstGroup, schema.StatKey()))
-		}
+		ranges = append(ranges, route.Range)
 	}
 	_, liveAddresses := listLiveNodes(view)
-	router := kvclient.New(kvclient.Config{RPC: caller.client, SeedAddresses: liveAddresses})
+	return readRanges(ctx, client, liveAddresses, ranges, nodeID)
+}
+
+// readRanges reads from those of ranges that have a replica on the node nodeID, by the routes of seedAddresses.
+func readRanges(ctx context.Context, client *rpc.Client, seedAddresses []string, ranges []*wire.RangeDescriptor, nodeID uint64) error {
+	var reads []*wire.Read
+	for _, descriptor := range ranges {
+		if descriptor.FindReplica(nodeID) != nil {
+			reads = append(reads, kvclient.ReadKey(descriptor.FirstGroup, schema.StatKey()))
+		}
+	}
+	router := kvclient.New(kvclient.Config{RPC: client, SeedAddresses: seedAddresses})
 	defer router.Close()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, err = router.Read(ctx, reads...)
+	_, err := router.Read(ctx, reads...)
 	return err
 }

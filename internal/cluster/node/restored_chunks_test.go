@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
@@ -39,9 +40,9 @@ func TestMaintenanceOfLaterNodesDeletesNoChunkOfTheRestoredCluster(t *testing.T)
 				})
 				restoreNodes := backUpNodes(cluster)
 				visitIndexes(func(index int) { cluster.MoveReplica(inode, index, cluster.AddNode()) }, 0, 1, 2)
-				visitIndexes(func(index int) { cluster.StopNode(index); restartUnmanagedNode(t, cluster, index) }, 3, 4, 5)
 				useFile(t, cluster, syscall.O_TRUNC, func(*fs.File) {})
 				restoreNodes()
+				cluster.RunRestore(node.RestoreOptions{}, 0, 1, 2)
 				time.Sleep(20 * time.Second)
 
 				cluster.Network.SetMessageFaults(memnet.MessageFaults{DropRequestProbability: gossipLossProbability, Matches: func(source, _ string, method rpc.Method) bool {

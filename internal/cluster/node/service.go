@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/cluster/identity"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -25,7 +26,16 @@ var (
 
 var errNotMember = errors.New("node does not belong to a cluster yet: a new cluster forms when enough nodes have joined and run; the log of its first node tells what is missing")
 
+// describeAbsence returns the error of a request that needs a member, on a node that runs none.
+func (i *instance) describeAbsence() error {
+	if i.isFenced() {
+		return i.buildFenceError()
+	}
+	return errNotMember
+}
+
 func (i *instance) registerHandlers() {
+	identity.RegisterHandler(i.server, i.identity, i.self)
 	rpc.Handle(i.server, methodDescribeNode, i.handleDescribeNode)
 	rpc.Handle(i.server, methodInstallCluster, i.handleInstallCluster)
 	rpc.Handle(i.server, methodGetClusterStatus, i.handleGetClusterStatus)
@@ -38,7 +48,8 @@ func (i *instance) handleDescribeNode(context.Context, *wire.DescribeNodeRequest
 	response := &wire.DescribeNodeResponse{Node: i.self}
 	if m := i.member.Load(); m != nil {
 		response.Membership = m.buildMembership(m.directory.ListPeers())
-		response.DefersJoins = m.isAwaitingProbes.Load()
+		response.Membership.Counters = m.store.GetHost().GetCounters().ListCounters()
+		response.DefersJoins = i.identity.GetState() != identity.Active
 	}
 	return response, nil, nil
 }
@@ -50,7 +61,7 @@ func (i *instance) handleInstallCluster(_ context.Context, request *wire.Install
 func (i *instance) handleGetClusterStatus(_ context.Context, request *wire.ClusterStatusRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	m := i.member.Load()
 	if m == nil {
-		return nil, nil, errNotMember
+		return nil, nil, i.describeAbsence()
 	}
 	response := &wire.ClusterStatusResponse{ClusterId: m.manifest.ClusterId, Space: m.directory.GetSpace()}
 	routes, isLive := m.directory.ListRoutes(), m.getLiveness()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"slices"
 	"strconv"
@@ -21,7 +22,9 @@ import (
 
 const (
 	staleDirectoryPrefix = "stale-"
-	staleCheckInterval   = 5 * time.Second
+	// retiredRangesFileName is in a store that disk format 3 has retired on the word of a single peer.
+	retiredRangesFileName = "retired-ranges"
+	staleCheckInterval    = 5 * time.Second
 	// minRefillPercent is the share of the disk in which a store as large as the rest fits, with a margin for growth.
 	minRefillPercent = 55
 )
@@ -35,7 +38,7 @@ func (i *instance) failOnDeclaredLoss(cache *gossip.Directory) {
 	select {
 	case <-i.lifetime.Done():
 	case <-cache.WatchOwnLoss():
-		i.fail(fmt.Errorf("%w: 'nereid node recover' has declared this node lost", replication.ErrStaleDisk))
+		i.reportProof(fmt.Errorf("%w: 'nereid node recover' has declared this node lost", replication.ErrStaleDisk))
 	}
 }
 
@@ -49,13 +52,26 @@ func replaceStore(config Config, cause error) (*instance, error) {
 	}
 	nodeID := saved.Node.GetNodeId()
 	config.Logger.Warn("the store is stale or corrupt: joining the cluster as a new node", "node", ID(nodeID), "cause", cause)
-	if err := config.FS.Rename(getStoreDirectory(config), getStaleDirectory(config, nodeID)); err != nil {
-		return nil, fmt.Errorf("retire the stale store: %w", err)
-	}
-	if err := engine.SyncDirectory(config.FS, config.DataDirectory); err != nil {
+	if err := retireStore(config, nodeID); err != nil {
 		return nil, err
 	}
 	return startInstance(config)
+}
+
+// retireStore durably renames the closed store, whose node is nodeID.
+func retireStore(config Config, nodeID uint64) error {
+	staleDirectory := getStaleDirectory(config, nodeID)
+	if _, err := config.FS.Stat(staleDirectory); err == nil {
+		return fmt.Errorf("retire the store: %s holds another store of the same node: move it out of the data directory, or delete it", staleDirectory)
+	}
+	// A store that was reinstated still has the file of its earlier retirement.
+	if err := config.FS.RemoveAll(config.FS.PathJoin(getStoreDirectory(config), retiredRangesFileName)); err != nil {
+		return fmt.Errorf("retire the store: %w", err)
+	}
+	if err := config.FS.Rename(getStoreDirectory(config), staleDirectory); err != nil {
+		return fmt.Errorf("retire the store: %w", err)
+	}
+	return engine.SyncDirectory(config.FS, config.DataDirectory)
 }
 
 // listStaleNodeIDs returns the IDs of the retired stores in the data directory.
@@ -74,9 +90,10 @@ func listStaleNodeIDs(config Config) ([]uint64, error) {
 	return nodeIDs, nil
 }
 
-// listRetiredNodeIDs returns wire.Inventory.RetiredNodeIds.
-func (m *member) listRetiredNodeIDs() []uint64 {
-	return slices.DeleteFunc(slices.Clone(*m.staleNodeIDs.Load()), m.isDeclaredLost)
+// mayHaveDiverged reports whether the store of nodeID was retired without the majority rule, so that it can hold writes which the cluster lacks.
+func mayHaveDiverged(config Config, nodeID uint64) bool {
+	_, err := config.FS.Stat(config.FS.PathJoin(getStaleDirectory(config, nodeID), retiredRangesFileName))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 func (m *member) isDeclaredLost(nodeID uint64) bool {
@@ -101,9 +118,6 @@ func (i *instance) deleteStaleStores(m *member) {
 	defer m.hasDivergedStore.Store(false)
 	for delay := staleCheckInterval; ; {
 		nodeIDs, err := listStaleNodeIDs(i.config)
-		if err == nil {
-			m.staleNodeIDs.Store(&nodeIDs)
-		}
 		if err == nil && len(nodeIDs) == 0 || !clock.Sleep(i.lifetime, delay) {
 			return
 		}
@@ -111,9 +125,9 @@ func (i *instance) deleteStaleStores(m *member) {
 		var retiredBytes uint64
 		var divergedIDs []ID
 		for _, nodeID := range nodeIDs {
-			if i.mayHaveDiverged(m, nodeID) {
+			isKept := mayHaveDiverged(i.config, nodeID)
+			if isKept {
 				divergedIDs = append(divergedIDs, ID(nodeID))
-				continue
 			}
 			hasReplica := slices.ContainsFunc(routes, func(route *wire.Route) bool { return route.Range.FindReplica(nodeID) != nil })
 			if countGaps(routes) > 0 {
@@ -124,7 +138,7 @@ func (i *instance) deleteStaleStores(m *member) {
 			if usedBytes, cause := i.offerStaleParts(m, nodeID); cause != nil {
 				retiredBytes += usedBytes
 				i.config.Logger.Warn("keeping a stale store, because the cluster may need its bytes", "node", ID(nodeID), "cause", cause)
-			} else if isRedundant {
+			} else if isRedundant && !isKept {
 				i.config.Logger.Info("deleting a stale store", "node", ID(nodeID))
 				err = errors.Join(err, removeStore(i.config, getStaleDirectory(i.config, nodeID)))
 			}
@@ -186,7 +200,7 @@ func (i *instance) offerStaleParts(m *member, nodeID uint64) (usedBytes uint64, 
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, retired.Engine.Close()) }()
-	if retired.Store, err = openPayloads(i.config, retired.Engine, directory, time.Time{}, nil); err != nil {
+	if retired.Store, err = openPayloads(i.config, retired.Engine, directory, nil); err != nil {
 		return 0, err
 	}
 	retired.FreesParts = !i.hasRefillSpace() || i.payloads.GetUsage().AvailableBytes <= retired.Store.GetUsage().UsedBytes

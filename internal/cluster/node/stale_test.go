@@ -61,14 +61,14 @@ func TestRestoredDiskNeverServesOldContent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, client, oldNodeID := loseWriteOnNodeZero(t, testcluster.Config{})
 		cluster.RestartNode(0)
-		cluster.WaitUntil("node 0 has a new ID", func() bool { return cluster.GetNode(0).GetID() != oldNodeID })
+		waitUntilFenced(t, cluster, 0)
 		cluster.CrashNode(1)
 		cluster.RestartNode(2)
 
 		requireUnavailable(t, client)
 		time.Sleep(2 * node.DefaultRepairDelay)
 		requireUnavailable(t, client)
-		assert.True(t, hasStaleStore(t, cluster, oldNodeID), "the stale store must be kept while a range depends on it")
+		assert.Equal(t, oldNodeID, cluster.GetNode(0).GetID(), "the stale store must be kept while a range depends on it")
 		checkRecovery(t, cluster, client, oldNodeID)
 	})
 }

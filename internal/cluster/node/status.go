@@ -11,7 +11,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/quorum"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
-	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -32,6 +31,8 @@ type Status struct {
 	Nodes []MemberStatus `json:"nodes"`
 	// LostAddresses names the omitted nodes that are neither decommissioned nor replaced at their address.
 	LostAddresses []string `json:"lost_addresses"`
+	// FencedNodes count as down in Nodes.
+	FencedNodes []FencedNode `json:"fenced_nodes,omitempty"`
 	// Ranges is ordered by group.
 	Ranges    []RangeStatus `json:"ranges,omitempty"`
 	FileSpace FileSpace     `json:"file_space"`
@@ -100,8 +101,6 @@ type MemberStatus struct {
 	IsDisconnected bool `json:"is_disconnected"`
 	// LacksReplicaSpace says that one of its voters cannot store the writes that it has missed.
 	LacksReplicaSpace bool `json:"lacks_replica_space"`
-	// HasNeededRetiredStore says that it has a retired store while lifecycle.NeedsRetiredStores is true.
-	HasNeededRetiredStore bool `json:"has_needed_retired_store,omitempty"`
 	// HasDivergedStore is that of wire.ConditionResponse.
 	HasDivergedStore bool `json:"has_diverged_store,omitempty"`
 }
@@ -244,25 +243,8 @@ func (r *StatusReader) buildStatus(response *wire.ClusterStatusResponse, conditi
 	if len(status.Ranges) == 0 || status.Ranges[0].Leader == 0 {
 		status.SessionCount = nil
 	}
-	markNeededRetiredStores(response.Routes, members, conditions)
 	status.addMembers(response.Members, members)
 	return status
-}
-
-func markNeededRetiredStores(routes []*wire.Route, members map[ID]*MemberStatus, conditions map[uint64]*wire.ConditionResponse) {
-	var descriptors []*wire.RangeDescriptor
-	for _, route := range routes {
-		descriptors = append(descriptors, route.Range)
-	}
-	var retiredIDs []uint64
-	for _, condition := range conditions {
-		retiredIDs = append(retiredIDs, condition.GetRetiredNodeIds()...)
-	}
-	if lifecycle.NeedsRetiredStores(descriptors, slices.Collect(maps.Keys(conditions)), retiredIDs) {
-		for nodeID, member := range members {
-			member.HasNeededRetiredStore = len(conditions[uint64(nodeID)].GetRetiredNodeIds()) > 0
-		}
-	}
 }
 
 func (s *Status) addMembers(encodedMembers []*wire.ClusterStatusResponse_Member, members map[ID]*MemberStatus) {

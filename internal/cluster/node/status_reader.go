@@ -26,8 +26,10 @@ func GetStatus(ctx context.Context, client *rpc.Client, addresses []string) (*St
 func (r *StatusReader) Read(ctx context.Context, client *rpc.Client, addresses []string) (*Status, error) {
 	response, err := fetchBestView(ctx, client, addresses, &wire.ClusterStatusRequest{})
 	if err != nil {
-		return nil, err
+		return r.readFencedStatus(ctx, client, addresses, err)
 	}
+	fencedNodes := make(chan []FencedNode, 1)
+	go func() { fencedNodes <- listFencedNodes(ctx, client, nil, response) }()
 	liveNodes, liveAddresses := listLiveNodes(response)
 	request, conditions := &wire.ConditionRequest{IncludesRangeSizes: true}, map[uint64]*wire.ConditionResponse{}
 	responderIDs := map[string]uint64{}
@@ -40,10 +42,13 @@ func (r *StatusReader) Read(ctx context.Context, client *rpc.Client, addresses [
 			r.recordLeadership(condition)
 		}
 	}
+	fenced := <-fencedNodes
 	for _, member := range response.Members {
 		member.Liveness = uint32(decodeMember(member).ApplyResponder(responderIDs[member.Record.Address]))
 	}
-	return r.buildStatus(response, conditions), nil
+	status := r.buildStatus(response, conditions)
+	status.FencedNodes = fenced
+	return status, nil
 }
 
 func (r *StatusReader) recordLeadership(condition *wire.ConditionResponse) {

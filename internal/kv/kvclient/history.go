@@ -13,9 +13,9 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// ErrStateLost accompanies the ErrUnavailable of every call once a range has lacked a change that the client had seen.
+// ErrStateLost accompanies the ErrUnavailable of every call once a range has lacked a change that the client had seen, or a restore has replaced its cluster.
 // The client's caches, open files and inode numbers belong to a state that no longer exists.
-var ErrStateLost = errors.New("the cluster has been restored to an earlier state than this client has seen: mount it again")
+var ErrStateLost = rpc.ErrStateLost
 
 // isPermanent reports an error with which every later call fails too.
 func isPermanent(err error) bool {

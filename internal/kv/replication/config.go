@@ -31,8 +31,6 @@ type Config struct {
 	HasLeftBeforeCopy func(nodeID uint64) bool
 	// FindRoute, if not nil, returns what the node has heard of the range of group, or nil. It must not block.
 	FindRoute func(group uint64) *wire.Route
-	// History, if not nil, excludes the peers that a restore has separated from this node.
-	History History
 	// ResolveAddress must not block.
 	ResolveAddress func(nodeID uint64) (string, bool)
 	// IsDrained, if not nil, reports whether the node must give up its leadership. It must not block.
@@ -54,13 +52,6 @@ type Config struct {
 	// with ErrStaleDisk, or with an error of the engine or of a state machine. It
 	// must not block. The owner must still call Close, from another goroutine.
 	OnFailure func(error)
-}
-
-// History holds the epochs of the data directories. Its methods must not block.
-type History interface {
-	GetEpoch(nodeID uint64) *wire.NodeEpoch
-	// LacksEpoch reports whether this node runs on a copy that never had the epoch number.
-	LacksEpoch(number uint64) bool
 }
 
 // StateMachine is the replicated state of one range: its rows in

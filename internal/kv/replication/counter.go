@@ -98,20 +98,6 @@ func findLastCounter(previous map[uint64]*wire.WriteCounter, records map[uint64]
 	return last
 }
 
-// ReadWriteCounters returns the highest value of the node's own counter, and the stored counters of its peers by node ID. No Host may use db.
-func ReadWriteCounters(db *engine.Engine) (ownValue uint64, peerCounters map[uint64]*wire.WriteCounter, err error) {
-	previous, err := readCounters(db, incarnationKeyPrefix)
-	if err != nil {
-		return 0, nil, err
-	}
-	records, err := readReplicaRecords(db)
-	if err != nil {
-		return 0, nil, err
-	}
-	peerCounters, err = readCounters(db, peerKeyPrefix)
-	return findLastCounter(previous, records).Value, peerCounters, err
-}
-
 func (w *writeHistory) hasPreviousIncarnation() bool {
 	return len(w.previous) > 0
 }

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -73,6 +74,22 @@ func (h *Host) handleListPositions(_ context.Context, request *wire.NodeRequest,
 	return inventory, nil, h.config.Engine.Sync()
 }
 
+// FetchSharedPositions returns the voters on the node nodeID whose descriptors have a member on this node.
+func (h *Host) FetchSharedPositions(ctx context.Context, nodeID uint64) ([]*wire.ReplicaPosition, error) {
+	address, isKnown := h.config.ResolveAddress(nodeID)
+	if !isKnown {
+		return nil, fmt.Errorf("the address of node %016x is unknown", nodeID)
+	}
+	inventory := &wire.Inventory{}
+	if _, err := h.config.Client.Call(ctx, address, methodListPositions, &wire.NodeRequest{NodeId: h.config.NodeID}, inventory, nil); err != nil {
+		return nil, err
+	}
+	if inventory.NodeId != nodeID {
+		return nil, fmt.Errorf("the node at %s is %016x, not %016x", address, inventory.NodeId, nodeID)
+	}
+	return inventory.Replicas, nil
+}
+
 // fetchPositions returns once p has reported its logs, or ctx has ended.
 func (h *Host) fetchPositions(ctx context.Context, p *peer) {
 	for !p.hasConfirmedDisk.Load() {
@@ -81,14 +98,10 @@ func (h *Host) fetchPositions(ctx context.Context, p *peer) {
 		}
 	}
 	for {
-		if address, isKnown := h.config.ResolveAddress(p.nodeID); isKnown {
-			inventory := &wire.Inventory{}
-			_, err := h.config.Client.Call(ctx, address, methodListPositions, &wire.NodeRequest{NodeId: h.config.NodeID}, inventory, nil)
-			if err == nil && inventory.NodeId == p.nodeID {
-				h.raiseLogFloors(inventory.Replicas)
-				p.hasReportedPositions.Store(true)
-				return
-			}
+		if positions, err := h.FetchSharedPositions(ctx, p.nodeID); err == nil {
+			h.raiseLogFloors(positions)
+			p.hasReportedPositions.Store(true)
+			return
 		}
 		if !clock.Sleep(ctx, logFloorPollInterval) {
 			return

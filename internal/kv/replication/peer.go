@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -236,9 +235,6 @@ func (h *Host) sendHeartbeat(p *peer, now time.Duration) {
 		TimestampOffset:    h.config.WallClock.GetTimestampOffset(),
 		AvoidsLeadership:   h.avoidsLeadership.Load(),
 	}
-	if h.config.History != nil {
-		heartbeat.ReceiverEpoch = h.config.History.GetEpoch(p.nodeID).GetNumber()
-	}
 	if p.hasConfirmedDisk.Load() {
 		heartbeat.SenderCounter = h.logWriter.durableCounter.Load()
 	}
@@ -255,12 +251,8 @@ func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 	if heartbeat.ToNodeId != h.config.NodeID || h.ctx.Err() != nil {
 		return
 	}
-	if h.config.History != nil && h.config.History.LacksEpoch(heartbeat.ReceiverEpoch) {
-		return // The sender's counter may be from a history that a restore of the cluster has discarded.
-	}
-	if counter := heartbeat.ReceiverCounter; !h.history.contains(counter) {
-		h.stop(fmt.Errorf("%w: node %x has seen write counter %d of incarnation %x, and the disk has %d",
-			ErrStaleDisk, heartbeat.FromNodeId, counter.Value, counter.Incarnation, h.history.previous[counter.Incarnation].GetValue()))
+	if err := h.GetCounters().CheckOwnCounter(heartbeat.FromNodeId, heartbeat.ReceiverCounter); err != nil {
+		h.stop(err)
 		return
 	}
 	p := h.getPeer(heartbeat.FromNodeId)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -111,7 +110,6 @@ func (h *Host) buildRecoveredRanges(step *wire.RecoveryStep, skippedCommands [][
 		descriptor := &wire.RangeDescriptor{
 			RangeId: generateID(), FirstGroup: bounds.FirstGroup, LastGroup: bounds.LastGroup, Generation: bounds.Generation,
 			Replicas: []*wire.ReplicaDescriptor{{ReplicaId: soleReplicaID, NodeId: h.config.NodeID}}, NextReplicaId: soleReplicaID + 1,
-			RecoveryTime: uint64(time.Unix(0, h.config.Clock.ReadWall()).UnixMicro()),
 		}
 		if bounds.FirstGroup > bounds.LastGroup || index > 0 && bounds.FirstGroup <= step.Ranges[index-1].LastGroup ||
 			step.Source != nil && (!step.Source.ContainsGroup(bounds.FirstGroup) || !step.Source.ContainsGroup(bounds.LastGroup)) {

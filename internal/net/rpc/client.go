@@ -21,6 +21,10 @@ type ClientConfig struct {
 	// ListRelays, if not nil, makes the Client reach a peer through a relay while the direct path fails.
 	// It returns the addresses of the servers that may be relays.
 	ListRelays func() []string
+	// Greet performs the client's side of each handshake. Without it or AdoptsClusterID, the Client calls nodes of any cluster.
+	Greet func(Exchange) error
+	// AdoptsClusterID replaces Greet. The Client keeps the cluster ID of the first active node, and calls no other cluster.
+	AdoptsClusterID bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -29,13 +33,14 @@ type ClientConfig struct {
 type Client struct {
 	network       Network
 	tlsConfig     *tls.Config
+	greet         func(Exchange) error
 	logger        *slog.Logger
 	faultInjector FaultInjector // nil outside simulations
 	name          string        // empty unless SetName was called
 	listRelays    func() []string
 
-	// revocation is set once a server has answered with ErrRevoked. Every later call fails with it.
-	revocation atomic.Pointer[error]
+	// permanentFailure is set once a server has answered with ErrRevoked or ErrStateLost. Every later call fails with it.
+	permanentFailure atomic.Pointer[error]
 
 	counters clientCounters
 	progress Progress
@@ -59,6 +64,12 @@ func NewClient(config ClientConfig) *Client {
 		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		faultInjector: findFaultInjector(config.Network),
 		listRelays:    config.ListRelays,
+	}
+	switch client.greet = config.Greet; {
+	case config.AdoptsClusterID:
+		client.greet = (&clusterAdopter{client: client}).greetServer
+	case config.Greet == nil:
+		client.greet = greetAnyCluster
 	}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	return client
@@ -211,7 +222,7 @@ func (c *Client) IsReachable(address string) bool {
 
 // lockPeer returns the peer of address with its mutex locked if isUsableLocked accepts it, and otherwise its failure.
 func (c *Client) lockPeer(address string, isUsableLocked func(*peer) bool) (*peer, error) {
-	if cause := c.revocation.Load(); cause != nil {
+	if cause := c.permanentFailure.Load(); cause != nil {
 		return nil, *cause
 	}
 	for {

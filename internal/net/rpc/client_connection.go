@@ -72,7 +72,7 @@ func (c *clientConnection) run() {
 		c.peer.mutex.Unlock()
 		c.socket.receiveCount.Add(1)
 	}
-	stream, roundTripTime, err := performClientHandshake(&c.socket, client.tlsConfig)
+	stream, roundTripTime, err := client.performHandshake(&c.socket)
 	if err == nil && isProbe && client.listRelays != nil {
 		err = exchangeLargePing(stream, &c.socket)
 	}

@@ -3,7 +3,8 @@
 // # Frames
 //
 // A connection begins with a TLS handshake and a preface that holds the wire
-// version, or the cause of a refusal. Frames follow: a fixed header, a protobuf message and an optional
+// version, or the cause of a refusal. Greetings then compare the cluster IDs
+// (greeting.go). Frames follow: a fixed header, a protobuf message and an optional
 // attachment. An attachment is raw bytes in a buffer.Buffer. It is encrypted
 // from the sender's buffer and arrives in an aligned buffer of the receiver,
 // without passing through protobuf. Calls are multiplexed by a call ID.

@@ -20,10 +20,12 @@ var (
 	// ErrClosed is a cause of ErrNotSent or ErrUnreachable: the Client was closed.
 	ErrClosed = errors.New("rpc client closed")
 	// ErrHandshake is a cause of ErrNotSent that a retry does not remove: one side
-	// rejected the other's certificate, protocol or wire version.
+	// rejected the other's certificate, protocol, wire version or cluster ID.
 	ErrHandshake = errors.New("handshake rejected")
 	// ErrRevoked is a cause of ErrHandshake that every node will repeat: the client's credential is revoked.
 	ErrRevoked = errors.New("credential is revoked")
+	// ErrStateLost is a cause of ErrHandshake with which every later call fails: a restore has replaced the client's cluster.
+	ErrStateLost = errors.New("the cluster has been restored to an earlier state than this client has seen: mount it again")
 	// ErrNoListener is a cause of ErrNotSent: the host refused the connection, or its name does not exist.
 	ErrNoListener = errors.New("no node listens at this address")
 

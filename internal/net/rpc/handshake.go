@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // After the TLS handshake each side sends a preface, the client first: the magic
@@ -74,53 +76,102 @@ func prepareTLSConfig(config *tls.Config) *tls.Config {
 	return config
 }
 
-// performClientHandshake returns the plaintext stream and the measured round-trip time.
+// performHandshake returns the plaintext stream and the measured round-trip time.
 //
 // It waits for the server's preface before any request is written. In TLS 1.3 a
 // client learns only from its first read that its certificate was rejected, so
 // this is what makes ErrNotSent certain after a rejection.
-func performClientHandshake(socket *socket, config *tls.Config) (io.ReadWriter, time.Duration, error) {
-	var stream io.ReadWriter = socket
-	if config != nil {
-		secure := tls.Client(socket, config)
+func (c *Client) performHandshake(socket *socket) (stream io.ReadWriter, roundTripTime time.Duration, err error) {
+	stream = socket
+	if c.tlsConfig != nil {
+		secure := tls.Client(socket, c.tlsConfig)
 		if err := secure.Handshake(); err != nil {
 			return nil, 0, classifyHandshakeError(err)
 		}
 		stream = secure
 	}
-	start := time.Now()
-	_, writeErr := stream.Write(encodePreface(wireVersion))
-	// If the server has closed the connection, the read returns its TLS alert, which names the cause.
-	if err := cmp.Or(readPreface(stream), writeErr); err != nil {
+	preface := encodePreface(wireVersion)
+	err = c.greet(func(greeting *wire.Greeting) (*wire.Greeting, error) {
+		start := time.Now()
+		answer, err := exchangeGreetings(stream, preface, greeting)
+		preface, roundTripTime = nil, time.Since(start)
+		socket.peerGreeting.CompareAndSwap(nil, answer)
+		return answer, err
+	})
+	if err != nil {
 		return nil, 0, classifyHandshakeError(err)
 	}
 	socket.buffersWrites = true
-	return stream, time.Since(start), nil
+	return stream, roundTripTime, nil
 }
 
-// performServerHandshake returns the plaintext stream, unless admitClient refuses the client.
-func performServerHandshake(socket *socket, config *tls.Config, admitClient func(tls.ConnectionState) error) (io.ReadWriter, error) {
-	var stream io.ReadWriter = socket
+// exchangeGreetings is an Exchange that also exchanges the prefaces, unless preface is nil.
+func exchangeGreetings(stream io.ReadWriter, preface []byte, greeting *wire.Greeting) (*wire.Greeting, error) {
+	_, err := stream.Write(appendGreeting(preface, greeting))
+	if preface != nil {
+		// If the server has closed the connection, the read returns its TLS alert, which names the cause.
+		err = cmp.Or(readPreface(stream), err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	answer, err := readGreeting(stream)
+	switch {
+	case answer.GetIsSuperseded():
+		return answer, fmt.Errorf("%w (%s)", ErrStateLost, answer.Refusal)
+	case answer.GetRefusal() != "":
+		return answer, errors.New(answer.Refusal)
+	}
+	return answer, err
+}
+
+// performHandshake returns the plaintext stream, unless the server refuses the client.
+func (c *serverConnection) performHandshake() (io.ReadWriter, error) {
+	var stream io.ReadWriter = &c.socket
 	var refusal error
-	if config != nil {
-		secure := tls.Server(socket, config)
+	if c.server.tlsConfig != nil {
+		secure := tls.Server(&c.socket, c.server.tlsConfig)
 		if err := secure.Handshake(); err != nil {
 			return nil, classifyHandshakeError(err)
 		}
-		stream, refusal = secure, admitClient(secure.ConnectionState())
+		stream, refusal = secure, c.admitClient(secure.ConnectionState())
 	}
-	readErr := readPreface(stream)
-	// A client of another version also gets the preface, so that its error can name both versions.
-	answer := encodePreface(wireVersion)
-	if refusal != nil {
-		answer = encodeRefusal(refusal)
+	var greeting *wire.Greeting
+	err := readPreface(stream)
+	if err == nil {
+		greeting, err = readGreeting(stream)
 	}
-	_, writeErr := stream.Write(answer)
-	if err := cmp.Or(refusal, readErr, writeErr); err != nil {
+	switch {
+	case refusal != nil:
+		_, _ = stream.Write(encodeRefusal(refusal))
+	case err != nil:
+		// A client of another version also gets the preface, so that its error can name both versions.
+		_, _ = stream.Write(encodePreface(wireVersion))
+	default:
+		err = c.answerGreetings(stream, greeting)
+	}
+	if err := cmp.Or(refusal, err); err != nil {
 		return nil, classifyHandshakeError(err)
 	}
-	socket.buffersWrites = true
+	c.socket.buffersWrites = true
 	return stream, nil
+}
+
+// answerGreetings sends the preface, and answers greeting and those that follow it.
+func (c *serverConnection) answerGreetings(stream io.ReadWriter, greeting *wire.Greeting) error {
+	for preface := encodePreface(wireVersion); ; preface = nil {
+		answer := c.answerGreeting(greeting)
+		_, err := stream.Write(appendGreeting(preface, answer))
+		if answer.Refusal != "" {
+			return errors.New(answer.Refusal)
+		}
+		if err != nil || !answer.ExpectsGreeting {
+			return err
+		}
+		if greeting, err = readGreeting(stream); err != nil {
+			return err
+		}
+	}
 }
 
 func classifyHandshakeError(err error) error {

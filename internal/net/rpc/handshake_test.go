@@ -17,7 +17,11 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-const currentPreface = "NEREID\x03\x00"
+const (
+	currentVersion = "NEREID\x04\x00"
+	// currentPreface includes an empty greeting.
+	currentPreface = currentVersion + "\x00\x00"
+)
 
 func TestCertificateRejectionNamesItsCause(t *testing.T) {
 	credentials, foreign := generateCredentials(t), generateCredentials(t)
@@ -100,7 +104,9 @@ func TestClientRejectsAnInvalidServer(t *testing.T) {
 		expected     error
 		expectedText string
 	}{
-		"newer version":  {"NEREID\x04\x00", rpc.ErrHandshake, "peer uses wire version 4, but this process supports only version 3"},
+		"newer version":  {"NEREID\x05\x00", rpc.ErrHandshake, "peer uses wire version 5, but this process supports only version 4"},
+		"long greeting":  {currentVersion + "\xff\xff", rpc.ErrHandshake, "greeting of 65535 bytes"},
+		"bad greeting":   {currentVersion + "\x01\x00\xff", rpc.ErrHandshake, "malformed greeting"},
 		"other protocol": {"HTTP/1.1 400", rpc.ErrHandshake, `peer sent the preface "HTTP/1"`},
 		"unknown kind":   {currentPreface + encodeHeader(99, 0, 1, 0, 0), rpc.ErrUnreachable, "malformed frame: unknown kind 99"},
 		"client's kind":  {currentPreface + encodeHeader(1, 0, 1, 0, 0), rpc.ErrUnreachable, "a server cannot send kind 1"},
@@ -137,7 +143,7 @@ func (f *fixture) dialPlaintextServer() net.Conn {
 func TestServerRejectsAnInvalidClient(t *testing.T) {
 	waitRequest := encodeHeader(1, methodWait.ID, 7, 0, 0)
 	for name, testCase := range map[string]struct{ input, expectedOutput string }{
-		"newer version":        {"NEREID\x04\x00" + waitRequest, currentPreface},
+		"newer version":        {"NEREID\x05\x00" + waitRequest, currentVersion},
 		"unknown kind":         {currentPreface + encodeHeader(0, 0, 0, 0, 0), "unknown kind 0"},
 		"server's kind":        {currentPreface + encodeHeader(5, 0, 0, 0, 0), "a client cannot send kind 5"},
 		"oversized message":    {currentPreface + encodeHeader(1, 1, 1, 1<<26+1, 0), "message of 67108865 bytes (limit 67108864)"},

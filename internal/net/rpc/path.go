@@ -211,7 +211,7 @@ func (p *peer) probePath(ctx context.Context, relayAddress string, timeout time.
 	defer connection.Close()
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	socket := &socket{Conn: connection}
-	stream, roundTripTime, err := performClientHandshake(socket, p.client.tlsConfig)
+	stream, roundTripTime, err := p.client.performHandshake(socket)
 	if err != nil {
 		return 0, err
 	}

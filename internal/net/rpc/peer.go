@@ -140,8 +140,8 @@ func (p *peer) markFailedLocked(cause error) {
 	if errors.Is(cause, ErrHandshake) {
 		p.probeDelayTicks = rejectedProbeDelayTicks
 	}
-	if errors.Is(cause, ErrRevoked) {
-		p.client.revocation.Store(&cause)
+	if errors.Is(cause, ErrRevoked) || errors.Is(cause, ErrStateLost) {
+		p.client.permanentFailure.Store(&cause)
 	}
 	p.closeConnectionsLocked(cause)
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -35,6 +36,8 @@ type ServerConfig struct {
 	// AdmitPeer is optional, and may refuse a client whose certificate is valid. The client
 	// receives the text of the error, and whether it wraps ErrRevoked.
 	AdmitPeer func(certificate.Peer) error
+	// AnswerGreeting is optional, and answers each greeting of a handshake. Without it, the server accepts every cluster ID.
+	AnswerGreeting func(*wire.Greeting) *wire.Greeting
 	// AuthorizeCall is optional, and may refuse a call of a client with a certificate before its handler runs.
 	AuthorizeCall func(caller certificate.Identity, request Message) error
 	// IsStalled is optional. While it returns true, each frame ends its connection, so that
@@ -48,15 +51,16 @@ type ServerConfig struct {
 
 // Server dispatches requests to the handlers that Handle and HandleOneWay registered.
 type Server struct {
-	listener      net.Listener
-	credential    *certificate.Credential
-	admitPeer     func(certificate.Peer) error
-	authorizeCall func(certificate.Identity, Message) error
-	isStalled     func() bool
-	relay         *RelayConfig
-	tlsConfig     *tls.Config
-	logger        *slog.Logger
-	handlers      [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
+	listener       net.Listener
+	credential     *certificate.Credential
+	admitPeer      func(certificate.Peer) error
+	answerGreeting func(*wire.Greeting) *wire.Greeting
+	authorizeCall  func(certificate.Identity, Message) error
+	isStalled      func() bool
+	relay          *RelayConfig
+	tlsConfig      *tls.Config
+	logger         *slog.Logger
+	handlers       [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
 	// budgets serves the clients that no quota restricts.
 	budgets, readerBudgets, enrollmentBudgets [classCount]*classBudget
 	readerQuotas                              quotaTable
@@ -87,6 +91,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 		listener:          listener,
 		credential:        config.Credential,
 		admitPeer:         config.AdmitPeer,
+		answerGreeting:    config.AnswerGreeting,
 		authorizeCall:     config.AuthorizeCall,
 		isStalled:         config.IsStalled,
 		relay:             config.Relay,

@@ -82,7 +82,7 @@ func (c *serverConnection) run() {
 }
 
 func (c *serverConnection) serveFrames() error {
-	stream, err := performServerHandshake(&c.socket, c.server.tlsConfig, c.admitClient)
+	stream, err := c.performHandshake()
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
@@ -29,6 +30,8 @@ type socket struct {
 
 	// receiveCount and sendCount count the system calls that transferred bytes.
 	receiveCount, sendCount atomic.Uint64
+	// peerGreeting is the first greeting of the other side, or nil before it arrives.
+	peerGreeting atomic.Pointer[wire.Greeting]
 
 	// These fields belong to the reading goroutine.
 	onReceive   func() // optional; runs after each system call that received bytes

@@ -47,7 +47,7 @@ func (c *Client) dialTunnel(ctx context.Context, relayAddress, address string, r
 }
 
 func (c *Client) requestTunnel(socket *socket, address string, relayCount uint8) error {
-	stream, _, err := performClientHandshake(socket, c.tlsConfig)
+	stream, _, err := c.performHandshake(socket)
 	if err != nil {
 		return err
 	}

@@ -456,14 +456,9 @@ type GossipRequest struct {
 	Changes         *GossipChanges `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
 	// pull_cursor is the end of the receiver's changes that the sender has. If it is
 	// absent, the request is a probe, and the response has only the receiver's own record.
-	PullCursor *GossipCursor `protobuf:"bytes,5,opt,name=pull_cursor,json=pullCursor,proto3" json:"pull_cursor,omitempty"`
-	// history_digest is the digest of the sender's History. Unless the receiver has the same, it requires history.
-	HistoryDigest uint64         `protobuf:"fixed64,6,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
-	History       *HistoryReport `protobuf:"bytes,7,opt,name=history,proto3" json:"history,omitempty"`
-	// restored_address, if not empty, is where the sender has found a node that has discarded its history, or is about to.
-	RestoredAddress string `protobuf:"bytes,8,opt,name=restored_address,json=restoredAddress,proto3" json:"restored_address,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	PullCursor    *GossipCursor `protobuf:"bytes,5,opt,name=pull_cursor,json=pullCursor,proto3" json:"pull_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GossipRequest) Reset() {
@@ -531,37 +526,12 @@ func (x *GossipRequest) GetPullCursor() *GossipCursor {
 	return nil
 }
 
-func (x *GossipRequest) GetHistoryDigest() uint64 {
-	if x != nil {
-		return x.HistoryDigest
-	}
-	return 0
-}
-
-func (x *GossipRequest) GetHistory() *HistoryReport {
-	if x != nil {
-		return x.History
-	}
-	return nil
-}
-
-func (x *GossipRequest) GetRestoredAddress() string {
-	if x != nil {
-		return x.RestoredAddress
-	}
-	return ""
-}
-
 type GossipResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes *GossipChanges         `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"`
-	// cursor is the end of changes in the receiver's log. It is absent if the receiver has ignored the request's changes.
-	Cursor  *GossipCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	HasMore bool          `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	// history is present unless the receiver's History has the request's history_digest.
-	History *HistoryReport `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
-	// is_provisional says that the receiver runs on a copy, and may still give it up for a later history.
-	IsProvisional bool `protobuf:"varint,5,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	// cursor is the end of changes in the receiver's log.
+	Cursor        *GossipCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	HasMore       bool          `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,35 +587,9 @@ func (x *GossipResponse) GetHasMore() bool {
 	return false
 }
 
-func (x *GossipResponse) GetHistory() *HistoryReport {
-	if x != nil {
-		return x.History
-	}
-	return nil
-}
-
-func (x *GossipResponse) GetIsProvisional() bool {
-	if x != nil {
-		return x.IsProvisional
-	}
-	return false
-}
-
-// NodeEpoch identifies a state of one node's data directory. The node makes it durable before it publishes it.
 type NodeEpoch struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// number rises with each start and each new member. It is at least the time in Unix microseconds.
-	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	// skipped has the numbers between the epoch of each confirmed copy of the directory and its confirmation.
-	Skipped []*NodeEpoch_Interval `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`
-	// last_start has the numbers that the latest start on an original directory has skipped.
-	LastStart *NodeEpoch_Interval `protobuf:"bytes,4,opt,name=last_start,json=lastStart,proto3" json:"last_start,omitempty"`
-	// Any node that held a number of last_start sets is_rolled_back.
-	IsRolledBack bool `protobuf:"varint,5,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
-	// original accompanies is_rolled_back. It is the epoch that the rolled-back directory lacks, and the directory
-	// that has it may start again. It is itself rolled back if peers disagree about it, and has no original.
-	Original      *NodeEpoch `protobuf:"bytes,6,opt,name=original,proto3" json:"original,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,221 +624,9 @@ func (*NodeEpoch) Descriptor() ([]byte, []int) {
 	return file_internal_net_wire_gossip_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *NodeEpoch) GetNodeId() uint64 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
 func (x *NodeEpoch) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
-	}
-	return 0
-}
-
-func (x *NodeEpoch) GetSkipped() []*NodeEpoch_Interval {
-	if x != nil {
-		return x.Skipped
-	}
-	return nil
-}
-
-func (x *NodeEpoch) GetLastStart() *NodeEpoch_Interval {
-	if x != nil {
-		return x.LastStart
-	}
-	return nil
-}
-
-func (x *NodeEpoch) GetIsRolledBack() bool {
-	if x != nil {
-		return x.IsRolledBack
-	}
-	return false
-}
-
-func (x *NodeEpoch) GetOriginal() *NodeEpoch {
-	if x != nil {
-		return x.Original
-	}
-	return nil
-}
-
-// History has the latest known epoch of each node, in order of node ID.
-type History struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epochs        []*NodeEpoch           `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *History) Reset() {
-	*x = History{}
-	mi := &file_internal_net_wire_gossip_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *History) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*History) ProtoMessage() {}
-
-func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_gossip_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use History.ProtoReflect.Descriptor instead.
-func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_gossip_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *History) GetEpochs() []*NodeEpoch {
-	if x != nil {
-		return x.Epochs
-	}
-	return nil
-}
-
-// HistoryReport is the History of one node.
-type HistoryReport struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	NodeId  uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// is_unconfirmed is that of NodeIdentity.
-	IsUnconfirmed bool     `protobuf:"varint,3,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
-	History       *History `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
-	// witness_node_ids accompanies is_unconfirmed. It has the other nodes of the ranges of the copy.
-	WitnessNodeIds []uint64 `protobuf:"fixed64,5,rep,packed,name=witness_node_ids,json=witnessNodeIds,proto3" json:"witness_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *HistoryReport) Reset() {
-	*x = HistoryReport{}
-	mi := &file_internal_net_wire_gossip_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HistoryReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HistoryReport) ProtoMessage() {}
-
-func (x *HistoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_gossip_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HistoryReport.ProtoReflect.Descriptor instead.
-func (*HistoryReport) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_gossip_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *HistoryReport) GetNodeId() uint64 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
-func (x *HistoryReport) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *HistoryReport) GetIsUnconfirmed() bool {
-	if x != nil {
-		return x.IsUnconfirmed
-	}
-	return false
-}
-
-func (x *HistoryReport) GetHistory() *History {
-	if x != nil {
-		return x.History
-	}
-	return nil
-}
-
-func (x *HistoryReport) GetWitnessNodeIds() []uint64 {
-	if x != nil {
-		return x.WitnessNodeIds
-	}
-	return nil
-}
-
-// Interval excludes both bounds.
-type NodeEpoch_Interval struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NodeEpoch_Interval) Reset() {
-	*x = NodeEpoch_Interval{}
-	mi := &file_internal_net_wire_gossip_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NodeEpoch_Interval) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NodeEpoch_Interval) ProtoMessage() {}
-
-func (x *NodeEpoch_Interval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_gossip_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NodeEpoch_Interval.ProtoReflect.Descriptor instead.
-func (*NodeEpoch_Interval) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_gossip_proto_rawDescGZIP(), []int{6, 0}
-}
-
-func (x *NodeEpoch_Interval) GetStart() uint64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
-func (x *NodeEpoch_Interval) GetEnd() uint64 {
-	if x != nil {
-		return x.End
 	}
 	return 0
 }
@@ -943,7 +675,7 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"j\n" +
 	"\rGossipChanges\x12-\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\x12*\n" +
-	"\x06routes\x18\x02 \x03(\v2\x12.nereid.wire.RouteR\x06routes\"\xfe\x02\n" +
+	"\x06routes\x18\x02 \x03(\v2\x12.nereid.wire.RouteR\x06routes\"\xfc\x01\n" +
 	"\rGossipRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12(\n" +
@@ -951,35 +683,13 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\x11sender_session_id\x18\x03 \x01(\x06R\x0fsenderSessionId\x124\n" +
 	"\achanges\x18\x04 \x01(\v2\x1a.nereid.wire.GossipChangesR\achanges\x12:\n" +
 	"\vpull_cursor\x18\x05 \x01(\v2\x19.nereid.wire.GossipCursorR\n" +
-	"pullCursor\x12%\n" +
-	"\x0ehistory_digest\x18\x06 \x01(\x06R\rhistoryDigest\x124\n" +
-	"\ahistory\x18\a \x01(\v2\x1a.nereid.wire.HistoryReportR\ahistory\x12)\n" +
-	"\x10restored_address\x18\b \x01(\tR\x0frestoredAddress\"\xf7\x01\n" +
+	"pullCursorJ\x04\b\x06\x10\t\"\x9a\x01\n" +
 	"\x0eGossipResponse\x124\n" +
 	"\achanges\x18\x01 \x01(\v2\x1a.nereid.wire.GossipChangesR\achanges\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.nereid.wire.GossipCursorR\x06cursor\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x124\n" +
-	"\ahistory\x18\x04 \x01(\v2\x1a.nereid.wire.HistoryReportR\ahistory\x12%\n" +
-	"\x0eis_provisional\x18\x05 \x01(\bR\risProvisionalJ\x04\b\x06\x10\a\"\xc5\x02\n" +
-	"\tNodeEpoch\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\x129\n" +
-	"\askipped\x18\x03 \x03(\v2\x1f.nereid.wire.NodeEpoch.IntervalR\askipped\x12>\n" +
-	"\n" +
-	"last_start\x18\x04 \x01(\v2\x1f.nereid.wire.NodeEpoch.IntervalR\tlastStart\x12$\n" +
-	"\x0eis_rolled_back\x18\x05 \x01(\bR\fisRolledBack\x122\n" +
-	"\boriginal\x18\x06 \x01(\v2\x16.nereid.wire.NodeEpochR\boriginal\x1a2\n" +
-	"\bInterval\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"9\n" +
-	"\aHistory\x12.\n" +
-	"\x06epochs\x18\x01 \x03(\v2\x16.nereid.wire.NodeEpochR\x06epochs\"\xc9\x01\n" +
-	"\rHistoryReport\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
-	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\x12.\n" +
-	"\ahistory\x18\x04 \x01(\v2\x14.nereid.wire.HistoryR\ahistory\x12(\n" +
-	"\x10witness_node_ids\x18\x05 \x03(\x06R\x0ewitnessNodeIdsJ\x04\b\x06\x10\aB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\bhas_more\x18\x03 \x01(\bR\ahasMoreJ\x04\b\x04\x10\a\"#\n" +
+	"\tNodeEpoch\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06numberB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_gossip_proto_rawDescOnce sync.Once
@@ -994,44 +704,34 @@ func file_internal_net_wire_gossip_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_gossip_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_net_wire_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_net_wire_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_net_wire_gossip_proto_goTypes = []any{
-	(NodeMode_Value)(0),        // 0: nereid.wire.NodeMode.Value
-	(*NodeRecord)(nil),         // 1: nereid.wire.NodeRecord
-	(*NodeMode)(nil),           // 2: nereid.wire.NodeMode
-	(*GossipCursor)(nil),       // 3: nereid.wire.GossipCursor
-	(*GossipChanges)(nil),      // 4: nereid.wire.GossipChanges
-	(*GossipRequest)(nil),      // 5: nereid.wire.GossipRequest
-	(*GossipResponse)(nil),     // 6: nereid.wire.GossipResponse
-	(*NodeEpoch)(nil),          // 7: nereid.wire.NodeEpoch
-	(*History)(nil),            // 8: nereid.wire.History
-	(*HistoryReport)(nil),      // 9: nereid.wire.HistoryReport
-	(*NodeEpoch_Interval)(nil), // 10: nereid.wire.NodeEpoch.Interval
-	(*Pressure)(nil),           // 11: nereid.wire.Pressure
-	(*Route)(nil),              // 12: nereid.wire.Route
+	(NodeMode_Value)(0),    // 0: nereid.wire.NodeMode.Value
+	(*NodeRecord)(nil),     // 1: nereid.wire.NodeRecord
+	(*NodeMode)(nil),       // 2: nereid.wire.NodeMode
+	(*GossipCursor)(nil),   // 3: nereid.wire.GossipCursor
+	(*GossipChanges)(nil),  // 4: nereid.wire.GossipChanges
+	(*GossipRequest)(nil),  // 5: nereid.wire.GossipRequest
+	(*GossipResponse)(nil), // 6: nereid.wire.GossipResponse
+	(*NodeEpoch)(nil),      // 7: nereid.wire.NodeEpoch
+	(*Pressure)(nil),       // 8: nereid.wire.Pressure
+	(*Route)(nil),          // 9: nereid.wire.Route
 }
 var file_internal_net_wire_gossip_proto_depIdxs = []int32{
-	2,  // 0: nereid.wire.NodeRecord.mode:type_name -> nereid.wire.NodeMode
-	11, // 1: nereid.wire.NodeRecord.pressure:type_name -> nereid.wire.Pressure
-	0,  // 2: nereid.wire.NodeMode.value:type_name -> nereid.wire.NodeMode.Value
-	1,  // 3: nereid.wire.GossipChanges.nodes:type_name -> nereid.wire.NodeRecord
-	12, // 4: nereid.wire.GossipChanges.routes:type_name -> nereid.wire.Route
-	4,  // 5: nereid.wire.GossipRequest.changes:type_name -> nereid.wire.GossipChanges
-	3,  // 6: nereid.wire.GossipRequest.pull_cursor:type_name -> nereid.wire.GossipCursor
-	9,  // 7: nereid.wire.GossipRequest.history:type_name -> nereid.wire.HistoryReport
-	4,  // 8: nereid.wire.GossipResponse.changes:type_name -> nereid.wire.GossipChanges
-	3,  // 9: nereid.wire.GossipResponse.cursor:type_name -> nereid.wire.GossipCursor
-	9,  // 10: nereid.wire.GossipResponse.history:type_name -> nereid.wire.HistoryReport
-	10, // 11: nereid.wire.NodeEpoch.skipped:type_name -> nereid.wire.NodeEpoch.Interval
-	10, // 12: nereid.wire.NodeEpoch.last_start:type_name -> nereid.wire.NodeEpoch.Interval
-	7,  // 13: nereid.wire.NodeEpoch.original:type_name -> nereid.wire.NodeEpoch
-	7,  // 14: nereid.wire.History.epochs:type_name -> nereid.wire.NodeEpoch
-	8,  // 15: nereid.wire.HistoryReport.history:type_name -> nereid.wire.History
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2, // 0: nereid.wire.NodeRecord.mode:type_name -> nereid.wire.NodeMode
+	8, // 1: nereid.wire.NodeRecord.pressure:type_name -> nereid.wire.Pressure
+	0, // 2: nereid.wire.NodeMode.value:type_name -> nereid.wire.NodeMode.Value
+	1, // 3: nereid.wire.GossipChanges.nodes:type_name -> nereid.wire.NodeRecord
+	9, // 4: nereid.wire.GossipChanges.routes:type_name -> nereid.wire.Route
+	4, // 5: nereid.wire.GossipRequest.changes:type_name -> nereid.wire.GossipChanges
+	3, // 6: nereid.wire.GossipRequest.pull_cursor:type_name -> nereid.wire.GossipCursor
+	4, // 7: nereid.wire.GossipResponse.changes:type_name -> nereid.wire.GossipChanges
+	3, // 8: nereid.wire.GossipResponse.cursor:type_name -> nereid.wire.GossipCursor
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_gossip_proto_init() }
@@ -1047,7 +747,7 @@ func file_internal_net_wire_gossip_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_gossip_proto_rawDesc), len(file_internal_net_wire_gossip_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -103,8 +103,6 @@ type ConditionResponse struct {
 	HasRefusedWrite bool `protobuf:"varint,45,opt,name=has_refused_write,json=hasRefusedWrite,proto3" json:"has_refused_write,omitempty"`
 	// range_ids_without_space names the replicas that cannot store what they have missed. It comes with range_size_bytes.
 	RangeIdsWithoutSpace []uint64 `protobuf:"fixed64,50,rep,packed,name=range_ids_without_space,json=rangeIdsWithoutSpace,proto3" json:"range_ids_without_space,omitempty"`
-	// retired_node_ids is that of Inventory.
-	RetiredNodeIds []uint64 `protobuf:"fixed64,60,rep,packed,name=retired_node_ids,json=retiredNodeIds,proto3" json:"retired_node_ids,omitempty"`
 	// has_diverged_store says that the node keeps a retired store which may hold committed writes that the cluster lacks.
 	HasDivergedStore bool `protobuf:"varint,61,opt,name=has_diverged_store,json=hasDivergedStore,proto3" json:"has_diverged_store,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -277,13 +275,6 @@ func (x *ConditionResponse) GetHasRefusedWrite() bool {
 func (x *ConditionResponse) GetRangeIdsWithoutSpace() []uint64 {
 	if x != nil {
 		return x.RangeIdsWithoutSpace
-	}
-	return nil
-}
-
-func (x *ConditionResponse) GetRetiredNodeIds() []uint64 {
-	if x != nil {
-		return x.RetiredNodeIds
 	}
 	return nil
 }
@@ -639,7 +630,7 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\x1a\x1finternal/net/wire/payload.proto\"D\n" +
 	"\x10ConditionRequest\x120\n" +
-	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xfe\t\n" +
+	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xda\t\n" +
 	"\x11ConditionResponse\x12#\n" +
 	"\rsees_majority\x18\x01 \x01(\bR\fseesMajority\x128\n" +
 	"\x18clock_offset_nanoseconds\x18\x02 \x01(\x03R\x16clockOffsetNanoseconds\x128\n" +
@@ -662,8 +653,7 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\x12relayed_peer_count\x18+ \x01(\rR\x10relayedPeerCount\x12(\n" +
 	"\x10is_drive_stalled\x18, \x01(\bR\x0eisDriveStalled\x12*\n" +
 	"\x11has_refused_write\x18- \x01(\bR\x0fhasRefusedWrite\x125\n" +
-	"\x17range_ids_without_space\x182 \x03(\x06R\x14rangeIdsWithoutSpace\x12(\n" +
-	"\x10retired_node_ids\x18< \x03(\x06R\x0eretiredNodeIds\x12,\n" +
+	"\x17range_ids_without_space\x182 \x03(\x06R\x14rangeIdsWithoutSpace\x12,\n" +
 	"\x12has_diverged_store\x18= \x01(\bR\x10hasDivergedStore\x1aA\n" +
 	"\x13RangeSizeBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
@@ -671,7 +661,7 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\rBacklogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.nereid.wire.PayloadBacklogR\x05value:\x028\x01B\x10\n" +
-	"\x0e_session_count\"D\n" +
+	"\x0e_session_countJ\x04\b<\x10=\"D\n" +
 	"\x0fActivityRequest\x121\n" +
 	"\x14duration_nanoseconds\x18\x01 \x01(\x03R\x13durationNanoseconds\"\xf1\x05\n" +
 	"\x10ActivityResponse\x121\n" +

@@ -86,11 +86,6 @@ func (m *ConditionResponse) CloneVT() *ConditionResponse {
 		copy(tmpContainer, rhs)
 		r.RangeIdsWithoutSpace = tmpContainer
 	}
-	if rhs := m.RetiredNodeIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.RetiredNodeIds = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -307,17 +302,6 @@ func (m *ConditionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe8
-	}
-	if len(m.RetiredNodeIds) > 0 {
-		for iNdEx := len(m.RetiredNodeIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RetiredNodeIds[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RetiredNodeIds)*8))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe2
 	}
 	if len(m.RangeIdsWithoutSpace) > 0 {
 		for iNdEx := len(m.RangeIdsWithoutSpace) - 1; iNdEx >= 0; iNdEx-- {
@@ -909,9 +893,6 @@ func (m *ConditionResponse) SizeVT() (n int) {
 	}
 	if len(m.RangeIdsWithoutSpace) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RangeIdsWithoutSpace)*8)) + len(m.RangeIdsWithoutSpace)*8
-	}
-	if len(m.RetiredNodeIds) > 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RetiredNodeIds)*8)) + len(m.RetiredNodeIds)*8
 	}
 	if m.HasDivergedStore {
 		n += 3
@@ -1757,58 +1738,6 @@ func (m *ConditionResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RangeIdsWithoutSpace", wireType)
-			}
-		case 60:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.RetiredNodeIds = append(m.RetiredNodeIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.RetiredNodeIds) == 0 {
-					m.RetiredNodeIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.RetiredNodeIds = append(m.RetiredNodeIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetiredNodeIds", wireType)
 			}
 		case 61:
 			if wireType != 0 {

@@ -28,16 +28,21 @@ type NodeIdentity struct {
 	// manifest is absent until the node belongs to a cluster.
 	Manifest *ClusterManifest `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// is_bootstrapped is set once the node has created its replicas of the manifest's ranges.
-	IsBootstrapped bool       `protobuf:"varint,4,opt,name=is_bootstrapped,json=isBootstrapped,proto3" json:"is_bootstrapped,omitempty"`
-	Epoch          *NodeEpoch `protobuf:"bytes,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// address is where the node ran when epoch began.
+	IsBootstrapped bool `protobuf:"varint,4,opt,name=is_bootstrapped,json=isBootstrapped,proto3" json:"is_bootstrapped,omitempty"`
+	// address is where the node joined, or where its peers last accepted its disk.
 	Address string `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
-	// is_unconfirmed is set from a start on a copy or at another address, until each of the node's ranges has had a leader.
-	IsUnconfirmed bool `protobuf:"varint,8,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
-	// replaced_node_ids accompanies is_unconfirmed. It has the nodes whose disks had been replaced when the copy was taken.
+	// is_unverified stands for STORE_UNVERIFIED, unless a Fence applies.
+	IsUnverified bool `protobuf:"varint,8,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
+	// replaced_node_ids accompanies is_unverified. It has the nodes whose disks had been replaced when the copy was taken.
 	ReplacedNodeIds []uint64 `protobuf:"fixed64,9,rep,packed,name=replaced_node_ids,json=replacedNodeIds,proto3" json:"replaced_node_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// suspicion is the cause of is_unverified.
+	Suspicion string `protobuf:"bytes,10,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
+	// restore is absent unless 'nereid node restore' has run on this store.
+	Restore *Restore `protobuf:"bytes,11,opt,name=restore,proto3" json:"restore,omitempty"`
+	// is_restore_announced makes the node tell the processes of manifest.superseded_cluster_ids to stop.
+	IsRestoreAnnounced bool `protobuf:"varint,12,opt,name=is_restore_announced,json=isRestoreAnnounced,proto3" json:"is_restore_announced,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeIdentity) Reset() {
@@ -91,13 +96,6 @@ func (x *NodeIdentity) GetIsBootstrapped() bool {
 	return false
 }
 
-func (x *NodeIdentity) GetEpoch() *NodeEpoch {
-	if x != nil {
-		return x.Epoch
-	}
-	return nil
-}
-
 func (x *NodeIdentity) GetAddress() string {
 	if x != nil {
 		return x.Address
@@ -105,9 +103,9 @@ func (x *NodeIdentity) GetAddress() string {
 	return ""
 }
 
-func (x *NodeIdentity) GetIsUnconfirmed() bool {
+func (x *NodeIdentity) GetIsUnverified() bool {
 	if x != nil {
-		return x.IsUnconfirmed
+		return x.IsUnverified
 	}
 	return false
 }
@@ -119,7 +117,28 @@ func (x *NodeIdentity) GetReplacedNodeIds() []uint64 {
 	return nil
 }
 
-// ClusterManifest is the initial state of a cluster. It never changes, and every member stores it.
+func (x *NodeIdentity) GetSuspicion() string {
+	if x != nil {
+		return x.Suspicion
+	}
+	return ""
+}
+
+func (x *NodeIdentity) GetRestore() *Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+func (x *NodeIdentity) GetIsRestoreAnnounced() bool {
+	if x != nil {
+		return x.IsRestoreAnnounced
+	}
+	return false
+}
+
+// ClusterManifest is the initial state of a cluster. Only a restore changes it, and every member stores it.
 type ClusterManifest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -129,8 +148,12 @@ type ClusterManifest struct {
 	ErasureCode string `protobuf:"bytes,4,opt,name=erasure_code,json=erasureCode,proto3" json:"erasure_code,omitempty"`
 	// coded_range_count is the number of ranges with which the coded space begins, or 0 to derive it from the nodes.
 	CodedRangeCount uint32 `protobuf:"varint,5,opt,name=coded_range_count,json=codedRangeCount,proto3" json:"coded_range_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// original_cluster_id is the first cluster_id. It is 0 until a restore.
+	OriginalClusterId uint64 `protobuf:"fixed64,6,opt,name=original_cluster_id,json=originalClusterId,proto3" json:"original_cluster_id,omitempty"`
+	// superseded_cluster_ids has the clusters that restores have replaced with this one.
+	SupersededClusterIds []uint64 `protobuf:"fixed64,7,rep,packed,name=superseded_cluster_ids,json=supersededClusterIds,proto3" json:"superseded_cluster_ids,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClusterManifest) Reset() {
@@ -198,13 +221,28 @@ func (x *ClusterManifest) GetCodedRangeCount() uint32 {
 	return 0
 }
 
+func (x *ClusterManifest) GetOriginalClusterId() uint64 {
+	if x != nil {
+		return x.OriginalClusterId
+	}
+	return 0
+}
+
+func (x *ClusterManifest) GetSupersededClusterIds() []uint64 {
+	if x != nil {
+		return x.SupersededClusterIds
+	}
+	return nil
+}
+
 // ClusterMembership is what a node needs to become a member of a cluster.
 type ClusterMembership struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Manifest *ClusterManifest       `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// peers has current addresses, which supersede those in the manifest.
-	Peers         []*NodeRecord `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
-	History       *History      `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	Peers []*NodeRecord `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
+	// counters has the write counters that a joining node inherits, by node ID.
+	Counters      map[uint64]*WriteCounter `protobuf:"bytes,4,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,9 +291,9 @@ func (x *ClusterMembership) GetPeers() []*NodeRecord {
 	return nil
 }
 
-func (x *ClusterMembership) GetHistory() *History {
+func (x *ClusterMembership) GetCounters() map[uint64]*WriteCounter {
 	if x != nil {
-		return x.History
+		return x.Counters
 	}
 	return nil
 }
@@ -301,8 +339,10 @@ type DescribeNodeResponse struct {
 	Node  *NodeRecord            `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// membership is absent while the node waits for a cluster.
 	Membership *ClusterMembership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
-	// defers_joins is set while a copy waits to be confirmed. A node that joined then could adopt the history that it discards.
-	DefersJoins   bool `protobuf:"varint,3,opt,name=defers_joins,json=defersJoins,proto3" json:"defers_joins,omitempty"`
+	// defers_joins is set while the store is not active.
+	DefersJoins bool `protobuf:"varint,3,opt,name=defers_joins,json=defersJoins,proto3" json:"defers_joins,omitempty"`
+	// log_position is set only in the membership file. It is the durable end of the write-ahead log when the file was written.
+	LogPosition   uint64 `protobuf:"varint,4,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +396,13 @@ func (x *DescribeNodeResponse) GetDefersJoins() bool {
 		return x.DefersJoins
 	}
 	return false
+}
+
+func (x *DescribeNodeResponse) GetLogPosition() uint64 {
+	if x != nil {
+		return x.LogPosition
+	}
+	return 0
 }
 
 // InstallClusterRequest makes a waiting node a member. It changes nothing on a member of the same cluster.
@@ -536,7 +583,7 @@ type ClusterStatusResponse_Member struct {
 
 func (x *ClusterStatusResponse_Member) Reset() {
 	*x = ClusterStatusResponse_Member{}
-	mi := &file_internal_net_wire_node_proto_msgTypes[8]
+	mi := &file_internal_net_wire_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +595,7 @@ func (x *ClusterStatusResponse_Member) String() string {
 func (*ClusterStatusResponse_Member) ProtoMessage() {}
 
 func (x *ClusterStatusResponse_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_node_proto_msgTypes[8]
+	mi := &file_internal_net_wire_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,33 +629,42 @@ var File_internal_net_wire_node_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/net/wire/node.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\"\xb1\x02\n" +
+	"\x1cinternal/net/wire/node.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a internal/net/wire/identity.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/replication.proto\"\x87\x03\n" +
 	"\fNodeIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x128\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x1c.nereid.wire.ClusterManifestR\bmanifest\x12'\n" +
-	"\x0fis_bootstrapped\x18\x04 \x01(\bR\x0eisBootstrapped\x12,\n" +
-	"\x05epoch\x18\x06 \x01(\v2\x16.nereid.wire.NodeEpochR\x05epoch\x12\x18\n" +
-	"\aaddress\x18\a \x01(\tR\aaddress\x12%\n" +
-	"\x0eis_unconfirmed\x18\b \x01(\bR\risUnconfirmed\x12*\n" +
-	"\x11replaced_node_ids\x18\t \x03(\x06R\x0freplacedNodeIdsJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xe4\x01\n" +
+	"\x0fis_bootstrapped\x18\x04 \x01(\bR\x0eisBootstrapped\x12\x18\n" +
+	"\aaddress\x18\a \x01(\tR\aaddress\x12#\n" +
+	"\ris_unverified\x18\b \x01(\bR\fisUnverified\x12*\n" +
+	"\x11replaced_node_ids\x18\t \x03(\x06R\x0freplacedNodeIds\x12\x1c\n" +
+	"\tsuspicion\x18\n" +
+	" \x01(\tR\tsuspicion\x12.\n" +
+	"\arestore\x18\v \x01(\v2\x14.nereid.wire.RestoreR\arestore\x120\n" +
+	"\x14is_restore_announced\x18\f \x01(\bR\x12isRestoreAnnouncedJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xca\x02\n" +
 	"\x0fClusterManifest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\x124\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06ranges\x12!\n" +
 	"\ferasure_code\x18\x04 \x01(\tR\verasureCode\x12*\n" +
-	"\x11coded_range_count\x18\x05 \x01(\rR\x0fcodedRangeCount\"\xac\x01\n" +
+	"\x11coded_range_count\x18\x05 \x01(\rR\x0fcodedRangeCount\x12.\n" +
+	"\x13original_cluster_id\x18\x06 \x01(\x06R\x11originalClusterId\x124\n" +
+	"\x16superseded_cluster_ids\x18\a \x03(\x06R\x14supersededClusterIds\"\xa4\x02\n" +
 	"\x11ClusterMembership\x128\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1c.nereid.wire.ClusterManifestR\bmanifest\x12-\n" +
-	"\x05peers\x18\x02 \x03(\v2\x17.nereid.wire.NodeRecordR\x05peers\x12.\n" +
-	"\ahistory\x18\x03 \x01(\v2\x14.nereid.wire.HistoryR\ahistory\"\x15\n" +
-	"\x13DescribeNodeRequest\"\xa6\x01\n" +
+	"\x05peers\x18\x02 \x03(\v2\x17.nereid.wire.NodeRecordR\x05peers\x12H\n" +
+	"\bcounters\x18\x04 \x03(\v2,.nereid.wire.ClusterMembership.CountersEntryR\bcounters\x1aV\n" +
+	"\rCountersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.nereid.wire.WriteCounterR\x05value:\x028\x01J\x04\b\x03\x10\x04\"\x15\n" +
+	"\x13DescribeNodeRequest\"\xc9\x01\n" +
 	"\x14DescribeNodeResponse\x12+\n" +
 	"\x04node\x18\x01 \x01(\v2\x17.nereid.wire.NodeRecordR\x04node\x12>\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x1e.nereid.wire.ClusterMembershipR\n" +
 	"membership\x12!\n" +
-	"\fdefers_joins\x18\x03 \x01(\bR\vdefersJoins\"W\n" +
+	"\fdefers_joins\x18\x03 \x01(\bR\vdefersJoins\x12!\n" +
+	"\flog_position\x18\x04 \x01(\x04R\vlogPosition\"W\n" +
 	"\x15InstallClusterRequest\x12>\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x1e.nereid.wire.ClusterMembershipR\n" +
@@ -638,7 +694,7 @@ func file_internal_net_wire_node_proto_rawDescGZIP() []byte {
 	return file_internal_net_wire_node_proto_rawDescData
 }
 
-var file_internal_net_wire_node_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_net_wire_node_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_net_wire_node_proto_goTypes = []any{
 	(*NodeIdentity)(nil),                 // 0: nereid.wire.NodeIdentity
 	(*ClusterManifest)(nil),              // 1: nereid.wire.ClusterManifest
@@ -648,34 +704,36 @@ var file_internal_net_wire_node_proto_goTypes = []any{
 	(*InstallClusterRequest)(nil),        // 5: nereid.wire.InstallClusterRequest
 	(*ClusterStatusRequest)(nil),         // 6: nereid.wire.ClusterStatusRequest
 	(*ClusterStatusResponse)(nil),        // 7: nereid.wire.ClusterStatusResponse
-	(*ClusterStatusResponse_Member)(nil), // 8: nereid.wire.ClusterStatusResponse.Member
-	(*NodeEpoch)(nil),                    // 9: nereid.wire.NodeEpoch
-	(*NodeRecord)(nil),                   // 10: nereid.wire.NodeRecord
-	(*RangeDescriptor)(nil),              // 11: nereid.wire.RangeDescriptor
-	(*History)(nil),                      // 12: nereid.wire.History
+	nil,                                  // 8: nereid.wire.ClusterMembership.CountersEntry
+	(*ClusterStatusResponse_Member)(nil), // 9: nereid.wire.ClusterStatusResponse.Member
+	(*Restore)(nil),                      // 10: nereid.wire.Restore
+	(*NodeRecord)(nil),                   // 11: nereid.wire.NodeRecord
+	(*RangeDescriptor)(nil),              // 12: nereid.wire.RangeDescriptor
 	(*Route)(nil),                        // 13: nereid.wire.Route
 	(*SpaceResponse)(nil),                // 14: nereid.wire.SpaceResponse
+	(*WriteCounter)(nil),                 // 15: nereid.wire.WriteCounter
 }
 var file_internal_net_wire_node_proto_depIdxs = []int32{
 	1,  // 0: nereid.wire.NodeIdentity.manifest:type_name -> nereid.wire.ClusterManifest
-	9,  // 1: nereid.wire.NodeIdentity.epoch:type_name -> nereid.wire.NodeEpoch
-	10, // 2: nereid.wire.ClusterManifest.nodes:type_name -> nereid.wire.NodeRecord
-	11, // 3: nereid.wire.ClusterManifest.ranges:type_name -> nereid.wire.RangeDescriptor
+	10, // 1: nereid.wire.NodeIdentity.restore:type_name -> nereid.wire.Restore
+	11, // 2: nereid.wire.ClusterManifest.nodes:type_name -> nereid.wire.NodeRecord
+	12, // 3: nereid.wire.ClusterManifest.ranges:type_name -> nereid.wire.RangeDescriptor
 	1,  // 4: nereid.wire.ClusterMembership.manifest:type_name -> nereid.wire.ClusterManifest
-	10, // 5: nereid.wire.ClusterMembership.peers:type_name -> nereid.wire.NodeRecord
-	12, // 6: nereid.wire.ClusterMembership.history:type_name -> nereid.wire.History
-	10, // 7: nereid.wire.DescribeNodeResponse.node:type_name -> nereid.wire.NodeRecord
+	11, // 5: nereid.wire.ClusterMembership.peers:type_name -> nereid.wire.NodeRecord
+	8,  // 6: nereid.wire.ClusterMembership.counters:type_name -> nereid.wire.ClusterMembership.CountersEntry
+	11, // 7: nereid.wire.DescribeNodeResponse.node:type_name -> nereid.wire.NodeRecord
 	2,  // 8: nereid.wire.DescribeNodeResponse.membership:type_name -> nereid.wire.ClusterMembership
 	2,  // 9: nereid.wire.InstallClusterRequest.membership:type_name -> nereid.wire.ClusterMembership
-	8,  // 10: nereid.wire.ClusterStatusResponse.members:type_name -> nereid.wire.ClusterStatusResponse.Member
+	9,  // 10: nereid.wire.ClusterStatusResponse.members:type_name -> nereid.wire.ClusterStatusResponse.Member
 	13, // 11: nereid.wire.ClusterStatusResponse.routes:type_name -> nereid.wire.Route
 	14, // 12: nereid.wire.ClusterStatusResponse.space:type_name -> nereid.wire.SpaceResponse
-	10, // 13: nereid.wire.ClusterStatusResponse.Member.record:type_name -> nereid.wire.NodeRecord
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 13: nereid.wire.ClusterMembership.CountersEntry.value:type_name -> nereid.wire.WriteCounter
+	11, // 14: nereid.wire.ClusterStatusResponse.Member.record:type_name -> nereid.wire.NodeRecord
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_node_proto_init() }
@@ -684,14 +742,16 @@ func file_internal_net_wire_node_proto_init() {
 		return
 	}
 	file_internal_net_wire_gossip_proto_init()
+	file_internal_net_wire_identity_proto_init()
 	file_internal_net_wire_range_proto_init()
+	file_internal_net_wire_replication_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_node_proto_rawDesc), len(file_internal_net_wire_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -95,10 +95,8 @@ type RangeDescriptor struct {
 	// former_replicas are the members that a recovery has dropped. They may still
 	// have bytes, until the range has all of its voters again.
 	FormerReplicas []*ReplicaDescriptor `protobuf:"bytes,9,rep,name=former_replicas,json=formerReplicas,proto3" json:"former_replicas,omitempty"`
-	// recovery_time is that of the last recovery, in Unix microseconds. It is 0 without one, or if that preceded disk format 3.
-	RecoveryTime  uint64 `protobuf:"varint,10,opt,name=recovery_time,json=recoveryTime,proto3" json:"recovery_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RangeDescriptor) Reset() {
@@ -192,13 +190,6 @@ func (x *RangeDescriptor) GetFormerReplicas() []*ReplicaDescriptor {
 		return x.FormerReplicas
 	}
 	return nil
-}
-
-func (x *RangeDescriptor) GetRecoveryTime() uint64 {
-	if x != nil {
-		return x.RecoveryTime
-	}
-	return 0
 }
 
 // ErasureCode is the shape of a Reed-Solomon code. Any data_fragment_count fragments restore a payload.
@@ -863,7 +854,7 @@ var File_internal_net_wire_range_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_range_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/net/wire/range.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/credit.proto\"\xa9\x03\n" +
+	"\x1dinternal/net/wire/range.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/credit.proto\"\x8a\x03\n" +
 	"\x0fRangeDescriptor\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1f\n" +
 	"\vfirst_group\x18\x02 \x01(\x06R\n" +
@@ -877,9 +868,8 @@ const file_internal_net_wire_range_proto_rawDesc = "" +
 	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\x12,\n" +
 	"\x04code\x18\a \x01(\v2\x18.nereid.wire.ErasureCodeR\x04code\x12\x1b\n" +
 	"\tis_sealed\x18\b \x01(\bR\bisSealed\x12G\n" +
-	"\x0fformer_replicas\x18\t \x03(\v2\x1e.nereid.wire.ReplicaDescriptorR\x0eformerReplicas\x12#\n" +
-	"\rrecovery_time\x18\n" +
-	" \x01(\x04R\frecoveryTime\"q\n" +
+	"\x0fformer_replicas\x18\t \x03(\v2\x1e.nereid.wire.ReplicaDescriptorR\x0eformerReplicasJ\x04\b\n" +
+	"\x10\v\"q\n" +
 	"\vErasureCode\x12.\n" +
 	"\x13data_fragment_count\x18\x01 \x01(\rR\x11dataFragmentCount\x122\n" +
 	"\x15parity_fragment_count\x18\x02 \x01(\rR\x13parityFragmentCount\"\xaf\x02\n" +

@@ -32,7 +32,6 @@ func (m *RangeDescriptor) CloneVT() *RangeDescriptor {
 	r.NextReplicaId = m.NextReplicaId
 	r.Code = m.Code.CloneVT()
 	r.IsSealed = m.IsSealed
-	r.RecoveryTime = m.RecoveryTime
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -303,11 +302,6 @@ func (m *RangeDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.RecoveryTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryTime))
-		i--
-		dAtA[i] = 0x50
 	}
 	if len(m.FormerReplicas) > 0 {
 		for iNdEx := len(m.FormerReplicas) - 1; iNdEx >= 0; iNdEx-- {
@@ -996,9 +990,6 @@ func (m *RangeDescriptor) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.RecoveryTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryTime))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1443,25 +1434,6 @@ func (m *RangeDescriptor) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryTime", wireType)
-			}
-			m.RecoveryTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RecoveryTime |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

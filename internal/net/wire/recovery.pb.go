@@ -73,14 +73,10 @@ type Inventory struct {
 	Nodes       []*NodeRecord          `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	LiveNodeIds []uint64               `protobuf:"fixed64,4,rep,packed,name=live_node_ids,json=liveNodeIds,proto3" json:"live_node_ids,omitempty"`
 	Routes      []*RangeDescriptor     `protobuf:"bytes,5,rep,name=routes,proto3" json:"routes,omitempty"`
-	// retired_node_ids names the retired stores in the data directory, except those of nodes that are declared lost.
-	RetiredNodeIds []uint64 `protobuf:"fixed64,6,rep,packed,name=retired_node_ids,json=retiredNodeIds,proto3" json:"retired_node_ids,omitempty"`
 	// is_disk_unconfirmed is true while the node waits for its peers, and so refuses recovery steps.
 	IsDiskUnconfirmed bool `protobuf:"varint,7,opt,name=is_disk_unconfirmed,json=isDiskUnconfirmed,proto3" json:"is_disk_unconfirmed,omitempty"`
-	// retired_ranges has the descriptors that the stores of retired_node_ids held when they were found stale.
-	RetiredRanges []*RangeDescriptor `protobuf:"bytes,70,rep,name=retired_ranges,json=retiredRanges,proto3" json:"retired_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Inventory) Reset() {
@@ -148,25 +144,11 @@ func (x *Inventory) GetRoutes() []*RangeDescriptor {
 	return nil
 }
 
-func (x *Inventory) GetRetiredNodeIds() []uint64 {
-	if x != nil {
-		return x.RetiredNodeIds
-	}
-	return nil
-}
-
 func (x *Inventory) GetIsDiskUnconfirmed() bool {
 	if x != nil {
 		return x.IsDiskUnconfirmed
 	}
 	return false
-}
-
-func (x *Inventory) GetRetiredRanges() []*RangeDescriptor {
-	if x != nil {
-		return x.RetiredRanges
-	}
-	return nil
 }
 
 // ReplicaPosition gives the applied descriptor of a replica and the last entry of its log.
@@ -593,16 +575,14 @@ const file_internal_net_wire_recovery_proto_rawDesc = "" +
 	"\n" +
 	" internal/net/wire/recovery.proto\x12\vnereid.wire\x1a\x1einternal/net/wire/gossip.proto\x1a\x1dinternal/net/wire/range.proto\";\n" +
 	"\x10InventoryRequest\x12'\n" +
-	"\x0fincludes_routes\x18\x01 \x01(\bR\x0eincludesRoutes\"\x86\x03\n" +
+	"\x0fincludes_routes\x18\x01 \x01(\bR\x0eincludesRoutes\"\xa3\x02\n" +
 	"\tInventory\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x128\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1c.nereid.wire.ReplicaPositionR\breplicas\x12-\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.nereid.wire.NodeRecordR\x05nodes\x12\"\n" +
 	"\rlive_node_ids\x18\x04 \x03(\x06R\vliveNodeIds\x124\n" +
-	"\x06routes\x18\x05 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06routes\x12(\n" +
-	"\x10retired_node_ids\x18\x06 \x03(\x06R\x0eretiredNodeIds\x12.\n" +
-	"\x13is_disk_unconfirmed\x18\a \x01(\bR\x11isDiskUnconfirmed\x12C\n" +
-	"\x0eretired_ranges\x18F \x03(\v2\x1c.nereid.wire.RangeDescriptorR\rretiredRanges\"\xe2\x02\n" +
+	"\x06routes\x18\x05 \x03(\v2\x1c.nereid.wire.RangeDescriptorR\x06routes\x12.\n" +
+	"\x13is_disk_unconfirmed\x18\a \x01(\bR\x11isDiskUnconfirmedJ\x04\b\x06\x10\aJ\x04\bF\x10G\"\xe2\x02\n" +
 	"\x0fReplicaPosition\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x122\n" +
 	"\x05range\x18\x02 \x01(\v2\x1c.nereid.wire.RangeDescriptorR\x05range\x12\x1b\n" +
@@ -665,20 +645,19 @@ var file_internal_net_wire_recovery_proto_depIdxs = []int32{
 	2,  // 0: nereid.wire.Inventory.replicas:type_name -> nereid.wire.ReplicaPosition
 	8,  // 1: nereid.wire.Inventory.nodes:type_name -> nereid.wire.NodeRecord
 	9,  // 2: nereid.wire.Inventory.routes:type_name -> nereid.wire.RangeDescriptor
-	9,  // 3: nereid.wire.Inventory.retired_ranges:type_name -> nereid.wire.RangeDescriptor
-	9,  // 4: nereid.wire.ReplicaPosition.range:type_name -> nereid.wire.RangeDescriptor
-	3,  // 5: nereid.wire.ReplicaPosition.lost_rows:type_name -> nereid.wire.LostRows
-	7,  // 6: nereid.wire.LostRows.spans:type_name -> nereid.wire.LostRows.Span
-	2,  // 7: nereid.wire.ReadRowsRequest.replica:type_name -> nereid.wire.ReplicaPosition
-	9,  // 8: nereid.wire.RecoveryStep.source:type_name -> nereid.wire.RangeDescriptor
-	9,  // 9: nereid.wire.RecoveryStep.ranges:type_name -> nereid.wire.RangeDescriptor
-	9,  // 10: nereid.wire.RecoveryStep.incomplete_ranges:type_name -> nereid.wire.RangeDescriptor
-	2,  // 11: nereid.wire.RecoveryStep.merged_replicas:type_name -> nereid.wire.ReplicaPosition
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 3: nereid.wire.ReplicaPosition.range:type_name -> nereid.wire.RangeDescriptor
+	3,  // 4: nereid.wire.ReplicaPosition.lost_rows:type_name -> nereid.wire.LostRows
+	7,  // 5: nereid.wire.LostRows.spans:type_name -> nereid.wire.LostRows.Span
+	2,  // 6: nereid.wire.ReadRowsRequest.replica:type_name -> nereid.wire.ReplicaPosition
+	9,  // 7: nereid.wire.RecoveryStep.source:type_name -> nereid.wire.RangeDescriptor
+	9,  // 8: nereid.wire.RecoveryStep.ranges:type_name -> nereid.wire.RangeDescriptor
+	9,  // 9: nereid.wire.RecoveryStep.incomplete_ranges:type_name -> nereid.wire.RangeDescriptor
+	2,  // 10: nereid.wire.RecoveryStep.merged_replicas:type_name -> nereid.wire.ReplicaPosition
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_net_wire_recovery_proto_init() }

@@ -166,9 +166,7 @@ type NodeHeartbeat struct {
 	// sync_latency is the longest recent sync of the sender's log, in nanoseconds.
 	SyncLatency int64 `protobuf:"varint,14,opt,name=sync_latency,json=syncLatency,proto3" json:"sync_latency,omitempty"`
 	// round_trip is the longest recent one of the sender's link probes, in nanoseconds, or 0.
-	RoundTrip int64 `protobuf:"varint,15,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
-	// receiver_epoch is the NodeEpoch.number that the sender knows for the receiver.
-	ReceiverEpoch uint64 `protobuf:"varint,30,opt,name=receiver_epoch,json=receiverEpoch,proto3" json:"receiver_epoch,omitempty"`
+	RoundTrip     int64 `protobuf:"varint,15,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,13 +309,6 @@ func (x *NodeHeartbeat) GetSyncLatency() int64 {
 func (x *NodeHeartbeat) GetRoundTrip() int64 {
 	if x != nil {
 		return x.RoundTrip
-	}
-	return 0
-}
-
-func (x *NodeHeartbeat) GetReceiverEpoch() uint64 {
-	if x != nil {
-		return x.ReceiverEpoch
 	}
 	return 0
 }
@@ -1208,7 +1199,7 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"#internal/net/wire/replication.proto\x12\vnereid.wire\x1a\x1dinternal/net/wire/range.proto\"F\n" +
 	"\fWriteCounter\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value\"\xc6\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\xa5\x05\n" +
 	"\rNodeHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x06R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -1229,8 +1220,7 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\x10declines_support\x18\r \x01(\bR\x0fdeclinesSupport\x12!\n" +
 	"\fsync_latency\x18\x0e \x01(\x03R\vsyncLatency\x12\x1d\n" +
 	"\n" +
-	"round_trip\x18\x0f \x01(\x03R\troundTrip\x12%\n" +
-	"\x0ereceiver_epoch\x18\x1e \x01(\x04R\rreceiverEpoch\"%\n" +
+	"round_trip\x18\x0f \x01(\x03R\troundTripJ\x04\b\x1e\x10\x1f\"%\n" +
 	"\tLinkProbe\x12\x18\n" +
 	"\apadding\x18\x01 \x01(\fR\apadding\"\xb5\a\n" +
 	"\vRaftMessage\x121\n" +

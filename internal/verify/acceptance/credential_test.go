@@ -175,6 +175,7 @@ func TestNodeThatWasRevokedAfterTheBackupJoinsTheRestoreWithANewToken(t *testing
 		require.NoError(t, os.RemoveAll(d.getPath(machine, "data")))
 		require.NoError(t, os.Rename(d.getPath(machine, "backup"), d.getPath(machine, "data")))
 	}
+	d.runRestore()
 	d.startNode(0)
 	d.startNode(1)
 	d.assertFailure("node2", "token create --role node", "revoked")

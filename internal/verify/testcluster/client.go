@@ -28,7 +28,7 @@ func (c *Cluster) StartClient() *Client {
 	client := &Client{Name: fmt.Sprintf("client%d", len(c.clients))}
 	logger := c.logger.With("process", client.Name)
 	client.endpoint = c.Network.NewEndpoint(client.Name)
-	rpcConfig := rpc.ClientConfig{Network: client.endpoint, Logger: logger}
+	rpcConfig := rpc.ClientConfig{Network: client.endpoint, AdoptsClusterID: true, Logger: logger}
 	if c.config.UsesRelays {
 		rpcConfig.ListRelays = func() []string { return addresses }
 	}

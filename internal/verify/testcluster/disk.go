@@ -1,11 +1,14 @@
 package testcluster
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"os"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
 )
 
@@ -56,6 +59,29 @@ func (c *Cluster) CopyDisk(index int) *Disk {
 func (c *Cluster) RestoreDisk(index int, backup *Disk) {
 	c.t.Helper()
 	c.replaceDisk(index, c.copyDisk(backup))
+}
+
+// RunRestore runs 'nereid node restore' on nodes that are down, and returns the restore ID.
+func (c *Cluster) RunRestore(options node.RestoreOptions, indexes ...int) node.ID {
+	c.t.Helper()
+	for _, index := range indexes {
+		result, err := node.Restore(c.GetDisk(index).BuildOfflineConfig(), options)
+		require.NoError(c.t, err, "restore %s", c.GetNodeName(index))
+		options.RestoreID = result.RestoreID
+	}
+	return options.RestoreID
+}
+
+// RunReset runs 'nereid node reset' on a node that is down.
+func (c *Cluster) RunReset(index int) {
+	c.t.Helper()
+	_, err := node.Reset(c.GetDisk(index).BuildOfflineConfig())
+	require.NoError(c.t, err, "reset %s", c.GetNodeName(index))
+}
+
+// BuildOfflineConfig returns the argument of node.Restore and node.Reset.
+func (d *Disk) BuildOfflineConfig() node.Config {
+	return node.Config{DataDirectory: d.Directory, FS: d.FS, CacheBytes: engine.MinCacheBytes, CapacityBytes: capacityBytes, Logger: slog.New(slog.DiscardHandler)}
 }
 
 // WipeDisk replaces the disk of a node that is down with an empty one.

@@ -1,0 +1,155 @@
+package identity
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/net/rpc"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+var (
+	// ErrSuperseded is the proof that an announced restore has replaced the cluster of a store.
+	ErrSuperseded = errors.New("'nereid node restore' has replaced its cluster")
+	// ErrUnrelatedCluster reports a peer whose cluster is neither this one nor related to it by a restore.
+	ErrUnrelatedCluster = errors.New("node belongs to another cluster")
+)
+
+// Counters gives access to the write counters of a member. Its methods must not block.
+type Counters interface {
+	GetOwnCounter() *wire.WriteCounter
+	// CheckOwnCounter returns the proof that the disk is outdated, if it never had counter, which the node senderID holds.
+	CheckOwnCounter(senderID uint64, counter *wire.WriteCounter) error
+	// GetPeerCounter returns nil for an unknown node.
+	GetPeerCounter(nodeID uint64) *wire.WriteCounter
+	ObservePeerCounter(nodeID uint64, counter *wire.WriteCounter)
+}
+
+// Member is what the handshake needs of a node that runs in a cluster.
+type Member struct {
+	Counters       Counters
+	ResolveAddress func(nodeID uint64) (address string, isKnown bool)
+}
+
+// Greeter performs both sides of a node's handshakes. Between two members of one cluster those have four messages:
+//
+//	client: cluster ID, node ID and address
+//	server: the same, and the counter that it holds for the client
+//	client: the counter that it holds for the server, and its own
+//	server: its own counter
+//
+// Each side sends its own counter only after it has checked the one that the peer holds. An
+// outdated disk could otherwise overwrite the evidence against it.
+type Greeter struct {
+	Store *Store
+	// Self has the node ID and the advertised address.
+	Self *wire.NodeRecord
+	// FindMember returns nil on an empty or a fenced node. It waits while the member starts.
+	FindMember func() *Member
+	// OnProof must stop the node's replicas and lead to Store.Fence. It must not block.
+	OnProof func(error)
+}
+
+func (g *Greeter) buildGreeting(member *Member) *wire.Greeting {
+	greeting := &wire.Greeting{ClusterId: g.Store.GetClusterID()}
+	if member != nil {
+		greeting.NodeId, greeting.Address = g.Self.NodeId, g.Self.Address
+	}
+	return greeting
+}
+
+// GreetServer implements rpc.ClientConfig.Greet.
+func (g *Greeter) GreetServer(exchange rpc.Exchange) error {
+	member := g.FindMember()
+	greeting := g.buildGreeting(member)
+	answer, err := exchange(greeting)
+	switch originalID := answer.GetOriginalClusterId(); {
+	case answer.GetIsSuperseded() && g.Store.GetState() != Fenced:
+		g.OnProof(fmt.Errorf("%w %016x", ErrSuperseded, greeting.ClusterId))
+		return err
+	case err != nil && originalID != 0 && originalID != GetOriginalClusterID(g.Store.GetRecord().Manifest):
+		return fmt.Errorf("%w: %w", ErrUnrelatedCluster, err)
+	case err != nil:
+		return err
+	case answer.IsForeignTo(g.Store.GetClusterID()):
+		return fmt.Errorf("this node has joined another cluster than %016x during the handshake", answer.ClusterId)
+	case !answer.ExpectsGreeting || member == nil:
+		return nil
+	}
+	if err := g.checkEvidence(member, answer); err != nil {
+		return err
+	}
+	member.describeReceiver(greeting, answer.NodeId)
+	greeting.SenderCounter = member.Counters.GetOwnCounter()
+	if answer, err = exchange(greeting); err == nil {
+		member.Counters.ObservePeerCounter(answer.NodeId, answer.SenderCounter)
+	}
+	return err
+}
+
+// AnswerGreeting implements rpc.ServerConfig.AnswerGreeting.
+func (g *Greeter) AnswerGreeting(greeting *wire.Greeting) *wire.Greeting {
+	member := g.FindMember()
+	answer := g.buildGreeting(member)
+	answer.OriginalClusterId = GetOriginalClusterID(g.Store.GetRecord().Manifest)
+	answer.IsActive = member != nil && g.Store.GetState() == Active
+	isOwnProcess := greeting.NodeId == g.Self.NodeId && greeting.Address == g.Self.Address
+	switch {
+	case g.isSuperseded(greeting.ClusterId):
+		answer.IsSuperseded, answer.Refusal = true, fmt.Sprintf("'nereid node restore' has replaced cluster %016x", greeting.ClusterId)
+	case greeting.IsForeignTo(answer.ClusterId):
+		answer.Refusal = fmt.Sprintf("the node at %s belongs to cluster %016x, and the caller to cluster %016x", g.Self.Address, answer.ClusterId, greeting.ClusterId)
+	case member == nil || greeting.NodeId == 0 || isOwnProcess:
+	case greeting.NodeId == g.Self.NodeId:
+		answer.Refusal = fmt.Sprintf("node %016x runs at both %s and %s, so one of them is a copy", g.Self.NodeId, g.Self.Address, greeting.Address)
+	case greeting.SenderCounter == nil:
+		member.describeReceiver(answer, greeting.NodeId)
+		answer.ExpectsGreeting = true
+	default:
+		if err := g.checkEvidence(member, greeting); err != nil {
+			answer.Refusal = fmt.Sprintf("the node at %s: %v", g.Self.Address, err)
+			break
+		}
+		member.Counters.ObservePeerCounter(greeting.NodeId, greeting.SenderCounter)
+		answer.SenderCounter = member.Counters.GetOwnCounter()
+	}
+	return answer
+}
+
+// isSuperseded is also true on a node that the restore has fenced, so that its peers learn of the restore without reaching a restored node.
+func (g *Greeter) isSuperseded(clusterID uint64) bool {
+	record, fence := g.Store.GetRecord(), g.Store.GetFence()
+	return record.IsRestoreAnnounced && slices.Contains(record.Manifest.SupersededClusterIds, clusterID) ||
+		fence.GetKind() == wire.Fence_SUPERSEDED && fence.ClusterId == clusterID
+}
+
+func (m *Member) describeReceiver(greeting *wire.Greeting, receiverID uint64) {
+	greeting.ReceiverCounter = m.Counters.GetPeerCounter(receiverID)
+	greeting.ReceiverAddress, _ = m.ResolveAddress(receiverID)
+}
+
+// checkEvidence returns an error if peer holds a counter that this disk never had.
+func (g *Greeter) checkEvidence(member *Member, peer *wire.Greeting) error {
+	proof := member.Counters.CheckOwnCounter(peer.NodeId, peer.ReceiverCounter)
+	switch {
+	case proof == nil:
+		return nil
+	case g.mayBelongToCopy(member, peer):
+		return fmt.Errorf("node %016x at %s has run with another copy of node %016x, and this node has recorded other addresses", peer.NodeId, peer.Address, g.Self.NodeId)
+	default:
+		g.OnProof(proof)
+		return errors.New(proof.Error()) // Only OnProof may carry the proof, not the errors of the calls that fail.
+	}
+}
+
+// mayBelongToCopy reports whether peer may be part of a copy of the cluster at other addresses, which must not fence the original.
+func (g *Greeter) mayBelongToCopy(member *Member, peer *wire.Greeting) bool {
+	if g.Self.Address != g.Store.GetRecord().Address {
+		return false // This node is not the original.
+	}
+	if recordedAddress, isKnown := member.ResolveAddress(peer.NodeId); isKnown {
+		return recordedAddress != peer.Address
+	}
+	return peer.ReceiverAddress != g.Self.Address
+}

@@ -1,0 +1,86 @@
+package identity
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// GetOriginalClusterID returns the ID with which the cluster of manifest was created, or 0 for nil.
+func GetOriginalClusterID(manifest *wire.ClusterManifest) uint64 {
+	return cmp.Or(manifest.GetOriginalClusterId(), manifest.GetClusterId())
+}
+
+// deriveClusterID does not depend on earlier restores, so a command with a wrong restore ID can be corrected by another.
+// A clone gets another ID than a restore, so that no node of a clone can announce it.
+func deriveClusterID(originalClusterID uint64, restore *wire.Restore) uint64 {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%016x %016x %t", originalClusterID, restore.RestoreId, restore.IsClone))
+	return max(binary.BigEndian.Uint64(digest[:]), 1)
+}
+
+// Restore applies EventRestore in one synced write, and takes the ownership of restore.
+// If restore.RestoreId is 0 it draws one. A repetition changes nothing.
+func (s *Store) Restore(restore *wire.Restore) error {
+	record := s.GetRecord()
+	if record.Manifest == nil {
+		return errors.New("the store belongs to no cluster: the backup is incomplete, or its node had not joined")
+	}
+	previous, isFenced := record.Restore, s.GetState() == Fenced
+	hasSameKind := previous != nil && previous.IsClone == restore.IsClone
+	switch {
+	case restore.RestoreId == 0 && hasSameKind && previous.IsPending && !isFenced:
+		return nil
+	case restore.RestoreId == 0:
+		restore.RestoreId = max(rand.Uint64(), 1)
+	case hasSameKind && restore.RestoreId == previous.RestoreId && isFenced:
+		return fmt.Errorf("the store was fenced after restore %016x, so it needs a new restore ID on every node: %s", restore.RestoreId, s.GetEvidence())
+	case hasSameKind && restore.RestoreId == previous.RestoreId:
+		return nil
+	}
+	return s.UpdateRecord(func(record *wire.NodeIdentity) {
+		manifest := record.Manifest
+		formerID := manifest.ClusterId
+		manifest.OriginalClusterId = GetOriginalClusterID(manifest)
+		manifest.ClusterId = deriveClusterID(manifest.OriginalClusterId, restore)
+		restore.IsPending = ComputeNextState(s.GetState(), EventRestore) == Unverified
+		record.Restore, record.IsRestoreAnnounced = restore, false
+		supersedeClusters(record, formerID)
+		markUnverified(record, fmt.Sprintf("it belongs to restore %016x", restore.RestoreId), restore.Members)
+	})
+}
+
+// SupersedeClusters adds to a pending restore the IDs of earlier restores of the same backup, which that backup cannot know.
+func (s *Store) SupersedeClusters(clusterIDs []uint64) error {
+	if !s.GetRecord().Restore.GetIsPending() {
+		return nil
+	}
+	return s.UpdateRecord(func(record *wire.NodeIdentity) { supersedeClusters(record, clusterIDs...) })
+}
+
+func supersedeClusters(record *wire.NodeIdentity, clusterIDs ...uint64) {
+	manifest := record.Manifest
+	merged := slices.Compact(slices.Sorted(slices.Values(append(manifest.SupersededClusterIds, clusterIDs...))))
+	manifest.SupersededClusterIds = slices.DeleteFunc(merged, func(clusterID uint64) bool { return record.Restore.IsClone || clusterID == manifest.ClusterId })
+}
+
+// CanAnnounceRestore reports whether reports, which are by node ID, show that the restore of record has
+// taken the place of its backup's cluster. A command on a minority, or at other addresses, thus fences nobody.
+func CanAnnounceRestore(record *wire.NodeIdentity, reports map[uint64]*wire.StoreReport) bool {
+	clusterID, restore := record.Manifest.ClusterId, record.Restore
+	for _, report := range reports {
+		if isActiveMember(report, clusterID) && report.IsRestoreAnnounced {
+			return true
+		}
+	}
+	return restore.GetSystemRange() != nil && restore.SystemRange.HasNodeMajority(func(nodeID uint64) bool {
+		return isActiveMember(reports[nodeID], clusterID) && slices.ContainsFunc(restore.Members, func(member *wire.NodeRecord) bool {
+			return member.NodeId == nodeID && member.Address == reports[nodeID].Node.Address
+		})
+	})
+}
