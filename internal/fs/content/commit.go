@@ -115,7 +115,7 @@ func (s *Store) commitStaged(ctx context.Context, stage *staging, write change) 
 	return s.commitChange(stage.withRecoveryCheck(ctx), stage.id, write)
 }
 
-// completeMutations divides each source extent that mutations write by the space of
+// completeMutations divides each source extent that mutations write by the location of
 // its bytes, and adds the commit record. It must follow waitForPieces.
 func (s *staging) completeMutations(mutations []*wire.Operation) (completed []*wire.Operation) {
 	var record wire.CommitRecord
@@ -125,7 +125,7 @@ func (s *staging) completeMutations(mutations []*wire.Operation) (completed []*w
 			completed = append(completed, mutation)
 			continue
 		}
-		for _, part := range s.coded.splitBySpace(write.Extent) {
+		for _, part := range s.stored.locateExtent(write.Extent) {
 			partMutation := mutation.CloneVT()
 			partMutation.GetWriteExtent().Extent = part
 			completed, record.Extents = append(completed, partMutation), append(record.Extents, part)

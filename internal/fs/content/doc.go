@@ -24,11 +24,19 @@
 //
 // An intent is either replicated, in pieces of up to 1 MiB, or erasure-coded, as
 // one key for its part of a chunk. A writer codes each part of MinCodedLength or
-// more, and stages it again as replicated pieces if a member of its range is down
-// or late (stage_coded.go). The commit has one extent for each run of bytes in one
-// space. A coded key that was abandoned is in no extent, so resolve leaves it
-// marked, and settle deletes it once the commit record has gone. A Transaction
-// can likewise abandon intents that it has overwritten.
+// more, and stages it as replicated pieces only if no coded range takes it (stage_coded.go).
+//
+// # Relocation
+//
+// The group of a stripe is a hash of the inode and the source offset. To avoid a range
+// that is leaderless, incomplete, full or under pressure, a staging relocates the stripe:
+// it draws a new source ID and a random stripe number (placement.go). A failed attempt
+// does the same (stage_attempt.go). The callers of a staging know only their original
+// sources, and its sourceMap translates their extents at the commit.
+//
+// The key of a failed attempt is in no extent, so resolve leaves it marked, and settle
+// deletes it once the commit record has gone. A Transaction can likewise abandon
+// intents that it has overwritten.
 //
 // # Invariants
 //
@@ -39,6 +47,8 @@
 //  3. A commit inserts or releases every byte of each intent that its request
 //     has not abandoned, and writes a commit record in the same log entry.
 //  4. A source byte that has left the map never returns to it.
+//  5. A commit needs a majority of each range with its intents, to exclude a recovery, but no leader of one.
+//  6. Relocation never makes a commit too large (maxMappedIntervalCount).
 //
 // # Maintenance
 //

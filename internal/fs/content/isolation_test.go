@@ -199,7 +199,7 @@ func TestTransfersToUnavailableRangeDelayNoOthers(t *testing.T) {
 			unavailableOffset += 16 * mebibyte
 		}
 		data, expected := f.generateBytes(mebibyte), f.generateBytes(4*mebibyte)
-		store := content.New(content.Config{KV: f.kv, StagingBytes: schema.ChunkSize, CacheBytes: content.NoCache})
+		store := content.New(content.Config{KV: f.kv, StagingBytes: schema.ChunkSize, CacheBytes: content.NoCache, Relocation: content.RelocateNever})
 		defer store.Close()
 		f.cluster.CrashMajorityOf(findRange(unavailableOffset))
 		checkCallsBesideOutage(t, 6, func(ctx context.Context) error {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/fs/content"
@@ -44,9 +45,24 @@ type modelRun struct {
 }
 
 func TestRandomCallsMatchByteSlice(t *testing.T) {
+	runRandomCalls(t, func(*fixture, uint64) {})
+}
+
+func TestRandomRelocatedCallsMatchByteSlice(t *testing.T) {
+	runRandomCalls(t, func(f *fixture, seed uint64) {
+		if seed%3 == 0 {
+			f.enableCoding()
+		}
+		f.relocateEveryStripe()
+		f.t.Cleanup(func() { assert.Positive(f.t, f.store.GetStagedBytes().Relocated) })
+	})
+}
+
+func runRandomCalls(t *testing.T, prepareFixture func(f *fixture, seed uint64)) {
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			runWithFixture(t, seed, func(t *testing.T, f *fixture) {
+				prepareFixture(f, seed)
 				run := &modelRun{fixture: f, reader: f.store.NewReader(f.inode)}
 				run.writers = [2]*content.Writer{f.store.NewWriter(f.inode), f.store.NewWriter(f.inode)}
 				f.startMaintenance(f.scanMarks)

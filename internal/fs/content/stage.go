@@ -39,14 +39,13 @@ type staging struct {
 	// pieceContext ends with ctx, or discardTimeout later if the cause is ErrNoSpace.
 	pieceContext context.Context
 	cancelPieces context.CancelFunc
-	// sourceExtents holds the first source intervals that were sent.
-	sourceExtents []*wire.Extent
 	// slots counts the pieces in flight.
 	slots *semaphore.Weighted
 	// overdraftSlot is held by the one piece that may be outside the store's budget.
 	overdraftSlot *semaphore.Weighted
 	pieces        sync.WaitGroup
-	coded         codedIntervals
+	attempts      attemptList
+	stored        sourceMap
 	groups        stagedGroups
 }
 
@@ -77,7 +76,7 @@ func (s *staging) end() {
 	if errors.Is(context.Cause(s.ctx), kvclient.ErrNoSpace) {
 		ctx, cancel := context.WithTimeout(s.store.lifetime, discardTimeout)
 		defer cancel()
-		_ = s.store.DeleteIntents(ctx, s.inode, s.coded.appendAttempts(s.sourceExtents)) // Maintenance deletes what remains.
+		_ = s.store.DeleteIntents(ctx, s.inode, s.attempts.listExtents()) // Maintenance deletes what remains.
 	}
 }
 
@@ -87,19 +86,6 @@ func (s *staging) endPieces() {
 		clock.Sleep(s.pieceContext, discardTimeout)
 	}
 	s.cancelPieces()
-}
-
-// recordExtent joins extent to the last of sourceExtents if it continues that source.
-func (s *staging) recordExtent(extent *wire.Extent) {
-	if count := len(s.sourceExtents); count > 0 {
-		if last := s.sourceExtents[count-1]; last.SourceId == extent.SourceId && last.GetSourceEndOffset() == extent.SourceOffset {
-			last.Length += extent.Length
-			return
-		}
-	}
-	if len(s.sourceExtents) < maxTransactionIntervalCount {
-		s.sourceExtents = append(s.sourceExtents, extent.CloneVT())
-	}
 }
 
 func (s *staging) sendHeartbeats() {
@@ -124,7 +110,6 @@ func (s *staging) sendHeartbeats() {
 func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.ReaderAt) error {
 	defer context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })()
 	defer slowlog.BeginStep().End(ctx, "start to stage the pieces")
-	s.recordExtent(extent)
 	var reads sync.WaitGroup
 	var hasSlowRead atomic.Bool
 	for intent := range s.planIntents(extent) {
@@ -156,11 +141,10 @@ func (s *staging) stageExtent(ctx context.Context, extent *wire.Extent, data io.
 }
 
 func (s *staging) commitPiece(piece *wire.Extent, payload *buffer.Buffer) {
-	if err := s.store.kv.CommitPayload(s.pieceContext, s.buildIntent(piece), payload); err != nil {
+	if err := s.storeIntent(piece, payload); err != nil {
 		s.failIntent(piece, err)
 		return
 	}
-	s.recordAcknowledgement(piece)
 	s.store.counters.replicatedBytes.Add(piece.Length)
 }
 

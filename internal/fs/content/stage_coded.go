@@ -12,37 +12,39 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-const (
-	// MinCodedLength is the shortest part of a chunk that is erasure-coded.
-	MinCodedLength = 256 << 10
-	// maxCodedIntervalCount limits the changes of space within one staging, so that
-	// its commit fits in one log entry. Further bytes are replicated, and recoded later.
-	maxCodedIntervalCount = 2048
-)
+// MinCodedLength is the shortest part of a chunk that is erasure-coded.
+const MinCodedLength = 256 << 10
 
 // StagedBytes counts the bytes that a Store has staged.
 type StagedBytes struct {
 	Coded, Replicated int64
 	// Fallback is the part of Replicated that was first sent to the coded space.
 	Fallback int64
+	// Relocated is the part of Coded and Replicated that is not in its original group.
+	Relocated int64
 }
 
 type stagingCounters struct {
-	codedBytes, replicatedBytes, fallbackBytes atomic.Int64
+	codedBytes, replicatedBytes, fallbackBytes, relocatedBytes atomic.Int64
 }
 
 // GetStagedBytes returns the totals since New.
 func (s *Store) GetStagedBytes() StagedBytes {
-	return StagedBytes{Coded: s.counters.codedBytes.Load(), Replicated: s.counters.replicatedBytes.Load(), Fallback: s.counters.fallbackBytes.Load()}
+	c := &s.counters
+	return StagedBytes{Coded: c.codedBytes.Load(), Replicated: c.replicatedBytes.Load(), Fallback: c.fallbackBytes.Load(), Relocated: c.relocatedBytes.Load()}
 }
 
-// planIntents divides extent into coded parts of chunks, and replicated pieces.
+// planIntents divides extent into coded parts of chunks, and replicated pieces. It ends early if the staging fails.
 func (s *staging) planIntents(extent *wire.Extent) iter.Seq[*wire.Extent] {
 	return func(yield func(*wire.Extent) bool) {
 		for part := range SplitSource(extent, schema.ChunkSize) {
+			if err := s.chooseSpace(part); err != nil {
+				s.failIntent(part, err)
+				return
+			}
 			alignment := int64(PieceSize)
-			if part.IsCoded = s.shouldCode(part); part.IsCoded {
-				alignment, s.coded.wasAttempted = schema.ChunkSize, true
+			if part.IsCoded {
+				alignment = schema.ChunkSize
 			}
 			for intent := range SplitSource(part, alignment) {
 				if !yield(intent) {
@@ -53,17 +55,25 @@ func (s *staging) planIntents(extent *wire.Extent) iter.Seq[*wire.Extent] {
 	}
 }
 
-func (s *staging) shouldCode(part *wire.Extent) bool {
-	return s.store.requiresCode || part.Length >= MinCodedLength && s.coded.count.Load() < maxCodedIntervalCount &&
-		s.store.kv.CanCode(s.ctx, schema.GetCodedGroup(s.inode, part.SourceOffset))
+// chooseSpace sets part.IsCoded. It also places the stripe, so that its parallel intents do not each draw a location.
+func (s *staging) chooseSpace(part *wire.Extent) error {
+	if part.IsCoded = s.store.requiresCode || part.Length >= MinCodedLength && s.stored.intervalCount.Load() < maxMappedIntervalCount; part.IsCoded {
+		if target, err := s.store.placer.placeIntent(s.ctx, s.newPlacementRequest(part)); err != nil || target != nil {
+			return err
+		}
+		if s.store.requiresCode {
+			return errNoCodedRange
+		}
+	}
+	part.IsCoded = false
+	_, err := s.store.placer.placeIntent(s.ctx, s.newPlacementRequest(part))
+	return err
 }
 
 // commitCodedChunk stages chunk in the coded space, or else as replicated pieces.
 func (s *staging) commitCodedChunk(chunk *wire.Extent, payload *buffer.Buffer) {
-	err := s.store.kv.CommitCodedPayload(s.pieceContext, s.buildIntent(chunk), payload)
+	err := s.storeIntent(chunk, payload)
 	if err == nil {
-		s.coded.addChunk(chunk)
-		s.recordAcknowledgement(chunk)
 		s.store.counters.codedBytes.Add(chunk.Length)
 		return
 	}
@@ -83,58 +93,4 @@ func (s *staging) commitCodedChunk(chunk *wire.Extent, payload *buffer.Buffer) {
 		})
 	}
 	pieces.Wait()
-}
-
-// codedIntervals holds the source bytes of a staging that the coded space has acknowledged. All others are replicated.
-type codedIntervals struct {
-	// wasAttempted belongs to the goroutine that uses the staging.
-	wasAttempted bool
-	count        atomic.Int64
-
-	mutex    sync.Mutex
-	bySource map[uint64]intervalSet
-}
-
-func (c *codedIntervals) addChunk(chunk *wire.Extent) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.bySource == nil {
-		c.bySource = map[uint64]intervalSet{}
-	}
-	intervals := c.bySource[chunk.SourceId]
-	c.count.Add(int64(intervals.insertExtent(&wire.Extent{Offset: chunk.SourceOffset, Length: chunk.Length, SourceId: chunk.SourceId})))
-	c.bySource[chunk.SourceId] = intervals
-}
-
-// splitBySpace returns the consecutive parts of a staged extent, each of which is in one space.
-func (c *codedIntervals) splitBySpace(extent *wire.Extent) (parts []*wire.Extent) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	offset, shift := extent.Offset, extent.Offset-extent.SourceOffset
-	appendPart := func(endOffset int64, isCoded bool) {
-		if offset < min(endOffset, extent.GetEndOffset()) {
-			part := extent.Slice(offset, endOffset)
-			part.IsCoded = isCoded
-			parts, offset = append(parts, part), endOffset
-		}
-	}
-	for _, interval := range FindOverlapping(c.bySource[extent.SourceId], extent.SourceOffset, extent.GetSourceEndOffset()) {
-		appendPart(interval.Offset+shift, false)
-		appendPart(interval.GetEndOffset()+shift, true)
-	}
-	appendPart(extent.GetEndOffset(), false)
-	return parts
-}
-
-// appendAttempts appends the coded counterpart of each of extents, if any may exist.
-func (c *codedIntervals) appendAttempts(extents []*wire.Extent) []*wire.Extent {
-	if !c.wasAttempted {
-		return extents
-	}
-	for _, extent := range extents {
-		coded := extent.CloneVT()
-		coded.IsCoded = true
-		extents = append(extents, coded)
-	}
-	return extents
 }

@@ -2,9 +2,7 @@ package content
 
 import (
 	"context"
-	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,8 +18,8 @@ const minRecoveryDelay = 2 * time.Second
 // stagedGroups holds the groups that have acknowledged the intents of a staging.
 type stagedGroups struct {
 	mutex sync.Mutex
-	// firstTime is that of the first acknowledgement.
-	firstTime clock.Instant
+	// No range had been recovered at confirmedTime, which is at first that of the first acknowledgement.
+	confirmedTime clock.Instant
 	// recoveryNumbers holds that of each group's range at its first acknowledgement.
 	recoveryNumbers map[uint64]uint64
 }
@@ -36,7 +34,7 @@ func (s *staging) recordAcknowledgement(intent *wire.Extent) {
 	groups.mutex.Lock()
 	defer groups.mutex.Unlock()
 	if groups.recoveryNumbers == nil {
-		groups.firstTime, groups.recoveryNumbers = clock.Now(), map[uint64]uint64{}
+		groups.confirmedTime, groups.recoveryNumbers = clock.Now(), map[uint64]uint64{}
 	}
 	if _, exists := groups.recoveryNumbers[group]; !exists {
 		groups.recoveryNumbers[group] = recoveryNumber
@@ -51,23 +49,17 @@ func (s *staging) withRecoveryCheck(ctx context.Context) context.Context {
 // checkRecoveries fails if an administrator has recovered the range of an intent, which may then be lost. No piece may be in flight.
 func (s *staging) checkRecoveries(ctx context.Context) error {
 	s.groups.mutex.Lock()
-	numbers, firstTime := maps.Clone(s.groups.recoveryNumbers), s.groups.firstTime
+	numbers, confirmedTime := maps.Clone(s.groups.recoveryNumbers), s.groups.confirmedTime
 	s.groups.mutex.Unlock()
-	if len(numbers) == 0 || clock.Now().Sub(firstTime) < minRecoveryDelay {
+	startTime := clock.Now()
+	if len(numbers) == 0 || startTime.Sub(confirmedTime) < minRecoveryDelay {
 		return nil
 	}
-	var reads []*wire.Read
-	for _, group := range slices.Sorted(maps.Keys(numbers)) {
-		reads = append(reads, kvclient.ReadKey(group, nil))
-	}
-	results, err := s.store.kv.Read(ctx, reads...)
-	if err != nil {
+	if err := kvclient.NewRouter(s.store.kv).ConfirmRecoveryNumbers(ctx, numbers); err != nil {
 		return err
 	}
-	for index, result := range results {
-		if group := reads[index].Group; result.RecoveryNumber != numbers[group] {
-			return fmt.Errorf("%w: the range of group %#x has been recovered since it stored staged bytes", kvclient.ErrAborted, group)
-		}
-	}
+	s.groups.mutex.Lock()
+	defer s.groups.mutex.Unlock()
+	s.groups.confirmedTime = startTime
 	return nil
 }

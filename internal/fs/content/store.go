@@ -58,6 +58,7 @@ type Config struct {
 	CacheBytes int64
 	// RequiresCode makes staging fail with kvclient.ErrNotCoded instead of falling back to the replicated space.
 	RequiresCode bool
+	Relocation   Relocation
 }
 
 // Store reads and writes the bytes of files. It is safe for concurrent use.
@@ -70,6 +71,7 @@ type Store struct {
 	cache            *cache
 	appends          appendBatcher
 	requiresCode     bool
+	placer           *stripePlacer
 	counters         stagingCounters
 	space            spaceCheck
 
@@ -84,6 +86,7 @@ func New(config Config) *Store {
 		kv:               config.KV,
 		stagingBudget:    newBudget(config.KV, max(cmp.Or(config.StagingBytes, defaultStagingBytes), schema.ChunkSize)),
 		requiresCode:     config.RequiresCode,
+		placer:           newStripePlacer(config.KV, config.Relocation),
 		appends:          appendBatcher{MaxSlotCount: 1, MaxBatchLength: wire.MaxSharedAppendLength},
 		inlineBudget:     newBudget(config.KV, inlineBytes),
 		fetchBudget:      newBudget(config.KV, fetchBytes),

@@ -2,8 +2,6 @@ package content
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
@@ -20,7 +18,8 @@ const evacuationInterval = 10 * time.Second
 func (t *Transaction) runEvacuation(stage *staging) {
 	var replacedChunks []*wire.Extent
 	for clock.Sleep(stage.ctx, evacuationInterval) {
-		for _, chunk := range stage.coded.listChunks() {
+		for _, interval := range stage.stored.listCodedChunks() {
+			chunk := interval.stored
 			// All coded ranges are sealed together.
 			if !t.store.kv.IsSealed(stage.ctx, schema.GetExtentGroup(t.inode, chunk)) {
 				break
@@ -30,7 +29,7 @@ func (t *Transaction) runEvacuation(stage *staging) {
 				break
 			}
 			// A failure may leave a key without its bytes, so it is final. The commit then names the coded intents.
-			if t.replaceCodedChunk(stage, chunk, data) != nil {
+			if t.replaceCodedChunk(stage, interval, data) != nil {
 				return
 			}
 			replacedChunks = append(replacedChunks, chunk)
@@ -41,8 +40,9 @@ func (t *Transaction) runEvacuation(stage *staging) {
 	}
 }
 
-// replaceCodedChunk returns nil only if no commit will name the coded intents of chunk.
-func (t *Transaction) replaceCodedChunk(stage *staging, chunk *wire.Extent, data []byte) error {
+// replaceCodedChunk returns nil only if no commit will name the coded intents of interval.
+func (t *Transaction) replaceCodedChunk(stage *staging, interval mappedInterval, data []byte) error {
+	chunk := interval.stored
 	for piece := range SplitSource(chunk, PieceSize) {
 		piece.IsCoded = false
 		payload := buffer.Allocate(int(piece.Length))
@@ -57,40 +57,10 @@ func (t *Transaction) replaceCodedChunk(stage *staging, chunk *wire.Extent, data
 	defer func() { <-t.semaphore }()
 	// Every end of the transaction cancels stage before it releases the semaphore.
 	if stage.ctx.Err() == nil {
-		stage.coded.removeChunk(chunk)
+		replicated := chunk.CloneVT()
+		replicated.IsCoded = false
+		stage.stored.setInterval(mappedInterval{interval.originalSourceID, replicated})
 		return nil
 	}
 	return context.Cause(stage.ctx)
-}
-
-// listChunks returns the coded part of each chunk, which consists of whole intents.
-func (c *codedIntervals) listChunks() (chunks []*wire.Extent) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, sourceID := range slices.Sorted(maps.Keys(c.bySource)) {
-		for _, interval := range c.bySource[sourceID] {
-			for chunk := range SplitSource(interval, schema.ChunkSize) {
-				chunk.IsCoded = true
-				chunks = append(chunks, chunk)
-			}
-		}
-	}
-	return chunks
-}
-
-// removeChunk takes a result of listChunks.
-func (c *codedIntervals) removeChunk(chunk *wire.Extent) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var remaining intervalSet
-	for _, interval := range c.bySource[chunk.SourceId] {
-		if interval.Offset < chunk.Offset {
-			remaining = append(remaining, interval.Slice(interval.Offset, chunk.Offset))
-		}
-		if chunk.GetEndOffset() < interval.GetEndOffset() {
-			remaining = append(remaining, interval.Slice(chunk.GetEndOffset(), interval.GetEndOffset()))
-		}
-	}
-	c.count.Add(int64(len(remaining) - len(c.bySource[chunk.SourceId])))
-	c.bySource[chunk.SourceId] = remaining
 }

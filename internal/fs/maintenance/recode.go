@@ -35,7 +35,7 @@ type LedRange struct {
 // the node leads, so nodes divide the work on one file without coordination.
 type recoder struct {
 	config Config
-	// store may use either space, and codedStore only the coded one.
+	// store may use either space, but only the groups that Config.CanCopyChunks has approved. codedStore may use any coded group.
 	store, codedStore *content.Store
 	// ranges is keyed by range ID. Losing it costs only time.
 	ranges map[uint64]*recodeState
@@ -55,7 +55,9 @@ type recodeState struct {
 // stripeSet maps some groups of one file to the states of their ranges.
 type stripeSet map[uint64]*recodeState
 
-func runRecoder(ctx context.Context, config Config, store *content.Store) {
+func runRecoder(ctx context.Context, config Config) {
+	store := content.New(content.Config{KV: config.KV, CacheBytes: content.NoCache, StagingBytes: schema.StripeSize, Relocation: content.RelocateNever})
+	defer store.Close()
 	codedStore := content.New(content.Config{KV: config.KV, CacheBytes: content.NoCache, StagingBytes: 2 * schema.ChunkSize, RequiresCode: true})
 	defer codedStore.Close()
 	r := &recoder{config: config, store: store, codedStore: codedStore, candidates: map[uint64]stripeSet{}}
@@ -98,6 +100,8 @@ type stripeSummary struct {
 	group, inode    uint64
 	byteCount       int64
 	newestTimestamp int64
+	// isRelocated means that the adjacent bytes of the file may be in other groups, so byteCount does not limit a run.
+	isRelocated bool
 }
 
 // findCandidates scans the keys of a range. A marked intent counts only once it is resolved, which changes the range.
@@ -107,7 +111,7 @@ func (r *recoder) findCandidates(ctx context.Context, descriptor *wire.RangeDesc
 	finishStripe := func() {
 		state.newestTimestamp = max(state.newestTimestamp, stripe.newestTimestamp)
 		switch {
-		case stripe.byteCount == 0 || !descriptor.IsSealed && stripe.byteCount < content.MinCodedLength:
+		case stripe.byteCount == 0 || !descriptor.IsSealed && !stripe.isRelocated && stripe.byteCount < content.MinCodedLength:
 		case !descriptor.IsSealed && stripe.newestTimestamp > idleTimestamp:
 			state.finishedIndex = 0
 		default:
@@ -120,10 +124,10 @@ func (r *recoder) findCandidates(ctx context.Context, descriptor *wire.RangeDesc
 	}
 	defer finishStripe()
 	return kvclient.VisitGroups(ctx, r.config.KV.Read, descriptor.FirstGroup, descriptor.LastGroup, intentPageLength, func(row *wire.Row) error {
-		inode, _, isIntent := schema.ParseIntentKey(row.Key)
+		inode, endOffset, isIntent := schema.ParseIntentKey(row.Key)
 		if row.Group != stripe.group || inode != stripe.inode {
 			finishStripe()
-			stripe = stripeSummary{group: row.Group, inode: inode}
+			stripe = stripeSummary{group: row.Group, inode: inode, isRelocated: endOffset > schema.FirstRelocatedOffset}
 		}
 		stripe.newestTimestamp = max(stripe.newestTimestamp, row.Value.Timestamp)
 		if isIntent && !row.Value.IsMarked {

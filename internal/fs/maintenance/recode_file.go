@@ -15,7 +15,7 @@ import (
 )
 
 // recodeFile rewrites the bytes of inode that are in stripes, and reports whether it had none to rewrite.
-// The key of an appended chunk does not give its file offset, so it reads the whole extent map.
+// The key of an appended or relocated chunk does not give its file offset, so it reads the whole extent map.
 func (r *recoder) recodeFile(ctx context.Context, inode uint64, stripes stripeSet) (isFinished bool, err error) {
 	var windowOffsets []int64
 	scan := &wire.ExtentScan{EndOffset: content.MaxFileSize, OmitsData: true, AcceptsCheckpoint: true}
@@ -55,7 +55,7 @@ func (r *recoder) recodeWindow(ctx context.Context, inode uint64, offset int64, 
 		}
 		r.config.Metrics.evacuatedBytes.Add(countSpanBytes(spans))
 
-		if spans = planEncoding(inode, page.Extents, stripes); len(spans) == 0 || !r.config.KV.CanCode(ctx, schema.GetCodedGroup(inode, offset)) {
+		if spans = planEncoding(inode, page.Extents, stripes); len(spans) == 0 {
 			continue
 		}
 		startTime := time.Now()

@@ -59,7 +59,7 @@ func Run(ctx context.Context, config Config) {
 		schedulers.Go(func() { s.run(ctx) })
 	}
 	if config.ListLedRanges != nil {
-		schedulers.Go(func() { runRecoder(ctx, config, store) })
+		schedulers.Go(func() { runRecoder(ctx, config) })
 	}
 	schedulers.Wait()
 }

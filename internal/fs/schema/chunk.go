@@ -10,12 +10,14 @@ import (
 //
 //	inode, chunk index, source ID, end offset *    payload; data is the wire.RequestID of the commit
 //
-// Chunks and stripes divide source offsets, which equal file offsets except for appends.
+// Chunks and stripes divide source offsets, which equal file offsets except for appends and relocated stripes.
 const (
 	// ChunkSize is the number of bytes in a chunk. No intent crosses a chunk boundary.
 	ChunkSize = 4 << 20
 	// StripeSize is the number of consecutive bytes that share a data group.
 	StripeSize = 4 * ChunkSize
+	// FirstRelocatedOffset begins the source offsets from which a writer draws those of a relocated stripe.
+	FirstRelocatedOffset = 1 << 61
 )
 
 const intentKeyLength = 4 * 8

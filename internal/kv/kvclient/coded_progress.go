@@ -64,7 +64,7 @@ func (w *payloadWrite) checkCodedProgress(route *wire.Route) error {
 	if !descriptor.AcceptsPayload(w.operation.Group, w.reference) || !descriptor.HasWriteQuorum(func(*wire.ReplicaDescriptor) bool { return true }) {
 		return fmt.Errorf("range %016x is sealed or lacks a member", descriptor.RangeId)
 	}
-	if route.LeaderNodeId == 0 && w.keyResult != nil && !w.isKeyCommitted && time.Since(w.keyTime) >= leaderlessTimeout {
+	if !w.client.coding.leaderless.hasLeader(route) && w.keyResult != nil && !w.isKeyCommitted && time.Since(w.keyTime) >= leaderlessTimeout {
 		return fmt.Errorf("range %016x has had no leader for %v", descriptor.RangeId, leaderlessTimeout)
 	}
 	var pendingMembers []*wire.ReplicaDescriptor

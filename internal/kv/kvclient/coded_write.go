@@ -21,8 +21,9 @@ type codingState struct {
 	// lateNodes are the last choice for a read, and failingNodes get no coded write.
 	lateNodes, failingNodes faultHistory
 	// fullTimes maps a node ID to the time.Time at which it last refused a part for lack of space.
-	fullTimes sync.Map
-	hedges    hedgeBudget
+	fullTimes  sync.Map
+	hedges     hedgeBudget
+	leaderless leaderlessRanges
 	// nextCheckTime is relative to Client.startTime.
 	nextCheckTime atomic.Int64
 	// decodeDebt is about the number of reads that must pass before a late one may decode early.

@@ -164,10 +164,24 @@ func (w *payloadWrite) waitForKey() error {
 
 func (w *payloadWrite) commitKey(ctx context.Context) error {
 	transaction := &wire.Transaction{AnchorGroup: w.operation.Group, Operations: []*wire.Operation{w.operation}}
-	response, _, err := w.client.executeCall(ctx, rangeCall{request: newTransactionRequest(transaction)})
+	c, failureCount := w.client, 0
+	var rangeID uint64
+	response, _, err := c.executeCall(ctx, rangeCall{
+		request:       newTransactionRequest(transaction),
+		beforeAttempt: func(route *wire.Route, _ uint64) { rangeID = route.Range.RangeId },
+		afterFailure: func(*wire.RangeError, error) {
+			if failureCount++; failureCount >= immediateAttemptCount {
+				c.coding.leaderless.markRange(rangeID, c.timeout)
+			}
+		},
+	})
 	if err != nil {
+		if failureCount >= immediateAttemptCount {
+			c.coding.leaderless.markRange(rangeID, leaderlessMemory)
+		}
 		return err
 	}
+	c.coding.leaderless.expiries.Delete(rangeID)
 	return getOutcomeError(response.Outcome)
 }
 

@@ -35,7 +35,7 @@ func (c *Client) RateRange(group uint64) RangeHealth {
 	}
 	descriptor := route.Range
 	lacksCode := wire.GetSpace(group) == wire.SpaceCoded && descriptor.Code == nil
-	health := RangeHealth{IsKnown: true, HasLeader: route.LeaderNodeId != 0, IsComplete: !lacksCode && !descriptor.IsSealed && c.hasWorkingQuorum(descriptor)}
+	health := RangeHealth{IsKnown: true, HasLeader: c.coding.leaderless.hasLeader(route), IsComplete: !lacksCode && !descriptor.IsSealed && c.hasWorkingQuorum(descriptor)}
 	for _, member := range descriptor.Replicas {
 		if fullTime, wasFull := c.coding.fullTimes.Load(member.NodeId); wasFull && time.Since(fullTime.(time.Time)) < fullPeriod {
 			health.IsShortOfSpace = true

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/kv/logclient"
 	"github.com/nereidfs/nereid/internal/kv/machine"
 	"github.com/nereidfs/nereid/internal/kv/recordlog"
@@ -32,6 +33,7 @@ func (s *Store) serveLogs(server *rpc.Server) {
 	rpc.Handle(server, logclient.MethodAppendLogs, s.handleMeasuredAppends)
 	rpc.Handle(server, logclient.MethodReadLogTails, s.handleReadLogTails)
 	rpc.Handle(server, logclient.MethodFenceLog, s.handleFenceLog)
+	rpc.Handle(server, kvclient.MethodDescribeReplicas, s.handleDescribeReplicas)
 	s.startTask(s.catchUpLogs)
 	s.startTask(s.runLogSweeps)
 }
@@ -63,8 +65,8 @@ func (r *rangeServer) serveLogKey(ctx context.Context, group uint64, request *wi
 	return log, err
 }
 
-// beginLogRequest must be followed by s.tasks.EndTask unless it fails.
-func (s *Store) beginLogRequest(nodeID uint64) error {
+// beginMemberRequest begins a request that this node answers without a leader. It must be followed by s.tasks.EndTask unless it fails.
+func (s *Store) beginMemberRequest(nodeID uint64) error {
 	if nodeID != s.nodeID {
 		return fmt.Errorf("the request for node %016x reached node %016x", nodeID, s.nodeID)
 	}
@@ -130,7 +132,7 @@ func (s *Store) handleAppendLogs(_ context.Context, request *wire.AppendLogsRequ
 	if err := s.checkRestore(0); err != nil {
 		return nil, nil, err
 	}
-	if err := s.beginLogRequest(request.NodeId); err != nil {
+	if err := s.beginMemberRequest(request.NodeId); err != nil {
 		return nil, nil, err
 	}
 	defer s.tasks.EndTask()
@@ -153,7 +155,7 @@ func (s *Store) handleAppendLogs(_ context.Context, request *wire.AppendLogsRequ
 }
 
 func (s *Store) handleReadLogTails(_ context.Context, request *wire.ReadLogsRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-	if err := s.beginLogRequest(request.NodeId); err != nil {
+	if err := s.beginMemberRequest(request.NodeId); err != nil {
 		return nil, nil, err
 	}
 	defer s.tasks.EndTask()
@@ -172,7 +174,7 @@ func (s *Store) handleFenceLog(_ context.Context, request *wire.ReadLogsRequest,
 	if len(request.Logs) != 1 {
 		return nil, nil, fmt.Errorf("%w: a fence names %d logs, expected 1", errInvalidRequest, len(request.Logs))
 	}
-	if err := s.beginLogRequest(request.NodeId); err != nil {
+	if err := s.beginMemberRequest(request.NodeId); err != nil {
 		return nil, nil, err
 	}
 	defer s.tasks.EndTask()
