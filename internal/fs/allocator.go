@@ -19,14 +19,15 @@ const inodeBlockLength = 1 << 14
 type inodeAllocator struct {
 	kv *kvclient.Client
 	// semaphore guards the other fields. The unused counters are (usedCounter, lastCounter].
-	semaphore   *semaphore.Weighted
-	usedCounter uint64
-	lastCounter uint64
-	locality    localityChooser
+	semaphore       *semaphore.Weighted
+	usedCounter     uint64
+	lastCounter     uint64
+	locality        localityChooser
+	busyDirectories *busyDirectoryDetector
 }
 
-func newInodeAllocator(client *kvclient.Client) *inodeAllocator {
-	return &inodeAllocator{kv: client, semaphore: semaphore.NewWeighted(1)}
+func newInodeAllocator(client *kvclient.Client, openTable *openTable) *inodeAllocator {
+	return &inodeAllocator{kv: client, semaphore: semaphore.NewWeighted(1), busyDirectories: newBusyDirectoryDetector(client, openTable)}
 }
 
 // allocateInode returns a number for a child of parent. A file usually shares its
@@ -47,7 +48,10 @@ func (a *inodeAllocator) allocateInode(ctx context.Context, parent uint64, mode 
 	if mode&syscall.S_IFMT == syscall.S_IFDIR {
 		return schema.MakeInode(uint16(rand.Uint32()), a.usedCounter), nil
 	}
-	return schema.MakeInode(a.locality.choosePrefix(ctx, a.kv, parent, a.usedCounter), a.usedCounter), nil
+	prefix := a.locality.choosePrefix(ctx, a.kv, a.busyDirectories.choosePrefix(ctx, parent), a.usedCounter)
+	inode := schema.MakeInode(prefix, a.usedCounter)
+	a.busyDirectories.recordFile(parent, inode)
+	return inode, nil
 }
 
 func (a *inodeAllocator) reserveBlock(ctx context.Context) error {

@@ -54,12 +54,12 @@ func Open(ctx context.Context, config Config) (*FileSystem, error) {
 			KV: config.KV, CacheBytes: config.CacheBytes, StagingBytes: config.StagingBytes,
 		}),
 		logger:         logger,
-		allocator:      newInodeAllocator(config.KV),
 		session:        clientSession,
 		openTable:      &openTable{callTimeout: getCallTimeout(config.KV), inodes: map[uint64]*openInode{}},
 		prefetcher:     newPrefetcher(config.KV),
 		stopBackground: stop,
 	}
+	fileSystem.allocator = newInodeAllocator(config.KV, fileSystem.openTable)
 	fileSystem.delegations = delegation.NewManager(delegation.Config{KV: config.KV, Store: fileSystem.content, Logger: logger})
 	fileSystem.openTable.newStream = fileSystem.delegations.NewStream
 	fileSystem.background.Go(func() { fileSystem.runHeartbeats(lifetime) })

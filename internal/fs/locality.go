@@ -33,15 +33,14 @@ type localityChooser struct {
 	fileCount int
 }
 
-// choosePrefix returns the locality prefix of parent, unless its range has an overfilled node and another range has more space.
-func (l *localityChooser) choosePrefix(ctx context.Context, client *kvclient.Client, parent, counter uint64) uint16 {
-	parentPrefix := schema.GetLocalityPrefix(parent)
+// choosePrefix returns preferredPrefix, unless its range has an overfilled node and another range has more space.
+func (l *localityChooser) choosePrefix(ctx context.Context, client *kvclient.Client, preferredPrefix uint16, counter uint64) uint16 {
 	if l.fileCount++; l.checkTime.IsZero() {
 		l.checkTime = time.Now()
 	}
 	isCheckDue := l.fileCount >= spaceCheckFileCount && time.Since(l.checkTime) >= spaceCheckInterval
 	if !isCheckDue && len(l.shares) == 0 {
-		return parentPrefix
+		return preferredPrefix
 	}
 	ctx, cancel := context.WithTimeout(ctx, spaceCheckTimeout)
 	defer cancel()
@@ -53,9 +52,9 @@ func (l *localityChooser) choosePrefix(ctx context.Context, client *kvclient.Cli
 		}
 	}
 	if len(l.shares) == 0 {
-		return parentPrefix
+		return preferredPrefix
 	}
-	prefix, err := l.drawPrefix(parentPrefix, func(prefix uint16) ([]*wire.ReplicaDescriptor, error) {
+	prefix, err := l.drawPrefix(preferredPrefix, func(prefix uint16) ([]*wire.ReplicaDescriptor, error) {
 		return client.ListReplicas(ctx, schema.MakeInode(prefix, counter))
 	})
 	if err != nil {
@@ -65,16 +64,16 @@ func (l *localityChooser) choosePrefix(ctx context.Context, client *kvclient.Cli
 }
 
 // drawPrefix returns the best prefix that it has found, also with an error.
-func (l *localityChooser) drawPrefix(parentPrefix uint16, listReplicas func(uint16) ([]*wire.ReplicaDescriptor, error)) (uint16, error) {
-	replicas, err := listReplicas(parentPrefix)
+func (l *localityChooser) drawPrefix(preferredPrefix uint16, listReplicas func(uint16) ([]*wire.ReplicaDescriptor, error)) (uint16, error) {
+	replicas, err := listReplicas(preferredPrefix)
 	if err != nil {
-		return parentPrefix, err
+		return preferredPrefix, err
 	}
 	// A mean over all nodes would react too late in a small cluster, in which the parent's are the majority.
 	otherShare := l.computeMeanShareWithout(replicas)
-	bestPrefix, best := parentPrefix, l.measureRange(replicas, otherShare)
+	bestPrefix, best := preferredPrefix, l.measureRange(replicas, otherShare)
 	if float64(best.minShare) >= wire.OverfillRatio*float64(otherShare) {
-		return parentPrefix, nil
+		return preferredPrefix, nil
 	}
 	for drawCount := 0; best.minShare < otherShare && drawCount < maxPrefixDrawCount; drawCount++ {
 		prefix := uint16(rand.Uint32())

@@ -85,6 +85,12 @@ func (t *openTable) findInode(inode uint64) *openInode {
 	return t.inodes[inode]
 }
 
+func (t *openTable) hasHandle(inode uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.inodes[inode] != nil && t.inodes[inode].handleCount > 0
+}
+
 func (t *openTable) addHandle(inode uint64) *openInode {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

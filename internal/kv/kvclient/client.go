@@ -94,7 +94,8 @@ type Client struct {
 	// holders maps a group to the Holder of its delegation.
 	holders sync.Map
 
-	unsettled unsettledSet
+	unsettled      unsettledSet
+	busyLocalities busyLocalities
 	// history is nil without Config.DetectsRestore.
 	history  *observedHistory
 	getEpoch func(nodeID uint64) *wire.NodeEpoch

@@ -248,6 +248,7 @@ func (c *Client) sendAttempt(
 		return nil, nil, fmt.Errorf("node %s: %w", address, err)
 	}
 	c.observeResponse(response)
+	c.busyLocalities.observeResponse(request.Group, response)
 	switch err = c.history.observeResponse(address, response); {
 	case err != nil:
 	case response.Error != nil:

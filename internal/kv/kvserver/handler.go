@@ -93,6 +93,7 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 	}
 	defer func() { response.LastCommand = r.describeLastCommand() }()
 	r.load.recordRequest(group)
+	response.IsLocalityBusy = s.busyLocalities.containsGroup(group)
 	var err error
 	switch body := request.Body.(type) {
 	case *wire.RangeRequest_Transaction:

@@ -64,6 +64,7 @@ type Store struct {
 	payloadServer     *payloadserver.Server
 	router            *kvclient.Client
 	logClient         *logclient.Client
+	busyLocalities    busyLocalities
 	logger            *slog.Logger
 	slowLog           *slowlog.Log
 	splitBytes        int64

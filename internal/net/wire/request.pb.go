@@ -653,9 +653,11 @@ type RangeResponse struct {
 	// log answers a LogKeyRequest if the key exists. It lists only the nodes that are still members of the range.
 	Log *LogDescriptor `protobuf:"bytes,50,opt,name=log,proto3" json:"log,omitempty"`
 	// last_command is set by a leader. Nothing in the response is later.
-	LastCommand   *AppliedCommand `protobuf:"bytes,60,opt,name=last_command,json=lastCommand,proto3" json:"last_command,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastCommand *AppliedCommand `protobuf:"bytes,60,opt,name=last_command,json=lastCommand,proto3" json:"last_command,omitempty"`
+	// is_locality_busy reports many write delegations among the groups that differ from the request's only in their LocalityBits.
+	IsLocalityBusy bool `protobuf:"varint,51,opt,name=is_locality_busy,json=isLocalityBusy,proto3" json:"is_locality_busy,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RangeResponse) Reset() {
@@ -770,6 +772,13 @@ func (x *RangeResponse) GetLastCommand() *AppliedCommand {
 		return x.LastCommand
 	}
 	return nil
+}
+
+func (x *RangeResponse) GetIsLocalityBusy() bool {
+	if x != nil {
+		return x.IsLocalityBusy
+	}
+	return false
 }
 
 // RangeError reports a request that this replica did not complete.
@@ -2413,7 +2422,7 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\vfirst_group\x18\x03 \x01(\x06R\n" +
 	"firstGroup\x12\x1d\n" +
 	"\n" +
-	"last_group\x18\x04 \x01(\x06R\tlastGroup\"\xbf\x04\n" +
+	"last_group\x18\x04 \x01(\x06R\tlastGroup\"\xe9\x04\n" +
 	"\rRangeResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12)\n" +
 	"\x10timestamp_offset\x18F \x01(\x03R\x0ftimestampOffset\x12-\n" +
@@ -2427,7 +2436,8 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x0epayload_slices\x18\b \x03(\v2\x19.nereid.wire.PayloadSliceR\rpayloadSlices\x12<\n" +
 	"\x0fpending_changes\x18\x1e \x03(\v2\x13.nereid.wire.ChangeR\x0ependingChanges\x12,\n" +
 	"\x03log\x182 \x01(\v2\x1a.nereid.wire.LogDescriptorR\x03log\x12>\n" +
-	"\flast_command\x18< \x01(\v2\x1b.nereid.wire.AppliedCommandR\vlastCommand\"\x87\x02\n" +
+	"\flast_command\x18< \x01(\v2\x1b.nereid.wire.AppliedCommandR\vlastCommand\x12(\n" +
+	"\x10is_locality_busy\x183 \x01(\bR\x0eisLocalityBusy\"\x87\x02\n" +
 	"\n" +
 	"RangeError\x120\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1c.nereid.wire.RangeError.CodeR\x04code\x12\x18\n" +

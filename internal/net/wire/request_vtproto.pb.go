@@ -235,6 +235,7 @@ func (m *RangeResponse) CloneVT() *RangeResponse {
 	r.IsForwarded = m.IsForwarded
 	r.Log = m.Log.CloneVT()
 	r.LastCommand = m.LastCommand.CloneVT()
+	r.IsLocalityBusy = m.IsLocalityBusy
 	if rhs := m.ReadResults; rhs != nil {
 		tmpContainer := make([]*ReadResult, len(rhs))
 		for k, v := range rhs {
@@ -1354,6 +1355,18 @@ func (m *RangeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.IsLocalityBusy {
+		i--
+		if m.IsLocalityBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Log != nil {
 		size, err := m.Log.MarshalToSizedBufferVT(dAtA[:i])
@@ -3198,6 +3211,9 @@ func (m *RangeResponse) SizeVT() (n int) {
 	if m.Log != nil {
 		l = m.Log.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsLocalityBusy {
+		n += 3
 	}
 	if m.LastCommand != nil {
 		l = m.LastCommand.SizeVT()
@@ -5074,6 +5090,26 @@ func (m *RangeResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLocalityBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLocalityBusy = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastCommand", wireType)
