@@ -92,6 +92,9 @@ func printStatus(status *monitor.Status, options statusOptions) error {
 func printSummary(table io.Writer, status *monitor.Status) {
 	liveNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(member node.MemberStatus) bool { return !member.IsLive() })
 	fmt.Fprintf(table, "Health:\t%s\n", status.Health)
+	if len(status.Overloads) > 0 {
+		fmt.Fprint(table, "Load:\toverloaded\n")
+	}
 	fmt.Fprintf(table, "Cluster:\t%s\n", status.ClusterID)
 	fmt.Fprintf(table, "Nodes:\t%d of %d live\n", len(liveNodes), len(status.Nodes)+len(status.LostAddresses))
 	fmt.Fprintf(table, "Version:\t%s\n", formatVersions(status.Nodes))

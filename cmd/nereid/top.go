@@ -115,6 +115,9 @@ func formatActivity(activity *monitor.Activity, rowLimit int) string {
 	}
 	fmt.Fprintf(table, "  %s requests/s  read %s/s  write %s/s\n",
 		formatRate(activity.RequestsPerSecond), formatBytes(activity.ReadBytesPerSecond), formatBytes(activity.WrittenBytesPerSecond))
+	for _, overload := range activity.Overloads {
+		fmt.Fprintln(table, overload)
+	}
 
 	fmt.Fprint(table, "\nOPERATION\tREQUESTS/S\tERRORS/S\tP50\tP99\n")
 	for _, operation := range activity.Operations {

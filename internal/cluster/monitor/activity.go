@@ -23,6 +23,8 @@ type Activity struct {
 	// OmitsErrors says that requests can fail without reaching a node that has answered.
 	// The error rates of the cluster and of its operations are then lower bounds, and 0 means unknown.
 	OmitsErrors bool `json:"omits_errors"`
+	// Overloads describes the start of the interval.
+	Overloads []Overload `json:"overloads"`
 	Rates
 	Operations []OperationActivity `json:"operations"`
 	// The lists hold the busiest entries first.
@@ -103,9 +105,12 @@ func MeasureActivity(ctx context.Context, client *rpc.Client, addresses []string
 func SumActivity(nodes []*wire.NodeRecord, responses []*wire.ActivityResponse, rowLimit int) *Activity {
 	activity := &Activity{Time: time.Now()}
 	addresses := map[uint64]string{}
+	var members []node.MemberStatus
 	for _, record := range nodes {
 		addresses[record.NodeId] = QuoteName(record.Address)
+		members = append(members, node.MemberStatus{Address: addresses[record.NodeId], Load: node.BuildLoad(record.Pressure)})
 	}
+	activity.Overloads = findOverloads(members)
 	ranges, clients := map[uint64]RangeActivity{}, map[rpc.ClientID]ClientActivity{}
 	for index, response := range responses {
 		seconds := time.Duration(response.GetDurationNanoseconds()).Seconds()

@@ -68,7 +68,7 @@ var nodeChecks = []nodeCheck{
 	{
 		"node_silent", SeverityError, "live but not answering this machine",
 		"Repeat the command, because a failure takes a few seconds to spread. If this persists, check the network from here to the node.",
-		func(m node.MemberStatus) bool { return m.IsLive() && !m.HasAnswered },
+		func(m node.MemberStatus) bool { return m.IsLive() && !m.HasAnswered && !m.IsOverloaded() },
 	},
 	{
 		"replicas_stopped", SeverityError, "with replicas that do not vote",
@@ -79,7 +79,12 @@ var nodeChecks = []nodeCheck{
 	{
 		"node_disconnected", SeverityError, "live but not reached by the leader of some ranges",
 		"Its replicas of those ranges fall behind. Check the network between the nodes, and stop no other node.",
-		func(m node.MemberStatus) bool { return m.IsDisconnected },
+		func(m node.MemberStatus) bool { return m.IsDisconnected && !m.IsOverloaded() },
+	},
+	{
+		"node_disconnected", SeverityError, "too overloaded to answer the leader of some ranges",
+		"Its replicas of those ranges fall behind. Lower the load or add nodes, and stop no other node.",
+		func(m node.MemberStatus) bool { return m.IsDisconnected && m.IsOverloaded() },
 	},
 	{
 		"replicas_lack_space", SeverityError, "with replicas that lack the space to catch up",
@@ -114,7 +119,8 @@ var nodeChecks = []nodeCheck{
 	{
 		"disk_slow", SeverityError, "with a slow disk",
 		"Its syncs are far slower than those of its peers, so it leads no range. Check the disk, or run 'nereid node decommission ADDRESS'.",
-		func(m node.MemberStatus) bool { return m.IsDiskSlow },
+		// Syncs also wait for a saturated processor. A saturated disk is no excuse, because a faulty one saturates first.
+		func(m node.MemberStatus) bool { return m.IsDiskSlow && m.SaturatedResource != "processor" },
 	},
 	{
 		"clock_skewed", SeverityError, "with a skewed clock",
@@ -141,9 +147,14 @@ var nodeChecks = []nodeCheck{
 		func(m node.MemberStatus) bool { return m.IncompleteReplicaCount > 0 },
 	},
 	{
+		"chunks_damaged", SeverityError, "with chunks that the disk has lost or corrupted",
+		"They are being restored from other nodes. Check the disk, and stop no other node.",
+		func(m node.MemberStatus) bool { return m.HasDamagedChunks },
+	},
+	{
 		"links_relayed", SeverityWarning, "reaching some peers only through another node",
 		"The failure of that node could cut them off. Check the network and the MTU between them; the log names the peers.",
-		func(m node.MemberStatus) bool { return m.RelayedPeerCount > 0 },
+		func(m node.MemberStatus) bool { return m.RelayedPeerCount > 0 && !m.IsOverloaded() },
 	},
 	{
 		"checksum_failures", SeverityWarning, "with checksum failures since the last start",
@@ -194,6 +205,7 @@ func (c nodeCheck) buildProblems(status *Status, addresses []string) []Problem {
 func findProblems(status *Status) []Problem {
 	problems := append(findUnavailableRanges(status), findFailedDomains(status)...)
 	problems = append(problems, findFencedStores(status)...)
+	problems = append(problems, findOverloadedNodes(status)...)
 	for _, check := range nodeChecks {
 		isAffected := func(m node.MemberStatus) bool { return check.isAffected(m) && !status.isFenced(m.ID) }
 		problems = append(problems, check.buildProblems(status, listAddresses(status, isAffected))...)
@@ -223,6 +235,9 @@ func findUnavailableRanges(status *Status) []Problem {
 	}
 	addresses := listAddresses(status, func(m node.MemberStatus) bool { return isNeeded[m.ID] })
 	action := "An election takes a few seconds. If this persists, check the network between the nodes, and their logs."
+	if len(status.Overloads) > 0 {
+		action = "Elections take longer on overloaded nodes. Lower the load, or add nodes."
+	}
 	if fenced := findFencedStores(status); len(fenced) > 0 {
 		action = "Start the nodes that are down, and follow the advice on the fenced stores. Keep all data directories."
 		addresses = slices.Compact(slices.Sorted(slices.Values(append(addresses, fenced[0].Addresses...))))

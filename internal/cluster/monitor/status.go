@@ -33,7 +33,9 @@ type Status struct {
 	Health Health `json:"health"`
 	// Problems is ordered by severity, the highest first.
 	Problems []Problem `json:"problems"`
-	Repair   Repair    `json:"repair"`
+	// Overloads is empty unless nodes are overloaded, which alone leaves the cluster healthy.
+	Overloads []Overload `json:"overloads"`
+	Repair    Repair     `json:"repair"`
 	node.Status
 }
 
@@ -92,7 +94,7 @@ func Diagnose(observed node.Status) *Status {
 	for index, address := range observed.LostAddresses {
 		observed.LostAddresses[index] = QuoteName(address)
 	}
-	status := &Status{Health: Healthy, Status: observed}
+	status := &Status{Health: Healthy, Overloads: findOverloads(observed.Nodes), Status: observed}
 	status.Repair = status.describeRepair()
 	status.Problems = findProblems(status)
 	if len(status.Problems) > 0 {

@@ -41,6 +41,7 @@ func (i *instance) handleGetCondition(_ context.Context, request *wire.Condition
 		HasRefusedWrite:        m.hasRefusedWrite(),
 		ChecksumFailureCount:   statistics.CorruptCount,
 		PayloadRepairCount:     statistics.RepairCount,
+		HasDamagedChunks:       statistics.CorruptCount > statistics.RepairCount && len(m.store.GetPayloadServer().GetBacklog()) > 0,
 		SessionCount:           m.maintenanceMetrics.GetSessionCount(),
 		Version:                i.config.Version,
 		RepairDelayNanoseconds: int64(i.config.RepairDelay),

@@ -27,6 +27,7 @@ func (n *Node) WriteMetrics(w metrics.Writer) {
 		return
 	}
 	i.server.WriteMetrics(w)
+	i.client.WriteMetrics(w)
 	i.engine.WriteMetrics(w)
 	m.store.GetPayloadServer().WriteMetrics(w)
 	w.WriteCondition("drive_stalled", "Whether a request to the drive of the file bytes has waited for 10 s.", i.payloads.IsDriveStalled())

@@ -80,6 +80,7 @@ type MemberStatus struct {
 	// These are 0 unless the engine is on a separate device.
 	EngineCapacityBytes  uint64 `json:"engine_capacity_bytes"`
 	EngineAvailableBytes uint64 `json:"engine_available_bytes"`
+	Load
 
 	// HasAnswered is false if the node sent no wire.ConditionResponse. The remaining fields are then zero.
 	HasAnswered          bool    `json:"has_answered"`
@@ -97,6 +98,8 @@ type MemberStatus struct {
 	HasRefusedWrite   bool   `json:"has_refused_write"`
 	IsWaitingForPeers bool   `json:"is_waiting_for_peers"`
 	RelayedPeerCount  uint32 `json:"relayed_peer_count"`
+	// HasDamagedChunks says that the node has yet to restore copies or fragments that its disk has lost.
+	HasDamagedChunks bool `json:"has_damaged_chunks"`
 	// IsDisconnected says that the leader of one of its ranges gets no heartbeats from the node, although it is live.
 	IsDisconnected bool `json:"is_disconnected"`
 	// LacksReplicaSpace says that one of its voters cannot store the writes that it has missed.
@@ -104,6 +107,24 @@ type MemberStatus struct {
 	// HasDivergedStore is that of wire.ConditionResponse.
 	HasDivergedStore bool `json:"has_diverged_store,omitempty"`
 }
+
+// Load describes a live node that cannot keep up. It is zero for any other.
+type Load struct {
+	// SaturatedResource is "processor", "disk" or "network".
+	SaturatedResource string  `json:"saturated_resource,omitempty"`
+	QueueDelaySeconds float64 `json:"queue_delay_seconds,omitempty"`
+}
+
+// BuildLoad takes the pressure of a live node, which may be nil. A stalled disk is a failure, and no load.
+func BuildLoad(pressure *wire.Pressure) Load {
+	if !pressure.IsSaturated() || pressure.IsStalled {
+		return Load{}
+	}
+	return Load{strings.ToLower(pressure.Resource.String()), pressure.GetQueueDelay().Seconds()}
+}
+
+// IsOverloaded reports whether a resource is saturated.
+func (l Load) IsOverloaded() bool { return l.SaturatedResource != "" }
 
 // IsLive reports whether the other nodes reach the node.
 func (m MemberStatus) IsLive() bool { return m.Liveness == gossip.Live.String() }
@@ -271,6 +292,10 @@ func decodeMember(member *wire.ClusterStatusResponse_Member) gossip.Member {
 
 func buildMemberStatus(member gossip.Member, condition *wire.ConditionResponse) *MemberStatus {
 	record := member.Record
+	var load Load
+	if member.Liveness == gossip.Live {
+		load = BuildLoad(record.Pressure)
+	}
 	return &MemberStatus{
 		ID:                     ID(record.NodeId),
 		Address:                record.Address,
@@ -282,6 +307,8 @@ func buildMemberStatus(member gossip.Member, condition *wire.ConditionResponse) 
 		AvailableBytes:         record.AvailableBytes,
 		EngineCapacityBytes:    record.EngineCapacityBytes,
 		EngineAvailableBytes:   record.EngineAvailableBytes,
+		Load:                   load,
+		HasDamagedChunks:       condition.GetHasDamagedChunks(),
 		HasAnswered:            condition != nil,
 		Version:                condition.GetVersion(),
 		ClockOffsetSeconds:     time.Duration(condition.GetClockOffsetNanoseconds()).Seconds(),

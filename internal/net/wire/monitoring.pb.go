@@ -101,6 +101,8 @@ type ConditionResponse struct {
 	IsDriveStalled bool `protobuf:"varint,44,opt,name=is_drive_stalled,json=isDriveStalled,proto3" json:"is_drive_stalled,omitempty"`
 	// has_refused_write says that a write has just failed for lack of space.
 	HasRefusedWrite bool `protobuf:"varint,45,opt,name=has_refused_write,json=hasRefusedWrite,proto3" json:"has_refused_write,omitempty"`
+	// has_damaged_chunks says that the node has yet to restore copies or fragments that its disk has lost.
+	HasDamagedChunks bool `protobuf:"varint,46,opt,name=has_damaged_chunks,json=hasDamagedChunks,proto3" json:"has_damaged_chunks,omitempty"`
 	// range_ids_without_space names the replicas that cannot store what they have missed. It comes with range_size_bytes.
 	RangeIdsWithoutSpace []uint64 `protobuf:"fixed64,50,rep,packed,name=range_ids_without_space,json=rangeIdsWithoutSpace,proto3" json:"range_ids_without_space,omitempty"`
 	// has_diverged_store says that the node keeps a retired store which may hold committed writes that the cluster lacks.
@@ -268,6 +270,13 @@ func (x *ConditionResponse) GetIsDriveStalled() bool {
 func (x *ConditionResponse) GetHasRefusedWrite() bool {
 	if x != nil {
 		return x.HasRefusedWrite
+	}
+	return false
+}
+
+func (x *ConditionResponse) GetHasDamagedChunks() bool {
+	if x != nil {
+		return x.HasDamagedChunks
 	}
 	return false
 }
@@ -630,7 +639,8 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/net/wire/monitoring.proto\x12\vnereid.wire\x1a\x1finternal/net/wire/payload.proto\"D\n" +
 	"\x10ConditionRequest\x120\n" +
-	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\xda\t\n" +
+	"\x14includes_range_sizes\x18\x01 \x01(\bR\x12includesRangeSizes\"\x88\n" +
+	"\n" +
 	"\x11ConditionResponse\x12#\n" +
 	"\rsees_majority\x18\x01 \x01(\bR\fseesMajority\x128\n" +
 	"\x18clock_offset_nanoseconds\x18\x02 \x01(\x03R\x16clockOffsetNanoseconds\x128\n" +
@@ -652,7 +662,8 @@ const file_internal_net_wire_monitoring_proto_rawDesc = "" +
 	"\x15disconnected_node_ids\x18* \x03(\x06R\x13disconnectedNodeIds\x12,\n" +
 	"\x12relayed_peer_count\x18+ \x01(\rR\x10relayedPeerCount\x12(\n" +
 	"\x10is_drive_stalled\x18, \x01(\bR\x0eisDriveStalled\x12*\n" +
-	"\x11has_refused_write\x18- \x01(\bR\x0fhasRefusedWrite\x125\n" +
+	"\x11has_refused_write\x18- \x01(\bR\x0fhasRefusedWrite\x12,\n" +
+	"\x12has_damaged_chunks\x18. \x01(\bR\x10hasDamagedChunks\x125\n" +
 	"\x17range_ids_without_space\x182 \x03(\x06R\x14rangeIdsWithoutSpace\x12,\n" +
 	"\x12has_diverged_store\x18= \x01(\bR\x10hasDivergedStore\x1aA\n" +
 	"\x13RangeSizeBytesEntry\x12\x10\n" +

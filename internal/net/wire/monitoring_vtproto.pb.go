@@ -57,6 +57,7 @@ func (m *ConditionResponse) CloneVT() *ConditionResponse {
 	r.RelayedPeerCount = m.RelayedPeerCount
 	r.IsDriveStalled = m.IsDriveStalled
 	r.HasRefusedWrite = m.HasRefusedWrite
+	r.HasDamagedChunks = m.HasDamagedChunks
 	r.HasDivergedStore = m.HasDivergedStore
 	if rhs := m.SessionCount; rhs != nil {
 		tmpVal := *rhs
@@ -313,6 +314,18 @@ func (m *ConditionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.HasDamagedChunks {
+		i--
+		if m.HasDamagedChunks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.HasRefusedWrite {
 		i--
@@ -889,6 +902,9 @@ func (m *ConditionResponse) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HasRefusedWrite {
+		n += 3
+	}
+	if m.HasDamagedChunks {
 		n += 3
 	}
 	if len(m.RangeIdsWithoutSpace) > 0 {
@@ -1687,6 +1703,26 @@ func (m *ConditionResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRefusedWrite = bool(v != 0)
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDamagedChunks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDamagedChunks = bool(v != 0)
 		case 50:
 			if wireType == 1 {
 				var v uint64

@@ -157,7 +157,7 @@ func (c *cluster) checkLogs() {
 
 // keepLogs prints the end of each log, and copies the whole logs out of the test's temporary directory.
 func (c *cluster) keepLogs() {
-	outputDirectory, err := os.MkdirTemp("", "nereid-failed-test-logs") //nolint:usetesting // The copies must outlast the test.
+	outputDirectory, err := os.MkdirTemp("", "nereid-failed-test-logs")
 	require.NoError(c.t, err)
 	require.NoError(c.t, c.driver.VisitLogs(func(path string, content []byte) {
 		c.t.Logf("the end of %s:\n%s", filepath.Base(path), content[max(0, len(content)-printedLogBytes):])

@@ -14,6 +14,7 @@ const healthStyles = {
   degraded: ["amber", "Degraded", "Every range has a leader and a majority."],
   unavailable: ["red", "Unavailable", "Some calls fail."],
 };
+const overloadedStyle = ["amber", "Overloaded", "Every replica is on a live node, and calls are slower."];
 const severityTones = { critical: "red", error: "amber", warning: "gray" };
 const problemBadges = {
   node_silent: ["amber", "no answer"],
@@ -22,6 +23,7 @@ const problemBadges = {
   disk_slow: ["amber", "slow disk"],
   clock_skewed: ["amber", "skewed clock"],
   node_nearly_full: ["amber", "nearly full"],
+  chunks_damaged: ["amber", "damaged chunks"],
   checksum_failures: ["amber", "checksum failures"],
 };
 const plots = {
@@ -144,6 +146,7 @@ function renderNodes(status, activity) {
   const badgeProblems = status.problems.filter((problem) => problem.kind in problemBadges);
   const rows = status.nodes.map((node) => {
     const badges = badgeProblems.filter((problem) => problem.addresses.includes(node.address)).map((problem) => problemBadges[problem.kind]);
+    if (node.saturated_resource) badges.unshift(["amber", `overloaded ${node.saturated_resource}`]);
     if (node.mode !== "serving") badges.unshift(["purple", node.mode]);
     if (!isLive(node)) badges.unshift(["red", node.liveness]);
     return { ...node, badges, rates: ratesByID.get(node.id), rank: isLive(node) ? Math.min(badges.length, 1) : 2 };
@@ -191,7 +194,8 @@ function renderState(state) {
   if (state.status_error) {
     renderBanner("red", "No node answers", state.status_error);
   } else if (status) {
-    renderBanner(...healthStyles[status.health], status.problems);
+    const isOnlyOverloaded = status.health === "healthy" && status.overloads.length > 0;
+    renderBanner(...(isOnlyOverloaded ? overloadedStyle : healthStyles[status.health]), status.problems);
   }
   if (!status) return;
   main.hidden = false;
