@@ -1,11 +1,13 @@
 #!/bin/bash
 # Runs the mount's tests on Debian's own kernel, in a QEMU guest without a network.
 # The arguments go to the test binaries, as in: scripts/test-kernel.sh -test.run=Permissions
-# KERNEL_PACKAGE selects another kernel than the distribution's default, which on Debian 12 is Linux 6.1.
+# KERNEL_SERIES, such as 6.12, selects the newest kernel of another series than Debian 12's default, Linux 6.1.
+# KERNEL_PACKAGE names a package instead.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-package=${KERNEL_PACKAGE:-$(apt-cache depends linux-image-amd64 | awk '/Depends:/ { print $2 }')}
+series=${KERNEL_SERIES:-6.1}
+package=${KERNEL_PACKAGE:-$(apt-cache search --names-only "^linux-image-${series}[.][0-9]+(-|[+]deb)[0-9]+-amd64$" | cut -d' ' -f1 | sort -V | tail -n 1)}
 kernel_directory=$PWD/bin/kernels/${package:?no kernel package is known; run apt-get update}
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
@@ -18,7 +20,7 @@ if [ ! -d "$kernel_directory" ]; then
 	cp "$directory/package/boot/vmlinuz-$version" "$directory/kernel/vmlinuz"
 	# The prefix keeps the modules in the order in which they must be loaded.
 	index=10
-	for path in $(/sbin/modprobe --dirname "$directory/package" --set-version "$version" --show-depends --all virtio_pci 9pnet_virtio 9p fuse |
+	for path in $(/sbin/modprobe --dirname "$directory/package" --set-version "$version" --show-depends --all virtio_pci 9pnet_virtio 9p fuse overlay loop |
 		awk '$1 == "insmod" && !seen[$2]++ { print $2 }'); do
 		cp "$path" "$directory/kernel/modules/$((index++))-${path##*/}"
 	done

@@ -1,6 +1,12 @@
 package fs
 
-import "context"
+import (
+	"context"
+	"errors"
+)
+
+// ErrCallAbandoned, as the cause of a context, says that nobody waits for the result of the call. A release of locks then continues in the background.
+var ErrCallAbandoned = errors.New("the caller has been killed")
 
 type lifetimeKey struct{}
 
@@ -22,4 +28,23 @@ func detachFromCall(ctx context.Context) (context.Context, context.CancelFunc) {
 		stop()
 		cancel()
 	}
+}
+
+// runDetached runs step under detachFromCall, and waits for it unless ctx ends with ErrCallAbandoned.
+func runDetached(ctx context.Context, step func(context.Context) error) error {
+	detached, cancel := detachFromCall(ctx)
+	result := make(chan error, 1)
+	go func() {
+		defer cancel()
+		result <- step(detached)
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	if cause := context.Cause(ctx); errors.Is(cause, ErrCallAbandoned) {
+		return cause
+	}
+	return <-result
 }

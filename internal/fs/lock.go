@@ -267,10 +267,8 @@ func (file *File) releaseHolders(ctx context.Context, isSelected func(lockHolder
 	if !f.openTable.scheduleRelease(file.open, f.session.id.Load(), isSelected) {
 		return nil
 	}
-	ctx, cancel := detachFromCall(ctx)
-	defer cancel()
-	return file.open.runExclusively(ctx, func(ctx context.Context) error {
-		return f.releaseScheduledLocks(ctx, file.open)
+	return runDetached(ctx, func(ctx context.Context) error {
+		return file.open.runExclusively(ctx, func(ctx context.Context) error { return f.releaseScheduledLocks(ctx, file.open) })
 	})
 }
 

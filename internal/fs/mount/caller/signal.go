@@ -27,6 +27,12 @@ func IsBeingKilled(threadID uint32) bool {
 	return findSignalMask(status, "SigPnd:")&(1<<(unix.SIGKILL-1)) != 0
 }
 
+// IsExitingBySignal reports whether threadID has taken a fatal signal, and is closing its files. It waits while that thread is in execve.
+func IsExitingBySignal(threadID uint32) bool {
+	const exitFlags = 0x4 | 0x400 // PF_EXITING and PF_SIGNALED
+	return readTaskFlags(threadID)&exitFlags == exitFlags
+}
+
 func isDumpingCore(threadID uint32) bool {
 	status, _ := readFile(threadFile{threadID, "status"})
 	isDumping, _ := findNumber(status, "CoreDumping:")

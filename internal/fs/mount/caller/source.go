@@ -32,7 +32,7 @@ func (s Source) IsAsynchronous() bool { return s == SourceAIO || s == SourceRing
 // findSource classifies a request that blockedCall, as a read or write call, does not explain.
 func (i *Inspector) findSource(request Request, blockedCall systemCall) Source {
 	switch {
-	case blockedCall.isWorker && !i.isRingWorker(request.ThreadID):
+	case blockedCall.isWorker && isKernelThread(request.ThreadID):
 		return SourceProxy
 	case blockedCall.isWorker || blockedCall.number == unix.SYS_IO_URING_ENTER:
 		return SourceRing
@@ -70,14 +70,18 @@ func usesKernelBuffer(request Request, call systemCall) bool {
 	return verifyFile(request, int32(source)) == nil
 }
 
-// isRingWorker tells an iou-wrk or iou-sqp thread from a kernel thread.
-func (i *Inspector) isRingWorker(threadID uint32) bool {
-	const flagsFieldNumber, ringWorkerFlag = 9, 0x10 // PF_IO_WORKER
-	var buffer [256]byte
-	var flags uint64
-	content, _ := i.readCachedFile(threadFile{threadID, "stat"}, buffer[:])
-	_, err := fmt.Sscan(cutStatFields(content, flagsFieldNumber), &flags)
-	return err != nil || flags&ringWorkerFlag != 0
+// isKernelThread tells a kernel thread from an iou-wrk or iou-sqp thread.
+func isKernelThread(threadID uint32) bool {
+	const kernelThreadFlag = 0x200000 // PF_KTHREAD
+	return readTaskFlags(threadID)&kernelThreadFlag != 0
+}
+
+// readTaskFlags returns the kernel's PF_* flags of a thread, or 0. It waits while that thread is in execve.
+func readTaskFlags(threadID uint32) (flags uint64) {
+	const flagsFieldNumber = 9
+	content, _ := readFile(threadFile{threadID, "stat"})
+	_, _ = fmt.Sscan(cutStatFields(content, flagsFieldNumber), &flags)
+	return flags
 }
 
 // TruncationSource is the origin of a truncation through an open file.
