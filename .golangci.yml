@@ -220,6 +220,13 @@ linters:
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/fs/fsck, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/fs/mount, desc: it is at a higher level }
+        cluster-capacity:
+          list-mode: lax
+          files: ["**/internal/cluster/capacity/**", "!$test"]
+          deny:
+            - { pkg: github.com/nereidfs/nereid, desc: the arithmetic needs only the records }
+          allow:
+            - github.com/nereidfs/nereid/internal/net/wire
         cluster-level-1:
           files: ["**/internal/cluster/gossip/**", "**/internal/cluster/access/**", "**/internal/cluster/identity/**", "!$test"]
           deny:

@@ -3,6 +3,7 @@ package gossip
 import (
 	"slices"
 
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -12,7 +13,7 @@ import (
 // isHolder reports whether the record of the node describes its replicas.
 func (m Member) isHolder() bool { return m.Record.GetCapacityBytes() > 0 && !m.HasLeft() }
 
-// listHolders returns the records from which countFileBytes derives the bytes of all files.
+// listHolders returns the records from which package capacity derives the bytes of all files.
 func (d *Directory) listHolders() (holders []*wire.NodeRecord) {
 	soleHolderIDs := d.soleHolderIDs.Load()
 	for _, member := range d.ListMembers() {
@@ -31,7 +32,7 @@ func (d *Directory) findSoleHolders() map[uint64]bool {
 			isAbsent[member.Record.NodeId] = true
 		}
 	}
-	if len(isAbsent) < ReplicaCount {
+	if len(isAbsent) < capacity.ReplicaCount {
 		return soleHolderIDs
 	}
 	for _, route := range d.ListRoutes() {
@@ -68,7 +69,7 @@ func (d *Directory) measureReplicas(usedBytes uint64) replicaBytes {
 		}
 		var lostBytes float64
 		if holderCount > 0 && descriptor.FindReplica(d.nodeID).GetRole() != wire.ReplicaDescriptor_LEARNER {
-			lostBytes = float64(sizeBytes) * max(0, getRedundancy(descriptor.Code).nodeCount-holderCount) / holderCount
+			lostBytes = float64(sizeBytes) * max(0, float64(capacity.GetMemberCount(descriptor.Code))-holderCount) / holderCount
 		}
 		if descriptor.Code != nil {
 			codedBytes, lostCodedBytes = codedBytes+float64(sizeBytes), lostCodedBytes+lostBytes

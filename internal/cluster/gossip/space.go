@@ -7,14 +7,12 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/payload"
 )
-
-// ReplicaCount is the number of voters of a metadata or data range.
-const ReplicaCount = 3
 
 const (
 	usageInterval = 500 * time.Millisecond
@@ -59,12 +57,7 @@ func (d *Directory) listStorageNodes() (nodes, returningNodes []*wire.NodeRecord
 func (d *Directory) ComputeShortage(nodeID uint64) uint64 {
 	nodes, returningNodes := d.listStorageNodes()
 	remainingNodes := slices.DeleteFunc(append(nodes, returningNodes...), func(record *wire.NodeRecord) bool { return record.NodeId == nodeID })
-	holders := d.listHolders()
-	shortageBytes := computeShortage(holders, remainingNodes, d.config.Code)
-	if CanPlaceCode(remainingNodes, d.config.Code) {
-		return shortageBytes
-	}
-	return max(shortageBytes, computeCopyShortage(holders, remainingNodes, d.config.Code))
+	return capacity.ComputeShortage(d.listHolders(), remainingNodes, d.config.Code)
 }
 
 // GetSpace returns the space of the live nodes that are not decommissioned, which the caller must not modify.
@@ -75,18 +68,21 @@ func (d *Directory) GetSpace() *wire.SpaceResponse {
 	if last := d.lastSpace.Load(); last != nil && slices.Equal(last.nodes, nodes) && slices.Equal(last.returningNodes, returningNodes) && slices.Equal(last.holders, holders) {
 		return last.space
 	}
-	// A node that restarts keeps its part of the files, and must store its part of what is written meanwhile.
-	space := &wire.SpaceResponse{Files: ComputeFileSpace(holders, slices.Concat(returningNodes, nodes), d.config.Code), AvailableShares: computeAvailableShares(nodes)}
-	space.LacksSpaceForCopies = computeCopyShortage(holders, slices.Concat(returningNodes, nodes), d.config.Code) > 0
-	for _, indexes := range groupIndexes(nodes, getDiskID) {
-		space.CapacityBytes += nodes[indexes[0]].CapacityBytes
-		space.AvailableBytes += nodes[indexes[0]].AvailableBytes
-		for _, index := range indexes {
-			space.UsedBytes += nodes[index].UsedBytes
-		}
-	}
+	space := capacity.ComputeSpace(holders, nodes, returningNodes, d.config.Code)
 	d.lastSpace.Store(&cachedSpace{nodes, returningNodes, holders, space})
 	return space
+}
+
+// CanCopyChunks reports whether a stripe of coded chunks may now be rewritten into the replicated group.
+// Its fragments are freed only later, so the nodes of group can lack the space although all copies fit.
+func (d *Directory) CanCopyChunks(ctx context.Context, group uint64) bool {
+	return !d.GetSpace().LacksSpaceForCopies && !slices.ContainsFunc(d.FindRoute(group).GetRange().GetReplicas(), func(replica *wire.ReplicaDescriptor) bool {
+		usage, _ := d.FindReportedUsage(replica.NodeId)
+		marginBytes := capacity.GetCopyMarginBytes(usage.CapacityBytes)
+		// A report can omit the last second of the rewrite, so this always asks the node.
+		usage, isKnown := d.FindUsage(ctx, replica.NodeId, usage.CapacityBytes)
+		return isKnown && usage.AvailableBytes < marginBytes
+	})
 }
 
 // FindReportedUsage returns the space of the node nodeID, if that is live and has reported any.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -80,7 +81,7 @@ func mergeLedRanges(ranges map[uint64]*wire.PeerReport_LedRange, reports map[uin
 }
 
 // countServingNodes counts the serving nodes that answer, except the requested one. Gossip lags behind a failure and a change of the mode.
-// reports has the responses of peerIDs. The other nodes are queried only if those yield fewer than gossip.ReplicaCount.
+// reports has the responses of peerIDs. The other nodes are queried only if those yield fewer than capacity.ReplicaCount.
 func (s *service) countServingNodes(ctx context.Context, request *wire.NodeRequest, peerIDs map[uint64]bool, reports map[uint64]*wire.PeerReport) uint32 {
 	countServing := func(reports map[uint64]*wire.PeerReport) (count uint32) {
 		for nodeID, report := range reports {
@@ -96,7 +97,7 @@ func (s *service) countServingNodes(ctx context.Context, request *wire.NodeReque
 			unqueriedIDs[nodeID] = true
 		}
 	}
-	if servingCount < gossip.ReplicaCount {
+	if servingCount < capacity.ReplicaCount {
 		servingCount += countServing(s.fetchReports(ctx, methodGetReport, request, unqueriedIDs))
 	}
 	return servingCount

@@ -10,7 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -186,9 +186,9 @@ func checkDecommission(assessment *wire.NodeAssessment) error {
 	case assessment.UnavailableRangeCount > 0:
 		return fmt.Errorf("%w: %d ranges have no majority, so their replicas cannot move; first start this node or %s",
 			ErrRefused, assessment.UnavailableRangeCount, strings.Join(assessment.AbsentAddresses, ", "))
-	case assessment.ServingNodeCount < gossip.ReplicaCount:
+	case assessment.ServingNodeCount < capacity.ReplicaCount:
 		return fmt.Errorf("%w: %d serving nodes would remain, and each range needs %d; first add, start or resume a node",
-			ErrRefused, assessment.ServingNodeCount, gossip.ReplicaCount)
+			ErrRefused, assessment.ServingNodeCount, capacity.ReplicaCount)
 	case assessment.ShortageBytes > 0:
 		return fmt.Errorf("%w: the node holds %s, and the other nodes would need %s more to store all files; first add a node or delete files",
 			ErrRefused, humanize.IBytes(assessment.Node.UsedBytes), humanize.IBytes(assessment.ShortageBytes))

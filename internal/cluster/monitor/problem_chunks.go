@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -60,7 +60,7 @@ func findSealedRanges(status *Status) []Problem {
 func isRewriteBlocked(status *Status) bool {
 	members := status.indexNodes()
 	lacksMargin := func(m node.MemberStatus) bool {
-		return m.IsLive() && m.CapacityBytes > 0 && m.AvailableBytes < gossip.GetCopyMarginBytes(m.CapacityBytes)
+		return m.IsLive() && m.CapacityBytes > 0 && m.AvailableBytes < capacity.GetCopyMarginBytes(m.CapacityBytes)
 	}
 	return status.LacksSpaceForCopies || slices.ContainsFunc(status.Ranges, func(r node.RangeStatus) bool {
 		return wire.GetSpace(uint64(r.FirstGroup)) == wire.SpaceReplicated && countVoters(r, members, lacksMargin) > 0

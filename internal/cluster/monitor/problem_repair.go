@@ -8,9 +8,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/node"
-	"github.com/nereidfs/nereid/internal/cluster/placement"
 )
 
 // findUnderReplicatedRanges tells whether the repair is blocked, is running, or waits for the repair delay.
@@ -69,14 +69,14 @@ func findUnderReplicatedRanges(status *Status) []Problem {
 // describeRebuild returns the sentence that announces the rebuild of a down node's replicas, or "" if there can be none.
 func (s *Status) describeRebuild() string {
 	targets := listAddresses(s, func(m node.MemberStatus) bool { return canReceiveReplica(m, 0) })
-	if s.UnavailableRangeCount > 0 || len(targets) < gossip.ReplicaCount {
+	if s.UnavailableRangeCount > 0 || len(targets) < capacity.ReplicaCount {
 		return ""
 	}
 	return fmt.Sprintf(" After %s its replicas are rebuilt on other nodes.", s.formatRepairDelay())
 }
 
 func canReceiveReplica(m node.MemberStatus, sizeBytes int64) bool {
-	return m.IsLive() && m.Mode == "serving" && placement.HasSpaceForReplica(int64(m.AvailableBytes), sizeBytes)
+	return m.IsLive() && m.Mode == "serving" && capacity.HasSpaceForReplica(int64(m.AvailableBytes), sizeBytes)
 }
 
 func isExpectedToReturn(m node.MemberStatus) bool {

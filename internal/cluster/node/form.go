@@ -15,7 +15,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/base/config"
-	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 )
 
 const (
@@ -31,8 +31,8 @@ func RequestFormation(dataDirectory string, nodeCount int, code ErasureCode) err
 	if err := code.Validate(); err != nil {
 		return err
 	}
-	if nodeCount < gossip.ReplicaCount {
-		return fmt.Errorf("a cluster needs at least %d nodes, got %d", gossip.ReplicaCount, nodeCount)
+	if nodeCount < capacity.ReplicaCount {
+		return fmt.Errorf("a cluster needs at least %d nodes, got %d", capacity.ReplicaCount, nodeCount)
 	}
 	if _, err := os.Stat(filepath.Join(dataDirectory, storeDirectoryName)); err == nil {
 		return fmt.Errorf("data directory %s holds the store of an earlier node: use an empty directory", dataDirectory)

@@ -9,7 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/placement"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -46,8 +46,8 @@ func Initialize(ctx context.Context, client *rpc.Client, addresses []string) err
 // and nothing else changes. The call can therefore be interrupted and repeated.
 // Concurrent calls with the same arguments compute the same manifest.
 func InitializeWithLayout(ctx context.Context, client *rpc.Client, addresses []string, layout Layout) error {
-	if len(addresses) < gossip.ReplicaCount {
-		return fmt.Errorf("a cluster needs at least %d nodes, and %d addresses were given", gossip.ReplicaCount, len(addresses))
+	if len(addresses) < capacity.ReplicaCount {
+		return fmt.Errorf("a cluster needs at least %d nodes, and %d addresses were given", capacity.ReplicaCount, len(addresses))
 	}
 	descriptions, err := describeNodes(ctx, client, addresses)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/nereidfs/nereid/internal/base/metrics"
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -40,7 +41,7 @@ func (n *Node) WriteMetrics(w metrics.Writer) {
 }
 
 func (m *member) writeChunkMetrics(w metrics.Writer) {
-	chunks := ChunkStatus{SpareCount: new(gossip.ReplicaCount - 1)}
+	chunks := ChunkStatus{SpareCount: new(capacity.ReplicaCount - 1)}
 	for _, backlog := range m.listDegradedChunks() {
 		chunks.AddChunks(buildChunkStatus(backlog))
 	}
@@ -114,6 +115,6 @@ func assessRange(route *wire.Route, isLive map[uint64]bool) (condition rangeCond
 	}
 	condition.hasMajority = route.Range.HasNodeMajority(func(nodeID uint64) bool { return isLive[nodeID] })
 	condition.isAvailable = isLive[route.LeaderNodeId] && condition.hasMajority
-	condition.isUnderReplicated = condition.liveVoterCount < max(voterCount, gossip.ReplicaCount, route.Range.Code.GetFragmentCount())
+	condition.isUnderReplicated = condition.liveVoterCount < max(voterCount, capacity.ReplicaCount, route.Range.Code.GetFragmentCount())
 	return condition
 }

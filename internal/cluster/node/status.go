@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/quorum"
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -299,7 +300,7 @@ func buildMemberStatus(member gossip.Member, condition *wire.ConditionResponse) 
 	return &MemberStatus{
 		ID:                     ID(record.NodeId),
 		Address:                record.Address,
-		FailureDomain:          gossip.GetFailureDomain(record),
+		FailureDomain:          capacity.GetFailureDomain(record),
 		Liveness:               member.Liveness.String(),
 		Mode:                   strings.ToLower(member.GetMode().String()),
 		CapacityBytes:          record.CapacityBytes,

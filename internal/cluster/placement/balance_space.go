@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -26,8 +26,8 @@ func (n *nodeModel) getFreeShare(addedBytes int64) float64 {
 // assignUsableBytes takes the records of m.servingNodes, in the same order.
 func (m *model) assignUsableBytes(records []*wire.NodeRecord) {
 	var total nodeModel
-	capacities := gossip.ListCapacities(records)
-	for index, usableBytes := range gossip.ListUsableBytes(records) {
+	capacities := capacity.ListCapacities(records)
+	for index, usableBytes := range capacity.ListUsableBytes(records) {
 		node := m.servingNodes[index]
 		node.usableBytes, node.sharesDisk = int64(usableBytes), capacities[index] < float64(records[index].CapacityBytes)
 		// The size of a range counts its rows before their compression.

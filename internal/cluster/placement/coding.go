@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -56,9 +57,9 @@ func (m *model) chooseCodingGoal(view View) codingGoal {
 	switch {
 	case m.coding.Code == nil:
 		return keepCoding
-	case gossip.CanPlaceCode(servingNodes, m.coding.Code):
+	case capacity.CanPlaceCode(servingNodes, m.coding.Code):
 		return startCoding
-	case (!gossip.CanPlaceCode(retainedNodes, m.coding.Code) || survivorCount < m.coding.Code.GetFragmentCount()) && !view.LacksSpaceForCopies:
+	case (!capacity.CanPlaceCode(retainedNodes, m.coding.Code) || survivorCount < m.coding.Code.GetFragmentCount()) && !view.LacksSpaceForCopies:
 		return stopCoding
 	default:
 		return keepCoding

@@ -32,7 +32,7 @@
 // costs CPU and the other costs disk and network. So is the system space,
 // whose few ranges serve every session. The weight of a replica is its
 // size plus a constant, so empty ranges are balanced by count and full ones by bytes.
-// A node's fair share of the data follows its capacity (gossip.ComputeShares).
+// A node's fair share of the data follows its capacity (capacity.ComputeShares).
 // Of the moves that improve the weights, it takes the one that best evens out the counts.
 //
 // Each balancing action lowers a sum of squares over the nodes, and running

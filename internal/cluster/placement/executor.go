@@ -10,6 +10,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/kv/kvserver"
 	"github.com/nereidfs/nereid/internal/kv/replication"
@@ -112,7 +113,7 @@ func (e *executor) executeAction(ctx context.Context, replica *replication.Repli
 	case wire.PlacementAction_REMOVE_LEARNER:
 		return removeLearner(ctx, replica, action.SourceNodeId)
 	case wire.PlacementAction_REMOVE_VOTER:
-		if len(descriptor.Replicas) <= gossip.ReplicaCount {
+		if len(descriptor.Replicas) <= capacity.ReplicaCount {
 			return fmt.Errorf("range has only %d members", len(descriptor.Replicas))
 		}
 		return runStep(ctx, func(ctx context.Context) error {

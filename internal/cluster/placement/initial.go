@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/base/quorum"
-	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -25,7 +25,7 @@ const (
 // If nodes can hold the code, so has the coded space; otherwise it is part of the system range.
 // The result is a function of the arguments.
 //
-// There must be at least gossip.ReplicaCount nodes, and both counts must be in [1, MaxInitialRangeCount].
+// There must be at least capacity.ReplicaCount nodes, and both counts must be in [1, MaxInitialRangeCount].
 func BuildInitialRanges(nodes []*wire.NodeRecord, metadataRangeCount, dataRangeCount int, coding Coding, random *rand.Rand) []*wire.RangeDescriptor {
 	firstGroups := slices.Concat(
 		[]uint64{wire.FirstSystemGroup},
@@ -44,7 +44,7 @@ func BuildInitialRanges(nodes []*wire.NodeRecord, metadataRangeCount, dataRangeC
 		permutation := permutations[position/len(nodes)%permutationCount]
 		assignVoters(descriptor, permutation, position%len(nodes))
 	}
-	if !gossip.CanPlaceCode(nodes, coding.Code) {
+	if !capacity.CanPlaceCode(nodes, coding.Code) {
 		return descriptors
 	}
 	descriptors[0].LastGroup = wire.FirstCodedGroup - 1
@@ -93,7 +93,7 @@ func getExpectedVoterCount(descriptor *wire.RangeDescriptor, systemVoterCount in
 	if wire.GetSpace(descriptor.FirstGroup) == wire.SpaceSystem {
 		return systemVoterCount
 	}
-	return max(gossip.ReplicaCount, descriptor.Code.GetFragmentCount())
+	return max(capacity.ReplicaCount, descriptor.Code.GetFragmentCount())
 }
 
 // getSystemVoterCount returns SystemReplicaCount if nodes can hold that many voters,
@@ -101,15 +101,15 @@ func getExpectedVoterCount(descriptor *wire.RangeDescriptor, systemVoterCount in
 func getSystemVoterCount(nodes []*wire.NodeRecord) int {
 	nodeCounts, placeableCount := map[string]int{}, 0
 	for _, node := range nodes {
-		domain := gossip.GetFailureDomain(node)
+		domain := capacity.GetFailureDomain(node)
 		if nodeCounts[domain]++; nodeCounts[domain] <= quorum.GetToleratedFailureCount(SystemReplicaCount) {
 			placeableCount++
 		}
 	}
-	if len(nodes) >= SystemReplicaCount && (placeableCount >= SystemReplicaCount || len(nodeCounts) < gossip.ReplicaCount) {
+	if len(nodes) >= SystemReplicaCount && (placeableCount >= SystemReplicaCount || len(nodeCounts) < capacity.ReplicaCount) {
 		return SystemReplicaCount
 	}
-	return gossip.ReplicaCount
+	return capacity.ReplicaCount
 }
 
 // divideSpace returns the first group of each of rangeCount intervals.
@@ -127,7 +127,7 @@ func shuffleByDomain(nodes []*wire.NodeRecord, random *rand.Rand) []*wire.NodeRe
 	var domains []string
 	nodesByDomain := map[string][]*wire.NodeRecord{}
 	for _, index := range random.Perm(len(nodes)) {
-		nodeDomain := gossip.GetFailureDomain(nodes[index])
+		nodeDomain := capacity.GetFailureDomain(nodes[index])
 		if nodesByDomain[nodeDomain] == nil {
 			domains = append(domains, nodeDomain)
 		}
@@ -147,7 +147,7 @@ func shuffleByDomain(nodes []*wire.NodeRecord, random *rand.Rand) []*wire.NodeRe
 func chooseCopyset(permutation []*wire.NodeRecord, firstIndex, voterCount int) []*wire.NodeRecord {
 	var copyset []*wire.NodeRecord
 	voterCounts := map[string]int{}
-	countDomainVoters := func(node *wire.NodeRecord) int { return voterCounts[gossip.GetFailureDomain(node)] }
+	countDomainVoters := func(node *wire.NodeRecord) int { return voterCounts[capacity.GetFailureDomain(node)] }
 	for voterIndex := range voterCount {
 		node := permutation[(firstIndex+voterIndex*len(permutation)/voterCount)%len(permutation)]
 		if countDomainVoters(node) > 0 {
@@ -162,7 +162,7 @@ func chooseCopyset(permutation []*wire.NodeRecord, firstIndex, voterCount int) [
 			}
 		}
 		copyset = append(copyset, node)
-		voterCounts[gossip.GetFailureDomain(node)]++
+		voterCounts[capacity.GetFailureDomain(node)]++
 	}
 	return copyset
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/nereidfs/nereid/internal/base/quorum"
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -15,10 +16,6 @@ const (
 	minBaseWeight = 1 << 20
 	// minMetadataBaseWeight is higher, because a move suspends the read leases of its range for about a second.
 	minMetadataBaseWeight = 32 << 20
-	// reservedBytes must remain available on a node after it receives a replica.
-	reservedBytes = 16 << 20
-	// minReservedBytes replaces it for the repair of an empty range that no other node can take.
-	minReservedBytes = 64 << 10
 )
 
 // space is a set of ranges that is balanced by itself. The few system ranges would
@@ -158,7 +155,7 @@ func buildModel(view View) *model {
 	var servingRecords []*wire.NodeRecord
 	for _, member := range view.Members {
 		node := m.getNode(member.Record.NodeId)
-		node.domain, node.liveness, node.availableBytes = gossip.GetFailureDomain(member.Record), member.Liveness, int64(member.Record.AvailableBytes)
+		node.domain, node.liveness, node.availableBytes = capacity.GetFailureDomain(member.Record), member.Liveness, int64(member.Record.AvailableBytes)
 		node.retiredBytes, node.isSaturated = int64(member.Record.RetiredBytes), isSaturated(member)
 		if node.mode = member.GetMode(); node.isServing() {
 			m.servingNodes, servingRecords = append(m.servingNodes, node), append(servingRecords, member.Record)
@@ -297,9 +294,9 @@ func (m *model) assignFairWeights(s space, records []*wire.NodeRecord, reduction
 	}
 	proportions := slices.Repeat([]float64{1}, len(records))
 	if s.holdsPayloads() {
-		proportions = gossip.ListCapacities(records)
+		proportions = capacity.ListCapacities(records)
 	}
-	for index, share := range gossip.ComputeShares(records, reduceProportions(records, proportions, reductions), float64(replicaWeight)/float64(max(rangeWeight, 1))) {
+	for index, share := range capacity.ComputeShares(records, reduceProportions(records, proportions, reductions), float64(replicaWeight)/float64(max(rangeWeight, 1))) {
 		m.servingNodes[index].fairWeight[s] = int64(math.Round(share * float64(rangeWeight)))
 	}
 }

@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -66,7 +67,7 @@ func (m *model) addAction(r *rangeModel, kind wire.PlacementAction_Kind, sourceN
 
 // canHold reports whether node is eligible for a new voter of r, regardless of failure domains and throttling.
 func (n *nodeModel) canHold(r *rangeModel) bool {
-	return n.isServing() && !r.hasVoter(n) && (n.availableBytes >= r.sizeBytes+reservedBytes || n.availableBytes > 0 && r.hasFormerReplica(n))
+	return n.isServing() && !r.hasVoter(n) && (n.availableBytes >= r.sizeBytes+capacity.ReplicaMarginBytes || n.availableBytes > 0 && r.hasFormerReplica(n))
 }
 
 // hasFormerReplica reports whether a recovery has taken r from node, which then retains its payloads.
@@ -81,15 +82,9 @@ func (n *nodeModel) canHoldWithRetiredSpace(r *rangeModel) bool {
 		(r.hasFormerReplica(n) || n.retiredBytes > 0 && n.availableBytes+n.retiredBytes >= r.sizeBytes)
 }
 
-// canHoldMissingVoter is canHold with the smaller margin of HasSpaceForReplica.
+// canHoldMissingVoter is canHold with the smaller margin of capacity.HasSpaceForReplica.
 func (n *nodeModel) canHoldMissingVoter(r *rangeModel) bool {
-	return n.isServing() && !r.hasVoter(n) && r.isSizeKnown && HasSpaceForReplica(n.availableBytes, r.sizeBytes)
-}
-
-// HasSpaceForReplica reports whether a node with availableBytes may receive a missing replica of sizeBytes, if no node has more.
-// The margin of a small replica covers the installation of its snapshot and the compaction of its rows.
-func HasSpaceForReplica(availableBytes, sizeBytes int64) bool {
-	return availableBytes >= sizeBytes+min(minReservedBytes+2*sizeBytes, reservedBytes)
+	return n.isServing() && !r.hasVoter(n) && r.isSizeKnown && capacity.HasSpaceForReplica(n.availableBytes, r.sizeBytes)
 }
 
 // canReceiveCopy gives a saturated node one replica at a time, so that necessary moves slow down but never stop.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -124,7 +125,7 @@ func TestRangeWithoutLiveMajorityOrInJointConsensusGetsNoAction(t *testing.T) {
 
 func TestFullNodeReceivesNoReplica(t *testing.T) {
 	s := newFilledSimulation(t, makeDefaultDomains(3))
-	s.addNodes(makeDefaultDomains(1))[0].AvailableBytes = reservedBytes - 1
+	s.addNodes(makeDefaultDomains(1))[0].AvailableBytes = capacity.ReplicaMarginBytes - 1
 	s.setLiveness(0, gossip.Lost)
 	s.runUntilStable()
 	assert.Zero(t, s.moveCount)
@@ -173,7 +174,7 @@ func TestPlanConvergesAfterAnyChangeOfNodes(t *testing.T) {
 		s.setLiveness(lostIndex, gossip.Lost)
 		s.runUntilStable()
 		for _, route := range s.Routes[1:] {
-			require.Len(r, route.Range.Replicas, gossip.ReplicaCount)
+			require.Len(r, route.Range.Replicas, capacity.ReplicaCount)
 			require.Nil(r, route.Range.FindReplica(s.getNodeID(lostIndex)))
 		}
 	})
@@ -219,7 +220,7 @@ func simulateLargeCluster(tb testing.TB, metadataRangeCount, dataRangeCount, max
 }
 
 func TestFullSurvivorsRejoinRecoveredRangesBeforeOtherNodes(t *testing.T) {
-	for _, availableBytes := range []uint64{0, reservedBytes} {
+	for _, availableBytes := range []uint64{0, capacity.ReplicaMarginBytes} {
 		s := newFilledSimulation(t, makeDefaultDomains(3))
 		var recovered []*wire.RangeDescriptor
 		for _, route := range s.Routes {

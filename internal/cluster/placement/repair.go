@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/base/quorum"
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -97,7 +98,7 @@ func (m *model) planDomainSeparation() {
 			}
 		}
 		hasSurplusVoter := r.space == systemSpace && len(r.voters) > m.systemVoterCount
-		if hasSurplusVoter && maxVoterCount > quorum.GetToleratedFailureCount(len(r.voters)) && r.countDomains() >= gossip.ReplicaCount && !r.hasDrainedVoter() {
+		if hasSurplusVoter && maxVoterCount > quorum.GetToleratedFailureCount(len(r.voters)) && r.countDomains() >= capacity.ReplicaCount && !r.hasDrainedVoter() {
 			m.addAction(r, wire.PlacementAction_REMOVE_VOTER, source.id, 0)
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -54,8 +55,8 @@ func hasUnderfilledNode(view View) bool {
 			nodes = append(nodes, member.Record)
 		}
 	}
-	for index, share := range gossip.ComputeShares(nodes, reduceProportions(nodes, gossip.ListCapacities(nodes), view.ShareReductions), gossip.ReplicaCount) {
-		relativeShare := min(1, share*float64(len(nodes))/gossip.ReplicaCount)
+	for index, share := range capacity.ComputeShares(nodes, reduceProportions(nodes, capacity.ListCapacities(nodes), view.ShareReductions), capacity.ReplicaCount) {
+		relativeShare := min(1, share*float64(len(nodes))/capacity.ReplicaCount)
 		if float64(100*replicaCounts[nodes[index].NodeId]*len(replicaCounts)) < filledPercent*float64(totalCount)*relativeShare {
 			return true
 		}

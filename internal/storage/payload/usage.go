@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // compactionInterval is the period of compactEngine.
@@ -71,10 +73,7 @@ type space struct {
 	promisedBytes int64
 }
 
-// getReserveBytes is 1% of the capacity and at least 1 GiB, but at most an eighth.
-func (s space) getReserveBytes() int64 {
-	return min(s.capacityBytes/8, max(s.capacityBytes/100, 1<<30))
-}
+func (s space) getReserveBytes() int64 { return wire.GetReserveBytes(s.capacityBytes) }
 
 // getAvailableBytes is negative if more of the reserve is used than level allows.
 func (s space) getAvailableBytes(level admission) int64 {

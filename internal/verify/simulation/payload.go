@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
-	"github.com/nereidfs/nereid/internal/cluster/gossip"
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
@@ -96,7 +96,7 @@ func (s *simulation) checkPayloadQuorums() {
 
 // isInitialMember is true only if member was added before its range could hold a payload.
 func isInitialMember(descriptor *wire.RangeDescriptor, member *wire.ReplicaDescriptor) bool {
-	return int(member.GetReplicaId()) <= max(gossip.ReplicaCount, descriptor.Code.GetFragmentCount())
+	return int(member.GetReplicaId()) <= max(capacity.ReplicaCount, descriptor.Code.GetFragmentCount())
 }
 
 // checkRetention requires that a former member still has an undamaged fragment that its successor could not restore.

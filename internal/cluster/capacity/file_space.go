@@ -1,10 +1,13 @@
-package gossip
+package capacity
 
 import (
 	"math"
 
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
+
+// ReplicaCount is the number of voters of a metadata or data range.
+const ReplicaCount = 3
 
 // redundancy describes how the bytes of files are stored.
 type redundancy struct {
@@ -19,6 +22,9 @@ func getRedundancy(code *wire.ErasureCode) redundancy {
 	}
 	return redundancy{float64(code.GetFragmentCount()), float64(code.DataFragmentCount)}
 }
+
+// GetMemberCount returns the number of nodes that store a chunk under code, which is nil for copies.
+func GetMemberCount(code *wire.ErasureCode) int { return int(getRedundancy(code).nodeCount) }
 
 // chooseRedundancy returns how nodes store large files.
 func chooseRedundancy(nodes []*wire.NodeRecord, code *wire.ErasureCode) redundancy {
@@ -126,12 +132,12 @@ func computeAvailableShares(nodes []*wire.NodeRecord) map[uint64]uint32 {
 	return shares
 }
 
-// computeShortage returns the bytes by which the files on holders exceed the disks of nodes, in the best placement.
-func computeShortage(holders, nodes []*wire.NodeRecord, code *wire.ErasureCode) uint64 {
+// computePlacementShortage returns the bytes by which the files on holders exceed the disks of nodes, in the best placement.
+func computePlacementShortage(holders, nodes []*wire.NodeRecord, code *wire.ErasureCode) uint64 {
 	return computeExcessBytes(holders, nodes, ListUsableBytes(nodes), code)
 }
 
-// computeExcessBytes is computeShortage for nodes that may store usableBytes each.
+// computeExcessBytes is computePlacementShortage for nodes that may store usableBytes each.
 func computeExcessBytes(holders, nodes []*wire.NodeRecord, usableBytes []float64, code *wire.ErasureCode) uint64 {
 	if len(nodes) == 0 {
 		return 0

@@ -1,4 +1,4 @@
-package gossip
+package capacity
 
 import "github.com/nereidfs/nereid/internal/net/wire"
 

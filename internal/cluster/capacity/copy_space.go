@@ -1,11 +1,7 @@
-package gossip
+package capacity
 
 import (
-	"context"
-	"slices"
-
 	"github.com/nereidfs/nereid/internal/net/wire"
-	"github.com/nereidfs/nereid/internal/storage/payload"
 )
 
 // stripeBytes is what a node rewrites at a time.
@@ -14,7 +10,7 @@ const stripeBytes = 16 << 20
 // GetCopyMarginBytes returns the available space below which a node with capacityBytes receives no copy of a coded chunk.
 // Unless the disk is tiny, that is at least one stripe for the rewrite and one for users.
 func GetCopyMarginBytes(capacityBytes uint64) uint64 {
-	reserveBytes := payload.Usage{CapacityBytes: capacityBytes}.GetRowReserveBytes()
+	reserveBytes := uint64(wire.GetReserveBytes(int64(capacityBytes)))
 	return max(stripeBytes, min(reserveBytes, 2*stripeBytes), reserveBytes/2)
 }
 
@@ -31,16 +27,4 @@ func computeCopyShortage(holders, nodes []*wire.NodeRecord, code *wire.ErasureCo
 		}
 	}
 	return computeExcessBytes(holders, nodes, usableBytes, code)
-}
-
-// CanCopyChunks reports whether a stripe of coded chunks may now be rewritten into the replicated group.
-// Its fragments are freed only later, so the nodes of group can lack the space although all copies fit.
-func (d *Directory) CanCopyChunks(ctx context.Context, group uint64) bool {
-	return !d.GetSpace().LacksSpaceForCopies && !slices.ContainsFunc(d.FindRoute(group).GetRange().GetReplicas(), func(replica *wire.ReplicaDescriptor) bool {
-		usage, _ := d.FindReportedUsage(replica.NodeId)
-		marginBytes := GetCopyMarginBytes(usage.CapacityBytes)
-		// A report can omit the last second of the rewrite, so this always asks the node.
-		usage, isKnown := d.FindUsage(ctx, replica.NodeId, usage.CapacityBytes)
-		return isKnown && usage.AvailableBytes < marginBytes
-	})
 }
