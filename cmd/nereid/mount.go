@@ -31,7 +31,7 @@ the process receives SIGINT or SIGTERM.`,
 	command.Flags().BoolVar(&options.flags.IsReadOnly, "read-only", false, "refuse every change through this mount")
 	command.Flags().BoolVar(&options.flags.ForbidsExecution, "no-exec", false, "refuse to execute programs from this mount")
 	command.Flags().BoolVar(&options.allowSplitCalls, "allow-split-calls", false,
-		"serve callers that cannot be inspected, as in another PID namespace; their reads and writes are atomic only per kernel request")
+		"serve callers outside the PID namespace, and AIO and io_uring calls over 32 MiB, atomically only per kernel request")
 	options.connection.addFlags(command.Flags())
 	options.daemon.addFlags(command.Flags(), defaultMountMemoryTarget)
 	return command
