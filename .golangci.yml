@@ -239,22 +239,20 @@ linters:
             - { pkg: github.com/nereidfs/nereid/internal/cluster/statuspage, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/localcluster, desc: it is at a higher level }
         cluster-level-2:
-          files: ["**/internal/cluster/placement/**", "**/internal/cluster/lifecycle/**", "**/internal/cluster/connection/**", "!$test"]
+          files: ["**/internal/cluster/placement/**", "**/internal/cluster/lifecycle/**", "**/internal/cluster/connection/**", "**/internal/cluster/monitor/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/cluster/node, desc: it is at a higher level }
-            - { pkg: github.com/nereidfs/nereid/internal/cluster/monitor, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/bootstrap, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/statuspage, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/localcluster, desc: it is at a higher level }
         cluster-level-3:
           files: ["**/internal/cluster/node/**", "!$test"]
           deny:
-            - { pkg: github.com/nereidfs/nereid/internal/cluster/monitor, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/bootstrap, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/statuspage, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/localcluster, desc: it is at a higher level }
         cluster-level-4:
-          files: ["**/internal/cluster/monitor/**", "**/internal/cluster/bootstrap/**", "!$test"]
+          files: ["**/internal/cluster/bootstrap/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/cluster/statuspage, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/cluster/localcluster, desc: it is at a higher level }

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nereidfs/nereid/internal/cluster/monitor"
-	"github.com/nereidfs/nereid/internal/cluster/node"
 )
 
 // maxDefaultNodeRows keeps the problems of a large cluster from scrolling out of view.
@@ -90,7 +89,7 @@ func printStatus(status *monitor.Status, options statusOptions) error {
 }
 
 func printSummary(table io.Writer, status *monitor.Status) {
-	liveNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(member node.MemberStatus) bool { return !member.IsLive() })
+	liveNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(member monitor.MemberStatus) bool { return !member.IsLive() })
 	fmt.Fprintf(table, "Health:\t%s\n", status.Health)
 	if len(status.Overloads) > 0 {
 		fmt.Fprint(table, "Load:\toverloaded\n")
@@ -116,7 +115,7 @@ func printSummary(table io.Writer, status *monitor.Status) {
 }
 
 // formatVersions counts the nodes that run each version, which shows the progress of an upgrade.
-func formatVersions(nodes []node.MemberStatus) string {
+func formatVersions(nodes []monitor.MemberStatus) string {
 	nodeCounts := map[string]int{}
 	for _, member := range nodes {
 		if member.HasAnswered {
@@ -131,7 +130,7 @@ func formatVersions(nodes []node.MemberStatus) string {
 }
 
 // selectNodeRows returns the nodes that have a problem, unless all nodes fit.
-func selectNodeRows(status *monitor.Status) []node.MemberStatus {
+func selectNodeRows(status *monitor.Status) []monitor.MemberStatus {
 	if len(status.Nodes) <= maxDefaultNodeRows {
 		return status.Nodes
 	}
@@ -141,7 +140,7 @@ func selectNodeRows(status *monitor.Status) []node.MemberStatus {
 			hasProblem[address] = true
 		}
 	}
-	rows := slices.DeleteFunc(slices.Clone(status.Nodes), func(member node.MemberStatus) bool { return !hasProblem[member.Address] })
+	rows := slices.DeleteFunc(slices.Clone(status.Nodes), func(member monitor.MemberStatus) bool { return !hasProblem[member.Address] })
 	return rows[:min(len(rows), maxDefaultNodeRows)]
 }
 

@@ -17,7 +17,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/cluster/monitor"
-	"github.com/nereidfs/nereid/internal/cluster/node"
 )
 
 const (
@@ -58,8 +57,8 @@ The exit status is 1 if no node answers for the first sample, or with --count fo
 }
 
 func runTop(ctx context.Context, options topOptions) error {
-	if options.interval < minTopInterval || options.interval > node.MaxActivityDuration {
-		return fmt.Errorf("--interval is %v, expected %v to %v", options.interval, minTopInterval, node.MaxActivityDuration)
+	if options.interval < minTopInterval || options.interval > monitor.MaxActivityDuration {
+		return fmt.Errorf("--interval is %v, expected %v to %v", options.interval, minTopInterval, monitor.MaxActivityDuration)
 	}
 	client, err := options.connection.dialCluster(ctx)
 	if err != nil {

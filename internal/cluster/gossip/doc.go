@@ -36,9 +36,8 @@
 //
 // # Space
 //
-// ComputeShares gives each node's part of the ranges, from the capacities and the
-// failure domains. Package placement moves replicas toward those shares, and
-// ComputeFileSpace derives from them how many bytes of files fit.
+// Each record has the node's space counters (space.go), from which package capacity
+// derives how many bytes of files fit.
 //
 // Directory.saveMutex precedes Directory.mutex, which is never held during a call or a callback.
 package gossip

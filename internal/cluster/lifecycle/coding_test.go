@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/content"
@@ -80,7 +81,7 @@ func (f *fixture) waitForExpansion(files []*chunkFile, expansion float64) {
 }
 
 func (f *fixture) countCodedRanges() int {
-	return len(slices.DeleteFunc(f.GetStatus().Ranges, func(r node.RangeStatus) bool { return r.DataFragmentCount == 0 }))
+	return len(slices.DeleteFunc(f.GetStatus().Ranges, func(r monitor.RangeStatus) bool { return r.DataFragmentCount == 0 }))
 }
 
 // runUnderLoad overwrites the first of files and reads all of them in turn, until change returns.
@@ -111,7 +112,7 @@ func TestSpaceFollowsGrowthToNineNodesAndShrinkageToFour(t *testing.T) {
 			}
 			f.WaitUntil("the coded space has its ranges, on all nodes", func() bool {
 				time.Sleep(time.Second)
-				return f.countCodedRanges() == 6 && !slices.ContainsFunc(f.GetStatus().Nodes, func(m node.MemberStatus) bool { return m.ReplicaCount < 3 })
+				return f.countCodedRanges() == 6 && !slices.ContainsFunc(f.GetStatus().Nodes, func(m monitor.MemberStatus) bool { return m.ReplicaCount < 3 })
 			})
 		})
 		f.waitForExpansion(files, 1.5)
@@ -136,8 +137,8 @@ func TestSixNodesReportALossAndRepairItWithCopies(t *testing.T) {
 		assert.Zero(t, f.GetStatus().Chunks)
 		f.CrashNode(5)
 		time.Sleep(detectionDelay)
-		assert.Equal(t, node.ChunkStatus{DegradedCount: 5, SpareCount: new(1)}, f.GetStatus().Chunks)
-		assert.False(t, slices.ContainsFunc(f.GetStatus().Ranges, func(r node.RangeStatus) bool { return r.IsSealed }))
+		assert.Equal(t, monitor.ChunkStatus{DegradedCount: 5, SpareCount: new(1)}, f.GetStatus().Chunks)
+		assert.False(t, slices.ContainsFunc(f.GetStatus().Ranges, func(r monitor.RangeStatus) bool { return r.IsSealed }))
 
 		f.waitForExpansion(files, 3)
 		f.waitUntilReplicated()
@@ -167,7 +168,7 @@ func TestResumeAndDrainWaitForBytes(t *testing.T) {
 		f.RestartNode(2)
 		require.ErrorIs(t, f.resume(2), context.DeadlineExceeded)
 		require.ErrorIs(t, f.drain(1), context.DeadlineExceeded)
-		assert.Equal(t, node.ChunkStatus{DegradedCount: 4, SpareCount: new(1)}, f.GetStatus().Chunks)
+		assert.Equal(t, monitor.ChunkStatus{DegradedCount: 4, SpareCount: new(1)}, f.GetStatus().Chunks)
 
 		isFailing.Store(false)
 		require.NoError(t, f.resume(2))
@@ -191,7 +192,7 @@ func TestNodeThatReturnsAfterARecoveryRestoresChunks(t *testing.T) {
 				f.CrashNode(lostIndexes...)
 				f.recoverInSteps(lostIndexes...)
 				time.Sleep(time.Minute)
-				require.Equal(t, node.ChunkStatus{DegradedCount: 4, UnreadableCount: 4, SpareCount: new(-1)}, f.GetStatus().Chunks)
+				require.Equal(t, monitor.ChunkStatus{DegradedCount: 4, UnreadableCount: 4, SpareCount: new(-1)}, f.GetStatus().Chunks)
 
 				f.RestartNode(lostIndexes[2])
 				f.WaitUntil("every file is readable", func() bool {

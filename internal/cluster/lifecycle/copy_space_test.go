@@ -34,7 +34,7 @@ func runWithResizableDisks(t *testing.T, test func(f *fixture, files []*chunkFil
 }
 
 func (f *fixture) hasSealedRange() bool {
-	return slices.ContainsFunc(f.GetStatus().Ranges, func(r node.RangeStatus) bool { return r.IsSealed })
+	return slices.ContainsFunc(f.GetStatus().Ranges, func(r monitor.RangeStatus) bool { return r.IsSealed })
 }
 
 func TestOneLargeDiskDoesNotStartTheRewriteAsCopies(t *testing.T) {

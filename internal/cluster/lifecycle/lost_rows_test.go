@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
-	"github.com/nereidfs/nereid/internal/cluster/node"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/fsck"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -122,7 +122,7 @@ func TestRecoveredRangeIsEmptyOnceItsChunksAreDeleted(t *testing.T) {
 		_, err := f.NewClient().CommitIdempotent(t.Context(), kvclient.Delete(wire.FirstDataGroup, key))
 		require.NoError(t, err)
 		f.WaitUntil("the data ranges have no size", func() bool {
-			return !slices.ContainsFunc(f.GetStatus().Ranges, func(r node.RangeStatus) bool { return r.Space == "data" && r.SizeBytes != 0 })
+			return !slices.ContainsFunc(f.GetStatus().Ranges, func(r monitor.RangeStatus) bool { return r.Space == "data" && r.SizeBytes != 0 })
 		})
 	})
 }

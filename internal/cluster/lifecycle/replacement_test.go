@@ -11,6 +11,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/cluster/placement"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -109,7 +110,7 @@ func TestReplacedDiskDoesNotCountTowardTheErasureCode(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.NoError(t, f.decommission(6))
 		f.WaitUntil("no range has a code that needs two nodes in each domain", func() bool {
-			return !slices.ContainsFunc(f.GetStatus().Ranges, func(r node.RangeStatus) bool { return r.DataFragmentCount > 0 && !r.IsSealed })
+			return !slices.ContainsFunc(f.GetStatus().Ranges, func(r monitor.RangeStatus) bool { return r.DataFragmentCount > 0 && !r.IsSealed })
 		})
 	})
 }

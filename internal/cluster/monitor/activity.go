@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/metrics"
-	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
+
+// MaxActivityDuration bounds one measurement.
+const MaxActivityDuration = time.Minute
 
 // Activity is the work of a cluster during one interval.
 type Activity struct {
@@ -58,14 +60,14 @@ type OperationActivity struct {
 
 // NodeActivity describes one node.
 type NodeActivity struct {
-	ID      node.ID `json:"id"`
-	Address string  `json:"address"`
+	ID      ID     `json:"id"`
+	Address string `json:"address"`
 	Rates
 }
 
 // RangeActivity sums the requests to the replicas of one range.
 type RangeActivity struct {
-	ID                node.ID `json:"id"`
+	ID                ID      `json:"id"`
 	Space             string  `json:"space"`
 	LeaderAddress     string  `json:"leader_address"`
 	RequestsPerSecond float64 `json:"requests_per_second"`
@@ -89,14 +91,17 @@ func (c ClientActivity) getLoad() float64 {
 
 // MeasureActivity observes the cluster for interval. It lists every node that answers, and at most rowLimit ranges and clients.
 func MeasureActivity(ctx context.Context, client *rpc.Client, addresses []string, interval time.Duration, rowLimit int) (*Activity, error) {
-	live, err := node.ListLiveNodes(ctx, client, addresses)
+	view, err := FetchBestView(ctx, client, addresses, &wire.ClusterStatusRequest{OmitsRoutes: true})
 	if err != nil {
 		return nil, err
 	}
-	activity := SumActivity(live.Records, node.MeasureActivity(ctx, client, live.Addresses, interval), rowLimit)
-	activity.OmitsErrors = live.HasRangeWithoutMajority || activity.SilentNodeCount > 0
+	liveNodes, liveAddresses := ListLiveNodes(view)
+	request := &wire.ActivityRequest{DurationNanoseconds: int64(interval)}
+	responses := callNodes[wire.ActivityResponse](ctx, client, liveAddresses, MethodMeasureActivity, request, interval+reportTimeout)
+	activity := SumActivity(liveNodes, responses, rowLimit)
+	activity.OmitsErrors = view.HasRangeWithoutMajority || activity.SilentNodeCount > 0
 	if activity.NodeCount == 0 {
-		return nil, fmt.Errorf("none of %d live nodes reported its activity", len(live.Records))
+		return nil, fmt.Errorf("none of %d live nodes reported its activity", len(liveNodes))
 	}
 	return activity, nil
 }
@@ -105,10 +110,10 @@ func MeasureActivity(ctx context.Context, client *rpc.Client, addresses []string
 func SumActivity(nodes []*wire.NodeRecord, responses []*wire.ActivityResponse, rowLimit int) *Activity {
 	activity := &Activity{Time: time.Now()}
 	addresses := map[uint64]string{}
-	var members []node.MemberStatus
+	var members []MemberStatus
 	for _, record := range nodes {
 		addresses[record.NodeId] = QuoteName(record.Address)
-		members = append(members, node.MemberStatus{Address: addresses[record.NodeId], Load: node.BuildLoad(record.Pressure)})
+		members = append(members, MemberStatus{Address: addresses[record.NodeId], Load: buildLoad(record.Pressure)})
 	}
 	activity.Overloads = findOverloads(members)
 	ranges, clients := map[uint64]RangeActivity{}, map[rpc.ClientID]ClientActivity{}
@@ -118,10 +123,10 @@ func SumActivity(nodes []*wire.NodeRecord, responses []*wire.ActivityResponse, r
 			activity.SilentNodeCount++
 			continue
 		}
-		activity.addNode(NodeActivity{ID: node.ID(nodes[index].NodeId), Address: addresses[nodes[index].NodeId]}, response, seconds)
+		activity.addNode(NodeActivity{ID: ID(nodes[index].NodeId), Address: addresses[nodes[index].NodeId]}, response, seconds)
 		for _, r := range response.Ranges {
 			sum := ranges[r.RangeId]
-			sum.ID, sum.Space, sum.LeaderAddress = node.ID(r.RangeId), node.GetSpaceName(r.FirstGroup), cmp.Or(sum.LeaderAddress, addresses[r.LeaderNodeId])
+			sum.ID, sum.Space, sum.LeaderAddress = ID(r.RangeId), getSpaceName(r.FirstGroup), cmp.Or(sum.LeaderAddress, addresses[r.LeaderNodeId])
 			sum.RequestsPerSecond += float64(r.RequestCount) / seconds
 			ranges[r.RangeId] = sum
 		}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/fs/content"
 )
 
@@ -22,7 +21,7 @@ type Layout struct {
 	UnderReplicatedBytes int64 `json:"under_replicated_bytes"`
 	UnavailableBytes     int64 `json:"unavailable_bytes"`
 	// Redundancy assumes that the degraded chunks of a range are those of this file, so its counts are upper bounds.
-	Redundancy node.ChunkStatus `json:"redundancy"`
+	Redundancy ChunkStatus `json:"redundancy"`
 	// Nodes is ordered by bytes, the most first.
 	Nodes []NodeShare `json:"nodes"`
 	// Chunks is a window of the chunks. NextOffset is that of the first chunk after it, or 0.
@@ -32,7 +31,7 @@ type Layout struct {
 
 // RangeLocation names the nodes of a range.
 type RangeLocation struct {
-	ID node.ID `json:"id"`
+	ID ID `json:"id"`
 	// State is "available", "under-replicated" or "unavailable".
 	State string `json:"state"`
 	// ErasureCode is a text such as "4+2", or empty if each voter has a copy.
@@ -68,7 +67,7 @@ func DescribeLayout(status *Status, inode uint64, pieces iter.Seq2[content.Piece
 		return nil, err
 	}
 	layout := &Layout{MetadataRange: locateRange(metadataRange, members), Chunks: []Chunk{}, Nodes: []NodeShare{}}
-	rangeBytes, chunkCounts := map[*node.RangeStatus]int64{}, map[*node.RangeStatus]int64{}
+	rangeBytes, chunkCounts := map[*RangeStatus]int64{}, map[*RangeStatus]int64{}
 	for piece, err := range pieces {
 		if err != nil {
 			return nil, err
@@ -100,9 +99,9 @@ func DescribeLayout(status *Status, inode uint64, pieces iter.Seq2[content.Piece
 	return layout, nil
 }
 
-func (l *Layout) addRanges(rangeBytes map[*node.RangeStatus]int64, members map[node.ID]node.MemberStatus) {
+func (l *Layout) addRanges(rangeBytes map[*RangeStatus]int64, members map[ID]MemberStatus) {
 	l.RangeCount = len(rangeBytes)
-	nodeBytes := map[node.ID]int64{}
+	nodeBytes := map[ID]int64{}
 	for r, length := range rangeBytes {
 		if r.Leader == 0 {
 			l.UnavailableBytes += length
@@ -121,7 +120,7 @@ func (l *Layout) addRanges(rangeBytes map[*node.RangeStatus]int64, members map[n
 	})
 }
 
-func (s *Status) findRange(group uint64) (*node.RangeStatus, error) {
+func (s *Status) findRange(group uint64) (*RangeStatus, error) {
 	index := sort.Search(len(s.Ranges), func(index int) bool { return uint64(s.Ranges[index].LastGroup) >= group })
 	if index == len(s.Ranges) || uint64(s.Ranges[index].FirstGroup) > group {
 		return nil, fmt.Errorf("the node that answered knows no range for group %016x, which is brief after a split: repeat the command", group)
@@ -129,7 +128,7 @@ func (s *Status) findRange(group uint64) (*node.RangeStatus, error) {
 	return &s.Ranges[index], nil
 }
 
-func locateRange(r *node.RangeStatus, members map[node.ID]node.MemberStatus) RangeLocation {
+func locateRange(r *RangeStatus, members map[ID]MemberStatus) RangeLocation {
 	location := RangeLocation{ID: r.ID, State: "available", LeaderAddress: members[r.Leader].Address, DownAddresses: []string{}}
 	if r.Leader == 0 {
 		location.State = "unavailable"

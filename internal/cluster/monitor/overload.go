@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/nereidfs/nereid/internal/cluster/node"
 )
 
 const overloadAdvice = "Calls wait in a queue and become slower. Lower the load, or add nodes."
@@ -27,9 +25,9 @@ func (o Overload) String() string {
 }
 
 // findOverloads returns one entry for each saturated resource, the longest queue first.
-func findOverloads(members []node.MemberStatus) []Overload {
-	members = slices.DeleteFunc(slices.Clone(members), func(m node.MemberStatus) bool { return !m.IsOverloaded() })
-	slices.SortStableFunc(members, func(a, b node.MemberStatus) int { return cmp.Compare(b.QueueDelaySeconds, a.QueueDelaySeconds) })
+func findOverloads(members []MemberStatus) []Overload {
+	members = slices.DeleteFunc(slices.Clone(members), func(m MemberStatus) bool { return !m.IsOverloaded() })
+	slices.SortStableFunc(members, func(a, b MemberStatus) int { return cmp.Compare(b.QueueDelaySeconds, a.QueueDelaySeconds) })
 	overloads := []Overload{}
 	for _, member := range members {
 		index := slices.IndexFunc(overloads, func(o Overload) bool { return o.Resource == member.SaturatedResource })

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -17,9 +16,9 @@ func buildPressure(resource wire.Pressure_Resource, queueDelay time.Duration) *w
 
 func TestOverloadIsNotBlamedOnTheNetworkOrADisk(t *testing.T) {
 	observed := buildCluster(6, 6)
-	observed.Nodes[0].Load, observed.Nodes[0].HasAnswered = node.BuildLoad(buildPressure(wire.Pressure_PROCESSOR, time.Second)), false
-	observed.Nodes[1].Load, observed.Nodes[1].IsDiskSlow = node.BuildLoad(buildPressure(wire.Pressure_PROCESSOR, 3*time.Second)), true
-	observed.Nodes[2].Load, observed.Nodes[2].RelayedPeerCount = node.BuildLoad(buildPressure(wire.Pressure_NETWORK, 2*time.Second)), 1
+	observed.Nodes[0].Load, observed.Nodes[0].HasAnswered = buildLoad(buildPressure(wire.Pressure_PROCESSOR, time.Second)), false
+	observed.Nodes[1].Load, observed.Nodes[1].IsDiskSlow = buildLoad(buildPressure(wire.Pressure_PROCESSOR, 3*time.Second)), true
+	observed.Nodes[2].Load, observed.Nodes[2].RelayedPeerCount = buildLoad(buildPressure(wire.Pressure_NETWORK, 2*time.Second)), 1
 	status := Diagnose(observed)
 	assert.Equal(t, Healthy, status.Health)
 	require.Len(t, status.Problems, 2)
@@ -29,7 +28,7 @@ func TestOverloadIsNotBlamedOnTheNetworkOrADisk(t *testing.T) {
 
 func TestOverloadHidesNoLossOfRedundancy(t *testing.T) {
 	observed := buildCluster(6, 6)
-	observed.Nodes[0].Load, observed.Nodes[0].IsDisconnected = node.BuildLoad(buildPressure(wire.Pressure_PROCESSOR, time.Second)), true
+	observed.Nodes[0].Load, observed.Nodes[0].IsDisconnected = buildLoad(buildPressure(wire.Pressure_PROCESSOR, time.Second)), true
 	observed.Ranges[0].Leader, observed.UnavailableRangeCount = 0, 1
 	status := Diagnose(observed)
 	require.Len(t, status.Problems, 3)

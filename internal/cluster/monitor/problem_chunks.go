@@ -5,12 +5,11 @@ import (
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/cluster/capacity"
-	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // DescribeChunks returns one line about the redundancy of chunks.
-func DescribeChunks(chunks node.ChunkStatus) string {
+func DescribeChunks(chunks ChunkStatus) string {
 	summary := FormatCount(int(chunks.DegradedCount), "chunk") + " with a missing copy or fragment"
 	switch {
 	case chunks.UncountedRangeCount > 0:
@@ -59,10 +58,10 @@ func findSealedRanges(status *Status) []Problem {
 // isRewriteBlocked reports whether gossip.Directory.CanCopyChunks is false for any group.
 func isRewriteBlocked(status *Status) bool {
 	members := status.indexNodes()
-	lacksMargin := func(m node.MemberStatus) bool {
+	lacksMargin := func(m MemberStatus) bool {
 		return m.IsLive() && m.CapacityBytes > 0 && m.AvailableBytes < capacity.GetCopyMarginBytes(m.CapacityBytes)
 	}
-	return status.LacksSpaceForCopies || slices.ContainsFunc(status.Ranges, func(r node.RangeStatus) bool {
+	return status.LacksSpaceForCopies || slices.ContainsFunc(status.Ranges, func(r RangeStatus) bool {
 		return wire.GetSpace(uint64(r.FirstGroup)) == wire.SpaceReplicated && countVoters(r, members, lacksMargin) > 0
 	})
 }

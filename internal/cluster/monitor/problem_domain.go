@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/base/quorum"
-	"github.com/nereidfs/nereid/internal/cluster/node"
 )
 
 // minDomainCount is the fewest failure domains among which the loss of any one leaves a majority.
@@ -30,7 +29,7 @@ func findFailedDomains(status *Status) []Problem {
 		"failure_domain_down", SeverityError,
 		fmt.Sprintf("%s with no live node: %s", FormatCount(len(downCounts), "failure domain"), formatNames(slices.Sorted(maps.Keys(downCounts)))),
 		"Check what its nodes share, such as power or a switch.",
-		listAddresses(status, func(m node.MemberStatus) bool { return downCounts[m.FailureDomain] > 0 }),
+		listAddresses(status, func(m MemberStatus) bool { return downCounts[m.FailureDomain] > 0 }),
 	}}
 }
 
@@ -39,10 +38,10 @@ func findFailedDomains(status *Status) []Problem {
 func findSharedDomains(status *Status) []Problem {
 	members, isCritical, rangeCount := status.indexNodes(), map[string]bool{}, 0
 	for _, r := range status.Ranges {
-		r.Voters = slices.DeleteFunc(slices.Clone(r.Voters), func(voter node.ID) bool { return slices.Contains(r.OutgoingVoters, voter) })
+		r.Voters = slices.DeleteFunc(slices.Clone(r.Voters), func(voter ID) bool { return slices.Contains(r.OutgoingVoters, voter) })
 		for _, voter := range r.Voters {
 			domain := members[voter].FailureDomain
-			if count := countVoters(r, members, func(m node.MemberStatus) bool { return m.FailureDomain == domain }); domain != "" && count > 1 && count > quorum.GetToleratedFailureCount(len(r.Voters)) {
+			if count := countVoters(r, members, func(m MemberStatus) bool { return m.FailureDomain == domain }); domain != "" && count > 1 && count > quorum.GetToleratedFailureCount(len(r.Voters)) {
 				isCritical[domain] = true
 				rangeCount++
 				break

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/cluster/identity"
-	"github.com/nereidfs/nereid/internal/cluster/node"
 )
 
 // findFencedStores shows the evidence of the first maxSummaryNameCount nodes. Status.FencedNodes has all of it.
@@ -22,6 +21,6 @@ func findFencedStores(status *Status) []Problem {
 	return []Problem{{"store_fenced", SeverityError, summary, identity.FenceAdvice, addresses}}
 }
 
-func (s *Status) isFenced(nodeID node.ID) bool {
-	return slices.ContainsFunc(s.FencedNodes, func(fenced node.FencedNode) bool { return fenced.ID == nodeID })
+func (s *Status) isFenced(nodeID ID) bool {
+	return slices.ContainsFunc(s.FencedNodes, func(fenced FencedNode) bool { return fenced.ID == nodeID })
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
-	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 )
 
@@ -28,7 +27,7 @@ const (
 	Unavailable Health = "unavailable"
 )
 
-// Status is a node.Status with its diagnosis.
+// Status is an Observation with its diagnosis.
 type Status struct {
 	Health Health `json:"health"`
 	// Problems is ordered by severity, the highest first.
@@ -36,7 +35,7 @@ type Status struct {
 	// Overloads is empty unless nodes are overloaded, which alone leaves the cluster healthy.
 	Overloads []Overload `json:"overloads"`
 	Repair    Repair     `json:"repair"`
-	node.Status
+	Observation
 }
 
 // Repair describes the replicas that are missing and those that are being copied.
@@ -50,10 +49,10 @@ type Repair struct {
 
 // Copy is a new replica that is catching up.
 type Copy struct {
-	RangeID       node.ID `json:"range_id"`
-	SizeBytes     int64   `json:"size_bytes"`
-	SourceAddress string  `json:"source_address"`
-	TargetAddress string  `json:"target_address"`
+	RangeID       ID     `json:"range_id"`
+	SizeBytes     int64  `json:"size_bytes"`
+	SourceAddress string `json:"source_address"`
+	TargetAddress string `json:"target_address"`
 	// IsRepair is false for a move that balances or decommissions nodes.
 	IsRepair bool `json:"is_repair"`
 }
@@ -62,7 +61,7 @@ type Copy struct {
 // a leader, or a live node's heartbeats, it repeats that for up to electionTimeout, because no call fails during a short election.
 func GetStatus(ctx context.Context, client *rpc.Client, addresses []string) (*Status, error) {
 	deadline := time.Now().Add(electionTimeout)
-	var reader node.StatusReader
+	var reader observer
 	observed, err := reader.Read(ctx, client, addresses)
 	if err != nil {
 		return nil, err
@@ -82,11 +81,11 @@ func (s *Status) lacksOnlyLeaders() bool {
 }
 
 func (s *Status) hasDisconnectedNode() bool {
-	return slices.ContainsFunc(s.Nodes, func(m node.MemberStatus) bool { return m.IsDisconnected })
+	return slices.ContainsFunc(s.Nodes, func(m MemberStatus) bool { return m.IsDisconnected })
 }
 
 // Diagnose takes the ownership of observed.
-func Diagnose(observed node.Status) *Status {
+func Diagnose(observed Observation) *Status {
 	for index := range observed.Nodes {
 		member := &observed.Nodes[index]
 		member.Address, member.FailureDomain, member.Version = QuoteName(member.Address), QuoteName(member.FailureDomain), QuoteName(member.Version)
@@ -94,7 +93,7 @@ func Diagnose(observed node.Status) *Status {
 	for index, address := range observed.LostAddresses {
 		observed.LostAddresses[index] = QuoteName(address)
 	}
-	status := &Status{Health: Healthy, Overloads: findOverloads(observed.Nodes), Status: observed}
+	status := &Status{Health: Healthy, Overloads: findOverloads(observed.Nodes), Observation: observed}
 	status.Repair = status.describeRepair()
 	status.Problems = findProblems(status)
 	if len(status.Problems) > 0 {
@@ -104,8 +103,8 @@ func Diagnose(observed node.Status) *Status {
 }
 
 // indexNodes returns s.Nodes by ID.
-func (s *Status) indexNodes() map[node.ID]node.MemberStatus {
-	members := map[node.ID]node.MemberStatus{}
+func (s *Status) indexNodes() map[ID]MemberStatus {
+	members := map[ID]MemberStatus{}
 	for _, member := range s.Nodes {
 		members[member.ID] = member
 	}

@@ -9,27 +9,17 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/kv/kvserver"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 const (
-	// MaxActivityDuration bounds one measurement.
-	MaxActivityDuration = time.Minute
 	// A node reports at most this many ranges, and this many clients by calls and again by bytes.
 	maxReportedRangeCount  = 64
 	maxReportedClientCount = 64
 )
-
-var methodMeasureActivity = rpc.Method{ID: 97, Name: "measure activity", Class: rpc.ClassRequest, IsLongPoll: true, CallWeight: rpc.ReportCallWeight}
-
-// MeasureActivity makes the nodes at addresses measure their work for duration, all at once.
-// The result has the order of addresses, and nil for a node that did not answer.
-func MeasureActivity(ctx context.Context, client *rpc.Client, addresses []string, duration time.Duration) []*wire.ActivityResponse {
-	request := &wire.ActivityRequest{DurationNanoseconds: int64(duration)}
-	return callNodes[wire.ActivityResponse](ctx, client, addresses, methodMeasureActivity, request, duration+reportTimeout)
-}
 
 // handleMeasureActivity subtracts the counters at the start of the call from those at its
 // end, so the node keeps no state for an observer and does no work without one.
@@ -38,8 +28,8 @@ func (i *instance) handleMeasureActivity(ctx context.Context, request *wire.Acti
 	if m == nil {
 		return nil, nil, errNotMember
 	}
-	if duration <= 0 || duration > MaxActivityDuration {
-		return nil, nil, fmt.Errorf("duration is %v, expected a positive one of at most %v", duration, MaxActivityDuration)
+	if duration <= 0 || duration > monitor.MaxActivityDuration {
+		return nil, nil, fmt.Errorf("duration is %v, expected a positive one of at most %v", duration, monitor.MaxActivityDuration)
 	}
 	startRanges := m.store.ListRanges()
 	startTime, start := time.Now(), readRequestCounters(m.store)

@@ -2,25 +2,15 @@ package node
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
-	"github.com/nereidfs/nereid/internal/base/concurrent"
 	"github.com/nereidfs/nereid/internal/base/quorum"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/placement"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
-
-// reportTimeout bounds how long one node can delay a report on the cluster.
-const reportTimeout = 3 * time.Second
-
-var methodGetCondition = rpc.Method{ID: 96, Name: "get node condition", Class: rpc.ClassRequest}
 
 func (i *instance) handleGetCondition(_ context.Context, request *wire.ConditionRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	m := i.member.Load()
@@ -87,51 +77,4 @@ func hasLiveMajority(members []gossip.Member) bool {
 		}
 	}
 	return quorum.IsMajority(liveCount, memberCount)
-}
-
-// chooseReportingNode returns the first of addresses that sees a majority of the nodes, or else
-// the first that answers. It asks all at once, so that the timeouts of silent nodes do not add up.
-func chooseReportingNode(ctx context.Context, client *rpc.Client, addresses []string) (string, error) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
-	conditions, results := make([]wire.ConditionResponse, len(addresses)), make([]chan error, len(addresses))
-	for index, address := range addresses {
-		results[index] = make(chan error, 1)
-		calls.Go(func() { results[index] <- callNode(ctx, client, address, methodGetCondition, nil, &conditions[index]) })
-	}
-
-	const maxListedErrorCount = 5
-	errs, fallbackAddress := []error{fmt.Errorf("none of %d nodes returned a status: check that they run and are reachable, or name others with --addresses", len(addresses))}, ""
-	for index, address := range addresses {
-		switch err := <-results[index]; {
-		case err == nil && conditions[index].SeesMajority:
-			return address, nil
-		case err == nil && fallbackAddress == "":
-			fallbackAddress = address
-		case err != nil && len(errs) <= maxListedErrorCount:
-			errs = append(errs, err)
-		}
-	}
-	if fallbackAddress == "" {
-		return "", errors.Join(errs...)
-	}
-	return fallbackAddress, nil
-}
-
-// callNodes calls all addresses at once. The result has their order, and nil for a node that did not answer within timeout.
-func callNodes[T any, P interface {
-	*T
-	rpc.Message
-}](ctx context.Context, client *rpc.Client, addresses []string, method rpc.Method, request rpc.Message, timeout time.Duration) []*T {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return concurrent.Map(addresses, concurrent.Unlimited, func(address string) *T {
-		response := new(T)
-		if _, err := client.Call(ctx, address, method, request, P(response), nil); err != nil {
-			return nil
-		}
-		return response
-	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
@@ -31,7 +32,7 @@ func TestEmptyNodesNeverCreateACluster(t *testing.T) {
 			cluster.RestartNode(index)
 		}
 		time.Sleep(time.Minute)
-		_, err := node.GetStatus(t.Context(), cluster.Admin, cluster.ListAddresses())
+		_, err := monitor.Observe(t.Context(), cluster.Admin, cluster.ListAddresses())
 		require.ErrorContains(t, err, "does not belong to a cluster yet")
 		assert.Equal(t, nodeID, cluster.GetNode(0).GetID())
 	})

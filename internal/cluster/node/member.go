@@ -11,6 +11,7 @@ import (
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/identity"
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/cluster/placement"
 	"github.com/nereidfs/nereid/internal/fs/delegation"
 	"github.com/nereidfs/nereid/internal/fs/maintenance"
@@ -94,7 +95,7 @@ func validateManifest(manifest *wire.ClusterManifest) error {
 		}
 		routes = append(routes, &wire.Route{Range: descriptor})
 	}
-	if manifest.GetClusterId() == 0 || countGaps(routes) > 0 {
+	if manifest.GetClusterId() == 0 || monitor.CountGaps(routes) > 0 {
 		return errors.New("manifest has no cluster ID, or its ranges do not cover all groups")
 	}
 	return ErasureCode(manifest.ErasureCode).Validate()

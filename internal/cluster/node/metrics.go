@@ -1,12 +1,10 @@
 package node
 
 import (
-	"cmp"
-
 	"github.com/nereidfs/nereid/internal/base/metrics"
 	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
-	"github.com/nereidfs/nereid/internal/net/wire"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 )
 
 // WriteMetrics writes the metrics of every layer. The counters restart when the node abandons its store.
@@ -41,9 +39,9 @@ func (n *Node) WriteMetrics(w metrics.Writer) {
 }
 
 func (m *member) writeChunkMetrics(w metrics.Writer) {
-	chunks := ChunkStatus{SpareCount: new(capacity.ReplicaCount - 1)}
+	chunks := monitor.ChunkStatus{SpareCount: new(capacity.ReplicaCount - 1)}
 	for _, backlog := range m.listDegradedChunks() {
-		chunks.AddChunks(buildChunkStatus(backlog))
+		chunks.AddChunks(monitor.BuildChunkStatus(backlog))
 	}
 	w.WriteGauge("chunks_degraded", "Chunks of which the node, or a voter that is not live, lacks a copy or a fragment.", float64(chunks.DegradedCount))
 	w.WriteGauge("chunks_tolerated_failures", "Further disk losses that the least protected chunk survives, up to 2, or -1 if one is unreadable.", float64(*chunks.SpareCount))
@@ -63,18 +61,18 @@ func (m *member) writeReplicaMetrics(w metrics.Writer) {
 	var leaderCount, underReplicatedCount, copyingCount, unavailableCount float64
 	replicas := m.store.GetHost().ListReplicas()
 	for _, replica := range replicas {
-		condition := assessRange(replica.GetRoute(), isLive)
-		if !condition.isAvailable {
+		condition := monitor.AssessRange(replica.GetRoute(), isLive)
+		if !condition.IsAvailable {
 			unavailableCount++
 		}
 		if !replica.IsLeader() {
 			continue
 		}
 		leaderCount++
-		if condition.isUnderReplicated {
+		if condition.IsUnderReplicated {
 			underReplicatedCount++
 		}
-		if condition.hasLearner {
+		if condition.HasLearner {
 			copyingCount++
 		}
 	}
@@ -82,7 +80,7 @@ func (m *member) writeReplicaMetrics(w metrics.Writer) {
 	w.WriteGauge("replicas_unavailable", "Replicas on the node whose range has no live leader or no live majority.", unavailableCount)
 	var routedUnavailableCount float64
 	for _, route := range m.directory.ListRoutes() {
-		if !assessRange(route, isLive).isAvailable {
+		if !monitor.AssessRange(route, isLive).IsAvailable {
 			routedUnavailableCount++
 		}
 	}
@@ -90,31 +88,4 @@ func (m *member) writeReplicaMetrics(w metrics.Writer) {
 	w.WriteGauge("ranges_led", "Ranges that the node leads.", leaderCount)
 	w.WriteGauge("ranges_under_replicated", "Ranges that the node leads with a voter that is not live, or too few voters.", underReplicatedCount)
 	w.WriteGauge("ranges_copying", "Ranges that the node leads and copies to another node, for a repair or for balance.", copyingCount)
-}
-
-// rangeCondition is the state of a range, as far as the liveness of its nodes determines it.
-type rangeCondition struct {
-	isAvailable, hasMajority      bool
-	isUnderReplicated, hasLearner bool
-	liveVoterCount                int
-	firstLiveVoterID              uint64
-}
-
-func assessRange(route *wire.Route, isLive map[uint64]bool) (condition rangeCondition) {
-	voterCount := 0
-	for _, replica := range route.Range.Replicas {
-		if replica.Role == wire.ReplicaDescriptor_LEARNER {
-			condition.hasLearner = true
-			continue
-		}
-		voterCount++
-		if isLive[replica.NodeId] {
-			condition.liveVoterCount++
-			condition.firstLiveVoterID = cmp.Or(condition.firstLiveVoterID, replica.NodeId)
-		}
-	}
-	condition.hasMajority = route.Range.HasNodeMajority(func(nodeID uint64) bool { return isLive[nodeID] })
-	condition.isAvailable = isLive[route.LeaderNodeId] && condition.hasMajority
-	condition.isUnderReplicated = condition.liveVoterCount < max(voterCount, capacity.ReplicaCount, route.Range.Code.GetFragmentCount())
-	return condition
 }

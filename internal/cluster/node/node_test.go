@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/cluster/access"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/certificate"
@@ -170,6 +171,6 @@ func TestStatusReportsFailures(t *testing.T) {
 
 		cluster.CrashNode(1)
 		cluster.WaitUntil("no range is available", func() bool { return cluster.GetStatus().UnavailableRangeCount == 5 })
-		assert.False(t, slices.ContainsFunc(cluster.GetStatus().Ranges, func(r node.RangeStatus) bool { return r.Leader != 0 }))
+		assert.False(t, slices.ContainsFunc(cluster.GetStatus().Ranges, func(r monitor.RangeStatus) bool { return r.Leader != 0 }))
 	})
 }

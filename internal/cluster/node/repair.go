@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -130,7 +131,7 @@ func confirmMajorities(ctx context.Context, config Config) error {
 
 // fetchPeerView returns the directory of a random running node in the cluster of membership.
 func fetchPeerView(ctx context.Context, config Config, client *rpc.Client, membership *wire.ClusterMembership) (*wire.ClusterStatusResponse, error) {
-	view, err := fetchBestView(ctx, client, sampleAddresses(config.JoinAddresses, membership), &wire.ClusterStatusRequest{})
+	view, err := monitor.FetchBestView(ctx, client, sampleAddresses(config.JoinAddresses, membership), &wire.ClusterStatusRequest{})
 	if err == nil && view.ClusterId != membership.GetManifest().GetClusterId() {
 		return nil, fmt.Errorf("%w: %v", ErrForeignCluster, ID(view.ClusterId))
 	}
@@ -151,14 +152,14 @@ func sampleAddresses(addresses []string, membership *wire.ClusterMembership) []s
 
 // readRangesOfNode reads from each range of view that has a replica on the node nodeID.
 func readRangesOfNode(ctx context.Context, client *rpc.Client, view *wire.ClusterStatusResponse, nodeID uint64) error {
-	if count := countGaps(view.Routes); count > 0 {
+	if count := monitor.CountGaps(view.Routes); count > 0 {
 		return fmt.Errorf("the peers know no range for %d intervals of groups", count)
 	}
 	var ranges []*wire.RangeDescriptor
 	for _, route := range view.Routes {
 		ranges = append(ranges, route.Range)
 	}
-	_, liveAddresses := listLiveNodes(view)
+	_, liveAddresses := monitor.ListLiveNodes(view)
 	return readRanges(ctx, client, liveAddresses, ranges, nodeID)
 }
 

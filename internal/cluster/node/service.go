@@ -9,19 +9,22 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/cluster/identity"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/certificate"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
+// ID is a cluster, node or restore ID, in the text form that the status shows.
+type ID = monitor.ID
+
 // callTimeout bounds a call whose request or response was lost on a working connection.
 const callTimeout = 10 * time.Second
 
 var (
-	methodDescribeNode     = rpc.Method{ID: 64, Name: "describe node", Class: rpc.ClassRequest}
-	methodInstallCluster   = rpc.Method{ID: 65, Name: "install cluster", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
-	methodGetClusterStatus = rpc.Method{ID: 66, Name: "get cluster status", Class: rpc.ClassRequest, CallWeight: rpc.ReportCallWeight}
+	methodDescribeNode   = rpc.Method{ID: 64, Name: "describe node", Class: rpc.ClassRequest}
+	methodInstallCluster = rpc.Method{ID: 65, Name: "install cluster", Class: rpc.ClassRequest, MinimumRole: certificate.RoleAdmin}
 )
 
 var errNotMember = errors.New("node does not belong to a cluster yet: a new cluster forms when enough nodes have joined and run; the log of its first node tells what is missing")
@@ -38,9 +41,9 @@ func (i *instance) registerHandlers() {
 	identity.RegisterHandler(i.server, i.identity, i.self)
 	rpc.Handle(i.server, methodDescribeNode, i.handleDescribeNode)
 	rpc.Handle(i.server, methodInstallCluster, i.handleInstallCluster)
-	rpc.Handle(i.server, methodGetClusterStatus, i.handleGetClusterStatus)
-	rpc.Handle(i.server, methodGetCondition, i.handleGetCondition)
-	rpc.Handle(i.server, methodMeasureActivity, i.handleMeasureActivity)
+	rpc.Handle(i.server, monitor.MethodGetClusterStatus, i.handleGetClusterStatus)
+	rpc.Handle(i.server, monitor.MethodGetCondition, i.handleGetCondition)
+	rpc.Handle(i.server, monitor.MethodMeasureActivity, i.handleMeasureActivity)
 	rpc.Handle(i.server, kvclient.MethodReportRefusal, i.handleReportRefusal)
 }
 
@@ -65,8 +68,8 @@ func (i *instance) handleGetClusterStatus(_ context.Context, request *wire.Clust
 	}
 	response := &wire.ClusterStatusResponse{ClusterId: m.manifest.ClusterId, Space: m.directory.GetSpace()}
 	routes, isLive := m.directory.ListRoutes(), m.getLiveness()
-	response.HasRangeWithoutMajority = countGaps(routes) > 0 ||
-		slices.ContainsFunc(routes, func(route *wire.Route) bool { return !assessRange(route, isLive).hasMajority })
+	response.HasRangeWithoutMajority = monitor.CountGaps(routes) > 0 ||
+		slices.ContainsFunc(routes, func(route *wire.Route) bool { return !monitor.AssessRange(route, isLive).HasMajority })
 	if !request.OmitsRoutes {
 		response.Routes = routes
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +13,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/lifecycle"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/kv/payloadserver"
 	"github.com/nereidfs/nereid/internal/kv/replication"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -130,7 +130,7 @@ func (i *instance) deleteStaleStores(m *member) {
 				divergedIDs = append(divergedIDs, ID(nodeID))
 			}
 			hasReplica := slices.ContainsFunc(routes, func(route *wire.Route) bool { return route.Range.FindReplica(nodeID) != nil })
-			if countGaps(routes) > 0 {
+			if monitor.CountGaps(routes) > 0 {
 				continue
 			}
 			isRedundant := !hasReplica && m.isClusterServing(i.lifetime, routes) || hasReplica && !i.hasRefillSpace() && i.confirmRedundancy(m, nodeID)
@@ -206,19 +206,4 @@ func (i *instance) offerStaleParts(m *member, nodeID uint64) (usedBytes uint64, 
 	retired.FreesParts = !i.hasRefillSpace() || i.payloads.GetUsage().AvailableBytes <= retired.Store.GetUsage().UsedBytes
 	err = errors.Join(m.store.GetPayloadServer().OfferRetiredParts(i.lifetime, retired), retired.Store.CollectAndClose(i.lifetime))
 	return retired.Store.GetUsage().UsedBytes, err
-}
-
-// countGaps returns the number of intervals of groups that routes, which are in order, do not cover.
-func countGaps(routes []*wire.Route) int {
-	gapCount, nextGroup := 0, uint64(0)
-	for _, route := range routes {
-		if route.Range.FirstGroup != nextGroup {
-			gapCount++
-		}
-		nextGroup = route.Range.LastGroup + 1
-	}
-	if len(routes) == 0 || routes[len(routes)-1].Range.LastGroup != math.MaxUint64 {
-		gapCount++
-	}
-	return gapCount
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -43,11 +44,11 @@ func checkCluster(ctx context.Context, client *rpc.Client, addresses []string, e
 
 func waitForLeaders(ctx context.Context, client *rpc.Client, addresses []string) error {
 	return retryOnEachNode(ctx, len(addresses), func(ctx context.Context, index int) error {
-		response, err := fetchClusterStatus(ctx, client, addresses[index])
+		count, err := monitor.CountUnavailableRanges(ctx, client, addresses[index])
 		if err != nil {
 			return fmt.Errorf("%w: %w", errNotReady, err)
 		}
-		if count := new(StatusReader).buildStatus(response, nil).UnavailableRangeCount; count > 0 {
+		if count > 0 {
 			return fmt.Errorf("%w: node %s knows no live leader of %d ranges", errNotReady, addresses[index], count)
 		}
 		return nil

@@ -18,6 +18,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/cluster/placement"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -78,9 +79,9 @@ func (w *workload) stopAndVerify() {
 }
 
 // isBalanced reports whether nodeCount nodes are listed, each within 15% of the mean in leaders and in replicas.
-func isBalanced(status *node.Status, nodeCount int) bool {
+func isBalanced(status *monitor.Observation, nodeCount int) bool {
 	meanLeaderCount := float64(len(status.Ranges)) / float64(nodeCount)
-	return len(status.Nodes) == nodeCount && status.UnderReplicatedRangeCount == 0 && !slices.ContainsFunc(status.Nodes, func(member node.MemberStatus) bool {
+	return len(status.Nodes) == nodeCount && status.UnderReplicatedRangeCount == 0 && !slices.ContainsFunc(status.Nodes, func(member monitor.MemberStatus) bool {
 		return math.Abs(float64(member.LeaderCount)/meanLeaderCount-1) > 0.15 || math.Abs(float64(member.ReplicaCount)/meanLeaderCount/3-1) > 0.15
 	})
 }
@@ -88,11 +89,11 @@ func isBalanced(status *node.Status, nodeCount int) bool {
 func waitUntilReplaced(cluster *testcluster.Cluster, lostID node.ID) {
 	cluster.WaitUntil("the lost node has no replica", func() bool {
 		status := cluster.GetStatus()
-		return status.UnavailableRangeCount == 0 && !slices.ContainsFunc(status.Ranges, func(r node.RangeStatus) bool { return slices.Contains(r.Voters, lostID) })
+		return status.UnavailableRangeCount == 0 && !slices.ContainsFunc(status.Ranges, func(r monitor.RangeStatus) bool { return slices.Contains(r.Voters, lostID) })
 	})
 }
 
-func sumGenerations(status *node.Status) (sum uint64) {
+func sumGenerations(status *monitor.Observation) (sum uint64) {
 	for _, r := range status.Ranges {
 		sum += r.Generation
 	}

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -39,7 +40,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 		cluster.WaitUntil("every range has only live voters", func() bool {
 			status := cluster.GetStatus()
 			return status.UnavailableRangeCount+status.UnderReplicatedRangeCount == 0 && len(status.Nodes) == cluster.CountNodes() &&
-				!slices.ContainsFunc(status.Ranges, func(r node.RangeStatus) bool { return len(r.Learners) > 0 })
+				!slices.ContainsFunc(status.Ranges, func(r monitor.RangeStatus) bool { return len(r.Learners) > 0 })
 		})
 	}
 

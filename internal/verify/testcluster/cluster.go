@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/cluster/monitor"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/net/rpc"
@@ -161,11 +162,11 @@ func (c *Cluster) BlockLink(sourceIndex, destinationIndex int) {
 func (c *Cluster) Heal() { c.Network.Heal() }
 
 // GetStatus returns the status as the first node that answers sees it.
-func (c *Cluster) GetStatus() *node.Status {
+func (c *Cluster) GetStatus() *monitor.Observation {
 	c.t.Helper()
-	var status *node.Status
+	var status *monitor.Observation
 	require.NoError(c.t, retryUntilTimeout(func(ctx context.Context) (err error) {
-		status, err = node.GetStatus(ctx, c.Admin, c.ListAddresses())
+		status, err = monitor.Observe(ctx, c.Admin, c.ListAddresses())
 		return err
 	}))
 	return status

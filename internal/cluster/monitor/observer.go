@@ -1,4 +1,4 @@
-package node
+package monitor
 
 import (
 	"context"
@@ -8,32 +8,32 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// StatusReader reads a Status several times in quick succession. A range counts as led, and a link as working,
+// observer reads an Observation several times in quick succession. A range counts as led, and a link as working,
 // if any of the reads found it so. In a large cluster, some range is between two leaders at every instant.
-type StatusReader struct {
+type observer struct {
 	// leaderIDs maps a range ID to the node that last reported to lead it.
 	leaderIDs map[uint64]uint64
 	// disconnectedIDs maps a node ID to the voters that it has reported as disconnected in every read.
 	disconnectedIDs map[uint64][]uint64
 }
 
-// GetStatus is one read of a new StatusReader.
-func GetStatus(ctx context.Context, client *rpc.Client, addresses []string) (*Status, error) {
-	return new(StatusReader).Read(ctx, client, addresses)
+// Observe is one read of a new observer.
+func Observe(ctx context.Context, client *rpc.Client, addresses []string) (*Observation, error) {
+	return new(observer).Read(ctx, client, addresses)
 }
 
 // Read returns the view of one node in addresses, with what every live node reports about itself.
-func (r *StatusReader) Read(ctx context.Context, client *rpc.Client, addresses []string) (*Status, error) {
-	response, err := fetchBestView(ctx, client, addresses, &wire.ClusterStatusRequest{})
+func (r *observer) Read(ctx context.Context, client *rpc.Client, addresses []string) (*Observation, error) {
+	response, err := FetchBestView(ctx, client, addresses, &wire.ClusterStatusRequest{})
 	if err != nil {
 		return r.readFencedStatus(ctx, client, addresses, err)
 	}
 	fencedNodes := make(chan []FencedNode, 1)
 	go func() { fencedNodes <- listFencedNodes(ctx, client, nil, response) }()
-	liveNodes, liveAddresses := listLiveNodes(response)
+	liveNodes, liveAddresses := ListLiveNodes(response)
 	request, conditions := &wire.ConditionRequest{IncludesRangeSizes: true}, map[uint64]*wire.ConditionResponse{}
 	responderIDs := map[string]uint64{}
-	for index, condition := range callNodes[wire.ConditionResponse](ctx, client, liveAddresses, methodGetCondition, request, reportTimeout) {
+	for index, condition := range callNodes[wire.ConditionResponse](ctx, client, liveAddresses, MethodGetCondition, request, reportTimeout) {
 		if condition != nil {
 			responderIDs[liveAddresses[index]] = condition.NodeId
 		}
@@ -46,12 +46,12 @@ func (r *StatusReader) Read(ctx context.Context, client *rpc.Client, addresses [
 	for _, member := range response.Members {
 		member.Liveness = uint32(decodeMember(member).ApplyResponder(responderIDs[member.Record.Address]))
 	}
-	status := r.buildStatus(response, conditions)
+	status := r.buildObservation(response, conditions)
 	status.FencedNodes = fenced
 	return status, nil
 }
 
-func (r *StatusReader) recordLeadership(condition *wire.ConditionResponse) {
+func (r *observer) recordLeadership(condition *wire.ConditionResponse) {
 	if r.leaderIDs == nil {
 		r.leaderIDs, r.disconnectedIDs = map[uint64]uint64{}, map[uint64][]uint64{}
 	}
@@ -68,7 +68,7 @@ func (r *StatusReader) recordLeadership(condition *wire.ConditionResponse) {
 // assessRoute judges a range by the reports of its members. Gossip passes through third nodes, and
 // keeps the last leader of a range that has none, so it speaks only for a leader that did not answer.
 // It also marks the voters that have answered, and that the leader does not reach or that lack space.
-func (r *StatusReader) assessRoute(route *wire.Route, members map[ID]*MemberStatus, conditions map[uint64]*wire.ConditionResponse) (leaderID uint64, _ rangeCondition) {
+func (r *observer) assessRoute(route *wire.Route, members map[ID]*MemberStatus, conditions map[uint64]*wire.ConditionResponse) (leaderID uint64, _ RangeCondition) {
 	leaderID = r.leaderIDs[route.Range.RangeId]
 	if routed := members[ID(route.LeaderNodeId)]; leaderID == 0 && routed != nil && !routed.HasAnswered {
 		leaderID = route.LeaderNodeId
@@ -86,5 +86,5 @@ func (r *StatusReader) assessRoute(route *wire.Route, members map[ID]*MemberStat
 			isLive[replica.NodeId], member.LacksReplicaSpace = false, true
 		}
 	}
-	return leaderID, assessRange(&wire.Route{Range: route.Range, LeaderNodeId: leaderID}, isLive)
+	return leaderID, AssessRange(&wire.Route{Range: route.Range, LeaderNodeId: leaderID}, isLive)
 }

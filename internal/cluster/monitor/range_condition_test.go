@@ -1,4 +1,4 @@
-package node
+package monitor
 
 import (
 	"testing"
@@ -24,7 +24,7 @@ func TestJointRangeNeedsAMajorityOfEachConfiguration(t *testing.T) {
 		for index, role := range testCase.roles {
 			route.Range.Replicas = append(route.Range.Replicas, &wire.ReplicaDescriptor{NodeId: uint64(index + 1), Role: role})
 		}
-		assert.Equal(t, testCase.expected, assessRange(route, testCase.isLive).isAvailable, name)
+		assert.Equal(t, testCase.expected, AssessRange(route, testCase.isLive).IsAvailable, name)
 		assert.Equal(t, testCase.expected, buildRangeStatus(route, 0).HasMajority(func(nodeID ID) bool { return testCase.isLive[uint64(nodeID)] }), name)
 	}
 }

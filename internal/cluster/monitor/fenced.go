@@ -1,4 +1,4 @@
-package node
+package monitor
 
 import (
 	"cmp"
@@ -37,7 +37,7 @@ func listFencedNodes(ctx context.Context, client *rpc.Client, addresses []string
 }
 
 // readFencedStatus describes a cluster of which only fenced nodes answer. Without any it returns viewError.
-func (r *StatusReader) readFencedStatus(ctx context.Context, client *rpc.Client, addresses []string, viewError error) (*Status, error) {
+func (r *observer) readFencedStatus(ctx context.Context, client *rpc.Client, addresses []string, viewError error) (*Observation, error) {
 	fencedNodes := listFencedNodes(ctx, client, addresses, nil)
 	if len(fencedNodes) == 0 {
 		return nil, viewError
@@ -47,7 +47,7 @@ func (r *StatusReader) readFencedStatus(ctx context.Context, client *rpc.Client,
 		record := &wire.NodeRecord{NodeId: uint64(fenced.ID), Address: fenced.Address}
 		view.Members = append(view.Members, &wire.ClusterStatusResponse_Member{Record: record, Liveness: uint32(gossip.Unreachable)})
 	}
-	status := r.buildStatus(view, nil)
+	status := r.buildObservation(view, nil)
 	status.FencedNodes = fencedNodes
 	return status, nil
 }

@@ -1,4 +1,4 @@
-package node
+package monitor
 
 import (
 	"context"
@@ -50,10 +50,10 @@ func TestStatusOfThousandNodesWaitsForOneTimeout(t *testing.T) {
 			for rangeID := uint64(index); rangeID < rangeCount; rangeID += nodeCount {
 				condition.RangeSizeBytes[rangeID] = 1 << 30
 			}
-			rpc.Handle(server, methodGetClusterStatus, func(context.Context, *wire.ClusterStatusRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+			rpc.Handle(server, MethodGetClusterStatus, func(context.Context, *wire.ClusterStatusRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 				return view, nil, nil
 			})
-			rpc.Handle(server, methodGetCondition, func(ctx context.Context, _ *wire.ConditionRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
+			rpc.Handle(server, MethodGetCondition, func(ctx context.Context, _ *wire.ConditionRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 				if index%10 == 9 {
 					<-ctx.Done()
 				}
@@ -65,7 +65,7 @@ func TestStatusOfThousandNodesWaitsForOneTimeout(t *testing.T) {
 		defer client.Close()
 
 		startTime := time.Now()
-		status, err := GetStatus(t.Context(), client, []string{"node0"})
+		status, err := Observe(t.Context(), client, []string{"node0"})
 		require.NoError(t, err)
 		assert.Less(t, time.Since(startTime), reportTimeout+time.Second)
 		require.Len(t, status.Ranges, rangeCount)
@@ -81,14 +81,4 @@ func TestStatusOfThousandNodesWaitsForOneTimeout(t *testing.T) {
 		assert.EqualValues(t, 3*81_000<<30, totalBytes)
 		t.Logf("the view has %d bytes", view.SizeVT())
 	})
-}
-
-func TestBusiestClientsAreChosenByCallsAndByBytes(t *testing.T) {
-	traffic := map[rpc.ClientID]rpc.Traffic{}
-	for index := range uint64(2000) {
-		traffic[rpc.ClientID{Name: fmt.Sprint(index)}] = rpc.Traffic{CallCount: index + 1, ReceivedBytes: 2000 - index}
-	}
-	clients := listBusiestClients(traffic)
-	require.Len(t, clients, 2*maxReportedClientCount)
-	assert.Equal(t, []string{"1999", "0"}, []string{clients[0].Name, clients[maxReportedClientCount].Name})
 }

@@ -1,8 +1,7 @@
-package node
+package monitor
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"github.com/nereidfs/nereid/internal/base/quorum"
 	"github.com/nereidfs/nereid/internal/cluster/capacity"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
-	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -25,8 +23,8 @@ func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 // MarshalText implements encoding.TextMarshaler.
 func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
 
-// Status describes a cluster as one node sees it.
-type Status struct {
+// Observation describes a cluster as one node sees it.
+type Observation struct {
 	ClusterID ID `json:"cluster_id"`
 	// Nodes is ordered by address. It omits the nodes that have left and hold no replica.
 	Nodes []MemberStatus `json:"nodes"`
@@ -116,8 +114,8 @@ type Load struct {
 	QueueDelaySeconds float64 `json:"queue_delay_seconds,omitempty"`
 }
 
-// BuildLoad takes the pressure of a live node, which may be nil. A stalled disk is a failure, and no load.
-func BuildLoad(pressure *wire.Pressure) Load {
+// buildLoad takes the pressure of a live node, which may be nil. A stalled disk is a failure, and no load.
+func buildLoad(pressure *wire.Pressure) Load {
 	if !pressure.IsSaturated() || pressure.IsStalled {
 		return Load{}
 	}
@@ -168,49 +166,10 @@ func (r RangeStatus) HasMajority(isIncluded func(voter ID) bool) bool {
 	return tally.HasMajority()
 }
 
-// LiveNodes is the result of ListLiveNodes.
-type LiveNodes struct {
-	Records []*wire.NodeRecord
-	// Addresses has the order of Records.
-	Addresses []string
-	// HasRangeWithoutMajority says that they are no majority of some range.
-	HasRangeWithoutMajority bool
-}
-
-// ListLiveNodes returns the view of one node in addresses. It transfers no route.
-func ListLiveNodes(ctx context.Context, client *rpc.Client, addresses []string) (LiveNodes, error) {
-	response, err := fetchBestView(ctx, client, addresses, &wire.ClusterStatusRequest{OmitsRoutes: true})
-	records, liveAddresses := listLiveNodes(response)
-	return LiveNodes{records, liveAddresses, response.GetHasRangeWithoutMajority()}, err
-}
-
-func fetchBestView(ctx context.Context, client *rpc.Client, addresses []string, request *wire.ClusterStatusRequest) (*wire.ClusterStatusResponse, error) {
-	address, err := chooseReportingNode(ctx, client, addresses)
-	if err != nil {
-		return nil, err
-	}
-	response := &wire.ClusterStatusResponse{}
-	return response, callNode(ctx, client, address, methodGetClusterStatus, request, response)
-}
-
-func fetchClusterStatus(ctx context.Context, client *rpc.Client, address string) (*wire.ClusterStatusResponse, error) {
-	response := &wire.ClusterStatusResponse{}
-	return response, callNode(ctx, client, address, methodGetClusterStatus, &wire.ClusterStatusRequest{}, response)
-}
-
-func listLiveNodes(response *wire.ClusterStatusResponse) (nodes []*wire.NodeRecord, addresses []string) {
-	for _, member := range response.GetMembers() {
-		if gossip.Liveness(member.Liveness) == gossip.Live {
-			nodes, addresses = append(nodes, member.Record), append(addresses, member.Record.Address)
-		}
-	}
-	return nodes, addresses
-}
-
-// buildStatus takes conditions by node ID, of the nodes that answered.
-func (r *StatusReader) buildStatus(response *wire.ClusterStatusResponse, conditions map[uint64]*wire.ConditionResponse) *Status {
+// buildObservation takes conditions by node ID, of the nodes that answered.
+func (r *observer) buildObservation(response *wire.ClusterStatusResponse, conditions map[uint64]*wire.ConditionResponse) *Observation {
 	files := response.Space.GetFiles()
-	status := &Status{
+	status := &Observation{
 		ClusterID:             ID(response.ClusterId),
 		LostAddresses:         []string{},
 		FileSpace:             FileSpace{files.GetCapacityBytes(), files.GetUsedBytes(), files.GetAvailableBytes()},
@@ -218,13 +177,13 @@ func (r *StatusReader) buildStatus(response *wire.ClusterStatusResponse, conditi
 		UsedBytes:             response.Space.GetUsedBytes(),
 		AvailableBytes:        response.Space.GetAvailableBytes(),
 		LacksSpaceForCopies:   response.Space.GetLacksSpaceForCopies(),
-		UnavailableRangeCount: countGaps(response.Routes),
+		UnavailableRangeCount: CountGaps(response.Routes),
 	}
 	sizeBytes := map[uint64]int64{}
 	backlogs := map[uint64]*wire.PayloadBacklog{}
 	for _, condition := range conditions {
 		for rangeID, backlog := range condition.GetBacklogs() {
-			mergeBacklog(backlogs, rangeID, backlog)
+			MergeBacklog(backlogs, rangeID, backlog)
 		}
 		maps.Copy(sizeBytes, condition.GetRangeSizeBytes())
 		status.SessionCount = cmp.Or(status.SessionCount, condition.SessionCount)
@@ -246,17 +205,17 @@ func (r *StatusReader) buildStatus(response *wire.ClusterStatusResponse, conditi
 				member.RangeBytes += rangeStatus.SizeBytes
 			}
 		}
-		if condition.isAvailable {
+		if condition.IsAvailable {
 			rangeStatus.Leader = ID(leaderID)
 			members[rangeStatus.Leader].LeaderCount++
 		} else {
 			status.UnavailableRangeCount++
 		}
-		if rangeStatus.IsUnderReplicated = condition.isUnderReplicated; condition.isUnderReplicated {
+		if rangeStatus.IsUnderReplicated = condition.IsUnderReplicated; condition.IsUnderReplicated {
 			status.UnderReplicatedRangeCount++
 		}
-		rangeStatus.Chunks = buildChunkStatus(backlogs[route.Range.RangeId])
-		if condition.liveVoterCount == 0 && wire.GetSpace(route.Range.FirstGroup).HoldsPayloads() {
+		rangeStatus.Chunks = BuildChunkStatus(backlogs[route.Range.RangeId])
+		if condition.LiveVoterCount == 0 && wire.GetSpace(route.Range.FirstGroup).HoldsPayloads() {
 			rangeStatus.Chunks.UncountedRangeCount = 1
 		}
 		status.Chunks.AddChunks(rangeStatus.Chunks)
@@ -269,7 +228,7 @@ func (r *StatusReader) buildStatus(response *wire.ClusterStatusResponse, conditi
 	return status
 }
 
-func (s *Status) addMembers(encodedMembers []*wire.ClusterStatusResponse_Member, members map[ID]*MemberStatus) {
+func (s *Observation) addMembers(encodedMembers []*wire.ClusterStatusResponse_Member, members map[ID]*MemberStatus) {
 	isLost, isAccountedFor := map[string]bool{}, map[string]bool{}
 	for _, encoded := range encodedMembers {
 		member, address := decodeMember(encoded), encoded.Record.Address
@@ -295,7 +254,7 @@ func buildMemberStatus(member gossip.Member, condition *wire.ConditionResponse) 
 	record := member.Record
 	var load Load
 	if member.Liveness == gossip.Live {
-		load = BuildLoad(record.Pressure)
+		load = buildLoad(record.Pressure)
 	}
 	return &MemberStatus{
 		ID:                     ID(record.NodeId),
@@ -331,7 +290,7 @@ func buildRangeStatus(route *wire.Route, sizeBytes int64) RangeStatus {
 	descriptor := route.Range
 	status := RangeStatus{
 		ID:         ID(descriptor.RangeId),
-		Space:      GetSpaceName(descriptor.FirstGroup),
+		Space:      getSpaceName(descriptor.FirstGroup),
 		FirstGroup: ID(descriptor.FirstGroup),
 		LastGroup:  ID(descriptor.LastGroup),
 		Generation: descriptor.Generation,
@@ -358,8 +317,8 @@ func buildRangeStatus(route *wire.Route, sizeBytes int64) RangeStatus {
 	return status
 }
 
-// GetSpaceName returns the value of RangeStatus.Space for a range that begins at group.
-func GetSpaceName(group uint64) string {
+// getSpaceName returns the value of RangeStatus.Space for a range that begins at group.
+func getSpaceName(group uint64) string {
 	switch wire.GetSpace(group) {
 	case wire.SpaceSystem:
 		return "system"

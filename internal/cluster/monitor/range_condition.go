@@ -1,0 +1,52 @@
+package monitor
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/nereidfs/nereid/internal/cluster/capacity"
+	"github.com/nereidfs/nereid/internal/net/wire"
+)
+
+// RangeCondition is the state of a range, as far as the liveness of its nodes determines it.
+type RangeCondition struct {
+	IsAvailable, HasMajority      bool
+	IsUnderReplicated, HasLearner bool
+	LiveVoterCount                int
+	FirstLiveVoterID              uint64
+}
+
+// AssessRange takes isLive by node ID. A node's metrics and the status both use it.
+func AssessRange(route *wire.Route, isLive map[uint64]bool) (condition RangeCondition) {
+	voterCount := 0
+	for _, replica := range route.Range.Replicas {
+		if replica.Role == wire.ReplicaDescriptor_LEARNER {
+			condition.HasLearner = true
+			continue
+		}
+		voterCount++
+		if isLive[replica.NodeId] {
+			condition.LiveVoterCount++
+			condition.FirstLiveVoterID = cmp.Or(condition.FirstLiveVoterID, replica.NodeId)
+		}
+	}
+	condition.HasMajority = route.Range.HasNodeMajority(func(nodeID uint64) bool { return isLive[nodeID] })
+	condition.IsAvailable = isLive[route.LeaderNodeId] && condition.HasMajority
+	condition.IsUnderReplicated = condition.LiveVoterCount < max(voterCount, capacity.ReplicaCount, route.Range.Code.GetFragmentCount())
+	return condition
+}
+
+// CountGaps returns the number of intervals of groups that routes, which are in order, do not cover.
+func CountGaps(routes []*wire.Route) int {
+	gapCount, nextGroup := 0, uint64(0)
+	for _, route := range routes {
+		if route.Range.FirstGroup != nextGroup {
+			gapCount++
+		}
+		nextGroup = route.Range.LastGroup + 1
+	}
+	if len(routes) == 0 || routes[len(routes)-1].Range.LastGroup != math.MaxUint64 {
+		gapCount++
+	}
+	return gapCount
+}
