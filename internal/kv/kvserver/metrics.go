@@ -40,6 +40,8 @@ type RequestMetrics struct {
 	Operations [RequestKindCount]metrics.Operation
 	// ReadBytes and WrittenBytes count the bytes of files, at one replica only.
 	ReadBytes, WrittenBytes atomic.Uint64
+	// CommittedChunkBytes counts the staged bytes that committed extents name.
+	CommittedChunkBytes atomic.Int64
 	// misroutedCount counts the requests that the client repeats at another node. They are not in Operations.
 	misroutedCount atomic.Uint64
 	readKeyCount   atomic.Uint64
@@ -106,6 +108,9 @@ func (m *RequestMetrics) recordRequest(startTime time.Time, request *wire.RangeR
 	if readBytes > 0 {
 		m.ReadBytes.Add(uint64(readBytes))
 	}
+	if response.GetOutcome().GetStatus() == wire.Outcome_COMMITTED {
+		m.CommittedChunkBytes.Add(countChunkBytes(request.GetTransaction()))
+	}
 	if writtenBytes > 0 && response.Error == nil {
 		m.WrittenBytes.Add(uint64(writtenBytes))
 	}
@@ -146,6 +151,15 @@ func classifyTransaction(transaction *wire.Transaction) (kind RequestKind, writt
 	return kind, writtenBytes
 }
 
+func countChunkBytes(transaction *wire.Transaction) (byteCount int64) {
+	for _, operation := range transaction.GetOperations() {
+		if write := operation.GetWriteExtent(); write.GetExtent().GetSourceId() != 0 && write.Mode != wire.WriteExtent_RELEASE {
+			byteCount += write.Extent.Length
+		}
+	}
+	return byteCount
+}
+
 // WriteMetrics writes the metrics of the requests.
 func (s *Store) WriteMetrics(w metrics.Writer) {
 	s.logs.WriteMetrics(w)
@@ -156,5 +170,6 @@ func (s *Store) WriteMetrics(w metrics.Writer) {
 	w.WriteCounter("store_misrouted_requests_total", "Requests that were redirected or forwarded to another node.", float64(m.misroutedCount.Load()))
 	w.WriteCounter("store_read_keys_total", "Keys that the node has looked up or scanned to answer reads.", float64(m.readKeyCount.Load()))
 	w.WriteCounter("store_read_bytes_total", "File bytes that the node has returned.", float64(m.ReadBytes.Load()))
+	w.WriteCounter("store_committed_chunk_bytes_total", "Bytes of chunks that the node has committed to files as a leader.", float64(m.CommittedChunkBytes.Load()))
 	w.WriteCounter("store_written_bytes_total", "File bytes that the node has accepted. Each write counts at one of its replicas.", float64(m.WrittenBytes.Load()))
 }

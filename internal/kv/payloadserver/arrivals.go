@@ -51,11 +51,11 @@ func (t *arrivalTable) observeKey(id wire.PayloadID, duration time.Duration) {
 	}
 }
 
-// expectPart records that the writer of a part may wait or transmit for duration, before arrivalTimeout begins.
-func (t *arrivalTable) expectPart(id wire.PayloadID, duration time.Duration) {
+// expectPart restarts arrivalTimeout for a part whose writer waits for a credit or has one.
+func (t *arrivalTable) expectPart(id wire.PayloadID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.deadlines[id] = time.Now().Add(duration + arrivalTimeout)
+	t.deadlines[id] = time.Now().Add(arrivalTimeout)
 }
 
 func (t *arrivalTable) forgetPart(id wire.PayloadID) {

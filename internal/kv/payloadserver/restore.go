@@ -168,6 +168,7 @@ func (s *Server) fetchPart(ctx context.Context, own *wire.PayloadReference, part
 	if err != nil {
 		return nil, err
 	}
+	s.backfillBytes.Add(part.getFetchBytes())
 	s.pullCount.Add(1)
 	s.pulledBytes.Add(uint64(own.Length))
 	if !part.hasDirectSource() {

@@ -58,14 +58,17 @@ type Server struct {
 	needsBackfill, hasRetentions atomic.Bool
 
 	pullCount, pulledBytes, reconstructionCount atomic.Uint64
+	// These count the received bytes of parts, also those that arrive twice or belong to an abandoned write.
+	writerBytes, backfillBytes atomic.Int64
 }
 
 var errNotServing = errors.New("node is stopping, or its peers have not yet confirmed its disk")
 
 // New returns a server that can observe rows. It serves after Start.
 func New(config Config) *Server {
-	s := &Server{config: config, store: config.Store, credits: flowcontrol.NewReceiver(), cache: newFragmentCache(), passSlots: semaphore.NewWeighted(maxPassCount)}
+	s := &Server{config: config, store: config.Store, cache: newFragmentCache(), passSlots: semaphore.NewWeighted(maxPassCount)}
 	s.arrivals.waiters, s.arrivals.deadlines = map[wire.PayloadID][]chan struct{}{}, map[wire.PayloadID]time.Time{}
+	s.credits = flowcontrol.NewReceiver(s.arrivals.expectPart)
 	s.backlogs.entries = map[*replication.Replica]*backlog{}
 	s.tasks, s.lifetime = concurrent.NewGroup()
 	s.needsBackfill.Store(true)
@@ -77,7 +80,7 @@ func New(config Config) *Server {
 func (s *Server) Start(host *replication.Host, server *rpc.Server) {
 	s.host = host
 	s.reportInitialBacklog()
-	s.credits.RegisterHandlers(server, s.arrivals.expectPart)
+	s.credits.RegisterHandlers(server)
 	s.tasks.StartTask(func() { s.credits.Run(s.lifetime, func() time.Duration { return host.GetNodeHealth().SyncLatency }) })
 	rpc.Handle(server, payloadclient.MethodStore, s.handleStore)
 	rpc.Handle(server, methodStoreRetired, s.handleStoreRetired)
@@ -147,6 +150,9 @@ func (s *Server) GetStatistics() Statistics {
 	return statistics
 }
 
+// GetReceivedBytes returns the bytes of copies and fragments that the node has received since its start.
+func (s *Server) GetReceivedBytes() int64 { return s.writerBytes.Load() + s.backfillBytes.Load() }
+
 // WriteMetrics writes the metrics of the server and of its store.
 func (s *Server) WriteMetrics(w metrics.Writer) {
 	s.store.WriteMetrics(w)
@@ -157,6 +163,9 @@ func (s *Server) WriteMetrics(w metrics.Writer) {
 	}
 	w.WriteGauge("payloads_missing", "Copies and fragments that the node has yet to backfill.", float64(missingCount))
 	w.WriteGauge("payloads_unrestorable", "Missing copies and fragments that the reachable peers cannot restore.", float64(lostCount))
+	const receivedHelp = "Bytes of copies and fragments received, including repeated and abandoned ones."
+	w.WriteCounter("payload_received_bytes_total", receivedHelp, float64(s.writerBytes.Load()), "source", "writer")
+	w.WriteCounter("payload_received_bytes_total", receivedHelp, float64(s.backfillBytes.Load()), "source", "backfill")
 	w.WriteCounter("payload_pulls_total", "Copies and fragments backfilled from peers.", float64(s.pullCount.Load()))
 	w.WriteCounter("payload_pulled_bytes_total", "Bytes of the copies and fragments backfilled from peers.", float64(s.pulledBytes.Load()))
 	w.WriteCounter("payload_reconstructions_total", "Backfilled fragments that were decoded from others.", float64(s.reconstructionCount.Load()))

@@ -58,6 +58,7 @@ func (s *Server) storePart(ctx context.Context, request *wire.StorePayloadReques
 
 	var receipt *wire.CreditReceipt
 	if data != nil {
+		s.writerBytes.Add(int64(len(data.Bytes())))
 		delivery, endWrite := s.credits.BeginDelivery(request.Claim), s.credits.BeginDiskWrite()
 		// The bytes have crossed the network, so they are kept even if the writer has left.
 		err := stagePart(context.WithoutCancel(ctx), request.Part, data, startKeySync)

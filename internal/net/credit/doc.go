@@ -23,8 +23,8 @@
 // # Expiry
 //
 // A credit whose bytes do not arrive within the lifetime stops counting against the window, and
-// its sender gets one credit at a time until they do. The lifetime follows the node's delivery times,
-// so a dead sender delays a fast node by a second, and a slow node does not overcommit itself.
+// its sender gets no further credit until they do. The lifetime follows the node's delivery times,
+// so a paused sender delays a fast node by a second, and a slow node does not overcommit itself.
 //
 // # Allowances
 //

@@ -15,7 +15,7 @@ type fairQueue struct {
 	waitingFlows []*flow
 	virtualTime  int64
 
-	waitingBytes, grantedBytes int64
+	waitingBytes, grantedBytes, expiredBytes int64
 	// activeTime is when a transfer of the class last began or ended.
 	activeTime time.Time
 }
@@ -25,18 +25,17 @@ type flow struct {
 	// waiters ascends by rank, and then by sequence.
 	waiters []*entry
 	// startTime is the virtual time at which the service of the first waiter begins.
-	startTime                  int64
-	grantedCount, expiredCount int
+	startTime    int64
+	grantedCount int
+	expiredIDs   []ID
 }
 
 func (f *flow) getFinishTime() int64 {
 	return f.startTime + f.waiters[0].ByteCount
 }
 
-// isThrottled is true for a sender that does not deliver in time, while it has the one credit that it may have.
-func (f *flow) isThrottled() bool {
-	return f.expiredCount > 0 && f.grantedCount > 0
-}
+// isLate is true for a sender with an expired credit, which gets no further one.
+func (f *flow) isLate() bool { return len(f.expiredIDs) > 0 }
 
 func (q *fairQueue) addWaiter(waiter *entry) {
 	sender := q.flows[waiter.ID.SenderID]
@@ -66,7 +65,7 @@ func (q *fairQueue) removeWaiter(waiter *entry) {
 func (q *fairQueue) takeWaiter() *entry {
 	var next *flow
 	for _, candidate := range q.waitingFlows {
-		if !candidate.isThrottled() && (next == nil || candidate.getFinishTime() < next.getFinishTime()) {
+		if !candidate.isLate() && (next == nil || candidate.getFinishTime() < next.getFinishTime()) {
 			next = candidate
 		}
 	}

@@ -1,6 +1,9 @@
 package credit
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Class selects the queue of a request.
 type Class uint8
@@ -49,8 +52,6 @@ type entry struct {
 	flow                   *flow
 	state                  state
 	arrivalTime, grantTime time.Time
-	// deadline ends stateGranted and stateExpired.
-	deadline time.Time
 }
 
 // Scheduler holds the credits for one resource of a node. It is not safe for concurrent use.
@@ -95,7 +96,7 @@ func (s *Scheduler) GrantCredits(now time.Time) (grantedIDs []ID) {
 			if next == nil {
 				break
 			}
-			next.state, next.grantTime, next.deadline = stateGranted, now, now.Add(s.window.getLifetime())
+			next.state, next.grantTime = stateGranted, now
 			next.flow.grantedCount++
 			queue.grantedBytes += next.ByteCount
 			grantedIDs = append(grantedIDs, next.ID)
@@ -143,19 +144,36 @@ func (s *Scheduler) CancelRequest(id ID) {
 		sender.grantedCount--
 		queue.grantedBytes -= canceled.ByteCount
 	case stateExpired:
-		sender.expiredCount--
+		sender.expiredIDs = removeElement(sender.expiredIDs, id)
+		queue.expiredBytes -= canceled.ByteCount
 	}
-	if len(sender.waiters)+sender.grantedCount+sender.expiredCount == 0 {
+	if len(sender.waiters)+sender.grantedCount+len(sender.expiredIDs) == 0 {
 		delete(queue.flows, id.SenderID)
 	}
 }
+
+// CancelAbandonedRequests forgets the expired credits of senderID whose sequences are not in openSequences.
+func (s *Scheduler) CancelAbandonedRequests(senderID uint64, openSequences []uint64) {
+	for class := range s.queues {
+		if sender := s.queues[class].flows[senderID]; sender != nil {
+			for _, id := range slices.Clone(sender.expiredIDs) {
+				if !slices.Contains(openSequences, id.Sequence) {
+					s.CancelRequest(id)
+				}
+			}
+		}
+	}
+}
+
+// HasRequest reports whether id waits for a credit, or has one whose bytes may still arrive.
+func (s *Scheduler) HasRequest(id ID) bool { return s.entries[id] != nil }
 
 // RenewAllowance returns the bytes that senderID may have in flight without credits during AllowanceLifetime.
 // It is 0 while clients queue, because those bytes would pass them. The previous allowance
 // then stays in the pool until it expires, since bytes that were sent under it may still arrive.
 func (s *Scheduler) RenewAllowance(senderID uint64, demandBytes int64, now time.Time) int64 {
 	for _, sender := range s.queues[Foreground].waitingFlows {
-		if sender.expiredCount == 0 && now.Sub(sender.waiters[0].arrivalTime) > TargetDelay {
+		if !sender.isLate() && now.Sub(sender.waiters[0].arrivalTime) > TargetDelay {
 			return 0
 		}
 	}
@@ -166,23 +184,21 @@ func (s *Scheduler) RenewAllowance(senderID uint64, demandBytes int64, now time.
 func (s *Scheduler) Tick(nodeDelay time.Duration, now time.Time) {
 	s.window.recordNodeDelay(nodeDelay)
 	s.allowances.expireAllowances(now)
+	lifetime := s.window.getLifetime()
 	for id, held := range s.entries {
-		switch {
-		case held.state == stateWaiting || held.IsLocal || now.Before(held.deadline):
-		case held.state == stateExpired:
+		switch age := now.Sub(held.grantTime); {
+		case held.state == stateExpired && age >= lifetime+maxLifetime:
 			s.CancelRequest(id)
-		default:
-			held.state, held.deadline = stateExpired, now.Add(maxLifetime)
+		case held.state == stateGranted && !held.IsLocal && age >= lifetime:
+			held.state = stateExpired
 			held.flow.grantedCount--
-			held.flow.expiredCount++
+			held.flow.expiredIDs = append(held.flow.expiredIDs, id)
 			s.queues[held.Class].grantedBytes -= held.ByteCount
-			s.window.expiredBytes += held.ByteCount
+			s.queues[held.Class].expiredBytes += held.ByteCount
+			s.window.recordExpiry(held.ByteCount)
 		}
 	}
 }
-
-// GetLifetime returns the time after which a credit that is granted now expires.
-func (s *Scheduler) GetLifetime() time.Duration { return s.window.getLifetime() }
 
 // GetDeliveryCount returns the number of completed transfers. The queue advances as long as it rises.
 func (s *Scheduler) GetDeliveryCount() uint64 { return s.deliveryCount }
@@ -190,8 +206,10 @@ func (s *Scheduler) GetDeliveryCount() uint64 { return s.deliveryCount }
 // Statistics is the state of a Scheduler.
 type Statistics struct {
 	WindowBytes, GrantedBytes, AllowanceBytes, WaitingBytes int64
+	// ExpiredBytes were granted, no longer count against the window, and may still arrive.
+	ExpiredBytes int64
 	// QueueDelay is the average time for which the next request of each of WaitingSenderCount clients
-	// has waited. Both omit the clients that wait because their own bytes are late.
+	// has waited. On a node whose deliveries are timely, both omit the clients whose own bytes are late.
 	QueueDelay          time.Duration
 	WaitingSenderCount  int
 	AverageDeliveryTime time.Duration
@@ -202,10 +220,11 @@ func (s *Scheduler) GetStatistics(now time.Time) Statistics {
 	statistics := Statistics{WindowBytes: s.window.byteCount, AllowanceBytes: s.allowances.byteCount, AverageDeliveryTime: s.window.averageDeliveryTime}
 	for class := range s.queues {
 		statistics.GrantedBytes += s.queues[class].grantedBytes
+		statistics.ExpiredBytes += s.queues[class].expiredBytes
 		statistics.WaitingBytes += s.queues[class].waitingBytes
 	}
 	for _, sender := range s.queues[Foreground].waitingFlows {
-		if sender.expiredCount == 0 {
+		if !sender.isLate() || s.window.averageDeliveryTime > TargetDelay {
 			statistics.QueueDelay += now.Sub(sender.waiters[0].arrivalTime)
 			statistics.WaitingSenderCount++
 		}

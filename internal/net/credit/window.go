@@ -16,8 +16,10 @@ const (
 	maxLifetime = 30 * time.Second
 	// lifetimeFactor is the ratio of the lifetime to the average delivery time.
 	lifetimeFactor = 4
+	// maxBackoffCount doublings take MinLifetime beyond maxLifetime.
+	maxBackoffCount = 5
 	// averageWeight is the inverse of the share of one delivery in that average.
-	averageWeight = 8
+	averageWeight = 4
 )
 
 // window sizes the granted bytes by their delivery times.
@@ -43,6 +45,11 @@ func (w *window) recordDelivery(byteCount int64, deliveryTime time.Duration, isE
 	}
 }
 
+func (w *window) recordExpiry(byteCount int64) {
+	w.expiredBytes += byteCount
+	w.setSize(w.byteCount - byteCount/2)
+}
+
 func (w *window) recordNodeDelay(delay time.Duration) {
 	if w.isCongested = delay > TargetDelay; w.isCongested {
 		w.setSize(w.byteCount * 3 / 4)
@@ -53,8 +60,8 @@ func (w *window) setSize(byteCount int64) {
 	w.byteCount = min(max(byteCount, MinWindowBytes), MaxWindowBytes)
 }
 
-// getLifetime grows with each window that expires without any delivery, because the node's own link may be the cause.
+// getLifetime grows while credits expire without any delivery, because the node's own link may be the cause.
 func (w *window) getLifetime() time.Duration {
-	backoffFactor := time.Duration(1 + w.expiredBytes/w.byteCount)
+	backoffFactor := time.Duration(1) << min(w.expiredBytes/w.byteCount, maxBackoffCount)
 	return min(max(lifetimeFactor*w.averageDeliveryTime, MinLifetime)*backoffFactor, maxLifetime)
 }

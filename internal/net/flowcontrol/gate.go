@@ -62,10 +62,12 @@ func (g *gate) waitForCredit(ctx context.Context, request credit.Request, timeou
 }
 
 func (g *gate) cancelRequest(id credit.ID) {
-	g.updateScheduler(func(time.Time) {
-		g.scheduler.CancelRequest(id)
-		g.wakeWaitersLocked(id)
-	})
+	g.updateScheduler(func(time.Time) { g.cancelRequestLocked(id) })
+}
+
+func (g *gate) cancelRequestLocked(id credit.ID) {
+	g.scheduler.CancelRequest(id)
+	g.wakeWaitersLocked(id)
 }
 
 func (g *gate) completeRequest(id credit.ID) {
@@ -81,8 +83,8 @@ func (g *gate) getStatistics() credit.Statistics {
 	return g.scheduler.GetStatistics(time.Now())
 }
 
-func (g *gate) getProgress() (deliveryCount uint64, lifetime time.Duration) {
+func (g *gate) getDeliveryCount() uint64 {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.scheduler.GetDeliveryCount(), g.scheduler.GetLifetime()
+	return g.scheduler.GetDeliveryCount()
 }

@@ -23,6 +23,7 @@ func (r *Receiver) WriteMetrics(w metrics.Writer) {
 		w.WriteGauge("credit_queue_delay_seconds", "Average time for which the next transfer of each waiting client has waited.", statistics.QueueDelay.Seconds(), "direction", direction)
 	}
 	w.WriteGauge("credit_allowance_bytes", "Bytes that clients may send without asking for a credit.", float64(writes.AllowanceBytes))
+	w.WriteGauge("credit_expired_bytes", "Bytes that have not arrived within the lifetime of their credit.", float64(writes.ExpiredBytes))
 	pressure := r.GetPressure()
 	for _, resource := range []wire.Pressure_Resource{wire.Pressure_PROCESSOR, wire.Pressure_DISK, wire.Pressure_NETWORK} {
 		w.WriteCondition("saturated", "Whether work queues for the resource.", pressure.GetResource() == resource, "resource", strings.ToLower(resource.String()))

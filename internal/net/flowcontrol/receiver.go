@@ -26,26 +26,26 @@ type Receiver struct {
 	diskWrites, diskReads diskMonitor
 	lastSequence          atomic.Uint64
 	saturation            atomic.Pointer[wire.Pressure]
+	expectPart            func(wire.PayloadID)
+	// remoteRequests belongs to writes.mutex.
+	remoteRequests map[credit.ID]remoteRequest
 }
 
-// NewReceiver returns a receiver, whose credits expire only during Run.
-func NewReceiver() *Receiver {
-	return &Receiver{writes: newGate(), reads: newGate()}
+// remoteRequest is what the scheduler does not know about the request of a Sender.
+type remoteRequest struct {
+	connection context.Context
+	partID     []byte
 }
 
-// RegisterHandlers serves the methods of this package. expectPart, which must not block,
-// learns for how long the bytes of a CreditRequest.PartId may still take to arrive.
-func (r *Receiver) RegisterHandlers(server *rpc.Server, expectPart func(wire.PayloadID, time.Duration)) {
-	rpc.Handle(server, MethodRequestCredit, func(ctx context.Context, request *wire.CreditRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
-		if len(request.PartId) != len(wire.PayloadID{}) {
-			response, err := r.grantCredit(ctx, request)
-			return response, nil, err
-		}
-		expectPart(wire.PayloadID(request.PartId), maxPollDuration)
-		response, err := r.grantCredit(ctx, request)
-		expectPart(wire.PayloadID(request.PartId), time.Duration(response.GetLifetimeNanoseconds()))
-		return response, nil, err
-	})
+// NewReceiver returns a receiver, whose credits expire only during Run. It calls expectPart, which must
+// not block, several times a second for each CreditRequest.PartId whose bytes are queued or under way.
+func NewReceiver(expectPart func(wire.PayloadID)) *Receiver {
+	return &Receiver{writes: newGate(), reads: newGate(), expectPart: expectPart, remoteRequests: map[credit.ID]remoteRequest{}}
+}
+
+// RegisterHandlers serves the methods of this package.
+func (r *Receiver) RegisterHandlers(server *rpc.Server) {
+	rpc.Handle(server, MethodRequestCredit, r.handleCreditRequest)
 	rpc.HandleOneWay(server, methodReturnCredit, func(id *wire.CreditID) { r.writes.cancelRequest(decodeID(id)) })
 	rpc.Handle(server, methodGetPressure, func(context.Context, *wire.PressureRequest, *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 		return &wire.PressureResponse{Pressure: r.GetPressure()}, nil, nil
@@ -56,21 +56,40 @@ func decodeID(id *wire.CreditID) credit.ID {
 	return credit.ID{SenderID: id.GetSenderId(), Sequence: id.GetSequence()}
 }
 
-func (r *Receiver) grantCredit(ctx context.Context, request *wire.CreditRequest) (*wire.CreditResponse, error) {
+func (r *Receiver) handleCreditRequest(ctx context.Context, request *wire.CreditRequest, _ *buffer.Buffer) (rpc.Message, *buffer.Buffer, error) {
 	if request.Id.GetSenderId() == backfillSenderID || request.ByteCount > rpc.MaxAttachmentBytes {
-		return nil, fmt.Errorf("a credit needs a sender_id (got %d) and a byte_count of at most %d (got %d)", request.Id.GetSenderId(), rpc.MaxAttachmentBytes, request.ByteCount)
+		return nil, nil, fmt.Errorf("a credit needs a sender_id (got %d) and a byte_count of at most %d (got %d)", request.Id.GetSenderId(), rpc.MaxAttachmentBytes, request.ByteCount)
 	}
 	queued := credit.Request{ID: decodeID(request.Id), ByteCount: int64(request.ByteCount)}
 	if request.IsBackground {
 		queued.Class = credit.Background
 	}
-	initialCount, _ := r.writes.getProgress()
+	var initialCount uint64
+	r.writes.updateScheduler(func(now time.Time) {
+		r.writes.scheduler.CancelAbandonedRequests(queued.ID.SenderID, request.OpenSequences)
+		r.writes.scheduler.AddRequest(queued, now)
+		r.remoteRequests[queued.ID] = remoteRequest{rpc.GetConnectionContext(ctx), request.PartId}
+		initialCount = r.writes.scheduler.GetDeliveryCount()
+	})
 	isGranted, err := r.writes.waitForCredit(ctx, queued, time.After(min(time.Duration(request.MaxWaitNanoseconds), maxPollDuration)))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	deliveryCount, lifetime := r.writes.getProgress()
-	return &wire.CreditResponse{IsGranted: isGranted, LifetimeNanoseconds: int64(lifetime), HasAdvanced: deliveryCount > initialCount, Pressure: r.GetPressure()}, nil
+	return &wire.CreditResponse{IsGranted: isGranted, HasAdvanced: r.writes.getDeliveryCount() > initialCount, Pressure: r.GetPressure()}, nil, nil
+}
+
+// checkRemoteRequestsLocked ends the credits of the senders that have disconnected, and expects the parts of the others.
+func (r *Receiver) checkRemoteRequestsLocked(time.Time) {
+	for id, request := range r.remoteRequests {
+		if request.connection.Err() != nil {
+			r.writes.cancelRequestLocked(id)
+		}
+		if !r.writes.scheduler.HasRequest(id) {
+			delete(r.remoteRequests, id)
+		} else if len(request.partID) == len(wire.PayloadID{}) {
+			r.expectPart(wire.PayloadID(request.partID))
+		}
+	}
 }
 
 // Delivery is a transfer whose bytes have arrived and are not yet stored.
@@ -141,6 +160,7 @@ func (r *Receiver) Run(ctx context.Context, getSyncLatency func() time.Duration)
 	for startTime := time.Now(); clock.Sleep(ctx, sampleInterval); startTime = time.Now() {
 		schedulerDelay := time.Since(startTime) - sampleInterval
 		nodeDelay := max(schedulerDelay, getSyncLatency())
+		r.writes.updateScheduler(r.checkRemoteRequestsLocked)
 		for _, ticked := range []*gate{r.writes, r.reads} {
 			ticked.updateScheduler(func(now time.Time) { ticked.scheduler.Tick(nodeDelay, now) })
 		}

@@ -3,6 +3,7 @@ package flowcontrol
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,8 @@ type account struct {
 	// usedBytes are in flight under allowanceBytes, which lasts until expiry.
 	allowanceBytes, usedBytes int64
 	expiry                    time.Time
+	// openSequences has the credits that the sender awaits or uses.
+	openSequences []uint64
 	// flightBytes counts all transfers in progress. peakBytes is its maximum since peakTime.
 	flightBytes, peakBytes int64
 	peakTime               time.Time
@@ -65,8 +68,6 @@ type Request struct {
 type Transfer struct {
 	// Claim belongs in the request that carries the bytes.
 	Claim *wire.CreditClaim
-	// Lifetime is well above the time in which the node usually stores granted bytes.
-	Lifetime time.Duration
 
 	sender        *Sender
 	address       string
@@ -90,7 +91,7 @@ func (s *Sender) TryAcquire(address string, byteCount int) *Transfer {
 	}
 	held.usedBytes += int64(byteCount)
 	transfer := s.beginTransferLocked(address, int64(byteCount), &wire.CreditID{SenderId: s.id})
-	transfer.usesAllowance, transfer.Lifetime = true, credit.MinLifetime
+	transfer.usesAllowance = true
 	return transfer
 }
 
@@ -105,21 +106,39 @@ func (s *Sender) Acquire(ctx context.Context, request Request) (*Transfer, error
 	if id.Sequence == 0 {
 		id.Sequence = s.NewSequence()
 	}
-	lifetime, err := s.waitForGrant(ctx, request, id)
+	s.mutex.Lock()
+	held := s.getAccountLocked(request.Address)
+	held.openSequences = append(held.openSequences, id.Sequence)
+	s.mutex.Unlock()
+
+	err := s.waitForGrant(ctx, request, id)
+	s.mutex.Lock()
+	transfer := s.beginTransferLocked(request.Address, int64(request.ByteCount), id)
+	s.mutex.Unlock()
 	if err != nil {
-		s.client.Send(request.Address, methodReturnCredit, id)
+		transfer.Finish(nil)
 		return nil, err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	transfer := s.beginTransferLocked(request.Address, int64(request.ByteCount), id)
-	if transfer.Lifetime = lifetime; request.IsBackground {
+	if request.IsBackground {
 		transfer.Claim.DemandBytes = 0
 	}
 	return transfer, nil
 }
 
-func (s *Sender) waitForGrant(ctx context.Context, request Request, id *wire.CreditID) (lifetime time.Duration, err error) {
+func (s *Sender) getAccountLocked(address string) *account {
+	if s.accounts[address] == nil {
+		s.accounts[address] = &account{}
+	}
+	return s.accounts[address]
+}
+
+func (s *Sender) listOpenSequences(address string) []uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.accounts[address].openSequences)
+}
+
+func (s *Sender) waitForGrant(ctx context.Context, request Request, id *wire.CreditID) error {
 	method := MethodRequestCredit
 	for method.IsLongPoll = s.GetPressure(request.Address).GetQueueDelay() >= firstPollDuration; ; method.IsLongPoll = true {
 		maxWait := firstPollDuration
@@ -129,27 +148,27 @@ func (s *Sender) waitForGrant(ctx context.Context, request Request, id *wire.Cre
 		if request.MaxProgressInterval > 0 {
 			maxWait = min(maxWait, request.MaxProgressInterval)
 		}
-		poll := &wire.CreditRequest{Id: id, ByteCount: uint32(request.ByteCount), IsBackground: request.IsBackground, MaxWaitNanoseconds: int64(maxWait), PartId: request.PartID}
+		poll := &wire.CreditRequest{
+			Id: id, ByteCount: uint32(request.ByteCount), IsBackground: request.IsBackground, MaxWaitNanoseconds: int64(maxWait),
+			PartId: request.PartID, OpenSequences: s.listOpenSequences(request.Address),
+		}
 		response := &wire.CreditResponse{}
 		if _, err := s.client.Call(ctx, request.Address, method, poll, response, nil); err != nil {
-			return 0, err
+			return err
 		}
 		s.RecordPressure(request.Address, response.Pressure)
 		if response.HasAdvanced && request.OnProgress != nil {
 			request.OnProgress()
 		}
 		if response.IsGranted {
-			return time.Duration(response.LifetimeNanoseconds), nil
+			return nil
 		}
 	}
 }
 
 // beginTransferLocked asks for an allowance of twice the recent peak of the bytes in flight.
 func (s *Sender) beginTransferLocked(address string, byteCount int64, id *wire.CreditID) *Transfer {
-	if s.accounts[address] == nil {
-		s.accounts[address] = &account{}
-	}
-	held, now := s.accounts[address], time.Now()
+	held, now := s.getAccountLocked(address), time.Now()
 	if held.flightBytes += byteCount; held.flightBytes >= held.peakBytes || now.Sub(held.peakTime) > credit.AllowanceLifetime {
 		held.peakBytes, held.peakTime = held.flightBytes, now
 	}
@@ -169,6 +188,8 @@ func (t *Transfer) Finish(receipt *wire.CreditReceipt) {
 	held := s.accounts[t.address]
 	if held.flightBytes -= t.byteCount; t.usesAllowance {
 		held.usedBytes -= t.byteCount
+	} else {
+		held.openSequences = slices.DeleteFunc(held.openSequences, func(sequence uint64) bool { return sequence == t.Claim.Id.Sequence })
 	}
 	if receipt != nil && t.Claim.DemandBytes > 0 {
 		held.allowanceBytes, held.expiry = receipt.AllowanceBytes, t.startTime.Add(credit.AllowanceLifetime)

@@ -198,7 +198,9 @@ type CreditRequest struct {
 	// The node responds after max_wait_nanoseconds at the latest, so that the sender learns whether the queue advances.
 	MaxWaitNanoseconds int64 `protobuf:"varint,4,opt,name=max_wait_nanoseconds,json=maxWaitNanoseconds,proto3" json:"max_wait_nanoseconds,omitempty"`
 	// part_id, if not empty, is the ID of the copy or fragment, which backfill then skips.
-	PartId        []byte `protobuf:"bytes,5,opt,name=part_id,json=partId,proto3" json:"part_id,omitempty"`
+	PartId []byte `protobuf:"bytes,5,opt,name=part_id,json=partId,proto3" json:"part_id,omitempty"`
+	// open_sequences has the credits of the node that the sender awaits or uses. The node forgets its other expired ones.
+	OpenSequences []uint64 `protobuf:"varint,6,rep,packed,name=open_sequences,json=openSequences,proto3" json:"open_sequences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,14 +270,19 @@ func (x *CreditRequest) GetPartId() []byte {
 	return nil
 }
 
+func (x *CreditRequest) GetOpenSequences() []uint64 {
+	if x != nil {
+		return x.OpenSequences
+	}
+	return nil
+}
+
 type CreditResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	IsGranted bool                   `protobuf:"varint,1,opt,name=is_granted,json=isGranted,proto3" json:"is_granted,omitempty"`
-	// lifetime_nanoseconds is how long the node reserves its window for the granted bytes. It accepts them afterwards too.
-	LifetimeNanoseconds int64 `protobuf:"varint,2,opt,name=lifetime_nanoseconds,json=lifetimeNanoseconds,proto3" json:"lifetime_nanoseconds,omitempty"`
 	// has_advanced reports that the node has completed a transfer while the request waited.
-	HasAdvanced   bool      `protobuf:"varint,3,opt,name=has_advanced,json=hasAdvanced,proto3" json:"has_advanced,omitempty"`
-	Pressure      *Pressure `protobuf:"bytes,4,opt,name=pressure,proto3" json:"pressure,omitempty"`
+	HasAdvanced   bool      `protobuf:"varint,2,opt,name=has_advanced,json=hasAdvanced,proto3" json:"has_advanced,omitempty"`
+	Pressure      *Pressure `protobuf:"bytes,3,opt,name=pressure,proto3" json:"pressure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,13 +322,6 @@ func (x *CreditResponse) GetIsGranted() bool {
 		return x.IsGranted
 	}
 	return false
-}
-
-func (x *CreditResponse) GetLifetimeNanoseconds() int64 {
-	if x != nil {
-		return x.LifetimeNanoseconds
-	}
-	return 0
 }
 
 func (x *CreditResponse) GetHasAdvanced() bool {
@@ -546,20 +546,20 @@ const file_internal_net_wire_credit_proto_rawDesc = "" +
 	"\aNETWORK\x10\x03\"C\n" +
 	"\bCreditID\x12\x1b\n" +
 	"\tsender_id\x18\x01 \x01(\x06R\bsenderId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xc5\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xec\x01\n" +
 	"\rCreditRequest\x12%\n" +
 	"\x02id\x18\x01 \x01(\v2\x15.nereid.wire.CreditIDR\x02id\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\rR\tbyteCount\x12#\n" +
 	"\ris_background\x18\x03 \x01(\bR\fisBackground\x120\n" +
 	"\x14max_wait_nanoseconds\x18\x04 \x01(\x03R\x12maxWaitNanoseconds\x12\x17\n" +
-	"\apart_id\x18\x05 \x01(\fR\x06partId\"\xb8\x01\n" +
+	"\apart_id\x18\x05 \x01(\fR\x06partId\x12%\n" +
+	"\x0eopen_sequences\x18\x06 \x03(\x04R\ropenSequences\"\x85\x01\n" +
 	"\x0eCreditResponse\x12\x1d\n" +
 	"\n" +
-	"is_granted\x18\x01 \x01(\bR\tisGranted\x121\n" +
-	"\x14lifetime_nanoseconds\x18\x02 \x01(\x03R\x13lifetimeNanoseconds\x12!\n" +
-	"\fhas_advanced\x18\x03 \x01(\bR\vhasAdvanced\x121\n" +
-	"\bpressure\x18\x04 \x01(\v2\x15.nereid.wire.PressureR\bpressure\"W\n" +
+	"is_granted\x18\x01 \x01(\bR\tisGranted\x12!\n" +
+	"\fhas_advanced\x18\x02 \x01(\bR\vhasAdvanced\x121\n" +
+	"\bpressure\x18\x03 \x01(\v2\x15.nereid.wire.PressureR\bpressure\"W\n" +
 	"\vCreditClaim\x12%\n" +
 	"\x02id\x18\x01 \x01(\v2\x15.nereid.wire.CreditIDR\x02id\x12!\n" +
 	"\fdemand_bytes\x18\x02 \x01(\x03R\vdemandBytes\"k\n" +

@@ -71,6 +71,11 @@ func (m *CreditRequest) CloneVT() *CreditRequest {
 		copy(tmpBytes, rhs)
 		r.PartId = tmpBytes
 	}
+	if rhs := m.OpenSequences; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OpenSequences = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -88,7 +93,6 @@ func (m *CreditResponse) CloneVT() *CreditResponse {
 	}
 	r := new(CreditResponse)
 	r.IsGranted = m.IsGranted
-	r.LifetimeNanoseconds = m.LifetimeNanoseconds
 	r.HasAdvanced = m.HasAdvanced
 	r.Pressure = m.Pressure.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -298,6 +302,26 @@ func (m *CreditRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OpenSequences) > 0 {
+		var pksize2 int
+		for _, num := range m.OpenSequences {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.OpenSequences {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.PartId) > 0 {
 		i -= len(m.PartId)
 		copy(dAtA[i:], m.PartId)
@@ -376,7 +400,7 @@ func (m *CreditResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x22
+		dAtA[i] = 0x1a
 	}
 	if m.HasAdvanced {
 		i--
@@ -385,11 +409,6 @@ func (m *CreditResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		} else {
 			dAtA[i] = 0
 		}
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.LifetimeNanoseconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LifetimeNanoseconds))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -636,6 +655,13 @@ func (m *CreditRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.OpenSequences) > 0 {
+		l = 0
+		for _, e := range m.OpenSequences {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -648,9 +674,6 @@ func (m *CreditResponse) SizeVT() (n int) {
 	_ = l
 	if m.IsGranted {
 		n += 2
-	}
-	if m.LifetimeNanoseconds != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LifetimeNanoseconds))
 	}
 	if m.HasAdvanced {
 		n += 2
@@ -1067,6 +1090,82 @@ func (m *CreditRequest) UnmarshalVT(dAtA []byte) error {
 				m.PartId = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.OpenSequences = append(m.OpenSequences, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.OpenSequences) == 0 {
+					m.OpenSequences = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.OpenSequences = append(m.OpenSequences, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenSequences", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1140,25 +1239,6 @@ func (m *CreditResponse) UnmarshalVT(dAtA []byte) error {
 			m.IsGranted = bool(v != 0)
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LifetimeNanoseconds", wireType)
-			}
-			m.LifetimeNanoseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LifetimeNanoseconds |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasAdvanced", wireType)
 			}
 			var v int
@@ -1177,7 +1257,7 @@ func (m *CreditResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasAdvanced = bool(v != 0)
-		case 4:
+		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Pressure", wireType)
 			}

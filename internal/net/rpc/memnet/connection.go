@@ -89,7 +89,7 @@ func (c *connection) consumeLocked(destination []byte) int {
 		first.data = nil
 		c.incoming = c.incoming[1:]
 	}
-	if c.incomingBytes == windowBytes {
+	if c.incomingBytes >= c.remote.getWindowBytesLocked() {
 		c.remote.changed.Broadcast()
 	}
 	c.incomingBytes -= copiedBytes
@@ -123,9 +123,9 @@ func (c *connection) writeLocked(data []byte) (int, error) {
 	if c.remote.isClosed && !c.endpoint.network.isBlockedLocked(c.remote.endpoint, c.endpoint) {
 		return 0, syscall.EPIPE
 	}
-	acceptedBytes := min(len(data), windowBytes-c.remote.incomingBytes)
+	acceptedBytes := min(len(data), max(c.getWindowBytesLocked()-c.remote.incomingBytes, 0))
 	segmentBytes := windowBytes
-	if c.getBandwidthLocked() > 0 {
+	if c.getBandwidthLocked() > 0 || c.findSharedLinkLocked() != nil {
 		segmentBytes = packetBytes
 	}
 	for part := range slices.Chunk(data[:acceptedBytes], segmentBytes) {
@@ -135,6 +135,14 @@ func (c *connection) writeLocked(data []byte) (int, error) {
 	}
 	c.endpoint.sentBytes += int64(acceptedBytes)
 	return acceptedBytes, nil
+}
+
+// getWindowBytesLocked limits what c has written and its peer has not read.
+func (c *connection) getWindowBytesLocked() int {
+	if c.findSharedLinkLocked() != nil {
+		return sharedWindowBytes
+	}
+	return windowBytes
 }
 
 func (c *connection) getBandwidthLocked() int {
@@ -147,6 +155,9 @@ func (c *connection) transmitLocked(data *buffer.Buffer) {
 	if bandwidth := c.getBandwidthLocked(); bandwidth > 0 {
 		sendTime = sendTime.Add(max(time.Until(c.lastSendTime), 0) + time.Duration(len(data.Bytes()))*time.Second/time.Duration(bandwidth))
 		c.lastSendTime = sendTime
+	}
+	if shared := c.findSharedLinkLocked(); shared != nil && len(data.Bytes()) > maxUnqueuedBytes {
+		sendTime = sendTime.Add(time.Until(shared.queueSegment(len(data.Bytes()))))
 	}
 	arrivalTime := sendTime.Add(c.endpoint.network.drawLatencyLocked(c.endpoint, c.remote.endpoint))
 	c.remote.incoming = append(c.remote.incoming, segment{data: data, arrivalTime: arrivalTime})
