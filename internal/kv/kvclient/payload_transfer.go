@@ -125,7 +125,7 @@ func (w *payloadWrite) startTransfer(member *wire.ReplicaDescriptor, generation 
 func (w *payloadWrite) sendPart(ctx context.Context, address string, request *wire.StorePayloadRequest, data *buffer.Buffer, attempt *transfer) error {
 	c, partID := w.client, request.Part.GetID()
 	granted, err := c.credits.Acquire(ctx, flowcontrol.Request{
-		Address: address, ByteCount: len(data.Bytes()), Sequence: w.sequence, PartID: partID[:], IsBackground: w.isBackground,
+		Address: address, ByteCount: len(data.Bytes()), Class: rpc.ClassBulk, Sequence: w.sequence, PartID: partID[:], IsBackground: w.isBackground,
 		OnProgress: func() { c.recordTransfer(w.startTime) }, MaxProgressInterval: c.timeout / progressReportCount,
 	})
 	if err != nil {

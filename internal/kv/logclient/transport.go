@@ -157,7 +157,7 @@ func (t *logTransport) sendQueued(node *logNode) {
 func (t *logTransport) sendRecords(address string, call *logCall) error {
 	router := t.client.router
 	transfer, err := t.credits.Acquire(router.Lifetime, flowcontrol.Request{
-		Address: address, ByteCount: call.dataBytes + len(call.data)*wire.LogRecordOverheadBytes, MaxProgressInterval: stalledNodeTimeout / 2,
+		Address: address, Class: rpc.ClassRecord, ByteCount: call.dataBytes + len(call.data)*wire.LogRecordOverheadBytes, MaxProgressInterval: stalledNodeTimeout / 2,
 		OnProgress: func() {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()

@@ -64,9 +64,10 @@ func (f *fixture) countCalls(counted rpc.Method) *atomic.Int64 {
 // With 36 clients, the queue outlasts the clients' timeout and the timeout of staged parts.
 func TestOverloadCausesNoErrorAndAddsNoBytes(t *testing.T) {
 	const chunkCount, length, fragmentLength = 8, 1 << 20, 1 << 18
-	for _, clientCount := range []int{6, 36} {
+	for _, clientCount := range []int{12, 36} {
 		t.Run(fmt.Sprint(clientCount, " clients"), func(t *testing.T) {
 			runCoded(t, func(t *testing.T, f *fixture) {
+				f.Network.SetLatency(100*time.Microsecond, 0)
 				f.Network.LimitInboundBandwidth(f.GetNodeName(1), 1<<20)
 				f.Network.LimitInboundBandwidth(f.GetNodeName(2), 4<<20)
 				receiver, resources := f.getServer(1).GetReceiver(), map[wire.Pressure_Resource]bool{}

@@ -7,8 +7,7 @@ import (
 
 // The methods of a Receiver.
 var (
-	// MethodRequestCredit shares the connection of the bytes, which spares a new client a handshake.
-	MethodRequestCredit = rpc.Method{ID: 37, Name: "request credit", Class: rpc.ClassBulk, IsUploadControl: true, IsTransfer: true, MinimumRole: certificate.RoleWorker}
+	MethodRequestCredit = rpc.Method{ID: 37, Name: "request credit", Class: rpc.ClassRequest, IsTransfer: true, MinimumRole: certificate.RoleWorker}
 	methodReturnCredit  = rpc.Method{ID: 38, Name: "return credit", Class: rpc.ClassRequest, MinimumRole: certificate.RoleWorker}
 	methodGetPressure   = rpc.Method{ID: 39, Name: "get pressure", Class: rpc.ClassRequest}
 )

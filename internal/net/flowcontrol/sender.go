@@ -53,6 +53,8 @@ func NewSender(client *rpc.Client) *Sender {
 type Request struct {
 	Address   string
 	ByteCount int
+	// Class is that of the method that will carry the bytes.
+	Class rpc.Class
 	// Sequence, if not 0, comes from NewSequence. The transfers of one payload to all its nodes share it.
 	Sequence uint64
 	// PartID, if not empty, is the ID of the copy or fragment.
@@ -108,10 +110,11 @@ func (s *Sender) Acquire(ctx context.Context, request Request) (*Transfer, error
 	}
 	s.mutex.Lock()
 	held := s.getAccountLocked(request.Address)
+	isOnlyTransfer := len(held.openSequences) == 0 && held.flightBytes == 0
 	held.openSequences = append(held.openSequences, id.Sequence)
 	s.mutex.Unlock()
 
-	err := s.waitForGrant(ctx, request, id)
+	err := s.waitForGrant(ctx, request, id, isOnlyTransfer)
 	s.mutex.Lock()
 	transfer := s.beginTransferLocked(request.Address, int64(request.ByteCount), id)
 	s.mutex.Unlock()
@@ -138,7 +141,7 @@ func (s *Sender) listOpenSequences(address string) []uint64 {
 	return slices.Clone(s.accounts[address].openSequences)
 }
 
-func (s *Sender) waitForGrant(ctx context.Context, request Request, id *wire.CreditID) error {
+func (s *Sender) waitForGrant(ctx context.Context, request Request, id *wire.CreditID, isOnlyTransfer bool) error {
 	method := MethodRequestCredit
 	for method.IsLongPoll = s.GetPressure(request.Address).GetQueueDelay() >= firstPollDuration; ; method.IsLongPoll = true {
 		maxWait := firstPollDuration
@@ -151,6 +154,11 @@ func (s *Sender) waitForGrant(ctx context.Context, request Request, id *wire.Cre
 		poll := &wire.CreditRequest{
 			Id: id, ByteCount: uint32(request.ByteCount), IsBackground: request.IsBackground, MaxWaitNanoseconds: int64(maxWait),
 			PartId: request.PartID, OpenSequences: s.listOpenSequences(request.Address),
+		}
+		// The only transfer to a node asks on the connection of its bytes, which spares a new client a handshake.
+		// Any other request could wait there behind bytes, unknown to the node's queue and backfill.
+		if method.Class, method.IsUploadControl = MethodRequestCredit.Class, true; isOnlyTransfer {
+			method.Class, isOnlyTransfer = request.Class, false
 		}
 		response := &wire.CreditResponse{}
 		if _, err := s.client.Call(ctx, request.Address, method, poll, response, nil); err != nil {
