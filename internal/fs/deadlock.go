@@ -50,31 +50,26 @@ func (w lockWait) getGroup() uint64 { return schema.GetSessionGroup(w.request.Ow
 
 // recordLockOwners is a recent set of this client's owners that hold a record lock. Building it visits every open inode.
 type recordLockOwners struct {
-	mutex sync.Mutex
-	// owners has the file of each one's locks, or nil if there are several.
-	owners    map[locktable.Owner]*File
+	mutex     sync.Mutex
+	owners    map[locktable.Owner]bool
 	buildTime time.Time
 }
 
-// findOwner returns the element of owners.
-func (r *recordLockOwners) findOwner(table *openTable, owner locktable.Owner) (soleFile *File, hasLock bool) {
+// hasOwner reports whether owner is in owners.
+func (r *recordLockOwners) hasOwner(table *openTable, owner locktable.Owner) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if time.Since(r.buildTime) >= minDeadlockSearchInterval {
-		r.owners, r.buildTime = map[locktable.Owner]*File{}, time.Now()
+		r.owners, r.buildTime = map[locktable.Owner]bool{}, time.Now()
 		table.mutex.Lock()
 		defer table.mutex.Unlock()
 		for _, open := range table.inodes {
 			for _, holder := range open.holders {
-				if file, isKnown := r.owners[holder.owner]; isKnown && file != holder.file {
-					holder.file = nil
-				}
-				r.owners[holder.owner] = holder.file
+				r.owners[holder.owner] = true
 			}
 		}
 	}
-	soleFile, hasLock = r.owners[owner]
-	return soleFile, hasLock
+	return r.owners[owner]
 }
 
 // lockCall holds the arguments of a blocking SetLock.
@@ -146,7 +141,7 @@ func (d *deadlockDetection) waitForDeadlock(callContext context.Context) bool {
 		d.wait.key = schema.LockWaitKey(d.wait.request.Owner.SessionID, d.lock.Owner, f.kv.NewTimestamp(), rand.Uint64())
 	}
 	for ; time.Since(d.searchTime) >= d.interval || clock.Sleep(callContext, d.interval-time.Since(d.searchTime)); d.searchTime, d.interval = time.Now(), min(2*d.interval, maxDeadlockSearchInterval) {
-		if soleFile, hasLock := f.recordLockOwners.findOwner(f.openTable, d.wait.request.Owner); !hasLock || d.lock.MayBeOFD && soleFile == d.file {
+		if !f.recordLockOwners.hasOwner(f.openTable, d.wait.request.Owner) {
 			continue
 		}
 		if d.mayBeStored = true; f.storeWait(ctx, d.wait) != nil {

@@ -46,8 +46,6 @@ type Lock struct {
 	IsMappingPending bool
 	// DetectsDeadlock reports a record lock whose owner is a process. A cycle of waits for such locks fails one with EDEADLK.
 	DetectsDeadlock bool
-	// MayBeOFD limits that to an owner that holds a lock through another file, which proves it to be a process.
-	MayBeOFD bool
 }
 
 // lockHolder records that owner has set a lock or written through file, and may still hold a lock.

@@ -1,7 +1,6 @@
 package mount_test
 
 import (
-	"errors"
 	"os"
 	"strconv"
 	"sync"
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // startLockCycle makes an owner on each mount wait for the other's lock, until the test ends. It returns the results of those waits.
@@ -65,16 +63,7 @@ func TestDeadlockOfRecordLocksIsDetected(t *testing.T) {
 	require.Never(t, func() bool { return len(results)+len(descriptionResults) > 0 }, time.Second, 100*time.Millisecond)
 }
 
-func TestDeadlockOfUninspectableCallersWithTwoDescriptionsIsDetected(t *testing.T) {
-	mounts, _ := startSidecarPair(t)
-	requireDeadlockError(t, startLockCycleOn(t, openLockFiles(t, mounts), openLockFiles(t, mounts), unix.F_SETLK, unix.F_SETLKW))
-}
 
-func TestDeadlockOfUninspectableCallersIsDetected(t *testing.T) {
-	mounts, _ := startSidecarPair(t)
-	results := startLockCycle(t, mounts, unix.F_SETLK, unix.F_SETLKW)
-	knownbug.ExpectFailure(t, "K35", func() error { return waitForDeadlockError(t, results) })
-}
 
 // Each signal restarts the call.
 func TestDeadlockOfFrequentlyInterruptedWaitsIsDetected(t *testing.T) {
@@ -90,12 +79,3 @@ func TestDeadlockOfFrequentlyInterruptedWaitsIsDetected(t *testing.T) {
 	requireDeadlockError(t, results)
 }
 
-func waitForDeadlockError(t *testing.T, results chan error) error {
-	select {
-	case err := <-results:
-		require.ErrorIs(t, err, unix.EDEADLK)
-		return nil
-	case <-time.After(2 * time.Second):
-		return errors.New("neither wait has ended")
-	}
-}

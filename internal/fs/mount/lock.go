@@ -49,7 +49,7 @@ func (s *server) SetLkw(interrupt <-chan struct{}, input *fuse.LkIn) fuse.Status
 		}
 	}()
 	lock := decodeLock(input)
-	lock.DetectsDeadlock, lock.MayBeOFD = !lock.IsFlock, !lock.IsFlock && !s.inspector.IsWaitingForProcessLock(input.Pid)
+	lock.DetectsDeadlock = !lock.IsFlock && s.inspector.IsWaitingForProcessLock(input.Pid)
 	err := s.setLock(ctx, input.Pid, handle, lock, true)
 	if errors.Is(err, unix.EINTR) && ctx.Err() != nil {
 		err = context.Cause(ctx)
