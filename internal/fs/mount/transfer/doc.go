@@ -10,7 +10,7 @@
 // its first request (package caller). That request commits all of a write (write.go), or
 // stores the whole snapshot of a read in the caller's buffer (read.go). The later requests
 // need no cluster, because the kernel would turn their failure into a short count.
-// splitcall.go holds such a call between its requests.
+// splitcall.go holds such a call between its requests, and shortread.go checks a read that a ring resumes.
 //
 // # Appends
 //

@@ -54,7 +54,7 @@ func (r *Read) Serve(ctx context.Context, destination []byte) (length int, err e
 }
 
 func (r *Read) serveAlone(ctx context.Context, destination []byte) (int, error) {
-	length, err := r.file.file.ReadAt(ctx, destination, r.request.Offset)
+	length, err := r.readAlone(ctx, destination)
 	if err == nil {
 		err = r.service.admitLoneRequest(r.request, r.call.Source, length)
 	}

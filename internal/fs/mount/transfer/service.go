@@ -12,8 +12,11 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/mount/caller"
 )
 
-// ErrCallerKilled fails a request, without effect, whose thread will not see the result.
-var ErrCallerKilled = errors.New("the caller is being killed")
+// ErrInterrupted fails a request without effect, and must reach its caller as EINTR.
+var ErrInterrupted = errors.New("the request was interrupted")
+
+// ErrCallerKilled is ErrInterrupted for a thread that will not see the result.
+var ErrCallerKilled = ErrInterrupted
 
 // Config describes the connection of a Service.
 type Config struct {
@@ -49,6 +52,7 @@ type File struct {
 	// sizes belongs to the kernel's inode of the file.
 	sizes       *SizeHistory
 	transaction transactionState
+	shortReads  shortReadList
 	repetitions repetitionList
 }
 
