@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"os"
@@ -15,15 +16,17 @@ import (
 
 // storeOptions locates the store of a stopped node.
 type storeOptions struct {
-	flags         *pflag.FlagSet
-	configPath    string
-	dataDirectory string
+	flags           *pflag.FlagSet
+	configPath      string
+	dataDirectory   string
+	engineDirectory string
 }
 
 func (o *storeOptions) addFlags(flags *pflag.FlagSet) {
 	o.flags = flags
 	flags.StringVar(&o.configPath, "config", filepath.Join(config.DefaultDirectory, config.NodeFileName), "`path` of node.toml")
 	flags.StringVar(&o.dataDirectory, "data-directory", "", "`directory` that holds the data of the node (default: that of --config)")
+	flags.StringVar(&o.engineDirectory, "engine-directory", "", "`directory` that holds the engine, if that is separate (default: that of --config)")
 }
 
 // buildConfig reads node.toml only without --data-directory.
@@ -41,6 +44,7 @@ func (o *storeOptions) buildConfig() (node.Config, error) {
 	if options.node.DataDirectory == "" {
 		return node.Config{}, errors.New("--data-directory must not be empty")
 	}
+	options.node.EngineDirectory = cmp.Or(o.engineDirectory, options.node.EngineDirectory)
 	options.node.CacheBytes = engine.MinCacheBytes
 	options.node.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	return options.node, nil

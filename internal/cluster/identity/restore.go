@@ -43,16 +43,19 @@ func (s *Store) Restore(restore *wire.Restore) error {
 	case hasSameKind && restore.RestoreId == previous.RestoreId:
 		return nil
 	}
-	return s.UpdateRecord(func(record *wire.NodeIdentity) {
-		manifest := record.Manifest
-		formerID := manifest.ClusterId
-		manifest.OriginalClusterId = GetOriginalClusterID(manifest)
-		manifest.ClusterId = deriveClusterID(manifest.OriginalClusterId, restore)
-		restore.IsPending = ComputeNextState(s.GetState(), EventRestore) == Unverified
-		record.Restore, record.IsRestoreAnnounced = restore, false
-		supersedeClusters(record, formerID)
-		markUnverified(record, fmt.Sprintf("it belongs to restore %016x", restore.RestoreId), restore.Members)
+	return s.applyEvent(EventRestore, func() error {
+		return s.UpdateRecord(func(record *wire.NodeIdentity) { markRestored(record, restore) })
 	})
+}
+
+func markRestored(record *wire.NodeIdentity, restore *wire.Restore) {
+	manifest := record.Manifest
+	formerID := manifest.ClusterId
+	manifest.OriginalClusterId = GetOriginalClusterID(manifest)
+	manifest.ClusterId = deriveClusterID(manifest.OriginalClusterId, restore)
+	restore.IsPending, record.Restore, record.IsRestoreAnnounced = true, restore, false
+	supersedeClusters(record, formerID)
+	markUnverified(record, fmt.Sprintf("it belongs to restore %016x", restore.RestoreId), restore.Members)
 }
 
 // SupersedeClusters adds to a pending restore the IDs of earlier restores of the same backup, which that backup cannot know.

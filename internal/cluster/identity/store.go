@@ -42,6 +42,9 @@ func OpenStore(db *engine.Engine, fileSystem vfs.FS, directory string) (_ *Store
 	if err != nil {
 		return nil, false, fmt.Errorf("load the node's identity: %w", err)
 	}
+	if record.IsUnverified {
+		record.Suspicion = cmp.Or(record.Suspicion, "an earlier release has found it to be a copy")
+	}
 	fence, err := s.fenceFile.readFence(record)
 	s.record.Store(record)
 	s.fence.Store(fence)
@@ -101,9 +104,9 @@ func (s *Store) saveRecord(record *wire.NodeIdentity) error {
 	return nil
 }
 
-// applyEvent calls saveState if event changes the state.
+// applyEvent calls saveState if event changes the state, or the cluster ID.
 func (s *Store) applyEvent(event Event, saveState func() error) error {
-	if state := s.GetState(); ComputeNextState(state, event) == state {
+	if state := s.GetState(); ComputeNextState(state, event) == state && event != EventRestore {
 		return nil
 	}
 	return saveState()

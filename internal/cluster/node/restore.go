@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/nereidfs/nereid/internal/cluster/identity"
@@ -30,7 +32,7 @@ type RestoreResult struct {
 }
 
 // Restore moves the store of a stopped node to a new cluster, which continues from the state of that store.
-// It needs only config.DataDirectory, and can be repeated after an interruption.
+// It needs only the directories of config, and can be repeated after an interruption.
 func Restore(config Config, options RestoreOptions) (result RestoreResult, err error) {
 	config = config.applyDefaults()
 	db, err := openStoppedEngine(config)
@@ -91,9 +93,25 @@ func openStoppedEngine(config Config) (*engine.Engine, error) {
 	if _, err := config.FS.Stat(engineConfig.Directory); err != nil {
 		return nil, fmt.Errorf("data directory %s holds no store: %w", config.DataDirectory, err)
 	}
+	if err := checkEngineOwnership(config, engineConfig.Directory); err != nil {
+		return nil, err
+	}
 	db, err := engine.Open(engineConfig)
 	if errors.Is(err, engine.ErrDirectoryInUse) {
 		return nil, fmt.Errorf("stop the node first: %w", err)
 	}
 	return db, err
+}
+
+// checkEngineOwnership refuses a linked engine outside config.EngineDirectory. The copy of a data directory links to the engine of its original.
+func checkEngineOwnership(config Config, linkPath string) error {
+	target, err := os.Readlink(linkPath)
+	switch {
+	case err != nil:
+		return nil //nolint:nilerr // The engine is not a link.
+	case config.EngineDirectory == "":
+		return fmt.Errorf("the engine of %s is at %s: if it belongs to this copy of the node, pass --engine-directory %s", config.DataDirectory, target, filepath.Dir(target))
+	default:
+		return checkEngineLink(config, linkPath)
+	}
 }

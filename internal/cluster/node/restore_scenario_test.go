@@ -76,7 +76,7 @@ type restoreScenario struct {
 	changeDisks func(*testing.T, *testcluster.Cluster)
 	// Each element of starts is started at once. A running node is restarted.
 	starts [][]int
-	// expectedStates is a pattern with one letter for each node: Active, Unverified, Fenced, or active with a New node ID.
+	// expectedStates has one letter for each node: Active, Unverified, Fenced, or active with a New node ID.
 	expectedStates string
 	// expectsLaterKey says that the active nodes serve the history after the backup.
 	expectsLaterKey bool
@@ -118,6 +118,9 @@ var restoreScenarios = map[string]restoreScenario{
 	"command omitted on one node": {image: filesOnNewMachine, rolledBack: founders, restored: []int{0, 1}, starts: [][]int{founders}, expectedStates: "UUU"},
 	"mistaken command on one node": {
 		restored: []int{0}, running: []int{1, 2}, servesThroughout: true, starts: [][]int{{0}, {0}}, expectedStates: "UAA", expectsLaterKey: true,
+	},
+	"mistaken command on a spare node": {
+		later: spareNode, restored: []int{3}, running: founders, servesThroughout: true, starts: [][]int{{3}}, expectedStates: "AAAU", expectsLaterKey: true,
 	},
 	"abandoned restore beside successors": {
 		rolledBack: founders, restored: []int{0}, later: successorNodes, running: successors, servesThroughout: true,
@@ -162,7 +165,7 @@ func TestRestoreScenarios(t *testing.T) {
 				run.rollBackNodes()
 				run.startNodes()
 				time.Sleep(30 * time.Second) // Longer than the intervals after which replicas and stale stores are deleted.
-				require.Regexp(t, "^"+scenario.expectedStates+"$", run.formatStates())
+				require.Equal(t, scenario.expectedStates, run.formatStates())
 				run.checkStoredKeys()
 				run.checkServedHistory()
 			})
@@ -358,7 +361,7 @@ func (r *restoreRun) checkServedHistory() {
 		r.cluster.RunRestore(node.RestoreOptions{}, founders...)
 		visitIndexes(r.cluster.RestartNode, founders...)
 		waitUntilFenced(r.t, r.cluster, successors[:len(states)-len(founders)]...)
-	} else if states[:3] != "AAA" {
+	} else if states[:3] != "AAA" || len(r.rolledBack) == 0 {
 		return
 	}
 	client := startClientOf(r.t, r.cluster, 0)

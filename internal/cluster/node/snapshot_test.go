@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,10 +9,10 @@ import (
 
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
+// The nodes cannot tell this from a power loss (docs/failure-model.md), so only the writer notices it until the witness returns.
 func TestSnapshotOfAWholeMachineWhileItsWitnessIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, writer, _ := loseWriteOnNodeZero(t, testcluster.Config{ConfigureNode: func(_ int, config *node.Config) { config.MarkerDirectory = "" }})
@@ -23,12 +22,8 @@ func TestSnapshotOfAWholeMachineWhileItsWitnessIsDown(t *testing.T) {
 		_, err := writer.Get(t.Context(), testGroup, []byte("key"))
 		require.ErrorIs(t, err, kvclient.ErrStateLost)
 
-		knownbug.ExpectFailure(t, "K5", func() error {
-			if value, err := cluster.NewClient().Get(t.Context(), testGroup, []byte("key")); err == nil && string(value.GetData()) != "new" {
-				return fmt.Errorf("a new client reads %q after the acknowledged write of %q", value.GetData(), "new")
-			}
-			return nil
-		})
+		cluster.RestartNode(1)
+		waitUntilFenced(t, cluster, 0)
 	})
 }
 

@@ -76,6 +76,13 @@ func (i *instance) greetMembers() {
 
 // verifyStore activates an unverified store once it has every write that its peers know of.
 func (i *instance) verifyStore(m *member) error {
+	// A store without a range has no peer to wait for. After a mistaken restore, new clients would adopt its cluster ID.
+	if i.identity.GetRecord().Restore.GetIsPending() && len(m.store.GetHost().ListReplicas()) == 0 {
+		i.config.Logger.Warn("waiting for the other nodes of the restore", "evidence", i.identity.GetEvidence())
+		if err := i.pollUntil(func() bool { return m.isSystemRangeServing(i.lifetime) }); err != nil {
+			return err
+		}
+	}
 	for i.identity.GetState() == identity.Unverified {
 		i.config.Logger.Warn("the data directory is a copy, so its replicas do not vote until every peer has confirmed that it is current: "+
 			"start the other nodes, or pass --trust-copied-directory if one of them is lost",
@@ -131,16 +138,17 @@ func (i *instance) announceRestore(m *member) error {
 				addresses = append(addresses, address)
 			}
 		}
-		if !identity.CanAnnounceRestore(record, identity.FetchReports(i.lifetime, i.client, addresses)) {
-			return false
-		}
-		_, err := m.router.Get(i.lifetime, systemGroup, nil)
-		return err == nil
+		return identity.CanAnnounceRestore(record, identity.FetchReports(i.lifetime, i.client, addresses)) && m.isSystemRangeServing(i.lifetime)
 	}); err != nil {
 		return err
 	}
 	i.config.Logger.Info("the restore is complete: nodes and clients of the former cluster are now told to stop")
 	return i.identity.UpdateRecord(func(record *wire.NodeIdentity) { record.IsRestoreAnnounced = true })
+}
+
+func (m *member) isSystemRangeServing(ctx context.Context) bool {
+	_, err := m.router.Get(ctx, systemGroup, nil)
+	return err == nil
 }
 
 // pollUntil returns an error only when the instance ends.

@@ -168,6 +168,9 @@ func TestRestoreWithoutTheEngineDirectoriesMixesNoStates(t *testing.T) {
 
 	d.stopNodes()
 	d.runScript(extractScript)
+	// The copy of a data directory must not change the engine of its original.
+	d.assertFailure("", "node restore --clone --data-directory node0/data", "pass --engine-directory")
+	d.assertFailure("", "node reset --data-directory node0/data --engine-directory node1/engine", "is not in the engine directory")
 	d.runRestore()
 	d.startNodes()
 	d.assertFilesUnlessReported(expected)
