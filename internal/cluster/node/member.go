@@ -177,7 +177,7 @@ func (i *instance) startMember(membership *wire.ClusterMembership) error {
 		FindReportedUsage: m.directory.FindReportedUsage,
 		HasLiveMajority:   m.directory.HasLiveMajority,
 		GetClusterSpace:   m.directory.GetSpace,
-		CheckRestore:      func(uint64) error { return i.identity.CheckActive() },
+		CheckServing:      i.identity.CheckActive,
 	})
 	if err != nil {
 		m.revoker.Close()

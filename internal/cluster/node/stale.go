@@ -203,7 +203,8 @@ func (i *instance) offerStaleParts(m *member, nodeID uint64) (usedBytes uint64, 
 	if retired.Store, err = openPayloads(i.config, retired.Engine, directory, nil); err != nil {
 		return 0, err
 	}
-	retired.FreesParts = !i.hasRefillSpace() || i.payloads.GetUsage().AvailableBytes <= retired.Store.GetUsage().UsedBytes
+	lacksSpace := !i.hasRefillSpace() || i.payloads.GetUsage().AvailableBytes <= retired.Store.GetUsage().UsedBytes
+	retired.FreesParts = lacksSpace && !mayHaveDiverged(i.config, nodeID)
 	err = errors.Join(m.store.GetPayloadServer().OfferRetiredParts(i.lifetime, retired), retired.Store.CollectAndClose(i.lifetime))
 	return retired.Store.GetUsage().UsedBytes, err
 }

@@ -73,7 +73,7 @@ func (s *Store) serveRequest(ctx context.Context, request *wire.RangeRequest, re
 		}
 		return nil, nil
 	}
-	if err := s.checkRestore(request.ReceiverEpoch); err != nil {
+	if err := s.checkServing(); err != nil {
 		return nil, err
 	}
 	group := request.Group

@@ -129,7 +129,7 @@ func (s *Store) handleAppendLogs(_ context.Context, request *wire.AppendLogsRequ
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", errInvalidRequest, err)
 	}
-	if err := s.checkRestore(0); err != nil {
+	if err := s.checkServing(); err != nil {
 		return nil, nil, err
 	}
 	if err := s.beginMemberRequest(request.NodeId); err != nil {

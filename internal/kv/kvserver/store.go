@@ -50,9 +50,8 @@ type Config struct {
 	HasLiveMajority func(*wire.RangeDescriptor) bool
 	// GetClusterSpace returns the sum over the live nodes.
 	GetClusterSpace func() *wire.SpaceResponse
-	// CheckRestore returns an error while a restore may discard what the node serves, or if one has discarded the history of the sender. It does not block.
-	// receiverEpoch is that of wire.RangeRequest, or 0 for a client.
-	CheckRestore func(receiverEpoch uint64) error
+	// CheckServing returns an error while the node must answer no client. It does not block.
+	CheckServing func() error
 }
 
 // Store serves the replicas of one node.
@@ -72,7 +71,7 @@ type Store struct {
 	findReportedUsage func(nodeID uint64) (payload.Usage, bool)
 	hasLiveMajority   func(*wire.RangeDescriptor) bool
 	getClusterSpace   func() *wire.SpaceResponse
-	checkRestore      func(receiverEpoch uint64) error
+	checkServing      func() error
 	clock             *nodeClock
 	attempts          attemptSet
 	leases            *readlease.Table
@@ -104,7 +103,7 @@ func Open(config Config) (*Store, error) {
 		space:             spaceAccount{checkpointLock: make(chan struct{}, 1)},
 		hasLiveMajority:   config.HasLiveMajority,
 		getClusterSpace:   config.GetClusterSpace,
-		checkRestore:      config.CheckRestore,
+		checkServing:      config.CheckServing,
 		clock:             &nodeClock{source: config.Replication.Clock, wall: support.NewWallClock(config.Replication.Clock)},
 		leases:            readlease.NewTable(config.Replication.Clock),
 		revocations:       newRevocationSet(config.RevokeDelegation),
