@@ -16,7 +16,7 @@
 #define QUORUM(array, n) ((array[0] >= n) + (array[1] >= n) + (array[2] >= n) >= 2)
 #define NONE 255
 
-mtype = { LEASES, STATS, CHECKPOINTS, DISKS, KEYS };
+mtype = { LEASES, STATS, CHECKPOINTS, DISKS, KEYS, LOG_CHANGES };
 mtype scenario;
 #ifdef COMBINED
 #define HAS(name) true
@@ -50,6 +50,12 @@ bool isRevocationProposed;
 byte statFloor = NONE, statNode = NONE, statSequence;
 bool hasTwoReplies;
 
+/*
+ * A return may be granted a successor in another log. That commit recalls no lease and waits for no fence.
+ * The records of the successor are a run of this model of their own.
+ */
+bool hasSuccessor, wasActive;
+
 /* The newest state that a finished call has acknowledged or shown. */
 byte observed;
 
@@ -58,7 +64,17 @@ inline observe(sequence) {
 	assert(state != ENDED || observed <= committed)
 }
 
+inline grantSuccessor() {
+	/* No other client has had the file in between, and the successor continues every record that was sent. */
+	assert(wasActive && committed == sent && !isOverwritten);
+	hasSuccessor = true
+}
+
 inline applyChange(base, sequence, ends) {
+#ifdef WITHOUT_NEW_ID_FOR_SUCCESSOR
+	/* A late commit for the first log would match the successor, whose last checkpoint is 0. */
+	assert(!hasSuccessor || base != 0);
+#endif
 	if
 #ifdef WITHOUT_CHECKPOINT_NUMBER
 	:: state == ACTIVE ->
@@ -116,6 +132,12 @@ inline endStat() {
 #define MAY_SEND (isGranted && !knowsOutcome && !hasProposedReturn)
 #endif
 
+#ifdef WITHOUT_ATOMIC_LOG_CHANGE
+#define MAY_GRANT_SUCCESSOR true
+#else
+#define MAY_GRANT_SUCCESSOR (state == ACTIVE && proposalBase == committed)
+#endif
+
 #ifdef WITHOUT_DRAIN
 #define RETURNED_SEQUENCE completed
 #else
@@ -169,6 +191,7 @@ active proctype cluster() {
 	:: scenario = CHECKPOINTS
 	:: scenario = DISKS
 	:: scenario = KEYS
+	:: scenario = LOG_CHANGES
 	fi;
 #endif
 end:
@@ -201,6 +224,13 @@ end:
 		proposalBase = checkpointed; proposalSequence = RETURNED_SEQUENCE; proposalEnds = true; hasProposedReturn = true
 	}
 	:: d_step { proposalBase != NONE -> applyChange(proposalBase, proposalSequence, proposalEnds) }
+	:: d_step {
+		HAS(LOG_CHANGES) && proposalEnds && !hasSuccessor && MAY_GRANT_SUCCESSOR ->
+		wasActive = state == ACTIVE;
+		applyChange(proposalBase, proposalSequence, true);
+		grantSuccessor();
+		wasActive = false
+	}
 	:: d_step {
 		proposalBase != NONE && !proposalEnds && committed >= proposalSequence ->
 		checkpointed = proposalSequence; proposalBase = NONE; proposalSequence = 0
