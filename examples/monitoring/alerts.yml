@@ -90,10 +90,17 @@ groups:
         annotations:
           summary: "The data drive of node {{ $labels.instance }} does not answer."
           action: Check the drive, and stop no other node.
+      - alert: NereidNodeOverloaded
+        expr: avg_over_time(nereid_saturated[10m]) > 0.5
+        for: 15m
+        labels: {severity: info}
+        annotations:
+          summary: "Node {{ $labels.instance }} has a saturated {{ $labels.resource }}, so calls are slower."
+          action: Find the busiest clients with `nereid top`, or add nodes.
       - alert: NereidDiskSlow
         expr: >
-          nereid_disk_slow == 1
-          or histogram_quantile(0.99, rate(nereid_log_sync_duration_seconds_bucket[5m])) > 0.5
+          (nereid_disk_slow == 1 or histogram_quantile(0.99, rate(nereid_log_sync_duration_seconds_bucket[5m])) > 0.5)
+          unless on (job, instance) nereid_saturated{resource="processor"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:

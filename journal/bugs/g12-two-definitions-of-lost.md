@@ -6,4 +6,4 @@
 
 **Fix.** The status, the planner and the node that stores the declaration all apply `gossip.Member.ApplyResponder`. The first gossiped record of a peer gets no time for a refutation. Making `status` use only gossip was rejected: it asks one node, and `recover` asks all.
 
-**Tests.** `TestRecoveryAcceptsReplacedNodesAsSoonAsTheStatusCallsThemLost` and `TestStartingNodeDoesNotReportLongFailedPeersAsAnswering` each failed 10 of 10 runs without the fix.
+**Tests.** `TestRecoveryAcceptsReplacedNodesAsSoonAsTheStatusCallsThemLost` and `TestStartingNodeDoesNotReportLongFailedPeersAsAnswering` each failed 10 of 10 runs without the fix. With it, the acceptance test passed 40 of 40 runs.

@@ -10,3 +10,5 @@
 Counting a third of each record at each node was rejected, because a holder usually sends it to only two. The range's leader may be the one that it omits.
 
 With 600 MB on six local nodes and three added ones, 7 of 150 reports had `chunks_degraded` before the fix, and none after it. None had the *health* "degraded", so if that was what the large run showed, its cause is unknown. A disk that the copies saturate would give `disk_slow`.
+
+**Overload.** With 64 writers on 12 local nodes, five of them with slower links, 15 of 16 reports had `node_overloaded` for the network, and none had another problem. With CPU quotas instead, two of four reports named the processor, and one had `disk_slow` while no node reported any pressure.

@@ -63,3 +63,12 @@ tests:
           - {labels: '{alertname="NereidMountDown", instance="dead mount"}', value: 1}
           - {labels: '{alertname="NereidChecksumFailures", instance="damaged node"}', value: 1}
       - {expr: 'ALERTS{instance="damaged node"}', eval_time: 100m, exp_samples: []}
+  # The syncs of a node are slow because its processor is saturated.
+  - interval: 1m
+    input_series:
+      - {series: 'nereid_disk_slow{instance="busy"}', values: 1x30}
+      - {series: 'nereid_saturated{instance="busy", resource="processor"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", instance="busy"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="NereidNodeOverloaded"}', value: 1}]
