@@ -83,7 +83,7 @@ type diskStall struct {
 }
 
 func (s *simulation) waitForDisk(nodeIndex int) {
-	time.Sleep(s.scenario.SyncLatency/4 + rand.N(s.scenario.SyncLatency))
+	time.Sleep(s.scenario.SyncLatency/4 + rand.N(s.scenario.SyncLatency) + s.faults.addedSyncLatencies[nodeIndex])
 	if stall := s.faults.stalledDisk; stall != nil && stall.nodeIndex == nodeIndex {
 		<-stall.ended
 	}

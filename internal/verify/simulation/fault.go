@@ -54,6 +54,8 @@ type faultState struct {
 	quietLock sync.RWMutex
 	// stalledDisk is nil unless the syncs of a node are blocked.
 	stalledDisk *diskStall
+	// addedSyncLatencies holds, by node index, the further duration of each sync of a slow disk.
+	addedSyncLatencies map[int]time.Duration
 	// fullUsages holds, by node index, what each full disk reports.
 	fullUsages map[int]*vfs.DiskUsage
 	// lastDeliveryTime is when every late or duplicated message has been sent.
@@ -80,7 +82,7 @@ type faultState struct {
 func (s *simulation) injectFaults() {
 	s.faults.victimIndex, s.faults.restartRequested = rand.IntN(s.scenario.NodeCount), map[int]chan struct{}{}
 	var running sync.WaitGroup
-	for _, kinds := range injectors {
+	for _, kinds := range s.scenario.listInjectors() {
 		kinds = slices.DeleteFunc(slices.Clone(kinds), func(kind faultKind) bool { return !slices.Contains(s.scenario.Faults, kind.name) })
 		running.Go(func() {
 			for len(kinds) > 0 && clock.Sleep(s.faultPhase, drawDuration(s.scenario.FaultInterval)) && s.waitForBurst(6*s.getCommitLatency()) {

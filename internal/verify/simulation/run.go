@@ -173,7 +173,7 @@ func (s *simulation) reportViolation(property, format string, arguments ...any) 
 }
 
 func (s *simulation) runScenario(seed uint64) {
-	s.scenario = drawScenario()
+	s.scenario = drawScenario(seed)
 	s.logger.Info("scenario", "seed", seed, "settings", fmt.Sprintf("%+v", s.scenario))
 	s.scheduler.SetYieldPeriod(s.scenario.YieldPeriod)
 	s.startCluster(seed)

@@ -38,9 +38,10 @@ type scenario struct {
 	// FaultInterval bounds the time between two faults of one injector.
 	FaultInterval               time.Duration
 	ChecksRecoding, ChecksLeaks bool
+	HasSlowNodes                bool
 }
 
-func drawScenario() scenario {
+func drawScenario(seed uint64) scenario {
 	s := scenario{
 		NodeCount:           drawElement(3, 3, 3, 3, 3, 4, 5, 6, 6, 6, 7, 7, 7, 7, 7, 7, 8),
 		MetadataRangeCount:  drawElement(1, 2, 4, 4, 6),
@@ -77,7 +78,19 @@ func drawScenario() scenario {
 		s.Faults = append(s.Faults, kind.name)
 	}
 	s.UsesRelays = drawBool(0.5)
+	if s.HasSlowNodes = seed >= firstSlowNodeSeed; s.HasSlowNodes {
+		for _, kind := range drawSubset(0.5, slowNodeFaults...) {
+			s.Faults = append(s.Faults, kind.name)
+		}
+	}
 	return s
+}
+
+func (s scenario) listInjectors() [][]faultKind {
+	if s.HasSlowNodes {
+		return append(slices.Clip(injectors), slowNodeFaults)
+	}
+	return injectors
 }
 
 // harmlessFaults justify no error.

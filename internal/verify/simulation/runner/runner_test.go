@@ -13,6 +13,7 @@ import (
 
 func TestSeedsPassAndReplay(t *testing.T) {
 	const seedCount, replayCount = 40, 8
+	const firstSlowNodeSeed, slowNodeSeedCount = 1_000_000_000, 10
 	binary, err := Build(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	summaries, coverage := map[uint64]string{}, Coverage{}
@@ -23,6 +24,9 @@ func TestSeedsPassAndReplay(t *testing.T) {
 	})
 	require.Len(t, summaries, seedCount)
 	require.NoError(t, coverage.CheckEvents(seedCount))
+	binary.RunSeeds(t.Context(), firstSlowNodeSeed, slowNodeSeedCount, runtime.GOMAXPROCS(0), func(result Result) bool {
+		return assert.Empty(t, result.Failure, "replay it with: make replay SEED=%d\n%s", result.Seed, result.Output)
+	})
 
 	// Printing the log changes the timing and the addresses of the process, and must change nothing else.
 	for seed := uint64(1); seed <= replayCount; seed++ {
