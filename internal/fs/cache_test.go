@@ -3,7 +3,6 @@ package fs_test
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/schema"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
 // refreshDuration is long against a commit, so a writer that does not wait returns before the refresh.
@@ -299,21 +297,38 @@ func TestFailedMachineOfLeaderAndSubscriberStallsUnderTwoSeconds(t *testing.T) {
 }
 
 func TestFailoverDoesNotRestartTheWait(t *testing.T) {
+	// A failover takes up to 0.9 s. One before the subscriber's first missed renewal still restarts the wait.
+	for failureDelay, maxDuration := range map[time.Duration]time.Duration{
+		200 * time.Millisecond: 2200 * time.Millisecond, 500 * time.Millisecond: 2 * time.Second, time.Second: 2 * time.Second, 1400 * time.Millisecond: 2400 * time.Millisecond,
+	} {
+		t.Run(failureDelay.String(), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				file, reader := cluster.openClient().openFile("file"), cluster.openClient()
+				cache := reader.addCache("file", true)
+				time.Sleep(5 * time.Second)
+				cluster.Network.Isolate(reader.process.Name)
+				leaderIndex := cluster.WaitForLeader(file.GetInode())
+				defer time.AfterFunc(failureDelay, func() { cluster.IsolateNode(leaderIndex) }).Stop()
+				assert.LessOrEqual(t, appendAndCheck(t, file, cache), maxDuration)
+				cluster.Heal()
+			})
+		})
+	}
+}
+
+func TestNextLeaderWaitsForASubscriberThatHasReturnedFromASuspension(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		file, reader := cluster.openClient().openFile("file"), cluster.openClient()
 		cache := reader.addCache("file", true)
 		time.Sleep(5 * time.Second)
 		cluster.Network.Isolate(reader.process.Name)
-		leaderIndex := cluster.WaitForLeader(file.GetInode())
-		time.AfterFunc(500*time.Millisecond, func() { cluster.IsolateNode(leaderIndex) })
-		duration := appendAndCheck(t, file, cache)
-		cluster.Heal()
-		knownbug.ExpectFailure(t, "K27", func() error {
-			if duration > 2*time.Second {
-				return fmt.Errorf("the append took %v", duration)
-			}
-			return nil
-		})
+		time.AfterFunc(550*time.Millisecond, cluster.Heal)
+		appendAndCheck(t, file, cache)
+		time.Sleep(3 * time.Second)
+		require.Zero(t, cache.countExpiries())
+		cluster.Network.Isolate(reader.process.Name)
+		cluster.CrashNode(cluster.WaitForLeader(file.GetInode()))
+		appendAndCheck(t, file, cache)
 	})
 }
 

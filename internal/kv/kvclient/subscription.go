@@ -196,7 +196,7 @@ func (s *Subscription) setExpiry(expiry clock.Instant) {
 	s.expiry = expiry
 	clock.ResetTimer(&s.expiryTimer, remaining, s.expire)
 	// The registered subscriptions of a client are due at the same time, and so share their requests.
-	s.scheduleRenewal(min(remaining/2, renewalInterval-time.Since(s.client.startTime)%renewalInterval))
+	s.scheduleRenewal(min(remaining/2, wire.SubscriptionRenewalInterval-time.Since(s.client.startTime)%wire.SubscriptionRenewalInterval))
 }
 
 // scheduleRenewal needs the mutex.

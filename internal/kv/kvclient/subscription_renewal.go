@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// A registered subscription outlasts an outage of 0.9 times its duration, less renewalInterval. That must exceed a failover.
-	renewalInterval = 375 * time.Millisecond
 	// registrationDelay is the age at which a subscription is worth the commits that register it.
 	registrationDelay = time.Second
 	// minRetentionDuration is wire.SubscriptionDuration with a margin.

@@ -25,6 +25,7 @@ type rangeServer struct {
 	waiters      waiterSet
 	appends      *appendBatcher
 	registry     *readlease.Registry
+	applyHistory readlease.ApplyHistory
 	availability availabilityTracker
 	reservations reservationTable
 	load         loadMeter
@@ -119,10 +120,10 @@ func (r *rangeServer) proposeUntilUnlocked(
 	}
 }
 
-// isUrgent reports whether the followers have requests that wait for command.
+// isUrgent reports whether the followers have requests that wait for command, or count a duration from its apply.
 func isUrgent(command *wire.Command) bool {
 	operations := command.GetCommit().GetOperations()
-	return command.GetLogKey() != nil || len(operations) > 0 && operations[0].GetPut().GetPayload() != nil
+	return command.GetLogKey() != nil || len(operations) > 0 && (operations[0].GetPut().GetPayload() != nil || isSuspension(operations[0]))
 }
 
 // AddReference implements mvcc.ReferenceCounter.

@@ -141,7 +141,7 @@ func (b *resultBuilder) buildResult(reader *mvcc.Reader, read *wire.Read, span m
 		return result
 	}
 	if key := read.GetSubscribe().GetRegistrationKey(); len(key) > 0 {
-		if stored := reader.Get(read.Group, key); stored == nil || stored.GetField(wire.SubscriberFieldExtension) < read.GetSubscribe().ExtensionNanoseconds {
+		if !coversGrant(reader.Get(read.Group, key), read.GetSubscribe()) {
 			result.LeaseNanoseconds, result.LacksRegistration = 0, true
 		}
 	}

@@ -67,6 +67,9 @@ func (r *rangeServer) inheritSubscribers(ctx context.Context, change *wire.Chang
 			if max(inherited.LatestExpiry, expiry) <= now {
 				continue // The key may be new, and must then not be removed before its first renewal.
 			}
+			if remaining := time.Duration(row.Value.GetField(wire.SubscriberFieldRemainingDuration)); remaining != 0 {
+				expiry = min(expiry, r.applyHistory.GetApplyTime(row.Value.Timestamp, r.store.clock.source.ReadMonotonic())+remaining)
+			}
 			r.store.leases.InheritSubscriber(clientID, key, tenure, expiry)
 			r.registry.TrackRegistration(readlease.Registration{ClientID: clientID, Group: row.Group, Key: string(row.Key)}, expiry)
 		}
@@ -109,5 +112,6 @@ func (r *rangeServer) waitForSubscribers(ctx context.Context, writerID uint64, c
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
+		r.suspendOverdueRegistrations(change.Group, r.store.leases.Publish(writerID, change))
 	}
 }

@@ -71,6 +71,7 @@ func (s *Store) fetchClock(ctx context.Context) {
 // Load implements replication.StateMachine.
 func (r *rangeServer) Load(descriptor *wire.RangeDescriptor, state []byte) error {
 	defer r.observeState()
+	r.applyHistory.Reset()
 	return r.Machine.Load(descriptor, state)
 }
 
@@ -84,4 +85,5 @@ func (r *rangeServer) Apply(batch *engine.Batch, descriptor *wire.RangeDescripto
 func (r *rangeServer) observeState() {
 	r.store.clock.observeOffset(r.GetState().TimestampOffset)
 	r.store.clock.observeTimestamp(r.GetState().Timestamp)
+	r.applyHistory.RecordApply(r.GetState().Timestamp, r.store.clock.source.ReadMonotonic())
 }

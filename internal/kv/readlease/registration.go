@@ -9,10 +9,14 @@ import (
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
+// minRenewalMargin is the lateness at which the renewal of a client that has been punctual is overdue.
+const minRenewalMargin = 50 * time.Millisecond
+
 // Registry is one replica's knowledge of the registered subscriptions in its range, which can outlast their leader.
 //
 // A new leader must assume that its predecessor has just renewed all of them, unless it has that leader's handover.
 // A leader that fails hands nothing over, so each leader removes the registrations of clients that have expired.
+// While a writer waits, it also suspends those whose renewal is overdue, which replicates the end of their grants.
 // It is safe for concurrent use.
 type Registry struct {
 	clock clock.Clock
@@ -27,8 +31,8 @@ type Registry struct {
 	// expiries holds the end of this replica's grants by client ID. It outlasts a term,
 	// because a request can be entered in one term and confirmed in a later one.
 	expiries      map[uint64]time.Duration
-	registrations map[registrationID]registrationState
-	// removedClientIDs holds the clients between BeginRemoval and EndRemoval.
+	registrations map[registrationID]*registrationState
+	// removedClientIDs holds the clients between BeginRemoval or BeginSuspension and EndRemoval.
 	removedClientIDs map[uint64]bool
 }
 
@@ -43,6 +47,18 @@ type registrationID struct{ clientID, group uint64 }
 type registrationState struct {
 	key    string
 	expiry time.Duration
+	// If isRenewed, this replica has granted a renewal at renewalTime, and expects the next one before overdueTime.
+	isRenewed                bool
+	renewalTime, overdueTime time.Duration
+}
+
+// recordRenewal allows a slow client more time, because a suspension costs that client a commit.
+func (s *registrationState) recordRenewal(now, extension time.Duration) {
+	margin := minRenewalMargin + extension
+	if s.renewalTime != 0 {
+		margin += 4 * max(now-s.renewalTime-wire.SubscriptionRenewalInterval, 0)
+	}
+	s.isRenewed, s.renewalTime, s.overdueTime = true, now, now+wire.SubscriptionRenewalInterval+margin
 }
 
 // Inheritance bounds the registered subscriptions that the leaders before Term have granted. It is immutable.
@@ -64,7 +80,7 @@ func (i Inheritance) GetExpiry(clientID uint64, extension time.Duration) time.Du
 func NewRegistry(source clock.Clock, getLeaderTerm func() uint64) *Registry {
 	return &Registry{
 		clock: source, getLeaderTerm: getLeaderTerm,
-		expiries: map[uint64]time.Duration{}, registrations: map[registrationID]registrationState{}, removedClientIDs: map[uint64]bool{},
+		expiries: map[uint64]time.Duration{}, registrations: map[registrationID]*registrationState{}, removedClientIDs: map[uint64]bool{},
 	}
 }
 
@@ -96,13 +112,14 @@ func (r *Registry) GetInheritance() Inheritance {
 // RecordGrant reports whether registration may get up to wire.SubscriptionDuration plus extension.
 // The caller must then find its key, with at least that extension, in a snapshot.
 func (r *Registry) RecordGrant(registration Registration, extension time.Duration) bool {
-	expiry := r.lockAndObserveTerm() + wire.SubscriptionDuration + extension
+	now := r.lockAndObserveTerm()
+	expiry := now + wire.SubscriptionDuration + extension
 	defer r.mutex.Unlock()
 	if r.inherited.Term <= r.finalTerm || r.removedClientIDs[registration.ClientID] {
 		return false
 	}
 	r.expiries[registration.ClientID] = max(expiry, r.expiries[registration.ClientID])
-	r.extendRegistration(registration, expiry)
+	r.extendRegistration(registration, expiry).recordRenewal(now, extension)
 	return true
 }
 
@@ -113,9 +130,14 @@ func (r *Registry) TrackRegistration(registration Registration, expiry time.Dura
 	r.extendRegistration(registration, expiry)
 }
 
-func (r *Registry) extendRegistration(registration Registration, expiry time.Duration) {
+func (r *Registry) extendRegistration(registration Registration, expiry time.Duration) *registrationState {
 	id := registrationID{registration.ClientID, registration.Group}
-	r.registrations[id] = registrationState{registration.Key, max(expiry, r.registrations[id].expiry)}
+	if r.registrations[id] == nil {
+		r.registrations[id] = &registrationState{}
+	}
+	state := r.registrations[id]
+	state.key, state.expiry = registration.Key, max(expiry, state.expiry)
+	return state
 }
 
 // ForgetRegistration follows a cancellation, after which the client deletes its key.
@@ -131,7 +153,7 @@ func (r *Registry) BeginRemoval(maxCount int) (expired []Registration, term uint
 	now := r.lockAndObserveTerm()
 	defer r.mutex.Unlock()
 	maps.DeleteFunc(r.expiries, func(_ uint64, expiry time.Duration) bool { return expiry <= now })
-	maps.DeleteFunc(r.registrations, func(id registrationID, state registrationState) bool {
+	maps.DeleteFunc(r.registrations, func(id registrationID, state *registrationState) bool {
 		switch {
 		case now < state.expiry:
 			return false
@@ -146,7 +168,29 @@ func (r *Registry) BeginRemoval(maxCount int) (expired []Registration, term uint
 	return expired, r.inherited.Term
 }
 
-// EndRemoval is called once the deletion of the result of BeginRemoval has applied, or its term has ended.
+// Suspension is a registration whose grants all end within RemainingDuration.
+type Suspension struct {
+	Registration
+	RemainingDuration time.Duration
+}
+
+// BeginSuspension is BeginRemoval for the registrations in group of those clientIDs whose renewal is overdue.
+func (r *Registry) BeginSuspension(group uint64, clientIDs []uint64) (overdue []Suspension, term uint64) {
+	now := r.lockAndObserveTerm()
+	defer r.mutex.Unlock()
+	for _, clientID := range clientIDs {
+		state := r.registrations[registrationID{clientID, group}]
+		if r.inherited.Term == 0 || state == nil || !state.isRenewed || now < state.overdueTime {
+			continue
+		}
+		expiry := max(state.expiry, r.expiries[clientID], r.inherited.GetExpiry(clientID, 0))
+		overdue = append(overdue, Suspension{Registration{clientID, group, state.key}, max(expiry-now, time.Nanosecond)})
+		state.isRenewed, r.removedClientIDs[clientID] = false, true
+	}
+	return overdue, r.inherited.Term
+}
+
+// EndRemoval is called once the command for the result of BeginRemoval or BeginSuspension has applied, or its term has ended.
 func (r *Registry) EndRemoval() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

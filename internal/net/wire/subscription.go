@@ -10,6 +10,10 @@ const (
 	SubscriptionGracePeriod = 1150 * time.Millisecond
 )
 
+// SubscriptionRenewalInterval is the period of a subscriber's renewals. A registered subscription
+// outlasts an outage of 0.9 times its duration, less this interval. That must exceed a failover.
+const SubscriptionRenewalInterval = 375 * time.Millisecond
+
 // MaxSubscriptionExtension limits what a subscriber with slow renewals can add to both durations.
 const MaxSubscriptionExtension = 5 * time.Second
 
@@ -18,6 +22,9 @@ const (
 	SubscriberFieldClientID = 0
 	// SubscriberFieldExtension tells the leader after a failover the longest extension of a grant, in nanoseconds.
 	SubscriberFieldExtension = 1
+	// SubscriberFieldRemainingDuration, if not 0, suspends the registration: it gets no further grant until its client stores
+	// it again. It tells the leader after a failover how many nanoseconds after the commit of the key its grants end.
+	SubscriberFieldRemainingDuration = 2
 )
 
 // SubscriberPrefix returns the prefix of the keys that name the registered subscribers of a group's headers.
