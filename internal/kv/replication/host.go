@@ -59,6 +59,7 @@ type Host struct {
 	isStalled             atomic.Bool
 	syncMonitor           support.SyncMonitor
 	linkMonitor           support.LinkMonitor
+	transferLimiter       transferLimiter
 	wonElectionCount      atomic.Uint64
 	failoverCampaignCount atomic.Uint64
 
@@ -85,16 +86,17 @@ func Open(config Config) (*Host, error) {
 	}
 	config.WallClock = cmp.Or(config.WallClock, support.NewWallClock(config.Clock))
 	h := &Host{
-		config:         config,
-		logger:         cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		replicas:       newReplicaTable(),
-		logs:           raftlog.NewStore(config.Engine, maxEntryCacheBytes),
-		scheduler:      newScheduler(),
-		history:        history,
-		peers:          map[uint64]*peer{},
-		diskConfirmed:  make(chan struct{}),
-		logsCaughtUp:   make(chan struct{}),
-		proposalBudget: semaphore.NewWeighted(maxProposalBytes),
+		config:          config,
+		logger:          cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		replicas:        newReplicaTable(),
+		logs:            raftlog.NewStore(config.Engine, maxEntryCacheBytes),
+		scheduler:       newScheduler(),
+		transferLimiter: newTransferLimiter(),
+		history:         history,
+		peers:           map[uint64]*peer{},
+		diskConfirmed:   make(chan struct{}),
+		logsCaughtUp:    make(chan struct{}),
+		proposalBudget:  semaphore.NewWeighted(maxProposalBytes),
 	}
 	if history.hasPreviousIncarnation() {
 		h.firstVoteTime = h.readClock() + support.Duration
@@ -116,6 +118,7 @@ func Open(config Config) (*Host, error) {
 	rpc.Handle(config.Server, methodProbeLink, handleLinkProbe)
 	h.tasks.StartTask(h.runHeartbeats)
 	h.tasks.StartTask(h.runLinkProbes)
+	h.tasks.StartTask(h.runLoadSampler)
 	h.tasks.StartTask(h.runCounterWriter)
 	h.tasks.StartTask(h.runLogFloors)
 	h.tasks.StartTask(h.runRetention)

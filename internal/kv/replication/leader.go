@@ -26,6 +26,8 @@ type leaderState struct {
 	nextTickTime time.Duration
 	// isProbed asks for a heartbeat in this round.
 	isProbed bool
+	// isTransferPostponed asks for another round, although the leader may be idle.
+	isTransferPostponed bool
 	// evaluatedIndex is the applied index at the last choice of a truncation.
 	evaluatedIndex uint64
 	// urgentIndex is the last entry whose commit the followers must learn at once.
@@ -159,10 +161,14 @@ func (r *Replica) maintainLeader(now time.Duration, hasPeerChange bool) (time.Du
 	}
 	r.submitRequests()
 	err := r.tickLeader(now, isTickDue)
-	if expiry, current := r.lease.getDelegationExpiry(), r.lease.getLeadership(); now < expiry && (current.deferredChange != nil || current.transfer != nil) {
-		return min(l.nextTickTime, expiry), err
+	roundTime := l.nextTickTime
+	if l.isTransferPostponed {
+		roundTime = min(roundTime, now+leaderTickInterval)
 	}
-	return l.nextTickTime, err
+	if expiry, current := r.lease.getDelegationExpiry(), r.lease.getLeadership(); now < expiry && (current.deferredChange != nil || current.transfer != nil) {
+		roundTime = min(roundTime, expiry)
+	}
+	return roundTime, err
 }
 
 // tickLeader truncates the log, repeats lost messages and sets nextTickTime.

@@ -41,6 +41,7 @@ func handleLinkProbe(_ context.Context, probe *wire.LinkProbe, _ *buffer.Buffer)
 
 func (h *Host) runLinkProbes() {
 	for delay, isPadded := h.linkMonitor.PlanProbe(); clock.Sleep(h.ctx, delay); delay, isPadded = h.linkMonitor.PlanProbe() {
+		h.linkMonitor.BeginProbe(h.readClock())
 		roundTrip := h.measureRoundTrip(isPadded)
 		var peerRoundTrips []time.Duration
 		for _, p := range h.listLivePeers() {

@@ -20,8 +20,8 @@ type NodeHealth struct {
 // GetNodeHealth uses the latest heartbeats.
 func (h *Host) GetNodeHealth() NodeHealth {
 	clockOffsets, syncLatencies := h.listPeerMeasurements()
-	syncLatency := h.syncMonitor.GetLatency(h.readClock())
-	health := NodeHealth{SyncLatency: syncLatency, IsClockSkewed: support.IsClockSkewed(clockOffsets), IsDiskSlow: support.IsDiskSlow(syncLatency, syncLatencies)}
+	syncLatency, serviceTime := h.syncMonitor.GetLatency(h.readClock()), h.syncMonitor.GetServiceTime(h.readClock())
+	health := NodeHealth{SyncLatency: syncLatency, IsClockSkewed: support.IsClockSkewed(clockOffsets), IsDiskSlow: support.IsDiskSlow(serviceTime, syncLatencies)}
 	clockOffsets = append(clockOffsets, 0)
 	slices.Sort(clockOffsets)
 	health.ClockOffset = -clockOffsets[len(clockOffsets)/2]

@@ -70,15 +70,34 @@ func (r *Replica) canLead(member *wire.ReplicaDescriptor) bool {
 		!r.leader.getMember(member.ReplicaId).lacksRows && (r.LacksRows() || !r.host.getPeer(member.NodeId).avoidsLeadership.Load())
 }
 
+// mustTransferLeadership reports whether the leader should begin a transfer without being asked.
+func (r *Replica) mustTransferLeadership() bool {
+	return r.lease.getLeadership().transfer == nil && (r.host.avoidsLeadership.Load() || r.LacksRows())
+}
+
+// beginForcedTransfer reports whether the node's transferLimiter has postponed the transfer.
+func (r *Replica) beginForcedTransfer() (isPostponed bool) {
+	var targetID uint64
+	r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
+		if r.canLead(member) && progress.Match >= r.appliedIndex {
+			targetID = member.ReplicaId
+		}
+	})
+	if targetID == 0 {
+		return false
+	}
+	isDrained := r.host.config.IsDrained != nil && r.host.config.IsDrained()
+	isUrgent := isDrained || r.LacksRows() || len(r.leader.waiting) > 0 || r.hasPendingRequests()
+	if !r.host.transferLimiter.allowTransfer(isUrgent) {
+		return true
+	}
+	r.lease.updateLeadership(func(next *leadership) { next.transfer = &transferState{targetID: targetID} })
+	return false
+}
+
 // maintainTransfer may make the replica step down.
 func (r *Replica) maintainTransfer(now time.Duration) {
-	if r.lease.getLeadership().transfer == nil && (r.host.avoidsLeadership.Load() || r.LacksRows()) {
-		r.visitMembers(func(member *wire.ReplicaDescriptor, _ *memberState, progress tracker.Progress) {
-			if r.canLead(member) && progress.Match >= r.appliedIndex {
-				r.lease.updateLeadership(func(next *leadership) { next.transfer = &transferState{targetID: member.ReplicaId} })
-			}
-		})
-	}
+	r.leader.isTransferPostponed = r.mustTransferLeadership() && r.beginForcedTransfer()
 	current := r.lease.getLeadership()
 	transfer := current.transfer
 	if transfer == nil {

@@ -25,6 +25,16 @@ func (c *serverCall) recordBytes(response outgoingFrame) {
 	traffic.sentBytes.Add(sentBytes)
 }
 
+// CountServedBytes returns the bytes of the requests and responses of all calls that the server has answered.
+func (s *Server) CountServedBytes() (byteCount uint64) {
+	for index := range s.handlers {
+		if handler := s.handlers[index].Load(); handler != nil {
+			byteCount += handler.metrics.receivedBytes.Load() + handler.metrics.sentBytes.Load()
+		}
+	}
+	return byteCount
+}
+
 // WriteMetrics writes the metrics of the calls that the server has answered.
 func (s *Server) WriteMetrics(w metrics.Writer) {
 	for index := range s.handlers {

@@ -28,3 +28,27 @@ func TestDiskIsSlowRelativeToBusyPeers(t *testing.T) {
 	assert.True(t, IsDiskSlow(700*time.Millisecond, busyPeers))
 	assert.False(t, IsDiskSlow(2*time.Second, []time.Duration{time.Second, time.Second}))
 }
+
+// listLoads returns the load of one tick for a saturated processor, and for a saturated device.
+func listLoads(bytesPerSecond uint64) []LoadSample {
+	return []LoadSample{{SchedulerDelay: 20 * time.Millisecond}, {ByteCount: bytesPerSecond / uint64(time.Second/TickInterval)}}
+}
+
+// getLoadAt returns the sample at now, if every tick has had tickLoad.
+func getLoadAt(now time.Duration, tickLoad LoadSample) LoadSample {
+	return LoadSample{Time: now, SchedulerDelay: tickLoad.SchedulerDelay, ByteCount: tickLoad.ByteCount * uint64(now/TickInterval)}
+}
+
+func TestQueueingDoesNotMakeADiskSlow(t *testing.T) {
+	for _, tickLoad := range append(listLoads(100<<20), LoadSample{}) {
+		var monitor SyncMonitor
+		monitor.BeginSync(0)
+		for now := time.Duration(0); now <= time.Second; now += TickInterval {
+			monitor.Tick()
+			monitor.RecordLoad(getLoadAt(now, tickLoad))
+		}
+		monitor.EndSync(time.Second)
+		assert.Equal(t, time.Second, monitor.GetLatency(time.Second))
+		assert.Equal(t, tickLoad == LoadSample{}, IsDiskSlow(monitor.GetServiceTime(time.Second), fastRoundTrips), "load %+v", tickLoad)
+	}
+}

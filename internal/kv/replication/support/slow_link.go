@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/backoff"
 	"github.com/nereidfs/nereid/internal/base/quorum"
 )
 
@@ -17,20 +18,43 @@ const (
 	minSuspectRoundTrip = 50 * time.Millisecond
 	// slowLinkHoldDuration is the time for which a link stays slow after the last evidence.
 	slowLinkHoldDuration = 30 * time.Second
-	// probeInterval is the pause between probes, and paddedProbeInterval that after a series of padded ones.
+	// minLinkBytesPerSecond is a throughput at which a link is busy, and not faulty, whatever its round trips.
+	minLinkBytesPerSecond = 2 << 20
+	// probeInterval is the period of the probes, and paddedProbeInterval that after a series of padded ones.
 	probeInterval       = 500 * time.Millisecond
 	paddedProbeInterval = 5 * time.Second
 )
 
-// LinkMonitor decides from the round trips of probes whether a node's own network link is slow. It is safe for concurrent use.
+// slowLinkHold doubles the hold of a link that is slow only while its node leads, and so looks healthy during each hold.
+var slowLinkHold = backoff.Exponential{Initial: slowLinkHoldDuration, Max: time.Hour}
+
+// LinkMonitor decides from the service times of probes whether a node's own network link is slow. It is safe for concurrent use.
 type LinkMonitor struct {
+	queue queueMeter
+
 	mutex sync.Mutex
-	// roundTrips holds the last probes, newest first. 0 stands for one without a result.
-	roundTrips [probeSeriesLength]time.Duration
+	// startQueueTime is the reading of queue at the start of the probe in progress.
+	startQueueTime time.Duration
+	// roundTrips and serviceTimes hold the last probes, newest first. 0 stands for one without a result.
+	roundTrips, serviceTimes [probeSeriesLength]time.Duration
 	// suspectCount is the length of the current series of probes that have taken minSuspectRoundTrip.
 	suspectCount int
 	isSlow       bool
 	holdEndTime  time.Duration
+	// recurrenceCount is the number of consecutive holds that began within slowLinkHold.Max of the previous one's end.
+	recurrenceCount int
+}
+
+// RecordLoad records the work behind which a probe may have waited.
+func (m *LinkMonitor) RecordLoad(sample LoadSample) {
+	m.queue.recordSample(sample, minLinkBytesPerSecond)
+}
+
+// BeginProbe precedes the probe that RecordProbe ends.
+func (m *LinkMonitor) BeginProbe(now time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.startQueueTime = m.queue.getQueueTime(now)
 }
 
 // RecordProbe takes the round trip of a probe, or 0. peerRoundTrips holds the result
@@ -42,25 +66,37 @@ func (m *LinkMonitor) RecordProbe(roundTrip time.Duration, peerRoundTrips []time
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	copy(m.roundTrips[1:], m.roundTrips[:])
-	m.roundTrips[0] = roundTrip
-	if m.suspectCount++; roundTrip < minSuspectRoundTrip {
+	copy(m.serviceTimes[1:], m.serviceTimes[:])
+	m.roundTrips[0], m.serviceTimes[0] = roundTrip, roundTrip-max(m.queue.getQueueTime(now)-m.startQueueTime, 0)
+	if m.suspectCount++; m.serviceTimes[0] < minSuspectRoundTrip {
 		m.suspectCount = 0
 	}
-	minRoundTrip, candidateCount, fastCount := slices.Min(m.roundTrips[:]), 0, 0
+	minServiceTime, candidateCount, fastCount := slices.Min(m.serviceTimes[:]), 0, 0
 	for _, peerRoundTrip := range peerRoundTrips {
 		if peerRoundTrip == 0 {
 			continue
 		}
-		if candidateCount++; peerRoundTrip < minRoundTrip/slowFactor {
+		if candidateCount++; peerRoundTrip < minServiceTime/slowFactor {
 			fastCount++
 		}
 	}
 	switch nodeCount := len(peerRoundTrips) + 1; {
-	case minRoundTrip >= minSlowRoundTrip && quorum.IsMajority(fastCount, nodeCount):
-		m.isSlow, m.holdEndTime = true, now+slowLinkHoldDuration
+	case minServiceTime >= minSlowRoundTrip && quorum.IsMajority(fastCount, nodeCount):
+		m.extendHold(now)
 	case now >= m.holdEndTime || !quorum.IsMajority(candidateCount, nodeCount): // A drained or damaged peer may need this node as its successor.
 		m.isSlow = false
 	}
+}
+
+// extendHold requires m.mutex.
+func (m *LinkMonitor) extendHold(now time.Duration) {
+	switch isRecurrence := m.holdEndTime != 0 && now < m.holdEndTime+slowLinkHold.Max; {
+	case !isRecurrence:
+		m.recurrenceCount = 0
+	case !m.isSlow && now >= m.holdEndTime:
+		m.recurrenceCount++
+	}
+	m.isSlow, m.holdEndTime = true, now+slowLinkHold.GetDelay(m.recurrenceCount)
 }
 
 // IsSlow reports whether the node should avoid leadership.
@@ -84,5 +120,5 @@ func (m *LinkMonitor) PlanProbe() (delay time.Duration, isPadded bool) {
 	if m.suspectCount > probeSeriesLength {
 		return paddedProbeInterval, true
 	}
-	return probeInterval, m.suspectCount > 0
+	return max(probeInterval-max(m.serviceTimes[0], 0), 0), m.suspectCount > 0
 }

@@ -44,3 +44,33 @@ func TestSlowLinkIsHeldUnlessAPeerNeedsASuccessor(t *testing.T) {
 	monitor.RecordProbe(time.Second, []time.Duration{time.Millisecond, 0}, time.Second)
 	assert.False(t, monitor.IsSlow())
 }
+
+func TestQueueingDoesNotMakeALinkSlow(t *testing.T) {
+	for _, tickLoad := range append(listLoads(8<<20), LoadSample{}) {
+		var monitor LinkMonitor
+		for now := time.Duration(0); now <= 5*time.Second; now += TickInterval {
+			if monitor.RecordLoad(getLoadAt(now, tickLoad)); now%time.Second == 0 {
+				monitor.RecordProbe(time.Second, fastRoundTrips, now)
+				monitor.BeginProbe(now)
+			}
+		}
+		_, isPadded := monitor.PlanProbe()
+		isIdle := tickLoad == LoadSample{}
+		assert.Equal(t, []bool{isIdle, isIdle}, []bool{monitor.IsSlow(), isPadded}, "load %+v", tickLoad)
+	}
+}
+
+func TestHoldDoublesForALinkThatIsSlowWheneverItsNodeLeads(t *testing.T) {
+	var monitor LinkMonitor
+	var now time.Duration
+	for expectedHold := slowLinkHoldDuration; expectedHold < time.Hour; expectedHold *= 2 {
+		for range probeSeriesLength {
+			monitor.RecordProbe(time.Second, fastRoundTrips, now)
+		}
+		now += expectedHold
+		monitor.RecordProbe(time.Millisecond, fastRoundTrips, now-1)
+		require.True(t, monitor.IsSlow())
+		monitor.RecordProbe(time.Millisecond, fastRoundTrips, now)
+		require.False(t, monitor.IsSlow())
+	}
+}
