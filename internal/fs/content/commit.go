@@ -118,6 +118,7 @@ func (s *Store) commitStaged(ctx context.Context, stage *staging, write change) 
 // completeMutations divides each source extent that mutations write by the location of
 // its bytes, and adds the commit record. It must follow waitForPieces.
 func (s *staging) completeMutations(mutations []*wire.Operation) (completed []*wire.Operation) {
+	s.hasCommit = true
 	var record wire.CommitRecord
 	for _, mutation := range mutations {
 		write := mutation.GetWriteExtent()

@@ -33,6 +33,8 @@ type staging struct {
 	encodedID []byte
 	// isCheckpoint says that the staged bytes are those of a log's records.
 	isCheckpoint bool
+	// hasCommit says that the commit has been built. Its sender then decides the request.
+	hasCommit bool
 	// ctx ends with the first failure as its cause, and then the staging can only abort.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -55,6 +57,7 @@ func (s *Store) beginStaging(ctx context.Context, inode uint64) (*staging, error
 	if err != nil {
 		return nil, err
 	}
+	id.CallTimeoutSeconds = uint32(s.kv.GetTimeout() / time.Second)
 	stage := &staging{store: s, inode: inode, id: id, encodedID: encodeMessage(id), slots: semaphore.NewWeighted(maxPiecesInFlight)}
 	stage.overdraftSlot = semaphore.NewWeighted(1)
 	stage.ctx, stage.cancel = context.WithCancelCause(s.lifetime)
@@ -67,12 +70,16 @@ func (s *Store) beginStaging(ctx context.Context, inode uint64) (*staging, error
 // end stops the heartbeats and the pieces in flight. Maintenance deletes the
 // intents unless the request committed.
 //
-// That takes up to 20 s, in which a caller that retries after ErrNoSpace would keep
+// That takes seconds, in which a caller that retries after ErrNoSpace would keep
 // the disks full. A staging that failed never sends its commit, so it deletes them itself.
 func (s *staging) end() {
 	s.cancel(ErrTransactionEnded)
 	s.pieces.Wait()
 	s.cancelPieces()
+	if !s.hasCommit {
+		// If this abort fails, the anchor aborts the request once its heartbeats are overdue.
+		s.store.tasks.StartTask(func() { _, _ = s.store.kv.Settle(s.store.lifetime, s.inode, s.id, false) })
+	}
 	if errors.Is(context.Cause(s.ctx), kvclient.ErrNoSpace) {
 		ctx, cancel := context.WithTimeout(s.store.lifetime, discardTimeout)
 		defer cancel()

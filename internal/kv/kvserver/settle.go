@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// activityTimeout is the time without a heartbeat after which a request counts as abandoned.
+	// activityTimeout is the least time without a heartbeat after which a request counts as abandoned.
 	activityTimeout = 15 * time.Second
 	// attemptWaitTimeout is how long a waiter's question is held before it is told to ask again.
 	attemptWaitTimeout = time.Second

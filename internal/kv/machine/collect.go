@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/kv/mvcc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -56,9 +57,15 @@ func (e *evaluation) isVersionCollectable(engineKey []byte) bool {
 
 // isOutcomeCollectable requires that the floor refuses the request, and also that
 // it has passed the decision. An outcome thus lasts wire.OutcomeRetention however old its ID is.
+// A heartbeat also lasts for the call timeout of its sender.
 func (e *evaluation) isOutcomeCollectable(engineKey, encoded []byte) bool {
 	_, requestKey := engine.DecodeKey(engineKey)
 	outcome := &wire.Outcome{}
 	e.err = errors.Join(e.err, outcome.UnmarshalVT(encoded))
-	return max(int64(binary.BigEndian.Uint64(requestKey)), outcome.Timestamp) < e.state.Floor
+	callTimeout := time.Duration(outcome.CallTimeoutSeconds) * time.Second
+	isCollectable := max(int64(binary.BigEndian.Uint64(requestKey)), outcome.Timestamp) < e.state.Floor-int64(callTimeout)
+	if !isCollectable && callTimeout > 0 {
+		e.noteGarbage(e.state.Timestamp)
+	}
+	return isCollectable
 }

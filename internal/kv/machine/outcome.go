@@ -73,7 +73,9 @@ func (e *evaluation) updateUndecided(id *wire.RequestID, status wire.Outcome_Sta
 	}
 	outcome := e.findDecision(id)
 	if outcome == nil {
-		outcome = e.newOutcome(status)
+		if outcome = e.newOutcome(status); status == wire.Outcome_IN_PROGRESS {
+			outcome.CallTimeoutSeconds = id.GetCallTimeoutSeconds()
+		}
 		e.storeOutcome(id, outcome)
 	}
 	return &Result{Outcome: outcome}

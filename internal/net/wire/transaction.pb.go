@@ -446,11 +446,14 @@ type RequestID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// timestamp is the highest one that the sender had observed. It is the age
 	// of the request, and the anchor refuses an age below its floor.
-	Timestamp     int64  `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	SenderId      uint64 `protobuf:"fixed64,2,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timestamp int64  `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	SenderId  uint64 `protobuf:"fixed64,2,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
+	Sequence  uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// call_timeout_seconds is set for a request with heartbeats. The request outlasts as long
+	// an isolation as its sender's calls do. The field is no part of the identity.
+	CallTimeoutSeconds uint32 `protobuf:"varint,4,opt,name=call_timeout_seconds,json=callTimeoutSeconds,proto3" json:"call_timeout_seconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RequestID) Reset() {
@@ -500,6 +503,13 @@ func (x *RequestID) GetSenderId() uint64 {
 func (x *RequestID) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RequestID) GetCallTimeoutSeconds() uint32 {
+	if x != nil {
+		return x.CallTimeoutSeconds
 	}
 	return 0
 }
@@ -1572,6 +1582,8 @@ type Outcome struct {
 	GrantRefusal GrantRefusal `protobuf:"varint,43,opt,name=grant_refusal,json=grantRefusal,proto3,enum=nereid.wire.GrantRefusal" json:"grant_refusal,omitempty"`
 	// exceeds_inline_limit is the cause of ABORTED. See WriteExtent.can_be_staged.
 	ExceedsInlineLimit bool `protobuf:"varint,44,opt,name=exceeds_inline_limit,json=exceedsInlineLimit,proto3" json:"exceeds_inline_limit,omitempty"`
+	// call_timeout_seconds accompanies IN_PROGRESS, and is that of the RequestID in the last heartbeat.
+	CallTimeoutSeconds uint32 `protobuf:"varint,7,opt,name=call_timeout_seconds,json=callTimeoutSeconds,proto3" json:"call_timeout_seconds,omitempty"`
 	// pending_value_indexes names the values that a Continuation has yet to supply. A leader waits for them before it answers.
 	PendingValueIndexes []uint32 `protobuf:"varint,6,rep,packed,name=pending_value_indexes,json=pendingValueIndexes,proto3" json:"pending_value_indexes,omitempty"`
 	// timestamp_offset is that of the range at the commit. See GetTime.
@@ -1678,6 +1690,13 @@ func (x *Outcome) GetExceedsInlineLimit() bool {
 		return x.ExceedsInlineLimit
 	}
 	return false
+}
+
+func (x *Outcome) GetCallTimeoutSeconds() uint32 {
+	if x != nil {
+		return x.CallTimeoutSeconds
+	}
+	return 0
 }
 
 func (x *Outcome) GetPendingValueIndexes() []uint32 {
@@ -1873,11 +1892,12 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x16\n" +
 	"\x06fields\x18\x03 \x03(\x12R\x06fields\x127\n" +
 	"\apayload\x18\x04 \x01(\v2\x1d.nereid.wire.PayloadReferenceR\apayload\x12\x1b\n" +
-	"\tis_marked\x18\x05 \x01(\bR\bisMarked\"b\n" +
+	"\tis_marked\x18\x05 \x01(\bR\bisMarked\"\x94\x01\n" +
 	"\tRequestID\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x1b\n" +
 	"\tsender_id\x18\x02 \x01(\x06R\bsenderId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe9\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x120\n" +
+	"\x14call_timeout_seconds\x18\x04 \x01(\rR\x12callTimeoutSeconds\"\xe9\x01\n" +
 	"\vTransaction\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.nereid.wire.RequestIDR\x02id\x12!\n" +
 	"\fanchor_group\x18\x02 \x01(\x06R\vanchorGroup\x126\n" +
@@ -1995,7 +2015,7 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12+\n" +
 	"\x11version_timestamp\x18\x04 \x01(\x03R\x10versionTimestamp\x12'\n" +
 	"\x0fends_delegation\x18\x05 \x01(\bR\x0eendsDelegation\x12!\n" +
-	"\fbuffer_bytes\x18\x06 \x01(\x03R\vbufferBytes\"\x8a\x05\n" +
+	"\fbuffer_bytes\x18\x06 \x01(\x03R\vbufferBytes\"\xbc\x05\n" +
 	"\aOutcome\x123\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1b.nereid.wire.Outcome.StatusR\x06status\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x124\n" +
@@ -2006,7 +2026,8 @@ const file_internal_net_wire_transaction_proto_rawDesc = "" +
 	"\rlast_sequence\x18) \x01(\x04R\flastSequence\x12!\n" +
 	"\fbuffer_bytes\x18* \x01(\x03R\vbufferBytes\x12>\n" +
 	"\rgrant_refusal\x18+ \x01(\x0e2\x19.nereid.wire.GrantRefusalR\fgrantRefusal\x120\n" +
-	"\x14exceeds_inline_limit\x18, \x01(\bR\x12exceedsInlineLimit\x122\n" +
+	"\x14exceeds_inline_limit\x18, \x01(\bR\x12exceedsInlineLimit\x120\n" +
+	"\x14call_timeout_seconds\x18\a \x01(\rR\x12callTimeoutSeconds\x122\n" +
 	"\x15pending_value_indexes\x18\x06 \x03(\rR\x13pendingValueIndexes\x12)\n" +
 	"\x10timestamp_offset\x18F \x01(\x03R\x0ftimestampOffset\"X\n" +
 	"\x06Status\x12\x0f\n" +

@@ -57,6 +57,7 @@ func (m *RequestID) CloneVT() *RequestID {
 	r.Timestamp = m.Timestamp
 	r.SenderId = m.SenderId
 	r.Sequence = m.Sequence
+	r.CallTimeoutSeconds = m.CallTimeoutSeconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -450,6 +451,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.BufferBytes = m.BufferBytes
 	r.GrantRefusal = m.GrantRefusal
 	r.ExceedsInlineLimit = m.ExceedsInlineLimit
+	r.CallTimeoutSeconds = m.CallTimeoutSeconds
 	r.TimestampOffset = m.TimestampOffset
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([]*Value, len(rhs))
@@ -640,6 +642,11 @@ func (m *RequestID) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CallTimeoutSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallTimeoutSeconds))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
@@ -1677,6 +1684,11 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.CallTimeoutSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallTimeoutSeconds))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.PendingValueIndexes) > 0 {
 		var pksize2 int
 		for _, num := range m.PendingValueIndexes {
@@ -1912,6 +1924,9 @@ func (m *RequestID) SizeVT() (n int) {
 	}
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if m.CallTimeoutSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallTimeoutSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2347,6 +2362,9 @@ func (m *Outcome) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.CallTimeoutSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallTimeoutSeconds))
+	}
 	if m.IsDelegated {
 		n += 3
 	}
@@ -2735,6 +2753,25 @@ func (m *RequestID) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallTimeoutSeconds", wireType)
+			}
+			m.CallTimeoutSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallTimeoutSeconds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5119,6 +5156,25 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PendingValueIndexes", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallTimeoutSeconds", wireType)
+			}
+			m.CallTimeoutSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallTimeoutSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 40:
 			if wireType != 0 {

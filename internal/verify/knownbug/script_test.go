@@ -29,7 +29,6 @@ var bugIDs = map[string]string{
 	"stopped_mount_stale_mapping":            "K15",
 	"sidecar_vectored_append_torn":           "T5",
 	"overlapping_read_needs_temporary_space": "T175",
-	"isolation_aborts_transaction":           "T218",
 }
 
 // fixedBugIDs has the scripts of the same kind whose bug, or whose part of it, is fixed.
