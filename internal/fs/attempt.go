@@ -75,7 +75,7 @@ type loadedValue struct {
 // If plan fails or adds no mutation, that result is returned only if everything
 // that plan used was true at one instant, and the outcome is nil.
 func (t *transactor) runTransaction(ctx context.Context, anchorGroup uint64, plan func(*attempt) error) (*wire.Outcome, error) {
-	ctx, cancel := context.WithTimeout(ctx, getCallTimeout(t.kv))
+	ctx, cancel := clock.WithCallTimeout(ctx, getCallTimeout(t.kv))
 	defer cancel()
 	contention := contention{startTime: time.Now()}
 	defer func() { contention.reservation.Release() }()

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/fs/delegation"
 	"github.com/nereidfs/nereid/internal/fs/locktable"
 )
@@ -55,7 +56,7 @@ type openInode struct {
 }
 
 func (o *openInode) runExclusively(ctx context.Context, action func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, o.callTimeout)
+	ctx, cancel := clock.WithCallTimeout(ctx, o.callTimeout)
 	defer cancel()
 	if err := o.semaphore.Acquire(ctx, 1); err != nil {
 		return err

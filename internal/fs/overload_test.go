@@ -7,9 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/verify/knownbug"
 )
 
@@ -120,4 +124,38 @@ func TestNewSubscriptionOutlastsAnOverload(t *testing.T) {
 		}
 	})
 	knownbug.ExpectFailure(t, "K34", func() error { return expiryErr })
+}
+
+func TestRequestsInAnAdvancingQueueDoNotTimeOut(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		process := cluster.openClient().process
+		cluster.Network.LimitBandwidth(process.Name, 32<<10)
+		defer cluster.Network.LimitBandwidth(process.Name, 0)
+		startTime := time.Now()
+		runConcurrently(32, func(index int) {
+			put := kvclient.Put(wire.FirstDataGroup, []byte{byte(index)}, &wire.Value{Data: make([]byte, 32<<10)})
+			_, err := process.KV.Commit(t.Context(), &wire.Transaction{AnchorGroup: put.Group, Operations: []*wire.Operation{put}})
+			assert.NoError(t, err)
+		})
+		require.Greater(t, time.Since(startTime), kvclient.DefaultTimeout)
+	})
+}
+
+func TestTruncationWaitsForACheckpointBehindOtherTransfers(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		client := cluster.openClient()
+		stream, large := client.openFile("stream"), client.openFile("large")
+		for index := range int64(30) {
+			require.NoError(t, writeAt(t, stream, makeRandomBytes(1, 128<<10), index<<17))
+		}
+		cluster.Network.LimitBandwidth(client.process.Name, 100<<10)
+		startTime := time.Now()
+		write := startCall(func() error { return writeAt(t, large, makeRandomBytes(2, 24<<20), 0) })
+		time.Sleep(500 * time.Millisecond)
+		_, err := client.SetAttributes(t.Context(), superuser, stream.GetInode(), fs.AttributeChanges{Size: new(int64)})
+		assert.NoError(t, err)
+		assert.Greater(t, time.Since(startTime), client.GetCallTimeout())
+		cluster.Network.LimitBandwidth(client.process.Name, 0)
+		require.NoError(t, <-write)
+	})
 }

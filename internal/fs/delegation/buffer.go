@@ -68,12 +68,17 @@ func (h *holder) waitForBudget(ctx context.Context, budget *semaphore.Weighted, 
 // withProgressTimeout limits a wait for the commits of the holder. The time in which they queue behind the client's transfers does not count.
 func (h *holder) withProgressTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	kv := h.manager.kv
-	return clock.WithSlidingTimeout(ctx, kv.GetTimeout(), func() time.Time {
+	ctx, cancel := clock.WithCallTimeout(ctx, kv.GetTimeout())
+	endWait := clock.BeginQueueWait(ctx, func() time.Time {
 		if h.getEnding() == endByRevocation {
 			return time.Time{}
 		}
-		return kv.GetLastTransferTime().Add(kv.GetTimeout())
+		return kv.GetLastTransferTime()
 	})
+	return ctx, func() {
+		endWait()
+		cancel()
+	}
 }
 
 func (h *holder) releaseMemory(byteCount int64) {

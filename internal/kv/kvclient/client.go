@@ -72,6 +72,7 @@ type Client struct {
 	// addresses maps a node ID to its address.
 	addresses     sync.Map
 	probers       *proberTable
+	requestQueues requestQueues
 	locateCalls   singleflight.Group
 	preferredNode atomic.Pointer[preferredNode]
 

@@ -27,7 +27,7 @@ func (c *Client) Commit(ctx context.Context, transaction *wire.Transaction, leas
 	if size := transaction.SizeVT(); size > wire.MaxTransactionSize {
 		return nil, fmt.Errorf("%w: the transaction has %d bytes, and the limit is %d", ErrInvalidRequest, size, wire.MaxTransactionSize)
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	ctx, cancel := clock.WithCallTimeout(ctx, c.timeout)
 	defer cancel()
 	for _, operation := range transaction.Operations {
 		if err := c.unsettled.waitForGroup(ctx, operation.GetGroup()); err != nil {

@@ -93,7 +93,7 @@ type rangeCall struct {
 
 // executeRequest sends request to the leader of its range, within the client's timeout.
 func (c *Client) executeRequest(ctx context.Context, request *wire.RangeRequest) (*wire.RangeResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	ctx, cancel := clock.WithCallTimeout(ctx, c.timeout)
 	defer cancel()
 	response, _, err := c.executeCall(ctx, rangeCall{request: request})
 	return response, err
@@ -134,7 +134,9 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 		if address, isKnown := c.getAddress(route.LeaderNodeId); nodeID != route.LeaderNodeId && isKnown && !c.rpc.IsReachable(address) {
 			call.request.UnreachableNodeId = route.LeaderNodeId
 		}
+		endRequest := c.requestQueues.beginRequest(ctx, nodeID, c.timeout)
 		response, attachment, err := c.sendAttempt(ctx, nodeID, call.request)
+		endRequest(err == nil && call.request.GetWatch() == nil) // A watch waits for an event, and not in a queue.
 		if err == nil {
 			if nodeID != route.LeaderNodeId && !call.acceptsFollower && !response.IsForwarded {
 				// A different leader implies a later term.

@@ -95,7 +95,7 @@ func (c *Client) executeReads(ctx context.Context, batch *readBatch) ([]*wire.Re
 			return batch.results, nil
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	ctx, cancel := clock.WithCallTimeout(ctx, c.timeout)
 	defer cancel()
 	for _, index := range indexes {
 		if err := c.unsettled.waitForGroup(ctx, batch.reads[index].Group); err != nil {

@@ -105,7 +105,7 @@ func (s *Subscription) Confirm(ctx context.Context, observed wire.HeaderVersion,
 		return latest, nil
 	}
 	// The timeout includes the wait for requestSlot, which each earlier caller can hold for a whole timeout.
-	ctx, cancel := context.WithTimeout(ctx, s.client.timeout)
+	ctx, cancel := clock.WithCallTimeout(ctx, s.client.timeout)
 	defer cancel()
 	for retry := (retryState{}); ; {
 		if latest, isConfirmed := s.tryConfirm(observed, needsEveryChange); isConfirmed {

@@ -103,7 +103,7 @@ func newSubscribeRead(key cacheKey, request *wire.Subscribe) *wire.Read {
 // executeSubscribes also returns the duration of the last attempt.
 func (c *Client) executeSubscribes(ctx context.Context, reads []*wire.Read) ([]*wire.ReadResult, time.Duration, error) {
 	var attemptTime time.Time
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	ctx, cancel := clock.WithCallTimeout(ctx, c.timeout)
 	defer cancel()
 	response, _, err := c.executeCall(ctx, rangeCall{
 		request:   &wire.RangeRequest{Group: reads[0].Group, Body: &wire.RangeRequest_Read{Read: &wire.ReadRequest{Reads: reads, LeaseClientId: c.senderID}}},
