@@ -8,6 +8,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/certificate"
+	"github.com/nereidfs/nereid/internal/net/detector"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -17,9 +18,10 @@ const (
 	idleInterval = time.Second
 	// coalescingInterval follows each exchange, so that a stream of changes is sent in batches.
 	coalescingInterval = 50 * time.Millisecond
-	// callTimeout bounds a call whose request or response was lost on a working connection.
-	callTimeout = 5 * time.Second
 )
+
+// callTimeout bounds a call whose request or response was lost on a working connection.
+var callTimeout = detector.Timeout{Base: 5 * time.Second, RoundTripCount: 6}
 
 var methodGossip = rpc.Method{ID: 48, Name: "gossip", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
 
@@ -118,7 +120,7 @@ func (d *Directory) probeNode(ctx context.Context, target *wire.NodeRecord) {
 
 // callGossip completes and sends request, and merges the response.
 func (d *Directory) callGossip(ctx context.Context, target *wire.NodeRecord, request *wire.GossipRequest) (*wire.GossipResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout.Scale(d.config.Client.GetDelay(target.Address)))
 	defer cancel()
 	request.ClusterId, request.SenderSessionId = d.config.ClusterID, d.sessionID
 	response := &wire.GossipResponse{}

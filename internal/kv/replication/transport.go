@@ -17,8 +17,8 @@ var (
 	methodHeartbeat         = rpc.Method{ID: 16, Name: "replication.Heartbeat", Class: rpc.ClassControl, MinimumRole: certificate.RoleNode}
 	methodControlMessage    = rpc.Method{ID: 17, Name: "replication.ControlMessage", Class: rpc.ClassControl, MinimumRole: certificate.RoleNode}
 	methodLogMessage        = rpc.Method{ID: 18, Name: "replication.LogMessage", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
-	methodOfferSnapshot     = rpc.Method{ID: 19, Name: "replication.OfferSnapshot", Class: rpc.ClassRequest, MinimumRole: certificate.RoleNode}
-	methodFetchSnapshotPage = rpc.Method{ID: 20, Name: "replication.FetchSnapshotPage", Class: rpc.ClassBulk, MinimumRole: certificate.RoleNode}
+	methodOfferSnapshot     = rpc.Method{ID: 19, Name: "replication.OfferSnapshot", Class: rpc.ClassRequest, IsTransfer: true, MinimumRole: certificate.RoleNode}
+	methodFetchSnapshotPage = rpc.Method{ID: 20, Name: "replication.FetchSnapshotPage", Class: rpc.ClassBulk, IsTransfer: true, MinimumRole: certificate.RoleNode}
 )
 
 // minBackgroundSendBytes is the size from which sending costs more than waking another goroutine.
