@@ -127,10 +127,12 @@ func (p *peer) markReachableLocked() {
 
 // markFailedLocked closes every connection. The monitor then probes the peer.
 func (p *peer) markFailedLocked(cause error) {
+	if p.failure == nil {
+		p.client.logger.Warn("peer is unreachable", "address", p.address, "error", cause)
+	}
 	if p.hasFailedLocked() {
 		p.failedProbeCount++
 	} else {
-		p.client.logger.Warn("peer is unreachable", "address", p.address, "error", cause)
 		p.client.counters.failureCount.Add(1)
 		p.relayAddress = ""
 		p.startPathTaskLocked(p.searchRelay)

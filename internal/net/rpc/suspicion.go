@@ -20,7 +20,7 @@ var (
 
 // beginSuspicionLocked fails the calls that their callers can redirect. It keeps the connections and the transfers.
 func (p *peer) beginSuspicionLocked(cause error) {
-	p.client.logger.Warn("peer is suspected", "address", p.address, "error", cause)
+	p.client.logger.Warn("peer is unreachable", "address", p.address, "error", cause)
 	p.client.counters.suspicionCount.Add(1)
 	p.failure, p.isSuspected = cause, true
 	for _, connection := range p.slots {
