@@ -15,7 +15,7 @@ import (
 	"github.com/nereidfs/nereid/internal/fs/maintenance"
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/rpc/memnet"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -86,7 +86,7 @@ func TestReadsFailOneLeaseAfterTheMajorityIsLost(t *testing.T) {
 			require.NoError(t, read())
 		}
 		cluster.CrashNode((leader+1)%3, (leader+2)%3)
-		leaseExpiry := time.Now().Add(support.GrantDuration)
+		leaseExpiry := time.Now().Add(liveness.GrantDuration)
 		runConcurrently(len(reads), func(index int) {
 			for time.Now().Before(leaseExpiry) && reads[index]() == nil {
 				time.Sleep(time.Millisecond)

@@ -16,7 +16,7 @@ import (
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/cluster/identity"
 	"github.com/nereidfs/nereid/internal/kv/replication"
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -118,7 +118,7 @@ func (i *instance) checkReplacement(membership *wire.ClusterMembership, ranges [
 		return err
 	}
 	// The ranges may have other voters than the store lists. Their reads must not rest on a lease that this node has supported.
-	clock.Sleep(i.lifetime, support.Duration-time.Since(stopTime))
+	clock.Sleep(i.lifetime, liveness.Duration-time.Since(stopTime))
 	return errors.Join(i.readThroughPeers(ranges, reports), readRangesOfNode(i.lifetime, i.client, view, record.NodeId))
 }
 

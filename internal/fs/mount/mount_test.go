@@ -14,7 +14,7 @@ import (
 
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount"
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -173,7 +173,7 @@ func TestCallsFailWithoutMajority(t *testing.T) {
 	for index := range nodeCount {
 		cluster.CrashNode(index)
 	}
-	leaseExpiry := time.Now().Add(support.GrantDuration)
+	leaseExpiry := time.Now().Add(liveness.GrantDuration)
 	cluster.RestartNode(0)
 
 	// A read that starts under a lease may succeed, because nothing can commit before the lease expires.

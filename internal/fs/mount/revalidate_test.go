@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nereidfs/nereid/internal/fs"
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -39,7 +39,7 @@ func TestFailedLookupKeepsDirectoryAttached(t *testing.T) {
 	}
 	cluster.CrashNode(otherIndexes...)
 	// The leader can grant a read lease until its own lease ends.
-	leaseExpiry := time.Now().Add(2 * support.GrantDuration)
+	leaseExpiry := time.Now().Add(2 * liveness.GrantDuration)
 	waitUntil(t, "the leases have expired", func() bool { return time.Now().After(leaseExpiry) })
 	require.ErrorIs(t, unix.Mkdir(path+"/child", 0o755), unix.EIO)
 

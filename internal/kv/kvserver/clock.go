@@ -10,14 +10,14 @@ import (
 
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/base/concurrent"
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 )
 
 const (
 	// clockHistoryDuration is the greatest age that getPastTimestamp supports.
 	clockHistoryDuration = holdTimeout
 	// maxRequestLead is how far a request can raise the clock. It exceeds the difference of two accepted wall clocks.
-	maxRequestLead = int64(2*support.MaxClockOffset + time.Second)
+	maxRequestLead = int64(2*liveness.MaxClockOffset + time.Second)
 	// maxTimestampLead is the lead at which the timestamp offset rises. No request can cause it.
 	maxTimestampLead = 2 * maxRequestLead
 	// maxWallTime, in the year 2189, and maxBaseTimestamp leave room for any number of increments.
@@ -32,7 +32,7 @@ const (
 // distance from the time, which SET_TO_TIMESTAMP subtracts again.
 type nodeClock struct {
 	source  clock.Clock
-	wall    *support.WallClock
+	wall    *liveness.WallClock
 	highest atomic.Int64
 	fetches singleflight.Group
 

@@ -17,7 +17,7 @@ import (
 	"github.com/nereidfs/nereid/internal/kv/readlease"
 	"github.com/nereidfs/nereid/internal/kv/recordlog"
 	"github.com/nereidfs/nereid/internal/kv/replication"
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -104,7 +104,7 @@ func Open(config Config) (*Store, error) {
 		hasLiveMajority:   config.HasLiveMajority,
 		getClusterSpace:   config.GetClusterSpace,
 		checkServing:      config.CheckServing,
-		clock:             &nodeClock{source: config.Replication.Clock, wall: support.NewWallClock(config.Replication.Clock)},
+		clock:             &nodeClock{source: config.Replication.Clock, wall: liveness.NewWallClock(config.Replication.Clock)},
 		leases:            readlease.NewTable(config.Replication.Clock),
 		revocations:       newRevocationSet(config.RevokeDelegation),
 		attempts:          attemptSet{senderID: rand.Uint64(), running: map[wire.RequestKey]*attempt{}},

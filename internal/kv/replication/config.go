@@ -5,7 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
@@ -21,7 +21,7 @@ type Config struct {
 	Server *rpc.Server
 	Clock  clock.Clock
 	// WallClock, if not nil, is the one that the host keeps in agreement with the peers. It must read Clock.
-	WallClock *support.WallClock
+	WallClock *liveness.WallClock
 	Logger    *slog.Logger
 	// RequiresAllPeers keeps the replicas stopped until every node that shares a
 	// range has confirmed the write counter, not only the reachable ones, and keeps

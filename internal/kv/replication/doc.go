@@ -28,7 +28,7 @@
 // # Failure detection and leases
 //
 // Raft is never ticked. Nodes that share ranges exchange heartbeats (peer.go,
-// package support), and a follower is bound to its leader for as long as its node
+// package liveness), and a follower is bound to its leader for as long as its node
 // supports the leader's node (follower.go). The leader serves reads while a quorum
 // is certainly bound (lease.go), and may lend the rest of that lease to its callers.
 // Whatever the lease depends on exists only in the published leadership, which one

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 )
 
@@ -40,7 +40,7 @@ func TestFailoverTakesOneElection(t *testing.T) {
 		},
 	}
 	for name, injectFault := range faults {
-		for phase := time.Duration(0); phase < support.HeartbeatInterval; phase += support.TickInterval {
+		for phase := time.Duration(0); phase < liveness.HeartbeatInterval; phase += liveness.TickInterval {
 			t.Run(fmt.Sprint(name, " at ", phase), func(t *testing.T) {
 				runCluster(t, clusterOptions{rangeCount: failoverRangeCount}, func(t *testing.T, c *testCluster) {
 					c.writeValue(0, "before")

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nereidfs/nereid/internal/base/concurrent"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 )
 
@@ -57,8 +57,8 @@ type Host struct {
 	// avoidsLeadership is true while the clock is skewed or the disk or the link is slow.
 	avoidsLeadership      atomic.Bool
 	isStalled             atomic.Bool
-	syncMonitor           support.SyncMonitor
-	linkMonitor           support.LinkMonitor
+	syncMonitor           liveness.SyncMonitor
+	linkMonitor           liveness.LinkMonitor
 	transferLimiter       transferLimiter
 	wonElectionCount      atomic.Uint64
 	failoverCampaignCount atomic.Uint64
@@ -84,7 +84,7 @@ func Open(config Config) (*Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("advance the write counter: %w", err)
 	}
-	config.WallClock = cmp.Or(config.WallClock, support.NewWallClock(config.Clock))
+	config.WallClock = cmp.Or(config.WallClock, liveness.NewWallClock(config.Clock))
 	h := &Host{
 		config:          config,
 		logger:          cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
@@ -99,7 +99,7 @@ func Open(config Config) (*Host, error) {
 		proposalBudget:  semaphore.NewWeighted(maxProposalBytes),
 	}
 	if history.hasPreviousIncarnation() {
-		h.firstVoteTime = h.readClock() + support.Duration
+		h.firstVoteTime = h.readClock() + liveness.Duration
 	}
 	h.snapshotSender, h.snapshotReceiver = newSnapshotSender(h), newSnapshotReceiver(h)
 	h.tasks, h.ctx = concurrent.NewGroup()

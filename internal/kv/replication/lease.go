@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -90,7 +90,7 @@ func (l *leadership) isLeaseValid(now time.Duration) bool {
 
 // computeLeaseExpiry returns the end of the lease, or now if it has ended. Only the lease of a sole voter is cut to GrantDuration.
 func (l *leadership) computeLeaseExpiry(now time.Duration) time.Duration {
-	if limit := now + support.GrantDuration; l.isLeaseValid(limit) {
+	if limit := now + liveness.GrantDuration; l.isLeaseValid(limit) {
 		return limit
 	}
 	expiry := now

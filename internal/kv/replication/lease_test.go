@@ -8,14 +8,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 )
 
 // delegateLease returns the end of a new delegation by leader.
 func delegateLease(t *testing.T, leader *Replica) time.Time {
 	duration := leader.DelegateLease()
-	require.Greater(t, duration, support.GrantDuration-2*support.HeartbeatInterval-support.TickInterval)
-	require.LessOrEqual(t, duration, support.GrantDuration)
+	require.Greater(t, duration, liveness.GrantDuration-2*liveness.HeartbeatInterval-liveness.TickInterval)
+	require.LessOrEqual(t, duration, liveness.GrantDuration)
 	return time.Now().Add(duration)
 }
 
@@ -94,7 +94,7 @@ func TestTransferToFailedNodeDelaysNoWrite(t *testing.T) {
 		leader := c.waitForLeader(0)
 		time.Sleep(time.Second)
 		c.isolateNode(1)
-		time.Sleep(support.Duration / 2)
+		time.Sleep(liveness.Duration / 2)
 		expiry := delegateLease(t, leader)
 		require.NoError(t, leader.beginTransfer(getNodeID(1)))
 		time.Sleep(time.Until(expiry) + time.Millisecond)

@@ -5,15 +5,15 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 )
 
 // runLoadSampler lets the monitors of the disk and the link separate queueing from service time.
 func (h *Host) runLoadSampler() {
-	for startTime := time.Now(); clock.Sleep(h.ctx, support.TickInterval); startTime = time.Now() {
+	for startTime := time.Now(); clock.Sleep(h.ctx, liveness.TickInterval); startTime = time.Now() {
 		runtime.Gosched() // A timer bypasses the run queue, in which syncs and probes wait.
-		sample := support.LoadSample{
-			Time: h.readClock(), SchedulerDelay: time.Since(startTime) - support.TickInterval, ByteCount: h.config.Server.CountServedBytes(),
+		sample := liveness.LoadSample{
+			Time: h.readClock(), SchedulerDelay: time.Since(startTime) - liveness.TickInterval, ByteCount: h.config.Server.CountServedBytes(),
 		}
 		h.syncMonitor.RecordLoad(sample)
 		h.linkMonitor.RecordLoad(sample)

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 )
 
@@ -112,7 +112,7 @@ func TestLeaderWithStalledDiskIsReplaced(t *testing.T) {
 		_, err := swapValue(stalled, 1, "value")
 		require.Error(t, err)
 		c.waitForLeader(0, 0)
-		assert.Less(t, time.Since(start), support.Duration)
+		assert.Less(t, time.Since(start), liveness.Duration)
 		c.requireValue(1, "value")
 		assert.Error(t, c.waitForLeader(0, 0).TransferLeadership(t.Context(), getNodeID(0)))
 	})
@@ -140,7 +140,7 @@ func TestNodeWithStalledDiskStopsItsHeartbeats(t *testing.T) {
 		stalled := c.getProcess(0).getPeer(getNodeID(1))
 		time.Sleep(diskStallTimeout / 2)
 		assert.True(t, stalled.state.Load().IsLive())
-		time.Sleep(diskStallTimeout/2 + 2*support.Duration)
+		time.Sleep(diskStallTimeout/2 + 2*liveness.Duration)
 		assert.False(t, stalled.state.Load().IsLive())
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/nereidfs/nereid/internal/base/metrics"
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 )
 
 // NodeHealth compares a node with the live peers with which it shares ranges.
@@ -21,7 +21,7 @@ type NodeHealth struct {
 func (h *Host) GetNodeHealth() NodeHealth {
 	clockOffsets, syncLatencies := h.listPeerMeasurements()
 	syncLatency, serviceTime := h.syncMonitor.GetLatency(h.readClock()), h.syncMonitor.GetServiceTime(h.readClock())
-	health := NodeHealth{SyncLatency: syncLatency, IsClockSkewed: support.IsClockSkewed(clockOffsets), IsDiskSlow: support.IsDiskSlow(serviceTime, syncLatencies)}
+	health := NodeHealth{SyncLatency: syncLatency, IsClockSkewed: liveness.IsClockSkewed(clockOffsets), IsDiskSlow: liveness.IsDiskSlow(serviceTime, syncLatencies)}
 	clockOffsets = append(clockOffsets, 0)
 	slices.Sort(clockOffsets)
 	health.ClockOffset = -clockOffsets[len(clockOffsets)/2]

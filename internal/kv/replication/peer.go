@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
@@ -18,7 +18,7 @@ const recoveryDuration = 3 * time.Second
 type peer struct {
 	nodeID uint64
 	// state is a copy of link.GetState(), for readers that take no lock.
-	state atomic.Pointer[support.State]
+	state atomic.Pointer[liveness.State]
 	// hasConfirmedDisk is true once the peer has reported a counter that this disk
 	// has had. Before that, the peer is sent only heartbeats without a counter, and its Raft messages are dropped.
 	hasConfirmedDisk atomic.Bool
@@ -35,7 +35,7 @@ type peer struct {
 	storedCounter *wire.WriteCounter
 
 	mutex       sync.Mutex
-	link        support.Link
+	link        liveness.Link
 	hasBeenLive bool
 	// replicas holds the local replicas whose descriptor lists the peer.
 	replicas map[*Replica]struct{}
@@ -46,7 +46,7 @@ type peer struct {
 	nextHeartbeatTime time.Duration
 	clockOffset       time.Duration
 	syncLatency       time.Duration
-	wallClock         support.Observation
+	wallClock         liveness.Observation
 }
 
 // getPeer returns the peer nodeID, which it creates if necessary.
@@ -60,8 +60,8 @@ func (h *Host) getPeer(nodeID uint64) *peer {
 	h.peerMutex.Lock()
 	defer h.peerMutex.Unlock()
 	if h.peers[nodeID] == nil {
-		p = &peer{nodeID: nodeID, link: support.NewLink(h.history.first.Incarnation), replicas: map[*Replica]struct{}{}}
-		p.state.Store(&support.State{})
+		p = &peer{nodeID: nodeID, link: liveness.NewLink(h.history.first.Incarnation), replicas: map[*Replica]struct{}{}}
+		p.state.Store(&liveness.State{})
 		h.peers[nodeID] = p
 	}
 	return h.peers[nodeID]
@@ -137,7 +137,7 @@ func (p *peer) publishState(now time.Duration, mustWake bool) {
 // runHeartbeats takes no replica's lock and never waits for the disk or the
 // network, so overload does not look like a failure.
 func (h *Host) runHeartbeats() {
-	ticker := time.NewTicker(support.TickInterval)
+	ticker := time.NewTicker(liveness.TickInterval)
 	defer ticker.Stop()
 	for {
 		h.tickPeers()
@@ -243,7 +243,7 @@ func (h *Host) sendHeartbeat(p *peer, now time.Duration) {
 		heartbeat.SupportEpoch = 0 // Stopped replicas must not count toward a live quorum.
 	}
 	if h.config.Client.Send(address, methodHeartbeat, heartbeat) {
-		p.nextHeartbeatTime = now + support.HeartbeatInterval - support.TickInterval/2
+		p.nextHeartbeatTime = now + liveness.HeartbeatInterval - liveness.TickInterval/2
 	}
 }
 
@@ -274,14 +274,14 @@ func (h *Host) receiveHeartbeat(heartbeat *wire.NodeHeartbeat) {
 	}
 	if isRecent || !p.wallClock.IsKnown {
 		// The peer has read its clock after it received the heartbeat that it echoes.
-		minReadTime := p.link.GetState().Grant.Expiry - support.GrantDuration
+		minReadTime := p.link.GetState().Grant.Expiry - liveness.GrantDuration
 		p.wallClock.RecordOrigin(h.config.WallClock.GetOrigin(heartbeat.WallTime), minReadTime, now)
 	}
 	p.syncLatency = time.Duration(heartbeat.SyncLatency)
 	p.roundTrip.Store(heartbeat.RoundTrip)
 	hasAvoidanceChanged := p.avoidsLeadership.Swap(heartbeat.AvoidsLeadership) != heartbeat.AvoidsLeadership
 	if heartbeat.RequestsHeartbeats {
-		p.requestExpiry = now + support.Duration
+		p.requestExpiry = now + liveness.Duration
 	}
 	if isFirstContact || needsReply {
 		h.sendHeartbeat(p, now)

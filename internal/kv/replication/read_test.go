@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
@@ -61,7 +61,7 @@ func TestLeaseIsCheckedAfterView(t *testing.T) {
 		leader := c.waitForLeader(0)
 		c.isolateNode(0)
 		err := leader.Read(context.Background(), func(*wire.RangeDescriptor) error {
-			c.getProcess(0).clock.monotonicOffset.Add(int64(support.Duration))
+			c.getProcess(0).clock.monotonicOffset.Add(int64(liveness.Duration))
 			return nil
 		})
 		assert.ErrorIs(t, err, ErrNotLeader)
@@ -72,7 +72,7 @@ func TestReadWithoutLeaseUsesReadIndex(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, c *testCluster) {
 		c.writeValue(1, "value")
 		leader := c.waitForLeader(0)
-		c.getProcess(0).clock.monotonicOffset.Add(int64(support.Duration))
+		c.getProcess(0).clock.monotonicOffset.Add(int64(liveness.Duration))
 		require.Nil(t, c.findLeader(0))
 		value, err := readValue(leader, 1)
 		require.NoError(t, err)

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/kv/replication/raftlog"
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
 	"github.com/nereidfs/nereid/internal/net/wire"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 )
@@ -31,7 +31,7 @@ func (h *Host) RequestDiskConfirmation(nodeID uint64) bool {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.requestExpiry = h.readClock() + support.Duration
+	p.requestExpiry = h.readClock() + liveness.Duration
 	return false
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 )
 
 func TestVotersThatAreDrainedTogetherStopTransferringLeadership(t *testing.T) {
@@ -21,15 +21,15 @@ func TestVotersThatAreDrainedTogetherStopTransferringLeadership(t *testing.T) {
 			for index := range c.nodes {
 				c.getProcess(index).isDrained.Store(isDrained)
 			}
-			time.Sleep(10 * support.HeartbeatInterval)
+			time.Sleep(10 * liveness.HeartbeatInterval)
 		}
 		// The drain begins at each tick between two heartbeats.
-		for range support.HeartbeatInterval / support.TickInterval {
+		for range liveness.HeartbeatInterval / liveness.TickInterval {
 			previousCount := countElections()
 			setDrained(true)
 			require.LessOrEqual(t, countElections()-previousCount, 2*len(c.nodes))
 			setDrained(false)
-			time.Sleep(support.TickInterval)
+			time.Sleep(liveness.TickInterval)
 		}
 	})
 }

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 )
 
 // updateWallClock compares the node's clock with those of its live peers. Without
 // one, it trusts the node's own only if a range has no other member.
 func (h *Host) updateWallClock() {
-	var origins []support.Observation
+	var origins []liveness.Observation
 	for _, p := range h.listPeers() {
 		p.mutex.Lock()
 		if p.wallClock.IsKnown && p.link.GetState().IsLive() {

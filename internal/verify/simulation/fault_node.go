@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nereidfs/nereid/internal/base/clock"
-	"github.com/nereidfs/nereid/internal/kv/replication/support"
+	"github.com/nereidfs/nereid/internal/kv/replication/liveness"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
 )
 
@@ -58,12 +58,12 @@ func (s *simulation) restartLastFollower() {
 	followerIndex := slices.Index(s.cluster.ListAddresses(), drawElement(leader.GetPeerAddresses()...))
 	leaderName := s.cluster.GetNodeName(leaderIndex)
 	s.partitionEndpoints([]string{leaderName}, slices.Delete(s.cluster.ListAddresses(), followerIndex, followerIndex+1))
-	time.Sleep(support.Duration + rand.N(support.Duration))
+	time.Sleep(liveness.Duration + rand.N(liveness.Duration))
 	s.partitionEndpoints([]string{leaderName, drawElement(s.listClientNames()...)}, s.listEndpointNames())
 	s.recordEvent("fault: crash node%d", followerIndex)
 	s.cluster.CrashNode(followerIndex)
 	s.restartNode(followerIndex)
-	time.Sleep(2 * support.Duration)
+	time.Sleep(2 * liveness.Duration)
 	s.cluster.Heal()
 }
 

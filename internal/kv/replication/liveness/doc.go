@@ -1,4 +1,4 @@
-// Package support is the failure detector and the lease clock of one pair of
+// Package liveness is the failure detector and the lease clock of one pair of
 // nodes. It performs no I/O and reads no clock.
 //
 // A node supports a peer for Duration after each heartbeat from it. An unbroken
@@ -14,4 +14,4 @@
 //
 // A restart forgets every promise, so a node that restarts withholds its votes
 // for Duration.
-package support
+package liveness

@@ -1,4 +1,4 @@
-package support
+package liveness
 
 import (
 	"slices"
