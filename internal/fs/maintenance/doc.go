@@ -6,7 +6,7 @@
 //
 //	marked key       step                                        file
 //	---------------  ------------------------------------------  ----------
-//	epoch            expire silent sessions, advance the epoch   epoch.go
+//	epoch            expire unresponsive sessions, advance the epoch   epoch.go
 //	ended session    release its pins and locks                  epoch.go
 //	orphan record    delete the inode once it is open nowhere    reclaim.go
 //	commit record    unmark its intents                          resolve.go

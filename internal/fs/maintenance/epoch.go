@@ -29,7 +29,7 @@ const (
 	endedSessionConcurrency = 512
 )
 
-// SessionMonitor advances the epoch, expires silent sessions and removes ended ones.
+// SessionMonitor advances the epoch, expires unresponsive sessions and removes ended ones.
 type SessionMonitor struct {
 	kv       *kvclient.Client
 	sessions *fs.SessionTable
@@ -124,7 +124,7 @@ func (m *SessionMonitor) probeGroup(group uint64, hasAnswered *atomic.Bool) bool
 	return hasAnswered.Swap(false)
 }
 
-// ExpireSessions ends the silent sessions among heartbeats, and returns the lowest epoch that the others have passed.
+// ExpireSessions ends the unresponsive sessions among heartbeats, and returns the lowest epoch that the others have passed.
 // Their group was unavailable until outageEpoch.
 func (m *SessionMonitor) ExpireSessions(ctx context.Context, heartbeats []*wire.Row, currentEpoch, outageEpoch int64) (int64, error) {
 	passedEpoch := currentEpoch

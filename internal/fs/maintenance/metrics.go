@@ -86,5 +86,5 @@ func (m *Metrics) WriteMetrics(w metrics.Writer) {
 	w.WriteCounter("recoded_bytes_total", recodedHelp, float64(m.encodedBytes.Load()), "from", "replicated")
 	w.WriteCounter("recoded_bytes_total", recodedHelp, float64(m.evacuatedBytes.Load()), "from", "coded")
 	w.WriteGauge("sessions", "Live client sessions. One node reports them all, and the others report 0.", m.getSessionGauge())
-	w.WriteCounter("sessions_expired_total", "Sessions that the node ended because their client was silent.", float64(m.expiredSessionCount.Load()))
+	w.WriteCounter("sessions_expired_total", "Sessions that the node ended because their client was unresponsive.", float64(m.expiredSessionCount.Load()))
 }

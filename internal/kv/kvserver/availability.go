@@ -15,7 +15,7 @@ const maxObservationGap = 4 * sweepInterval
 const reconnectionMargin = 5 * time.Second
 
 // availabilityTracker remembers since when a replica has led without an interruption. A client cannot send
-// heartbeats during an outage, so its silence counts only once the range has been available for activityTimeout.
+// heartbeats during an outage, so their absence counts only once the range has been available for activityTimeout.
 type availabilityTracker struct {
 	mutex                      sync.Mutex
 	startTime, observationTime time.Duration

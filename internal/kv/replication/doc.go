@@ -41,7 +41,7 @@
 //
 // No range stays without a leader, because a replica that lacks one keeps asking:
 // it campaigns or probes, a bound replica that hears this probes its leader, and a
-// leader that has stepped down answers with a resignation.
+// leader that has stepped down answers with a STEP_DOWN.
 //
 // # Slots
 //

@@ -212,7 +212,7 @@ func (e *election) maintainElection(now time.Duration, hasPeerChange bool) (time
 	// The probes find a leader or the news of a removal, and release the replicas that are bound to this one.
 	for _, member := range descriptor.Replicas {
 		if member.ReplicaId != r.replicaID {
-			r.sendResignation(wire.RaftMessage_PROBE, member.ReplicaId)
+			r.sendStepDown(wire.RaftMessage_PROBE, member.ReplicaId)
 		}
 	}
 	return nextTime, nil

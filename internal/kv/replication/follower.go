@@ -24,7 +24,7 @@ const (
 // A promise outlives a change of the follower's own term, because a replica that
 // failed to be elected can raise that term while the leader's lease is valid.
 // It ends early only on proof that the lease has ended: a message from the leader
-// of a higher term, a transfer of leadership, or a resignation.
+// of a higher term, a transfer of leadership, or a STEP_DOWN.
 type promise struct {
 	leaderID uint64
 	term     uint64
@@ -105,9 +105,9 @@ func (r *Replica) releasePromise() {
 	r.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 }
 
-// sendResignation sends a RESIGNATION or a PROBE from a replica that does not
+// sendStepDown sends a STEP_DOWN or a PROBE from a replica that does not
 // lead. Before the release time it names term 0, which releases nobody.
-func (r *Replica) sendResignation(kind wire.RaftMessage_Kind, replicaID uint64) {
+func (r *Replica) sendStepDown(kind wire.RaftMessage_Kind, replicaID uint64) {
 	message := r.newMessage(kind, replicaID)
 	message.Term = r.raftStatus.GetTerm()
 	if r.host.readClock() < r.lease.getReleaseTime() {
@@ -118,7 +118,7 @@ func (r *Replica) sendResignation(kind wire.RaftMessage_Kind, replicaID uint64) 
 	r.host.sendMessage(message)
 }
 
-func (r *Replica) receiveResignation(message *wire.RaftMessage) {
+func (r *Replica) receiveStepDown(message *wire.RaftMessage) {
 	if promise := r.follower.promise; promise.leaderID == message.FromReplicaId && promise.term <= message.Term {
 		r.releasePromise()
 	}
@@ -134,7 +134,7 @@ func (r *Replica) maintainFollower(now time.Duration, hasPeerChange bool) (time.
 		return r.election.maintainElection(now, hasPeerChange)
 	}
 	// A leader's node keeps its followers bound even if the leader has stepped
-	// down and its resignation is lost. Such a follower is not idle, or is
+	// down and its STEP_DOWN is lost. Such a follower is not idle, or is
 	// prompted by a replica that seeks votes.
 	interval := probeInterval
 	switch {
@@ -147,7 +147,7 @@ func (r *Replica) maintainFollower(now time.Duration, hasPeerChange bool) (time.
 		interval = idleProbeInterval
 	}
 	if now >= f.contactTime+interval {
-		r.sendResignation(wire.RaftMessage_PROBE, f.promise.leaderID)
+		r.sendStepDown(wire.RaftMessage_PROBE, f.promise.leaderID)
 		f.contactTime, f.isLeaderSuspected, f.isLeaderIdle = now, false, false
 		interval = probeInterval
 	}

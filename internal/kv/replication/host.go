@@ -175,10 +175,10 @@ func isClosed(channel <-chan struct{}) bool {
 	}
 }
 
-// Stop silences the host at once, as a failure with cause does. It does not block.
+// Stop ends all messages of the host at once, as a failure with cause does. It does not block.
 func (h *Host) Stop(cause error) { h.stop(cause) }
 
-// stop silences the host. err is nil for an orderly stop.
+// stop ends all messages of the host. err is nil for an orderly stop.
 func (h *Host) stop(err error) {
 	h.stopOnce.Do(func() {
 		h.tasks.Cancel()

@@ -168,7 +168,7 @@ func (l *leaderLease) getDelegationExpiry() time.Duration {
 }
 
 // getReleaseTime returns the time before which the replica neither votes, campaigns
-// nor resigns, because of a delegation or of what the previous incarnation promised.
+// nor sends STEP_DOWN, because of a delegation or of what the previous incarnation promised.
 func (l *leaderLease) getReleaseTime() time.Duration {
 	return max(l.host.firstVoteTime, l.getDelegationExpiry())
 }

@@ -28,7 +28,7 @@ func (r *Replica) receiveMessage(message *wire.RaftMessage) error {
 		return nil
 	}
 	if message.Kind != wire.RaftMessage_RAFT {
-		r.receiveResignation(message)
+		r.receiveStepDown(message)
 	}
 	if provesRemoval(descriptor, message.FromReplicaId) {
 		removal := newReply(message, wire.RaftMessage_REMOVAL)
@@ -44,7 +44,7 @@ func (r *Replica) receiveMessage(message *wire.RaftMessage) error {
 		if r.leader != nil {
 			r.leader.isProbed = true
 		} else {
-			r.sendResignation(wire.RaftMessage_RESIGNATION, message.FromReplicaId)
+			r.sendStepDown(wire.RaftMessage_STEP_DOWN, message.FromReplicaId)
 		}
 	}
 	return nil

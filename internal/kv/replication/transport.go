@@ -88,9 +88,9 @@ func (h *Host) receiveMessage(message *wire.RaftMessage) {
 	replica, isRemoved := h.replicas.find(message.RangeId, message.ToReplicaId)
 	if isRemoved {
 		if message.Kind == wire.RaftMessage_PROBE {
-			resignation := newReply(message, wire.RaftMessage_RESIGNATION)
-			resignation.Term = math.MaxUint64
-			h.sendMessage(resignation)
+			stepDown := newReply(message, wire.RaftMessage_STEP_DOWN)
+			stepDown.Term = math.MaxUint64
+			h.sendMessage(stepDown)
 		}
 		return
 	}

@@ -57,7 +57,7 @@ func TestReleaseAttachmentAllowsNestedUploads(t *testing.T) {
 	})
 }
 
-func TestSilentClientReturnsItsAttachmentMemory(t *testing.T) {
+func TestUnresponsiveClientReturnsItsAttachmentMemory(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		attachment := buffer.Allocate(rpc.MaxAttachmentBytes)
 		f.network.SetLatency(10*time.Millisecond, 0)

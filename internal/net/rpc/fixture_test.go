@@ -32,7 +32,7 @@ var (
 
 const (
 	serverAddress = "server:1"
-	// detectionLimit is the documented time in which a silent peer fails its calls.
+	// detectionLimit is the documented time in which an unresponsive peer fails its calls.
 	detectionLimit = 700 * time.Millisecond
 )
 

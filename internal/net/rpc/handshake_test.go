@@ -166,7 +166,7 @@ func TestServerRejectsAnInvalidClient(t *testing.T) {
 	}
 }
 
-func TestServerClosesSilentConnections(t *testing.T) {
+func TestServerClosesUnresponsiveConnections(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		input    string
 		expected time.Duration

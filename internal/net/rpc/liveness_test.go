@@ -83,7 +83,7 @@ func (f *fixture) observeConnections() <-chan *observedConnection {
 	return connections
 }
 
-func TestSilentPeerFailsCallsAndRecovers(t *testing.T) {
+func TestUnresponsivePeerFailsCallsAndRecovers(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		source, destination string
 		isConnected         bool
@@ -141,7 +141,7 @@ func TestUnansweredHandshakeFailsCalls(t *testing.T) {
 	})
 }
 
-func TestLongPollSurvivesUntilThePeerIsSilent(t *testing.T) {
+func TestLongPollSurvivesUntilThePeerIsUnresponsive(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		waiting := f.startCall(t.Context(), methodWait, nil, nil)
 		advanceTime(10 * time.Minute)
@@ -154,11 +154,11 @@ func TestLongPollSurvivesUntilThePeerIsSilent(t *testing.T) {
 
 		require.Zero(t, f.server.getObservations().canceledCount)
 		advanceTime(11 * time.Second)
-		require.Equal(t, 1, f.server.getObservations().canceledCount, "the server must drop a silent client")
+		require.Equal(t, 1, f.server.getObservations().canceledCount, "the server must drop an unresponsive client")
 	})
 }
 
-func TestSilentPeerIsDetectedWithoutAnOutstandingCall(t *testing.T) {
+func TestUnresponsivePeerIsDetectedWithoutAnOutstandingCall(t *testing.T) {
 	for name, transmit := range map[string]func(f *fixture){
 		"one-way message": func(f *fixture) { f.notify(1) },
 		"canceled call": func(f *fixture) {
@@ -260,7 +260,7 @@ func TestOneStalledConnectionFailsAlone(t *testing.T) {
 	})
 }
 
-func TestIdleConnectionIsSilentAndThenClosed(t *testing.T) {
+func TestIdleConnectionSendsNothingAndIsThenClosed(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		connections := f.observeConnections()
 		require.NoError(t, f.call(methodEcho))

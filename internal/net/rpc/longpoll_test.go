@@ -33,7 +33,7 @@ func TestLongPollSendsFewPingsAndStaysConnected(t *testing.T) {
 	})
 }
 
-func TestSilentPeerFailsLongPollAtEveryPhase(t *testing.T) {
+func TestUnresponsivePeerFailsLongPollAtEveryPhase(t *testing.T) {
 	for phase := 50 * time.Millisecond; phase < 3*longPollPingInterval; phase += 200 * time.Millisecond {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			result := f.startLongPoll(phase)

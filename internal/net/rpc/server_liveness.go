@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A server closes the connections of silent clients, to cancel their handlers
+// A server closes the connections of unresponsive clients, to cancel their handlers
 // and free their memory. Like the client's monitor, it counts ticks.
 const (
 	serverTickInterval    = time.Second
@@ -30,7 +30,7 @@ type serverLiveness struct {
 
 	// These fields belong to the server's monitor.
 	lastTransferCount uint64
-	silentTicks       int
+	inactiveTickCount int
 }
 
 // acknowledgeProgress sends a pong if bytes have arrived for a tickInterval
@@ -62,18 +62,18 @@ func (c *serverConnection) answerPing(callID uint64) {
 }
 
 func (c *serverConnection) checkLiveness() {
-	c.silentTicks++
+	c.inactiveTickCount++
 	if !c.isEstablished.Load() {
-		if c.silentTicks >= handshakeTimeoutTicks {
+		if c.inactiveTickCount >= handshakeTimeoutTicks {
 			c.cancel(fmt.Errorf("handshake incomplete after %v", handshakeTimeoutTicks*serverTickInterval))
 		}
 		return
 	}
 	if transferCount := c.socket.receiveCount.Load() + c.socket.sendCount.Load(); transferCount != c.lastTransferCount {
-		c.lastTransferCount, c.silentTicks = transferCount, 0
+		c.lastTransferCount, c.inactiveTickCount = transferCount, 0
 	}
-	if c.silentTicks >= c.getTimeoutTicks() {
-		c.cancel(fmt.Errorf("no bytes transferred for %v", time.Duration(c.silentTicks)*serverTickInterval))
+	if c.inactiveTickCount >= c.getTimeoutTicks() {
+		c.cancel(fmt.Errorf("no bytes transferred for %v", time.Duration(c.inactiveTickCount)*serverTickInterval))
 	}
 }
 

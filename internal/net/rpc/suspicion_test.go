@@ -43,7 +43,7 @@ func (g serverGroup) sendHeartbeats(duration time.Duration) bool {
 	return isReachable
 }
 
-// stallServers silences serverCount servers stallCount times. It reports whether they stayed reachable the last time.
+// stallServers isolates serverCount servers stallCount times. It reports whether they stayed reachable the last time.
 func (g serverGroup) stallServers(serverCount, stallCount int, interval time.Duration) (isReachable bool) {
 	for range stallCount {
 		for _, address := range g.addresses[:serverCount] {

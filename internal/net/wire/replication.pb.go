@@ -26,10 +26,10 @@ type RaftMessage_Kind int32
 const (
 	// RAFT is a message of the Raft library.
 	RaftMessage_RAFT RaftMessage_Kind = 0
-	// RESIGNATION says that the sender will never lead in term or an earlier one.
-	RaftMessage_RESIGNATION RaftMessage_Kind = 1
-	// PROBE is a RESIGNATION that asks for an answer: a leader sends a
-	// heartbeat, and any other replica a RESIGNATION.
+	// STEP_DOWN says that the sender will never lead in term or an earlier one.
+	RaftMessage_STEP_DOWN RaftMessage_Kind = 1
+	// PROBE is a STEP_DOWN that asks for an answer: a leader sends a
+	// heartbeat, and any other replica a STEP_DOWN.
 	RaftMessage_PROBE RaftMessage_Kind = 2
 	// REMOVAL says that range is a committed descriptor that excludes the receiver.
 	RaftMessage_REMOVAL RaftMessage_Kind = 3
@@ -41,14 +41,14 @@ const (
 var (
 	RaftMessage_Kind_name = map[int32]string{
 		0: "RAFT",
-		1: "RESIGNATION",
+		1: "STEP_DOWN",
 		2: "PROBE",
 		3: "REMOVAL",
 		4: "SPACE_REFUSAL",
 	}
 	RaftMessage_Kind_value = map[string]int32{
 		"RAFT":          0,
-		"RESIGNATION":   1,
+		"STEP_DOWN":     1,
 		"PROBE":         2,
 		"REMOVAL":       3,
 		"SPACE_REFUSAL": 4,
@@ -1222,7 +1222,7 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"round_trip\x18\x0f \x01(\x03R\troundTripJ\x04\b\x1e\x10\x1f\"%\n" +
 	"\tLinkProbe\x12\x18\n" +
-	"\apadding\x18\x01 \x01(\fR\apadding\"\xb5\a\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"\xb3\a\n" +
 	"\vRaftMessage\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.nereid.wire.RaftMessage.KindR\x04kind\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x06R\arangeId\x12 \n" +
@@ -1252,10 +1252,10 @@ const file_internal_net_wire_replication_proto_rawDesc = "" +
 	"lacks_rows\x18\x19 \x01(\bR\tlacksRows\x12#\n" +
 	"\rapplied_index\x18\x1a \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_term\x18\x1b \x01(\x04R\vappliedTerm\x127\n" +
-	"\bhandover\x18\x1c \x01(\v2\x1b.nereid.wire.LeaderHandoverR\bhandover\"L\n" +
+	"\bhandover\x18\x1c \x01(\v2\x1b.nereid.wire.LeaderHandoverR\bhandover\"J\n" +
 	"\x04Kind\x12\b\n" +
-	"\x04RAFT\x10\x00\x12\x0f\n" +
-	"\vRESIGNATION\x10\x01\x12\t\n" +
+	"\x04RAFT\x10\x00\x12\r\n" +
+	"\tSTEP_DOWN\x10\x01\x12\t\n" +
 	"\x05PROBE\x10\x02\x12\v\n" +
 	"\aREMOVAL\x10\x03\x12\x11\n" +
 	"\rSPACE_REFUSAL\x10\x04\"\x81\x02\n" +
