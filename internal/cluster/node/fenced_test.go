@@ -146,3 +146,30 @@ func TestStoreThatDiskFormat3RetiredIsKeptUntilTheOperatorDeletesIt(t *testing.T
 		assert.NotContains(t, formatProblems(t, cluster), "stale_store_kept")
 	})
 }
+
+func TestCounterThatANodeInheritedAtItsJoinRevealsARollback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, _, _ := loseWriteOnNodeZero(t, testcluster.Config{})
+		cluster.AddNode()
+		cluster.CrashNode(1)
+		cluster.RestartNode(0)
+		waitUntilFenced(t, cluster, 0)
+	})
+}
+
+func TestBackupOfRunningIdleNodesIsRestoredBesideALaterNode(t *testing.T) {
+	runRealCluster(t, "", func(t *testing.T, c *realCluster) {
+		requireSameStores := recordNodeIDs(t, c.Cluster)
+		time.Sleep(10 * time.Second)
+		visitIndexes(func(index int) { c.runScript(index, `cp -a store $BACKUP/${PWD##*/}`) }, founders...)
+		replaceReplicas(c.Cluster, 2)
+		time.Sleep(5 * time.Second)
+		visitIndexes(c.StopNode, 0, 1, 2, 3)
+		visitIndexes(func(index int) { c.runScript(index, `rm -r store; cp -a $BACKUP/${PWD##*/} store`) }, founders...)
+		c.RunRestore(node.RestoreOptions{}, founders...)
+		visitIndexes(c.RestartNode, 0, 1, 2, 3)
+		waitUntilFenced(t, c.Cluster, 3)
+		assert.Equal(t, "old", getValue(t, c.NewClient()))
+		requireSameStores()
+	})
+}
