@@ -50,8 +50,6 @@ type Config struct {
 	UsesLeases bool
 	// DetectsRestore makes every call fail with ErrStateLost once a range lacks a change that the client has seen.
 	DetectsRestore bool
-	// GetEpoch is set on a node, whose requests a restored cluster must refuse if it has discarded that node's history. It does not block.
-	GetEpoch func(nodeID uint64) *wire.NodeEpoch
 	// OwnerID, if not 0, is the credential of a read-only client. The nodes then accept only IDs from NewID.
 	OwnerID uint64
 	Logger  *slog.Logger
@@ -98,8 +96,7 @@ type Client struct {
 	unsettled      unsettledSet
 	busyLocalities busyLocalities
 	// history is nil without Config.DetectsRestore.
-	history  *observedHistory
-	getEpoch func(nodeID uint64) *wire.NodeEpoch
+	history *observedHistory
 	// cache is nil without Config.UsesLeases.
 	cache         *leaseCache
 	pollers       recallPollers
@@ -129,7 +126,6 @@ func New(config Config) *Client {
 		tasks:         tasks,
 		routes:        routing.NewTable(),
 		ownerID:       config.OwnerID,
-		getEpoch:      config.GetEpoch,
 		senderID:      generateID(config.OwnerID),
 		startTime:     time.Now(),
 		coding:        codingState{layouts: newLayoutCache(), openBatches: map[fragmentBatchKey]*fragmentBatch{}},

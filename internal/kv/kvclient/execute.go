@@ -232,9 +232,6 @@ func (c *Client) sendAttempt(
 		return nil, nil, fmt.Errorf("the address of node %016x is unknown", nodeID)
 	}
 	request.ObservedTimestamp = c.observedTimestamp.Load()
-	if c.getEpoch != nil {
-		request.ReceiverEpoch = c.getEpoch(nodeID).GetNumber()
-	}
 	if err := c.history.prepareRequest(request); err != nil {
 		return nil, nil, err
 	}

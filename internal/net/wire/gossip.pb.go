@@ -587,50 +587,6 @@ func (x *GossipResponse) GetHasMore() bool {
 	return false
 }
 
-type NodeEpoch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NodeEpoch) Reset() {
-	*x = NodeEpoch{}
-	mi := &file_internal_net_wire_gossip_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NodeEpoch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NodeEpoch) ProtoMessage() {}
-
-func (x *NodeEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_net_wire_gossip_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NodeEpoch.ProtoReflect.Descriptor instead.
-func (*NodeEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_net_wire_gossip_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *NodeEpoch) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
 var File_internal_net_wire_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_gossip_proto_rawDesc = "" +
@@ -687,9 +643,7 @@ const file_internal_net_wire_gossip_proto_rawDesc = "" +
 	"\x0eGossipResponse\x124\n" +
 	"\achanges\x18\x01 \x01(\v2\x1a.nereid.wire.GossipChangesR\achanges\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.nereid.wire.GossipCursorR\x06cursor\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMoreJ\x04\b\x04\x10\a\"#\n" +
-	"\tNodeEpoch\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06numberB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
+	"\bhas_more\x18\x03 \x01(\bR\ahasMoreJ\x04\b\x04\x10\aB.Z,github.com/nereidfs/nereid/internal/net/wireb\x06proto3"
 
 var (
 	file_internal_net_wire_gossip_proto_rawDescOnce sync.Once
@@ -704,7 +658,7 @@ func file_internal_net_wire_gossip_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_net_wire_gossip_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_net_wire_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_net_wire_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_net_wire_gossip_proto_goTypes = []any{
 	(NodeMode_Value)(0),    // 0: nereid.wire.NodeMode.Value
 	(*NodeRecord)(nil),     // 1: nereid.wire.NodeRecord
@@ -713,16 +667,15 @@ var file_internal_net_wire_gossip_proto_goTypes = []any{
 	(*GossipChanges)(nil),  // 4: nereid.wire.GossipChanges
 	(*GossipRequest)(nil),  // 5: nereid.wire.GossipRequest
 	(*GossipResponse)(nil), // 6: nereid.wire.GossipResponse
-	(*NodeEpoch)(nil),      // 7: nereid.wire.NodeEpoch
-	(*Pressure)(nil),       // 8: nereid.wire.Pressure
-	(*Route)(nil),          // 9: nereid.wire.Route
+	(*Pressure)(nil),       // 7: nereid.wire.Pressure
+	(*Route)(nil),          // 8: nereid.wire.Route
 }
 var file_internal_net_wire_gossip_proto_depIdxs = []int32{
 	2, // 0: nereid.wire.NodeRecord.mode:type_name -> nereid.wire.NodeMode
-	8, // 1: nereid.wire.NodeRecord.pressure:type_name -> nereid.wire.Pressure
+	7, // 1: nereid.wire.NodeRecord.pressure:type_name -> nereid.wire.Pressure
 	0, // 2: nereid.wire.NodeMode.value:type_name -> nereid.wire.NodeMode.Value
 	1, // 3: nereid.wire.GossipChanges.nodes:type_name -> nereid.wire.NodeRecord
-	9, // 4: nereid.wire.GossipChanges.routes:type_name -> nereid.wire.Route
+	8, // 4: nereid.wire.GossipChanges.routes:type_name -> nereid.wire.Route
 	4, // 5: nereid.wire.GossipRequest.changes:type_name -> nereid.wire.GossipChanges
 	3, // 6: nereid.wire.GossipRequest.pull_cursor:type_name -> nereid.wire.GossipCursor
 	4, // 7: nereid.wire.GossipResponse.changes:type_name -> nereid.wire.GossipChanges
@@ -747,7 +700,7 @@ func file_internal_net_wire_gossip_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_net_wire_gossip_proto_rawDesc), len(file_internal_net_wire_gossip_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -166,9 +166,7 @@ type RangeRequest struct {
 	// observed_command is the last one that the sender has seen of a range that contained group.
 	ObservedCommand *AppliedCommand `protobuf:"bytes,60,opt,name=observed_command,json=observedCommand,proto3" json:"observed_command,omitempty"`
 	// reader_id is the read-only credential that has sent a transaction. The first node sets it.
-	ReaderId uint64 `protobuf:"fixed64,61,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
-	// receiver_epoch is set by a node. It is the NodeEpoch.number that it holds for the receiver.
-	ReceiverEpoch uint64 `protobuf:"varint,62,opt,name=receiver_epoch,json=receiverEpoch,proto3" json:"receiver_epoch,omitempty"`
+	ReaderId      uint64 `protobuf:"fixed64,61,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,13 +354,6 @@ func (x *RangeRequest) GetObservedCommand() *AppliedCommand {
 func (x *RangeRequest) GetReaderId() uint64 {
 	if x != nil {
 		return x.ReaderId
-	}
-	return 0
-}
-
-func (x *RangeRequest) GetReceiverEpoch() uint64 {
-	if x != nil {
-		return x.ReceiverEpoch
 	}
 	return 0
 }
@@ -2385,7 +2376,7 @@ var File_internal_net_wire_request_proto protoreflect.FileDescriptor
 
 const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/net/wire/request.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/transaction.proto\"\xf1\a\n" +
+	"\x1finternal/net/wire/request.proto\x12\vnereid.wire\x1a\x1binternal/net/wire/log.proto\x1a\x1dinternal/net/wire/range.proto\x1a#internal/net/wire/transaction.proto\"\xd0\a\n" +
 	"\fRangeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
 	"\x12observed_timestamp\x18\x02 \x01(\x03R\x11observedTimestamp\x12<\n" +
@@ -2406,9 +2397,8 @@ const file_internal_net_wire_request_proto_rawDesc = "" +
 	"\x13unreachable_node_id\x18\r \x01(\x06R\x11unreachableNodeId\x124\n" +
 	"\fleased_reads\x18\x14 \x03(\v2\x11.nereid.wire.ReadR\vleasedReads\x12F\n" +
 	"\x10observed_command\x18< \x01(\v2\x1b.nereid.wire.AppliedCommandR\x0fobservedCommand\x12\x1b\n" +
-	"\treader_id\x18= \x01(\x06R\breaderId\x12%\n" +
-	"\x0ereceiver_epoch\x18> \x01(\x04R\rreceiverEpochB\x06\n" +
-	"\x04body\"|\n" +
+	"\treader_id\x18= \x01(\x06R\breaderIdB\x06\n" +
+	"\x04bodyJ\x04\b>\x10?\"|\n" +
 	"\x0eReserveRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0ereservation_id\x18\x02 \x01(\x06R\rreservationId\x121\n" +

@@ -30,7 +30,6 @@ func (m *RangeRequest) CloneVT() *RangeRequest {
 	r.UnreachableNodeId = m.UnreachableNodeId
 	r.ObservedCommand = m.ObservedCommand.CloneVT()
 	r.ReaderId = m.ReaderId
-	r.ReceiverEpoch = m.ReceiverEpoch
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isRangeRequest_Body }).CloneVT()
 	}
@@ -860,13 +859,6 @@ func (m *RangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
-	}
-	if m.ReceiverEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiverEpoch))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xf0
 	}
 	if m.ReaderId != 0 {
 		i -= 8
@@ -2954,9 +2946,6 @@ func (m *RangeRequest) SizeVT() (n int) {
 	if m.ReaderId != 0 {
 		n += 10
 	}
-	if m.ReceiverEpoch != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceiverEpoch))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4431,25 +4420,6 @@ func (m *RangeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReaderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 62:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverEpoch", wireType)
-			}
-			m.ReceiverEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReceiverEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
