@@ -139,13 +139,14 @@ linters:
             - { pkg: github.com/cockroachdb/pebble, desc: use internal/storage/engine or internal/storage/vfs }
         # The order within each group.
         net-level-1:
-          files: ["**/internal/net/wire/**", "**/internal/net/certificate/**", "!$test"]
+          files: ["**/internal/net/wire/**", "**/internal/net/credit/**", "**/internal/net/certificate/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/net/rpc, desc: it is at a higher level }
         net-level-2:
           files: ["**/internal/net/rpc/**", "!$test"]
           deny:
             - { pkg: github.com/nereidfs/nereid/internal/net/erasure, desc: it is at a higher level }
+            - { pkg: github.com/nereidfs/nereid/internal/net/flowcontrol, desc: it is at a higher level }
             - { pkg: github.com/nereidfs/nereid/internal/net/payloadclient, desc: it is at a higher level }
         net-level-3:
           files: ["**/internal/net/erasure/**", "!$test"]
