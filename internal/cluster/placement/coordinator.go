@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/backoff"
 	"github.com/nereidfs/nereid/internal/cluster/gossip"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
@@ -50,16 +51,16 @@ type coordinator struct {
 
 	// transferBackoffs is indexed by target node ID. A plan counts each transfer as complete, so one that keeps
 	// failing, as to a node with a skewed clock, would cause others that the next plan reverses.
-	transferBackoffs map[uint64]backoff
+	transferBackoffs map[uint64]transferBackoff
 
 	// Every node keeps slowness current, as of slownessTime, so that a new coordinator reverses no move.
 	slowness     slownessTable
 	slownessTime time.Time
 }
 
-type backoff struct {
-	duration time.Duration
-	endTime  time.Time
+type transferBackoff struct {
+	failureCount int
+	endTime      time.Time
 }
 
 type actionResult struct {
@@ -75,7 +76,7 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) {
 		sizeBytes:         map[uint64]int64{},
 		runningActions:    map[uint64]*wire.PlacementAction{},
 		retryTimes:        map[uint64]time.Time{},
-		transferBackoffs:  map[uint64]backoff{},
+		transferBackoffs:  map[uint64]transferBackoff{},
 		slowness:          slownessTable{},
 		slownessTime:      time.Now(),
 		interval:          baseInterval,
@@ -132,7 +133,7 @@ func (c *coordinator) runRound(ctx context.Context) {
 	}
 	view.LacksSpaceForCopies = c.Directory.GetSpace().LacksSpaceForCopies
 	view.ToleratesNoise = time.Now().After(c.growthEndTime)
-	maps.DeleteFunc(c.transferBackoffs, func(_ uint64, b backoff) bool { return time.Since(b.endTime) > maxTransferBackoff })
+	maps.DeleteFunc(c.transferBackoffs, func(_ uint64, b transferBackoff) bool { return time.Since(b.endTime) > maxTransferBackoff })
 	for nodeID, b := range c.transferBackoffs {
 		view.RefusesLeadership[nodeID] = time.Now().Before(b.endTime)
 	}
@@ -185,7 +186,7 @@ func (c *coordinator) updateTransferBackoff(nodeID uint64, transferError error) 
 	if previous := c.transferBackoffs[nodeID]; transferError == nil {
 		delete(c.transferBackoffs, nodeID)
 	} else if time.Now().After(previous.endTime) {
-		duration := min(max(2*previous.duration, retryDelay), maxTransferBackoff)
-		c.transferBackoffs[nodeID] = backoff{duration, time.Now().Add(duration)}
+		duration := backoff.Exponential{Initial: retryDelay, Max: maxTransferBackoff}.GetDelay(previous.failureCount)
+		c.transferBackoffs[nodeID] = transferBackoff{previous.failureCount + 1, time.Now().Add(duration)}
 	}
 }

@@ -3,29 +3,26 @@ package kvclient
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/backoff"
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/net/rpc"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
-// A watch for which the leader has no room reads its key instead, at intervals that double within these bounds.
-const (
-	minWatchPollInterval = 10 * time.Millisecond
-	maxWatchPollInterval = 2 * time.Second
-)
+// watchPollBackoff paces a watch for which the leader has no room, and which reads its key instead.
+var watchPollBackoff = backoff.Exponential{Initial: 10 * time.Millisecond, Max: 2 * time.Second}
 
 // Watch returns once the timestamp of key differs from timestamp, which is 0 for
 // an absent key. It outlasts any outage, and fails only when ctx ends.
 func (c *Client) Watch(ctx context.Context, group uint64, key []byte, timestamp int64) error {
 	request := &wire.RangeRequest{Group: group, Body: &wire.RangeRequest_Watch{Watch: &wire.WatchRequest{Key: key, Timestamp: timestamp}}}
-	for interval := minWatchPollInterval; ; interval = min(2*interval, maxWatchPollInterval) {
+	for pollCount := 0; ; pollCount++ {
 		if isRefused, err := c.tryWatch(ctx, request); !isRefused || ctx.Err() != nil {
 			return err
 		}
-		clock.Sleep(ctx, interval/2+rand.N(interval/2))
+		clock.Sleep(ctx, watchPollBackoff.DrawDelay(pollCount))
 		if value, err := c.Get(ctx, group, key); err == nil && value.GetTimestamp() != timestamp {
 			return nil
 		}

@@ -46,7 +46,7 @@ func (c *Client) FenceLog(ctx context.Context, log *wire.LogDescriptor, afterSeq
 		go func() {
 			for failureCount := 0; ; failureCount++ {
 				reply, err := c.fenceNode(ctx, nodeID, log, afterSequence)
-				if report(fenceEvent{nodeID: nodeID, reply: reply, err: err}); err == nil || !clock.Sleep(ctx, getLogRetryDelay(failureCount)) {
+				if report(fenceEvent{nodeID: nodeID, reply: reply, err: err}); err == nil || !clock.Sleep(ctx, retryBackoff.GetDelay(failureCount)) {
 					return
 				}
 			}

@@ -87,7 +87,7 @@ func (c *Client) ReadLogTails(ctx context.Context, logs []*wire.LogDescriptor) [
 					cancel()
 				}
 				mutex.Unlock()
-				if len(pending) == 0 || !clock.Sleep(ctx, getLogRetryDelay(attemptCount)) {
+				if len(pending) == 0 || !clock.Sleep(ctx, retryBackoff.GetDelay(attemptCount)) {
 					return
 				}
 			}

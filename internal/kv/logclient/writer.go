@@ -6,14 +6,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/backoff"
 	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // logQuorumTimeout is the time without an acknowledgement after which a waiting record tests whether the log has failed.
 const logQuorumTimeout = time.Second
 
-// maxRetryDelay limits the time between two calls that a node has failed.
-const maxRetryDelay = 50 * time.Millisecond
+// retryBackoff starts low, because the usual failure is a node that is about to apply the key or to sync a record.
+var retryBackoff = backoff.Exponential{Initial: 250 * time.Microsecond, Max: 50 * time.Millisecond}
 
 // pendingRecord is a record in the form in which it is sent.
 type pendingRecord struct {
@@ -279,15 +280,10 @@ func (m *logMember) observeReplyLocked(reply *wire.LogReply) {
 	default:
 		if !m.isDelayed {
 			m.isDelayed = true
-			time.AfterFunc(getLogRetryDelay(m.failureCount), m.resendRecords)
+			time.AfterFunc(retryBackoff.GetDelay(m.failureCount), m.resendRecords)
 			m.failureCount++
 		}
 	}
-}
-
-// getLogRetryDelay starts low, because the usual failure is a node that is about to apply the key or to sync a record.
-func getLogRetryDelay(failureCount int) time.Duration {
-	return min(maxRetryDelay, 250*time.Microsecond<<min(failureCount, 10))
 }
 
 func (m *logMember) resendRecords() {

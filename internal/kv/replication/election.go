@@ -196,7 +196,7 @@ func (e *election) maintainElection(now time.Duration, hasPeerChange bool) (time
 	if now < max(e.scheduledTime, e.earliestTime) {
 		return max(e.scheduledTime, e.earliestTime), nil
 	}
-	e.scheduledTime = now + electionTimeout.Base<<min(e.attemptCount, maxBackoffCount) + e.computeCampaignDelay()
+	e.scheduledTime = now + campaignDelays.GetDelay(e.attemptCount) + e.computeCampaignDelay()
 	e.attemptCount++
 	nextTime := e.scheduledTime
 	if isVoter(findMember(descriptor, r.replicaID)) && descriptor.HasMajority(r.host.isMemberLive) && now >= e.campaignBackoffEndTime &&

@@ -3,15 +3,15 @@ package replication
 import (
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/backoff"
 	"github.com/nereidfs/nereid/internal/net/detector"
 )
-
-// maxBackoffCount limits the doublings of the election timeout, and of the interval between pre-votes.
-const maxBackoffCount = 4
 
 var (
 	// electionTimeout allows for the round trips of the pre-vote, the vote and the first append.
 	electionTimeout = detector.Timeout{Base: 400 * time.Millisecond, RoundTripCount: 3}
+	// campaignDelays has the bases of later election timeouts, and the intervals between pre-votes.
+	campaignDelays = backoff.Exponential{Initial: electionTimeout.Base, Max: 16 * electionTimeout.Base}
 	// stableLeadershipDuration is the time for which a range must keep a leader to reset its backoff.
 	stableLeadershipDuration = detector.Timeout{Base: 3 * time.Second, RoundTripCount: 6}
 )
@@ -58,6 +58,6 @@ func (b *electionBackoff) recordLeaderLoss(now, delay time.Duration) {
 
 func (b *electionBackoff) getTimeout(delay time.Duration) time.Duration {
 	timeout := electionTimeout
-	timeout.Base <<= min(max(b.termCount-1, 0), maxBackoffCount)
+	timeout.Base = campaignDelays.GetDelay(b.termCount - 1)
 	return timeout.Scale(delay)
 }
