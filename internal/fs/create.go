@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -89,7 +90,7 @@ func (f *FileSystem) createEntry(ctx context.Context, credentials Credentials, p
 }
 
 // createOrphan creates the inode of template with no name, as if in parent.
-func (f *FileSystem) createOrphan(ctx context.Context, credentials Credentials, parent uint64, template accessRecord) (*Attributes, error) {
+func (f *FileSystem) createOrphan(ctx context.Context, credentials Credentials, parent uint64, template accessRecord, retention time.Duration) (*Attributes, error) {
 	var access accessRecord
 	outcome, err := f.runTransaction(ctx, parent, func(a *attempt) error {
 		directory, err := a.getDirectory(credentials, parent)
@@ -97,7 +98,7 @@ func (f *FileSystem) createOrphan(ctx context.Context, credentials Credentials, 
 			return err
 		}
 		access, err = a.addInode(credentials, directory, template, 0)
-		a.addMutations(buildOrphanRecord(template.inode))
+		a.addMutations(buildOrphanRecord(template.inode, retention))
 		return err
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package fs
 import (
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/fs/schema"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
@@ -162,7 +163,7 @@ func (a *attempt) dropLink(entry locatedEntry) error {
 		// This fails the conditions of every transaction that would add an entry.
 		a.addMutations(kvclient.Update(entry.Inode, schema.AccessKey(), kvclient.SetField(schema.AccessFieldParent, 0)))
 	}
-	a.addMutations(buildStatUpdate(entry.Inode, linkChange), buildOrphanRecord(entry.Inode))
+	a.addMutations(buildStatUpdate(entry.Inode, linkChange), buildOrphanRecord(entry.Inode, 0))
 	return nil
 }
 
@@ -177,6 +178,7 @@ func (a *attempt) isDirectoryEmpty(inode uint64) (bool, error) {
 	return a.isStatFieldWithin(inode, schema.StatFieldEntryCount, 0, 0)
 }
 
-func buildOrphanRecord(inode uint64) *wire.Operation {
-	return kvclient.Update(inode, schema.OrphanKey(), kvclient.SetField(schema.OrphanFieldIsPassed, 0)).WithMark()
+func buildOrphanRecord(inode uint64, retention time.Duration) *wire.Operation {
+	return kvclient.Update(inode, schema.OrphanKey(),
+		kvclient.SetField(schema.OrphanFieldIsPassed, 0), kvclient.SetField(schema.OrphanFieldRetentionSeconds, int64(retention/time.Second))).WithMark()
 }

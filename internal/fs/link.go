@@ -38,10 +38,13 @@ func (f *FileSystem) linkInode(ctx context.Context, credentials Credentials, ino
 		if access, err = a.getAccess(inode); err != nil {
 			return err
 		}
-		if err := a.checkLinkable(access, f.openTable.isLinkable(inode)); err != nil {
+		mayBeUnnamed := f.openTable.isLinkable(inode)
+		if err := a.checkLinkable(access, mayBeUnnamed); err != nil {
 			return err
 		}
-		a.addMutations(addLink)
+		if a.addMutations(addLink); mayBeUnnamed {
+			a.addMutations(buildRetentionEnd(inode))
+		}
 		a.setEntry(entry, Entry{Inode: inode, Type: access.getType()})
 		return a.dropLink(entry)
 	})

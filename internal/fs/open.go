@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -137,9 +138,14 @@ func (f *FileSystem) CreateOrOpen(ctx context.Context, credentials Credentials, 
 // CreateUnnamed creates and opens a regular file with no name, as O_TMPFILE
 // does. Unless flags has O_EXCL, Link can name it.
 func (f *FileSystem) CreateUnnamed(ctx context.Context, credentials Credentials, parent uint64, flags int, mode uint32) (*File, *Attributes, error) {
+	return f.createUnnamed(ctx, credentials, parent, flags, mode, 0)
+}
+
+// createUnnamed is CreateUnnamed for a file that is kept for retention without a session.
+func (f *FileSystem) createUnnamed(ctx context.Context, credentials Credentials, parent uint64, flags int, mode uint32, retention time.Duration) (*File, *Attributes, error) {
 	return f.createFile(ctx, parent, flags, mode, func(template accessRecord) (*Attributes, error) {
 		f.openTable.setLinkable(template.inode, flags&syscall.O_EXCL == 0)
-		return f.createOrphan(ctx, credentials, parent, template)
+		return f.createOrphan(ctx, credentials, parent, template, retention)
 	})
 }
 

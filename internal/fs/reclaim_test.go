@@ -243,3 +243,29 @@ func TestWaitForAnEarlierUnlinkDoesNotCoverALaterOne(t *testing.T) {
 		assert.Equal(t, "data", string(readAll(t, file)))
 	})
 }
+
+func TestNewFileOfATransactionOutlastsTheSessionOfAnIsolatedClient(t *testing.T) {
+	// The session pins the file after up to 2.5 s.
+	for _, age := range []time.Duration{100 * time.Millisecond, 2 * time.Second, time.Minute} {
+		t.Run(age.String(), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				client, expected := cluster.openClient(), makeRandomBytes(1, 4<<20)
+				transaction, err := client.BeginWrite(t.Context(), superuser, "/file", 0o644, false)
+				require.NoError(t, err)
+				require.NoError(t, transaction.WriteAt(t.Context(), expected, 0))
+				time.Sleep(age)
+				cluster.Network.Isolate(client.process.Name)
+				time.Sleep(kvclient.DefaultTimeout)
+				cluster.Heal()
+				time.Sleep(2 * observationTime)
+				require.NoError(t, transaction.Commit(t.Context()))
+				require.Equal(t, expected, client.readFile("/file"))
+
+				inode := client.statPath("/file").Inode
+				require.Zero(t, cluster.getValue(inode, schema.OrphanKey()).GetField(schema.OrphanFieldRetentionSeconds))
+				client.unlinkPath("/file")
+				assert.Less(t, cluster.waitUntilReclaimed(inode), reclamationBound)
+			})
+		})
+	}
+}

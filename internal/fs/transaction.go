@@ -5,13 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/nereidfs/nereid/internal/fs/content"
+	"github.com/nereidfs/nereid/internal/fs/schema"
+	"github.com/nereidfs/nereid/internal/kv/kvclient"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
 
 // ErrTransactionEnded is the error of each call of a Transaction after its successful Commit, or its Abort.
 var ErrTransactionEnded = content.ErrTransactionEnded
+
+// sessionRenewalMargin is the time in which a client that returns from an isolation pins its files in a new session.
+const sessionRenewalMargin = 5 * time.Second
 
 // Transaction is a sequence of writes and truncations of one file that takes
 // effect atomically at Commit. It has no size limit and holds no lock. The
@@ -26,6 +34,8 @@ type Transaction struct {
 	ownsFile bool
 	// destination is nil unless file is unnamed and gets a name at Commit.
 	destination *destination
+	// isRetained reports that the orphan record of file has a retention.
+	isRetained atomic.Bool
 }
 
 type destination struct {
@@ -68,13 +78,14 @@ func (f *FileSystem) BeginWrite(ctx context.Context, credentials Credentials, pa
 		file, _, err = f.OpenFile(ctx, credentials, walk.inode, syscall.O_WRONLY)
 	default:
 		target = &destination{path: path, parent: walk.parent, name: walk.name, mode: mode, replaces: replaces}
-		file, _, err = f.CreateUnnamed(ctx, credentials, walk.parent, syscall.O_RDWR, mode)
+		file, _, err = f.createUnnamed(ctx, credentials, walk.parent, syscall.O_RDWR, mode, f.GetStoreTimeout()+sessionRenewalMargin)
 	}
 	if err != nil {
 		return nil, err
 	}
 	transaction := file.newTransaction(credentials)
 	transaction.ownsFile, transaction.destination = true, target
+	transaction.isRetained.Store(target != nil)
 	return transaction, nil
 }
 
@@ -120,7 +131,9 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return convertFenceError(err, 0)
 	}
 	_, err = t.file.fileSystem.linkInode(ctx, t.credentials, t.file.GetInode(), t.destination.parent, t.destination.name, t.destination.replaces)
-	if errors.Is(err, syscall.EEXIST) {
+	if err == nil {
+		t.isRetained.Store(false)
+	} else if errors.Is(err, syscall.EEXIST) {
 		return t.replayOnDestination(ctx)
 	}
 	return err
@@ -133,9 +146,17 @@ func (t *Transaction) Fail(cause error) { t.content.Fail(cause) }
 // Abort discards the transaction, unless it has committed.
 func (t *Transaction) Abort() {
 	t.content.Abort()
+	if t.isRetained.Swap(false) {
+		t.file.fileSystem.kv.CommitInBackground(buildRetentionEnd(t.file.GetInode()))
+	}
 	if t.ownsFile {
 		_ = t.file.Close(context.Background()) // The file has no lock, so only a second Close fails.
 	}
+}
+
+// buildRetentionEnd lets maintenance examine the orphan record of inode at once. A repetition is harmless.
+func buildRetentionEnd(inode uint64) *wire.Operation {
+	return buildOrphanRecord(inode, 0).WithGuards(kvclient.FieldAtLeast(schema.OrphanFieldRetentionSeconds, 1))
 }
 
 // replayOnDestination applies the transaction to the file that another caller created meanwhile. The

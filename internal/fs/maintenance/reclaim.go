@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -52,12 +53,13 @@ func (r *Reclaimer) reclaimOrphans(ctx context.Context, rows []*wire.Row) error 
 	dueEpochs := make(map[orphanVersion]int64, len(rows))
 	for _, row := range rows {
 		version := orphanVersion{row.Group, row.Value.GetTimestamp()}
+		retentionEpochs := row.Value.GetField(schema.OrphanFieldRetentionSeconds) / int64(epochDuration/time.Second)
 		dueEpoch, isKnown := r.dueEpochs[version]
 		if !isKnown {
-			dueEpoch = epoch.GetField(schema.EpochFieldCurrent) + reclaimDelayEpochs
+			dueEpoch = epoch.GetField(schema.EpochFieldCurrent) + reclaimDelayEpochs + retentionEpochs
 		}
 		dueEpochs[version] = dueEpoch
-		isPassed := row.Value.GetField(schema.OrphanFieldIsPassed) == 1 || dueEpoch <= epoch.GetField(schema.EpochFieldSafe)
+		isPassed := row.Value.GetField(schema.OrphanFieldIsPassed) == 1 && retentionEpochs == 0 || dueEpoch <= epoch.GetField(schema.EpochFieldSafe)
 		if isPassed && ctx.Err() == nil {
 			workers.Go(func() error { return kvclient.IgnoreConditionError(r.ReclaimOrphan(ctx, row.Group, row.Value)) })
 		}

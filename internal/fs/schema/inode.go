@@ -77,6 +77,9 @@ const (
 	// OrphanFieldIsPassed is 1 if every session has passed the removal of the
 	// last link, so that only pins keep the inode alive.
 	OrphanFieldIsPassed
+	// OrphanFieldRetentionSeconds delays the reclamation of the new file of a transaction,
+	// which must outlast the session of an isolated client for as long as the transaction does.
+	OrphanFieldRetentionSeconds
 )
 
 // AccessKey returns the key of an inode's type, permissions and owner.
