@@ -80,6 +80,17 @@ func TestLinkThatBecomesSlowStallsNoWrite(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "T113", func() error { return stallErr })
 }
 
+func TestRequestsQueuedOnASlowLinkFollowTheLeadership(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		file := cluster.openClient().openFile("file")
+		nodeName := cluster.GetNodeName(cluster.WaitForLeader(file.GetInode()))
+		cluster.Network.LimitBandwidth(nodeName, 100_000)
+		defer cluster.Network.LimitBandwidth(nodeName, 0)
+		// The link needs 15 s for the three bursts.
+		runConcurrently(3, func(int) { assert.Less(t, writeBurst(t, file), 7*time.Second) })
+	})
+}
+
 func TestOverloadOfAllNodesMovesNoLeadership(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, cluster *testCluster) {
 		defer cluster.Network.SetLatency(0, 0)

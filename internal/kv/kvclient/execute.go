@@ -134,9 +134,7 @@ func (c *Client) executeCall(ctx context.Context, call rangeCall) (*wire.RangeRe
 		if address, isKnown := c.getAddress(route.LeaderNodeId); nodeID != route.LeaderNodeId && isKnown && !c.rpc.IsReachable(address) {
 			call.request.UnreachableNodeId = route.LeaderNodeId
 		}
-		endRequest := c.requestQueues.beginRequest(ctx, nodeID, c.timeout)
-		response, attachment, err := c.sendAttempt(ctx, nodeID, call.request)
-		endRequest(err == nil && call.request.GetWatch() == nil) // A watch waits for an event, and not in a queue.
+		response, attachment, err := c.sendQueuedAttempt(ctx, route, nodeID, call.request)
 		if err == nil {
 			if nodeID != route.LeaderNodeId && !call.acceptsFollower && !response.IsForwarded {
 				// A different leader implies a later term.

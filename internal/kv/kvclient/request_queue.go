@@ -5,8 +5,36 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nereidfs/nereid/internal/base/buffer"
 	"github.com/nereidfs/nereid/internal/base/clock"
+	"github.com/nereidfs/nereid/internal/net/wire"
 )
+
+// leaderCheckInterval is the period in which a slow request compares its node with the cached leader.
+const leaderCheckInterval = 250 * time.Millisecond
+
+// sendQueuedAttempt is sendAttempt for a request that may wait behind others on the connection to nodeID. That wait
+// causes no timeout. It ends if the cached route gets another leader, as it does when an earlier request is refused.
+func (c *Client) sendQueuedAttempt(ctx context.Context, route *wire.Route, nodeID uint64, request *wire.RangeRequest) (*wire.RangeResponse, *buffer.Buffer, error) {
+	if getMethod(request) != MethodExecute {
+		return c.sendAttempt(ctx, nodeID, request) // A watch waits for an event, and a read of bytes reports its own progress.
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if group, needsLeader := request.Group, request.GetChecksum() == nil; needsLeader && nodeID == route.LeaderNodeId {
+		defer time.AfterFunc(leaderCheckInterval, func() {
+			for isWaiting := true; isWaiting; isWaiting = clock.Sleep(ctx, leaderCheckInterval) {
+				if leaderNodeID := c.routes.Find(group).GetLeaderNodeId(); leaderNodeID != 0 && leaderNodeID != nodeID {
+					cancel()
+				}
+			}
+		}).Stop()
+	}
+	endRequest := c.requestQueues.beginRequest(ctx, nodeID, c.timeout)
+	response, attachment, err := c.sendAttempt(ctx, nodeID, request)
+	endRequest(err == nil)
+	return response, attachment, err
+}
 
 // requestQueues distinguishes a request that waits behind the client's earlier requests to a node from one that is
 // stuck. Later requests do not count, so a stuck request times out on a busy client too. The zero value is ready for use.
