@@ -15,7 +15,7 @@ That was the restart during rebalancing. Two later soaks, with 33 faults of moun
 
 A leader that *fails* hands nothing over. A subscription now ends at most 1.15 s after the lease that its leader can lend, and no successor is elected during that lease. So the successor waits only 1.15 s. With a leader and a mount stopped together, eight real writes took 2.35 to 2.54 s before, and 1.82 to 1.97 s now.
 
-**What remains.** If the leader fails 0.5 or 1.4 s *after* the mount, a write takes 2.4 or 3.3 s in virtual time, formerly 3.0 or 3.9 s. No protocol keeps 2 s for two failures: the second can come just before the wait ends, and a failover takes 0.75 s.
+**What remained.** If the leader failed 0.5 or 1.4 s *after* the mount, a write took 2.4 or 3.3 s in virtual time, formerly 3.0 or 3.9 s. No protocol keeps 2 s for two failures: the second can come just before the wait ends, and a failover takes 0.75 s.
 
 | Rejected, by reasoning | Why |
 |---|---|
@@ -25,4 +25,19 @@ A leader that *fails* hands nothing over. A subscription now ends at most 1.15 s
 
 **Cost.** One more key lookup for each renewal, and one commit for each file of a mount that returns after over 1.7 s. Neither was timed. A grant now lasts 1.58 to 1.7 s, so an idle file is renewed every 0.375 s instead of 0.5 s. It lasts 1.15 s while the leader lends no lease, as before a transfer or in an overload. At a one-way delay of 0.2 s, that gave 2 expiries in 30 s instead of none.
 
-**Tests.** In virtual time, `TestPlannedChangesOfTheLeaderDoNotRestartTheWait` took up to 3.25 s before and under 1.75 s now, and `TestFailoverAddsNoWaitForAnExpiredSubscriber` 2.4 s before. `TestCachesAreCurrentOrDisabledAcrossHandovers` and `readlease/registration_test.go` check safety. `TestFailedMachineOfLeaderAndSubscriberStallsUnderTwoSeconds` took 2.5 s before, and finds a stale cache if only the wait is shortened. `TestFailoverDoesNotRestartTheWait` is the expected failure of what remains.
+**Tests.** In virtual time, `TestPlannedChangesOfTheLeaderDoNotRestartTheWait` took up to 3.25 s before and under 1.75 s now, and `TestFailoverAddsNoWaitForAnExpiredSubscriber` 2.4 s before. `TestCachesAreCurrentOrDisabledAcrossHandovers` and `readlease/registration_test.go` check safety. `TestFailedMachineOfLeaderAndSubscriberStallsUnderTwoSeconds` took 2.5 s before, and finds a stale cache if only the wait is shortened.
+
+## Suspensions
+
+Witnessing every renewal is needless: only a *missed* one matters, and only while a writer waits. The leader then **suspends** that registration. It grants it nothing more, and commits the remaining duration of its grants into the key. A successor counts that duration from its own apply of the key (`readlease/apply_history.go`), because commit timestamps follow wall clocks. A client that returns finds its key suspended, and registers again.
+
+A renewal is overdue after 50 ms, plus four times the lateness of the previous one, plus the extension. A wrong suspension costs two small commits.
+
+| The leader fails after the mount by | A write took before | Now at most |
+|---|---|---|
+| 0.5 s | 2.4 s | 2 s |
+| 1.4 s | 3.3 s | 2.4 s |
+
+A leader that fails before the first missed renewal, within 0.5 s, still hands nothing over. By calculation, the worst case is about 2.5 s at both ends, as with witnesses, instead of 3.6 s.
+
+**Tests.** `TestFailoverDoesNotRestartTheWait` fails without suspensions at 0.5, 1 and 1.4 s. `TestNextLeaderWaitsForASubscriberThatHasReturnedFromASuspension` checks safety.

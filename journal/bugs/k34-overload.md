@@ -4,6 +4,8 @@
 
 ## False suspicions
 
+[One model for each peer](../design/failure-detection.md) has replaced the fix in this section. The later sections still apply, except that a known overload no longer starts an extension early.
+
 **Cause.** The timeouts of connections, support, elections and commits across ranges were constants. Each false suspicion closed the connections and canceled their calls, which then began again.
 
 **Fix** (`rpc/overload.go`). Failing early helps only if other peers answer. A process times one ping at a time to each peer. Once most peers have each had four round trips of 0.2 s or more, without a fast second between them, those timeouts grow by multiples of that round trip, which counts as at most 4 s. One pause or partition is one round trip, so it changes nothing. Only promises grow, and no lease. A slow dial also no longer uses up the timeout of its handshake.

@@ -26,3 +26,11 @@ In the run at 100 kB/s, the node recognized its slow link only after 17 s, so th
 **What remains.** The calls in progress still wait for the detection and the transfer. By reasoning, a link that passes the padded probe, and is slow only under a leader's load, gets its ranges back after 30 s and gives them up again. `status` does not report the state; the log and `nereid_link_slow` do.
 
 **Tests.** `TestLeaderWithASlowLinkStallsNoWrite` fails without the fix, and also requires 90 s without oscillation. `TestOverloadOfAllNodesMovesNoLeadership` and `slow_link_test.go` check the limits. `TestIdleRangesSendAndWriteNothing` now counts the probes separately. `TestLinkThatBecomesSlowStallsNoWrite` is the expected failure of the first calls. No test fails without the longer wait of a transfer.
+
+## Later changes
+
+**The stall grew with the bytes in flight.** Requests that were queued for the former leader were all transmitted before it refused them. A waiting request now follows the cached route, which the first refusal corrects (`kvclient/request_queue.go`). In virtual time, 1.5 MiB of writes at 100 kB/s took 16.0 s before and 6.3 s now, the same as 0.5 MiB (`TestRequestsQueuedOnASlowLinkFollowTheLeadership`).
+
+**The ranges returned every 30 s.** The hold now doubles with each recurrence, up to an hour (`TestHoldDoublesForALinkThatIsSlowWheneverItsNodeLeads`). Probes that have waited behind other work [no longer count](../design/failure-detection.md).
+
+**Still open.** Those 6.3 s are mostly four probes that time out after 1 s each. By calculation, even four probes of 0.2 s, the end of the lent leases and the redirection exceed 2 s, and they would take any congestion of 0.8 s for a faulty link. That was not tried.

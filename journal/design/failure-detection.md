@@ -1,0 +1,51 @@
+# Slow is not dead
+
+**Problem.** On 114 storage machines, 215 of 266 writers got `EIO` while every range had a majority. Timeouts grew only if *most* peers were slow, but 21 nodes drew 75% of the suspicions. Each suspicion closed every connection, any change of a peer reset the election backoff, each call retried 20 to 40 times a second, and CPU delay counted as a slow disk. All four answer load with more load.
+
+**Decision.** A peer's first long round trip cannot be told from its failure, so false suspicions are inevitable. They must be cheap, and must not repeat. `net/detector` has the model, and the [architecture](../../docs/architecture.md#leases-and-failure-detection) its rules.
+
+## What each change gained
+
+`overload_fails_large_writes.py --bottleneck cpu`: 256 writers of 8 MiB, 7 nodes with 0.4 cores and 5 with 0.1. Each row is **one run** on a shared machine, and includes the rows above it. Suspicions are those that nodes logged. Elections include transfers. A drain is a node that gave up its leadership.
+
+| Change | Failed writes | Suspicions | Failover campaigns | Elections won | Drains | Handshakes | Misrouted requests | Route fetches |
+|---|---|---|---|---|---|---|---|---|
+| None (c351041) | 234 | 101 | 4,924 | 314 | 6 | no metric | 83,808 | 24,407 |
+| Delay for each peer; suspicions keep connections | 91 | 60 | 1,210 | 308 | 8 | 11,057 | 22,282 | 9,684 |
+| Election backoff; ticks yield to readers | 12 | 30 | 875 | 233 | 11 | 8,928 | 5,319 | 5,640 |
+| Receiver credits | 0 | 11 | 283 | 448 | 17 | 4,764 | 1,498 | 2,481 |
+| One prober for each range | 0 | 14 | 156 | 369 | 9 | 4,935 | 2,145 | 2,441 |
+| Service times, limited transfers, and stripe relocation | 0 | 10 | 104 | 60 | 0 | 4,557 | 251 | 1,520 |
+
+The prober gained nothing measurable here, because few ranges were still leaderless. In virtual time, 100 calls on an unavailable range sent 33,370 requests in 10 s before, and at most 60 now. The last row does not separate its changes.
+
+## The delay
+
+It is the second longest of the last 12 round trips of 0.2 s or more, where overlapping ones count once. A smoothed mean and variance, as in TCP, was rejected by reasoning: one pause of 8 s would postpone the detection of the next failure by seconds. For the same reason each round trip can raise the delay only to 0.4 s plus twice its value.
+
+**Cost.** A node that has stalled twice, with less than 4 s between, is suspected after 1.4 s instead of 0.6 s. After a third stall it is up to 3 s.
+
+## What failed
+
+- **Forgetting the delay after 4 s without a slow sample.** At a one-way latency of 2 s, connections failed before the next sample, so the delay never grew and no leader was elected. Only a fast round trip now ends it (`TestRangeWithASlowMajorityKeepsItsLeader`).
+- **Extending subscriptions as soon as their range has a delay.** A reader that was isolated repeatedly got extensions, and writers waited up to 6.6 s for it (`TestCachesAreCurrentOrDisabledAcrossHandovers`). The delay now affects no lease. At a latency of 0.7 s, opening and reading a file takes 66 s instead of 63 s.
+- **Counting ticks was not enough.** Starved servers closed 33 connections of clients that had "sent nothing" for 3 s. The suspected cause is that Go runs timers before goroutines that the network has woken. Each tick now yields first, and the next four runs had none.
+- **Sliding only the innermost timeout.** The overload soak had 7 errors, all in calls that waited for a checkpoint. Each layer of a call has its own timeout, so a wait now restarts all of them (`clock.WithCallTimeout`).
+- **Subtracting bytes divided by a least throughput** from a probe hid a link with a latency of 0.2 s under light load. Time now counts as queueing only while the node serves 2 MiB/s (20 MiB/s for its disk), or its scheduler delay is 5 ms.
+
+## Rejected, by reasoning
+
+| Option | Why |
+|---|---|
+| Keep every call through a suspicion | A call to a dead leader must move within 2 s. Only transfers stay. |
+| Test a suspected peer with a handshake | Every client would add one to its load. A bare dial needs only its kernel. |
+| Back off by pre-votes | A follower that is cut off from the leader would be slow to replace it later. Pre-votes abort no election. |
+| Use a waiting call as the probe | The leader may hold that call for a lock, and all others would wait too. |
+
+## Limits
+
+- A connection opens only if each step of its handshake takes under 5 s, and all of them under 10 s. Elections were tested up to round trips of 5 s.
+- A path that completes dials but drops data gets its relay after 5 s. Followers forward requests meanwhile.
+- A faulty disk or link goes unnoticed while its node's processor is saturated, until it stalls.
+- A request restarts its timeout when an earlier request *of its own client* completes. One that waits alone for 25 s behind other clients still fails, unless it waits for a credit.
+- Sessions still expire after 11 epochs. A queue in the session's own range delays the expiry too, but a queue on the client's link does not. One session expired in each of the first three runs above, and none later.
