@@ -17,6 +17,19 @@ With requests of 1 MiB, a longer AIO or io_uring call was torn (K19, T5, K13).
 | Requests of 32 MiB and a page, with 2,048 spare page slots | In the prototype, torn 8 MiB asynchronous reads fell from 11 of 35 to 0 of 39. A shorter READ needs no inspection. | A sysctl, and larger buffers |
 | `EACCES` outside the PID namespace | K1, K28, K35, K38, N42, T52 and T83 need an explicit flag. | Such callers need that flag. |
 
+## Memory
+
+One run each, of the third release and of this change, on a loaded machine.
+
+| Peak resident memory of a mount, in MiB | 1 MiB requests | 32 MiB requests |
+|---|---|---|
+| Idle | 27 | 25 |
+| After one write and one read of 32 MiB | 79 | 102 |
+| 2,000 threads in `pread` of 32 MiB, 15 s into an outage | 179 | 182 |
+| The same with `pwrite`; at most about 500 of the large requests had arrived | 1,532 | 290 |
+
+The blocked reads reserve 64 GiB of address space. `isatty` took 54 µs instead of 32.
+
 ## The size history
 
 An append and the rollback of a failed asynchronous write both read the cached size under the inode lock, and neither request says so.

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
 )
 
 // startLockCycle makes an owner on each mount wait for the other's lock, until the test ends. It returns the results of those waits.
@@ -63,8 +62,6 @@ func TestDeadlockOfRecordLocksIsDetected(t *testing.T) {
 	require.Never(t, func() bool { return len(results)+len(descriptionResults) > 0 }, time.Second, 100*time.Millisecond)
 }
 
-
-
 // Each signal restarts the call.
 func TestDeadlockOfFrequentlyInterruptedWaitsIsDetected(t *testing.T) {
 	results := startLockCycle(t, startMountPair(t), unix.F_SETLK, unix.F_SETLKW)
@@ -78,4 +75,3 @@ func TestDeadlockOfFrequentlyInterruptedWaitsIsDetected(t *testing.T) {
 	})()
 	requireDeadlockError(t, results)
 }
-

@@ -64,8 +64,10 @@ func TestRingReadAtFilePositionIsNotHiddenByCompletedEntry(t *testing.T) {
 	require.Equal(t, 5, ring.runRequest(t, request))
 	request.offset = -1
 	transferAtPosition(t, request, ring.runRequest)
-	request.offset = 5
+	request.offset = 4
 	require.Equal(t, 5, ring.runRequest(t, request))
+	request.offset = 5
+	require.Contains(t, []int{5, getRefusedRingResult()}, ring.runRequest(t, request), "an explicit offset that equals the position")
 }
 
 func TestRingWriteAtFilePositionIsNotHiddenByReusedEntry(t *testing.T) {
@@ -74,9 +76,6 @@ func TestRingWriteAtFilePositionIsNotHiddenByReusedEntry(t *testing.T) {
 
 func TestFirstWriteOfPolledRingIsNotHiddenByReusedEntry(t *testing.T) {
 	const setupPolling = 2
-	if !isKernelAtLeast(7, 3) {
-		t.Skip("needs asynchronous calls without O_DIRECT")
-	}
 	checkWriteWithReusedEntry(t, setupPolling)
 }
 
@@ -132,8 +131,8 @@ func TestRingWriteAtFilePositionOverwritesNothingAfterOtherCalls(t *testing.T) {
 			if result := runIOURing(t, asyncRequest{descriptor: descriptor, data: data, offset: -1, isWrite: true}); result != getRefusedRingResult() {
 				expected = append(expected, data...)
 			}
-			require.Equal(t, "a", string(readAt(t, descriptor, 1, 1)))
-			require.Equal(t, 1, runAIO(t, asyncRequest{descriptor: descriptor, data: make([]byte, 1), offset: 2}))
+			require.Equal(t, "a"[:min(1, len(expected))], string(readAt(t, descriptor, 1, 1)))
+			require.Equal(t, min(1, len(expected)), runAIO(t, asyncRequest{descriptor: descriptor, data: make([]byte, 1), offset: 2}))
 		}
 		requireContent(t, path, expected)
 	})

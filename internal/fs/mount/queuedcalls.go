@@ -156,8 +156,21 @@ func (q *queuedCalls) chooseTimeout(nodeID uint64, remaining, interval time.Dura
 	return max(remaining, interval/time.Duration(q.overdueCounts[nodeID]))
 }
 
-// withCallTimeout deducts from the timeout of a request the time for which its call has waited in the kernel during an outage.
+// withCallTimeout shortens the wait of a request in an outage, if its call has been queued or is the change of a killed caller.
 func (s *server) withCallTimeout(ctx context.Context, header *fuse.InHeader) (_ context.Context, stop func()) {
+	ctx, stopTimeout := s.deductQueueTime(ctx, header)
+	if isAbandonable(header.Opcode) {
+		return ctx, stopTimeout
+	}
+	ctx, stopChecks := s.abandonOnKill(ctx, header)
+	return ctx, func() {
+		stopChecks()
+		stopTimeout()
+	}
+}
+
+// deductQueueTime deducts from the timeout of a request the time for which its call has waited in the kernel during an outage.
+func (s *server) deductQueueTime(ctx context.Context, header *fuse.InHeader) (_ context.Context, stop func()) {
 	requestCount := s.queuedCalls.requestCount.Load()
 	requestCount.Add(1)
 	queued := s.queuedCalls.findCall(header.Pid)

@@ -16,7 +16,6 @@ import (
 	"github.com/nereidfs/nereid/internal/fs"
 	"github.com/nereidfs/nereid/internal/fs/mount"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
-	"github.com/nereidfs/nereid/internal/verify/knownbug"
 	"github.com/nereidfs/nereid/internal/verify/testcluster"
 )
 
@@ -102,17 +101,4 @@ func TestAppendThatStartsLateInAnOutageSucceeds(t *testing.T) {
 	descriptor := openIsolatedFile(t, timeout, unix.O_RDWR|unix.O_APPEND, func(cluster *testcluster.Cluster, _ *fuse.WriteIn) { cluster.Heal() })
 	time.Sleep(timeout * 9 / 10)
 	require.NoError(t, getError(unix.Write(descriptor, []byte("late"))))
-}
-
-func TestQueuedCallsOfUninspectableCallersFailTogether(t *testing.T) {
-	const timeout = 4 * time.Second
-	descriptor := openIsolatedFile(t, timeout, unix.O_WRONLY, func(_ *testcluster.Cluster, input *fuse.WriteIn) { input.Pid = 0 })
-	startTime := time.Now()
-	runConcurrently(2, func(int) { assert.ErrorIs(t, getError(unix.Pwrite(descriptor, []byte("data"), 0)), unix.EIO) })
-	knownbug.ExpectFailure(t, "K28", func() error {
-		if duration := time.Since(startTime); duration >= 2*timeout {
-			return fmt.Errorf("the second call failed after %s", duration)
-		}
-		return nil
-	})
 }

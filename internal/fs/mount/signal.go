@@ -28,15 +28,20 @@ func isAbandonable(opcode uint32) bool {
 
 // cancelOnFatalSignal returns a context that ends, with the cause errInterrupted, once threadID has a fatal signal.
 func cancelOnFatalSignal(parent context.Context, threadID uint32) (_ context.Context, stop func()) {
+	return cancelWhen(parent, errInterrupted, func() bool { return caller.HasFatalSignal(threadID) })
+}
+
+// cancelWhen returns a context that ends with cause once condition is true.
+func cancelWhen(parent context.Context, cause error, condition func() bool) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(parent)
 	// Most requests end before the timer, and so start no goroutine.
 	timer := time.AfterFunc(signalCheckInterval, func() {
-		for !caller.HasFatalSignal(threadID) {
+		for !condition() {
 			if !clock.Sleep(ctx, signalCheckInterval) {
 				return
 			}
 		}
-		cancel(errInterrupted)
+		cancel(cause)
 	})
 	return ctx, func() {
 		timer.Stop()

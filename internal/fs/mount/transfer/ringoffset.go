@@ -58,7 +58,6 @@ func (s *Service) hasStuckOffset(request caller.Request, call *caller.Call) bool
 }
 
 // checkRingOffset refuses a request that is wrong, or makes a later one wrong, unless the kernel advances its offset.
-// After EOPNOTSUPP, libuv repeats the call with read or write.
 func (s *Service) checkRingOffset(file *File, request caller.Request, call *caller.Call) error {
 	if !s.hasStuckOffset(request, call) {
 		return nil
