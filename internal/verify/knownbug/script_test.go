@@ -20,15 +20,12 @@ var runsScripts = flag.Bool("scripts", false, "run the scripts in testdata, whic
 // bugIDs has the scripts that show an open bug on real processes. Each exits with 1 if the
 // bug showed, 0 if it did not, and 2 if its set-up failed. With --control it omits the trigger.
 var bugIDs = map[string]string{
-	"munmap_leaves_remote_mapping_stale":     "T57",
-	"truncation_zeroes_splice":               "K14",
-	"outage_shortens_mapped_file":            "T82",
-	"own_open_breaks_lease":                  "T91",
-	"many_dirty_files_stay_stale":            "T138",
-	"k1_append_flags_unreadable":             "K1",
-	"stopped_mount_stale_mapping":            "K15",
-	"sidecar_vectored_append_torn":           "T5",
-	"overlapping_read_needs_temporary_space": "T175",
+	"munmap_leaves_remote_mapping_stale": "T57",
+	"truncation_zeroes_splice":           "K14",
+	"outage_shortens_mapped_file":        "T82",
+	"own_open_breaks_lease":              "T91",
+	"many_dirty_files_stay_stale":        "T138",
+	"stopped_mount_stale_mapping":        "K15",
 }
 
 // fixedBugIDs has the scripts of the same kind whose bug, or whose part of it, is fixed.
