@@ -11,5 +11,6 @@ func (m *Mount) WriteMetrics(w metrics.Writer) {
 	w.WriteCounter("mount_staged_bytes_total", stagedHelp, float64(staged.Coded), "space", "coded")
 	w.WriteCounter("mount_staged_bytes_total", stagedHelp, float64(staged.Replicated), "space", "replicated")
 	w.WriteCounter("mount_fallback_bytes_total", "Bytes that were replicated after a coded write had failed.", float64(staged.Fallback))
+	w.WriteCounter("mount_relocated_bytes_total", "Staged bytes that avoided a failed, full or saturated range.", float64(staged.Relocated))
 	w.WriteCounter("mount_uninspected_requests_total", "Reads and writes that were atomic only in pieces.", float64(m.GetUninspectedRequestCount()))
 }
