@@ -20,6 +20,8 @@ type Config struct {
 	// CacheBytes and StagingBytes bound the memory for file bytes, as in content.Config.
 	CacheBytes   int64
 	StagingBytes int64
+	// Relocation is that of content.Config.
+	Relocation content.Relocation
 }
 
 // FileSystem is one client of the filesystem, with its own session. It is safe for concurrent use.
@@ -51,7 +53,7 @@ func Open(ctx context.Context, config Config) (*FileSystem, error) {
 	fileSystem := &FileSystem{
 		transactor: newTransactor(config.KV),
 		content: content.New(content.Config{
-			KV: config.KV, CacheBytes: config.CacheBytes, StagingBytes: config.StagingBytes,
+			KV: config.KV, CacheBytes: config.CacheBytes, StagingBytes: config.StagingBytes, Relocation: config.Relocation,
 		}),
 		logger:         logger,
 		session:        clientSession,

@@ -96,7 +96,7 @@ func (s *simulation) newClient() *client {
 func (s *simulation) openFileSystem(c *client) (err error) {
 	if c.fileSystem == nil {
 		logger := slog.New(expiryCounter{s.logger.With("process", c.Name).Handler(), c})
-		c.fileSystem, err = fs.Open(c.ctx, fs.Config{KV: c.KV, Logger: logger, CacheBytes: drawElement[int64](0, 1<<20)})
+		c.fileSystem, err = fs.Open(c.ctx, fs.Config{KV: c.KV, Logger: logger, CacheBytes: drawElement[int64](0, 1<<20), Relocation: s.coding.relocation})
 		if err == nil {
 			s.fileSystems = append(s.fileSystems, c.fileSystem)
 		}

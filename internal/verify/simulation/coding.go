@@ -15,8 +15,12 @@ import (
 // codingNodeCount is the number of nodes from which a cluster codes.
 const codingNodeCount = 6
 
+// The clients of one seed in relocatingSeedPeriod relocate every stripe.
+const relocatingSeedPeriod = 3
+
 // codingObservations outlasts the restarts of nodes.
 type codingObservations struct {
+	relocation content.Relocation
 	// counters has an entry for each start of a node.
 	counters map[*payloadserver.Server]*maintenance.Metrics
 	// slotReplicaIDs holds the latest voter, by range ID and slot.
@@ -79,19 +83,20 @@ func (s *simulation) checkRecoding() {
 	s.checkLiveness() // Its reads put the recoded bytes in the history.
 }
 
-// formatCodingCounts sums over all clients and nodes, those that have crashed included. The first four counts are bytes.
+// formatCodingCounts sums over all clients and nodes, those that have crashed included. The first five counts are bytes.
 func (s *simulation) formatCodingCounts() string {
-	var codedBytes, fallbackBytes, recodedBytes, evacuatedBytes int64
+	var relocatedBytes, codedBytes, fallbackBytes, recodedBytes, evacuatedBytes int64
 	var reconstructionCount uint64
 	for _, fileSystem := range s.fileSystems {
 		staged := fileSystem.GetStagedBytes()
 		codedBytes, fallbackBytes = codedBytes+staged.Coded, fallbackBytes+staged.Fallback
+		relocatedBytes += staged.Relocated
 	}
 	for server, metrics := range s.coding.counters {
 		encoded, evacuated := metrics.GetRecodedBytes()
 		recodedBytes, evacuatedBytes = recodedBytes+encoded, evacuatedBytes+evacuated
 		reconstructionCount += server.GetStatistics().ReconstructionCount
 	}
-	return fmt.Sprintf("coded=%d fallback=%d recoded=%d evacuated=%d reconstructions=%d moves=%d",
-		codedBytes, fallbackBytes, recodedBytes, evacuatedBytes, reconstructionCount, s.coding.moveCount)
+	return fmt.Sprintf("relocated=%d coded=%d fallback=%d recoded=%d evacuated=%d reconstructions=%d moves=%d",
+		relocatedBytes, codedBytes, fallbackBytes, recodedBytes, evacuatedBytes, reconstructionCount, s.coding.moveCount)
 }

@@ -73,6 +73,8 @@ func (s *simulation) formatDelegationCounts() string {
 		total.Checkpoints += counts.Checkpoints
 		total.Returns += counts.Returns
 		total.Revocations += counts.Revocations
+		total.LogChanges += counts.LogChanges
 	}
-	return fmt.Sprintf("grants=%d records=%d checkpoints=%d returns=%d revocations=%d", total.Grants, total.Records, total.Checkpoints, total.Returns, total.Revocations)
+	return fmt.Sprintf("grants=%d records=%d checkpoints=%d returns=%d revocations=%d logchanges=%d",
+		total.Grants, total.Records, total.Checkpoints, total.Returns, total.Revocations, total.LogChanges)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/nereidfs/nereid/internal/base/clock"
 	"github.com/nereidfs/nereid/internal/cluster/node"
 	"github.com/nereidfs/nereid/internal/fs"
+	"github.com/nereidfs/nereid/internal/fs/content"
 	"github.com/nereidfs/nereid/internal/kv/kvclient"
 	"github.com/nereidfs/nereid/internal/storage/engine"
 	"github.com/nereidfs/nereid/internal/storage/vfs"
@@ -173,6 +174,9 @@ func (s *simulation) reportViolation(property, format string, arguments ...any) 
 }
 
 func (s *simulation) runScenario(seed uint64) {
+	if seed%relocatingSeedPeriod == 0 {
+		s.coding.relocation = content.RelocateAlways
+	}
 	s.scenario = drawScenario(seed)
 	s.logger.Info("scenario", "seed", seed, "settings", fmt.Sprintf("%+v", s.scenario))
 	s.scheduler.SetYieldPeriod(s.scenario.YieldPeriod)
